@@ -1,0 +1,78 @@
+// Package loop is the seam between protocol logic and time.
+//
+// Each node's logic runs on one Loop, one callback at a time, so it needs no
+// locks. It must not block, start goroutines, read the system clock, use
+// global randomness, or let the order of a map decide an effect. Then the same
+// code runs in a real process and, repeatably, in the simulator.
+package loop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+)
+
+// Loop runs a node's callbacks. Only Post may be called from off the loop.
+type Loop interface {
+	// Now is fleet time by this node's clock. It may be wrong, and may step.
+	Now() time.Time
+	// Elapsed is fleet time since the node started. It never steps.
+	Elapsed() time.Duration
+	// Speed is how many times faster fleet time runs than the wall clock.
+	Speed() float64
+	// After calls f once d of fleet time has elapsed.
+	After(d time.Duration, f func()) Timer
+	// Post calls f soon, after the current callback and earlier posts.
+	Post(f func())
+	// Go runs work off the loop and then done on it. work may block, and must
+	// not touch the loop's state.
+	Go(work, done func())
+	// Rand is the node's randomness. It differs on every start.
+	Rand() *rand.Rand
+	// Log is the node's logger.
+	Log() *slog.Logger
+}
+
+// Timer is a callback that has not run yet.
+type Timer interface {
+	// Stop ensures that the callback does not run. It is harmless afterwards.
+	Stop()
+}
+
+// Wall converts a wall-clock duration, such as a LAN timeout, to fleet time.
+func Wall(l Loop, d time.Duration) time.Duration {
+	return time.Duration(float64(d) * l.Speed())
+}
+
+// Alarm calls one function at the earliest time that anyone has asked for.
+type Alarm struct {
+	loop  Loop
+	ring  func()
+	timer Timer
+	due   time.Duration
+}
+
+// NewAlarm returns an alarm that is not set.
+func NewAlarm(l Loop, ring func()) *Alarm { return &Alarm{loop: l, ring: ring} }
+
+// Within makes the alarm ring after d, unless it is set to ring sooner.
+func (a *Alarm) Within(d time.Duration) {
+	due := a.loop.Elapsed() + d
+	if a.timer != nil && a.due <= due {
+		return
+	}
+	a.Stop()
+	a.due = due
+	a.timer = a.loop.After(d, func() {
+		a.timer = nil
+		a.ring()
+	})
+}
+
+// Stop clears the alarm.
+func (a *Alarm) Stop() {
+	if a.timer != nil {
+		a.timer.Stop()
+		a.timer = nil
+	}
+}
