@@ -1,0 +1,134 @@
+package world
+
+import (
+	"fmt"
+	"time"
+
+	"lodestar/internal/lan"
+)
+
+// Host is a computer: a disk, a clock, and at most one running process.
+// Faults are its methods. Each does nothing if its effect already holds.
+type Host struct {
+	world *World
+	name  string
+	boot  func(*Process)
+	disk  *Disk
+
+	peer   lan.Peer
+	cables []*cable
+
+	process     *Process // nil while down
+	starts      int
+	dark        bool // without power, so that peers hear nothing
+	paused      bool
+	partitioned bool
+	skew        time.Duration
+}
+
+// NewHost adds a host that is on no LAN, such as a relay. It is down until
+// Start, and every start calls boot on the new process's loop.
+func (w *World) NewHost(name string, boot func(*Process)) *Host {
+	h := &Host{world: w, name: name, boot: boot}
+	h.disk = newDisk(h)
+	return h
+}
+
+// String is the host's name.
+func (h *Host) String() string { return h.name }
+
+// Disk is the storage that outlives the host's processes.
+func (h *Host) Disk() *Disk { return h.disk }
+
+// Process is the running process, or nil.
+func (h *Host) Process() *Process { return h.process }
+
+// Reachable reports whether the host is running, awake and connected.
+func (h *Host) Reachable() bool { return h.process != nil && !h.paused && !h.partitioned }
+
+// Partitioned reports whether the host is cut off.
+func (h *Host) Partitioned() bool { return h.partitioned }
+
+// Paused reports whether the host is frozen.
+func (h *Host) Paused() bool { return h.paused }
+
+// Start starts a process and boots it before returning.
+func (h *Host) Start() {
+	if h.process != nil {
+		return
+	}
+	h.starts++
+	h.dark = false
+	p := &Process{
+		host:    h,
+		started: h.world.now,
+		rand:    h.world.NewRand(fmt.Sprint(h.name, "#", h.starts)),
+		log:     h.world.Logger(h.name),
+	}
+	p.net.process = p
+	h.process = p
+	h.rewire()
+	caller := h.world.running
+	h.world.running = p
+	h.boot(p)
+	h.world.running = caller
+}
+
+// Kill ends the process and loses a drawn part of its unsynced writes. Peers
+// notice at once.
+func (h *Host) Kill() {
+	if h.process == nil {
+		return
+	}
+	h.process.dead = true
+	h.process, h.paused = nil, false
+	h.disk.crash()
+	h.rewire()
+}
+
+// PowerOff is Kill, except that peers notice only the silence.
+func (h *Host) PowerOff() {
+	h.dark = true
+	h.Kill()
+}
+
+// Pause freezes the process. Its timers and messages wait for Resume.
+func (h *Host) Pause() {
+	h.paused = h.process != nil
+	h.rewire()
+}
+
+// Resume wakes the process, which first runs what came due meanwhile.
+func (h *Host) Resume() {
+	if !h.paused {
+		return
+	}
+	h.paused = false
+	for _, e := range h.process.backlog {
+		e.at = h.world.now
+		h.world.queue.push(e, e.at)
+	}
+	h.process.backlog = nil
+	h.rewire()
+}
+
+// Partition cuts the host off from everything until Heal, across restarts.
+func (h *Host) Partition() {
+	h.partitioned = true
+	h.rewire()
+}
+
+// Heal ends a Partition.
+func (h *Host) Heal() {
+	h.partitioned = false
+	h.rewire()
+}
+
+// Skew sets how far ahead the host's clock is. Zero puts it right.
+func (h *Host) Skew(by time.Duration) { h.skew = by }
+
+func (h *Host) rewire() {
+	for _, c := range h.cables {
+		c.update()
+	}
+}

@@ -1,0 +1,80 @@
+package world
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"lodestar/internal/disk"
+	"lodestar/internal/lan"
+	"lodestar/internal/loop"
+)
+
+// Process is one start of a host. It is that node's loop.Loop. Once it is
+// killed, none of its callbacks run and its writes are ignored.
+type Process struct {
+	host    *Host
+	started time.Duration
+	rand    *rand.Rand
+	log     *slog.Logger
+	net     endpoint
+
+	dead    bool
+	backlog []*event // due while paused
+}
+
+var _ loop.Loop = (*Process)(nil)
+
+// Host is the computer that the process runs on.
+func (p *Process) Host() *Host { return p.host }
+
+// Dead reports whether the process has been killed.
+func (p *Process) Dead() bool { return p.dead }
+
+// Net is the process's sessions with the rest of its site.
+func (p *Process) Net() lan.Net { return &p.net }
+
+// KV is the node's small state.
+func (p *Process) KV() disk.KV { return p.Volume(stateVolume) }
+
+// Volume is a further KV on the same disk, which syncs and crashes on its own.
+func (p *Process) Volume(name string) disk.KV { return kv{p, p.host.disk.volume(name)} }
+
+// Blobs is the node's pieces.
+func (p *Process) Blobs() disk.Blobs { return blobs{kv{p, p.host.disk.volume(blobVolume)}} }
+
+// Now implements loop.Loop.
+func (p *Process) Now() time.Time { return Epoch.Add(p.host.world.now + p.host.skew) }
+
+// Elapsed implements loop.Loop.
+func (p *Process) Elapsed() time.Duration { return p.host.world.now - p.started }
+
+// Speed implements loop.Loop.
+func (p *Process) Speed() float64 { return 1 }
+
+// After implements loop.Loop.
+func (p *Process) After(d time.Duration, f func()) loop.Timer {
+	w := p.host.world
+	return w.schedule(p, w.now+min(d, never), f)
+}
+
+// never is longer than any run, and too short to overflow.
+const never = 200 * 365 * 24 * time.Hour
+
+// Post implements loop.Loop.
+func (p *Process) Post(f func()) { p.After(0, f) }
+
+// Go implements loop.Loop. Other callbacks may run before and after work.
+func (p *Process) Go(work, done func()) {
+	step := func() time.Duration { return p.host.world.between(20*time.Microsecond, 500*time.Microsecond) }
+	p.After(step(), func() {
+		work()
+		p.After(step(), done)
+	})
+}
+
+// Rand implements loop.Loop.
+func (p *Process) Rand() *rand.Rand { return p.rand }
+
+// Log implements loop.Loop.
+func (p *Process) Log() *slog.Logger { return p.log }
