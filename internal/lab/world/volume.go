@@ -43,9 +43,13 @@ func (v *volume) Get(key string) ([]byte, bool) {
 }
 
 func (v *volume) Scan(prefix string, visit func(key string, value []byte) bool) {
+	v.ScanFrom(prefix, prefix, visit)
+}
+
+func (v *volume) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
 	outer := v.scanned
 	v.scanned = v.tree
-	v.tree.AscendGreaterOrEqual(item{key: prefix}, func(it item) bool {
+	v.tree.AscendGreaterOrEqual(item{key: max(prefix, start)}, func(it item) bool {
 		return strings.HasPrefix(it.key, prefix) && visit(it.key, it.value)
 	})
 	v.scanned = outer

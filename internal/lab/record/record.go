@@ -1,0 +1,193 @@
+// Package record is what the lab witnessed in one run: record.jsonl.
+package record
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// FileName is the record's name in a run's output directory.
+const FileName = "record.jsonl"
+
+// Kind says which of an Event's fields apply.
+type Kind string
+
+// The kinds of event, with their fields.
+const (
+	Run     Kind = "run"     // Mode, Speed, Seconds
+	Saved   Kind = "saved"   // T, Line, Generation
+	Refused Kind = "refused" // T, Line, Reason
+	Hook    Kind = "hook"    // T, Cluster, App, Generation
+	Start   Kind = "start"   // T, ID, Cluster, Machine, App, Generation, Version, Intact
+	Stop    Kind = "stop"    // T, ID
+	Shown   Kind = "shown"   // Asked, T, Cluster, App; and after a first report Generation, State, Observed
+	Link    Kind = "link"    // From, To, Bytes
+	Relay   Kind = "relay"   // Name, PeakBytes
+)
+
+// The modes of a run.
+const (
+	Processes = "processes"
+	Simulated = "simulated"
+)
+
+// The states that the ground shows.
+const (
+	RollingOut = "rolling-out"
+	Running    = "running"
+	Failed     = "failed"
+	Removed    = "removed"
+)
+
+// Event is one line. Times are seconds of fleet time on the lab's clock.
+type Event struct {
+	Kind Kind    `json:"ev"`
+	T    float64 `json:"t"`
+
+	Mode    string  `json:"mode"`
+	Speed   float64 `json:"speed"`
+	Seconds float64 `json:"seconds"`
+
+	Line   int    `json:"line"`
+	Reason string `json:"reason"`
+
+	Cluster    string `json:"cluster"`
+	App        string `json:"app"`
+	Generation uint64 `json:"generation"`
+
+	ID      string `json:"id"`
+	Machine int    `json:"machine"`
+	Version int    `json:"version"`
+	Intact  bool   `json:"intact"`
+
+	Asked    float64  `json:"asked"`
+	State    string   `json:"state"` // empty before the first report
+	Observed *float64 `json:"observed"`
+
+	From  uint64 `json:"from"`
+	To    uint64 `json:"to"`
+	Bytes int64  `json:"bytes"`
+
+	Name      string `json:"name"`
+	PeakBytes int64  `json:"peak_bytes"`
+}
+
+// Seconds converts a time since the start to the record's unit, to the microsecond.
+func Seconds(d time.Duration) float64 { return math.Floor(float64(d)/1e3) / 1e6 }
+
+// fields lists the names and values that belong to the event's kind.
+func (e Event) fields() []any {
+	switch e.Kind {
+	case Run:
+		return []any{"mode", e.Mode, "speed", e.Speed, "seconds", e.Seconds}
+	case Saved:
+		return []any{"t", e.T, "line", e.Line, "generation", e.Generation}
+	case Refused:
+		return []any{"t", e.T, "line", e.Line, "reason", e.Reason}
+	case Hook:
+		return []any{"t", e.T, "cluster", e.Cluster, "app", e.App, "generation", e.Generation}
+	case Start:
+		return []any{"t", e.T, "id", e.ID, "cluster", e.Cluster, "machine", e.Machine, "app", e.App,
+			"generation", e.Generation, "version", e.Version, "intact", e.Intact}
+	case Stop:
+		return []any{"t", e.T, "id", e.ID}
+	case Shown:
+		var generation, state any
+		if e.State != "" {
+			generation, state = e.Generation, e.State
+		}
+		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster, "app", e.App,
+			"generation", generation, "state", state, "observed", e.Observed}
+	case Link:
+		return []any{"from", e.From, "to", e.To, "bytes", e.Bytes}
+	case Relay:
+		return []any{"name", e.Name, "peak_bytes", e.PeakBytes}
+	}
+	return nil
+}
+
+// MarshalJSON writes only the fields of the event's kind, zero or not.
+func (e Event) MarshalJSON() ([]byte, error) {
+	line := fmt.Appendf(nil, `{"ev":"%s"`, e.Kind)
+	for pair := range slices.Chunk(e.fields(), 2) {
+		value, err := json.Marshal(pair[1])
+		if err != nil {
+			return nil, err
+		}
+		line = fmt.Appendf(line, `,"%s":%s`, pair[0], value)
+	}
+	return append(line, '}'), nil
+}
+
+// Log collects events. The zero Log is empty, and safe for concurrent use.
+type Log struct {
+	mu     sync.Mutex
+	events []Event
+}
+
+// Add appends an event. Events need not come in order of time.
+func (l *Log) Add(e Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.events = append(l.events, e)
+}
+
+// Events returns the events so far.
+func (l *Log) Events() []Event {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clip(l.events)
+}
+
+// Write writes one event a line.
+func Write(w io.Writer, events []Event) error {
+	buffered := bufio.NewWriter(w)
+	for _, e := range events {
+		line, err := e.MarshalJSON()
+		if err != nil {
+			return err
+		}
+		if _, err := buffered.Write(append(line, '\n')); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}
+
+// WriteFile writes a record to path.
+func WriteFile(path string, events []Event) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(Write(file, events), file.Close())
+}
+
+// Parse reads a record. name appears in errors.
+func Parse(name string, data []byte) ([]Event, error) {
+	var events []Event
+	number := 0
+	for line := range bytes.Lines(data) {
+		if number++; len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		var e Event
+		if err := json.Unmarshal(line, &e); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", name, number, err)
+		}
+		if e.fields() == nil {
+			return nil, fmt.Errorf("%s:%d: unknown event %q", name, number, e.Kind)
+		}
+		events = append(events, e)
+	}
+	return events, nil
+}
