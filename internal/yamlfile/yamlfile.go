@@ -1,0 +1,153 @@
+// Package yamlfile reads the YAML files that users write.
+//
+// Every error names the file, the line and the cause. Unknown keys are
+// refused. A scalar is read by the type that receives it, so text stays text:
+// 1.10, 010 and no reach a string unchanged.
+package yamlfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"lodestar/internal/exit"
+)
+
+// MaxSize bounds a file.
+const MaxSize = 8 << 20
+
+// Error is a mistake in a file.
+type Error struct {
+	File string
+	Line int // 0 if unknown
+	// Path names a field, as in "clusters[2].quota". It may be empty.
+	Path  string
+	Cause string
+}
+
+func (e *Error) Error() string {
+	text := e.Cause
+	if e.Path != "" {
+		text = e.Path + ": " + text
+	}
+	switch {
+	case e.Line > 0:
+		return fmt.Sprintf("%s:%d: %s", e.File, e.Line, text)
+	case e.File != "":
+		return e.File + ": " + text
+	}
+	return text
+}
+
+// ExitCode marks the error as one of input.
+func (e *Error) ExitCode() exit.Code { return exit.BadInput }
+
+// Field is an error about one field, for a Validate method to return. Read,
+// Parse and Locate add the file and the field's line.
+func Field(path, format string, args ...any) error {
+	return &Error{Path: path, Cause: fmt.Sprintf(format, args...)}
+}
+
+// File remembers the line of each field of a file that was read.
+type File struct {
+	name  string
+	lines map[string]int
+}
+
+// Has reports whether the file sets a field.
+func (f *File) Has(path string) bool { return f.lines[path] > 0 }
+
+// Locate points an error from Field at that field's line, or at its nearest
+// parent's if it is missing. Other errors get only the file's name.
+func (f *File) Locate(err error) error {
+	if err == nil {
+		return nil
+	}
+	located := Error{Cause: err.Error()}
+	if field, ok := errors.AsType[*Error](err); ok {
+		located = *field
+	}
+	located.File = f.name
+	for path := located.Path; located.Line == 0 && path != ""; path = path[:max(0, strings.LastIndexAny(path, ".["))] {
+		located.Line = f.lines[path]
+	}
+	if located.Path != "" {
+		located.Line = max(1, located.Line)
+	}
+	return &located
+}
+
+// Read is Parse for a file on disk.
+func Read(path string, target any) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, exit.BadInput.Wrap(err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxSize+1))
+	if err != nil {
+		return nil, exit.BadInput.Wrap(err)
+	}
+	return Parse(path, data, target)
+}
+
+// Parse decodes one document into what target points at, by its fields' yaml
+// tags. Fields that the document leaves out or null keep their values, so set
+// defaults first. Scalars may go to a time.Duration or an
+// encoding.TextUnmarshaler. If target has a method Validate() error, Parse
+// calls it last.
+func Parse(name string, data []byte, target any) (*File, error) {
+	file := &File{name: name, lines: map[string]int{}}
+	body, err := parseDocument(data)
+	if err == nil {
+		decoder := decoder{lines: file.lines, anchors: map[string]ast.Node{}}
+		err = decoder.decode(body, reflect.ValueOf(target).Elem(), "")
+	}
+	if validator, ok := target.(interface{ Validate() error }); ok && err == nil {
+		err = validator.Validate()
+	}
+	return file, file.Locate(err)
+}
+
+func parseDocument(data []byte) (ast.Node, error) {
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("the file is larger than %d MiB", MaxSize>>20)
+	}
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
+	}
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	if err := checkText(text); err != nil {
+		return nil, err
+	}
+	tree, err := parser.ParseBytes([]byte(text), 0)
+	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
+		return nil, &Error{Line: syntax.GetToken().Position.Line, Cause: syntax.GetMessage()}
+	} else if err != nil {
+		return nil, err
+	}
+	var body ast.Node
+	for _, document := range tree.Docs {
+		if document.Body == nil || document.Body.Type() == ast.DirectiveType {
+			continue
+		}
+		if body != nil {
+			return nil, &Error{Line: lineOf(document.Body), Cause: "a second document begins here, and a file may hold only one"}
+		}
+		body = document.Body
+	}
+	if body == nil {
+		return nil, errors.New("the file is empty")
+	}
+	return body, nil
+}
