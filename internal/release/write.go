@@ -1,0 +1,210 @@
+package release
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Write creates a release's files in dir, which must be empty or absent. It
+// does not sync them: a directory is verified before it is used.
+func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if present, err := os.ReadDir(dir); err != nil {
+		return err
+	} else if len(present) > 0 {
+		return fmt.Errorf("%s is not empty", dir)
+	}
+	var spans []span
+	for _, entry := range m.entries {
+		var err error
+		full := filepath.Join(dir, entry.Path)
+		switch entry.Kind {
+		case Dir:
+			err = os.Mkdir(full, 0o700)
+		case File:
+			spans = appendSpans(spans, full, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := eachSpan(ctx, spans, func(s span, buf []byte) error { return s.write(source, buf) }); err != nil {
+		return err
+	}
+	// Links come last, so nothing is written through one. Going backwards
+	// closes a read-only directory after what it holds.
+	for _, entry := range m.entries {
+		if err := writeLink(dir, entry); err != nil {
+			return err
+		}
+	}
+	for _, entry := range slices.Backward(m.entries) {
+		if entry.Kind == Dir || entry.Kind == File && len(entry.Chunks) > spanChunks {
+			if err := os.Chmod(filepath.Join(dir, entry.Path), fileMode(entry.Mode)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writeLink(dir string, entry Entry) error {
+	switch entry.Kind {
+	case Symlink:
+		return os.Symlink(entry.Link, filepath.Join(dir, entry.Path))
+	case HardLink:
+		return os.Link(filepath.Join(dir, entry.Link), filepath.Join(dir, entry.Path))
+	}
+	return nil
+}
+
+// span is a run of one file's chunks, so that a large file is worked on in parallel.
+type span struct {
+	path   string
+	offset int64
+	chunks []Chunk
+	whole  bool
+	mode   uint32
+}
+
+const spanChunks = 128
+
+func appendSpans(spans []span, full string, entry Entry) []span {
+	if len(entry.Chunks) <= spanChunks {
+		return append(spans, span{path: full, chunks: entry.Chunks, whole: true, mode: entry.Mode})
+	}
+	var offset int64
+	for chunks := range slices.Chunk(entry.Chunks, spanChunks) {
+		spans = append(spans, span{path: full, offset: offset, chunks: chunks})
+		offset += Entry{Chunks: chunks}.Size()
+	}
+	return spans
+}
+
+// eachSpan gives work a buffer of MaxChunk bytes.
+func eachSpan(ctx context.Context, spans []span, work func(s span, buf []byte) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(workers(), len(spans)) {
+		group.Go(func() error {
+			buf := make([]byte, MaxChunk)
+			for i := int(next.Add(1)) - 1; i < len(spans); i = int(next.Add(1)) - 1 {
+				if err := errors.Join(ctx.Err(), work(spans[i], buf)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s span) write(source Source, buf []byte) (err error) {
+	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for _, chunk := range s.chunks {
+		if buf, err = source.Append(buf[:0], chunk); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(buf, s.offset); err != nil {
+			return err
+		}
+		s.offset += int64(len(buf))
+	}
+	if s.whole {
+		return file.Chmod(fileMode(s.mode))
+	}
+	return nil
+}
+
+// Verify reads every byte in dir, and says how it differs from a release, if it does.
+// Names that the release lacks are returned apart, since a running app may add some.
+func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
+	var spans []span
+	found := 0
+	err = walk(dir, func(name string, info fs.FileInfo) error {
+		entry, ok := m.Find(name)
+		if !ok {
+			if extra = append(extra, name); info.IsDir() {
+				return filepath.SkipDir
+			}
+			return nil
+		}
+		if !matches(dir, entry, info) {
+			return fmt.Errorf("%s differs from the release", filepath.Join(dir, name))
+		}
+		if found++; len(entry.Chunks) > 0 {
+			spans = appendSpans(spans, filepath.Join(dir, name), entry)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if found < len(m.entries) {
+		return nil, fmt.Errorf("%s lacks %d of the release's files", dir, len(m.entries)-found)
+	}
+	return extra, eachSpan(ctx, spans, span.verify)
+}
+
+func matches(dir string, entry Entry, info fs.FileInfo) bool {
+	switch entry.Kind {
+	case Dir:
+		// A new directory inherits set-group-id from its parent.
+		return info.IsDir() && info.Mode().Perm() == fileMode(entry.Mode).Perm()
+	case Symlink:
+		target, err := os.Readlink(filepath.Join(dir, entry.Path))
+		return err == nil && target == entry.Link
+	case HardLink:
+		first, err := os.Lstat(filepath.Join(dir, entry.Link))
+		return err == nil && os.SameFile(first, info)
+	}
+	return info.Mode() == fileMode(entry.Mode) && info.Size() == entry.Size()
+}
+
+func (s span) verify(buf []byte) error {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, chunk := range s.chunks {
+		n, err := file.ReadAt(buf[:chunk.Size], s.offset)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if ChunkOf(buf[:n]) != chunk {
+			return fmt.Errorf("%s differs from the release near byte %d", s.path, s.offset)
+		}
+		s.offset += int64(n)
+	}
+	return nil
+}
+
+// Remove deletes what Write made, read-only directories included.
+func Remove(dir string) error {
+	if os.RemoveAll(dir) == nil {
+		return nil
+	}
+	err := filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			err = os.Chmod(name, 0o700)
+		}
+		return err
+	})
+	return errors.Join(err, os.RemoveAll(dir))
+}
