@@ -1,0 +1,26 @@
+package message
+
+import (
+	"lodestar/internal/digest"
+	"lodestar/internal/spec"
+)
+
+// Intent is an app's whole desired state on one cluster.
+type Intent struct {
+	App        string `cbor:"1,keyasint"`
+	Generation uint64 `cbor:"2,keyasint"`
+	// Release is zero for a removal, and for a rollback to the last good one.
+	Release digest.Sum `cbor:"3,keyasint,omitzero"`
+	Spec    spec.App   `cbor:"4,keyasint,omitzero"`
+	// Required generations are never skipped.
+	Required bool `cbor:"5,keyasint,omitempty"`
+	// After is this cluster's last required generation before this one, which
+	// must settle first. It is zero if there is none, or it was abandoned.
+	After uint64 `cbor:"6,keyasint,omitempty"`
+	// Keep lists the other releases that the cluster must not delete.
+	Keep     []digest.Short `cbor:"7,keyasint,omitempty"`
+	Rollback bool           `cbor:"8,keyasint,omitempty"`
+	LastGood bool           `cbor:"9,keyasint,omitempty"`
+	Remove   bool           `cbor:"10,keyasint,omitempty"`
+	Purge    bool           `cbor:"11,keyasint,omitempty"`
+}
