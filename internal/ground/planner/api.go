@@ -14,7 +14,7 @@ import (
 )
 
 // Tag is the planner's state machine in the ground's group.
-const Tag = 2
+const Tag = "planner"
 
 // Config is what a planner is made of.
 type Config struct {
