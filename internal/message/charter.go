@@ -27,5 +27,38 @@ type Member struct {
 	Name string       `cbor:"2,keyasint"`
 	Role Role         `cbor:"3,keyasint"`
 	// Storage is how many bytes of disk a relay may use.
-	Storage int64 `cbor:"4,keyasint,omitempty"`
+	Storage int64      `cbor:"4,keyasint,omitempty"`
+	Keys    PublicKeys `cbor:"5,keyasint,omitzero"`
+}
+
+// PublicKeys are a site's.
+type PublicKeys struct {
+	// Version counts the site's signing keys, from 0.
+	Version uint32 `cbor:"1,keyasint,omitempty"`
+	// Signing is an Ed25519 key, and Exchange an X25519 key.
+	Signing  [32]byte `cbor:"2,keyasint"`
+	Exchange [32]byte `cbor:"3,keyasint"`
+	// Endorsement is the fleet authority's signature on the ground's keys. It
+	// lets a node accept them however many versions it has missed.
+	Endorsement []byte `cbor:"4,keyasint,omitempty"`
+}
+
+// Member finds a site by its node number.
+func (c Charter) Member(node contact.Node) (Member, bool) {
+	for _, member := range c.Members {
+		if member.Node == node {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// Ground is the ground's entry, or the zero Member if there is none.
+func (c Charter) Ground() Member {
+	for _, member := range c.Members {
+		if member.Role == Ground {
+			return member
+		}
+	}
+	return Member{}
 }
