@@ -3,6 +3,7 @@ package message
 import (
 	"lodestar/internal/digest"
 	"lodestar/internal/spec"
+	"lodestar/internal/wire"
 )
 
 // Intent is an app's whole desired state on one cluster.
@@ -23,4 +24,10 @@ type Intent struct {
 	LastGood bool           `cbor:"9,keyasint,omitempty"`
 	Remove   bool           `cbor:"10,keyasint,omitempty"`
 	Purge    bool           `cbor:"11,keyasint,omitempty"`
+}
+
+// Hash tells apart two intents with one number, as a restored ground could
+// make. It covers only what never changes between postings of an intent.
+func (i Intent) Hash() digest.Short {
+	return digest.Of(wire.Encode([]any{i.App, i.Generation, i.Release, i.Remove, i.LastGood, i.Spec.Command, i.Spec.Env})).Short()
 }

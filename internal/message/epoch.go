@@ -1,0 +1,38 @@
+package message
+
+// Plea is posted by a controller whose group cannot run, because it cannot
+// rule out that it has lost part of its log. Its key is made from its Nonce,
+// since a wiped cluster's stamps start again.
+type Plea struct {
+	// Nonce is drawn when the controller starts to plead.
+	Nonce uint64 `cbor:"1,keyasint"`
+	// Epoch is the highest that the controllers in reach hold; 0 if all are empty.
+	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// Report is fresh on machines and health, but its generations may be old.
+	Report Report `cbor:"3,keyasint"`
+}
+
+// Epoch answers a Plea, under the empty key. The cluster ignores it if it has
+// recovered by itself meanwhile, so the ground goes on accepting reports of the
+// old epoch until it has one of the new. That one may lack intents and
+// releases, which the ground then sends again.
+type Epoch struct {
+	// Nonce is the plea's, so that replaying an old answer does nothing.
+	Nonce uint64 `cbor:"1,keyasint"`
+	// Epoch is above the plea's, and above any issued to this cluster before.
+	Epoch uint64 `cbor:"2,keyasint"`
+	// Floors has every app that the cluster was ever sent.
+	Floors []Floor `cbor:"3,keyasint,omitempty"`
+}
+
+// Floor bounds what a cluster may have done with an app, and forgotten.
+type Floor struct {
+	App string `cbor:"1,keyasint"`
+	// Generation is the newest that was saved for this cluster. Its hook does
+	// not run, and no older generation begins.
+	Generation uint64 `cbor:"2,keyasint"`
+	// Reported is the newest generation that the ground has seen begin there.
+	// Settled is the newest whose outcome it knows.
+	Reported uint64 `cbor:"3,keyasint,omitempty"`
+	Settled  uint64 `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,200 @@
+package spec
+
+import (
+	"errors"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/internal/wire"
+	"lodestar/internal/yamlfile"
+)
+
+// Limits on an app. A spec travels whole in every intent, so it must be small.
+const (
+	MaxAppSize  = 32 << 10
+	MaxReplicas = 10_000
+	maxDuration = Duration(7 * 24 * time.Hour)
+)
+
+const (
+	appVersion = "lodestar/v1"
+	appKind    = "App"
+)
+
+// AppFile is the file that `lodestar deploy -f` reads.
+type AppFile struct {
+	APIVersion string `yaml:"apiVersion"`
+	Kind       string `yaml:"kind"`
+	Metadata   struct {
+		Name string `yaml:"name"`
+	} `yaml:"metadata"`
+	Spec struct {
+		// Artifact is a path. ReadApp resolves it against the file's directory.
+		Artifact string `yaml:"artifact"`
+		Required bool   `yaml:"required"`
+		App      `yaml:",inline"`
+	} `yaml:"spec"`
+}
+
+// ReadApp reads and checks an app file. Its artifact may be empty, since the
+// command line can give one.
+func ReadApp(path string) (AppFile, error) {
+	file := AppFile{APIVersion: appVersion, Kind: appKind}
+	file.Spec.App = DefaultApp()
+	if _, err := yamlfile.Read(path, &file); err != nil {
+		return AppFile{}, err
+	}
+	if artifact := file.Spec.Artifact; artifact != "" && !filepath.IsAbs(artifact) {
+		file.Spec.Artifact = filepath.Join(filepath.Dir(path), artifact)
+	}
+	return file, nil
+}
+
+// Validate returns the file's first mistake.
+func (f *AppFile) Validate() error {
+	if f.APIVersion != appVersion {
+		return yamlfile.Field("apiVersion", "this version reads %s, not %q", appVersion, f.APIVersion)
+	}
+	if f.Kind != appKind {
+		return yamlfile.Field("kind", "expected %s, not %q", appKind, f.Kind)
+	}
+	if err := CheckAppName(f.Metadata.Name); err != nil {
+		return yamlfile.Field("metadata.name", "%v", err)
+	}
+	return f.Spec.Validate()
+}
+
+var (
+	appName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+	envName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
+)
+
+// CheckAppName refuses a name that is unfit for a path, a key or a DNS label.
+func CheckAppName(name string) error {
+	if !appName.MatchString(name) {
+		return errors.New("an app needs a name of up to 63 lower-case letters, digits and inner hyphens")
+	}
+	return nil
+}
+
+// Validate returns the app's first mistake, naming its field.
+func (a App) Validate() error {
+	for _, check := range []func() error{a.checkCommands, a.checkEnv, a.checkRollout} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	if size := len(wire.Encode(a)); size > MaxAppSize {
+		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
+	}
+	return nil
+}
+
+func (a App) checkCommands() error {
+	if err := oneOf("spec.runtime", a.Runtime, Process, Container, Kubernetes); err != nil {
+		return err
+	}
+	switch {
+	case len(a.Command) == 0 && a.Runtime == Process:
+		return yamlfile.Field("spec.command", "a command is needed, such as [./server]")
+	case a.Health.HTTP != "" && len(a.Health.Exec) > 0:
+		return yamlfile.Field("spec.health", "give http or exec, not both")
+	case a.Health.HTTP != "" && (a.Health.HTTP[0] != '/' || strings.ContainsFunc(a.Health.HTTP, func(r rune) bool { return r <= ' ' })):
+		return yamlfile.Field("spec.health.http", "expected a path such as /healthz, not %q", a.Health.HTTP)
+	}
+	return firstError(
+		checkCommand("spec.command", a.Command),
+		checkCommand("spec.health.exec", a.Health.Exec),
+		checkCommand("spec.hooks.beforeRollout", a.Hooks.BeforeRollout),
+	)
+}
+
+func checkCommand(path string, command []string) error {
+	if len(command) > 0 && command[0] == "" {
+		return yamlfile.Field(path, "the program's name is empty")
+	}
+	if slices.ContainsFunc(command, hasNUL) {
+		return yamlfile.Field(path, "an argument holds a NUL character")
+	}
+	return nil
+}
+
+func hasNUL(text string) bool { return strings.ContainsRune(text, 0) }
+
+func (a App) checkEnv() error {
+	for _, name := range slices.Sorted(maps.Keys(a.Env)) {
+		if err := checkEnvName("spec.env."+name, name); err != nil {
+			return err
+		}
+		if hasNUL(a.Env[name]) {
+			return yamlfile.Field("spec.env."+name, "the value holds a NUL character")
+		}
+	}
+	return nil
+}
+
+// reservedEnv are the variables that the agent sets.
+var reservedEnv = []string{
+	"PORT", "LODESTAR_APP", "LODESTAR_CLUSTER", "LODESTAR_MACHINE", "LODESTAR_GENERATION",
+	"LODESTAR_DATA", "LODESTAR_PREVIOUS_RELEASE", "LODESTAR_ROLLBACK",
+}
+
+func checkEnvName(path, name string) error {
+	if !envName.MatchString(name) {
+		return yamlfile.Field(path, "a variable's name has letters, digits, dots and underscores, and starts with a letter or an underscore")
+	}
+	if slices.Contains(reservedEnv, name) {
+		return yamlfile.Field(path, "Lodestar sets this variable itself")
+	}
+	return nil
+}
+
+func (a App) checkRollout() error {
+	if a.Replicas != All && (a.Replicas < 1 || a.Replicas > MaxReplicas) {
+		return yamlfile.Field("spec.replicas", "expected 1 to %d, or all, not %d", MaxReplicas, a.Replicas)
+	}
+	if a.Rollout.MaxUnavailable < 1 {
+		return yamlfile.Field("spec.rollout.maxUnavailable", "it must be at least 1, since an instance stops before its successor starts")
+	}
+	return firstError(
+		checkDuration("spec.rollout.minHealthy", a.Rollout.MinHealthy, 0),
+		checkDuration("spec.rollout.deadline", a.Rollout.Deadline, Duration(time.Second)),
+		checkDuration("spec.hooks.timeout", a.Hooks.Timeout, Duration(time.Second)),
+		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
+		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),
+	)
+}
+
+func checkDuration(path string, d, least Duration) error {
+	if d < least || d > maxDuration {
+		return yamlfile.Field(path, "expected %v to %v, not %v", least, maxDuration, d)
+	}
+	return nil
+}
+
+func oneOf[T ~string](path string, value T, choices ...T) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	names := make([]string, len(choices))
+	for i, choice := range choices {
+		names[i] = string(choice)
+	}
+	if nearest, ok := yamlfile.Nearest(string(value), names); ok {
+		return yamlfile.Field(path, "unknown value %q; did you mean %q?", value, nearest)
+	}
+	return yamlfile.Field(path, "expected one of %s, not %q", strings.Join(names, ", "), value)
+}
+
+func firstError(errs ...error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
