@@ -16,6 +16,8 @@ type Reader interface {
 // empty KV, which every role recovers from. It never returns damaged bytes.
 type KV interface {
 	Reader
+	// ScanFrom is Scan without the keys before start.
+	ScanFrom(prefix, start string, visit func(key string, value []byte) bool)
 	// Write applies a batch atomically. Reads see it at once. A crash keeps
 	// some prefix of the batches written since the last completed Sync.
 	Write(b *Batch)

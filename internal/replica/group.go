@@ -1,12 +1,21 @@
 package replica
 
 import (
-	"io"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
 
 	"lodestar/internal/disk"
 	"lodestar/internal/lan"
 	"lodestar/internal/loop"
 )
+
+// stallAfter is how long a sync may take before the disk counts as stalled.
+// Like every duration in this package, it is wall time.
+const stallAfter = 1500 * time.Millisecond
 
 // Config is what a replica runs on. It uses the keys under "replica/".
 type Config struct {
@@ -17,54 +26,177 @@ type Config struct {
 }
 
 // Group is one replica's part in the group.
-type Group struct{}
+//
+// Events only record what happened and call wake. One step then draws all the
+// consequences, so that whatever arrives together shares a write and a sync.
+type Group struct {
+	loop  loop.Loop
+	kv    disk.KV
+	net   lan.Net
+	log   *slog.Logger
+	index int
 
-// New reads the replica's disk. It fails on a format from the future.
-func New(config Config) (*Group, error) { panic("pending") }
+	store   *store
+	spaces  []*space
+	peers   []*peer
+	backups []*dump
 
-// Register adds a machine, before Start, and returns its key space.
-func (g *Group) Register(tag Tag, machine Machine) disk.Reader { panic("pending") }
+	joining
+	consensus
+	requests
 
-// Start loads the machines, before it returns, and begins to read the peers.
-func (g *Group) Start() { panic("pending") }
+	started, awake bool
+	syncs          int // under way
+	stall          *loop.Alarm
+	stalled        bool
 
-// Propose commits a command from any replica, and calls done, which may be nil,
-// with this replica's result of applying it. It waits a few seconds for a leader.
-// One replica's commands apply in the order proposed, apart from those that fail.
-func (g *Group) Propose(tag Tag, command []byte, done func(result any, err error)) {
-	panic("pending")
+	watchers []func(Status)
+	watched  Status
 }
 
-// Barrier calls done once this replica has applied every command that was
-// committed before the call, or with ErrUnavailable after a few seconds.
-func (g *Group) Barrier(done func(error)) { panic("pending") }
+// New reads the replica's disk. It fails on a format from the future.
+func New(config Config) (*Group, error) {
+	s, err := openStore(config.KV)
+	if err != nil {
+		return nil, fmt.Errorf("opening the replicated log: %w", err)
+	}
+	g := &Group{
+		loop: config.Loop, kv: config.KV, net: config.Net, index: config.Index,
+		log: config.Loop.Log(), store: s,
+	}
+	for index := range lan.Replicas {
+		if index != g.index {
+			g.peers = append(g.peers, &peer{index: index})
+		}
+	}
+	g.durable = s.Identity
+	g.proposer = g.loop.Rand().Uint64()
+	g.stall = loop.NewAlarm(g.loop, func() {
+		g.log.Warn("the disk accepts no writes; it may be full")
+		g.stalled = true
+		g.wake()
+	})
+	g.election = loop.NewAlarm(g.loop, g.campaign)
+	g.nudge = loop.NewAlarm(g.loop, g.heartbeat)
+	g.expiry = loop.NewAlarm(g.loop, g.expire)
+	return g, nil
+}
+
+// Register adds a machine, before Start, and returns its key space.
+func (g *Group) Register(tag Tag, machine Machine) disk.Reader {
+	taken := slices.ContainsFunc(g.spaces, func(s *space) bool { return s.tag == tag })
+	if g.started || taken || tag == "" || strings.Contains(string(tag), "/") {
+		panic(fmt.Sprintf("replica: cannot register %q", tag))
+	}
+	s := &space{store: g.store, tag: tag, machine: machine, changed: map[string]disk.Change{}}
+	s.locate()
+	g.spaces = append(g.spaces, s)
+	return s
+}
+
+func (g *Group) space(tag Tag) *space {
+	for _, s := range g.spaces {
+		if s.tag == tag {
+			return s
+		}
+	}
+	// Skipping the command would leave this replica different from the others.
+	panic(fmt.Sprintf("replica: this program has no state machine %q", tag))
+}
+
+// Start loads the machines, before it returns, and begins to read the peers.
+func (g *Group) Start() {
+	g.started = true
+	g.load()
+	g.net.Handle(lan.Raft, handler{g})
+	g.wake()
+}
+
+func (g *Group) load() {
+	for _, s := range g.spaces {
+		s.locate()
+	}
+	for _, s := range g.spaces {
+		s.machine.Load(s)
+	}
+	g.sweep(statePrefix)
+}
 
 // Status is the replica's present view.
-func (g *Group) Status() Status { panic("pending") }
+func (g *Group) Status() Status {
+	s := Status{
+		Leader: NoLeader, Stalled: g.stalled,
+		Epoch: g.store.AppliedEpoch, Term: g.store.Term, Applied: g.store.Applied,
+		HighestEpoch: g.highestEpoch(),
+	}
+	switch {
+	case g.node != nil:
+		s.Phase, s.Leader = Running, g.route.leader()
+		s.Leading = s.Leader == g.index && g.store.at(s.Applied).Term == s.Term
+	case g.fetch != nil || g.admitting:
+		s.Phase = CatchingUp
+	default:
+		for _, p := range g.peers {
+			if g.awaited.has(p.index) {
+				s.WaitingFor = append(s.WaitingFor, p.index)
+			}
+		}
+	}
+	return s
+}
 
 // Watch calls watcher soon, and after each change of Status other than Applied.
-func (g *Group) Watch(watcher func(Status)) { panic("pending") }
+func (g *Group) Watch(watcher func(Status)) {
+	g.watchers = append(g.watchers, watcher)
+	g.loop.Post(func() { watcher(g.Status()) })
+}
 
-// Reform begins a new epoch from the best log among the replicas in reach, as
-// soon as there are two, empty or not. One call on one replica is enough, and
-// more do no harm. It does nothing if the group has reached that epoch, and is
-// forgotten if they all restart first. The machines get note in NewEpoch.
-func (g *Group) Reform(epoch uint64, note []byte) { panic("pending") }
+func (g *Group) wake() {
+	if g.started && !g.awake {
+		g.awake = true
+		g.loop.Post(g.step)
+	}
+}
 
-// Backup writes the machines' state as of this call to w, off the loop.
-func (g *Group) Backup(w io.Writer, done func(error)) { panic("pending") }
+func (g *Group) step() {
+	g.awake = false
+	g.join()
+	g.follow()
+	g.submit()
+	g.advance()
+	g.announce()
+	g.transmit()
+	g.answerBarriers()
+	g.notify()
+}
 
-// Restore loads a backup into the empty KV of a stopped replica. The group
-// uses it only after a Reform.
-func Restore(kv disk.KV, backup io.Reader) error { panic("pending") }
+func (g *Group) notify() {
+	status := g.Status()
+	g.watched.Applied = status.Applied
+	if reflect.DeepEqual(status, g.watched) {
+		return
+	}
+	g.watched = status
+	g.log.Info("replica group", "phase", status.Phase, "waitingFor", status.WaitingFor,
+		"leader", status.Leader, "epoch", status.Epoch, "term", status.Term, "applied", status.Applied)
+	for _, watcher := range g.watchers {
+		watcher(status)
+	}
+}
 
-// Init makes an empty KV a founding member of a new group. The group runs once
-// all three have started.
-func Init(kv disk.KV) { panic("pending") }
+// sync is KV.Sync, watched for a stall.
+func (g *Group) sync(done func()) {
+	g.syncs++
+	g.stall.Within(g.wall(stallAfter))
+	g.kv.Sync(func() {
+		g.stalled = false
+		g.stall.Stop()
+		if g.syncs--; g.syncs > 0 {
+			g.stall.Within(g.wall(stallAfter))
+		}
+		done()
+		g.wake()
+	})
+}
 
-// WriteMarker leaves the one-use marker in a new replica's data directory.
-func WriteMarker(dir string) error { panic("pending") }
-
-// UseMarker calls Init if dir holds the marker, which it removes once that is
-// durable. Call it on the loop, before New.
-func UseMarker(l loop.Loop, dir string, kv disk.KV) error { panic("pending") }
+func (g *Group) wall(d time.Duration) time.Duration { return loop.Wall(g.loop, d) }
