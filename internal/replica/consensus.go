@@ -103,7 +103,6 @@ func (g *Group) resume(p *peer) {
 	if g.node == nil {
 		return
 	}
-	g.node.ReportSnapshot(raftID(p.index), raft.SnapshotFailure)
 	g.node.ReportUnreachable(raftID(p.index))
 	g.campaigns = 0
 	g.cancelElection()
@@ -151,6 +150,9 @@ func (g *Group) campaign() {
 
 func (g *Group) heartbeat() {
 	if g.node != nil && g.node.BasicStatus().RaftState == raft.StateLeader {
+		for _, p := range g.peers { // or Raft would send it nothing more
+			g.node.ReportSnapshot(raftID(p.index), raft.SnapshotFailure)
+		}
 		g.node.Tick()
 		g.wake()
 	}
@@ -162,7 +164,11 @@ func (g *Group) receiveRaft(p *peer, data []byte) {
 		return
 	}
 	switch m.GetType() {
-	case raftpb.MsgSnap: // the leader no longer has the entries that this replica lacks
+	case raftpb.MsgSnap:
+		// It holds no state, and only says where the leader's log begins.
+		if m.GetSnapshot().GetMetadata().GetIndex() <= g.store.Applied {
+			break // Raft answers with how far this replica is
+		}
 		if m.GetTerm() >= g.store.Term && !g.stalled {
 			g.stopRaft()
 			g.beginFetch(p, g.store.Identity.Lineage)

@@ -229,6 +229,8 @@ func (s *store) compact() {
 	var b disk.Batch
 	deleteEntries(&b, s.Base.Index, cut)
 	s.Base = s.at(cut)
+	_, err := s.memory.CreateSnapshot(cut, nil, nil)
+	check(err)
 	check(s.memory.Compact(cut))
 	s.write(&b)
 }
