@@ -191,3 +191,20 @@ func checkPath(name string) error {
 	}
 	return nil
 }
+
+// UniqueSize is the length of the release's distinct chunks, less those that any base has.
+func (m *Manifest) UniqueSize(bases ...*Manifest) (size int64) {
+	unique := make(map[Chunk]struct{}, len(m.chunks))
+	for _, chunk := range m.chunks {
+		unique[chunk] = struct{}{}
+	}
+	for _, base := range bases {
+		for _, chunk := range base.chunks {
+			delete(unique, chunk)
+		}
+	}
+	for chunk := range unique {
+		size += int64(chunk.Size)
+	}
+	return size
+}
