@@ -1,0 +1,166 @@
+// Package family starts the lab's processes and answers for all their
+// descendants, including apps that outlive the agent that started them.
+package family
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Family is every descendant of this process. It reaps them all, so a process
+// may have only one, and must start no child in any other way.
+type Family struct {
+	exits chan os.Signal
+	mu    struct {
+		sync.Mutex
+		children map[int]*Child
+		ended    bool
+	}
+}
+
+// Child is a process that Start started.
+type Child struct {
+	PID int
+	// Done is closed once the process is gone and Status is set.
+	Done   chan struct{}
+	Status unix.WaitStatus
+}
+
+// Found makes this process the parent of any descendant that is orphaned.
+func Found() (*Family, error) {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return nil, fmt.Errorf("adopting orphans: %w", err)
+	}
+	f := &Family{exits: make(chan os.Signal, 1)}
+	f.mu.children = map[int]*Child{}
+	signal.Notify(f.exits, unix.SIGCHLD)
+	go func() {
+		for range f.exits {
+			f.reap()
+		}
+	}()
+	return f, nil
+}
+
+// Start starts a process in a group of its own, so that a terminal's interrupt
+// reaches only the lab. The kernel kills it if the lab dies.
+func (f *Family) Start(argv, env []string, stdin, output *os.File) (*Child, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.mu.ended {
+		return nil, errors.New("the lab is stopping")
+	}
+	pid, err := syscall.ForkExec(argv[0], argv, &syscall.ProcAttr{
+		Env:   env,
+		Files: []uintptr{stdin.Fd(), output.Fd(), output.Fd()},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("starting %s: %w", argv[0], err)
+	}
+	child := &Child{PID: pid, Done: make(chan struct{})}
+	f.mu.children[pid] = child
+	return child, nil
+}
+
+// Gone reports whether the process has ended.
+func (c *Child) Gone() bool {
+	select {
+	case <-c.Done:
+		return true
+	default:
+		return false
+	}
+}
+
+// reap collects the dead, and reports whether any child is left.
+func (f *Family) reap() (left bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for {
+		var status unix.WaitStatus
+		pid, err := unix.Wait4(-1, &status, unix.WNOHANG, nil)
+		if pid <= 0 {
+			return !errors.Is(err, unix.ECHILD)
+		}
+		if child := f.mu.children[pid]; child != nil {
+			delete(f.mu.children, pid)
+			child.Status = status
+			close(child.Done)
+		}
+	}
+}
+
+// End kills every descendant, and returns once they are gone.
+func (f *Family) End() {
+	f.mu.Lock()
+	f.mu.ended = true
+	f.mu.Unlock()
+	for f.reap() {
+		Signal(unix.SIGKILL, descendants(os.Getpid())...)
+		time.Sleep(10 * time.Millisecond)
+	}
+	signal.Stop(f.exits)
+	close(f.exits)
+}
+
+// Signal signals processes, passing over any that have ended.
+func Signal(signal unix.Signal, pids ...int) {
+	for _, pid := range pids {
+		if pid > 0 {
+			_ = unix.Kill(pid, signal)
+		}
+	}
+}
+
+// Freeze stops some processes and all their descendants, and lists them.
+func Freeze(pids ...int) []int {
+	frozen := slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return pid <= 0 })
+	// A process may fork until it has been stopped, so look until none is new.
+	for fresh := frozen; len(fresh) > 0; frozen = append(frozen, fresh...) {
+		Signal(unix.SIGSTOP, fresh...)
+		fresh = descendants(frozen...)
+	}
+	return frozen
+}
+
+// descendants lists those of some processes, without the processes themselves.
+func descendants(pids ...int) []int {
+	children := map[int][]int{}
+	entries, _ := os.ReadDir("/proc") // without it, there is nothing to find
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && !slices.Contains(pids, pid) {
+			parent := parentOf(pid)
+			children[parent] = append(children[parent], pid)
+		}
+	}
+	found := slices.Clone(pids)
+	for i := 0; i < len(found); i++ {
+		found = append(found, children[found[i]]...)
+		delete(children, found[i])
+	}
+	return found[len(pids):]
+}
+
+// parentOf is 0 for a process that has ended.
+func parentOf(pid int) (parent int) {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return 0
+	}
+	var state string
+	if _, err := fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &parent); err != nil {
+		return 0
+	}
+	return parent
+}
