@@ -1,0 +1,81 @@
+// Package emulator is the radio between sites. It alone knows the weather, and
+// applies it to real UDP datagrams or to the simulator's runs of them.
+package emulator
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+)
+
+// Weather is what links really do.
+type Weather struct {
+	Links   []LinkWeather `yaml:"links"` // the last matching row wins
+	Outages []Outage      `yaml:"outages"`
+}
+
+// LinkWeather gives fractions of a link's datagrams.
+type LinkWeather struct {
+	From      Selector `yaml:"from"`
+	To        Selector `yaml:"to"`
+	Loss      float64  `yaml:"loss"`
+	Burst     float64  `yaml:"burst"` // the mean length of a run of losses
+	Corrupt   float64  `yaml:"corrupt"`
+	Duplicate float64  `yaml:"duplicate"`
+	Reorder   float64  `yaml:"reorder"`
+}
+
+// Outage loses everything sent from Start until End, which count from the epoch.
+type Outage struct {
+	From  Selector      `yaml:"from"`
+	To    Selector      `yaml:"to"`
+	Start time.Duration `yaml:"start"`
+	End   time.Duration `yaml:"end"`
+}
+
+// Selector is a node's number, or Any.
+type Selector contact.Node
+
+// Any matches every node. It is written "*".
+const Any Selector = 0
+
+// Matches reports whether s selects a node.
+func (s Selector) Matches(node contact.Node) bool { return s == Any || s == Selector(node) }
+
+// UnmarshalText reads a node number or "*".
+func (s *Selector) UnmarshalText(text []byte) error {
+	if string(text) == "*" {
+		*s = Any
+		return nil
+	}
+	n, err := strconv.ParseUint(string(text), 10, 32)
+	if err != nil || n == 0 {
+		return fmt.Errorf(`%q is neither a node number nor "*"`, text)
+	}
+	*s = Selector(n)
+	return nil
+}
+
+// Validate checks a row as it is read.
+func (w *LinkWeather) Validate() error {
+	for _, fraction := range []float64{w.Loss, w.Corrupt, w.Duplicate, w.Reorder} {
+		if !(fraction >= 0 && fraction <= 1) {
+			return errors.New("loss, corrupt, duplicate and reorder are fractions, from 0 to 1")
+		}
+	}
+	if w.Burst != 0 && !(w.Burst >= 1) {
+		return errors.New("burst is the mean length of a run of losses, so it is at least 1")
+	}
+	return nil
+}
+
+// Validate checks a row as it is read.
+func (o *Outage) Validate() error {
+	if o.End <= o.Start {
+		return errors.New("an outage must start before it ends")
+	}
+	return nil
+}
