@@ -1,0 +1,170 @@
+package play
+
+import (
+	"sync"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+)
+
+// Victim is a process and its computer. Calls for one victim never overlap.
+// On a machine, Kill, SetPaused and the disk faults hit its apps too.
+type Victim interface {
+	// Kill ends the process, even a paused one. Silently means as a power cut
+	// would, if the lab can tell the two apart.
+	Kill(silently bool)
+	Start()
+	// SetPaused is called only while the process is running.
+	SetPaused(paused bool)
+	// These three last across restarts.
+	SetPartitioned(partitioned bool)
+	SetFull(full bool)
+	SetSkew(by time.Duration)
+
+	// CopyDisk copies the data as it is now. The caller either puts the copy
+	// back, while the process is down, or discards it.
+	CopyDisk() (putBack, discard func())
+	// Wipe is called only while the process is down.
+	Wipe()
+	// Corrupt damages some stored bytes.
+	Corrupt()
+}
+
+// Faults plays a scenario's faults. They may overlap on one process, which then
+// recovers when the last of a kind ends.
+type Faults struct {
+	Clock Clock
+	// Find returns a process. It is never asked for scenario.Leader.
+	Find func(target scenario.Target) Victim
+	// Leader returns the index of the replica that leads the target's group, or
+	// any index if none does.
+	Leader func(target scenario.Target) int
+	// Shortest is the least that a fault lasts.
+	Shortest time.Duration
+	// Age is how old a stale disk is.
+	Age func(fault scenario.Fault) time.Duration
+
+	mu      sync.Mutex
+	victims map[scenario.Target]*afflicted
+	open    int
+}
+
+// afflicted counts the faults that hold on a process.
+type afflicted struct {
+	sync.Mutex
+	Victim
+	down, paused, partitioned, full int
+	skew                            time.Duration
+}
+
+type diskCopy struct{ putBack, discard func() }
+
+// Play schedules the faults.
+func (p *Faults) Play(faults []scenario.Fault) {
+	p.count(len(faults))
+	for _, f := range faults {
+		if f.Kind != scenario.StaleDisk {
+			p.Clock.At(f.At, func() { p.begin(f, nil) })
+			continue
+		}
+		p.Clock.At(f.At-p.Age(f), func() {
+			copies := map[scenario.Target]diskCopy{}
+			for _, target := range f.Target.Candidates() {
+				p.with(target, func(v *afflicted) {
+					putBack, discard := v.CopyDisk()
+					copies[target] = diskCopy{putBack, discard}
+				})
+			}
+			p.Clock.At(f.At, func() { p.begin(f, copies) })
+		})
+	}
+}
+
+// Done reports whether every fault has ended.
+func (p *Faults) Done() bool { return p.count(0) == 0 }
+
+func (p *Faults) count(more int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.open += more
+	return p.open
+}
+
+func (p *Faults) with(target scenario.Target, act func(*afflicted)) {
+	p.mu.Lock()
+	if p.victims == nil {
+		p.victims = map[scenario.Target]*afflicted{}
+	}
+	if p.victims[target] == nil {
+		p.victims[target] = &afflicted{Victim: p.Find(target)}
+	}
+	v := p.victims[target]
+	p.mu.Unlock()
+
+	v.Lock()
+	defer v.Unlock()
+	act(v)
+}
+
+func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
+	target := f.Target
+	if target.Index == scenario.Leader {
+		target.Index = p.Leader(target)
+	}
+	for other, unused := range copies {
+		if other != target {
+			unused.discard()
+		}
+	}
+	p.with(target, func(v *afflicted) {
+		v.change(f, +1)
+		switch f.Kind {
+		case scenario.Wipe:
+			v.Wipe()
+		case scenario.StaleDisk:
+			copies[target].putBack()
+		case scenario.CorruptDisk:
+			v.Corrupt()
+		}
+	})
+	p.Clock.At(max(f.At+f.For, p.Clock.Now()+p.Shortest), func() {
+		p.with(target, func(v *afflicted) { v.change(f, -1) })
+		p.count(-1)
+	})
+}
+
+// change begins (+1) or ends (-1) a fault's lasting effect.
+func (v *afflicted) change(f scenario.Fault, step int) {
+	crosses := func(count *int) bool {
+		*count += step
+		return *count == max(step, 0)
+	}
+	begins := step > 0
+	switch f.Kind {
+	case scenario.Kill, scenario.PowerOff, scenario.Wipe, scenario.StaleDisk:
+		switch {
+		case !crosses(&v.down):
+		case begins:
+			v.Kill(f.Kind == scenario.PowerOff)
+		default:
+			if v.Start(); v.paused > 0 {
+				v.SetPaused(true)
+			}
+		}
+	case scenario.Pause:
+		if crosses(&v.paused) && v.down == 0 {
+			v.SetPaused(begins)
+		}
+	case scenario.Partition:
+		if crosses(&v.partitioned) {
+			v.SetPartitioned(begins)
+		}
+	case scenario.FillDisk:
+		if crosses(&v.full) {
+			v.SetFull(begins)
+		}
+	case scenario.SkewClock:
+		v.skew += time.Duration(step) * f.By
+		v.SetSkew(v.skew)
+	}
+}

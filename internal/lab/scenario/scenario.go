@@ -1,0 +1,148 @@
+// Package scenario reads the six files that describe a lab run: the fleet, its
+// contact plan, the weather, the apps, what operators do, and what goes wrong.
+package scenario
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/emulator"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/units"
+	"lodestar/internal/yamlfile"
+)
+
+// Epoch is the fleet time at which every scenario starts.
+var Epoch = world.Epoch
+
+// Scenario is one lab run's input. Its times are offsets from Epoch.
+type Scenario struct {
+	Header
+	Fleet   spec.Fleet
+	Plan    *contact.Plan
+	Weather emulator.Weather
+	Ops     []Op    // in order of time
+	Faults  []Fault // in order of time
+}
+
+// Header is scenario.yaml.
+type Header struct {
+	Name string `yaml:"name"`
+	Seed uint64 `yaml:"seed"`
+	// Duration is how long operators act, and Drain the further time for delivery.
+	Duration time.Duration `yaml:"duration"`
+	Drain    time.Duration `yaml:"drain"`
+	Apps     []App         `yaml:"apps"`
+}
+
+// End is when the run stops at the latest.
+func (h *Header) End() time.Duration { return h.Duration + h.Drain }
+
+// App returns the app of that name, or nil.
+func (h *Header) App(name string) *App {
+	for i := range h.Apps {
+		if h.Apps[i].Name == name {
+			return &h.Apps[i]
+		}
+	}
+	return nil
+}
+
+// AppKind sets the layout of an app's files.
+type AppKind string
+
+// The kinds of app.
+const (
+	Binary AppKind = "binary" // mostly compiled code
+	Tree   AppKind = "tree"   // many small files
+	Model  AppKind = "model"  // weights or data
+	Image  AppKind = "image"  // a large shared base and a small binary
+)
+
+// App is one app. All its versions have the same size.
+type App struct {
+	Name     string     `yaml:"name"`
+	Size     units.Size `yaml:"size"`
+	Kind     AppKind    `yaml:"kind"`
+	Replicas int        `yaml:"replicas"`
+	// Preinstalled lists the clusters that run version 0 at the start.
+	Preinstalled []string `yaml:"preinstalled"`
+}
+
+// OpKind is what an operator does.
+type OpKind string
+
+// The kinds of op.
+const (
+	Deploy   OpKind = "deploy"
+	Rollback OpKind = "rollback"
+	Remove   OpKind = "remove"
+)
+
+// Op is one line of ops.jsonl.
+type Op struct {
+	// Line counts ops from 1.
+	Line     int              `yaml:"-"`
+	At       time.Duration    `yaml:"at"`
+	Operator string           `yaml:"operator"`
+	Kind     OpKind           `yaml:"op"`
+	App      string           `yaml:"app"`
+	Clusters []string         `yaml:"clusters"`
+	Priority message.Priority `yaml:"priority"`
+
+	// The rest is for deploys. An app's versions run 1, 2, 3 and so on.
+	Version int `yaml:"version"`
+	// Change is the fraction of the bytes that is new since the version before.
+	Change   float64 `yaml:"change"`
+	Broken   bool    `yaml:"broken"` // it fails its health check
+	Required bool    `yaml:"required"`
+}
+
+// Validate checks what an op can get wrong by itself.
+func (op *Op) Validate() error {
+	switch {
+	case op.Kind != Deploy && op.Kind != Rollback && op.Kind != Remove:
+		return yamlfile.Field("op", "%q is not deploy, rollback or remove", op.Kind)
+	case len(op.Clusters) == 0:
+		return yamlfile.Field("clusters", "at least one is needed")
+	case len(slices.Compact(slices.Sorted(slices.Values(op.Clusters)))) < len(op.Clusters):
+		return yamlfile.Field("clusters", "one is listed twice")
+	case !(op.Change >= 0 && op.Change <= 1):
+		return yamlfile.Field("change", "%v is not a fraction from 0 to 1", op.Change)
+	case op.Broken && op.Required:
+		return yamlfile.Field("broken", "a deploy cannot be both broken and required")
+	case op.Kind != Deploy && (op.Version != 0 || op.Change != 0 || op.Broken || op.Required):
+		return yamlfile.Field("op", "only a deploy has version, change, broken or required")
+	}
+	return nil
+}
+
+// Cluster returns the cluster of that name, or nil.
+func (s *Scenario) Cluster(name string) *spec.Cluster {
+	for i := range s.Fleet.Clusters {
+		if s.Fleet.Clusters[i].Name == name {
+			return &s.Fleet.Clusters[i]
+		}
+	}
+	return nil
+}
+
+// OverQuota reports whether the ground must refuse an op.
+func (s *Scenario) OverQuota(op *Op) bool {
+	size := s.App(op.App).Size
+	return op.Kind == Deploy && slices.ContainsFunc(op.Clusters, func(name string) bool { return size > s.Cluster(name).Quota })
+}
+
+// Deploys lists each app's deploys, so that element i makes version i+1.
+func (s *Scenario) Deploys() map[string][]*Op {
+	deploys := map[string][]*Op{}
+	for i := range s.Ops {
+		if op := &s.Ops[i]; op.Kind == Deploy {
+			deploys[op.App] = append(deploys[op.App], op)
+		}
+	}
+	return deploys
+}

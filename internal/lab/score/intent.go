@@ -1,0 +1,98 @@
+package score
+
+import (
+	"slices"
+
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+)
+
+// nothing is the version of a removal.
+const nothing = -1
+
+// intent is a saved op as one cluster sees it.
+type intent struct {
+	op         *scenario.Op
+	generation uint64
+	version    int
+	outcome    string // the state that it should settle in
+
+	floor    float64
+	began    float64 // its first hook or start
+	possible float64 // the earliest that its outcome can have been true
+	settled  float64 // when its outcome was witnessed
+	done     float64 // when it, or a permitted newer one, settled
+	shown    float64 // when the ground showed that
+}
+
+// checkAnswers checks what the operators were told, and makes the intents.
+func (c *checker) checkAnswers(events []record.Event) {
+	const refused = 0 // generations start at 1
+	answers := map[int][]uint64{}
+	for _, e := range events {
+		if e.Kind != record.Saved && e.Kind != record.Refused || e.Line < 1 || e.Line > len(c.scenario.Ops) {
+			continue
+		}
+		if !slices.Contains(answers[e.Line], e.Generation) {
+			answers[e.Line] = append(answers[e.Line], e.Generation)
+		}
+		if e.Kind == record.Saved {
+			c.Saves = append(c.Saves, e.T-c.scenario.Ops[e.Line-1].At.Seconds())
+		}
+	}
+	newest := map[string]uint64{}
+	for i := range c.scenario.Ops {
+		op := &c.scenario.Ops[i]
+		if len(answers[op.Line]) != 1 {
+			c.broke(Saved, "op %d got %d different answers, not one", op.Line, len(answers[op.Line]))
+			continue
+		}
+		generation, tooBig := answers[op.Line][0], c.scenario.OverQuota(op)
+		switch {
+		case tooBig && generation != refused:
+			c.broke(NeverDropped, "op %d was saved although it is over the quota", op.Line)
+		case !tooBig && generation == refused:
+			c.broke(NeverDropped, "op %d was refused although it is within the quota", op.Line)
+		case !tooBig:
+			if generation <= newest[op.App] {
+				c.broke(Saved, "op %d got generation %d, not above %d", op.Line, generation, newest[op.App])
+			}
+			newest[op.App] = generation
+			c.addIntents(op, generation)
+		}
+	}
+}
+
+func (c *checker) addIntents(op *scenario.Op, generation uint64) {
+	if _, ok := c.firstSaved[op.App]; !ok {
+		c.firstSaved[op.App] = generation
+	}
+	reach := c.network.reach(c.network.ground, op.At.Seconds())
+	for _, cluster := range op.Clusters {
+		h := c.history(placement{cluster, op.App})
+		in := &intent{
+			op: op, generation: generation, version: op.Version, outcome: record.Running,
+			floor: c.network.arrival(reach, h.site.node),
+			began: never, possible: never, settled: never, done: never, shown: never,
+		}
+		switch {
+		case op.Kind == scenario.Remove:
+			in.version, in.outcome = nothing, record.Removed
+		case op.Kind == scenario.Rollback:
+			in.version = h.versionBeforeLatest()
+		case op.Broken:
+			in.outcome = record.Failed
+		}
+		h.intents = append(h.intents, in)
+	}
+}
+
+func (h *history) versionBeforeLatest() int {
+	switch n := len(h.intents); {
+	case n > 1:
+		return h.intents[n-2].version
+	case n == 1 && h.preinstalled:
+		return 0
+	}
+	return nothing
+}

@@ -1,0 +1,257 @@
+package score
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/lab/record"
+)
+
+// replayer follows the processes of one app on one cluster.
+type replayer struct {
+	*history
+	replicas int
+
+	live    map[string]int // process -> version
+	running map[int]int    // version -> processes
+	// good maps each healthy version to when another took over from it.
+	good map[int]float64
+	// complete are the good versions that run on all their replicas.
+	complete  map[int]bool
+	installed bool
+	// progress is when the app last had its replicas, or gained a good one.
+	progress float64
+
+	current   uint64 // the newest generation begun
+	fence     uint64 // the newest generation settled
+	onMachine map[int]uint64
+	hooked    map[uint64]bool
+	// tried lists the machines that started each generation's own version.
+	tried map[uint64]map[int]bool
+}
+
+// replay checks hooks, starts and stops. It sets each intent's began, possible
+// and settled.
+func (h *history) replay(end float64) {
+	r := &replayer{
+		history: h, replicas: h.spec.Replicas, installed: h.preinstalled,
+		live: map[string]int{}, running: map[int]int{}, good: map[int]float64{}, complete: map[int]bool{},
+		onMachine: map[int]uint64{}, hooked: map[uint64]bool{}, tried: map[uint64]map[int]bool{},
+	}
+	if h.preinstalled {
+		r.good[0] = never
+		if len(h.acts) == 0 || h.acts[0].T > rounding {
+			h.broke(Available, 0, "the preinstalled release is not running")
+		}
+	}
+	for i, e := range h.acts {
+		next := end
+		if i+1 < len(h.acts) {
+			next = h.acts[i+1].T
+		}
+		r.apply(e)
+		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
+		r.noteTakeover(e.T, need)
+		removal := r.noteOutcomes(e.T, next, need)
+		if e.T >= removal {
+			r.installed = r.installed && len(r.live) > 0
+		} else if r.installed {
+			r.checkAvailable(e, min(next, removal))
+		}
+	}
+	r.checkEnd(end)
+}
+
+func (r *replayer) apply(e record.Event) {
+	switch e.Kind {
+	case record.Hook:
+		r.checkOrder(e)
+		if r.hooked[e.Generation] {
+			r.broke(Ordered, e.T, "the hook of generation %d ran twice", e.Generation)
+		}
+		r.hooked[e.Generation] = true
+	case record.Start:
+		r.checkOrder(e)
+		r.start(e)
+	default:
+		if version, ok := r.live[e.ID]; ok {
+			delete(r.live, e.ID)
+			r.running[version]--
+		}
+	}
+}
+
+func (r *replayer) checkOrder(e record.Event) {
+	own := r.intent(e.Generation)
+	opens := own != nil && own.began == never
+	// Until a rollout settles, a lost replica may still be replaced by an old one.
+	if e.Generation < r.fence || e.Generation < r.current && (opens || e.Kind == record.Hook) {
+		r.broke(Ordered, e.T, "generation %d applied after %d", e.Generation, r.current)
+	}
+	if own != nil && e.T < own.floor-rounding {
+		r.broke(Possible, e.T, "generation %d acted before any link could have brought it", e.Generation)
+	}
+	for _, in := range r.intents {
+		if in.op.Required && r.current <= in.generation && in.generation < e.Generation && in.settled == never {
+			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
+		}
+		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) {
+			in.possible, in.settled = never, never // what looked like its outcome came too soon
+		}
+	}
+	if opens {
+		own.began = e.T
+		for version := range r.good {
+			// The release that only just took over may not have proved itself.
+			if own.op.Broken && r.stillGood(version, e.T) {
+				r.good[version] = never
+			}
+		}
+	}
+	r.current = max(r.current, e.Generation)
+}
+
+func (r *replayer) stillGood(version int, t float64) bool {
+	replaced, ok := r.good[version]
+	return ok && replaced > t-r.site.patience
+}
+
+// healthy counts the processes of good versions.
+func (r *replayer) healthy(t float64) (count int) {
+	for version := range r.good {
+		if r.stillGood(version, t) {
+			count += r.running[version]
+		}
+	}
+	return count
+}
+
+func (r *replayer) start(e record.Event) {
+	if !e.Intact {
+		r.broke(Whole, e.T, "started with missing or damaged files")
+	}
+	switch own := r.intent(e.Generation); {
+	case own != nil && own.version == e.Version:
+		r.try(own, e)
+	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && own.settled < e.T:
+		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
+	}
+	if before := r.onMachine[e.Machine]; e.Generation < before {
+		r.broke(Ordered, e.T, "machine %d started generation %d after %d", e.Machine, e.Generation, before)
+	}
+	r.onMachine[e.Machine] = max(e.Generation, r.onMachine[e.Machine])
+	r.live[e.ID] = e.Version
+	r.running[e.Version]++
+	if _, ok := r.good[e.Version]; ok {
+		r.progress = e.T
+	}
+}
+
+// try notes a start of an intent's own version.
+func (r *replayer) try(in *intent, e record.Event) {
+	if r.tried[in.generation] == nil {
+		r.tried[in.generation] = map[int]bool{}
+	}
+	machines := r.tried[in.generation]
+	if in.op.Broken {
+		in.possible = min(in.possible, e.T)
+	} else {
+		r.good[e.Version] = never
+		if in.settled < e.T && e.T < in.settled+r.site.notice && len(machines) < r.replicas {
+			in.settled = never // the machines taken for down were only next in line
+		}
+	}
+	machines[e.Machine] = true
+}
+
+// noteTakeover ends the other versions' time once one has all its replicas.
+func (r *replayer) noteTakeover(t float64, need int) {
+	for _, version := range slices.Sorted(maps.Keys(r.good)) {
+		was := r.complete[version]
+		r.complete[version] = r.running[version] >= need
+		if was || !r.complete[version] {
+			continue
+		}
+		for other, replaced := range r.good {
+			r.good[other] = min(replaced, t)
+		}
+		r.good[version], r.installed = never, true
+	}
+}
+
+// noteOutcomes notes which intents' outcomes hold from t until next. It returns
+// when a removal may first have begun.
+func (r *replayer) noteOutcomes(t, next float64, need int) (removal float64) {
+	removal = never
+	for _, in := range r.intents {
+		earliest := in.floor - rounding
+		if in.generation < r.current || earliest > next {
+			continue
+		}
+		var could, seen bool
+		switch machines := len(r.tried[in.generation]); {
+		case in.version == nothing:
+			removal = min(removal, earliest)
+			could, seen = len(r.live) <= r.site.down(t, next), len(r.live) == 0 && t >= earliest
+		case in.op.Broken:
+			seen = machines > 0 && r.running[in.version] == 0 && (r.healthy(t) >= need || !r.installed)
+		default:
+			// A replica that a fault has just taken away still counts.
+			could = r.complete[in.version] || min(machines, r.running[in.version]+r.site.down(t, t)) >= need
+			seen = could && in.generation == r.current
+		}
+		if could {
+			in.possible = min(in.possible, max(t, in.floor))
+		}
+		if seen {
+			in.settled = min(in.settled, t)
+		}
+		if seen && in.generation == r.current {
+			r.fence = r.current
+		}
+	}
+	return removal
+}
+
+func (r *replayer) checkAvailable(e record.Event, next float64) {
+	site := r.site
+	if missing := r.replicas - r.healthy(e.T); e.Kind == record.Stop && missing > max(1, r.replicas/2)+site.down(e.T, e.T) && !site.wasHeadless(e.T, e.T) {
+		r.broke(Available, e.T, "only %d of %d replicas were left running a good release", r.healthy(e.T), r.replicas)
+	}
+	wrong := max(r.replicas-r.healthy(next), len(r.live)-r.replicas)
+	switch since := next - site.patience; {
+	case wrong <= 0:
+		r.progress = next
+	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next):
+		r.broke(Available, next, "has been left running versions %v, not %d of a good one", r.versions(), r.replicas)
+	}
+}
+
+func (r *replayer) versions() []int { return slices.Sorted(maps.Values(r.live)) }
+
+func (r *replayer) checkEnd(end float64) {
+	var unhooked []uint64
+	for _, generation := range slices.Sorted(maps.Keys(r.tried)) {
+		if !r.hooked[generation] {
+			unhooked = append(unhooked, generation)
+		}
+	}
+	if len(unhooked) > r.site.faults {
+		r.broke(Ordered, end, "generations %v ran without their hooks, more than faults can explain", unhooked)
+	}
+	if len(r.intents) == 0 {
+		return
+	}
+	var wanted, right int
+	switch last := r.intents[len(r.intents)-1]; {
+	case last.outcome == record.Running:
+		wanted, right = r.replicas, r.running[last.version]
+	case last.op.Broken && r.installed:
+		return
+	case last.op.Broken:
+		right = r.healthy(end)
+	}
+	if max(wanted, len(r.live))-right > r.site.down(end, end) {
+		r.broke(NeverDropped, end, "ends running versions %v, not %d of the intended one", r.versions(), wanted)
+	}
+}

@@ -1,0 +1,119 @@
+package score
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"lodestar/internal/message"
+)
+
+// listed is how many findings a report prints.
+const listed = 40
+
+// Summary describes some durations, in seconds. Percentiles are by nearest rank.
+type Summary struct {
+	Count               int
+	P50, P99, Mean, Max float64
+}
+
+// Summarize describes values.
+func Summarize(values []float64) Summary {
+	if len(values) == 0 {
+		return Summary{}
+	}
+	sorted := slices.Sorted(slices.Values(values))
+	rank := func(p float64) float64 { return sorted[int(math.Ceil(p*float64(len(sorted))))-1] }
+	var sum float64
+	for _, v := range sorted {
+		sum += v
+	}
+	return Summary{Count: len(sorted), P50: rank(.5), P99: rank(.99), Mean: sum / float64(len(sorted)), Max: rank(1)}
+}
+
+// Lateness describes the pairs of some priorities, or of all if none is given.
+func (r *Result) Lateness(priorities ...message.Priority) Summary {
+	var values []float64
+	for _, p := range r.Pairs {
+		if len(priorities) == 0 || slices.Contains(priorities, p.Op.Priority) {
+			values = append(values, p.Lateness())
+		}
+	}
+	return Summarize(values)
+}
+
+// StatusLateness describes how late the ground showed the pairs.
+func (r *Result) StatusLateness() Summary {
+	values := make([]float64, len(r.Pairs))
+	for i, p := range r.Pairs {
+		values[i] = p.StatusLateness
+	}
+	return Summarize(values)
+}
+
+// Err is nil if every promise held.
+func (r *Result) Err() error {
+	if len(r.Broken) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d broken promises; the first is %v", len(r.Broken), r.Broken[0])
+}
+
+// Report is the text that the lab prints.
+func (r *Result) Report() string {
+	var lines []string
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	row := func(name string, s Summary) {
+		if s.Count > 0 {
+			say("%-9s%7d%9s%9s%9s%9s", name, s.Count, minutes(s.P50), minutes(s.P99), minutes(s.Mean), minutes(s.Max))
+		}
+	}
+	for _, finding := range r.Broken[:min(listed, len(r.Broken))] {
+		say("BROKEN %v", finding)
+	}
+	say("%s (%s, speed %g, %.1f h): minutes past the floor", r.Scenario, r.Run.Mode, r.Run.Speed, r.Run.Seconds/3600)
+	say("%-9s%7s%9s%9s%9s%9s", "", "pairs", "p50", "p99", "mean", "max")
+	for priority := message.Urgent; priority <= message.Bulk; priority++ {
+		row(priority.String(), r.Lateness(priority))
+	}
+	row("all", r.Lateness())
+	row("status", r.StatusLateness())
+	row("save", Summarize(r.Saves))
+	say("links carried %.3f GB; clusters sent %.0f bytes per machine per day", float64(r.LinkBytes)/1e9, r.ReturnBytes)
+	if undelivered := r.undelivered(); undelivered > 0 {
+		say("%d of %d pairs were never delivered", undelivered, len(r.Pairs))
+	}
+	say("%d broken promises%s", len(r.Broken), r.tally())
+	return strings.Join(lines, "\n") + "\n"
+}
+
+func (r *Result) undelivered() (count int) {
+	for _, p := range r.Pairs {
+		if p.Done == never {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Result) tally() string {
+	counts := map[Promise]int{}
+	for _, finding := range r.Broken {
+		counts[finding.Promise]++
+	}
+	var text string
+	for _, promise := range []Promise{Saved, Ordered, Whole, Honest, NeverDropped, Available, Possible} {
+		if counts[promise] > 0 {
+			text += fmt.Sprintf("; %s %d", promise, counts[promise])
+		}
+	}
+	return text
+}
+
+func minutes(seconds float64) string {
+	if seconds == never {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f", seconds/60)
+}

@@ -1,0 +1,99 @@
+package score
+
+import (
+	"slices"
+	"sort"
+
+	"lodestar/internal/lab/record"
+)
+
+// checkReadings checks what the ground showed against what happened, and sets
+// each intent's shown.
+func (h *history) checkReadings() {
+	highest := []uint64{0} // among the first i readings
+	for i, e := range h.readings {
+		answeredBefore := sort.Search(i, func(j int) bool { return h.readings[j].T >= e.Asked })
+		if e.Generation < highest[answeredBefore] {
+			h.broke(Honest, e.T, "the generation shown went back to %d", e.Generation)
+		}
+		highest = append(highest, max(highest[i], e.Generation))
+		switch {
+		case e.State == "":
+		case e.Observed == nil:
+			h.broke(Honest, e.T, "status has no observation time")
+		default:
+			h.checkTruth(e)
+			h.noteShown(e)
+		}
+	}
+}
+
+func (h *history) checkTruth(e record.Event) {
+	since, site := h.trueSince(e), h.site
+	sent := max(since, *e.Observed-site.skew) - site.notice
+	switch {
+	case *e.Observed+site.skew+site.notice < since:
+		h.broke(Honest, e.T, "generation %d shown as %s, which was not so when it was observed", e.Generation, e.State)
+	case sent > 0 && e.T < site.earliestReturn(sent)-rounding:
+		h.broke(Honest, e.T, "generation %d shown before any link could have brought that report", e.Generation)
+	}
+}
+
+// trueSince is the earliest time at which a reading can have been true.
+func (h *history) trueSince(e record.Event) float64 {
+	own := h.intent(e.Generation)
+	switch {
+	case own == nil:
+		return -never
+	case e.State == own.outcome:
+		return own.possible
+	case e.State != record.RollingOut:
+		return never
+	}
+	firstSign := never
+	for _, in := range h.intents {
+		if in.generation >= e.Generation {
+			firstSign = min(firstSign, in.began, in.possible)
+		}
+	}
+	return max(own.floor, firstSign-h.site.patience)
+}
+
+func (h *history) noteShown(e record.Event) {
+	for _, in := range h.intents {
+		if e.State == record.RollingOut && in.generation < e.Generation && in.possible != never ||
+			e.State != record.RollingOut && in.generation <= e.Generation {
+			in.shown = min(in.shown, e.T)
+		}
+	}
+}
+
+// checkDelivered sets each intent's done.
+func (h *history) checkDelivered(end float64) {
+	newer := never
+	for _, in := range slices.Backward(h.intents) {
+		in.done = in.settled
+		if in.possible != never && !in.op.Broken {
+			// With no hook and nothing to restart, only the ground witnesses it.
+			in.done = min(in.done, h.firstShownSettled(in.generation))
+		}
+		newer = min(newer, in.done)
+		if !in.op.Required {
+			in.done = newer
+		}
+		if in.done == never {
+			h.broke(NeverDropped, end, "generation %d (op %d) was never delivered", in.generation, in.op.Line)
+		} else if in.shown == never {
+			h.broke(NeverDropped, end, "generation %d (op %d) was never shown on the ground", in.generation, in.op.Line)
+		}
+	}
+}
+
+func (h *history) firstShownSettled(generation uint64) float64 {
+	for _, e := range h.readings {
+		if e.Generation == generation && e.Observed != nil && e.State != record.RollingOut {
+			return e.T
+		}
+	}
+	return never
+}
