@@ -94,3 +94,12 @@ func prepare(command *cobra.Command, began *bool) {
 		prepare(child, began)
 	}
 }
+
+// requireFlags marks flags that cmd has defined as required.
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/goccy/go-yaml"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/digest"
 	"lodestar/internal/dtn/contact"
@@ -128,15 +130,19 @@ func (in *Installation) Write(nodes []Node) error {
 		}
 		sites[site.Name] = site
 	}
+	// Each file is synced, which is far quicker many at a time.
+	var writers errgroup.Group
+	writers.SetLimit(32)
 	for _, node := range nodes {
 		_, known := earlier.Charter.Member(sites[node.Site].Node)
-		if err := in.writeNode(node, sites[node.Site], !known); err != nil {
-			return err
-		}
+		writers.Go(func() error { return in.writeNode(node, sites[node.Site], !known) })
+	}
+	if err := writers.Wait(); err != nil {
+		return err
 	}
 	return errors.Join(
 		writeFile(filepath.Join(in.Dir, CAFile), in.Authority.Issuer(in.Fleet.Ground).PEM(), 0o644),
-		writeFile(filepath.Join(in.Dir, EnvFile), []byte(in.env()), 0o600),
+		in.WriteEnv(in.Dir),
 		rosterFile.write(in.Dir, Roster{Charter: in.Charter, Fleet: in.Fleet}),
 	)
 }
@@ -188,11 +194,30 @@ func (in *Installation) URLs() []string {
 	return urls
 }
 
-func (in *Installation) env() string {
-	quote := func(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
-	return fmt.Sprintf("export LODESTAR_ADDR=%s\nexport LODESTAR_TOKEN=%s\nexport LODESTAR_CACERT=%s\n",
-		quote(strings.Join(in.URLs(), ",")), quote(in.Authority.AdminToken()), quote(filepath.Join(in.Dir, CAFile)))
+// Env is the environment with which the command line acts as the first operator.
+func (in *Installation) Env() []string {
+	return []string{
+		"LODESTAR_ADDR=" + strings.Join(in.URLs(), ","),
+		"LODESTAR_TOKEN=" + in.Authority.AdminToken(),
+		"LODESTAR_CACERT=" + filepath.Join(in.Dir, CAFile),
+	}
 }
+
+// WriteEnv writes Env into dir, for a shell to source.
+func (in *Installation) WriteEnv(dir string) error {
+	var script []byte
+	for _, variable := range in.Env() {
+		name, value, _ := strings.Cut(variable, "=")
+		if !plainWord.MatchString(value) {
+			value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		}
+		script = fmt.Appendf(script, "export %s=%s\n", name, value)
+	}
+	return writeFile(filepath.Join(dir, EnvFile), script, 0o600)
+}
+
+// plainWord matches what a shell needs no quotes around.
+var plainWord = regexp.MustCompile(`^[\w,./:-]*$`)
 
 // writeFile replaces a file whole or not at all.
 func writeFile(path string, data []byte, mode os.FileMode) error {

@@ -71,6 +71,14 @@ type Clock struct {
 // IsZero reports whether c is the wall clock.
 func (c Clock) IsZero() bool { return c == Clock{} }
 
+// Now is fleet time.
+func (c Clock) Now() time.Time {
+	if c.IsZero() {
+		return time.Now()
+	}
+	return c.Epoch.Add(time.Duration(float64(time.Since(c.Start)) * c.Speed))
+}
+
 // A node's ports count from its address. The first is used twice: by the
 // site's sessions over TCP, and by links over UDP.
 const (

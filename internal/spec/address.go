@@ -52,3 +52,16 @@ func (a Address) IsZero() bool { return a == Address{} }
 
 // Plus is a later port on the same host.
 func (a Address) Plus(ports int) Address { return Address{Host: a.Host, Port: a.Port + ports} }
+
+// Resolve looks up the hosts of some addresses.
+func Resolve(addresses []Address) ([]netip.AddrPort, error) {
+	resolved := make([]netip.AddrPort, len(addresses))
+	for i, address := range addresses {
+		found, err := net.ResolveUDPAddr("udp", address.String())
+		if err != nil {
+			return nil, err
+		}
+		resolved[i] = netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port())
+	}
+	return resolved, nil
+}

@@ -29,7 +29,7 @@ type Fleet struct {
 	// Contacts is the path of the first contact plan, relative to this file.
 	Contacts string `yaml:"contacts" json:"-" cbor:"-"`
 	// Epoch is what that plan's relative times count from.
-	Epoch time.Time `yaml:"epoch" json:"-" cbor:"-"`
+	Epoch time.Time `yaml:"epoch" json:"-" cbor:"4,keyasint,omitzero"`
 }
 
 // Site is what the ground, a relay and a cluster have in common.

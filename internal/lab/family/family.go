@@ -52,21 +52,30 @@ func Found() (*Family, error) {
 	return f, nil
 }
 
+// Command is a process to start.
+type Command struct {
+	Argv, Env []string
+	Dir       string
+	// Input may be nil. Output takes standard error too.
+	Input, Output *os.File
+}
+
 // Start starts a process in a group of its own, so that a terminal's interrupt
 // reaches only the lab. The kernel kills it if the lab dies.
-func (f *Family) Start(argv, env []string, stdin, output *os.File) (*Child, error) {
+func (f *Family) Start(command Command) (*Child, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.mu.ended {
 		return nil, errors.New("the lab is stopping")
 	}
-	pid, err := syscall.ForkExec(argv[0], argv, &syscall.ProcAttr{
-		Env:   env,
-		Files: []uintptr{stdin.Fd(), output.Fd(), output.Fd()},
+	pid, err := syscall.ForkExec(command.Argv[0], command.Argv, &syscall.ProcAttr{
+		Env:   command.Env,
+		Dir:   command.Dir,
+		Files: []uintptr{command.Input.Fd(), command.Output.Fd(), command.Output.Fd()},
 		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL},
 	})
 	if err != nil {
-		return nil, fmt.Errorf("starting %s: %w", argv[0], err)
+		return nil, fmt.Errorf("starting %s: %w", command.Argv[0], err)
 	}
 	child := &Child{PID: pid, Done: make(chan struct{})}
 	f.mu.children[pid] = child
