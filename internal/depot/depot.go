@@ -32,6 +32,10 @@ type Depot interface {
 	Watch(changed func())
 }
 
+// ErrAbsent is wrapped by a failure to get what no member within reach has.
+// Any other failure may pass, and is worth trying again.
+var ErrAbsent = errors.New("no member within reach has it")
+
 // Order asks for a patch.
 type Order struct {
 	Target digest.Sum
@@ -50,6 +54,12 @@ type Order struct {
 // Ground is a ground replica's depot.
 type Ground interface {
 	Depot
+	// Secure makes a release whole and durable here and on at least one other
+	// replica, and keeps it for long enough that an intent can name it.
+	Secure(release digest.Sum, done func(error))
+	// Measure gives the length of a release's distinct chunks and, for each
+	// base, of those that it lacks. An absent base lacks them all.
+	Measure(release digest.Sum, bases []digest.Sum, done func(size int64, added []int64, err error))
 	// Build makes a patch, applies it to check it, and stores it durably. It
 	// first fetches any release that it lacks.
 	Build(order Order, done func(message.Patch, error))

@@ -7,6 +7,7 @@ package release
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -207,4 +208,28 @@ func (m *Manifest) UniqueSize(bases ...*Manifest) (size int64) {
 		size += int64(chunk.Size)
 	}
 	return size
+}
+
+// SizeAt is the length of the chunks at some positions in Chunks.
+func (m *Manifest) SizeAt(positions []uint32) (size int64) {
+	for _, position := range positions {
+		size += int64(m.chunks[position].Size)
+	}
+	return size
+}
+
+// Batches divides positions in Chunks into runs of about size bytes and at most count chunks.
+func (m *Manifest) Batches(positions []uint32, size, count int) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		for rest := positions; len(rest) > 0; {
+			n := 0
+			for bytes := 0; n < min(len(rest), count) && bytes < size; n++ {
+				bytes += int(m.chunks[rest[n]].Size)
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }

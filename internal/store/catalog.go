@@ -132,6 +132,17 @@ func (s *Store) Check(id digest.Sum) (changed bool) {
 	return held.damage != nil && s.Commit(m) == nil
 }
 
+// Examine is Check after reading every chunk of the release.
+func (s *Store) Examine(id digest.Sum) (changed bool) {
+	if m, err := s.Manifest(id); err == nil {
+		buf := make([]byte, 0, release.MaxChunk)
+		for _, chunk := range m.Chunks() {
+			_, _ = s.Append(buf, chunk)
+		}
+	}
+	return s.Check(id)
+}
+
 // Audit checks every release.
 func (s *Store) Audit() (changed bool) {
 	for _, id := range s.Known() {

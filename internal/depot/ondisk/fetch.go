@@ -1,0 +1,165 @@
+package ondisk
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/depot"
+	"lodestar/internal/digest"
+	"lodestar/internal/lan"
+	"lodestar/internal/release"
+	"lodestar/internal/wire"
+)
+
+const (
+	fetchStreams = 4
+	batchBytes   = 8 << 20
+	batchChunks  = 4096
+)
+
+// Fetch implements depot.Depot.
+func (d *Depot) Fetch(id digest.Sum, done func(error)) {
+	letGo := d.store.Hold(id)
+	var err error
+	d.config.Loop.Go(func() { err = d.fetch(d.ctx, id) }, func() {
+		d.keepUntilRetain(id)
+		letGo()
+		done(err)
+	})
+}
+
+// fetch makes a release whole and durable here.
+func (d *Depot) fetch(ctx context.Context, id digest.Sum) error {
+	defer d.store.Hold(id)()
+	defer d.fetches.take(id)()
+	lease := d.store.Lease()
+	defer lease.Close()
+	m, _ := d.store.Manifest(id)
+	var err error
+	if m == nil || len(d.store.Missing(m)) > 0 {
+		m, err = d.gather(ctx, id, m)
+	} else if d.store.Has(id) {
+		return nil
+	}
+	if err == nil {
+		err = d.commit(m)
+	}
+	if err != nil && m != nil {
+		d.garbage.Store(true)
+	}
+	return err
+}
+
+func (d *Depot) commit(m *release.Manifest) error {
+	if err := d.store.Commit(m); err != nil {
+		return err
+	}
+	d.notify()
+	if len(d.store.Damaged()) > 0 {
+		d.audit.raise() // The new chunks may mend other releases.
+	}
+	return nil
+}
+
+// gather brings the manifest, if m is nil, and the chunks that are missing.
+func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) (*release.Manifest, error) {
+	var failure error
+	joined := false
+	for peer := range d.sources(ctx, id) {
+		if m == nil {
+			var err error
+			if m, err = d.pullManifest(ctx, peer, id); err != nil {
+				if !errors.Is(err, errNotFound) {
+					failure = err
+				}
+				continue
+			}
+		}
+		var peers []lan.Peer
+		if !joined {
+			peers, joined = d.joinSwarm(ctx, m), true
+		}
+		for _, peer := range append(peers, peer) {
+			if err := d.pullChunks(ctx, peer, m); errors.As(err, new(storeError)) {
+				return m, err
+			} else if err != nil {
+				failure = err
+			}
+			if len(d.store.Missing(m)) == 0 {
+				return m, nil
+			}
+		}
+	}
+	if failure == nil {
+		failure = depot.ErrAbsent
+	}
+	return m, fmt.Errorf("fetching release %s: %w", id.Short(), failure)
+}
+
+// storeError is a failure of this node's disk, which no other peer can help.
+type storeError struct{ error }
+
+func (e storeError) Unwrap() error { return e.error }
+
+func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) (*release.Manifest, error) {
+	data, err := d.call(ctx, stallTimeout, peer, http.MethodGet, "manifests/"+id.String(), release.MaxManifest)
+	if err != nil {
+		return nil, err
+	}
+	if digest.Of(data) != id {
+		return nil, fmt.Errorf("%s sent the wrong manifest", peer)
+	}
+	return release.Decode(data)
+}
+
+// pullChunks takes whichever of the missing chunks a peer has. Every member
+// asks in the manifest's order, so they can be passed on as they arrive.
+func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, m *release.Manifest) error {
+	streams, ctx := errgroup.WithContext(ctx)
+	streams.SetLimit(fetchStreams)
+	for batch := range m.Batches(d.store.Missing(m), batchBytes, batchChunks) {
+		streams.Go(func() error {
+			chunks := make([]release.Chunk, len(batch))
+			for i, position := range batch {
+				chunks[i] = m.Chunks()[position]
+			}
+			return d.pullBatch(ctx, peer, m.ID(), chunks)
+		})
+	}
+	return streams.Wait()
+}
+
+func (d *Depot) pullBatch(ctx context.Context, peer lan.Peer, id digest.Sum, chunks []release.Chunk) error {
+	response, err := d.request(ctx, stallTimeout, peer, http.MethodPost, "chunks/"+id.String(), wire.Encode(chunks))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	in, buf := bufio.NewReader(response.Body), make([]byte, release.MaxChunk)
+	for _, chunk := range chunks {
+		if present, err := in.ReadByte(); err != nil {
+			return err
+		} else if present == 0 {
+			continue
+		}
+		data := buf[:chunk.Size]
+		if _, err := io.ReadFull(in, data); err != nil {
+			return err
+		}
+		if release.ChunkOf(data) != chunk {
+			return fmt.Errorf("%s sent a wrong chunk", peer)
+		}
+		if err := d.store.Put(chunk, data); err != nil {
+			return storeError{err}
+		}
+	}
+	// Reaching the end lets the connection be used again.
+	_, _ = in.ReadByte()
+	return nil
+}
