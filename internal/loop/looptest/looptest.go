@@ -18,7 +18,7 @@ type Loop struct {
 
 // New returns a silent loop at a speed.
 func New(t testing.TB, speed float64) Loop {
-	return Loop{realloop.New(realloop.Config{Epoch: time.Now(), Speed: speed, Log: slog.New(slog.DiscardHandler)}), t}
+	return Loop{realloop.New(realloop.Config{Speed: speed, Log: slog.New(slog.DiscardHandler)}), t}
 }
 
 // Idle runs the loop for a wall time.

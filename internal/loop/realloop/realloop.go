@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lodestar/internal/loop"
@@ -16,8 +15,8 @@ import (
 
 // Config sets fleet time. Its zero value is the system clock.
 type Config struct {
-	// Fleet time equals the system clock at Epoch, and runs Speed times faster.
-	Epoch time.Time
+	// Now tells fleet time, which runs Speed times faster than the wall clock.
+	Now   func() time.Time
 	Speed float64
 	Log   *slog.Logger
 }
@@ -27,7 +26,6 @@ type Config struct {
 type Loop struct {
 	config  Config
 	started time.Time
-	skew    atomic.Int64
 	rand    *rand.Rand
 	timers  timers
 	set     uint64 // timers ever set
@@ -43,6 +41,9 @@ var _ loop.Loop = (*Loop)(nil)
 
 // New returns a loop that is not yet running.
 func New(config Config) *Loop {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	if config.Speed == 0 {
 		config.Speed = 1
 	}
@@ -87,16 +88,7 @@ func (l *Loop) Run(ctx context.Context) {
 }
 
 // Now is fleet time. It may be called from any goroutine.
-func (l *Loop) Now() time.Time {
-	now := time.Now().Round(0)
-	if l.config.Speed != 1 {
-		now = l.config.Epoch.Add(loop.Wall(l, now.Sub(l.config.Epoch)))
-	}
-	return now.Add(time.Duration(l.skew.Load())).UTC()
-}
-
-// SetSkew sets how far ahead of the truth Now is, from any goroutine.
-func (l *Loop) SetSkew(by time.Duration) { l.skew.Store(int64(by)) }
+func (l *Loop) Now() time.Time { return l.config.Now().UTC() }
 
 // Elapsed is fleet time since New. It may be called from any goroutine.
 func (l *Loop) Elapsed() time.Duration { return loop.Wall(l, time.Since(l.started)) }
