@@ -1,0 +1,120 @@
+package api
+
+import (
+	"time"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// Action is what a submission does to an app.
+type Action string
+
+// The actions. Each makes a new generation.
+const (
+	Deploy   Action = "deploy"
+	Rollback Action = "rollback"
+	Remove   Action = "remove"
+)
+
+// Targets picks clusters by name, or by having all the given labels.
+type Targets struct {
+	Clusters []string          `json:"clusters,omitempty" cbor:"1,keyasint,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty" cbor:"2,keyasint,omitempty"`
+}
+
+// IsZero reports whether no target is given.
+func (t Targets) IsZero() bool { return len(t.Clusters) == 0 && len(t.Labels) == 0 }
+
+// Submission asks for a new generation of an app, on all its targets or none.
+type Submission struct {
+	Action  Action  `json:"action" enum:"deploy,rollback,remove" cbor:"1,keyasint"`
+	App     string  `json:"app" cbor:"2,keyasint"`
+	Targets Targets `json:"targets" cbor:"3,keyasint"`
+	// RequestID makes a retry return the first answer. The client draws one
+	// if it is empty.
+	RequestID string `json:"requestId,omitempty" cbor:"4,keyasint,omitempty"`
+	// IfGeneration refuses the submission unless the app's newest generation
+	// is this one. Zero stands for an app that has none.
+	IfGeneration *uint64 `json:"ifGeneration,omitempty" cbor:"5,keyasint,omitempty"`
+	// Priority defaults to urgent for a rollback, and otherwise to routine.
+	Priority *message.Priority `json:"priority,omitempty" cbor:"6,keyasint,omitempty"`
+	Message  string            `json:"message,omitempty" cbor:"7,keyasint,omitempty"`
+	// Abandon waives the required generations that have not begun.
+	Abandon bool `json:"abandon,omitempty" cbor:"8,keyasint,omitempty"`
+
+	// Release, Spec and Required are a deploy's. The release must be uploaded.
+	Release  digest.Sum `json:"release,omitzero" cbor:"9,keyasint,omitzero"`
+	Spec     spec.App   `json:"spec,omitzero" cbor:"10,keyasint,omitzero"`
+	Required bool       `json:"required,omitempty" cbor:"11,keyasint,omitempty"`
+
+	// To and LastGood are a rollback's. With neither, it returns to what was
+	// intended before the latest deploy.
+	To       uint64 `json:"to,omitempty" cbor:"12,keyasint,omitempty"`
+	LastGood bool   `json:"lastGood,omitempty" cbor:"13,keyasint,omitempty"`
+
+	// Purge makes a removal delete the app's data directory too.
+	Purge bool `json:"purge,omitempty" cbor:"14,keyasint,omitempty"`
+}
+
+// Trial asks what a submission would do, without saving it.
+type Trial struct {
+	Submission Submission `json:"submission"`
+	// Size and Missing stand in for a release that is not uploaded: the bytes
+	// of its chunks, and of those that the ground lacks.
+	Size    int64 `json:"size,omitempty"`
+	Missing int64 `json:"missing,omitempty"`
+}
+
+// Saved is the answer to a submission, or to a trial.
+type Saved struct {
+	App        string `json:"app"`
+	Generation uint64 `json:"generation"`
+	// Release is empty for a removal, or if it differs between the clusters.
+	Release  string   `json:"release"`
+	Clusters []Target `json:"clusters"`
+}
+
+// Target is what a submission means for one cluster.
+type Target struct {
+	Name string `json:"name"`
+	// ETA is when the generation should be running. It is null if it is, or
+	// if no contact is planned.
+	ETA     *time.Time `json:"eta"`
+	Release string     `json:"release"`
+	// Restores is the generation whose release and spec a rollback brings back.
+	Restores uint64 `json:"restores,omitempty"`
+	// Changes names what differs from the generation before.
+	Changes []string `json:"changes,omitempty"`
+	// QuotaLeft counts this generation as held.
+	QuotaLeft int64    `json:"quotaLeft"`
+	Forecast  Forecast `json:"forecast"`
+}
+
+// Forecast is how a generation should reach a cluster.
+type Forecast struct {
+	// Bytes have yet to be sent. Estimated is set until the patch is made.
+	Bytes     int64 `json:"bytes"`
+	Estimated bool  `json:"estimated,omitempty"`
+	Route     []Hop `json:"route,omitempty"`
+	// Confirmed is when the cluster's report should be back on the ground.
+	Confirmed *time.Time `json:"confirmed,omitempty"`
+	// Delays lists the releases that arrive later because of this one.
+	Delays []Delay `json:"delays,omitempty"`
+}
+
+// Hop is one step of a route.
+type Hop struct {
+	From    string    `json:"from"`
+	To      string    `json:"to"`
+	Leaves  time.Time `json:"leaves"`
+	Arrives time.Time `json:"arrives"`
+}
+
+// Delay is how much later another release arrives.
+type Delay struct {
+	App     string `json:"app"`
+	Cluster string `json:"cluster"`
+	Seconds int64  `json:"seconds"`
+}

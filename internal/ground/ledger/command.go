@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+	"lodestar/internal/wire"
+)
+
+// Command is one entry of the ground's log. It has exactly one operation.
+type Command struct {
+	Format uint8 `cbor:"1,keyasint"`
+	// Time is the proposer's, in Unix seconds.
+	Time int64 `cbor:"2,keyasint"`
+
+	// An operator's command has a Caller, and is audited. One with a Request
+	// takes effect once, however often it is proposed.
+	Caller  *api.Caller   `cbor:"3,keyasint,omitempty"`
+	Request Request       `cbor:"4,keyasint,omitzero"`
+	Submit  *Submit       `cbor:"5,keyasint,omitempty"`
+	Steer   *api.Steering `cbor:"6,keyasint,omitempty"`
+	Carry   *Carry        `cbor:"7,keyasint,omitempty"`
+	Issue   *Token        `cbor:"8,keyasint,omitempty"`
+	Revoke  *string       `cbor:"9,keyasint,omitempty"`
+	Amend   *Amendment    `cbor:"10,keyasint,omitempty"`
+
+	Found  *Founding              `cbor:"20,keyasint,omitempty"`
+	Report *Heard[message.Report] `cbor:"21,keyasint,omitempty"`
+	Log    *Heard[message.Log]    `cbor:"22,keyasint,omitempty"`
+	Plea   *Heard[message.Plea]   `cbor:"23,keyasint,omitempty"`
+}
+
+// Encode gives the command's form in the log.
+func (c Command) Encode() []byte {
+	c.Format = format
+	return wire.Encode(c)
+}
+
+// Request identifies an operator's request across retries.
+type Request struct {
+	Key digest.Sum `cbor:"1,keyasint"`
+	// Content tells a retry from another request under the same id.
+	Content digest.Short `cbor:"2,keyasint"`
+}
+
+// NewRequest is zero if there is no id. Each caller has ids of its own.
+func NewRequest(caller api.Caller, id string, content any) Request {
+	if id == "" {
+		return Request{}
+	}
+	return Request{Key: digest.Of(wire.Encode([]string{caller.Name, id})), Content: digest.Of(wire.Encode(content)).Short()}
+}
+
+type answer struct {
+	Content digest.Short `cbor:"1,keyasint"`
+	Result  Result       `cbor:"2,keyasint"`
+}
+
+// Answered returns the result that a request has had. Refusals are kept too, or
+// a copy still under way could be saved after its caller was told otherwise.
+func (l *Ledger) Answered(request Request) (Result, bool) {
+	earlier, ok := get[answer](l.state, answerPrefix+request.Key.String())
+	if ok && earlier.Content != request.Content {
+		return Result{Refusal: api.Errorf(api.Conflict, "this request id was already used for a different request")}, true
+	}
+	return earlier.Result, ok
+}
+
+func (u *update) operate() Result {
+	if earlier, ok := u.Answered(u.Request); ok {
+		return earlier
+	}
+	result, entry := u.perform()
+	if result.Refusal != nil {
+		result.Number, entry.Refused = 0, result.Refusal.Message
+	}
+	if u.Submit != nil || u.Steer != nil {
+		entry.Generation = result.Number
+	}
+	entry.By = u.Caller.Name
+	u.audit(entry)
+	if !u.Request.Key.IsZero() {
+		u.put(answerPrefix+u.Request.Key.String(), answer{u.Request.Content, result})
+	}
+	return result
+}
+
+func (u *update) perform() (Result, api.AuditEntry) {
+	switch {
+	case u.Submit != nil:
+		submission := u.Submit.Submission
+		clusters, _ := u.Targets(submission)
+		detail := submission.EffectivePriority().String()
+		if submission.Abandon {
+			detail += ", waiving required generations"
+		}
+		return u.submit(), api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
+	case u.Steer != nil:
+		entry := api.AuditEntry{Action: string(u.Steer.Verb), App: u.Steer.App, Clusters: u.Steer.Targets.Clusters}
+		if u.Steer.Priority != nil {
+			entry.Detail = u.Steer.Priority.String()
+		}
+		return u.steer(), entry
+	case u.Carry != nil:
+		return u.carry(), api.AuditEntry{Action: "export", Clusters: []string{u.Carry.Cluster}}
+	case u.Issue != nil:
+		return u.administer(u.issue), api.AuditEntry{Action: "create-token", Detail: u.Issue.Name + ": " + describe(u.Issue.Grants)}
+	case u.Revoke != nil:
+		return u.administer(u.revoke), api.AuditEntry{Action: "revoke-token", Detail: *u.Revoke}
+	case u.Amend != nil:
+		return u.administer(u.amend), api.AuditEntry{Action: "amend-fleet", Detail: u.Amend.Summary}
+	}
+	panic("ledger: an operator's command has no operation")
+}
+
+func (u *update) administer(operation func() *api.Error) Result {
+	if refusal := u.Caller.CheckAdmin(); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	return Result{Refusal: operation()}
+}
+
+func (u *update) record() {
+	switch {
+	case u.Found != nil:
+		u.found()
+	case u.Report != nil:
+		u.report()
+	case u.Log != nil:
+		u.log()
+	case u.Plea != nil:
+		u.plea()
+	default:
+		panic("ledger: a command has no operation")
+	}
+}
+
+func describe(grants []api.Grant) string {
+	texts := make([]string, len(grants))
+	for i, grant := range grants {
+		texts[i] = fmt.Sprint(grant)
+	}
+	return strings.Join(texts, "; ")
+}
+
+func (u *update) audit(entry api.AuditEntry) {
+	u.meta.Audited++
+	u.saveMeta()
+	entry.Number, entry.Time = u.meta.Audited, api.Unix(u.Time)
+	u.put(auditPrefix+newestFirst(entry.Number), entry)
+}
+
+// Audit yields the audit log, newest first, from a number down.
+func (l *Ledger) Audit(from uint64) iter.Seq[api.AuditEntry] {
+	return scan[api.AuditEntry](l.state, auditPrefix, newestFirst(from))
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+	"lodestar/internal/wire"
+)
+
+// plea answers a cluster that cannot trust its own log with a new epoch.
+func (u *update) plea() {
+	site, plea := u.sites[u.Plea.Cluster], u.Plea.Body
+	if site == nil || slices.Contains(site.Pleas, plea.Nonce) {
+		return
+	}
+	site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
+	site.Issued = max(site.Issued, plea.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
+	site.Epoch = &message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued}
+	for _, pair := range site.Pairs() {
+		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
+		if pair.Shown != nil {
+			floor.Reported = pair.Shown.Status.Generation
+		}
+		for _, step := range pair.Steps {
+			if step.Settled() && step.Generation <= floor.Reported {
+				floor.Settled = step.Generation
+			}
+		}
+		site.Epoch.Floors = append(site.Epoch.Floors, floor)
+	}
+	u.saveSite(site)
+	u.audit(api.AuditEntry{By: site.Name, Action: "new-epoch", Clusters: []string{site.Name}, Detail: "its controllers could not trust their log"})
+}
+
+// generationJump is more generations than any app makes between two backups.
+const generationJump = 1_000_000
+
+// Vouching is the note of a new epoch of the ground.
+type Vouching struct {
+	By   string `cbor:"1,keyasint"`
+	Time int64  `cbor:"2,keyasint"`
+}
+
+// NewEpoch implements replica.Machine. Generations and reports may be missing,
+// so counters jump past any that a cluster may have seen, and status is unknown.
+func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
+	vouching := must(wire.Decode[Vouching](note))
+	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
+	highest := u.meta.Floor
+	for _, app := range u.apps {
+		highest = max(highest, app.Newest, app.Seen)
+	}
+	// Epochs follow the clock, which keeps two restores of one backup apart.
+	u.meta.Reformed, u.meta.Floor = epoch, max(highest+generationJump, epoch)
+	for _, site := range u.Sites() {
+		site.Moment, site.Report, site.Stamp, site.Epoch = nil, message.Report{}, message.Stamp{}, nil
+		u.saveSite(site)
+		for _, pair := range site.Pairs() {
+			pair.Shown = nil
+			u.savePair(pair)
+		}
+	}
+	u.audit(api.AuditEntry{By: vouching.By, Action: "vouch"})
+}

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/yamlfile"
+)
+
+// Fleet is the sites, with their quotas and labels.
+type Fleet struct {
+	Spec spec.Fleet `cbor:"1,keyasint"`
+	// Revision counts the amendments.
+	Revision uint64 `cbor:"2,keyasint,omitempty"`
+	// Charter is nil while the one from installation holds.
+	Charter *message.Charter `cbor:"3,keyasint,omitempty"`
+
+	clusters map[string]spec.Cluster
+	names    map[contact.Node]string
+}
+
+func (f Fleet) indexed() *Fleet {
+	f.clusters, f.names = map[string]spec.Cluster{}, map[contact.Node]string{}
+	for _, cluster := range f.Spec.Clusters {
+		f.clusters[cluster.Name] = cluster
+	}
+	for _, site := range f.Spec.Sites() {
+		f.names[site.Node] = site.Name
+	}
+	f.names[f.Spec.Ground.Node] = spec.GroundName
+	return &f
+}
+
+// Fleet is nil until the ledger has been founded.
+func (l *Ledger) Fleet() *Fleet { return l.fleet }
+
+// Cluster finds one by name.
+func (f *Fleet) Cluster(name string) (spec.Cluster, bool) {
+	cluster, ok := f.clusters[name]
+	return cluster, ok
+}
+
+// Node is a cluster's number.
+func (f *Fleet) Node(cluster string) contact.Node { return f.clusters[cluster].Node }
+
+// Name is any site's, and empty for a node that is not in the fleet.
+func (f *Fleet) Name(node contact.Node) string { return f.names[node] }
+
+// Select names the clusters that targets pick, in order. No target picks all.
+func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) {
+	names := targets.Clusters
+	if len(names) == 0 {
+		names = slices.Collect(maps.Keys(f.clusters))
+	}
+	var picked []string
+	for _, name := range names {
+		cluster, ok := f.clusters[name]
+		if !ok {
+			return nil, f.unknown(name)
+		}
+		if hasLabels(cluster, targets.Labels) {
+			picked = append(picked, name)
+		}
+	}
+	if len(picked) == 0 && !targets.IsZero() {
+		return nil, api.Errorf(api.NotFound, "no cluster has those labels; `lodestar clusters` lists them")
+	}
+	slices.Sort(picked)
+	return slices.Compact(picked), nil
+}
+
+func hasLabels(cluster spec.Cluster, labels map[string]string) bool {
+	for key, want := range labels {
+		if value, ok := cluster.Labels[key]; !ok || value != want {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *Fleet) unknown(name string) *api.Error {
+	if nearest, ok := yamlfile.Nearest(name, slices.Sorted(maps.Keys(f.clusters))); ok {
+		return api.Errorf(api.NotFound, "there is no cluster named %q; did you mean %q?", name, nearest)
+	}
+	return api.Errorf(api.NotFound, "there is no cluster named %q", name)
+}
+
+// Founding brings the installation's fleet and first token into the ledger.
+type Founding struct {
+	Fleet      spec.Fleet `cbor:"1,keyasint"`
+	AdminToken digest.Sum `cbor:"2,keyasint"`
+}
+
+func (u *update) found() {
+	if u.fleet != nil {
+		return
+	}
+	u.saveMeta()
+	u.saveFleet(Fleet{Spec: u.Found.Fleet})
+	u.saveToken(Token{Name: firstAdmin, Hash: u.Found.AdminToken, Grants: []api.Grant{{Role: api.Admin}}})
+}
+
+// Amendment replaces the fleet, its charter, or both.
+type Amendment struct {
+	// Revision is that of the fleet that the amendment was drawn up against.
+	Revision uint64           `cbor:"1,keyasint"`
+	Fleet    spec.Fleet       `cbor:"2,keyasint"`
+	Charter  *message.Charter `cbor:"3,keyasint,omitempty"`
+	Summary  string           `cbor:"4,keyasint,omitempty"`
+}
+
+func (u *update) amend() *api.Error {
+	if u.Amend.Revision != u.fleet.Revision {
+		return api.Errorf(api.Conflict, "someone else changed the fleet meanwhile; look again, and repeat the change")
+	}
+	next := Fleet{Spec: u.Amend.Fleet, Revision: u.fleet.Revision + 1, Charter: u.fleet.Charter}
+	if u.Amend.Charter != nil {
+		next.Charter = u.Amend.Charter
+	}
+	u.saveFleet(next)
+	return nil
+}
+
+// saveFleet forgets what was in play on a retired cluster. Its history stays.
+func (u *update) saveFleet(fleet Fleet) {
+	u.fleet = fleet.indexed()
+	u.put(fleetKey, fleet)
+	for _, site := range u.Sites() {
+		if _, stays := u.fleet.clusters[site.Name]; stays {
+			continue
+		}
+		for _, pair := range site.Pairs() {
+			delete(u.apps[pair.App].pairs, site.Name)
+			u.tx.Delete(pairPrefix + site.Name + "/" + pair.App)
+		}
+		delete(u.sites, site.Name)
+		u.tx.Delete(sitePrefix + site.Name)
+	}
+	for _, cluster := range fleet.Spec.Clusters {
+		if u.sites[cluster.Name] == nil {
+			u.sites[cluster.Name] = &Site{Name: cluster.Name, pairs: map[string]*Pair{}}
+			u.saveSite(u.sites[cluster.Name])
+		}
+	}
+	u.changed(Change{})
+}

@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"slices"
+	"strconv"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+)
+
+// Step is one generation on one cluster. Times are Unix seconds.
+type Step struct {
+	Generation uint64           `cbor:"1,keyasint"`
+	Action     api.Action       `cbor:"2,keyasint"`
+	Priority   message.Priority `cbor:"3,keyasint,omitempty"`
+	Saved      int64            `cbor:"4,keyasint,omitempty"`
+	// Origin is the deploy whose release and spec it runs. It is zero for a
+	// removal, and for a rollback to the last good release.
+	Origin   uint64     `cbor:"5,keyasint,omitempty"`
+	Release  digest.Sum `cbor:"6,keyasint,omitzero"`
+	Size     int64      `cbor:"7,keyasint,omitempty"`
+	LastGood bool       `cbor:"8,keyasint,omitempty"`
+	Purge    bool       `cbor:"9,keyasint,omitempty"`
+	// Hash is that of its intent.
+	Hash digest.Short `cbor:"10,keyasint,omitempty"`
+
+	Required  bool           `cbor:"11,keyasint,omitempty"`
+	Abandoned bool           `cbor:"12,keyasint,omitempty"`
+	After     uint64         `cbor:"13,keyasint,omitempty"`
+	Keep      []digest.Short `cbor:"14,keyasint,omitempty"`
+
+	// Queued is set until its wave opens, and Paused by an operator. Revision
+	// counts the changes to them, the last of which was at Revised.
+	Queued    bool   `cbor:"15,keyasint,omitempty"`
+	Paused    bool   `cbor:"16,keyasint,omitempty"`
+	Revision  uint32 `cbor:"17,keyasint,omitempty"`
+	Revised   int64  `cbor:"18,keyasint,omitempty"`
+	NotBefore int64  `cbor:"19,keyasint,omitempty"`
+
+	// Outcome has no state until the cluster has reported one.
+	Outcome message.Outcome `cbor:"20,keyasint,omitzero"`
+}
+
+// Removes reports whether the step stops the app.
+func (s Step) Removes() bool { return s.Origin == 0 && !s.LastGood }
+
+// Settled reports whether the ground knows the step's outcome.
+func (s Step) Settled() bool { return s.Outcome.State.Settled() }
+
+// HeldBack reports whether the step waits for the ground's word to begin.
+func (s Step) HeldBack() bool { return s.Queued || s.Paused }
+
+// binding reports whether later steps must wait for this one.
+func (s Step) binding() bool { return s.Required && !s.Abandoned && !s.Settled() }
+
+func (s Step) deferred() bool { return s.HeldBack() || s.NotBefore != 0 }
+
+// Pair is what is in play for one app on one cluster.
+type Pair struct {
+	Cluster string `cbor:"1,keyasint"`
+	App     string `cbor:"2,keyasint"`
+	// Steps go from the last one that was reported running or removed to the
+	// newest. There is always one.
+	Steps []Step `cbor:"3,keyasint"`
+	// Holdings are the releases that the cluster may hold, oldest first.
+	Holdings []Holding `cbor:"4,keyasint,omitempty"`
+	// Shown is what operators see. It is nil before the first report.
+	Shown *Sighting `cbor:"5,keyasint,omitempty"`
+	// Carried is the newest generation that was exported. Until CarriedUntil,
+	// a report that lacks it is taken to be from before the import.
+	Carried      uint64 `cbor:"6,keyasint,omitempty"`
+	CarriedUntil int64  `cbor:"7,keyasint,omitempty"`
+
+	site *Site
+}
+
+// Sighting is a reported status whose generation never goes back.
+type Sighting struct {
+	Status message.AppStatus `cbor:"1,keyasint"`
+	// Release is Status.Release in full, if the ground knows it.
+	Release digest.Sum `cbor:"2,keyasint,omitzero"`
+	// Moment is nil while the cluster's latest report still says so.
+	Moment *Moment `cbor:"3,keyasint,omitempty"`
+}
+
+// Newest is the desired generation.
+func (p *Pair) Newest() Step { return p.Steps[len(p.Steps)-1] }
+
+// Site is the pair's cluster.
+func (p *Pair) Site() *Site { return p.site }
+
+// Reported is what the cluster's latest report says of the app. After a loss
+// of state there, it can be behind Shown, or empty.
+func (p *Pair) Reported() message.AppStatus { return p.site.statusOf(p.App) }
+
+// Open reports whether the cluster has yet to report the step, or a newer
+// one, settled.
+func (p *Pair) Open(step Step) bool {
+	reported := p.Reported()
+	return reported.Generation < step.Generation || (reported.Generation == step.Generation && !reported.State.Settled())
+}
+
+// Begun reports whether the cluster has reported the step, or a newer one, begun.
+func (p *Pair) Begun(step Step) bool { return p.Reported().Generation >= step.Generation }
+
+// Arrived reports whether the cluster is known to have the step's intent.
+func (p *Pair) Arrived(step Step) bool {
+	if p.Begun(step) || (step.Generation <= p.Carried && step.Revision == 0) {
+		return true
+	}
+	return slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
+		return w.Generation == step.Generation && w.Revision >= step.Revision
+	})
+}
+
+// Needed lists the steps that the cluster must be able to run, oldest first:
+// the newest, the newest that may begin at once, and every binding one.
+func (p *Pair) Needed() []Step {
+	var needed []Step
+	ready := false
+	for _, step := range slices.Backward(p.Steps) {
+		if len(needed) == 0 || step.binding() || (!ready && !step.deferred() && !step.Settled()) {
+			needed = append(needed, step)
+		}
+		ready = ready || !step.deferred()
+	}
+	slices.Reverse(needed)
+	return needed
+}
+
+// Key is the slot in which a step's intent travels. A newer intent replaces an
+// older one under the app's own name, so any that must not has a key apart.
+func (p *Pair) Key(step Step) string {
+	if step.Required || step.deferred() || step.Revision > 0 {
+		return p.App + "/" + strconv.FormatUint(step.Generation, 10)
+	}
+	return p.App
+}
+
+func (p *Pair) step(generation uint64) *Step {
+	for i := range p.Steps {
+		if p.Steps[i].Generation == generation {
+			return &p.Steps[i]
+		}
+	}
+	return nil
+}
+
+func (p *Pair) clone() *Pair {
+	clone := *p
+	clone.Steps, clone.Holdings = slices.Clone(p.Steps), slices.Clone(p.Holdings)
+	return &clone
+}
+
+// Pair is nil for an app that was never sent to the cluster.
+func (l *Ledger) Pair(cluster, app string) *Pair {
+	if site := l.sites[cluster]; site != nil {
+		return site.pairs[app]
+	}
+	return nil
+}
+
+// Intent is what a step tells its cluster.
+func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
+	origin, _ := l.Generation(pair.App, step.Origin)
+	return intentOf(pair, step, origin)
+}
+
+func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
+	return message.Intent{
+		App: pair.App, Generation: step.Generation, Release: step.Release, Spec: origin.SpecOn(pair.Cluster),
+		Required: step.Required, After: step.After, Keep: step.Keep,
+		Rollback: step.Action != api.Deploy && !step.Removes(), LastGood: step.LastGood,
+		Remove: step.Removes(), Purge: step.Purge,
+		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore,
+	}
+}
+
+// Step reads any generation of an app on a cluster.
+func (l *Ledger) Step(cluster, app string, generation uint64) (Step, bool) {
+	return get[Step](l.state, stepsOf(cluster, app)+newestFirst(generation))
+}
+
+func stepsOf(cluster, app string) string { return stepPrefix + app + "/" + cluster + "/" }
+
+func (l *Ledger) index(pair *Pair) {
+	pair.site = l.sites[pair.Cluster]
+	pair.site.pairs[pair.App] = pair
+	l.apps[pair.App].pairs[pair.Cluster] = pair
+}
+
+func (u *update) savePair(pair *Pair) {
+	u.index(pair)
+	u.put(pairPrefix+pair.Cluster+"/"+pair.App, pair)
+	u.changed(Change{pair.Cluster, pair.App})
+}
+
+func (u *update) saveStep(pair *Pair, step Step) {
+	u.put(stepsOf(pair.Cluster, pair.App)+newestFirst(step.Generation), step)
+}

@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// Submit is a submission, with what its proposer found out for the state machine.
+type Submit struct {
+	Submission api.Submission `cbor:"1,keyasint"`
+	Measure    Measure        `cbor:"2,keyasint,omitzero"`
+	// Specs becomes Generation.Specs.
+	Specs map[string]spec.App `cbor:"3,keyasint,omitempty"`
+}
+
+// Draft is the effect that a submission would have.
+type Draft struct {
+	Generation Generation
+	// Pairs are as they would be afterwards, and QuotaLeft is their clusters'.
+	Pairs     []*Pair
+	QuotaLeft []int64
+}
+
+// Draft decides a submission without saving it. now is in Unix seconds.
+func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api.Error) {
+	submission := submit.Submission
+	clusters, refusal := l.Targets(submission)
+	if refusal != nil {
+		return Draft{}, refusal
+	}
+	if refusal := caller.Check(api.Deployer, submission.App, clusters); refusal != nil {
+		return Draft{}, refusal
+	}
+	var app App
+	if known := l.apps[submission.App]; known != nil {
+		app = *known
+	}
+	if want := submission.IfGeneration; want != nil && *want != app.Newest {
+		return Draft{}, api.Errorf(api.Conflict, "the newest generation of %s is %d, not %d", submission.App, app.Newest, *want)
+	}
+	draft := Draft{Generation: Generation{
+		Number: max(app.Newest, app.Seen, l.meta.Floor) + 1, Action: submission.Action, By: caller.Name, Saved: now,
+		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
+		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs,
+	}}
+	if draft.Generation.Waves, refusal = l.draftWaves(submission.Waves, clusters); refusal != nil {
+		return Draft{}, refusal
+	}
+	for _, cluster := range clusters {
+		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster)
+		if refusal != nil {
+			return Draft{}, refusal
+		}
+		draft.Pairs, draft.QuotaLeft = append(draft.Pairs, pair), append(draft.QuotaLeft, left)
+	}
+	return draft, nil
+}
+
+// Targets names a submission's clusters. Other than in a deploy, a selector
+// passes over the clusters where there is nothing to act on.
+func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
+	clusters, refusal := l.fleet.Select(submission.Targets)
+	if refusal != nil || submission.Action == api.Deploy {
+		return clusters, refusal
+	}
+	var found []string
+	for _, cluster := range clusters {
+		pair := l.Pair(cluster, submission.App)
+		switch named := len(submission.Targets.Clusters) > 0; {
+		case pair == nil && named:
+			return nil, api.Errorf(api.NotFound, "%s was never deployed to %s", submission.App, cluster)
+		case pair != nil && (named || submission.Action != api.Cancel || !pair.Begun(pair.Newest())):
+			found = append(found, cluster)
+		}
+	}
+	if len(found) == 0 {
+		return nil, api.Errorf(api.NotFound, "there is no %s to %s on those clusters", submission.App, submission.Action)
+	}
+	return found, nil
+}
+
+func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generation, cluster string) (pair *Pair, quotaLeft int64, refusal *api.Error) {
+	submission := submit.Submission
+	pair = &Pair{Cluster: cluster, App: submission.App, site: l.sites[cluster]}
+	if current := l.Pair(cluster, submission.App); current != nil {
+		pair = current.clone()
+	}
+	step, origin := Step{}, generation
+	switch submission.Action {
+	case api.Deploy:
+		step = Step{Origin: generation.Number, Release: submission.Release, Size: submit.Measure.Size}
+	case api.Rollback, api.Cancel:
+		if step, refusal = l.restoration(pair, submission); refusal != nil {
+			return nil, 0, refusal
+		}
+		origin, _ = l.Generation(pair.App, step.Origin)
+		submit.Measure = Measure{Size: step.Size}
+	case api.Remove:
+	}
+	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
+	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.queues(cluster)
+	if !submission.NotBefore.IsZero() {
+		step.NotBefore = submission.NotBefore.Unix()
+	}
+	step.Hash = intentOf(pair, step, origin).Hash()
+
+	// Anyone who may deploy may turn back at once to what the cluster keeps.
+	_, held := pair.Holding(step.Release)
+	kept := step.Action != api.Deploy && (held || step.Release.IsZero())
+	if step.Priority == message.Urgent && !(kept && step.Action == api.Rollback) {
+		if refusal = caller.CheckUrgent(pair.App, cluster); refusal != nil {
+			return nil, 0, refusal
+		}
+	}
+	if refusal = pair.append(step, submission); refusal != nil {
+		return nil, 0, refusal
+	}
+	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
+	if !step.Release.IsZero() {
+		pair.hold(step.Release, submit.Measure)
+	}
+	quotaLeft, refusal = l.fits(pair)
+	return pair, quotaLeft, refusal
+}
+
+// append puts a step behind the required ones that it does not waive.
+func (p *Pair) append(step Step, submission api.Submission) *api.Error {
+	for i := range p.Steps {
+		earlier := &p.Steps[i]
+		switch {
+		case !earlier.binding():
+		case submission.Abandon:
+			earlier.Abandoned = true
+		case submission.Action == api.Cancel && i == len(p.Steps)-1, earlier.HeldBack():
+			return api.Errorf(api.Conflict, "generation %d of %s is required and has not begun on %s; let it run, or waive it with --abandon",
+				earlier.Generation, p.App, p.Cluster)
+		default:
+			step.After = earlier.Generation
+		}
+	}
+	p.Steps = append(p.Steps, step)
+	return nil
+}
+
+func (u *update) submit() Result {
+	draft, refusal := u.Draft(*u.Caller, *u.Submit, u.Time)
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	submission := u.Submit.Submission
+	app := u.apps[submission.App]
+	if app == nil {
+		app = &App{Name: submission.App, pairs: map[string]*Pair{}}
+	}
+	app.Newest = draft.Generation.Number
+	if submission.Action == api.Deploy {
+		app.offer(submission.Release)
+	}
+	u.saveApp(app)
+	u.put(generationKey(app.Name, app.Newest), draft.Generation)
+	for _, pair := range draft.Pairs {
+		for _, step := range pair.Steps {
+			if step.Generation == app.Newest || (submission.Abandon && step.Abandoned) {
+				u.saveStep(pair, step)
+			}
+		}
+		u.savePair(pair)
+	}
+	return Result{Number: app.Newest}
+}
+
+// Carry records an export: until a report says otherwise, the cluster is taken
+// to have these generations and their releases.
+type Carry struct {
+	Cluster string `cbor:"1,keyasint"`
+	// Generations has the newest that was exported of each app.
+	Generations map[string]uint64 `cbor:"2,keyasint"`
+	// Until is when the import should have been reported, in Unix seconds.
+	Until int64 `cbor:"3,keyasint"`
+}
+
+func (u *update) carry() Result {
+	site := u.sites[u.Carry.Cluster]
+	if site == nil {
+		return Result{Refusal: u.fleet.unknown(u.Carry.Cluster)}
+	}
+	for _, pair := range site.Pairs() {
+		if u.Carry.Generations[pair.App] != pair.Newest().Generation || pair.Begun(pair.Newest()) {
+			continue
+		}
+		pair.Carried, pair.CarriedUntil = pair.Newest().Generation, u.Carry.Until
+		for i, holding := range pair.Holdings {
+			if slices.ContainsFunc(pair.Needed(), func(s Step) bool { return s.Release == holding.Release }) {
+				pair.Holdings[i].Carried = true
+			}
+		}
+		u.savePair(pair)
+	}
+	return Result{}
+}
