@@ -1,5 +1,12 @@
 package api
 
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
 // Role is how much a grant allows. Each role includes those before it.
 type Role string
 
@@ -29,3 +36,92 @@ type Caller struct {
 
 // Administrator is a caller who may do everything.
 func Administrator(name string) Caller { return Caller{Name: name, Grants: []Grant{{Role: Admin}}} }
+
+var roles = []Role{Viewer, Deployer, Admin}
+
+// Validate refuses an unknown role or a malformed pattern.
+func (g Grant) Validate() error {
+	if !slices.Contains(roles, g.Role) {
+		return Errorf(Invalid, "the role %q is not viewer, deployer or admin", g.Role)
+	}
+	if g.Role == Admin && len(g.Apps)+len(g.Clusters) > 0 {
+		return Errorf(Invalid, "an admin's role covers every app and cluster")
+	}
+	for _, pattern := range slices.Concat(g.Apps, g.Clusters) {
+		if _, err := path.Match(pattern, ""); err != nil || pattern == "" {
+			return Errorf(Invalid, "%q is not a name, or a pattern such as nav-*", pattern)
+		}
+	}
+	return nil
+}
+
+func (g Grant) String() string {
+	text := string(g.Role)
+	if len(g.Apps) > 0 {
+		text += " of " + strings.Join(g.Apps, ",")
+	}
+	if len(g.Clusters) > 0 {
+		text += " on " + strings.Join(g.Clusters, ",")
+	}
+	if g.Urgent {
+		text += " (urgent)"
+	}
+	return text
+}
+
+func (g Grant) covers(role Role, app, cluster string) bool {
+	return slices.Index(roles, g.Role) >= slices.Index(roles, role) && matches(g.Apps, app) && matches(g.Clusters, cluster)
+}
+
+func matches(patterns []string, name string) bool {
+	return len(patterns) == 0 || name == "" || slices.ContainsFunc(patterns, func(pattern string) bool {
+		matched, _ := path.Match(pattern, name)
+		return matched
+	})
+}
+
+// May reports whether the caller has a role over an app on a cluster. An empty
+// name stands for at least one.
+func (c Caller) May(role Role, app, cluster string) bool {
+	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.covers(role, app, cluster) })
+}
+
+// Check refuses a caller who lacks a role over an app on any of the clusters.
+func (c Caller) Check(role Role, app string, clusters []string) *Error {
+	for _, cluster := range clusters {
+		if !c.May(role, app, cluster) {
+			return Errorf(Forbidden, "%s is not a %s of %s on %s", c.Name, role, app, cluster)
+		}
+	}
+	return nil
+}
+
+// CheckUrgent refuses a caller who may not use the urgent priority.
+func (c Caller) CheckUrgent(app, cluster string) *Error {
+	if slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.covers(Deployer, app, cluster) && (g.Urgent || g.Role == Admin) }) {
+		return nil
+	}
+	return Errorf(Forbidden, "%s may not send %s to %s as urgent; use --priority routine", c.Name, app, cluster)
+}
+
+// CheckAdmin refuses a caller who is not an admin.
+func (c Caller) CheckAdmin() *Error {
+	if c.May(Admin, "", "") {
+		return nil
+	}
+	return Errorf(Forbidden, "%s is not an admin", c.Name)
+}
+
+// AuditEntry is one action, done or refused.
+type AuditEntry struct {
+	Number     uint64    `json:"number" cbor:"1,keyasint"`
+	Time       time.Time `json:"time" cbor:"2,keyasint"`
+	By         string    `json:"by" cbor:"3,keyasint"`
+	Action     string    `json:"action" cbor:"4,keyasint"`
+	App        string    `json:"app,omitempty" cbor:"5,keyasint,omitempty"`
+	Generation uint64    `json:"generation,omitempty" cbor:"6,keyasint,omitempty"`
+	Clusters   []string  `json:"clusters,omitempty" cbor:"7,keyasint,omitempty"`
+	Detail     string    `json:"detail,omitempty" cbor:"8,keyasint,omitempty"`
+	// Refused says why the action had no effect.
+	Refused string `json:"refused,omitempty" cbor:"9,keyasint,omitempty"`
+}

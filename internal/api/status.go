@@ -2,6 +2,9 @@ package api
 
 import "time"
 
+// Unix converts the seconds that the ground stores.
+func Unix(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
+
 // Query picks apps and clusters. What it leaves empty matches everything.
 type Query struct {
 	App     string
@@ -28,6 +31,10 @@ type Status struct {
 	ETA *time.Time `json:"eta"`
 	// Waiting lists newer generations that have arrived but not begun.
 	Waiting []Waiting `json:"waiting,omitempty"`
+	// Pending says what the desired generation waits for, until it has begun.
+	Pending string `json:"pending,omitempty"`
+	// Halted is set if it will not begin until an operator acts.
+	Halted bool `json:"halted,omitempty"`
 }
 
 // Desired is the newest generation saved for a cluster.

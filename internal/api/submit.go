@@ -16,6 +16,9 @@ const (
 	Deploy   Action = "deploy"
 	Rollback Action = "rollback"
 	Remove   Action = "remove"
+	// Cancel undoes a deploy that no report has shown to have begun. It is a
+	// rollback, or a removal where the app was not installed before.
+	Cancel Action = "cancel"
 )
 
 // Targets picks clusters by name, or by having all the given labels.
@@ -29,7 +32,7 @@ func (t Targets) IsZero() bool { return len(t.Clusters) == 0 && len(t.Labels) ==
 
 // Submission asks for a new generation of an app, on all its targets or none.
 type Submission struct {
-	Action  Action  `json:"action" enum:"deploy,rollback,remove" cbor:"1,keyasint"`
+	Action  Action  `json:"action" enum:"deploy,rollback,remove,cancel" cbor:"1,keyasint"`
 	App     string  `json:"app" cbor:"2,keyasint"`
 	Targets Targets `json:"targets" cbor:"3,keyasint"`
 	// RequestID makes a retry return the first answer. The client draws one
@@ -56,6 +59,55 @@ type Submission struct {
 
 	// Purge makes a removal delete the app's data directory too.
 	Purge bool `json:"purge,omitempty" cbor:"14,keyasint,omitempty"`
+
+	// NotBefore stages the generation: it travels now, and begins at this time.
+	NotBefore time.Time `json:"notBefore,omitzero" cbor:"15,keyasint,omitzero"`
+	Waves     *Waves    `json:"waves,omitempty" cbor:"16,keyasint,omitempty"`
+}
+
+// EffectivePriority is Priority, or its default.
+func (s Submission) EffectivePriority() message.Priority {
+	switch {
+	case s.Priority != nil:
+		return *s.Priority
+	case s.Action == Rollback:
+		return message.Urgent
+	}
+	return message.Routine
+}
+
+// Waves orders a submission's targets. The release travels to all at once, but
+// a wave begins only when those before it have reported success.
+type Waves struct {
+	// First picks the early waves, the canary first. The other targets come last.
+	First []Targets `json:"first" cbor:"1,keyasint"`
+	// Manual leaves the opening of each wave to an operator.
+	Manual bool `json:"manual,omitempty" cbor:"2,keyasint,omitempty"`
+	// Tolerate is how many clusters of earlier waves may still be silent.
+	Tolerate int `json:"tolerate,omitempty" cbor:"3,keyasint,omitempty"`
+}
+
+// Verb is how a Steering changes a generation.
+type Verb string
+
+// The verbs.
+const (
+	Pause        Verb = "pause"
+	Resume       Verb = "resume"
+	NextWave     Verb = "next-wave"
+	Reprioritise Verb = "reprioritise"
+)
+
+// Steering changes when a saved generation begins, on the clusters where no
+// report has shown it to have begun.
+type Steering struct {
+	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise" cbor:"1,keyasint"`
+	App  string `json:"app" cbor:"2,keyasint"`
+	// Generation defaults to the app's newest, and Targets to all of its own.
+	Generation uint64            `json:"generation,omitempty" cbor:"3,keyasint,omitempty"`
+	Targets    Targets           `json:"targets,omitzero" cbor:"4,keyasint,omitzero"`
+	Priority   *message.Priority `json:"priority,omitempty" cbor:"5,keyasint,omitempty"`
+	RequestID  string            `json:"requestId,omitempty" cbor:"6,keyasint,omitempty"`
 }
 
 // Trial asks what a submission would do, without saving it.
@@ -85,6 +137,8 @@ type Target struct {
 	Release string     `json:"release"`
 	// Restores is the generation whose release and spec a rollback brings back.
 	Restores uint64 `json:"restores,omitempty"`
+	// Wave counts from 1. A later wave has no ETA until it opens.
+	Wave int `json:"wave,omitempty"`
 	// Changes names what differs from the generation before.
 	Changes []string `json:"changes,omitempty"`
 	// QuotaLeft counts this generation as held.

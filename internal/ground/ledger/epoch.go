@@ -9,6 +9,20 @@ import (
 	"lodestar/internal/wire"
 )
 
+// Offer is a new epoch for a cluster. Made is in Unix seconds.
+type Offer struct {
+	Epoch message.Epoch `cbor:"1,keyasint"`
+	Made  int64         `cbor:"2,keyasint"`
+}
+
+const (
+	// Pleas can come out of order and from any controller, so several stand.
+	mostOffers = 6
+	// A cluster that is still reporting in its old epoch after this many
+	// seconds has recovered by itself.
+	offerLife = 7 * 24 * 3600
+)
+
 // plea answers a cluster that cannot trust its own log with a new epoch.
 func (u *update) plea() {
 	site, plea := u.sites[u.Plea.Cluster], u.Plea.Body
@@ -17,7 +31,7 @@ func (u *update) plea() {
 	}
 	site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
 	site.Issued = max(site.Issued, plea.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
-	site.Epoch = &message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued}
+	epoch := message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued}
 	for _, pair := range site.Pairs() {
 		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
 		if pair.Shown != nil {
@@ -28,8 +42,9 @@ func (u *update) plea() {
 				floor.Settled = step.Generation
 			}
 		}
-		site.Epoch.Floors = append(site.Epoch.Floors, floor)
+		epoch.Floors = append(epoch.Floors, floor)
 	}
+	site.Offers = lastOf(append(site.Offers, Offer{epoch, u.Time}), mostOffers)
 	u.saveSite(site)
 	u.audit(api.AuditEntry{By: site.Name, Action: "new-epoch", Clusters: []string{site.Name}, Detail: "its controllers could not trust their log"})
 }
@@ -55,7 +70,7 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.meta.Reformed, u.meta.Floor = epoch, max(highest+generationJump, epoch)
 	for _, site := range u.Sites() {
-		site.Moment, site.Report, site.Stamp, site.Epoch = nil, message.Report{}, message.Stamp{}, nil
+		site.Moment, site.Report, site.Stamp, site.Offers = nil, message.Report{}, message.Stamp{}, nil
 		u.saveSite(site)
 		for _, pair := range site.Pairs() {
 			pair.Shown = nil

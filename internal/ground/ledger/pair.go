@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"strconv"
 
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
@@ -129,13 +128,24 @@ func (p *Pair) Needed() []Step {
 	return needed
 }
 
-// Key is the slot in which a step's intent travels. A newer intent replaces an
-// older one under the app's own name, so any that must not has a key apart.
-func (p *Pair) Key(step Step) string {
-	if step.Required || step.deferred() || step.Revision > 0 {
-		return p.App + "/" + strconv.FormatUint(step.Generation, 10)
+// mostPosted bounds the open intents of one pair that travel besides those needed.
+const mostPosted = 8
+
+// Unsent lists the steps whose intents the cluster is not known to have, oldest
+// first. An older deploy is among them, since it can run while the release of a
+// newer one is on its way, unless something since has undone it.
+func (p *Pair) Unsent() []Step {
+	var unsent []Step
+	needed, undone := p.Needed(), false
+	for i, step := range slices.Backward(p.Steps) {
+		useful := !undone && !step.Settled() && !step.Abandoned && i >= len(p.Steps)-mostPosted
+		if !p.Arrived(step) && (useful || slices.ContainsFunc(needed, func(s Step) bool { return s.Generation == step.Generation })) {
+			unsent = append(unsent, step)
+		}
+		undone = undone || step.Action != api.Deploy
 	}
-	return p.App
+	slices.Reverse(unsent)
+	return unsent
 }
 
 func (p *Pair) step(generation uint64) *Step {
@@ -182,6 +192,14 @@ func (l *Ledger) Step(cluster, app string, generation uint64) (Step, bool) {
 	return get[Step](l.state, stepsOf(cluster, app)+newestFirst(generation))
 }
 
+// StepBefore reads the generation of an app that a cluster had before another.
+func (l *Ledger) StepBefore(cluster, app string, generation uint64) (Step, bool) {
+	for step := range scan[Step](l.state, stepsOf(cluster, app), newestFirst(generation-1)) {
+		return step, true
+	}
+	return Step{}, false
+}
+
 func stepsOf(cluster, app string) string { return stepPrefix + app + "/" + cluster + "/" }
 
 func (l *Ledger) index(pair *Pair) {
@@ -198,4 +216,20 @@ func (u *update) savePair(pair *Pair) {
 
 func (u *update) saveStep(pair *Pair, step Step) {
 	u.put(stepsOf(pair.Cluster, pair.App)+newestFirst(step.Generation), step)
+}
+
+// Touched lists the pairs that a change covers, in order.
+func (l *Ledger) Touched(change Change) (pairs []*Pair) {
+	switch site := l.sites[change.Cluster]; {
+	case change.Cluster == "":
+		for _, site := range l.Sites() {
+			pairs = append(pairs, site.Pairs()...)
+		}
+	case site == nil:
+	case change.App == "":
+		pairs = site.Pairs()
+	case site.pairs[change.App] != nil:
+		pairs = append(pairs, site.pairs[change.App])
+	}
+	return pairs
 }

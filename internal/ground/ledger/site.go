@@ -28,8 +28,8 @@ type Site struct {
 	Stamp  message.Stamp  `cbor:"4,keyasint,omitzero"`
 	// Logs are the IDs of the latest logs that have arrived.
 	Logs []uint32 `cbor:"5,keyasint,omitempty"`
-	// Epoch answers the latest plea, until a report shows that it is not needed.
-	Epoch *message.Epoch `cbor:"6,keyasint,omitempty"`
+	// Offers answer the latest pleas, until reports show that they are not needed.
+	Offers []Offer `cbor:"6,keyasint,omitempty"`
 	// Issued is the highest epoch ever offered, and Pleas the latest nonces.
 	Issued uint64   `cbor:"7,keyasint,omitempty"`
 	Pleas  []uint64 `cbor:"8,keyasint,omitempty"`
@@ -94,9 +94,9 @@ func (u *update) report() {
 		site.Logs = nil
 	}
 	site.Report, site.Stamp, site.Moment = report, u.Report.Stamp, &Moment{Observed: report.Time, Received: u.Time}
-	if site.Epoch != nil && report.Epoch >= site.Epoch.Epoch {
-		site.Epoch = nil
-	}
+	site.Offers = slices.DeleteFunc(site.Offers, func(offer Offer) bool {
+		return report.Epoch >= offer.Epoch.Epoch || u.Time > offer.Made+offerLife
+	})
 	u.saveSite(site)
 	for _, pair := range site.Pairs() {
 		before := wire.Encode(pair)

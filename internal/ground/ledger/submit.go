@@ -101,7 +101,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	case api.Remove:
 	}
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
-	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.queues(cluster)
+	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}

@@ -16,7 +16,13 @@ type Waves struct {
 	Tolerate int  `cbor:"4,keyasint,omitempty"`
 }
 
-func (w *Waves) queues(cluster string) bool { return w != nil && !slices.Contains(w.Clusters[0], cluster) }
+// Of numbers a cluster's wave from 1. It is 0 for a generation without waves.
+func (w *Waves) Of(cluster string) int {
+	if w == nil {
+		return 0
+	}
+	return 1 + slices.IndexFunc(w.Clusters, func(wave []string) bool { return slices.Contains(wave, cluster) })
+}
 
 // draftWaves divides the targets. Those that no wave names come last.
 func (l *Ledger) draftWaves(wish *api.Waves, clusters []string) (*Waves, *api.Error) {

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// Limits on what an operator writes, in bytes.
+const (
+	MaxMessage   = 4096
+	MaxRequestID = 256
+)
+
+// Validate returns a submission's first mistake, as an Invalid error.
+func (s Submission) Validate() error {
+	if err := spec.CheckAppName(s.App); err != nil {
+		return Errorf(Invalid, "%v, not %q", err, s.App)
+	}
+	for _, rule := range []struct {
+		broken bool
+		cause  string
+	}{
+		{!slices.Contains([]Action{Deploy, Rollback, Remove, Cancel}, s.Action), "the action must be deploy, rollback, remove or cancel"},
+		{s.Targets.IsZero() && s.Action != Cancel, "name the targets with --cluster a,b or -l key=value"},
+		{len(s.Message) > MaxMessage || !utf8.ValidString(s.Message), "the message must be at most 4096 bytes of UTF-8"},
+		{len(s.RequestID) > MaxRequestID, "the request id must be at most 256 bytes"},
+		{s.EffectivePriority() > message.Bulk, "the priority must be urgent, routine or bulk"},
+		{s.Release.IsZero() == (s.Action == Deploy), "a deploy names a release, and no other action does"},
+		{s.Required && s.Action != Deploy, "only a deploy can be required"},
+		{(s.To != 0 || s.LastGood) && s.Action != Rollback, "only a rollback names what to return to"},
+		{s.To != 0 && s.LastGood, "a rollback returns to a generation or to the last good release, not to both"},
+		{s.Purge && s.Action != Remove, "only a removal can purge"},
+		{s.Waves != nil && (len(s.Waves.First) == 0 || s.Waves.Tolerate < 0), "waves need a first wave, and a tolerance of 0 or more"},
+	} {
+		if rule.broken {
+			return Errorf(Invalid, "%s", rule.cause)
+		}
+	}
+	if s.Action == Deploy {
+		if err := s.Spec.Validate(); err != nil {
+			return Errorf(Invalid, "%v", err)
+		}
+	}
+	return nil
+}
+
+// Validate returns a steering's first mistake, as an Invalid error.
+func (s Steering) Validate() error {
+	switch {
+	case !slices.Contains([]Verb{Pause, Resume, NextWave, Reprioritise}, s.Verb):
+		return Errorf(Invalid, "the verb must be pause, resume, next-wave or reprioritise")
+	case (s.Priority != nil) != (s.Verb == Reprioritise):
+		return Errorf(Invalid, "reprioritise takes a priority, and no other verb does")
+	case s.Verb == NextWave && !s.Targets.IsZero():
+		return Errorf(Invalid, "a wave opens on all its clusters, so next-wave takes no targets")
+	}
+	return nil
+}

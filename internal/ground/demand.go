@@ -1,0 +1,70 @@
+package ground
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/planner"
+)
+
+// demands tells the planner of each change in what a pair needs or holds.
+type demands struct {
+	ledger *ledger.Ledger
+	set    func(planner.Demand)
+	told   map[ledger.Change]planner.Demand
+}
+
+func (d *demands) update(change ledger.Change) {
+	if change.Cluster == "" {
+		for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
+			if gone := d.told[key]; d.ledger.Pair(key.Cluster, key.App) == nil {
+				d.set(planner.Demand{Cluster: gone.Cluster, App: gone.App})
+				delete(d.told, key)
+			}
+		}
+	}
+	for _, pair := range d.ledger.Touched(change) {
+		key, demand := ledger.Change{Cluster: pair.Cluster, App: pair.App}, d.of(pair)
+		if !reflect.DeepEqual(d.told[key], demand) {
+			d.told[key] = demand
+			d.set(demand)
+		}
+	}
+}
+
+func (d *demands) of(pair *ledger.Pair) planner.Demand {
+	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
+	var removal uint64
+	for _, step := range pair.Steps {
+		if step.Removes() {
+			removal = step.Generation
+		}
+	}
+	needed := pair.Needed()
+	for _, step := range pair.Steps {
+		need := slices.ContainsFunc(needed, func(s ledger.Step) bool { return s.Generation == step.Generation })
+		if step.Release.IsZero() || (step.Generation < removal && !need) {
+			continue
+		}
+		demand.Intents = append(demand.Intents, planner.Intent{
+			Release: step.Release, Priority: step.Priority, Saved: api.Unix(step.Saved), Needed: need, Open: pair.Open(step),
+		})
+	}
+	// A removal on its way may delete any release, unless a required
+	// generation holds it up.
+	doomed := removal > pair.Reported().Generation && needed[0].Generation >= removal
+	for _, holding := range pair.Holdings {
+		if holding.Carried || (holding.Whole && !doomed) {
+			demand.Held = append(demand.Held, holding.Release)
+		}
+		for _, damage := range pair.Site().Report.Damage {
+			if damage.Release == holding.Release {
+				demand.Damaged = append(demand.Damaged, damage)
+			}
+		}
+	}
+	return demand
+}

@@ -1,0 +1,68 @@
+package ground
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/message"
+	"lodestar/internal/wire"
+)
+
+// Cargo is what a cluster lacks, for carried media.
+type Cargo struct {
+	// Notices are its intents, sealed.
+	Notices [][]byte
+	// Releases are those that they need. Held are those it is known to have.
+	Releases, Held []digest.Sum
+}
+
+// Export lists what a cluster lacks. The links then leave those releases out,
+// until a report that comes after the journey says that they have not arrived.
+func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration, done func(Cargo, error)) {
+	g.read(func(err error) {
+		if err != nil {
+			done(Cargo{}, err)
+			return
+		}
+		carry := ledger.Carry{Cluster: cluster, Generations: map[string]uint64{}, Until: g.config.Node.Now().Add(journey).Unix()}
+		var cargo Cargo
+		if site := g.ledger.Site(cluster); site != nil {
+			for _, pair := range site.Pairs() {
+				if caller.May(api.Deployer, pair.App, cluster) {
+					g.load(&cargo, pair)
+					carry.Generations[pair.App] = pair.Newest().Generation
+				}
+			}
+		}
+		for _, list := range []*[]digest.Sum{&cargo.Releases, &cargo.Held} {
+			slices.SortFunc(*list, digest.Sum.Compare)
+			*list = slices.Compact(*list)
+		}
+		g.propose(ledger.Command{Caller: &caller, Carry: &carry}, func(_ uint64, err error) { done(cargo, err) })
+	})
+}
+
+func (g *Ground) load(cargo *Cargo, pair *ledger.Pair) {
+	fleet, state := g.ledger.Fleet(), g.group.Status()
+	for _, holding := range pair.Holdings {
+		if holding.Whole {
+			cargo.Held = append(cargo.Held, holding.Release)
+		}
+	}
+	for _, step := range pair.Needed() {
+		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && pair.Open(step) {
+			cargo.Releases = append(cargo.Releases, step.Release)
+		}
+		if pair.Begun(step) {
+			continue
+		}
+		cargo.Notices = append(cargo.Notices, message.Seal(message.Notice{
+			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: intentKey(pair, step)},
+			Stamp: message.Stamp{Epoch: state.Epoch, Term: state.Term},
+			Body:  wire.Encode(g.ledger.Intent(pair, step)),
+		}, g.config.Keys))
+	}
+}

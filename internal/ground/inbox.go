@@ -1,0 +1,58 @@
+package ground
+
+import (
+	"lodestar/internal/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/loop"
+	"lodestar/internal/message"
+	"lodestar/internal/wire"
+)
+
+// listen puts what the clusters send through the log.
+func (g *Ground) listen() {
+	handle(g, message.KindReport, func(heard *ledger.Heard[message.Report]) (ledger.Command, bool) {
+		return ledger.Command{Report: heard}, g.ledger.IsNews(*heard)
+	})
+	handle(g, message.KindLog, func(heard *ledger.Heard[message.Log]) (ledger.Command, bool) {
+		return ledger.Command{Log: heard}, true
+	})
+	handle(g, message.KindPlea, func(heard *ledger.Heard[message.Plea]) (ledger.Command, bool) {
+		return ledger.Command{Plea: heard}, true
+	})
+}
+
+func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard[Body]) (command ledger.Command, news bool)) {
+	g.config.Node.Handle(kind, func(notice message.Notice, done func()) {
+		cluster := g.ledger.Fleet().Name(notice.Slot.From)
+		body, err := wire.Decode[Body](notice.Body)
+		if err != nil {
+			g.loop.Log().Warn("dropping a notice that cannot be read", "from", cluster, "kind", kind, "error", err)
+			done()
+			return
+		}
+		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body})
+		if !news || g.ledger.Site(cluster) == nil {
+			done()
+			return
+		}
+		g.record(command, g.leading, done)
+	})
+}
+
+// record commits a command, for as long as this replica leads in one term. The
+// next leader's node is given the notice again.
+func (g *Ground) record(command ledger.Command, term message.Stamp, done func()) {
+	if g.leading != term {
+		return
+	}
+	g.propose(command, func(_ uint64, err error) {
+		if api.KindOf(err) == api.Unavailable {
+			g.loop.After(loop.Wall(g.loop, retryAfter), func() { g.record(command, term, done) })
+			return
+		}
+		if err != nil {
+			g.loop.Log().Warn("dropping a notice that cannot be stored", "error", err)
+		}
+		done()
+	})
+}

@@ -1,0 +1,152 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/spec"
+)
+
+// forecast is empty if the pair's newest step needs no bytes.
+func (v View) forecast(pair *ledger.Pair) planner.Forecast {
+	if !needsBytes(pair) {
+		return planner.Forecast{}
+	}
+	return v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App)
+}
+
+func needsBytes(pair *ledger.Pair) bool {
+	return slices.ContainsFunc(pair.Needed(), func(step ledger.Step) bool {
+		holding, ok := pair.Holding(step.Release)
+		return ok && !holding.Present() && !pair.Begun(step)
+	})
+}
+
+// intentArrival is when a step's intent should have reached, or should reach,
+// its cluster. A report from after that time that lacks it starts the wait anew.
+func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, bool) {
+	moment := pair.Site().Moment
+	if pair.Arrived(step) {
+		if moment == nil {
+			return v.now, true
+		}
+		return taken(*moment), true
+	}
+	arrives, planned := v.outbound(pair.Cluster, api.Unix(max(step.Saved, step.Revised)))
+	if moment != nil && planned && taken(*moment).After(arrives.Add(overdueAfter)) {
+		return v.outbound(pair.Cluster, api.Unix(moment.Received))
+	}
+	return arrives, planned
+}
+
+// eta is when a step should be running. It stays in the past while the report
+// of it is on its way back.
+func (v View) eta(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) *time.Time {
+	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
+	return v.etaOf(pair, step, origin.Spec, forecast)
+}
+
+func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) *time.Time {
+	begins, planned := v.intentArrival(pair, step)
+	if !planned || (step.HeldBack() && !pair.Begun(step)) || (forecast.Bytes > 0 && forecast.Arrives.IsZero()) {
+		return nil
+	}
+	begins = slices.MaxFunc([]time.Time{begins, forecast.Arrives, api.Unix(step.NotBefore)}, time.Time.Compare)
+	cluster, _ := v.Ledger.Fleet().Cluster(pair.Cluster)
+	replicas := min(int(app.Replicas), cluster.Machines)
+	if app.Replicas == spec.All {
+		replicas = cluster.Machines
+	}
+	batch := max(app.Rollout.MaxUnavailable, 1)
+	return optional(begins.Add(time.Duration((replicas+batch-1)/batch)*time.Duration(app.Rollout.MinHealthy)), true)
+}
+
+func (v View) describe(cluster string, eta *time.Time, forecast planner.Forecast) api.Forecast {
+	described := api.Forecast{Bytes: forecast.Bytes, Estimated: forecast.Building}
+	if eta != nil {
+		described.Confirmed = optional(v.inbound(cluster, *eta))
+	}
+	for _, hop := range forecast.Route {
+		described.Route = append(described.Route, api.Hop{
+			From: v.name(hop.From), To: v.name(hop.To), Leaves: *optional(hop.Leaves, true), Arrives: *optional(hop.Arrives, true),
+		})
+	}
+	for _, delay := range forecast.Delays {
+		if delayed := v.name(delay.Cluster); v.sees(delay.App, delayed) {
+			described.Delays = append(described.Delays, api.Delay{App: delay.App, Cluster: delayed, Seconds: int64(delay.By.Seconds())})
+		}
+	}
+	return described
+}
+
+// Saved describes a generation that is in the ledger.
+func (v View) Saved(app string, number uint64) api.Saved {
+	generation, _ := v.Ledger.Generation(app, number)
+	saved := api.Saved{App: app, Generation: number, Clusters: []api.Target{}}
+	for _, cluster := range generation.Clusters {
+		pair := v.Ledger.Pair(cluster, app)
+		if pair == nil {
+			continue
+		}
+		step, _ := v.Ledger.Step(cluster, app, number)
+		target := v.target(pair, step, generation)
+		if pair.Open(step) {
+			forecast := v.forecast(pair)
+			target.ETA = v.eta(pair, step, forecast)
+			target.Forecast = v.describe(cluster, target.ETA, forecast)
+		}
+		limits, _ := v.Ledger.Fleet().Cluster(cluster)
+		target.QuotaLeft = int64(limits.Quota) - pair.Site().Used()
+		saved.Clusters = append(saved.Clusters, target)
+	}
+	saved.Release = commonRelease(saved.Clusters)
+	return saved
+}
+
+// Quote describes a generation that is not saved.
+func (v View) Quote(app string, draft ledger.Draft) api.Saved {
+	saved := api.Saved{App: app, Generation: draft.Generation.Number}
+	for i, pair := range draft.Pairs {
+		step := pair.Newest()
+		target := v.target(pair, step, draft.Generation)
+		var forecast planner.Forecast
+		if needsBytes(pair) {
+			holding, _ := pair.Holding(step.Release)
+			forecast = v.Planner.Quote(v.Ledger.Fleet().Node(pair.Cluster), app, step.Priority, holding.Added)
+			forecast.Building = true
+		}
+		target.ETA = v.etaOf(pair, step, v.specOf(pair, step, draft.Generation), forecast)
+		target.Forecast, target.QuotaLeft = v.describe(pair.Cluster, target.ETA, forecast), draft.QuotaLeft[i]
+		saved.Clusters = append(saved.Clusters, target)
+	}
+	saved.Release = commonRelease(saved.Clusters)
+	return saved
+}
+
+func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Generation) api.Target {
+	target := api.Target{Name: pair.Cluster, Release: releaseName(step.Release), Wave: generation.Waves.Of(pair.Cluster)}
+	if step.Origin != step.Generation {
+		target.Restores = step.Origin
+	}
+	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	target.Changes = changes(before, step, v.specOf(pair, before, generation), v.specOf(pair, step, generation))
+	return target
+}
+
+// specOf takes the spec from latest, which may be unsaved, if the step is its.
+func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) spec.App {
+	if step.Origin != latest.Number {
+		latest, _ = v.Ledger.Generation(pair.App, step.Origin)
+	}
+	return latest.SpecOn(pair.Cluster)
+}
+
+func commonRelease(targets []api.Target) string {
+	if len(targets) == 0 || slices.ContainsFunc(targets, func(t api.Target) bool { return t.Release != targets[0].Release }) {
+		return ""
+	}
+	return targets[0].Release
+}

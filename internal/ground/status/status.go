@@ -1,0 +1,159 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/message"
+)
+
+// A cluster reports at least hourly while it is in contact. A report is overdue
+// once the next should have been here for a while.
+const (
+	reportEvery  = time.Hour
+	overdueAfter = 15 * time.Minute
+)
+
+// Status lists the matching pairs, in order of app and then cluster.
+func (v View) Status(query api.Query) ([]api.Status, error) {
+	clusters, refusal := v.Ledger.Fleet().Select(query.Targets)
+	if refusal != nil {
+		return nil, refusal
+	}
+	apps := []string{query.App}
+	if query.App == "" {
+		apps = nil
+		for _, app := range v.Ledger.Apps() {
+			apps = append(apps, app.Name)
+		}
+	}
+	rows := []api.Status{}
+	for _, app := range apps {
+		for _, cluster := range clusters {
+			if pair := v.Ledger.Pair(cluster, app); pair != nil && v.sees(app, cluster) {
+				rows = append(rows, v.row(pair))
+			}
+		}
+	}
+	return rows, nil
+}
+
+func (v View) row(pair *ledger.Pair) api.Status {
+	step := pair.Newest()
+	row := api.Status{
+		App: pair.App, Cluster: pair.Cluster, Observed: v.observed(pair),
+		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Release), Action: step.Action, Priority: step.Priority.String()},
+	}
+	for _, waiting := range pair.Reported().Waiting {
+		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})
+	}
+	if pair.Open(step) {
+		row.ETA = v.eta(pair, step, v.forecast(pair))
+	}
+	if !pair.Begun(step) {
+		row.Pending, row.Halted = v.pending(pair, step)
+	}
+	return row
+}
+
+func (v View) observed(pair *ledger.Pair) *api.Observed {
+	shown := pair.Shown
+	if shown == nil {
+		return nil
+	}
+	observed := &api.Observed{
+		Generation: shown.Status.Generation, State: shown.Status.State.String(), Release: releaseName(shown.Release),
+		Healthy: shown.Status.Healthy, Replicas: shown.Status.Replicas, Reason: shown.Status.Note,
+	}
+	if shown.Release.IsZero() && shown.Status.Release != 0 {
+		observed.Release = shown.Status.Release.String()
+	}
+	moment := shown.Moment
+	if moment == nil {
+		moment = pair.Site().Moment
+	} else {
+		observed.Reason = "the cluster has since lost its record of this generation"
+	}
+	observed.Time, observed.AgeSeconds, observed.Overdue = api.Unix(moment.Observed), v.age(*moment), v.isOverdue(pair.Cluster, *moment)
+	return observed
+}
+
+// taken is when a report was made. A cluster's fast clock cannot make it later
+// than its arrival.
+func taken(moment ledger.Moment) time.Time { return api.Unix(min(moment.Observed, moment.Received)) }
+
+func (v View) age(moment ledger.Moment) int64 { return max(0, v.now.Unix()-taken(moment).Unix()) }
+
+type sighting struct {
+	cluster string
+	moment  ledger.Moment
+}
+
+func (v View) isOverdue(cluster string, moment ledger.Moment) bool {
+	overdue, known := v.overdue[sighting{cluster, moment}]
+	if !known {
+		next := taken(moment).Add(reportEvery)
+		if v.now.After(next) {
+			due, planned := v.inbound(cluster, next)
+			overdue = !planned || v.now.After(due.Add(overdueAfter))
+		}
+		v.overdue[sighting{cluster, moment}] = overdue
+	}
+	return overdue
+}
+
+func waitingReason(waiting message.Waiting) string {
+	if waiting.Reason == message.ForRelease && waiting.Percent > 0 {
+		return fmt.Sprintf("%d%% of its release has arrived", waiting.Percent)
+	}
+	return waiting.Reason.String()
+}
+
+// pending says what a step that has not begun waits for, as far as is known.
+func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
+	switch {
+	case step.Paused:
+		return "paused", true
+	case step.Queued:
+		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
+		return waveReason(generation, v.Ledger.Progress(pair.App, generation))
+	case step.NotBefore > v.now.Unix():
+		return "staged until " + api.Unix(step.NotBefore).Format(time.RFC3339), false
+	}
+	for _, waiting := range pair.Reported().Waiting {
+		if waiting.Generation == step.Generation && waiting.Revision >= step.Revision {
+			return waitingReason(waiting), waiting.Reason == message.ForDecision
+		}
+	}
+	if step.Generation <= pair.Carried {
+		return "on carried media", false
+	}
+	switch arrives, planned := v.intentArrival(pair, step); {
+	case !planned:
+		return "no contact is planned", false
+	case arrives.After(v.now):
+		return "on its way", false
+	}
+	return "no report of it yet", false
+}
+
+func waveReason(generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
+	switch waves := generation.Waves; {
+	case len(progress.Failed) > 0:
+		return "halted: it failed on " + strings.Join(progress.Failed, ", "), true
+	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
+		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
+	}
+	return "an earlier wave has not reported success on " + strings.Join(progress.Silent, ", "), false
+}
+
+func releaseName(release digest.Sum) string {
+	if release.IsZero() {
+		return ""
+	}
+	return release.String()
+}
