@@ -108,6 +108,9 @@ func (g *Ground) Watch(changed func(cluster, app string)) (stop func()) {
 	}
 }
 
+// Replica is this replica's view of its group.
+func (g *Ground) Replica() replica.Status { return g.group.Status() }
+
 func (g *Ground) note(change ledger.Change) {
 	if len(g.changes) == 0 {
 		g.loop.Post(g.flush)

@@ -24,6 +24,12 @@ type Intent struct {
 	LastGood bool           `cbor:"9,keyasint,omitempty"`
 	Remove   bool           `cbor:"10,keyasint,omitempty"`
 	Purge    bool           `cbor:"11,keyasint,omitempty"`
+	// Revision orders the postings of one generation, which differ in Paused.
+	Revision uint32 `cbor:"12,keyasint,omitempty"`
+	// A generation does not begin while it is Paused, nor before NotBefore, in
+	// Unix seconds. Its release travels meanwhile, and older generations go on.
+	Paused    bool  `cbor:"13,keyasint,omitempty"`
+	NotBefore int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // Hash tells apart two intents with one number, as a restored ground could

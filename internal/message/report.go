@@ -31,6 +31,8 @@ type Report struct {
 	PatchFormat uint8 `cbor:"10,keyasint,omitempty"`
 	// Logs lists the IDs of the logs that no Receipt has confirmed.
 	Logs []uint32 `cbor:"11,keyasint,omitempty"`
+	// Heard is the highest epoch of the ground that the cluster has had a notice from.
+	Heard uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // Compare orders one cluster's reports, oldest first.
@@ -87,6 +89,8 @@ type Waiting struct {
 	Reason     Reason `cbor:"2,keyasint,omitempty"`
 	// Percent is how much of the app's patches has arrived, for ForRelease.
 	Percent uint8 `cbor:"3,keyasint,omitempty"`
+	// Revision is that of the intent that the cluster holds.
+	Revision uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // Reason is what a generation waits for.

@@ -156,7 +156,9 @@ func get[T any](state disk.Reader, key string) (value T, ok bool) {
 // scan yields the records under a prefix, from the key prefix+start on.
 func scan[T any](state disk.Reader, prefix, start string) func(yield func(T) bool) {
 	return func(yield func(T) bool) {
-		state.ScanFrom(prefix, prefix+start, func(_ string, data []byte) bool { return yield(must(wire.Decode[T](data))) })
+		state.Scan(prefix, func(key string, data []byte) bool {
+			return key[len(prefix):] < start || yield(must(wire.Decode[T](data)))
+		})
 	}
 }
 
