@@ -47,8 +47,8 @@ func (s *Scenario) checkClusters(path string, names []string) error {
 }
 
 func (s *Scenario) checkTime(at time.Duration, previous *time.Duration) error {
-	if at < *previous || at > s.Duration {
-		return yamlfile.Field("at", "%v is not between the line before, at %v, and the duration of %v", at, *previous, s.Duration)
+	if at < *previous || at > s.End() {
+		return yamlfile.Field("at", "%v is not between the line before, at %v, and the end, at %v", at, *previous, s.End())
 	}
 	*previous = at
 	return nil

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -61,6 +62,11 @@ func (f Fault) Validate() error {
 		return yamlfile.Field("by", "only skew-clock has it")
 	}
 	return nil
+}
+
+// SortFaults puts faults in order of time.
+func SortFaults(faults []Fault) {
+	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 }
 
 // Role is a class of node.

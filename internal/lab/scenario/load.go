@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -73,6 +74,15 @@ func (f Files) Parse(dir string) (*Scenario, error) {
 		}
 	}
 	return &r.Scenario, nil
+}
+
+// SetFaults replaces the faults.
+func (f Files) SetFaults(faults []Fault) {
+	var text []byte
+	for _, fault := range faults {
+		text = fmt.Appendln(text, fault)
+	}
+	f[FaultsFile] = text
 }
 
 // Write puts the files in a directory, where Load finds them.

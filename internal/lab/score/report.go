@@ -1,6 +1,7 @@
 package score
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -50,6 +51,37 @@ func (r *Result) StatusLateness() Summary {
 		values[i] = p.StatusLateness
 	}
 	return Summarize(values)
+}
+
+// Figures is the report for programs. Times are in seconds.
+type Figures struct {
+	Scenario    string             `json:"scenario"`
+	Broken      []Finding          `json:"broken"`
+	Lateness    map[string]Summary `json:"lateness"`
+	Status      Summary            `json:"statusLateness"`
+	Save        Summary            `json:"save"`
+	LinkBytes   int64              `json:"linkBytes"`
+	ReturnBytes float64            `json:"returnBytesPerMachineDay"`
+}
+
+// Figures sums the result up.
+func (r *Result) Figures() Figures {
+	lateness := map[string]Summary{"all": r.Lateness()}
+	for priority := message.Urgent; priority <= message.Bulk; priority++ {
+		lateness[priority.String()] = r.Lateness(priority)
+	}
+	return Figures{r.Scenario, append([]Finding{}, r.Broken...), lateness, r.StatusLateness(), Summarize(r.Saves), r.LinkBytes, r.ReturnBytes}
+}
+
+// MarshalJSON writes null for a time that never came.
+func (s Summary) MarshalJSON() ([]byte, error) {
+	fields := map[string]any{"count": s.Count, "p50": s.P50, "p99": s.P99, "mean": s.Mean, "max": s.Max}
+	for name, value := range fields {
+		if value == never {
+			fields[name] = nil
+		}
+	}
+	return json.Marshal(fields)
 }
 
 // Err is nil if every promise held.

@@ -42,8 +42,8 @@ const (
 
 // Finding is one broken promise.
 type Finding struct {
-	Promise Promise
-	Text    string
+	Promise Promise `json:"promise"`
+	Text    string  `json:"text"`
 }
 
 func (f Finding) String() string { return string(f.Promise) + ": " + f.Text }

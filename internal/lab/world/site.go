@@ -40,7 +40,7 @@ func (s *Site) AddNamed(name string, peer lan.Peer, boot func(*Process)) *Host {
 	h.peer = peer
 	connect := func(others []*Host) {
 		for _, other := range others {
-			c := &cable{world: s.world, hosts: [2]*Host{other, h}}
+			c := &cable{world: s.world, hosts: [2]*Host{other, h}, busy: [2]time.Duration{s.world.now, s.world.now}}
 			other.cables, h.cables = append(other.cables, c), append(h.cables, c)
 		}
 	}

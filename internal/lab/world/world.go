@@ -23,7 +23,7 @@ import (
 	"lodestar/internal/loop"
 )
 
-// Epoch is what a right clock shows when a world begins.
+// Epoch is what a right clock shows at time zero.
 var Epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // livelock is how many callbacks may run at one instant.
@@ -45,8 +45,11 @@ type World struct {
 }
 
 // New returns an empty world at time zero.
-func New(seed uint64) *World {
-	w := &World{seed: seed}
+func New(seed uint64) *World { return NewEarly(seed, 0) }
+
+// NewEarly returns an empty world some time before zero, in which to set it up.
+func NewEarly(seed uint64, by time.Duration) *World {
+	w := &World{seed: seed, now: -by}
 	w.rand = w.NewRand("world")
 	return w
 }
@@ -60,7 +63,7 @@ func (w *World) NewRand(name string) *rand.Rand {
 	return rand.New(rand.NewPCG(mixed.Uint64(), mixed.Uint64()))
 }
 
-// Now is the true time since the world began.
+// Now is the true time since Epoch.
 func (w *World) Now() time.Duration { return w.now }
 
 // Events counts the callbacks run so far.

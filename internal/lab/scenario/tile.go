@@ -1,0 +1,118 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/emulator"
+)
+
+// Tile returns a scenario that many times as large: copies of every relay,
+// cluster, app, op and fault around the one ground. The ground's own faults
+// happen once.
+func (s *Scenario) Tile(copies int) (*Scenario, error) {
+	if copies == 1 {
+		return s, nil
+	}
+	big := &Scenario{Header: s.Header}
+	big.Name, big.Apps, big.Fleet.Ground = fmt.Sprintf("%s x%d", s.Name, copies), nil, s.Fleet.Ground
+	schedule := contact.Schedule{Period: s.Plan.Schedule().Period}
+	var stride contact.Node
+	for _, site := range s.Fleet.Sites() {
+		stride = max(stride, site.Node)
+	}
+	for index := range copies {
+		t := tile{index, stride, s.Fleet.Ground.Node}
+		t.addSites(big, s)
+		t.addLinks(&schedule, &big.Weather, s)
+		t.addWork(big, s)
+	}
+	slices.SortStableFunc(big.Ops, func(a, b Op) int { return cmp.Compare(a.At, b.At) })
+	for i := range big.Ops {
+		big.Ops[i].Line = i + 1
+	}
+	SortFaults(big.Faults)
+	var err error
+	big.Plan, err = contact.NewPlan(schedule)
+	return big, err
+}
+
+// tile renames one copy.
+type tile struct {
+	index          int
+	stride, ground contact.Node
+}
+
+func (t tile) name(name string) string { return fmt.Sprint(name, "-t", t.index) }
+
+func (t tile) names(names []string) (renamed []string) {
+	for _, name := range names {
+		renamed = append(renamed, t.name(name))
+	}
+	return renamed
+}
+
+func (t tile) node(node contact.Node) contact.Node {
+	if node == t.ground || node == contact.Node(emulator.Any) {
+		return node
+	}
+	return node + contact.Node(t.index)*t.stride
+}
+
+func (t tile) selector(s emulator.Selector) emulator.Selector {
+	return emulator.Selector(t.node(contact.Node(s)))
+}
+
+func (t tile) addSites(big, s *Scenario) {
+	for _, relay := range s.Fleet.Relays {
+		relay.Name, relay.Node = t.name(relay.Name), t.node(relay.Node)
+		big.Fleet.Relays = append(big.Fleet.Relays, relay)
+	}
+	for _, cluster := range s.Fleet.Clusters {
+		cluster.Name, cluster.Node = t.name(cluster.Name), t.node(cluster.Node)
+		big.Fleet.Clusters = append(big.Fleet.Clusters, cluster)
+	}
+}
+
+func (t tile) addLinks(schedule *contact.Schedule, weather *emulator.Weather, s *Scenario) {
+	for _, c := range s.Plan.Schedule().Contacts {
+		c.From, c.To = t.node(c.From), t.node(c.To)
+		schedule.Contacts = append(schedule.Contacts, c)
+	}
+	for _, l := range s.Plan.Schedule().Metered {
+		schedule.Metered = append(schedule.Metered, contact.Link{From: t.node(l.From), To: t.node(l.To)})
+	}
+	for _, row := range s.Weather.Links {
+		copied := row
+		copied.From, copied.To = t.selector(row.From), t.selector(row.To)
+		// The last matching row wins, so one that all copies share comes once.
+		if t.index == 0 || copied != row {
+			weather.Links = append(weather.Links, copied)
+		}
+	}
+	for _, outage := range s.Weather.Outages {
+		outage.From, outage.To = t.selector(outage.From), t.selector(outage.To)
+		weather.Outages = append(weather.Outages, outage)
+	}
+}
+
+func (t tile) addWork(big, s *Scenario) {
+	for _, app := range s.Apps {
+		app.Name, app.Preinstalled = t.name(app.Name), t.names(app.Preinstalled)
+		big.Apps = append(big.Apps, app)
+	}
+	for _, op := range s.Ops {
+		op.App, op.Clusters = t.name(op.App), t.names(op.Clusters)
+		big.Ops = append(big.Ops, op)
+	}
+	for _, fault := range s.Faults {
+		if fault.Target.Role != Ground {
+			fault.Target.Site = t.name(fault.Target.Site)
+		} else if t.index > 0 {
+			continue
+		}
+		big.Faults = append(big.Faults, fault)
+	}
+}

@@ -1,0 +1,231 @@
+package simdepot
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/depot"
+	"lodestar/internal/digest"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/lan"
+	"lodestar/internal/message"
+)
+
+// Site is the depots on one LAN, which fetch from each other.
+type Site struct {
+	catalog *Catalog
+	members []*Depot // replicas, then machines; the latest start of each
+}
+
+// NewSite returns a site with no depot open.
+func (c *Catalog) NewSite(machines int) *Site {
+	return &Site{catalog: c, members: make([]*Depot, lan.Replicas+machines)}
+}
+
+// Depot is one process's depot, in any role.
+type Depot struct {
+	*Catalog
+	site    *Site
+	process *world.Process
+
+	releases, patches, installed *shelf
+	watchers                     []func()
+
+	builds   []build
+	building int
+}
+
+var (
+	_ depot.Ground  = (*Depot)(nil)
+	_ depot.Cluster = (*Depot)(nil)
+
+	errDamaged = errors.New("a chunk is damaged")
+)
+
+// Open reads a depot from a process's disk.
+func (s *Site) Open(p *world.Process, self lan.Peer) *Depot {
+	d := &Depot{Catalog: s.catalog, site: s, process: p}
+	volume := p.Volume("depot")
+	d.releases = openShelf(p, volume, "release/", d.changed)
+	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
+	d.patches = openShelf(p, volume, "patch/", func() {})
+	d.installed = openShelf(p, volume, "installed/", func() {})
+	if self.Machine {
+		self.Index += lan.Replicas
+	}
+	s.members[self.Index] = d
+	d.scrubLater()
+	return d
+}
+
+func (d *Depot) changed() {
+	for _, watcher := range d.watchers {
+		d.process.Post(watcher)
+	}
+}
+
+// Watch implements depot.Depot.
+func (d *Depot) Watch(changed func()) { d.watchers = append(d.watchers, changed) }
+
+// Has implements depot.Depot.
+func (d *Depot) Has(release digest.Sum) bool { return d.releases.has(release) }
+
+// Releases implements depot.Depot.
+func (d *Depot) Releases() []digest.Sum {
+	return slices.DeleteFunc(d.releases.ids(), func(id digest.Sum) bool { return !d.Has(id) })
+}
+
+// Damaged implements depot.Depot.
+func (d *Depot) Damaged() []message.Damage {
+	var damaged []message.Damage
+	for id, item := range d.releases.items {
+		if item.Noticed {
+			damaged = append(damaged, message.Damage{Release: id, Chunks: item.Damaged})
+		}
+	}
+	slices.SortFunc(damaged, func(a, b message.Damage) int { return a.Release.Compare(b.Release) })
+	return damaged
+}
+
+// Retain implements depot.Depot.
+func (d *Depot) Retain(releases []digest.Sum) { d.releases.retain(releases) }
+
+// lacks is how many bytes of a release's chunks are not here.
+func (d *Depot) lacks(r *release) int64 {
+	if item, ok := d.releases.items[r.id]; ok {
+		return int64(len(item.Damaged)) * chunkSize
+	}
+	least := r.size
+	for id := range d.releases.items {
+		least = min(least, r.newChunkBytes(d.release(id)))
+	}
+	return least
+}
+
+func (d *Depot) reaches(other *Depot) bool {
+	return other != nil && other != d && !other.process.Dead() && other.process.Host().Reachable() && d.process.Host().Reachable()
+}
+
+// obtainable reports whether this depot and those in reach have every chunk.
+func (d *Depot) obtainable(id digest.Sum) bool {
+	own, found := d.releases.items[id]
+	missing := slices.Clone(own.Damaged)
+	for _, other := range d.site.members {
+		if found && len(missing) == 0 {
+			break
+		}
+		if !d.reaches(other) {
+			continue
+		}
+		theirs, ok := other.releases.items[id]
+		if !ok {
+			continue
+		}
+		if other.releases.check(id); !found {
+			missing, found = slices.Clone(theirs.Damaged), true
+		}
+		missing = slices.DeleteFunc(missing, func(chunk uint32) bool { return !slices.Contains(theirs.Damaged, chunk) })
+	}
+	return found && len(missing) == 0
+}
+
+// Fetch implements depot.Depot.
+func (d *Depot) Fetch(id digest.Sum, done func(error)) {
+	if d.Has(id) {
+		d.process.Post(func() { done(nil) })
+		return
+	}
+	d.process.After(startup, func() {
+		if !d.obtainable(id) {
+			done(depot.ErrAbsent)
+			return
+		}
+		d.process.After(takes(d.lacks(d.release(id)), lanRate), func() {
+			if d.obtainable(id) {
+				d.releases.put(id, done)
+			} else {
+				done(depot.ErrAbsent)
+			}
+		})
+	})
+}
+
+// Import puts releases here from carried media.
+func (d *Depot) Import(ids []digest.Sum, done func(error)) {
+	if len(ids) == 0 {
+		done(nil)
+		return
+	}
+	d.process.After(grace, d.releases.use(ids[0]))
+	d.releases.put(ids[0], func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		d.Import(ids[1:], done)
+	})
+}
+
+// Install lays out a release's files, or checks and mends those laid out before.
+func (d *Depot) Install(id digest.Sum, done func(error)) {
+	r := d.release(id)
+	if r == nil {
+		d.process.Post(func() { done(depot.ErrAbsent) })
+		return
+	}
+	rate := writeRate
+	if _, ok := d.installed.items[id]; ok {
+		rate = hashRate
+	}
+	release := d.releases.use(id)
+	d.process.After(takes(r.size, rate), func() {
+		defer release()
+		switch {
+		case d.Intact(id):
+			done(nil)
+		case d.releases.check(id):
+			d.installed.put(id, done)
+		default:
+			done(errDamaged)
+		}
+	})
+}
+
+// Intact reports whether a release's files are laid out and right.
+func (d *Depot) Intact(id digest.Sum) bool {
+	item, ok := d.installed.items[id]
+	return ok && len(item.Damaged) == 0
+}
+
+// RetainInstalled deletes the files of every other release.
+func (d *Depot) RetainInstalled(releases []digest.Sum) { d.installed.retain(releases) }
+
+// Corrupt damages a few chunks of some releases, patches and laid-out files.
+// Nobody knows until they are used or scrubbed.
+func (d *Depot) Corrupt() {
+	random := d.process.Rand()
+	for _, s := range []*shelf{d.releases, d.patches, d.installed} {
+		ids := s.ids()
+		for range min(len(ids), 1+random.IntN(3)) {
+			id, chunks := ids[random.IntN(len(ids))], 1
+			if s == d.releases {
+				chunks = d.release(id).chunks()
+			}
+			s.damage(id, uint32(random.IntN(chunks)))
+		}
+	}
+	d.scrubLater()
+}
+
+// scrubPeriod is how long a pass over the store takes.
+const scrubPeriod = 6 * time.Hour
+
+func (d *Depot) scrubLater() {
+	for _, id := range slices.SortedFunc(maps.Keys(d.releases.items), digest.Sum.Compare) {
+		if item := d.releases.items[id]; len(item.Damaged) > 0 && !item.Noticed {
+			d.process.After(time.Duration(d.process.Rand().Int64N(int64(scrubPeriod))), func() { d.releases.check(id) })
+		}
+	}
+}

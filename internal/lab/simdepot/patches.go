@@ -1,0 +1,240 @@
+package simdepot
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"lodestar/internal/depot"
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+)
+
+const (
+	builders = 4 // patches built at once on one replica
+	// How long a new upload, and a new patch, is safe from collection.
+	grace, patchGrace = 10 * time.Minute, time.Minute
+)
+
+var (
+	errAlone        = errors.New("no other replica can be reached")
+	errMissingPiece = errors.New("a piece is missing")
+)
+
+// KeepAWhile covers what a ground replica was given just before it restarted.
+func (d *Depot) KeepAWhile() {
+	for _, id := range d.releases.ids() {
+		d.process.After(grace, d.releases.use(id))
+	}
+}
+
+// Upload receives a release from an operator's client.
+func (d *Depot) Upload(id digest.Sum, done func(error)) {
+	r := d.release(id)
+	d.process.After(grace, d.releases.use(id))
+	d.process.After(takes(r.size, chunkRate)+takes(d.lacks(r), lanRate), func() { d.releases.put(id, done) })
+}
+
+// Secure implements depot.Ground.
+func (d *Depot) Secure(id digest.Sum, done func(error)) {
+	d.process.After(grace, d.releases.use(id))
+	d.releases.check(id)
+	d.Fetch(id, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		finished := false
+		finish := func(err error) {
+			if !finished {
+				finished = true
+				done(err)
+			}
+		}
+		const patience = 5 * time.Second
+		wait := patience
+		for _, other := range d.site.members {
+			if !d.reaches(other) {
+				continue
+			}
+			wait = max(wait, patience+takes(other.lacks(d.release(id)), lanRate))
+			other.process.After(grace, other.releases.use(id))
+			other.releases.check(id)
+			other.Fetch(id, func(err error) {
+				if err == nil {
+					d.process.Post(func() { finish(nil) })
+				}
+			})
+		}
+		d.process.After(wait, func() { finish(errAlone) })
+	})
+}
+
+// Measure implements depot.Ground.
+func (d *Depot) Measure(id digest.Sum, bases []digest.Sum, done func(size int64, added []int64, err error)) {
+	d.process.After(startup, func() {
+		if _, ok := d.releases.items[id]; !ok {
+			done(0, nil, depot.ErrAbsent)
+			return
+		}
+		r, added := d.release(id), make([]int64, len(bases))
+		for i, base := range bases {
+			added[i] = r.size
+			if _, ok := d.releases.items[base]; ok {
+				added[i] = r.newChunkBytes(d.release(base))
+			}
+		}
+		done(r.size, added, nil)
+	})
+}
+
+type build struct {
+	order depot.Order
+	done  func(message.Patch, error)
+}
+
+// Build implements depot.Ground. It takes no credit for what other apps share.
+func (d *Depot) Build(order depot.Order, done func(message.Patch, error)) {
+	after := slices.IndexFunc(d.builds, func(b build) bool { return b.order.Priority > order.Priority })
+	if after < 0 {
+		after = len(d.builds)
+	}
+	d.builds = slices.Insert(d.builds, after, build{order, done})
+	d.buildNext()
+}
+
+func (d *Depot) buildNext() {
+	if d.building == builders || len(d.builds) == 0 {
+		return
+	}
+	next := d.builds[0]
+	d.builds = d.builds[1:]
+	d.building++
+	order := next.order
+	if len(order.Repair) > 0 {
+		order.Base = digest.Sum{}
+	}
+	releaseTarget, releaseBase := d.releases.use(order.Target), d.releases.use(order.Base)
+	finish := func(built message.Patch, err error) {
+		releaseTarget()
+		releaseBase()
+		d.building--
+		d.buildNext()
+		next.done(built, err)
+	}
+	d.fetchAll([]digest.Sum{order.Target, order.Base}, func(err error) {
+		if err != nil {
+			finish(message.Patch{}, err)
+			return
+		}
+		p := d.patch(d.release(order.Target), d.release(order.Base), slices.Clone(order.Repair))
+		d.process.After(takes(p.work, buildRate), func() {
+			d.process.After(patchGrace, d.patches.use(p.ID))
+			d.patches.put(p.ID, func(err error) { finish(p.Patch, err) })
+		})
+	})
+}
+
+func (d *Depot) fetchAll(ids []digest.Sum, done func(error)) {
+	if len(ids) == 0 || ids[0].IsZero() {
+		done(nil)
+		return
+	}
+	d.releases.check(ids[0])
+	d.Fetch(ids[0], func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		d.fetchAll(ids[1:], done)
+	})
+}
+
+// HasPatch implements depot.Ground.
+func (d *Depot) HasPatch(id digest.Sum) bool { return d.patches.has(id) }
+
+// Piece implements depot.Ground.
+func (d *Depot) Piece(id digest.Sum, index int) (message.Piece, bool) {
+	p := d.Catalog.patches[id]
+	if !d.patches.check(id) || index < 0 || index >= message.PieceCount(p.Size) {
+		return message.Piece{}, false
+	}
+	return p.tree.Piece(index, p.data(index)), true
+}
+
+// FetchPatch implements depot.Ground.
+func (d *Depot) FetchPatch(id digest.Sum, done func(error)) {
+	held := func() bool {
+		return slices.ContainsFunc(d.site.members, func(other *Depot) bool { return d.reaches(other) && other.patches.check(id) })
+	}
+	d.process.After(startup, func() {
+		switch {
+		case d.HasPatch(id):
+			done(nil)
+		case !held():
+			done(depot.ErrAbsent)
+		default:
+			d.process.After(takes(d.Catalog.patches[id].Size, lanRate), func() {
+				if held() {
+					d.patches.put(id, done)
+				} else {
+					done(depot.ErrAbsent)
+				}
+			})
+		}
+	})
+}
+
+// RetainPatches implements depot.Ground.
+func (d *Depot) RetainPatches(ids []digest.Sum) { d.patches.retain(ids) }
+
+// Apply implements depot.Cluster.
+func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(error)) {
+	p := d.Catalog.patches[named.ID]
+	if p == nil || p.Target != named.Target {
+		d.process.Post(func() { done(depot.ErrBadPatch) })
+		return
+	}
+	needed := p.target
+	if p.base != nil {
+		needed = p.base
+	}
+	release := d.releases.use(needed.id)
+	d.process.After(takes(p.work, applyRate), func() {
+		defer release()
+		if err := d.applies(p, read); err != nil {
+			done(err)
+			return
+		}
+		d.releases.put(p.target.id, done)
+	})
+}
+
+func (d *Depot) applies(p *patch, read depot.PieceReader) error {
+	for i := range message.PieceCount(p.Size) {
+		if data, ok := read(i); !ok {
+			return errMissingPiece
+		} else if !bytes.Equal(data, p.data(i)) {
+			return depot.ErrBadPatch
+		}
+	}
+	if p.base != nil && !d.releases.check(p.base.id) {
+		return errDamaged
+	}
+	if len(p.repairs) == 0 {
+		return nil
+	}
+	broken, ok := d.releases.items[p.target.id]
+	if !ok {
+		return depot.ErrAbsent
+	}
+	broken.Damaged = slices.DeleteFunc(slices.Clone(broken.Damaged), func(chunk uint32) bool { return slices.Contains(p.repairs, chunk) })
+	if len(broken.Damaged) > 0 {
+		broken.Noticed = true
+		d.releases.set(p.target.id, broken)
+		d.changed()
+		return errDamaged
+	}
+	return nil
+}

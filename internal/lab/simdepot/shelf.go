@@ -1,0 +1,139 @@
+package simdepot
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/disk"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/loop"
+	"lodestar/internal/wire"
+)
+
+// shelf is a set of things on a process's disk, which can be damaged and collected.
+type shelf struct {
+	process *world.Process
+	volume  disk.KV
+	prefix  string
+	changed func()
+	// mend, if set, is told of damage as it is found.
+	mend func(digest.Sum)
+
+	items map[digest.Sum]item
+	uses  map[digest.Sum]int
+	kept  []digest.Sum
+	sweep *loop.Alarm
+}
+
+type item struct {
+	Damaged []uint32 `cbor:"1,keyasint,omitempty"` // in order
+	Noticed bool     `cbor:"2,keyasint,omitempty"`
+}
+
+// sweepAfter is short, so that a release left out of Retain is soon missed.
+const sweepAfter = time.Second
+
+func openShelf(p *world.Process, volume disk.KV, prefix string, changed func()) *shelf {
+	s := &shelf{process: p, volume: volume, prefix: prefix, changed: changed, items: map[digest.Sum]item{}, uses: map[digest.Sum]int{}}
+	s.sweep = loop.NewAlarm(p, s.collect)
+	volume.Scan(prefix, func(key string, value []byte) bool {
+		stored, err := wire.Decode[item](value)
+		if err != nil {
+			panic(err) // the world never returns damaged bytes
+		}
+		s.items[digest.Sum([]byte(key[len(prefix):]))] = stored
+		return true
+	})
+	return s
+}
+
+func (s *shelf) ids() []digest.Sum { return slices.SortedFunc(maps.Keys(s.items), digest.Sum.Compare) }
+
+// has reports whether a thing is here and not known to be damaged.
+func (s *shelf) has(id digest.Sum) bool {
+	stored, ok := s.items[id]
+	return ok && !stored.Noticed
+}
+
+// check reads a thing, which reveals any damage, and reports whether it is whole.
+func (s *shelf) check(id digest.Sum) bool {
+	if stored := s.items[id]; len(stored.Damaged) > 0 && !stored.Noticed {
+		stored.Noticed = true
+		s.set(id, stored)
+		if s.changed(); s.mend != nil {
+			s.mend(id)
+		}
+	}
+	return s.has(id)
+}
+
+func (s *shelf) damage(id digest.Sum, chunk uint32) {
+	stored := s.items[id]
+	s.set(id, item{Damaged: slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(stored.Damaged), chunk)))), Noticed: stored.Noticed})
+}
+
+func (s *shelf) set(id digest.Sum, stored item) {
+	s.items[id] = stored
+	s.write(disk.Change{Key: s.prefix + string(id[:]), Value: wire.Encode(stored)})
+	s.volume.Sync(func() {})
+}
+
+func (s *shelf) write(change disk.Change) {
+	s.volume.Write(&disk.Batch{Changes: []disk.Change{change}})
+}
+
+// put stores a whole thing. It is here only once it is durable.
+func (s *shelf) put(id digest.Sum, done func(error)) {
+	if s.process.Host().Disk().Full() {
+		s.process.Post(func() { done(world.ErrFull) })
+		return
+	}
+	release := s.use(id)
+	s.write(disk.Change{Key: s.prefix + string(id[:]), Value: wire.Encode(item{})})
+	s.volume.Sync(func() {
+		s.items[id] = item{}
+		s.changed()
+		done(nil)
+		release()
+	})
+}
+
+func (s *shelf) drop(id digest.Sum) {
+	delete(s.items, id)
+	s.write(disk.Change{Key: s.prefix + string(id[:]), Delete: true})
+	s.changed()
+}
+
+// use keeps a thing from being collected until release is called.
+func (s *shelf) use(id digest.Sum) (release func()) {
+	s.uses[id]++
+	return func() {
+		if s.uses[id]--; s.uses[id] == 0 {
+			delete(s.uses, id)
+		}
+	}
+}
+
+func (s *shelf) retain(ids []digest.Sum) {
+	s.kept = slices.Clone(ids)
+	s.sweep.Within(sweepAfter)
+}
+
+func (s *shelf) collect() {
+	kept := make(map[digest.Sum]bool, len(s.kept))
+	for _, id := range s.kept {
+		kept[id] = true
+	}
+	var unwanted []digest.Sum
+	for id := range s.items {
+		if !kept[id] && s.uses[id] == 0 {
+			unwanted = append(unwanted, id)
+		}
+	}
+	slices.SortFunc(unwanted, digest.Sum.Compare)
+	for _, id := range unwanted {
+		s.drop(id)
+	}
+}
