@@ -1,0 +1,111 @@
+package agent
+
+import (
+	"fmt"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/loop"
+)
+
+// hook is a hook that is running, or on its way to.
+type hook struct {
+	order.Hook
+	launch   *launch
+	runtime  Runtime
+	timeout  loop.Timer
+	timedOut bool
+}
+
+func (s *slot) acceptHook(ordered order.Hook) {
+	if s.hook != nil || s.Hook.ID == ordered.ID {
+		return
+	}
+	s.Hook, s.edited = order.HookStatus{ID: ordered.ID, State: order.HookPending}, true
+	s.hook = &hook{Hook: ordered, runtime: s.agent.runtime(ordered.Version.Spec.Runtime)}
+}
+
+func (s *slot) stepHook() {
+	h := s.hook
+	if s.Hook.State != order.HookPending || s.Purge {
+		return
+	}
+	if h.launch == nil {
+		h.launch = &launch{files: s.prepare(h.Version.Release, h.runtime)}
+	}
+	if h.launch.files.stuck != "" || h.Generation < s.Generation {
+		s.endHook(order.HookDeclined, nil)
+		return
+	}
+	h.launch.request(s.agent)
+}
+
+func (s *slot) permitHook(controller int, permit order.Permit) {
+	h := s.hook
+	if h.launch == nil || s.agent.sessions[controller].role != order.Leader {
+		return
+	}
+	s.changed()
+	v, _ := h.launch.weigh(s.agent, controller, permit)
+	if h.launch = nil; v != granted {
+		return
+	}
+	started := s.describe(h.Generation, &h.Version)
+	started.Hook = true
+	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
+	if !h.Previous.IsZero() {
+		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()
+	}
+	if h.Rollback {
+		started.Env["LODESTAR_ROLLBACK"] = "1"
+	}
+	s.followHook(started.ID)
+	s.agent.loop.Log().Info("running a hook", "app", s.app, "generation", h.Generation)
+	h.runtime.Start(started)
+}
+
+// adoptHook waits for a hook that an earlier agent started. If the disk has
+// forgotten its ID, the controller still waits for it to end.
+func (s *slot) adoptHook(runtime Runtime, id string, version *order.Version) {
+	if !s.Hook.State.Open() {
+		s.Hook = order.HookStatus{}
+	}
+	s.hook = &hook{Hook: order.Hook{Version: *version}, runtime: runtime}
+	s.followHook(id)
+}
+
+func (s *slot) followHook(id string) {
+	h, limit := s.hook, s.hook.Version.Spec.Hooks.Timeout
+	s.Hook.State, s.edited = order.HookRunning, true
+	s.agent.awake(&h.timeout, s.agent.limit(limit), func() {
+		h.timedOut = true
+		h.runtime.Stop(id)
+	})
+	s.agent.listeners[id] = func(event Event) {
+		if !event.Exited {
+			return
+		}
+		stop(&h.timeout)
+		switch {
+		case h.timedOut:
+			s.failHook(fmt.Sprintf("still running after %v", limit))
+		case event.Lost:
+			s.endHook(order.HookLost, nil)
+		case event.Problem != "":
+			s.failHook(event.Problem)
+		default:
+			s.endHook(order.HookSucceeded, nil)
+		}
+	}
+}
+
+func (s *slot) failHook(problem string) {
+	s.hook.runtime.Tail(s.app, true, tailBytes, func(tail []byte, dropped int64) {
+		s.endHook(order.HookFailed, &order.Failure{Problem: problem, Tail: tail, Dropped: dropped})
+	})
+}
+
+func (s *slot) endHook(state order.HookState, failure *order.Failure) {
+	s.hook.launch.cancel()
+	s.hook, s.Hook.State, s.Hook.Failure, s.edited = nil, state, failure, true
+	s.changed()
+}

@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/spec"
+)
+
+// runtime returns the runtime that a spec names.
+func (a *Agent) runtime(name spec.Runtime) Runtime {
+	if runtime, ok := a.config.Runtimes[name]; ok {
+		return runtime
+	}
+	return absent{agent: a, name: name}
+}
+
+// absent stands in for a runtime that this machine lacks. Whatever it starts
+// exits at once, so the generation fails and says why.
+type absent struct {
+	agent *Agent
+	name  spec.Runtime
+}
+
+func (absent) Watch(func(Event)) []Instance { return nil }
+func (absent) Stop(string)                  {}
+func (absent) Retain([]digest.Sum)          {}
+
+func (r absent) Prepare(_ digest.Sum, done func(error)) { r.agent.loop.Post(func() { done(nil) }) }
+func (r absent) Purge(_ string, done func(error))       { r.agent.loop.Post(func() { done(nil) }) }
+
+func (r absent) Tail(_ string, _ bool, _ int, done func([]byte, int64)) {
+	r.agent.loop.Post(func() { done(nil, 0) })
+}
+
+func (r absent) Start(instance Instance) {
+	r.agent.loop.Post(func() {
+		r.agent.hear(Event{ID: instance.ID, Exited: true, Problem: fmt.Sprintf("this machine has no %s runtime", r.name)})
+	})
+}
+
+// purge deletes an app's data in every runtime, trying until that works.
+func (a *Agent) purge(app string, done func()) {
+	names := slices.Sorted(maps.Keys(a.config.Runtimes))
+	var next func()
+	next = func() {
+		if len(names) == 0 {
+			done()
+			return
+		}
+		a.config.Runtimes[names[0]].Purge(app, func(err error) {
+			if err != nil {
+				a.loop.Log().Warn("cannot delete an app's data", "app", app, "error", err)
+				a.loop.After(a.wall(lastRetry), next)
+				return
+			}
+			names = names[1:]
+			next()
+		})
+	}
+	next()
+}

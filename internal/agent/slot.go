@@ -1,0 +1,304 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"strconv"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/digest"
+	"lodestar/internal/disk"
+	"lodestar/internal/loop"
+)
+
+// tailBytes is how much of a failure's log goes to the ground.
+const tailBytes = 2 << 10
+
+// stored is the part of a slot that outlives the agent.
+type stored struct {
+	Generation uint64         `cbor:"1,keyasint,omitempty"`
+	Settled    order.Settled  `cbor:"2,keyasint,omitzero"`
+	Version    *order.Version `cbor:"3,keyasint,omitempty"`
+	// Previous is kept on the machine, so that a revert needs no fetch.
+	Previous  digest.Sum       `cbor:"4,keyasint,omitzero"`
+	Hook      order.HookStatus `cbor:"5,keyasint,omitzero"`
+	DataSince uint64           `cbor:"6,keyasint,omitempty"`
+	Purge     bool             `cbor:"7,keyasint,omitempty"`
+}
+
+// slot is one app on this machine. It has at most one instance and one hook.
+type slot struct {
+	agent *Agent
+	app   string
+	stored
+
+	ack      uint64
+	instance *instance
+	launch   *launch
+	// rest delays the next launch.
+	rest    loop.Timer
+	trial   trial
+	fetch   *preparation
+	hook    *hook
+	purging bool
+
+	stepping bool
+	// edited is set when stored may have changed. told is the last status sent.
+	edited bool
+	told   []byte
+}
+
+type instance struct {
+	id       string
+	version  *order.Version
+	runtime  Runtime
+	phase    order.Phase
+	port     int
+	stopping bool
+}
+
+// changed schedules a step, and the telling of its result.
+func (s *slot) changed() {
+	if s.stepping {
+		return
+	}
+	s.stepping = true
+	s.agent.loop.Post(func() {
+		s.stepping = false
+		s.stepInstance()
+		s.stepHook()
+		s.stepPurge()
+		s.agent.retain()
+		s.publish()
+	})
+}
+
+func (s *slot) publish() {
+	if s.edited {
+		s.edited = false
+		var batch disk.Batch
+		batch.Set(slotPrefix+s.app, order.Encode(s.stored))
+		s.agent.config.KV.Write(&batch)
+		s.agent.config.KV.Sync(func() {})
+	}
+	news := order.Encode(order.FromAgent{Slots: []order.Slot{s.status()}})
+	if !bytes.Equal(news, s.told) {
+		s.told = news
+		s.agent.tell(news)
+	}
+}
+
+func (s *slot) status() order.Slot {
+	status := order.Slot{
+		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil,
+		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook,
+	}
+	if !s.Purge {
+		status.DataSince = s.DataSince
+	}
+	if s.Version != nil {
+		status.Version = s.Version.ID
+	}
+	if s.current() {
+		status.Phase, status.Port = s.instance.phase, s.instance.port
+	}
+	if s.launch != nil {
+		status.Stuck = s.launch.files.stuck
+	}
+	if s.fetch != nil {
+		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.release.Short(), s.fetch.ready, s.fetch.stuck
+	}
+	if s.hook != nil {
+		status.Hook.Ask = s.hook.launch.asking()
+	}
+	return status
+}
+
+// current reports whether the slot's version has an instance that is to stay.
+func (s *slot) current() bool {
+	return s.instance != nil && !s.instance.stopping && s.Version != nil && s.instance.version.ID == s.Version.ID
+}
+
+func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
+	if s.Version != nil {
+		releases = append(releases, s.Version.Release, s.Previous)
+	}
+	if s.instance != nil {
+		releases = append(releases, s.instance.version.Release)
+	}
+	if s.fetch != nil {
+		releases = append(releases, s.fetch.release)
+	}
+	if s.hook != nil {
+		releases = append(releases, s.hook.Version.Release)
+	}
+	return releases
+}
+
+func (s *slot) obey(o order.Order) {
+	s.ack = o.Seq
+	s.changed()
+	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
+		s.Generation, s.edited = o.Generation, true
+		s.Purge = s.Purge || o.Purge
+		s.setVersion(o.Run)
+		if o.Settled != nil {
+			s.Settled = *o.Settled
+		}
+		if o.Stop || o.Settled != nil {
+			s.fetch.cancel()
+			s.fetch = nil
+		}
+	}
+	if o.Fetch != nil {
+		s.fetch.cancel()
+		s.fetch = s.prepare(o.Fetch.Release, s.agent.runtime(o.Fetch.Runtime))
+	}
+	if o.Hook != nil {
+		s.acceptHook(*o.Hook)
+	}
+	if o.CancelHook && s.Hook.State == order.HookPending {
+		s.endHook(order.HookDeclined, nil)
+	}
+}
+
+func (s *slot) setVersion(version *order.Version) {
+	old := s.Version
+	s.Version = version
+	if old != nil && version != nil && old.ID == version.ID {
+		return
+	}
+	if old != nil && version != nil && old.Release != version.Release {
+		s.Previous = old.Release
+	}
+	s.launch.cancel()
+	s.trial.end()
+	stop(&s.rest)
+	s.launch, s.trial = nil, trial{}
+	if s.current() { // the order before was taken back in time
+		s.judge()
+	}
+}
+
+func stop(timer *loop.Timer) {
+	if *timer != nil {
+		(*timer).Stop()
+		*timer = nil
+	}
+}
+
+// stepInstance moves the slot towards its version. The old instance stops only
+// once the new one's files are checked.
+func (s *slot) stepInstance() {
+	if s.Version == nil {
+		s.stopInstance()
+		return
+	}
+	if s.current() || s.rest != nil || s.Purge {
+		return
+	}
+	if s.launch == nil {
+		s.launch = &launch{files: s.prepare(s.Version.Release, s.agent.runtime(s.Version.Spec.Runtime))}
+	}
+	switch {
+	case !s.launch.files.ready:
+	case s.instance != nil:
+		s.stopInstance()
+	case s.trial.proved && s.agent.cutOff():
+		// Nobody can be asked, and this only continues what was running.
+		s.startInstance(s.Generation)
+	default:
+		s.launch.request(s.agent)
+	}
+}
+
+func (s *slot) stopInstance() {
+	if s.instance != nil && !s.instance.stopping {
+		s.instance.stopping = true
+		s.instance.runtime.Stop(s.instance.id)
+	}
+}
+
+func (s *slot) permit(controller int, permit order.Permit) {
+	if s.hook != nil && permit.Ask == s.hook.launch.asking() {
+		s.permitHook(controller, permit)
+	}
+	if permit.Ask == 0 || permit.Ask != s.launch.asking() {
+		return
+	}
+	switch v, generation := s.launch.weigh(s.agent, controller, permit); v {
+	case granted:
+		s.startInstance(max(generation, s.Generation))
+	case expired:
+		s.launch = nil
+		s.restFor(s.agent.wall(firstRetry))
+	case undecided:
+	}
+	s.changed()
+}
+
+func (s *slot) startInstance(generation uint64) {
+	s.Generation, s.launch, s.edited = generation, nil, true
+	started := s.describe(generation, s.Version)
+	runtime := s.agent.runtime(s.Version.Spec.Runtime)
+	s.follow(runtime, started.ID, s.Version)
+	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
+	runtime.Start(started)
+}
+
+// describe returns a new instance of a version, which may then write data.
+func (s *slot) describe(generation uint64, version *order.Version) Instance {
+	s.DataSince = cmp.Or(s.DataSince, generation)
+	env := map[string]string{}
+	maps.Copy(env, version.Spec.Env)
+	env["LODESTAR_APP"] = s.app
+	env["LODESTAR_CLUSTER"] = s.agent.config.Cluster
+	env["LODESTAR_MACHINE"] = strconv.Itoa(s.agent.config.Machine)
+	env["LODESTAR_GENERATION"] = strconv.FormatUint(generation, 10)
+	return Instance{
+		ID: fmt.Sprintf("%s-%016x", s.app, s.agent.draw()), App: s.app, Generation: generation,
+		Release: version.Release, Spec: version.Spec, Env: env,
+	}
+}
+
+func (s *slot) follow(runtime Runtime, id string, version *order.Version) {
+	s.instance = &instance{id: id, version: version, runtime: runtime, phase: order.Unhealthy}
+	s.agent.listeners[id] = s.hear
+	if s.current() {
+		s.judge()
+	}
+}
+
+// adopt takes over an instance that an earlier agent started. What runs
+// outranks a disk that has forgotten it.
+func (s *slot) adopt(runtime Runtime, survivor Instance) {
+	version := order.NewVersion(survivor.Release, survivor.Spec)
+	s.DataSince, s.edited = cmp.Or(s.DataSince, survivor.Generation), true
+	switch {
+	case survivor.Hook:
+		s.adoptHook(runtime, survivor.ID, version)
+	case s.instance != nil:
+		runtime.Stop(survivor.ID)
+	default:
+		if survivor.Generation > s.Generation {
+			s.Generation, s.Version = survivor.Generation, version
+		}
+		s.follow(runtime, survivor.ID, version)
+	}
+}
+
+func (s *slot) stepPurge() {
+	if !s.Purge || s.purging {
+		return
+	}
+	if s.stopInstance(); s.instance != nil || s.hook != nil && s.Hook.State == order.HookRunning {
+		return
+	}
+	s.purging = true
+	s.agent.purge(s.app, func() {
+		s.purging, s.Purge, s.DataSince, s.edited = false, false, 0, true
+		s.changed()
+	})
+}

@@ -1,0 +1,257 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/digest"
+	"lodestar/internal/lan"
+	"lodestar/internal/loop"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+)
+
+// All three controllers build each release from the same pieces, so one that
+// is a little slower waits this long, in wall time, before it copies a peer's.
+const (
+	leaderPatience   = time.Second
+	followerPatience = 5 * time.Second
+)
+
+const (
+	// reviewDelay gathers a burst of changes to the log into one review.
+	reviewDelay    = 30 * time.Second
+	firstCopyRetry = 30 * time.Second
+	lastCopyRetry  = time.Hour
+)
+
+// news is what controllers tell each other, whole, whenever it changes.
+type news struct {
+	// Held lists the whole releases that the sender has its own reason to keep.
+	Held []digest.Sum `cbor:"1,keyasint,omitempty"`
+	// Adrift is true if it has had no leader for long.
+	Adrift bool `cbor:"2,keyasint,omitempty"`
+}
+
+// holdings keeps the right releases on this controller.
+type holdings struct {
+	c      *Controller
+	alarm  *loop.Alarm
+	own    news
+	peers  [lan.Replicas]*news // nil while out of reach
+	copies map[digest.Sum]*copying
+
+	retained []digest.Sum
+	// held and damage are as the ground is told them.
+	held   []digest.Short
+	damage []message.Damage
+}
+
+// copying is a release that this controller wants from the site's other members.
+type copying struct {
+	due      time.Duration
+	busy     bool
+	failures int
+}
+
+func newHoldings(c *Controller) *holdings {
+	h := &holdings{c: c, copies: map[digest.Sum]*copying{}}
+	h.alarm = loop.NewAlarm(c.loop, h.review)
+	c.config.Depot.Watch(func() {
+		h.now()
+		for _, a := range c.sorted {
+			if len(a.record.Waiting) > 0 {
+				c.touch(a)
+			}
+		}
+	})
+	c.config.Net.Handle(lan.Controllers, h)
+	return h
+}
+
+func (h *holdings) now()  { h.alarm.Within(0) }
+func (h *holdings) soon() { h.alarm.Within(reviewDelay) }
+
+func (h *holdings) Up(peer lan.Peer) {
+	if !peer.Machine {
+		h.c.config.Net.Send(peer, lan.Controllers, order.Encode(h.own))
+	}
+}
+
+func (h *holdings) Down(peer lan.Peer) { h.hear(peer, nil) }
+
+func (h *holdings) Receive(peer lan.Peer, data []byte) {
+	heard, err := order.Decode[news](data)
+	if err != nil {
+		h.c.loop.Log().Warn("dropping a message", "from", peer, "error", err)
+		return
+	}
+	h.hear(peer, &heard)
+}
+
+func (h *holdings) hear(peer lan.Peer, heard *news) {
+	if peer.Machine {
+		return
+	}
+	if heard == nil || h.peers[peer.Index] == nil {
+		h.c.reporter.changed(false)
+		for _, job := range h.copies {
+			job.due = min(job.due, h.c.loop.Elapsed()+h.c.wall(followerPatience))
+		}
+	}
+	h.peers[peer.Index] = heard
+	h.c.recovery.review()
+	h.now()
+}
+
+func (h *holdings) announce(own news) {
+	if own.Adrift == h.own.Adrift && slices.Equal(own.Held, h.own.Held) {
+		return
+	}
+	h.own = own
+	for index := range lan.Replicas {
+		if index != h.c.config.Index {
+			h.Up(lan.Replica(index))
+		}
+	}
+}
+
+// review works out what to keep, copy and report.
+func (h *holdings) review() {
+	c := h.c
+	damaged := c.config.Depot.Damaged()
+	whole, known := map[digest.Sum]bool{}, map[digest.Short]digest.Sum{}
+	for _, release := range c.config.Depot.Releases() {
+		whole[release], known[release.Short()] = true, release
+	}
+	for _, d := range damaged {
+		known[d.Release.Short()] = d.Release
+	}
+	elsewhere := map[digest.Sum]bool{}
+	for _, peer := range h.peers {
+		if peer != nil {
+			for _, release := range peer.Held {
+				elsewhere[release], known[release.Short()] = true, release
+			}
+		}
+	}
+	wanted := h.wanted(known)
+	own := slices.DeleteFunc(sortedSums(wanted), func(release digest.Sum) bool { return !whole[release] })
+	h.announce(news{Held: own, Adrift: h.own.Adrift})
+	if c.group.Status().Phase != replica.Running || c.broken != nil {
+		return // the records may be old, so they must not decide what is deleted
+	}
+
+	for release := range elsewhere {
+		wanted[release] = true
+	}
+	for _, d := range damaged {
+		if _, ok := wanted[d.Release]; ok {
+			wanted[d.Release] = true
+		}
+	}
+	retained := sortedSums(wanted)
+	if h.retained == nil || !slices.Equal(retained, h.retained) {
+		h.retained = retained
+		c.config.Depot.Retain(retained)
+	}
+	maps.DeleteFunc(h.copies, func(release digest.Sum, _ *copying) bool { return whole[release] || !wanted[release] })
+	var held []digest.Short
+	for _, release := range retained {
+		if !whole[release] && wanted[release] {
+			h.copy(release)
+		}
+		if whole[release] || elsewhere[release] {
+			held = append(held, release.Short())
+		}
+	}
+	h.publish(held, slices.DeleteFunc(slices.Clone(damaged), func(d message.Damage) bool {
+		return elsewhere[d.Release] || h.copies[d.Release] == nil || h.copies[d.Release].failures == 0
+	}))
+}
+
+// wanted maps each release that this controller must keep to whether the site
+// should have a copy of it somewhere already.
+func (h *holdings) wanted(known map[digest.Short]digest.Sum) map[digest.Sum]bool {
+	wanted := map[digest.Sum]bool{}
+	keep := func(short digest.Short) bool {
+		release, ok := known[short]
+		if ok {
+			wanted[release] = true
+		}
+		return ok
+	}
+	for _, release := range h.c.intake.Needed() {
+		wanted[release] = false
+	}
+	for _, a := range h.c.sorted {
+		for _, intent := range a.record.Waiting {
+			wanted[intent.Release] = wanted[intent.Release] || intent.Generation <= a.record.Floor.Generation
+		}
+	}
+	for _, a := range h.c.sorted {
+		r := a.record
+		for _, version := range []*order.Version{r.target(), r.Good} {
+			if version != nil {
+				wanted[version.Release] = true
+			}
+		}
+		for _, short := range r.Keep {
+			keep(short)
+		}
+		// The newest that was built is the base of the ground's next patch.
+		_ = slices.ContainsFunc(r.Recent, keep)
+	}
+	delete(wanted, digest.Sum{})
+	return wanted
+}
+
+func sortedSums(set map[digest.Sum]bool) []digest.Sum {
+	sums := slices.AppendSeq(make([]digest.Sum, 0, len(set)), maps.Keys(set))
+	slices.SortFunc(sums, digest.Sum.Compare)
+	return sums
+}
+
+func (h *holdings) copy(release digest.Sum) {
+	c, job := h.c, h.copies[release]
+	if job == nil {
+		patience := followerPatience
+		if c.role == order.Leader {
+			patience = leaderPatience
+		}
+		job = &copying{due: c.loop.Elapsed() + c.wall(patience)}
+		h.copies[release] = job
+	}
+	if job.busy {
+		return
+	}
+	if left := job.due - c.loop.Elapsed(); left > 0 {
+		h.alarm.Within(left)
+		return
+	}
+	job.busy = true
+	c.config.Depot.Fetch(release, func(err error) {
+		if err != nil {
+			c.loop.Log().Warn("cannot copy a release from the site", "release", release.Short(), "error", err)
+		}
+		job.busy, job.due = false, c.loop.Elapsed()+min(lastCopyRetry, firstCopyRetry<<min(job.failures, 10))
+		job.failures++
+		h.now()
+	})
+}
+
+func (h *holdings) publish(held []digest.Short, damage []message.Damage) {
+	built := slices.ContainsFunc(held, func(release digest.Short) bool {
+		_, known := slices.BinarySearch(h.held, release)
+		return !known
+	})
+	hurt := !slices.EqualFunc(damage, h.damage, func(x, y message.Damage) bool {
+		return x.Release == y.Release && slices.Equal(x.Chunks, y.Chunks)
+	})
+	if built || hurt || len(held) != len(h.held) {
+		h.held, h.damage = held, damage
+		h.c.reporter.changed(built || hurt)
+	}
+}

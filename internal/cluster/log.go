@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/disk"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+)
+
+const (
+	appsTag   replica.Tag = "apps"
+	appPrefix             = "app/"
+)
+
+// ledger is the controller as a replicated machine. The leader works out each
+// change, and a command is just an app's next record. So controllers of
+// different versions cannot disagree about what a command means.
+type ledger Controller
+
+func (l *ledger) Load(state disk.Reader) {
+	c := (*Controller)(l)
+	for _, a := range c.sorted {
+		a.record = &record{App: a.name}
+	}
+	state.Scan(appPrefix, func(_ string, value []byte) bool {
+		r, err := order.Decode[record](value)
+		if err != nil {
+			c.unreadable(err)
+			return false
+		}
+		c.app(r.App).record = &r
+		return true
+	})
+	c.holdings.soon()
+}
+
+func (l *ledger) Apply(tx replica.Tx, index uint64, command []byte) any {
+	c := (*Controller)(l)
+	next, err := order.Decode[record](command)
+	if err != nil {
+		c.unreadable(err)
+		return false
+	}
+	a := c.app(next.App)
+	if next.Revision != a.record.Revision+1 {
+		return false
+	}
+	for i := range next.Outcomes {
+		if next.Outcomes[i].Index == 0 {
+			next.Outcomes[i].Index = index
+		}
+	}
+	previous := a.record
+	a.store(tx, &next)
+	c.recorded(a, previous)
+	return true
+}
+
+func (l *ledger) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
+	c := (*Controller)(l)
+	floors, err := order.Decode[[]message.Floor](note)
+	if err != nil {
+		c.unreadable(err)
+	}
+	for _, floor := range floors {
+		a := c.app(floor.App)
+		next := a.record.clone()
+		next.Revision++
+		next.Floor = floor
+		next.Waiting = slices.DeleteFunc(next.Waiting, func(w message.Intent) bool { return w.Generation < floor.Generation })
+		for i := range next.Outcomes {
+			next.Outcomes[i].Index = 1 // any report of the new epoch carries it
+		}
+		a.store(tx, next)
+	}
+}
+
+func (a *app) store(tx replica.Tx, next *record) {
+	a.record = next
+	tx.Set(appPrefix+a.name, order.Encode(next))
+}
+
+// unreadable puts a controller out of work when a newer version has written
+// the log, since it would act on half of the truth.
+func (c *Controller) unreadable(err error) {
+	c.broken = fmt.Errorf("reading the cluster's state: %w", err)
+	c.loop.Log().Error("this controller stands by until it is upgraded", "error", c.broken)
+}
+
+// edit changes a record, and reports whether it did.
+type edit func(r *record) (changed bool)
+
+// request is an edit from outside, with what to do once it is durable.
+type request struct {
+	edit edit
+	done func()
+}
+
+// request queues an edit for the app's next commit.
+func (c *Controller) request(a *app, e edit, done func()) {
+	a.requests = append(a.requests, request{edit: e, done: done})
+	c.touch(a)
+}
+
+// change commits one decision.
+func (c *Controller) change(a *app, decide func(r *record)) {
+	next := a.record.clone()
+	decide(next)
+	c.commit(a, next, nil)
+}
+
+// serve commits the queued requests, and reports whether they changed anything.
+func (c *Controller) serve(a *app) bool {
+	requests, next, changed := a.requests, a.record.clone(), false
+	a.requests = nil
+	for _, r := range requests {
+		changed = r.edit(next) || changed
+	}
+	if !changed {
+		for _, r := range requests {
+			r.done()
+		}
+		return false
+	}
+	// An intent whose release is here begins in the entry that records it.
+	if intent, ok := c.next(a, next); ok && c.ready() {
+		next.begin(intent, c.now())
+	}
+	c.commit(a, next, requests)
+	return true
+}
+
+// commit proposes an app's next record. The app does nothing until that is over.
+func (c *Controller) commit(a *app, next *record, requests []request) {
+	next.Revision++
+	a.committing = true
+	reign := c.reign
+	c.group.Propose(appsTag, order.Encode(next), func(result any, err error) {
+		if reign != c.reign {
+			return
+		}
+		a.committing = false
+		if err != nil {
+			c.loop.Log().Warn("cannot commit", "app", a.name, "error", err)
+			c.wake.Within(c.wall(commitRetry))
+		} else {
+			c.touch(a)
+		}
+		if result != true {
+			a.requests = append(requests, a.requests...)
+			return
+		}
+		for _, r := range requests {
+			r.done()
+		}
+	})
+}

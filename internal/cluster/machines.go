@@ -1,0 +1,222 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/lan"
+	"lodestar/internal/spec"
+)
+
+const (
+	// bootWait is how long, in wall time, a controller that has just started
+	// gives the machines to connect.
+	bootWait = 5 * time.Second
+	// shunFor is how long a machine that could not get a release is chosen last.
+	shunFor = 10 * time.Minute
+)
+
+// machine is what a controller knows of one agent.
+type machine struct {
+	up bool
+	// since is when it last went down, or 0 if it was never up.
+	since time.Duration
+	// greeting is the Seq of the Hello that it must answer.
+	greeting uint64
+	// present is true if it has answered in this session, and heard if it has
+	// in this reign.
+	present, heard bool
+	incarnation    uint64
+	slots          []*slot
+}
+
+// slot is one app on one machine.
+type slot struct {
+	order.Slot
+	machine int
+	// sent is the Seq of the last order. Until that is acknowledged, the slot
+	// shows what the order will bring about, and the agent's news is stale.
+	sent uint64
+	// permitted and hookPermitted are the last asks that were answered.
+	permitted, hookPermitted uint64
+	shunnedUntil             time.Duration
+}
+
+// agents is the controller as the agents' channel sees it.
+type agents Controller
+
+func (h *agents) knows(peer lan.Peer) bool { return peer.Machine && peer.Index < len(h.machines) }
+
+func (h *agents) Up(peer lan.Peer) {
+	if c := (*Controller)(h); h.knows(peer) {
+		c.machines[peer.Index].up = true
+		if c.role != order.Follower {
+			c.greet(peer.Index)
+		}
+	}
+}
+
+func (h *agents) Down(peer lan.Peer) {
+	if c := (*Controller)(h); h.knows(peer) {
+		m := &c.machines[peer.Index]
+		m.up, m.present, m.since = false, false, c.loop.Elapsed()
+		c.machinesChanged()
+	}
+}
+
+func (h *agents) Receive(peer lan.Peer, data []byte) {
+	c := (*Controller)(h)
+	news, err := order.Decode[order.FromAgent](data)
+	if err != nil || !h.knows(peer) {
+		c.loop.Log().Warn("dropping a message", "from", peer, "error", err)
+		return
+	}
+	m := &c.machines[peer.Index]
+	if c.role != order.Follower && news.Hello == m.greeting {
+		m.present, m.heard, m.incarnation = true, true, news.Incarnation
+		for _, s := range m.slots {
+			delete(c.apps[s.App].slots, peer.Index)
+		}
+		m.slots = nil
+		c.machinesChanged()
+	} else if !m.present || news.Hello != 0 {
+		return
+	}
+	for _, status := range news.Slots {
+		if spec.CheckAppName(status.App) == nil {
+			c.observe(c.app(status.App), peer.Index, status)
+		}
+	}
+}
+
+func (c *Controller) machinesChanged() {
+	c.touchAll()
+	c.reporter.changed(false)
+}
+
+func (c *Controller) greet(index int) {
+	c.seq++
+	c.machines[index].greeting = c.seq
+	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.role, Fence: c.fence, Seq: c.seq}})
+}
+
+func (c *Controller) send(index int, m order.ToAgent) {
+	c.config.Net.Send(lan.Machine(index), lan.Agents, order.Encode(m))
+}
+
+func (c *Controller) observe(a *app, index int, status order.Slot) {
+	s := c.slot(a, index)
+	if status.Ack < s.sent {
+		return
+	}
+	if status.Detail == nil && status.Version == s.Version {
+		status.Detail = s.Detail
+	}
+	if status.Phase == order.Proven && s.Phase != order.Proven {
+		a.progressed = c.loop.Elapsed()
+	}
+	if status.Stuck != "" || status.FetchStuck != "" {
+		s.shunnedUntil = c.loop.Elapsed() + shunFor
+	} else if status.Fetched && !s.Fetched {
+		s.shunnedUntil = 0
+	}
+	if (status.Phase >= order.Healthy) != (s.Phase >= order.Healthy) {
+		c.reporter.changed(false)
+	}
+	s.Slot = status
+	c.touch(a)
+}
+
+func (c *Controller) slot(a *app, index int) *slot {
+	if a.slots[index] == nil {
+		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index}
+		c.machines[index].slots = append(c.machines[index].slots, a.slots[index])
+	}
+	return a.slots[index]
+}
+
+// present lists an app's slots on the machines in reach, in order of machine.
+func (c *Controller) present(a *app) []*slot {
+	var slots []*slot
+	for _, index := range slices.Sorted(maps.Keys(a.slots)) {
+		if c.machines[index].present {
+			slots = append(slots, a.slots[index])
+		}
+	}
+	return slots
+}
+
+// ready reports whether the controller has heard enough of the machines to act.
+func (c *Controller) ready() bool {
+	if c.mustered {
+		return true
+	}
+	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.up && !m.present }) {
+		return false
+	}
+	if slices.ContainsFunc(c.machines, func(m machine) bool { return !m.up && m.since == 0 }) && !c.passed(0, c.wall(bootWait)) {
+		return false
+	}
+	c.mustered = true
+	c.reporter.changed(true)
+	return true
+}
+
+// order sends an order, and amends the slot to what it will bring about.
+func (c *Controller) order(a *app, s *slot, o order.Order) {
+	c.seq++
+	o.App, o.Seq, s.sent = a.name, c.seq, c.seq
+	if o.Run != nil || o.Stop {
+		o.Generation, s.Generation = a.record.Generation, a.record.Generation
+		if o.Stop || o.Run.ID != s.Version {
+			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck = 0, nil, order.Idle, 0, nil, ""
+		}
+	}
+	if o.Run != nil {
+		s.Version, s.Detail = o.Run.ID, o.Run
+	}
+	if o.Settled != nil {
+		s.Settled = *o.Settled
+	}
+	if o.Stop || o.Settled != nil || o.Fetch != nil {
+		s.Fetch, s.Fetched, s.FetchStuck = 0, false, ""
+	}
+	if o.Fetch != nil {
+		s.Fetch = o.Fetch.Release.Short()
+	}
+	if o.Hook != nil {
+		s.Hook = order.HookStatus{ID: o.Hook.ID, State: order.HookPending}
+	}
+	if o.Purge {
+		s.DataSince = 0
+	}
+	c.send(s.machine, order.ToAgent{Order: &o})
+}
+
+// acknowledged reports whether the agent has seen every order for the slot.
+func (s *slot) acknowledged() bool { return s.Ack >= s.sent }
+
+// permit answers an ask. A leader first makes sure that it still leads, and
+// that the app has not moved on meanwhile.
+func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, generation uint64) {
+	if ask == 0 || ask == *answered {
+		return
+	}
+	*answered = ask
+	permit := order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: generation}}
+	if c.role == order.Caretaker {
+		c.send(s.machine, permit)
+		return
+	}
+	reign, revision := c.reign, a.record.Revision
+	c.group.Barrier(func(err error) {
+		if err == nil && reign == c.reign && revision == a.record.Revision && !a.committing {
+			c.send(s.machine, permit)
+			return
+		}
+		*answered = 0
+		c.touch(a)
+	})
+}

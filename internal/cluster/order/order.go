@@ -1,0 +1,228 @@
+// Package order is the protocol between controllers and agents.
+//
+// A controller greets an agent, which answers with all its slots and then with
+// each change. Orders say what a slot should hold. Even so, nothing starts
+// without a fresh permit, so an order that waited in a frozen machine is harmless.
+package order
+
+import (
+	"cmp"
+	"fmt"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/wire"
+)
+
+const format = 1
+
+type envelope[T any] struct {
+	_      struct{} `cbor:",toarray"`
+	Format uint8
+	Body   T
+}
+
+// Encode returns a message's wire form.
+func Encode[T any](body T) []byte { return wire.Encode(envelope[T]{Format: format, Body: body}) }
+
+// Decode reads what Encode wrote, and refuses a newer format.
+func Decode[T any](data []byte) (T, error) {
+	outer, err := wire.Decode[envelope[T]](data)
+	if outer.Format > format {
+		err = fmt.Errorf("format %d is newer than the %d that this version reads", outer.Format, format)
+	}
+	return outer.Body, err
+}
+
+// Version is a release and the way to run it.
+type Version struct {
+	// ID is equal for versions whose instances are alike, so that a change of
+	// replicas or hooks restarts nothing.
+	ID      digest.Short `cbor:"1,keyasint"`
+	Release digest.Sum   `cbor:"2,keyasint"`
+	Spec    spec.App     `cbor:"3,keyasint"`
+}
+
+// NewVersion works out a version's ID.
+func NewVersion(release digest.Sum, app spec.App) *Version {
+	instance := app
+	instance.Replicas, instance.Rollout, instance.Hooks = 0, spec.Rollout{}, spec.Hooks{}
+	return &Version{ID: digest.Of(wire.Encode([]any{release, instance})).Short(), Release: release, Spec: app}
+}
+
+// Fence orders a cluster's leaders.
+type Fence struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	Term  uint64 `cbor:"2,keyasint"`
+}
+
+// Compare orders fences, oldest first.
+func (f Fence) Compare(other Fence) int {
+	return cmp.Or(cmp.Compare(f.Epoch, other.Epoch), cmp.Compare(f.Term, other.Term))
+}
+
+// ToAgent is one message from a controller. One field is set.
+type ToAgent struct {
+	Hello  *Hello  `cbor:"1,keyasint,omitempty"`
+	Order  *Order  `cbor:"2,keyasint,omitempty"`
+	Permit *Permit `cbor:"3,keyasint,omitempty"`
+}
+
+// Role is what a controller is to the agents.
+type Role uint8
+
+// A leader gives orders. A caretaker has long had no leader, and can only
+// permit restarts. A follower hears nothing from the agents.
+const (
+	Follower Role = iota
+	Leader
+	Caretaker
+)
+
+// Hello says that a controller's role has changed, or a session has begun.
+type Hello struct {
+	Role  Role  `cbor:"1,keyasint,omitempty"`
+	Fence Fence `cbor:"2,keyasint,omitzero"`
+	// Seq starts the numbers of the orders that follow.
+	Seq uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Order changes one slot. The agent answers each with the slot.
+type Order struct {
+	App string `cbor:"1,keyasint"`
+	Seq uint64 `cbor:"2,keyasint"`
+	// Generation is the app's, for Run and Stop.
+	Generation uint64 `cbor:"3,keyasint,omitempty"`
+	// Run is what the slot should run. Settled may come with it.
+	Run     *Version `cbor:"4,keyasint,omitempty"`
+	Settled *Settled `cbor:"5,keyasint,omitempty"`
+	// Stop empties the slot and ends its fetch. Purge deletes the app's data too.
+	Stop  bool `cbor:"6,keyasint,omitempty"`
+	Purge bool `cbor:"7,keyasint,omitempty"`
+	// Fetch gets a release ready, without running it.
+	Fetch *Fetch `cbor:"8,keyasint,omitempty"`
+	Hook  *Hook  `cbor:"9,keyasint,omitempty"`
+	// CancelHook calls off a hook that has not started.
+	CancelHook bool `cbor:"10,keyasint,omitempty"`
+}
+
+// Settled is the outcome of a generation. Machines remember it, so that
+// controllers that lost their disks can learn it again.
+type Settled struct {
+	Generation uint64        `cbor:"1,keyasint"`
+	Intent     digest.Short  `cbor:"2,keyasint"`
+	State      message.State `cbor:"3,keyasint"`
+	// Good is the ID of the version that it left running.
+	Good digest.Short `cbor:"4,keyasint"`
+}
+
+// Fetch names a release to get ready.
+type Fetch struct {
+	Release digest.Sum   `cbor:"1,keyasint"`
+	Runtime spec.Runtime `cbor:"2,keyasint"`
+}
+
+// Hook asks for a generation's hook. It is sent only to the incarnation of the
+// agent that the log names, which runs one ID once.
+type Hook struct {
+	ID         uint64     `cbor:"1,keyasint"`
+	Generation uint64     `cbor:"2,keyasint"`
+	Version    Version    `cbor:"3,keyasint"`
+	Previous   digest.Sum `cbor:"4,keyasint,omitzero"`
+	Rollback   bool       `cbor:"5,keyasint,omitempty"`
+}
+
+// Permit lets an agent start what it asked about.
+type Permit struct {
+	App string `cbor:"1,keyasint"`
+	Ask uint64 `cbor:"2,keyasint"`
+	// Generation is the number that an instance runs under.
+	Generation uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// FromAgent is one message from an agent: all its slots, or one that changed.
+type FromAgent struct {
+	// Incarnation is set in the answer to a Hello. It differs on every start.
+	Incarnation uint64 `cbor:"1,keyasint,omitempty"`
+	// Hello is the Seq of the Hello that is answered.
+	Hello uint64 `cbor:"2,keyasint,omitempty"`
+	Slots []Slot `cbor:"3,keyasint,omitempty"`
+}
+
+// Phase is how far a slot's version has come.
+type Phase uint8
+
+// The phases. Proven is healthy for the spec's minHealthy.
+const (
+	Idle Phase = iota
+	Unhealthy
+	Healthy
+	Proven
+)
+
+// Slot is one app on one machine.
+type Slot struct {
+	App string `cbor:"1,keyasint"`
+	// Ack is the Seq of the last order for this slot.
+	Ack uint64 `cbor:"2,keyasint,omitempty"`
+	// Generation is the highest that the slot was ever given.
+	Generation uint64  `cbor:"3,keyasint,omitempty"`
+	Settled    Settled `cbor:"4,keyasint,omitzero"`
+	// Version is what the slot should run, or 0. Detail spells it out in the
+	// answer to a Hello.
+	Version digest.Short `cbor:"5,keyasint,omitempty"`
+	Detail  *Version     `cbor:"6,keyasint,omitempty"`
+	Phase   Phase        `cbor:"7,keyasint,omitempty"`
+	// Busy is true while any instance is alive, even one that is being stopped.
+	Busy bool `cbor:"8,keyasint,omitempty"`
+	// Ask is set while the version waits for a permit.
+	Ask  uint64 `cbor:"9,keyasint,omitempty"`
+	Port int    `cbor:"10,keyasint,omitempty"`
+	// Failure is set from when the version misses its deadline, or keeps
+	// crashing, until it is proven.
+	Failure *Failure `cbor:"11,keyasint,omitempty"`
+	// Stuck says why the machine cannot get the version's files.
+	Stuck string `cbor:"12,keyasint,omitempty"`
+	// Fetch is the release that was asked for ahead.
+	Fetch      digest.Short `cbor:"13,keyasint,omitempty"`
+	Fetched    bool         `cbor:"14,keyasint,omitempty"`
+	FetchStuck string       `cbor:"15,keyasint,omitempty"`
+	Hook       HookStatus   `cbor:"16,keyasint,omitzero"`
+	// DataSince is the first generation that may have written the app's data
+	// here, or 0 if there is none.
+	DataSince uint64 `cbor:"17,keyasint,omitempty"`
+}
+
+// Failure is why an instance or a hook failed, and its last words.
+type Failure struct {
+	Problem string `cbor:"1,keyasint"`
+	Tail    []byte `cbor:"2,keyasint,omitempty"`
+	Dropped int64  `cbor:"3,keyasint,omitempty"`
+}
+
+// HookState is how far a hook has come.
+type HookState uint8
+
+// The states. A declined hook has not run and never will. A lost one is over,
+// but nobody saw how it ended.
+const (
+	HookPending HookState = iota + 1
+	HookRunning
+	HookSucceeded
+	HookFailed
+	HookDeclined
+	HookLost
+)
+
+// Open reports whether the hook is running, or may yet.
+func (s HookState) Open() bool { return s == HookPending || s == HookRunning }
+
+// HookStatus is a slot's latest hook.
+type HookStatus struct {
+	ID    uint64    `cbor:"1,keyasint"`
+	State HookState `cbor:"2,keyasint"`
+	// Ask is set while the hook waits for a permit.
+	Ask     uint64   `cbor:"3,keyasint,omitempty"`
+	Failure *Failure `cbor:"4,keyasint,omitempty"`
+}

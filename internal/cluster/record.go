@@ -1,0 +1,277 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// phase is how far an app's current generation has come.
+type phase uint8
+
+// The phases. Their numbers are stored.
+const (
+	unborn phase = iota
+	hooking
+	rolling
+	reverting
+	removing
+	running
+	failed
+	// held is failed with onFailure: hold.
+	held
+	removed
+)
+
+func (p phase) state() message.State {
+	switch p {
+	case unborn:
+		return 0
+	case running:
+		return message.Running
+	case failed, held:
+		return message.Failed
+	case removed:
+		return message.Removed
+	default:
+		return message.RollingOut
+	}
+}
+
+func (p phase) inProgress() bool { return p.state() == message.RollingOut }
+
+// Bounds on a record.
+const (
+	mostWaiting = 32
+	mostRecent  = 8
+	mostLogs    = 4
+	longestNote = 200
+)
+
+// record is all that the log holds about one app. Where its instances run is
+// not here: the machines know that, so their flapping costs no log entries.
+type record struct {
+	App string `cbor:"1,keyasint"`
+	// Revision counts the record's changes. One applies only to the revision
+	// that it was worked out from.
+	Revision uint64 `cbor:"2,keyasint"`
+
+	// Generation is the newest that has begun.
+	Generation uint64       `cbor:"3,keyasint,omitempty"`
+	Intent     digest.Short `cbor:"4,keyasint,omitempty"`
+	Phase      phase        `cbor:"5,keyasint,omitempty"`
+	Required   bool         `cbor:"6,keyasint,omitempty"`
+	Rollback   bool         `cbor:"7,keyasint,omitempty"`
+	// Protected is true if the generation displaced an unfinished one. It may
+	// then finish, so that a stream of generations cannot starve the app.
+	Protected bool   `cbor:"8,keyasint,omitempty"`
+	Note      string `cbor:"9,keyasint,omitempty"`
+	// Version is the generation's own. Good is the last that was proven on all
+	// its replicas.
+	Version *order.Version `cbor:"10,keyasint,omitempty"`
+	Good    *order.Version `cbor:"11,keyasint,omitempty"`
+	// Settled is the newest generation with an outcome other than superseded.
+	Settled uint64 `cbor:"12,keyasint,omitempty"`
+	// Hook is set from before a hook may start until it is known to be over.
+	Hook *openHook `cbor:"13,keyasint,omitempty"`
+	// Purged is the last removal that deleted the app's data.
+	Purged uint64 `cbor:"14,keyasint,omitempty"`
+
+	// Waiting holds the newer intents, oldest first.
+	Waiting []message.Intent `cbor:"15,keyasint,omitempty"`
+	// Keep is the newest intent's.
+	Keep []digest.Short `cbor:"16,keyasint,omitempty"`
+	// Recent lists the releases of the latest deploys, newest first.
+	Recent []digest.Short `cbor:"17,keyasint,omitempty"`
+	Floor  message.Floor  `cbor:"18,keyasint,omitzero"`
+
+	// Outcomes and Logs stay until the ground confirms them.
+	Outcomes []outcome     `cbor:"19,keyasint,omitempty"`
+	Logs     []message.Log `cbor:"20,keyasint,omitempty"`
+}
+
+type openHook struct {
+	ID          uint64 `cbor:"1,keyasint"`
+	Machine     int    `cbor:"2,keyasint"`
+	Incarnation uint64 `cbor:"3,keyasint"`
+}
+
+type outcome struct {
+	Outcome message.Outcome `cbor:"1,keyasint"`
+	// Index is the log entry that recorded it.
+	Index uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// clone returns a copy that may be edited. What its pointers reach is shared,
+// and never changed.
+func (r *record) clone() *record {
+	next := *r
+	next.Waiting, next.Recent = slices.Clone(r.Waiting), slices.Clone(r.Recent)
+	next.Outcomes, next.Logs = slices.Clone(r.Outcomes), slices.Clone(r.Logs)
+	return &next
+}
+
+// target is the version that the instances should be moving to, or nil.
+func (r *record) target() *order.Version {
+	if r.Phase == reverting || r.Phase == failed {
+		return r.Good
+	}
+	return r.Version
+}
+
+func (r *record) newest() uint64 {
+	if len(r.Waiting) > 0 {
+		return r.Waiting[len(r.Waiting)-1].Generation
+	}
+	return r.Generation
+}
+
+func byGeneration(intent message.Intent, generation uint64) int {
+	return cmp.Compare(intent.Generation, generation)
+}
+
+// accept files an intent, and reports whether it was news.
+func (r *record) accept(intent message.Intent, now int64) bool {
+	at, known := slices.BinarySearchFunc(r.Waiting, intent.Generation, byGeneration)
+	if known || intent.Generation <= r.Generation || intent.Generation < r.Floor.Generation {
+		return false
+	}
+	if intent.Generation > r.newest() {
+		r.Keep = intent.Keep
+	}
+	if !intent.Release.IsZero() && !intent.Rollback {
+		r.Recent = slices.Insert(r.Recent, min(len(r.Waiting)-at, len(r.Recent)), intent.Release.Short())
+		r.Recent = r.Recent[:min(len(r.Recent), mostRecent)]
+	}
+	r.Waiting = slices.Insert(r.Waiting, at, intent)
+	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
+	r.skip(now, func(w message.Intent) bool {
+		if w.Required || w.Purge {
+			return w.Required && newest.After < w.Generation && w.Generation < newest.Generation // abandoned
+		}
+		excess--
+		return excess >= 0 && w.Generation < newest.Generation
+	})
+	return true
+}
+
+// skip records the chosen waiting intents as superseded.
+func (r *record) skip(now int64, chosen func(message.Intent) bool) {
+	var kept []message.Intent
+	for _, w := range r.Waiting {
+		if chosen(w) {
+			r.conclude(message.Outcome{Generation: w.Generation, State: message.Superseded, Time: now})
+		} else {
+			kept = append(kept, w)
+		}
+	}
+	r.Waiting = kept
+}
+
+func (r *record) conclude(o message.Outcome) {
+	at, _ := slices.BinarySearchFunc(r.Outcomes, o.Generation, func(known outcome, generation uint64) int {
+		return cmp.Compare(known.Outcome.Generation, generation)
+	})
+	r.Outcomes = slices.Insert(r.Outcomes, at, outcome{Outcome: o})
+}
+
+// begin makes a waiting intent the current generation.
+func (r *record) begin(intent message.Intent, now int64) {
+	r.Protected = r.Phase.inProgress()
+	if r.Phase == reverting {
+		r.settle(failed, now)
+	} else if r.Phase.inProgress() {
+		r.conclude(message.Outcome{Generation: r.Generation, State: message.Superseded, Time: now})
+	}
+	r.skip(now, func(w message.Intent) bool { return w.Generation < intent.Generation })
+	r.Waiting = r.Waiting[1:]
+	r.Generation, r.Intent, r.Note = intent.Generation, intent.Hash(), ""
+	r.Required, r.Rollback = intent.Required, intent.Rollback
+	switch {
+	case intent.Remove:
+		r.Phase, r.Version, r.Good = removing, nil, nil
+		if len(r.Waiting) == 0 {
+			r.Recent = nil
+		}
+		if intent.Purge {
+			r.Purged = intent.Generation
+		}
+	case intent.LastGood && r.Good == nil:
+		r.Phase, r.Version, r.Note = reverting, nil, "no release has been good on this cluster"
+	case intent.LastGood:
+		r.roll(r.Good)
+	default:
+		r.roll(order.NewVersion(intent.Release, intent.Spec))
+	}
+}
+
+func (r *record) roll(version *order.Version) {
+	r.Phase, r.Version = rolling, version
+	if len(version.Spec.Hooks.BeforeRollout) > 0 {
+		r.Phase = hooking
+	}
+}
+
+// loseHook moves on from a hook whose outcome nobody knows.
+func (r *record) loseHook(why string, now int64) {
+	note := "the hook's outcome is unknown: " + why
+	if r.Version.Spec.Hooks.OnUnknown == spec.Continue {
+		r.Phase, r.Note = rolling, note
+	} else {
+		r.fail(note, now)
+	}
+}
+
+func (r *record) fail(note string, now int64) {
+	r.Note = truncate(note, longestNote)
+	if r.Version.Spec.Rollout.OnFailure == spec.Hold {
+		r.settle(held, now)
+	} else {
+		r.Phase = reverting
+	}
+}
+
+func (r *record) settle(p phase, now int64) {
+	r.Phase, r.Settled = p, r.Generation
+	if p == running {
+		r.Good = r.Version
+	}
+	r.conclude(message.Outcome{Generation: r.Generation, State: p.state(), Time: now, Note: r.Note})
+}
+
+func (r *record) addLog(log message.Log) {
+	r.Logs = append(r.Logs[max(0, len(r.Logs)+1-mostLogs):], log)
+}
+
+// confirm drops what a receipt confirms, and reports whether there was any.
+func (r *record) confirm(receipt message.Receipt, epoch uint64) bool {
+	before := len(r.Outcomes) + len(r.Logs)
+	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(o outcome) bool {
+		return receipt.Epoch == epoch && o.Index != 0 && o.Index <= receipt.Index
+	})
+	r.Logs = slices.DeleteFunc(r.Logs, func(log message.Log) bool { return slices.Contains(receipt.Logs, log.ID) })
+	return len(r.Outcomes)+len(r.Logs) < before
+}
+
+// adopt takes up a generation that a machine saw settle and the log has lost.
+func (r *record) adopt(settled order.Settled, good *order.Version, now int64) {
+	r.skip(now, func(w message.Intent) bool { return w.Generation < settled.Generation })
+	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool { return w.Generation == settled.Generation })
+	r.Generation, r.Intent, r.Version, r.Good = settled.Generation, settled.Intent, good, good
+	r.Required, r.Protected, r.Note = false, false, ""
+	if settled.State == message.Running {
+		r.settle(running, now)
+	} else {
+		r.settle(failed, now)
+	}
+}
+
+// truncate cuts text to at most limit bytes of valid UTF-8, which CBOR requires.
+func truncate(text string, limit int) string {
+	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
+}

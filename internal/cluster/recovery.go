@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/loop"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+	"lodestar/internal/wire"
+)
+
+// How long a controller goes without a leader before it lets machines restart
+// their apps, and then before it asks the ground for a new epoch.
+const (
+	careAfter  = 2 * time.Minute
+	pleadAfter = 10 * time.Minute
+)
+
+// recovery looks after a cluster whose group cannot run.
+type recovery struct {
+	c     *Controller
+	timer loop.Timer
+	// nonce is set while this controller pleads. It is never stored, so an
+	// answer counts only if the cluster has had no leader since the plea.
+	nonce  uint64
+	answer *message.Epoch
+}
+
+func newRecovery(c *Controller) *recovery {
+	r := &recovery{c: c}
+	handle(c, message.KindEpoch, func(epoch message.Epoch, done func()) {
+		if r.nonce != 0 && epoch.Nonce == r.nonce {
+			r.answer = &epoch
+			r.review()
+		}
+		done()
+	})
+	return r
+}
+
+func (r *recovery) watch(status replica.Status) {
+	c := r.c
+	switch {
+	case led(status) && r.timer != nil:
+		r.timer.Stop()
+		r.timer = nil
+		r.setAdrift(false)
+	case !led(status) && r.timer == nil:
+		r.timer = c.loop.After(careAfter+c.wall(doubt), func() {
+			c.become(order.Caretaker, order.Fence{})
+			r.timer = c.loop.After(pleadAfter, func() { r.setAdrift(true) })
+		})
+	}
+}
+
+func (r *recovery) setAdrift(adrift bool) {
+	r.c.holdings.announce(news{Held: r.c.holdings.own.Held, Adrift: adrift})
+	r.review()
+}
+
+// review makes the first of the controllers adrift plead, and uses the answer
+// once a second is adrift too. One alone may just be cut off from a sound group.
+func (r *recovery) review() {
+	c := r.c
+	adrift := func(peer *news) bool { return peer != nil && peer.Adrift }
+	switch pleads := c.holdings.own.Adrift && !slices.ContainsFunc(c.holdings.peers[:c.config.Index], adrift); {
+	case pleads && r.nonce == 0:
+		c.loop.Log().Warn("the controllers cannot form a group; asking the ground for a new epoch")
+		status := c.group.Status()
+		r.nonce = c.loop.Rand().Uint64() | 1
+		c.node.Activate(status.HighestEpoch, status.Term)
+		c.reporter.changed(true)
+	case !pleads && r.nonce != 0:
+		r.nonce, r.answer = 0, nil
+		c.node.Deactivate()
+	}
+	if r.answer != nil && slices.ContainsFunc(c.holdings.peers[:], adrift) {
+		c.group.Reform(r.answer.Epoch, order.Encode(r.answer.Floors))
+	}
+}
+
+func (r *recovery) plead(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
+	if c := r.c; r.nonce != 0 {
+		plea := message.Plea{Nonce: r.nonce, Epoch: c.group.Status().HighestEpoch, Report: c.report()}
+		post(message.KindPlea, c.config.Ground, fmt.Sprintf("%016x", r.nonce), wire.Encode(plea))
+	}
+}

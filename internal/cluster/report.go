@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/loop"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/wire"
+)
+
+// How long a report waits for further changes.
+const (
+	urgentDelay = time.Second
+	lazyDelay   = time.Minute
+)
+
+// reporter keeps the leader's report and logs posted.
+type reporter struct {
+	c      *Controller
+	alarm  *loop.Alarm
+	urgent bool
+	logs   []uint32 // those posted
+}
+
+func newReporter(c *Controller) *reporter {
+	r := &reporter{c: c}
+	r.alarm = loop.NewAlarm(c.loop, r.post)
+	c.node.OnContact(func() {
+		r.urgent = true
+		r.post()
+	})
+	return r
+}
+
+func (r *reporter) reset() {
+	r.alarm.Stop()
+	r.urgent, r.logs = false, nil
+}
+
+// changed schedules a report. An urgent one is worth a transmission of its own.
+func (r *reporter) changed(urgent bool) {
+	switch {
+	case r.c.role == order.Follower:
+	case urgent:
+		r.urgent = true
+		r.alarm.Within(urgentDelay)
+	default:
+		r.alarm.Within(lazyDelay)
+	}
+}
+
+func (r *reporter) post() {
+	c, urgent := r.c, r.urgent
+	if c.role == order.Follower || !c.mustered {
+		return
+	}
+	r.alarm.Stop()
+	r.urgent = false
+	post := c.node.PostLazily
+	if urgent {
+		post = c.node.Post
+	}
+	if c.role == order.Caretaker {
+		c.recovery.plead(post)
+		return
+	}
+	c.holdings.review()
+	report := c.report()
+	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
+	for _, a := range c.sorted {
+		for _, log := range a.record.Logs {
+			if !slices.Contains(r.logs, log.ID) {
+				c.node.Post(message.KindLog, c.config.Ground, logKey(log.ID), wire.Encode(log))
+			}
+		}
+	}
+	for _, id := range r.logs {
+		if !slices.Contains(report.Logs, id) {
+			c.node.Withdraw(message.KindLog, c.config.Ground, logKey(id))
+		}
+	}
+	r.logs = report.Logs
+}
+
+func logKey(id uint32) string { return fmt.Sprintf("%08x", id) }
+
+func (c *Controller) report() message.Report {
+	status := c.group.Status()
+	report := message.Report{
+		Epoch: status.Epoch, Index: status.Applied, Time: c.now(), Machines: len(c.machines),
+		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat,
+	}
+	for index, m := range c.machines {
+		if !m.present {
+			report.Down.Add(index)
+		}
+	}
+	for index, peer := range c.holdings.peers {
+		if peer == nil && index != c.config.Index {
+			report.ControllersDown.Add(index)
+		}
+	}
+	for _, a := range c.sorted {
+		if a.record.newest() > 0 {
+			report.Apps = append(report.Apps, c.status(a))
+		}
+		for _, log := range a.record.Logs {
+			report.Logs = append(report.Logs, log.ID)
+		}
+	}
+	return report
+}
+
+func (c *Controller) status(a *app) message.AppStatus {
+	r, slots := a.record, c.present(a)
+	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state()}
+	if target := r.target(); target != nil {
+		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
+		if target.Spec.Replicas == spec.All {
+			status.Replicas = len(c.machines)
+		}
+		for _, s := range slots {
+			status.Healthy += rank(s.Phase >= order.Healthy && (s.Version == target.ID || r.Phase == held))
+		}
+	}
+	if r.Phase.inProgress() {
+		status.Note = cmp.Or(r.Note, stuck(slots))
+	}
+	for _, intent := range r.Waiting {
+		waiting := message.Waiting{Generation: intent.Generation, Reason: message.ForRollout}
+		if reason, waits := c.obstacle(a, r, intent); waits {
+			waiting.Reason = reason
+		}
+		if arrived, total := c.intake.Progress(a.name); waiting.Reason == message.ForRelease && total > 0 {
+			waiting.Percent = uint8(100 * arrived / total)
+		}
+		status.Waiting = append(status.Waiting, waiting)
+	}
+	for _, o := range r.Outcomes {
+		status.Outcomes = append(status.Outcomes, o.Outcome)
+	}
+	return status
+}
+
+func stuck(slots []*slot) string {
+	for _, s := range slots {
+		if problem := cmp.Or(s.Stuck, s.FetchStuck); problem != "" {
+			return truncate(fmt.Sprintf("machine %d cannot get the release: %s", s.machine, problem), longestNote)
+		}
+	}
+	return ""
+}

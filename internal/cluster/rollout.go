@@ -1,0 +1,161 @@
+package cluster
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/order"
+)
+
+// step takes an app as far as it can go now. It commits at most once, and the
+// commit brings the next step.
+func (c *Controller) step(a *app) {
+	if c.role == order.Follower || c.broken != nil || a.committing {
+		return
+	}
+	if len(a.requests) > 0 && c.serve(a) || !c.ready() {
+		return
+	}
+	r, slots := a.record, c.present(a)
+	if c.role == order.Caretaker {
+		c.permitRestarts(a, slots)
+		return
+	}
+	if c.relearn(a, slots) || r.Hook != nil && c.followHook(a) {
+		return
+	}
+	c.cancelStrayHooks(a, slots)
+	if intent, ok := c.next(a, r); ok {
+		c.change(a, func(r *record) { r.begin(intent, c.now()) })
+		return
+	}
+	if r.Phase == unborn || c.behind(r, slots) {
+		c.permitRestarts(a, slots)
+		return
+	}
+	for _, s := range slots {
+		if s.DataSince != 0 && s.DataSince < r.Purged {
+			c.order(a, s, order.Order{Stop: true, Purge: true})
+		}
+	}
+	switch target := r.target(); {
+	case r.Phase == hooking:
+		c.permitRestarts(a, slots)
+		if r.Hook == nil {
+			c.startHook(a, slots)
+		}
+	case r.Phase == held:
+		c.hold(a, slots)
+	case target == nil:
+		c.empty(a, slots)
+	default:
+		c.converge(a, target, slots)
+	}
+}
+
+// hold leaves each machine with what it has, under the failed generation's number.
+func (c *Controller) hold(a *app, slots []*slot) {
+	for _, s := range slots {
+		if s.Detail != nil && s.Generation < a.record.Generation {
+			c.order(a, s, order.Order{Run: s.Detail})
+		}
+	}
+	c.permitRestarts(a, slots)
+}
+
+// empty stops every instance.
+func (c *Controller) empty(a *app, slots []*slot) {
+	for _, s := range slots {
+		if s.Version != 0 || s.Fetch != 0 {
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+	if a.record.Phase.inProgress() && !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) {
+		c.finish(a)
+	}
+}
+
+func (c *Controller) finish(a *app) {
+	outcome := map[phase]phase{rolling: running, reverting: failed, removing: removed}[a.record.Phase]
+	c.change(a, func(r *record) { r.settle(outcome, c.now()) })
+}
+
+// converge moves the instances to the target version, a few at a time.
+func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
+	r := a.record
+	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Failure != nil }); at >= 0 {
+		if r.Phase == rolling {
+			c.change(a, func(r *record) { c.fail(r, "the instance", slots[at].machine, slots[at].Failure) })
+			return
+		} else if r.Phase == reverting { // the last good one fails too, and nothing better is to be had
+			c.finish(a)
+			return
+		}
+	}
+	p := c.choose(a, target, slots)
+	c.replace(a, target, p, slots)
+	proven := !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven })
+	for _, s := range p.spare {
+		if proven || s.Phase < order.Healthy || r.Phase != rolling && s.Version != target.ID {
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+	for _, s := range p.chosen {
+		if s.Version == target.ID {
+			c.permit(a, s, s.Ask, &s.permitted, r.Generation)
+		}
+	}
+	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy })
+	switch {
+	case !r.Phase.inProgress():
+		c.mark(a, target, slots)
+	case proven && len(p.chosen) > 0 && !lingering && (!p.short || c.absencesCertain()):
+		c.finish(a)
+	}
+}
+
+// replace gives the target to as many chosen machines as can be spared.
+func (c *Controller) replace(a *app, target *order.Version, p placement, slots []*slot) {
+	spareable := target.Spec.Rollout.MaxUnavailable - len(p.chosen)
+	for _, s := range slots {
+		spareable += rank(s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID)
+	}
+	var serving []*slot
+	for _, s := range p.chosen {
+		switch {
+		case s.Version == target.ID:
+		case s.Phase < order.Healthy: // nothing is lost by replacing it
+			c.order(a, s, order.Order{Run: target})
+		default:
+			c.prefetch(a, s, target)
+			serving = append(serving, s)
+		}
+	}
+	// What a displaced rollout left behind goes before the last good version.
+	if good := a.record.Good; good != nil {
+		slices.SortStableFunc(serving, func(x, y *slot) int { return rank(x.Version == good.ID) - rank(y.Version == good.ID) })
+	}
+	for _, s := range serving {
+		if s.Fetched && spareable > 0 {
+			c.order(a, s, order.Order{Run: target})
+			spareable--
+		}
+	}
+}
+
+func (c *Controller) prefetch(a *app, s *slot, version *order.Version) {
+	if s.Fetch != version.Release.Short() {
+		c.order(a, s, order.Order{Fetch: &order.Fetch{Release: version.Release, Runtime: version.Spec.Runtime}})
+	}
+}
+
+// mark tells the machines how the generation settled, and ends needless fetches.
+func (c *Controller) mark(a *app, target *order.Version, slots []*slot) {
+	r := a.record
+	for _, s := range slots {
+		if s.Version == target.ID && s.Settled.Generation != r.Generation {
+			c.order(a, s, order.Order{Run: target, Settled: &order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID}})
+		} else if s.Version == 0 && s.Fetch != 0 {
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+}

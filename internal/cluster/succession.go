@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/message"
+)
+
+// stallAfter is how long a protected rollout may prove no instance before a
+// newer generation displaces it after all.
+const stallAfter = 15 * time.Minute
+
+// next is the waiting intent to begin now: the newest that nothing holds back.
+func (c *Controller) next(a *app, r *record) (message.Intent, bool) {
+	for _, intent := range slices.Backward(r.Waiting) {
+		if _, waits := c.obstacle(a, r, intent); !waits {
+			return intent, true
+		}
+	}
+	return message.Intent{}, false
+}
+
+// obstacle says what a waiting intent waits for, if anything.
+func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason message.Reason, waits bool) {
+	slots := c.present(a)
+	unsettled := func(required uint64) bool { return required > max(r.Settled, r.Floor.Settled) && required >= r.Generation }
+	forgotten := func(required uint64) bool {
+		return unsettled(required) && required <= r.Floor.Generation && (required != r.Generation || c.behind(r, slots))
+	}
+	switch {
+	case intent.Required && len(intent.Spec.Hooks.BeforeRollout) > 0 && forgotten(intent.Generation):
+		return message.ForDecision, true
+	case forgotten(intent.After) && !r.mayRepeat(intent.After):
+		return message.ForDecision, true
+	case unsettled(intent.After) || slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return w.Purge && w.Generation < intent.Generation }):
+		return message.ForRequired, true
+	case !intent.Release.IsZero() && !c.config.Depot.Has(intent.Release):
+		return message.ForRelease, true
+	case r.Hook != nil || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() }):
+		return message.ForHook, true
+	case intent.Generation < highest(slots):
+		return message.ForRollout, true
+	case r.Phase.inProgress() && !c.behind(r, slots) && !c.yields(a, r, intent, slots):
+		return message.ForRollout, true
+	}
+	return 0, false
+}
+
+// mayRepeat reports whether a waiting generation has no hook, so that it does
+// no harm to apply it even if the cluster once did.
+func (r *record) mayRepeat(generation uint64) bool {
+	at, waiting := slices.BinarySearchFunc(r.Waiting, generation, byGeneration)
+	return waiting && len(r.Waiting[at].Spec.Hooks.BeforeRollout) == 0
+}
+
+// yields reports whether an unfinished generation gives way to a newer one.
+func (c *Controller) yields(a *app, r *record, intent message.Intent, slots []*slot) bool {
+	switch {
+	case r.Required && r.Phase != reverting || r.Phase == removing:
+		return false
+	case intent.Remove:
+		return true
+	case r.Phase == rolling && nearlyDone(r.Version, slots):
+	case r.Phase == rolling && r.Good == nil: // there would be nothing to turn back to
+	case intent.Rollback || !r.Protected && r.Phase != reverting:
+		return true
+	}
+	patience := stallAfter
+	if r.Version != nil {
+		patience += time.Duration(r.Version.Spec.Rollout.MinHealthy)
+	}
+	return c.passed(a.progressed, patience)
+}
+
+// nearlyDone reports whether no instance is left of any other version, and at
+// least one of this version is healthy.
+func nearlyDone(version *order.Version, slots []*slot) bool {
+	return !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 && s.Version != version.ID }) &&
+		slices.ContainsFunc(slots, func(s *slot) bool { return s.Phase >= order.Healthy })
+}
+
+// behind reports whether the cluster may once have applied a newer generation
+// than the record's, which must then not be acted on.
+func (c *Controller) behind(r *record, slots []*slot) bool {
+	return r.Generation < max(r.Floor.Generation, highest(slots))
+}
+
+func highest(slots []*slot) (generation uint64) {
+	for _, s := range slots {
+		generation = max(generation, s.Generation)
+	}
+	return generation
+}
+
+// relearn restores a generation that the machines saw settle and the log has
+// lost. It reports whether there was one.
+func (c *Controller) relearn(a *app, slots []*slot) bool {
+	var witness *slot
+	newest := a.record.Generation
+	if !a.record.Phase.inProgress() {
+		newest++
+	}
+	for _, s := range slots {
+		if s.Settled.Generation >= max(1, newest) && s.Detail != nil && s.Detail.ID == s.Settled.Good {
+			witness, newest = s, s.Settled.Generation
+		}
+	}
+	if witness != nil {
+		c.change(a, func(r *record) { r.adopt(witness.Settled, witness.Detail, c.now()) })
+	}
+	return witness != nil
+}
+
+// permitRestarts lets machines restart what they last ran, unless a newer
+// generation is known to have settled. It serves whenever the app cannot be
+// rolled: without a leader, before the hook is over, and on hold.
+func (c *Controller) permitRestarts(a *app, slots []*slot) {
+	r := a.record
+	settled := max(r.Settled, r.Floor.Settled)
+	for _, s := range slots {
+		settled = max(settled, s.Settled.Generation)
+	}
+	for _, s := range slots {
+		switch target := r.target(); {
+		case target != nil && target.ID == s.Version && r.Generation >= settled:
+			c.permit(a, s, s.Ask, &s.permitted, r.Generation)
+		case s.Generation >= settled && r.Phase != removing:
+			c.permit(a, s, s.Ask, &s.permitted, s.Generation)
+		}
+	}
+}
