@@ -140,8 +140,12 @@ func (a *Agent) tell(news []byte) {
 	}
 }
 
-func (a *Agent) cutOff() bool {
-	return !slices.ContainsFunc(a.sessions[:], func(s session) bool { return s.up })
+// Instances counts the live instances and hooks.
+func (a *Agent) Instances() int { return len(a.listeners) }
+
+// Connected reports whether any controller is in reach.
+func (a *Agent) Connected() bool {
+	return slices.ContainsFunc(a.sessions[:], func(s session) bool { return s.up })
 }
 
 // handler is the agent as the LAN sees it.
@@ -155,7 +159,7 @@ func (a *Agent) rewire(peer lan.Peer, up bool) {
 		return
 	}
 	a.sessions[peer.Index], a.rewired = session{up: up}, a.loop.Elapsed()
-	if a.cutOff() {
+	if !a.Connected() {
 		for _, s := range a.sorted() {
 			s.changed()
 		}

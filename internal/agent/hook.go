@@ -88,6 +88,8 @@ func (s *slot) followHook(id string) {
 		switch {
 		case h.timedOut:
 			s.failHook(fmt.Sprintf("still running after %v", limit))
+		case event.Refused:
+			s.endHook(order.HookDeclined, nil)
 		case event.Lost:
 			s.endHook(order.HookLost, nil)
 		case event.Problem != "":

@@ -33,6 +33,9 @@ type Event struct {
 	Problem string
 	// Lost marks an exit whose status nobody saw.
 	Lost bool
+	// Refused marks the exit of an instance that never started, through a fault
+	// of the machine such as a full disk. It is not held against the release.
+	Refused bool
 	// Port is where the instance listens, if anywhere.
 	Port int
 }
@@ -46,7 +49,8 @@ type Runtime interface {
 	// Prepare lays out a release that the depot has, and checks every file,
 	// so that Start is quick. The agent calls it before each Start.
 	Prepare(release digest.Sum, done func(error))
-	// Start starts an instance. A failure to start is an exit.
+	// Start starts an instance. A failure to start is an exit. Texts in events
+	// must be valid UTF-8.
 	Start(instance Instance)
 	// Stop ends an instance, by force if it lingers. An exit follows.
 	Stop(id string)

@@ -104,7 +104,7 @@ func (s *slot) status() order.Slot {
 	if s.current() {
 		status.Phase, status.Port = s.instance.phase, s.instance.port
 	}
-	if s.launch != nil {
+	if status.Stuck = s.trial.refusal; s.launch != nil {
 		status.Stuck = s.launch.files.stuck
 	}
 	if s.fetch != nil {
@@ -206,7 +206,7 @@ func (s *slot) stepInstance() {
 	case !s.launch.files.ready:
 	case s.instance != nil:
 		s.stopInstance()
-	case s.trial.proved && s.agent.cutOff():
+	case s.trial.proved && !s.agent.Connected():
 		// Nobody can be asked, and this only continues what was running.
 		s.startInstance(s.Generation)
 	default:
@@ -240,7 +240,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 }
 
 func (s *slot) startInstance(generation uint64) {
-	s.Generation, s.launch, s.edited = generation, nil, true
+	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version)
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	s.follow(runtime, started.ID, s.Version)

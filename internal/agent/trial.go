@@ -29,6 +29,8 @@ type trial struct {
 	// proved is true if any instance of the version has been proven here.
 	proved  bool
 	problem string
+	// refusal is why the machine could not make the last start.
+	refusal string
 	// round changes with each proof, which voids a tail that is being read.
 	round   int
 	failing bool
@@ -45,7 +47,11 @@ func (s *slot) hear(event Event) {
 	current := s.current()
 	if event.Exited {
 		s.instance = nil
-		if current {
+		if current && event.Refused {
+			s.trial.end()
+			s.trial.refusal = event.Problem
+			s.restFor(s.agent.wall(lastRetry))
+		} else if current {
 			s.crashed(cmp.Or(event.Problem, "exit status 0"))
 		}
 		return

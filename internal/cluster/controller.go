@@ -73,6 +73,8 @@ type Controller struct {
 	node   uplink
 	intake arrivals
 	broken error
+	// heard is the highest epoch of the ground's notices.
+	heard uint64
 
 	apps     map[string]*app
 	sorted   []*app // by name
@@ -140,8 +142,8 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	return c, nil
 }
 
-// Group is the state of this controller's replica.
-func (c *Controller) Group() replica.Status { return c.group.Status() }
+// Replica is the state of this controller's part in the group.
+func (c *Controller) Replica() replica.Status { return c.group.Status() }
 
 // handle gives the leader each of the ground's notices of one kind.
 func handle[T any](c *Controller, kind message.Kind, receive func(body T, done func())) {
@@ -152,6 +154,10 @@ func handle[T any](c *Controller, kind message.Kind, receive func(body T, done f
 			c.loop.Log().Warn("dropping a notice", "kind", kind, "from", notice.Slot.From, "error", err)
 			done()
 		case c.role == order.Leader || kind == message.KindEpoch:
+			if notice.Stamp.Epoch > c.heard {
+				c.heard = notice.Stamp.Epoch
+				c.reporter.changed(c.heard > replica.FirstEpoch)
+			}
 			receive(body, done)
 		}
 	})

@@ -138,6 +138,10 @@ func byGeneration(intent message.Intent, generation uint64) int {
 // accept files an intent, and reports whether it was news.
 func (r *record) accept(intent message.Intent, now int64) bool {
 	at, known := slices.BinarySearchFunc(r.Waiting, intent.Generation, byGeneration)
+	if known && intent.Revision > r.Waiting[at].Revision {
+		r.Waiting[at] = intent
+		return true
+	}
 	if known || intent.Generation <= r.Generation || intent.Generation < r.Floor.Generation {
 		return false
 	}

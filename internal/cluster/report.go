@@ -17,6 +17,8 @@ import (
 const (
 	urgentDelay = time.Second
 	lazyDelay   = time.Minute
+	// quietDelay tells the ground that nothing has changed.
+	quietDelay = time.Hour
 )
 
 // reporter keeps the leader's report and logs posted.
@@ -55,21 +57,22 @@ func (r *reporter) changed(urgent bool) {
 }
 
 func (r *reporter) post() {
-	c, urgent := r.c, r.urgent
+	c := r.c
 	if c.role == order.Follower || !c.mustered {
 		return
 	}
-	r.alarm.Stop()
-	r.urgent = false
+	c.holdings.review()
 	post := c.node.PostLazily
-	if urgent {
+	if r.urgent {
 		post = c.node.Post
 	}
+	r.urgent = false
+	r.alarm.Stop()
+	r.alarm.Within(quietDelay)
 	if c.role == order.Caretaker {
 		c.recovery.plead(post)
 		return
 	}
-	c.holdings.review()
 	report := c.report()
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
 	for _, a := range c.sorted {
@@ -93,7 +96,7 @@ func (c *Controller) report() message.Report {
 	status := c.group.Status()
 	report := message.Report{
 		Epoch: status.Epoch, Index: status.Applied, Time: c.now(), Machines: len(c.machines),
-		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat,
+		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard,
 	}
 	for index, m := range c.machines {
 		if !m.present {
@@ -132,7 +135,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		status.Note = cmp.Or(r.Note, stuck(slots))
 	}
 	for _, intent := range r.Waiting {
-		waiting := message.Waiting{Generation: intent.Generation, Reason: message.ForRollout}
+		waiting := message.Waiting{Generation: intent.Generation, Revision: intent.Revision, Reason: message.ForRollout}
 		if reason, waits := c.obstacle(a, r, intent); waits {
 			waiting.Reason = reason
 		}
@@ -150,7 +153,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 func stuck(slots []*slot) string {
 	for _, s := range slots {
 		if problem := cmp.Or(s.Stuck, s.FetchStuck); problem != "" {
-			return truncate(fmt.Sprintf("machine %d cannot get the release: %s", s.machine, problem), longestNote)
+			return truncate(fmt.Sprintf("machine %d cannot take the release: %s", s.machine, problem), longestNote)
 		}
 	}
 	return ""

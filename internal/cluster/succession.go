@@ -38,6 +38,10 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 		return message.ForRequired, true
 	case !intent.Release.IsZero() && !c.config.Depot.Has(intent.Release):
 		return message.ForRelease, true
+	case intent.Paused:
+		return message.ForResume, true
+	case !c.reached(intent.NotBefore):
+		return message.ForTime, true
 	case r.Hook != nil || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() }):
 		return message.ForHook, true
 	case intent.Generation < highest(slots):
@@ -46,6 +50,13 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 		return message.ForRollout, true
 	}
 	return 0, false
+}
+
+// reached reports whether a time, in Unix seconds, has come. It looks again
+// within the hour, since the clock may be put right meanwhile.
+func (c *Controller) reached(when int64) bool {
+	left := time.Unix(when, 0).Sub(c.node.Now())
+	return when == 0 || c.passed(c.loop.Elapsed(), min(left, time.Hour))
 }
 
 // mayRepeat reports whether a waiting generation has no hook, so that it does

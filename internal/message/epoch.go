@@ -8,7 +8,8 @@ type Plea struct {
 	Nonce uint64 `cbor:"1,keyasint"`
 	// Epoch is the highest that the controllers in reach hold; 0 if all are empty.
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
-	// Report is fresh on machines and health, but its generations may be old.
+	// Report is fresh on machines and health, but its generations may be old,
+	// and it may leave out releases that are held.
 	Report Report `cbor:"3,keyasint"`
 }
 

@@ -24,10 +24,11 @@ type Intent struct {
 	LastGood bool           `cbor:"9,keyasint,omitempty"`
 	Remove   bool           `cbor:"10,keyasint,omitempty"`
 	Purge    bool           `cbor:"11,keyasint,omitempty"`
-	// Revision orders the postings of one generation, which differ in Paused.
+	// Revision orders the postings of one generation. A higher one replaces a
+	// lower one that has not begun.
 	Revision uint32 `cbor:"12,keyasint,omitempty"`
-	// A generation does not begin while it is Paused, nor before NotBefore, in
-	// Unix seconds. Its release travels meanwhile, and older generations go on.
+	// Paused stages the release without beginning. NotBefore does so until a
+	// time, in Unix seconds. Older generations go on meanwhile.
 	Paused    bool  `cbor:"13,keyasint,omitempty"`
 	NotBefore int64 `cbor:"14,keyasint,omitempty"`
 }

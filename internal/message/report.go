@@ -31,7 +31,7 @@ type Report struct {
 	PatchFormat uint8 `cbor:"10,keyasint,omitempty"`
 	// Logs lists the IDs of the logs that no Receipt has confirmed.
 	Logs []uint32 `cbor:"11,keyasint,omitempty"`
-	// Heard is the highest epoch of the ground that the cluster has had a notice from.
+	// Heard is the highest ground epoch that the reporter has had a notice of.
 	Heard uint64 `cbor:"12,keyasint,omitempty"`
 }
 
@@ -89,7 +89,6 @@ type Waiting struct {
 	Reason     Reason `cbor:"2,keyasint,omitempty"`
 	// Percent is how much of the app's patches has arrived, for ForRelease.
 	Percent uint8 `cbor:"3,keyasint,omitempty"`
-	// Revision is that of the intent that the cluster holds.
 	Revision uint32 `cbor:"4,keyasint,omitempty"`
 }
 
@@ -103,6 +102,8 @@ const (
 	ForRollout
 	ForHook
 	ForDecision
+	ForResume
+	ForTime
 )
 
 func (r Reason) String() string {
@@ -111,7 +112,9 @@ func (r Reason) String() string {
 		"an earlier required generation must settle first",
 		"the rollout before it is finishing",
 		"the machine that ran an earlier hook has not confirmed that it is over",
-		"the outcome of a required generation was lost; rollback --abandon waives it")
+		"the outcome of a required generation was lost; rollback --abandon waives it",
+"it is staged, and paused",
+"it is staged, and its time has not come")
 }
 
 // Outcome is how one generation ended.
