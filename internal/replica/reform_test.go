@@ -1,0 +1,213 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"lodestar/internal/disk"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/replica"
+)
+
+func TestReformOutlivesADeadMember(t *testing.T) {
+	for seed := range uint64(20) {
+		s := runningSite(t, seed)
+		dead, ahead, behind := s.roles()
+		behind.Partition()
+		s.put(dead, "k=saved")
+		for _, m := range s.members {
+			m.PowerOff()
+		}
+		behind.Heal()
+		ahead.start()
+		behind.start()
+		s.expectWaiting(behind, dead)
+
+		behind.Reform(2, []byte("vouched"))
+		s.expect(s.leader(), "k", "saved")
+		s.expect(behind, "epoch2", "vouched")
+
+		// The two need only each other from now on, even if one loses its disk.
+		s.put(ahead, "k=later")
+		ahead.PowerOff()
+		behind.Disk().Wipe()
+		ahead.start()
+		behind.start()
+		s.expect(s.leader(), "k", "later")
+
+		// Once the third is back, it must be read again.
+		dead.start()
+		s.converge()
+		dead.Kill()
+		ahead.Kill()
+		ahead.start()
+		s.expectWaiting(ahead, dead)
+	}
+}
+
+func TestOldEpochMemberDiscardsItsState(t *testing.T) {
+	s := runningSite(t, 1)
+	survivor, first, second := s.roles()
+	s.fill(survivor, "old", 50, 1)
+	survivor.Partition()
+	first.Disk().Wipe()
+	second.Disk().Wipe()
+	s.startAll()
+	s.Run(5 * time.Second)
+	first.Reform(7, []byte("afresh"))
+	s.put(s.leader(), "new=1")
+	survivor.Heal()
+	s.converge()
+	if got, want := survivor.all(), map[string]string{"epoch7": "afresh", "new": "1"}; !maps.Equal(got, want) {
+		t.Fatalf("it holds %v", got)
+	}
+}
+
+func TestLoneSurvivorReformsWhenAnotherComes(t *testing.T) {
+	s := runningSite(t, 1)
+	first, second, survivor := s.roles()
+	s.put(survivor, "k=saved")
+	first.Disk().Wipe()
+	second.Disk().Wipe()
+	survivor.Reform(2, nil)
+	s.expectWaiting(survivor, first, second)
+	first.start()
+	s.leader()
+	s.expect(first, "k", "saved")
+}
+
+func TestReformOfAWorkingGroupLosesNothing(t *testing.T) {
+	for seed := range uint64(50) {
+		s := runningSite(t, seed)
+		var saved []string
+		for i := range 100 {
+			s.After(time.Duration(i)*time.Millisecond, func() {
+				s.members[i%3].Propose(tag, fmt.Appendf(nil, "k%d=saved", i), func(_ any, err error) {
+					if err == nil {
+						saved = append(saved, fmt.Sprint("k", i))
+					}
+				})
+			})
+		}
+		for _, m := range s.members {
+			s.Run(time.Duration(seed) * 500 * time.Microsecond)
+			m.Reform(2, []byte("once"))
+		}
+		s.converge()
+		s.members[0].Reform(2, []byte("replayed"))
+		s.converge()
+		s.expect(s.members[0], "epoch2", "once")
+		for _, key := range saved {
+			s.expect(s.members[0], key, "saved")
+		}
+	}
+}
+
+func TestReformSurvivesACrashAtEveryStep(t *testing.T) {
+	for step, ended := uint64(0), false; !ended; step++ {
+		for index := range 3 {
+			s := runningSite(t, step)
+			s.put(s.members[2], "k=saved")
+			s.Run(time.Second)
+			s.members[0].Disk().Wipe()
+			s.members[1].Disk().Wipe()
+			s.startAll()
+			s.Run(time.Second)
+			began := s.Events()
+			s.members[0].Reform(2, []byte("vouched"))
+			s.RunUntil(time.Minute, func() bool { return s.Events() >= began+step })
+			ended = s.Events() < began+step
+			s.members[index].Kill()
+			s.Run(5 * time.Second)
+			s.startAll()
+			s.Run(5 * time.Second)
+			s.members[0].Reform(2, []byte("vouched"))
+			s.converge()
+			s.expect(s.members[0], "epoch2", "vouched")
+			// Without the survivor, the two empty ones may rightly have gone ahead.
+			if index != 2 {
+				s.expect(s.members[0], "k", "saved")
+			}
+		}
+	}
+}
+
+func backup(s *site, m *member) []byte {
+	var file bytes.Buffer
+	written := false
+	m.Backup(&file, func(err error) {
+		if written = true; err != nil {
+			s.t.Fatal(err)
+		}
+	})
+	s.await("backup", time.Minute, func() bool { return written })
+	return file.Bytes()
+}
+
+func TestRestoredBackupRunsOnlyInANewEpoch(t *testing.T) {
+	for copies := 1; copies <= 3; copies++ {
+		s := runningSite(t, 1)
+		leader := s.leader()
+		s.fill(leader, "k", 500, 10_000)
+		want := leader.all()
+		for i := range 500 {
+			leader.Propose(tag, fmt.Appendf(nil, "k%d=later", i*2), nil)
+		}
+		file := backup(s, leader)
+		for index, m := range s.members {
+			if m.Disk().Wipe(); index >= 3-copies {
+				m.prepare = func(kv disk.KV) {
+					if err := replica.Restore(kv, bytes.NewReader(file)); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		}
+		s.startAll()
+		s.expectWaiting(s.members[2])
+		s.members[0].Reform(s.members[0].Status().HighestEpoch+1, []byte("restored"))
+		s.converge()
+		if want["epoch2"] = "restored"; !maps.Equal(s.members[0].all(), want) {
+			t.Fatalf("with %d copies, the state is not that at the backup", copies)
+		}
+		if replica.Restore(s.members[0].Process().KV(), bytes.NewReader(file)) == nil {
+			t.Fatal("a backup replaced a replica's state")
+		}
+	}
+}
+
+func restore(file []byte) error {
+	host := world.New(1).NewHost("h", func(*world.Process) {})
+	host.Start()
+	return replica.Restore(host.Process().KV(), bytes.NewReader(file))
+}
+
+func smallBackup(t testing.TB) []byte {
+	s := runningSite(t, 1)
+	s.fill(s.leader(), "k", 3, 3)
+	return backup(s, s.leader())
+}
+
+func TestDamagedBackupIsRefused(t *testing.T) {
+	file := smallBackup(t)
+	for i := range file {
+		flipped := bytes.Clone(file)
+		flipped[i] ^= 1
+		if restore(flipped) == nil || restore(file[:i]) == nil {
+			t.Fatalf("damage at byte %d went unnoticed", i)
+		}
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	good := smallBackup(f)
+	f.Add(good)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if accepted := restore(file) == nil; accepted != bytes.HasPrefix(file, good) {
+			t.Fatalf("accepted: %v", accepted)
+		}
+	})
+}
