@@ -38,6 +38,18 @@ const (
 // FromGround reports whether only the ground may send this kind.
 func (k Kind) FromGround() bool { return k < KindReport }
 
+// Standing reports whether this kind states how things are, and so is only
+// ever replaced. The others are offered until the far end confirms them. A plea
+// stands because its sender has lost the stamps that would retire it.
+func (k Kind) Standing() bool {
+	switch k {
+	case KindShipment, KindCharter, KindReceipt, KindReport, KindStock, KindPlea:
+		return true
+	default:
+		return false
+	}
+}
+
 // Everyone addresses a notice to the whole fleet.
 const Everyone contact.Node = 0
 
@@ -68,8 +80,9 @@ type Notice struct {
 	Slot  Slot   `cbor:"1,keyasint"`
 	Stamp Stamp  `cbor:"2,keyasint"`
 	Body  []byte `cbor:"3,keyasint"`
-	// Lazy notices are not worth a transmission of their own at once.
-	Lazy bool `cbor:"4,keyasint,omitempty"`
+	// Floor withdraws the sender's earlier notices to the same site that are
+	// stamped below it, except standing ones. It lets relays forget them.
+	Floor Stamp `cbor:"4,keyasint,omitzero"`
 }
 
 // Trust signs as this site and checks the others' signatures.

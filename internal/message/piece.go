@@ -3,6 +3,7 @@ package message
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"lodestar/internal/digest"
 )
@@ -16,7 +17,6 @@ const MaxPatchSize = 1 << 38
 // Piece is a slice of a patch. It carries the hashes that tie it to its
 // patch's id, so any node can check it alone, in any order.
 type Piece struct {
-	_ struct{} `cbor:",toarray"`
 	// Size is the whole patch's.
 	Size  int64
 	Index uint32
@@ -24,6 +24,40 @@ type Piece struct {
 	Proof []digest.Sum
 	// Data has PieceLen bytes. Only the simulator's pieces have fewer.
 	Data []byte
+}
+
+// A piece's wire form is not CBOR, so that reading it copies nothing:
+//
+//	format u8 | size u64 | index u32 | proof length u8 | proof | data
+const (
+	pieceFormat    = 1
+	pieceHeaderLen = 1 + 8 + 4 + 1
+)
+
+// Encode returns the piece's wire form.
+func (p Piece) Encode() []byte {
+	data := append(make([]byte, 0, pieceHeaderLen+len(p.Proof)*sha256.Size+len(p.Data)), pieceFormat)
+	data = binary.BigEndian.AppendUint64(data, uint64(p.Size))
+	data = append(binary.BigEndian.AppendUint32(data, p.Index), byte(len(p.Proof)))
+	for _, sum := range p.Proof {
+		data = append(data, sum[:]...)
+	}
+	return append(data, p.Data...)
+}
+
+// ParsePiece reads a piece's wire form. The piece's Data shares it.
+func ParsePiece(data []byte) (Piece, error) {
+	if len(data) < pieceHeaderLen || len(data) < pieceHeaderLen+int(data[pieceHeaderLen-1])*sha256.Size {
+		return Piece{}, errors.New("the piece is cut short")
+	}
+	if data[0] != pieceFormat {
+		return Piece{}, errors.New("the piece has a format that this version does not read")
+	}
+	p := Piece{Size: int64(binary.BigEndian.Uint64(data[1:])), Index: binary.BigEndian.Uint32(data[9:]), Data: data[pieceHeaderLen:]}
+	for range data[pieceHeaderLen-1] {
+		p.Proof, p.Data = append(p.Proof, digest.Sum(p.Data)), p.Data[sha256.Size:]
+	}
+	return p, nil
 }
 
 // PieceCount is how many pieces a patch has. Even an empty one has a piece.

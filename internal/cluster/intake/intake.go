@@ -4,24 +4,195 @@
 package intake
 
 import (
+	"errors"
+	"slices"
+	"time"
+
 	"lodestar/internal/depot"
 	"lodestar/internal/digest"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/loop"
+	"lodestar/internal/message"
+)
+
+const (
+	// maxApplying bounds the memory that patches take to apply.
+	maxApplying = 3
+	// retryGap is the wall time between attempts after a failure that may
+	// pass, such as a full disk.
+	retryGap = 5 * time.Second
 )
 
 // Intake applies each patch of the cluster's shipment once its pieces and its
 // bases are here. The depot's watchers hear of the result.
-type Intake struct{}
+type Intake struct {
+	loop    loop.Loop
+	node    *custody.Node
+	store   depot.Cluster
+	changed func()
+	alarm   *loop.Alarm
 
-// New starts an intake, which calls changed when Needed may have changed.
-func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
-	return &Intake{}
+	applying map[digest.Sum]message.Patch
+	// resting patches failed, and are not tried again before the time given.
+	resting map[digest.Sum]rest
+	needed  []digest.Sum
 }
 
-// Needed lists the held releases that the controller must retain for an app's
-// patches: bases of waiting ones, and the targets of the current shipment.
-func (in *Intake) Needed() []digest.Sum { panic("pending") }
+type rest struct {
+	until    time.Duration
+	failures int
+	rejected bool
+}
+
+// New starts an intake, which calls changed when Needed has changed.
+func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
+	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[digest.Sum]message.Patch{}, resting: map[digest.Sum]rest{}}
+	in.alarm = loop.NewAlarm(l, in.step)
+	soon := func() { in.alarm.Within(0) }
+	node.OnPieces(soon)
+	store.Watch(soon)
+	soon()
+	return in
+}
+
+// Needed lists the held releases that the controller must retain for the
+// shipment: where each app's patches start from, each job's result, and the
+// bases of patches that still wait. It leaves out the steps in between.
+func (in *Intake) Needed() []digest.Sum {
+	held := in.held()
+	keep := map[digest.Short]bool{}
+	for _, patches := range in.byApp() {
+		made := map[digest.Short]bool{}
+		waiting := waitingOf(patches, held)
+		for _, patch := range patches {
+			for _, base := range patch.Bases {
+				keep[base] = keep[base] || waiting[patch.ID] || !made[base]
+			}
+			made[patch.Target] = true
+		}
+		for _, end := range ends(patches) {
+			keep[end] = true
+		}
+	}
+	for _, patch := range in.applying {
+		for _, base := range patch.Bases {
+			keep[base] = true
+		}
+	}
+	return slices.DeleteFunc(in.store.Releases(), func(release digest.Sum) bool { return !keep[release.Short()] })
+}
 
 // Progress is how many bytes of an app's patches have arrived, of how many.
-func (in *Intake) Progress(app string) (arrived, total int64) { panic("pending") }
+func (in *Intake) Progress(app string) (arrived, total int64) {
+	patches := in.byApp()[app]
+	waiting := waitingOf(patches, in.held())
+	for _, patch := range patches {
+		bytes := patch.Size
+		if waiting[patch.ID] {
+			bytes, _ = in.node.Received(patch.ID)
+		}
+		arrived, total = arrived+bytes, total+patch.Size
+	}
+	return arrived, total
+}
+
+func (in *Intake) held() map[digest.Short]bool {
+	held := map[digest.Short]bool{}
+	for _, release := range in.store.Releases() {
+		held[release.Short()] = true
+	}
+	return held
+}
+
+func (in *Intake) byApp() map[string][]message.Patch {
+	patches := map[string][]message.Patch{}
+	for _, job := range in.node.Shipment().Jobs {
+		patches[job.App] = append(patches[job.App], job.Patches...)
+	}
+	return patches
+}
+
+// ends lists the targets of an app's patches that none of them goes on from.
+func ends(patches []message.Patch) (targets []digest.Short) {
+	for _, patch := range patches {
+		if !slices.ContainsFunc(patches, func(next message.Patch) bool { return slices.Contains(next.Bases, patch.Target) }) {
+			targets = append(targets, patch.Target)
+		}
+	}
+	return targets
+}
+
+// waitingOf picks the patches of an app that still have work to do. A step
+// whose target was built and then collected has none if its successors are done.
+func waitingOf(patches []message.Patch, held map[digest.Short]bool) map[digest.Sum]bool {
+	waiting, wanted := map[digest.Sum]bool{}, ends(patches)
+	for _, patch := range slices.Backward(patches) {
+		if !held[patch.Target] && slices.Contains(wanted, patch.Target) {
+			waiting[patch.ID] = true
+			wanted = append(wanted, patch.Bases...)
+		}
+	}
+	return waiting
+}
+
+func (in *Intake) step() {
+	held, waiting := in.held(), map[digest.Sum]bool{}
+	for _, patches := range in.byApp() {
+		for id := range waitingOf(patches, held) {
+			waiting[id] = true
+		}
+	}
+	jobs := slices.Clone(in.node.Shipment().Jobs)
+	slices.SortStableFunc(jobs, func(a, b message.Job) int { return int(a.Priority) - int(b.Priority) })
+	for _, job := range jobs {
+		for _, patch := range job.Patches {
+			if _, busy := in.applying[patch.ID]; busy {
+				continue
+			}
+			in.node.SetBuilt(patch.ID, !waiting[patch.ID])
+			// Urgent work does not wait behind a large patch that is applying.
+			if room := len(in.applying) < maxApplying || job.Priority == message.Urgent && len(in.applying) <= maxApplying; room && waiting[patch.ID] && in.ready(patch, held) {
+				in.apply(patch)
+			}
+		}
+	}
+	for id := range in.resting {
+		if !waiting[id] {
+			delete(in.resting, id)
+		}
+	}
+	if needed := in.Needed(); !slices.Equal(needed, in.needed) {
+		in.needed = needed
+		in.changed()
+	}
+}
+
+func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
+	resting := in.resting[patch.ID]
+	if wait := resting.until - in.loop.Elapsed(); wait > 0 {
+		in.alarm.Within(wait)
+		return false
+	}
+	_, complete := in.node.Received(patch.ID)
+	return complete && !resting.rejected && !slices.ContainsFunc(patch.Bases, func(base digest.Short) bool { return !held[base] })
+}
+
+func (in *Intake) apply(patch message.Patch) {
+	in.applying[patch.ID] = patch
+	in.store.Apply(patch, in.node.Reader(patch), func(err error) {
+		delete(in.applying, patch.ID)
+		in.alarm.Within(0)
+		resting := in.resting[patch.ID]
+		resting.until = in.loop.Elapsed() + loop.Wall(in.loop, retryGap)<<min(resting.failures, 6)
+		resting.failures++
+		if err != nil {
+			in.loop.Log().Warn("a patch did not apply", "patch", patch.ID.Short(), "error", err)
+			in.node.Recheck(patch.ID)
+			if _, whole := in.node.Received(patch.ID); whole && errors.Is(err, depot.ErrBadPatch) {
+				resting.rejected = true
+				in.node.Reject(patch.ID)
+			}
+		}
+		in.resting[patch.ID] = resting
+	})
+}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -43,7 +44,25 @@ type Cargo struct {
 }
 
 // Loads lists the coming contacts that have bookings, in order of start.
-func (n *Node) Loads() []Load { panic("pending") }
+func (n *Node) Loads() (loads []Load) {
+	seen := map[*region]bool{}
+	for _, cluster := range n.clusters {
+		if seen[cluster.region] {
+			continue
+		}
+		seen[cluster.region] = true
+		b := n.recentBooking(cluster.region)
+		for _, l := range b.lanes {
+			for _, s := range l.slots {
+				if len(s.cargo) > 0 && s.contact.End.After(b.made) {
+					loads = append(loads, Load{Contact: s.contact, Cargo: s.cargo})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(loads, func(a, b Load) int { return a.Contact.Start.Compare(b.Contact.Start) })
+	return loads
+}
 
 // RelayUse is how full a relay last said it was.
 type RelayUse struct {
@@ -53,4 +72,131 @@ type RelayUse struct {
 }
 
 // Relays lists every relay that the ground has heard from.
-func (n *Node) Relays() []RelayUse { panic("pending") }
+func (n *Node) Relays() (uses []RelayUse) {
+	for _, relay := range n.relays {
+		if !relay.stockAt.IsZero() {
+			uses = append(uses, RelayUse{Node: relay.Node, Custody: relay.custody, Cached: relay.cached, AsOf: relay.stockAt})
+		}
+	}
+	return uses
+}
+
+// Outlook is how and when an app's patches should reach a cluster.
+type Outlook struct {
+	// Arrives is zero if no planned contact can carry them. It is in the past
+	// if they should be there, and word of that has not come back.
+	Arrives time.Time
+	// Bytes are those not yet known to be on the cluster.
+	Bytes int64
+	// Route is the way that the last piece takes.
+	Route  []Hop
+	Places []Place
+	// Delays is set only by Quote.
+	Delays []Delay
+}
+
+// outlookLife is how old a booking may be when it is read for a forecast.
+const outlookLife = time.Minute
+
+func (n *Node) recentBooking(r *region) *booking {
+	if b := r.booking; b != nil && (b.changes == r.changes && n.Now().Sub(b.made).Abs() < 10*outlookLife || n.Now().Sub(b.made).Abs() < outlookLife) {
+		return b
+	}
+	return n.book(r, nil)
+}
+
+// Outlook covers an app's shipped patches. It is false if there are none.
+func (n *Node) Outlook(to contact.Node, app string) (Outlook, bool) {
+	cluster := n.sites[to]
+	if cluster == nil {
+		return Outlook{}, false
+	}
+	jobs := cluster.jobsOf(app)
+	if len(jobs) == 0 {
+		return Outlook{}, false
+	}
+	b := n.recentBooking(cluster.region)
+	if b.outcomes[jobs[0]] == nil {
+		b = n.book(cluster.region, nil)
+	}
+	return b.outlook(cluster, jobs), true
+}
+
+// Route is the soonest way to a site for a notice that leaves at a given time.
+func (n *Node) Route(to contact.Node, leaving time.Time) (route []Hop) {
+	for _, c := range n.routes(n.self.Node, leaving).Path(to) {
+		leaves := later(leaving, c.Start)
+		leaving = leaves.Add(c.Delay)
+		route = append(route, Hop{From: c.From, To: c.To, Leaves: leaves, Arrives: leaving})
+	}
+	return route
+}
+
+// Quote covers an app's shipped patches and a further one, which is not made yet.
+func (n *Node) Quote(to contact.Node, app string, priority message.Priority, bytes int64) Outlook {
+	cluster := n.sites[to]
+	if cluster == nil {
+		return Outlook{Bytes: bytes}
+	}
+	size := min(max(bytes, 0), message.MaxPatchSize)
+	guess := &patch{size: size, count: message.PieceCount(size), held: whole(message.PieceCount(size))}
+	extra := &job{cluster: cluster, app: app, priority: priority, since: n.Now(), patches: []*patch{guess}}
+	before := n.recentBooking(cluster.region)
+	after := n.book(cluster.region, extra)
+	result := after.outlook(cluster, append(cluster.jobsOf(app), extra))
+	for _, other := range cluster.region.clusters {
+		for _, j := range other.jobs {
+			was, is := before.outcomes[j], after.outcomes[j]
+			if was == nil || was.arrives == -never || is.arrives == never || other == cluster && j.app == app {
+				continue
+			}
+			if by := after.time(is.arrives).Sub(before.time(was.arrives)); by > noticeableDelay {
+				result.Delays = append(result.Delays, Delay{Cluster: other.Node, App: j.app, By: by.Round(time.Second)})
+			}
+		}
+	}
+	return result
+}
+
+// noticeableDelay is more than two bookings differ by merely from their age.
+const noticeableDelay = 2 * time.Minute
+
+func (d *demand) jobsOf(app string) []*job {
+	return slices.DeleteFunc(slices.Clone(d.jobs), func(j *job) bool { return j.app != app })
+}
+
+func (b *booking) outlook(cluster *site, jobs []*job) (result Outlook) {
+	last := &outcome{arrives: -never}
+	for _, j := range jobs {
+		if b.outcomes[j].arrives > last.arrives {
+			last = b.outcomes[j]
+		}
+	}
+	switch last.arrives {
+	case -never:
+		result.Arrives = cluster.knownAt
+	case never:
+	default:
+		result.Arrives, result.Route = b.time(last.arrives), last.route
+	}
+	for _, s := range append(slices.Clone(cluster.region.relays), cluster) {
+		place := Place{Node: s.Node, AsOf: s.knownAt}
+		for _, j := range jobs {
+			for _, p := range j.patches {
+				place.Held += bytesOf(p.size, s.has[p.short])
+				for _, c := range b.flying[p.short] {
+					if c.stop.site == s {
+						place.Sending += bytesOf(p.size, c.pieces.minus(s.has[p.short]))
+					}
+				}
+				if s == cluster {
+					result.Bytes += bytesOf(p.size, b.node.lacks(cluster, p))
+				}
+			}
+		}
+		if place.Held+place.Sending > 0 {
+			result.Places = append(result.Places, place)
+		}
+	}
+	return result
+}

@@ -1,0 +1,171 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/message"
+)
+
+// fleet is the charter, indexed from this node's point of view.
+type fleet struct {
+	charter      message.Charter
+	plan         *contact.Plan
+	sites        map[contact.Node]*site
+	self, ground *site
+	// These lists are in order of node number.
+	neighbours, clusters, relays []*site
+}
+
+// site is what this node knows of a member of the fleet.
+type site struct {
+	message.Member
+	// onward are the sites that it can transmit to.
+	onward []*site
+	// reaches holds the sites that it can get something to without this node.
+	reaches map[contact.Node]bool
+	// region is nil for the ground.
+	region *region
+
+	belief
+	demand
+	neighbour
+}
+
+// region is a set of relays and clusters that share no link with the others,
+// except through the ground. Each is scheduled alone.
+type region struct {
+	relays, clusters []*site
+	booking          *booking
+	// changes counts the news that could alter what to send.
+	changes uint64
+}
+
+// Charter is the newest one adopted. The ground changes it by posting a
+// KindCharter notice to message.Everyone.
+func (n *Node) Charter() message.Charter { return n.charter }
+
+// Plan is the charter's contact plan.
+func (n *Node) Plan() *contact.Plan { return n.plan }
+
+func (n *Node) adopt(charter message.Charter) {
+	plan, err := contact.Decode(charter.Plan)
+	if err != nil {
+		n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)
+		if plan = n.plan; plan == nil {
+			plan = new(contact.Plan)
+		}
+	}
+	n.charter, n.plan = charter, plan
+	n.config.Trust.Adopt(charter)
+	n.listSites()
+	n.findRegions()
+	for _, peer := range n.neighbours {
+		peer.reaches = n.reachableFrom(peer)
+	}
+	n.links.SetPlan(plan)
+}
+
+func (n *Node) listSites() {
+	known := n.sites
+	n.sites = map[contact.Node]*site{}
+	for _, member := range n.charter.Members {
+		s := known[member.Node]
+		if s == nil {
+			s = n.newSite()
+		}
+		s.Member, n.sites[member.Node] = member, s
+	}
+	for _, s := range sortedValues(known) {
+		switch {
+		case s == n.self:
+			// A retired site goes on running what it has.
+			n.sites[s.Node] = s
+		case n.sites[s.Node] == nil:
+			n.closeContact(s)
+			n.retire(s)
+		}
+	}
+	n.self, n.ground = n.sites[n.config.Self], n.sites[n.charter.Ground().Node]
+	n.neighbours, n.clusters, n.relays = nil, nil, nil
+	for _, s := range sortedValues(n.sites) {
+		s.onward, s.region = nil, nil
+		for _, node := range n.plan.Neighbours(s.Node) {
+			if next := n.sites[node]; next != nil {
+				s.onward = append(s.onward, next)
+			}
+		}
+		switch s.Role {
+		case message.Cluster:
+			n.clusters = append(n.clusters, s)
+		case message.Relay:
+			n.relays = append(n.relays, s)
+		}
+	}
+	n.neighbours = n.self.onward
+}
+
+func (n *Node) newSite() *site {
+	s := &site{}
+	s.has, s.owes = map[digest.Short]spans{}, map[digest.Short]claims{}
+	s.owed = map[digest.Short]*patch{}
+	n.initNeighbour(s)
+	return s
+}
+
+func (n *Node) findRegions() {
+	for _, s := range slices.Concat(n.relays, n.clusters) {
+		s.region = &region{}
+		if s.Role == message.Relay {
+			s.region.relays = []*site{s}
+		} else {
+			s.region.clusters = []*site{s}
+		}
+	}
+	for _, relay := range n.relays {
+		for _, next := range relay.onward {
+			if into, from := relay.region, next.region; from != nil && from != into {
+				into.relays, into.clusters = append(into.relays, from.relays...), append(into.clusters, from.clusters...)
+				for _, moved := range slices.Concat(from.relays, from.clusters) {
+					moved.region = into
+				}
+			}
+		}
+	}
+}
+
+func (n *Node) reachableFrom(peer *site) map[contact.Node]bool {
+	reached := map[contact.Node]bool{peer.Node: true}
+	for todo := []*site{peer}; len(todo) > 0; todo = todo[1:] {
+		if todo[0].Role != message.Relay {
+			continue
+		}
+		for _, next := range todo[0].onward {
+			if next != n.self && !reached[next.Node] {
+				reached[next.Node] = true
+				todo = append(todo, next)
+			}
+		}
+	}
+	return reached
+}
+
+// nextContact is a link's contact that is open at a time, or else its next one.
+func (n *Node) nextContact(from, to *site, at time.Time) (contact.Contact, bool) {
+	return n.plan.Next(from.Node, to.Node, at)
+}
+
+// Arrival is the earliest that a notice leaving one site at a given time can
+// reach another, by the plan.
+func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool) {
+	return n.routes(from, leaving).Arrival(to)
+}
+
+func (n *Node) routes(from contact.Node, leaving time.Time) contact.Routes {
+	return n.plan.Earliest(contact.Query{From: from, At: leaving, Forwards: func(node contact.Node) bool {
+		s := n.sites[node]
+		return s != nil && s.Role == message.Relay
+	}})
+}

@@ -1,0 +1,152 @@
+package custody
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/message"
+	"lodestar/internal/wire"
+)
+
+// A bundle spans one custody hop: its source is the custodian and its
+// destination the next one. What must hold from end to end is in the payload,
+// which is signed or proves itself by hash. So a piece for many clusters is one
+// bundle, and a relay that knows only BPv7 can carry it between custodians.
+const (
+	adminService  = 0
+	noticeService = 1
+	pieceService  = 2
+
+	pieceBlockType = bundle.FirstPrivate + 8
+	// maxBound is far more clusters than share one hop.
+	maxBound = 4096
+)
+
+// pieceBlock is the extension block of a bundle that carries a piece.
+type pieceBlock struct {
+	Class link.Class `cbor:"1,keyasint,omitempty"`
+	// Bound lists the clusters for which custody passes. A spare copy has none.
+	Bound []bound `cbor:"2,keyasint,omitempty"`
+}
+
+func classOf(priority message.Priority) link.Class { return link.Urgent + link.Class(priority) }
+
+func (b pieceBlock) priority() message.Priority {
+	return message.Priority(min(max(b.Class, link.Urgent), link.Bulk) - link.Urgent)
+}
+
+func (n *Node) envelope(to *site, service, number uint64, created time.Time) bundle.Bundle {
+	b := bundle.Bundle{
+		Flags: bundle.NoFragment, CRC: bundle.CRC16, Lifetime: bundle.Forever,
+		Destination: bundle.IPN(to.Node, service), Source: bundle.IPN(n.self.Node, service),
+		// No clock, restart or old disk can make two bundles to one node share an id.
+		Created: bundle.Time(created), Sequence: uint64(n.incarnation)<<32 ^ uint64(to.Node)<<22 ^ number,
+	}
+	if b.Created == 0 {
+		b.SetAge(0)
+	}
+	return b
+}
+
+// frame gives the same bytes each time for one flight, as the link's repair needs.
+func (n *Node) frame(to *site, f *flight) (link.Outgoing, bool) {
+	out := link.Outgoing{Tag: f.number, Class: f.class}
+	var b bundle.Bundle
+	if f.notice != nil {
+		b = n.envelope(to, noticeService, f.number, f.created)
+		b.Payload = f.notice.sealed
+	} else {
+		encoded, ok := n.read(f.patch, f.index)
+		piece, err := message.ParsePiece(encoded)
+		if !ok || err != nil {
+			return out, false
+		}
+		b = n.envelope(to, pieceService, f.number, f.created)
+		b.SetBlock(pieceBlockType, wire.Encode(pieceBlock{Class: f.class, Bound: f.bound}))
+		b.Payload, out.Phantom = encoded, message.PieceLen(f.patch.size, f.index)-len(piece.Data)
+	}
+	b.SetCustody(bundle.Custody{Number: f.number, Series: uint64(n.incarnation), Custodian: bundle.IPN(n.self.Node, adminService)})
+	out.Bytes = b.Encode()
+	return out, true
+}
+
+func (n *Node) receive(peer *site, data []byte) error {
+	b, err := bundle.Decode(data)
+	switch {
+	case err != nil:
+		return err
+	case b.Source.Node != uint64(peer.Node) || b.Destination.Node != uint64(n.self.Node):
+		return fmt.Errorf("the bundle is from %v to %v", b.Source, b.Destination)
+	case b.Flags&bundle.AdminRecord != 0:
+		return n.receiveSignal(peer, b.Payload)
+	}
+	custody, ok := b.Custody()
+	if !ok || custody.Series == 0 || custody.Number > maxNumber {
+		return errors.New("the bundle has no usable custody block")
+	}
+	answer := func(accept bool) { n.answer(peer, custody, accept) }
+	switch b.Destination.Service {
+	case noticeService:
+		if _, err = n.receiveNotice(b.Payload, peer); err == nil {
+			n.config.KV.Sync(func() { answer(true) })
+		}
+		return err
+	case pieceService:
+		raw, _ := b.Block(pieceBlockType)
+		block, err := wire.Decode[pieceBlock](raw)
+		if err != nil {
+			return err
+		}
+		arrived, err := n.receivePiece(b.Payload, block, answer)
+		if arrived.Refused {
+			answer(false)
+			n.postStock(true)
+			err = nil
+		}
+		if arrived.From = peer.Node; err == nil && n.config.Observe != nil {
+			n.config.Observe(arrived)
+		}
+		return err
+	default:
+		return fmt.Errorf("the bundle is for unknown service %d", b.Destination.Service)
+	}
+}
+
+// receivePiece checks and stores a piece. Unless it fails, it calls done later.
+func (n *Node) receivePiece(encoded []byte, block pieceBlock, done func(stored bool)) (Arrived, error) {
+	piece, err := message.ParsePiece(encoded)
+	if err != nil {
+		return Arrived{}, err
+	}
+	id, ok := piece.PatchID()
+	if !ok || n.self == n.ground || len(block.Bound) > maxBound {
+		return Arrived{}, errors.New("the piece is malformed, or not for this site")
+	}
+	p := n.patch(id, piece.Size)
+	if p == nil {
+		return Arrived{}, errors.New("the piece's patch has another's short id")
+	}
+	if n.self.Role == message.Cluster {
+		block.Bound = n.ownBound(block.Bound)
+	}
+	index := int(piece.Index)
+	arrived := Arrived{Patch: id, Index: index, Bytes: message.PieceLen(p.size, index), Spare: block.Class == link.Spare}
+	arrived.Again, err = n.store(&arrival{patch: p, index: index, bound: block.Bound, done: done}, encoded, block.priority())
+	arrived.Refused = err != nil
+	n.tidy(p)
+	return arrived, err
+}
+
+// ownBound makes a cluster keep a piece until a newer shipment leaves it out.
+func (n *Node) ownBound(given []bound) []bound {
+	own := bound{Cluster: n.self.Node, Stamp: n.self.shipped}
+	for _, to := range given {
+		if to.Cluster == own.Cluster {
+			own = to
+		}
+	}
+	return []bound{own}
+}

@@ -1,0 +1,166 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/message"
+)
+
+const (
+	// A queue is made again this soon after news, and this often without any.
+	replanGap = 3 * time.Second
+	planLife  = 2 * time.Minute
+)
+
+// queue is the pieces that an open contact will carry next.
+type queue struct {
+	parcels []parcel
+	// booked says for which clusters custody passes. It is nil on a last hop.
+	booked    *booking
+	fresh     bool
+	plannedAt time.Duration
+	// planned is the region's count of changes when the queue was made.
+	planned uint64
+}
+
+// parcel is a run of pieces to send.
+type parcel struct {
+	patch *patch
+	span
+	class link.Class
+}
+
+// changed notes news of a site that may alter what to send.
+func (n *Node) changed(s *site) {
+	if s.region == nil {
+		return
+	}
+	s.region.changes++
+	for _, peer := range n.neighbours {
+		if peer.open && peer.region == s.region {
+			n.links.Wake(peer.Node)
+		}
+	}
+}
+
+func (n *Node) changedEverywhere() {
+	for _, peer := range n.neighbours {
+		n.changed(peer)
+	}
+}
+
+func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
+	if peer == n.ground || n.self.Role == message.Cluster {
+		return nil
+	}
+	n.refresh(peer)
+	for len(peer.parcels) > 0 {
+		next := &peer.parcels[0]
+		if next.class > worst {
+			return nil
+		}
+		if wait := peer.refusedUntil - n.loop.Elapsed(); wait > 0 && next.class >= peer.refusedClass {
+			peer.wake.Within(wait)
+			return nil
+		}
+		f := &flight{patch: next.patch, index: next.lo, class: next.class}
+		if next.lo++; next.lo == next.hi {
+			if peer.parcels = peer.parcels[1:]; len(peer.parcels) == 0 {
+				// The contact may hold more than was booked.
+				n.changed(peer)
+			}
+		}
+		if f.patch.held.has(f.index) && !peer.has[f.patch.short].has(f.index) {
+			f.bound = n.boundFor(peer, f)
+			return f
+		}
+	}
+	return nil
+}
+
+func (n *Node) boundFor(peer *site, f *flight) (list []bound) {
+	clusters := []*site{peer}
+	if peer.Role == message.Relay {
+		clusters = peer.booked.clustersFor(peer, f.patch, f.index)
+	}
+	for _, cluster := range clusters {
+		stamp := cluster.shipped
+		if n.self == n.ground {
+			stamp = n.outbox.stamp
+		}
+		list = append(list, bound{Cluster: cluster.Node, Stamp: stamp})
+	}
+	return list
+}
+
+// refresh makes a neighbour's queue again if it is out of date.
+func (n *Node) refresh(peer *site) {
+	life := planLife
+	if peer.planned != peer.region.changes {
+		life = replanGap
+	}
+	if wait := peer.plannedAt + life - n.loop.Elapsed(); peer.fresh && wait > 0 {
+		if life == replanGap || peer.region.hasJobs() {
+			peer.wake.Within(wait)
+		}
+		return
+	}
+	n.expedite(peer)
+	if n.isLastHop(peer) {
+		n.setQueue(peer, n.lastHop(peer), nil)
+		return
+	}
+	// One booking serves every open contact, or they would each send the same.
+	b := n.book(peer.region, nil)
+	for _, other := range n.neighbours {
+		if other.open && other.region == peer.region && !n.isLastHop(other) {
+			n.setQueue(other, b.parcels[other], b)
+		}
+	}
+}
+
+func (n *Node) isLastHop(peer *site) bool { return n.self != n.ground && peer.Role == message.Cluster }
+
+func (n *Node) setQueue(peer *site, parcels []parcel, booked *booking) {
+	peer.queue = queue{parcels: parcels, booked: booked, fresh: true, plannedAt: n.loop.Elapsed(), planned: peer.region.changes}
+	if len(parcels) > 0 {
+		n.links.Wake(peer.Node)
+	}
+}
+
+func (r *region) hasJobs() bool {
+	return slices.ContainsFunc(r.clusters, func(cluster *site) bool { return len(cluster.jobs) > 0 })
+}
+
+// expedite takes back from the link the pieces that nobody wants any more, and
+// those that wait there at a lower priority than they have now.
+func (n *Node) expedite(peer *site) {
+	now := n.Now()
+	for _, f := range peer.underWay() {
+		if f.patch == nil || f.orphan {
+			continue
+		}
+		waiting := !f.missed.IsZero() || f.arrives.IsZero() && now.Sub(f.created) > signalDelay
+		if waiting && (len(f.patch.wanted) == 0 || f.class > classOf(f.patch.priority())) {
+			n.dropFlight(peer, f)
+		}
+	}
+}
+
+// lastHop lists all that this relay holds and a cluster lacks. Nothing can get
+// there sooner than by the contact that is open, so there is no route to weigh.
+func (n *Node) lastHop(cluster *site) (parcels []parcel) {
+	taken := cluster.piecesUnderWay()
+	for _, j := range n.rank([]*site{cluster}, nil) {
+		for _, p := range j.patches {
+			pieces := n.lacks(cluster, p).and(p.held).minus(taken[p.short])
+			taken[p.short] = taken[p.short].or(pieces)
+			for _, r := range pieces {
+				parcels = append(parcels, parcel{p, r, classOf(j.priority)})
+			}
+		}
+	}
+	return parcels
+}

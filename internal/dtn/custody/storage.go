@@ -1,0 +1,105 @@
+package custody
+
+import (
+	"lodestar/internal/digest"
+	"lodestar/internal/message"
+)
+
+// A relay may not evict what it has custody of, so senders book its storage as
+// they book contacts. This file keeps that account within a booking.
+
+// stayKey names a patch's pieces at one relay.
+type stayKey struct {
+	relay *site
+	patch digest.Short
+}
+
+// stay holds, for each piece, the period after the last in which the relay has
+// custody of it. It is zero if the relay has none now.
+type stay []int16
+
+// occupy books storage for some pieces from one time until another.
+func (b *booking) occupy(relay *stop, p *patch, pieces span, from, until float64) {
+	if relay.used == nil || until <= 0 {
+		return
+	}
+	key := stayKey{relay.site, p.short}
+	ends := b.stays[key]
+	if ends == nil {
+		ends = make(stay, p.count)
+		b.stays[key] = ends
+	}
+	end := int16(periodOf(until) + 1)
+	for lo := pieces.lo; lo < pieces.hi; {
+		was, hi := ends[lo], lo
+		for ; hi < pieces.hi && ends[hi] == was; hi++ {
+			ends[hi] = max(was, end)
+		}
+		space := p.space(spans{{lo, hi}})
+		for k := max(int(was), periodOf(from)); k < int(end); k++ {
+			relay.used[k] += space
+		}
+		lo = hi
+	}
+}
+
+// room is the most that a relay can take for a stay. If that is too little for
+// one piece, it also returns the time from which to try again.
+func (b *booking) room(relay *stop, priority message.Priority, from, until float64, piece int64) (bytes int64, retry float64) {
+	// The margin covers what the relay takes from others meanwhile.
+	limit := relay.limit(priority) - relay.Storage/100
+	bytes = limit
+	for k := periodOf(from); k <= periodOf(until) && relay.used != nil; k++ {
+		if bytes = min(bytes, limit-relay.used[k]); bytes < piece {
+			for k < periods && limit-relay.used[k] < piece {
+				k++
+			}
+			if k == periods {
+				return 0, never
+			}
+			return 0, float64(k) * period
+		}
+	}
+	return bytes, 0
+}
+
+// overfull reports whether any relay is booked beyond what bulk may take.
+func (b *booking) overfull() bool {
+	for _, s := range b.senders {
+		limit := s.limit(message.Bulk) - s.Storage/100
+		for _, used := range s.used {
+			if used > limit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// occupyAsIn books the custody that relays have already, until it left in an
+// earlier booking that ignored storage. Otherwise a job would not see the space
+// that lower-ranked jobs hold.
+func (b *booking) occupyAsIn(trial *booking) {
+	for _, held := range trial.custody {
+		b.occupy(b.stops[held.relay], held.patch, held.pieces, 0, held.until)
+	}
+}
+
+// custodyUntil is how long a relay will keep custody that it has already.
+type custodyUntil struct {
+	relay  *site
+	patch  *patch
+	pieces span
+	until  float64
+}
+
+// endCustody notes when the relays that have custody of some pieces for a
+// cluster will be free of it.
+func (b *booking) endCustody(cluster *site, p *patch, pieces spans, until float64) {
+	for _, c := range b.copies[p.short] {
+		for _, r := range c.claims.of(cluster.Node).and(pieces) {
+			b.custody = append(b.custody, custodyUntil{c.stop.site, p, r, until})
+			b.occupy(c.stop, p, r, 0, until)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/disk"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+	"lodestar/internal/wire"
+)
+
+const (
+	// patchLife is how long a patch that no shipment lists is kept, in case
+	// another cluster comes to need it.
+	patchLife = 3 * 24 * time.Hour
+	sweepGap  = 6 * time.Hour
+)
+
+// catalogue is the patches that have been built, as edges between releases.
+type catalogue struct {
+	byKey    map[string]*edge
+	byTarget map[digest.Short][]*edge
+}
+
+// edge is one built patch. Its exported fields are replicated.
+type edge struct {
+	// Key names the order that it answers.
+	Key   string        `cbor:"1,keyasint"`
+	Patch message.Patch `cbor:"2,keyasint"`
+	// From is the same app's release that the patch starts from, or zero.
+	From digest.Short `cbor:"3,keyasint,omitempty"`
+	// Born is when the target was first asked for, in Unix milliseconds. The
+	// newest release that a cluster has is usually the nearest to the next.
+	Born int64 `cbor:"4,keyasint,omitempty"`
+	// Repair patches mend one cluster's damage, and serve no other.
+	Repair bool `cbor:"5,keyasint,omitempty"`
+
+	// used is when a shipment was last seen to list it.
+	used time.Duration
+}
+
+// borrows reports whether the patch draws on other apps' releases.
+func (e *edge) borrows() bool {
+	return slices.ContainsFunc(e.Patch.Bases, func(base digest.Short) bool { return base != e.From })
+}
+
+type command struct {
+	Add    *edge    `cbor:"1,keyasint,omitempty"`
+	Forget []string `cbor:"2,keyasint,omitempty"`
+}
+
+// machine is the planner as the group sees it.
+type machine struct{ *Planner }
+
+func (m machine) Load(state disk.Reader) {
+	m.catalogue = catalogue{byKey: map[string]*edge{}, byTarget: map[digest.Short][]*edge{}}
+	state.Scan("", func(_ string, value []byte) bool {
+		if e, err := wire.Decode[edge](value); err == nil {
+			m.add(&e)
+		}
+		return true
+	})
+	m.replan(func(*pair) bool { return true })
+}
+
+func (m machine) Apply(tx replica.Tx, _ uint64, data []byte) any {
+	c, err := wire.Decode[command](data)
+	if err != nil {
+		return err
+	}
+	for _, key := range c.Forget {
+		if e := m.byKey[key]; e != nil {
+			tx.Delete(key)
+			m.forget(e)
+		}
+	}
+	if e := c.Add; e != nil && m.byKey[e.Key] == nil {
+		tx.Set(e.Key, wire.Encode(e))
+		m.add(e)
+		m.loop.Post(func() { m.fetch(e.Patch.ID) })
+		m.replan(func(one *pair) bool {
+			return one.building || slices.ContainsFunc(one.path, func(on *edge) bool { return on.Patch.Target == e.Patch.Target })
+		})
+	}
+	return nil
+}
+
+func (machine) NewEpoch(replica.Tx, uint64, []byte) {}
+
+func (p *Planner) add(e *edge) {
+	e.used = p.loop.Elapsed()
+	p.byKey[e.Key] = e
+	p.byTarget[e.Patch.Target] = append(p.byTarget[e.Patch.Target], e)
+	p.sweeper.Within(sweepGap)
+}
+
+func (p *Planner) forget(e *edge) {
+	delete(p.byKey, e.Key)
+	target := e.Patch.Target
+	if p.byTarget[target] = slices.DeleteFunc(p.byTarget[target], func(other *edge) bool { return other == e }); len(p.byTarget[target]) == 0 {
+		delete(p.byTarget, target)
+	}
+	p.replan(func(one *pair) bool { return slices.Contains(one.path, e) })
+}
+
+// fetch copies a patch from another replica. If the leader cannot, it forgets
+// the patch, which is then built again.
+func (p *Planner) fetch(id digest.Sum) {
+	if p.depot.HasPatch(id) {
+		p.node.Restore(id)
+		return
+	}
+	if p.fetching[id] {
+		return
+	}
+	p.fetching[id] = true
+	p.depot.FetchPatch(id, func(err error) {
+		delete(p.fetching, id)
+		if err == nil {
+			p.node.Restore(id)
+			return
+		}
+		// The node reports the patch again if it is still shipped and missing.
+		p.loop.After(retryGap, func() { p.node.Restore(id) })
+		if p.leading {
+			p.loop.Log().Warn("a patch is lost, and will be built again", "patch", id.Short(), "error", err)
+			p.propose(command{Forget: p.keys(func(e *edge) bool { return e.Patch.ID == id })}, nil)
+		}
+	})
+}
+
+func (p *Planner) keys(chosen func(*edge) bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.byKey)), func(key string) bool { return !chosen(p.byKey[key]) })
+}
+
+func (p *Planner) propose(c command, done func(error)) {
+	p.group.Propose(Tag, wire.Encode(c), func(_ any, err error) {
+		if done != nil {
+			done(err)
+		}
+	})
+}
+
+// sweep forgets the patches that nobody has needed for some days.
+func (p *Planner) sweep() {
+	now := p.loop.Elapsed()
+	for _, c := range p.clusters {
+		for _, one := range c.pairs {
+			for _, e := range one.path {
+				e.used = now
+			}
+		}
+	}
+	if old := p.keys(func(e *edge) bool { return now-e.used > patchLife }); p.leading && len(old) > 0 {
+		p.propose(command{Forget: old}, nil)
+	}
+	var kept []digest.Sum
+	for _, key := range slices.Sorted(maps.Keys(p.byKey)) {
+		kept = append(kept, p.byKey[key].Patch.ID)
+	}
+	p.depot.RetainPatches(kept)
+	if len(kept) > 0 {
+		p.sweeper.Within(sweepGap)
+	}
+}
