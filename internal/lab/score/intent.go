@@ -22,6 +22,7 @@ type intent struct {
 	possible float64 // the earliest that its outcome can have been true
 	settled  float64 // when its outcome was witnessed
 	done     float64 // when it, or a permitted newer one, settled
+	doneFrom float64 // when that one began
 	shown    float64 // when the ground showed that
 }
 
@@ -77,11 +78,14 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 		}
 		switch {
 		case op.Kind == scenario.Remove:
-			in.version, in.outcome = nothing, record.Removed
+			in.version = nothing
 		case op.Kind == scenario.Rollback:
 			in.version = h.versionBeforeLatest()
 		case op.Broken:
 			in.outcome = record.Failed
+		}
+		if in.version == nothing {
+			in.outcome = record.Removed
 		}
 		h.intents = append(h.intents, in)
 	}

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 )
@@ -56,6 +57,7 @@ type Pair struct {
 	Generation uint64
 	Floor      float64 // when a zero-byte message could have arrived
 	Done       float64 // when it, or a permitted newer generation, had settled
+	Began      float64 // the first hook or start of the generation that settled
 	// StatusLateness is how long after the earliest possible report it was shown.
 	StatusLateness float64
 }
@@ -79,6 +81,17 @@ type Result struct {
 	LinkBytes int64
 	// ReturnBytes is what clusters sent, per machine and day.
 	ReturnBytes float64
+
+	network *network
+}
+
+// Earliest is when a zero-byte message that leaves a site at t can be at a
+// cluster or the ground, outages known.
+func (r *Result) Earliest(from, to contact.Node, t float64) float64 {
+	if from == to {
+		return t
+	}
+	return r.network.arrival(r.network.reach(uint64(from), t), uint64(to))
 }
 
 // placement is one app on one cluster.
@@ -116,7 +129,6 @@ func (r *Result) broke(promise Promise, format string, args ...any) {
 type checker struct {
 	*Result
 	scenario  *scenario.Scenario
-	network   *network
 	end       float64
 	sites     map[string]*site
 	histories map[placement]*history
@@ -149,7 +161,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 
 func newChecker(s *scenario.Scenario, events []record.Event) *checker {
 	c := &checker{
-		Result: &Result{Scenario: s.Name}, scenario: s, network: newNetwork(s), end: s.End().Seconds(),
+		Result: &Result{Scenario: s.Name, network: newNetwork(s)}, scenario: s, end: s.End().Seconds(),
 		sites: map[string]*site{}, histories: map[placement]*history{}, firstSaved: map[string]uint64{},
 	}
 	if i := slices.IndexFunc(events, func(e record.Event) bool { return e.Kind == record.Run }); i < 0 {
@@ -217,7 +229,7 @@ func (h *history) pairs() []Pair {
 		if in.outcome != record.Running {
 			continue
 		}
-		pair := Pair{Op: in.op, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, StatusLateness: never}
+		pair := Pair{Op: in.op, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, Began: in.doneFrom, StatusLateness: never}
 		if in.done != never && in.shown != never {
 			// The last replica has to prove healthy before it can be reported.
 			pair.StatusLateness = max(0, in.shown-h.site.earliestReturn(in.done+noticing))

@@ -70,16 +70,18 @@ func (h *history) noteShown(e record.Event) {
 
 // checkDelivered sets each intent's done.
 func (h *history) checkDelivered(end float64) {
-	newer := never
+	newer, newerBegan := never, never
 	for _, in := range slices.Backward(h.intents) {
 		in.done = in.settled
 		if in.possible != never && !in.op.Broken {
 			// With no hook and nothing to restart, only the ground witnesses it.
 			in.done = min(in.done, h.firstShownSettled(in.generation))
 		}
-		newer = min(newer, in.done)
+		if in.doneFrom = in.began; in.done < newer {
+			newer, newerBegan = in.done, in.began
+		}
 		if !in.op.Required {
-			in.done = newer
+			in.done, in.doneFrom = newer, newerBegan
 		}
 		if in.done == never {
 			h.broke(NeverDropped, end, "generation %d (op %d) was never delivered", in.generation, in.op.Line)

@@ -124,6 +124,23 @@ type patch struct {
 	work         int64 // bytes of chunks read and written
 	seed         digest.Sum
 	tree         *message.PieceTree
+	built        time.Duration
+}
+
+// Description is what the lab knows of a patch.
+type Description struct {
+	App   string
+	Size  int64
+	Built time.Duration // when it first was, since the start
+}
+
+// Describe returns the zero Description for a patch that was never built.
+func (c *Catalog) Describe(id digest.Sum) Description {
+	p := c.patches[id]
+	if p == nil {
+		return Description{}
+	}
+	return Description{p.target.app, p.Size, p.built}
 }
 
 func (c *Catalog) patch(target, base *release, repairs []uint32) *patch {

@@ -130,6 +130,9 @@ func (d *Depot) buildNext() {
 		}
 		p := d.patch(d.release(order.Target), d.release(order.Base), slices.Clone(order.Repair))
 		d.process.After(takes(p.work, buildRate), func() {
+			if p.built == 0 {
+				p.built = d.process.Host().World().Now()
+			}
 			d.process.After(patchGrace, d.patches.use(p.ID))
 			d.patches.put(p.ID, func(err error) { finish(p.Patch, err) })
 		})

@@ -37,6 +37,9 @@ func (w *World) NewHost(name string, boot func(*Process)) *Host {
 // String is the host's name.
 func (h *Host) String() string { return h.name }
 
+// World is the one that the host is in.
+func (h *Host) World() *World { return h.world }
+
 // Disk is the storage that outlives the host's processes.
 func (h *Host) Disk() *Disk { return h.disk }
 
