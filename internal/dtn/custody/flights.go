@@ -99,8 +99,11 @@ func (n *Node) sent(peer *site, f *flight, arrives time.Time) {
 	f.arrives = arrives
 	if f.notice != nil {
 		peer.repeatAlarm.Within(repeatGap)
-	} else {
-		n.siblings.shareFlight(peer, f)
+		return
+	}
+	n.siblings.shareFlight(peer, f)
+	if n.config.ObserveSent != nil {
+		n.config.ObserveSent(peer.Node, f.patch.id, f.index, arrives)
 	}
 }
 
@@ -173,7 +176,7 @@ func (n *Node) repeatNotices(peer *site) {
 	}
 	// Only the newest copy of each counts. The others stay, for their signals.
 	newest := map[*notice]*flight{}
-	for _, f := range waiting {
+	for _, f := range peer.underWay() {
 		newest[f.notice] = f
 	}
 	now := n.Now()
@@ -184,8 +187,7 @@ func (n *Node) repeatNotices(peer *site) {
 			}
 		} else if wait := f.created.Add(gap).Sub(now); wait > 0 && wait <= gap {
 			peer.repeatAlarm.Within(wait)
-		} else {
-			f.created = now
+		} else if !slices.Contains(peer.notices[urgency(f.notice.Slot.Kind)], f.notice) {
 			n.offer(f.notice, peer)
 		}
 	}

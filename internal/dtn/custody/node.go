@@ -44,6 +44,8 @@ type Config struct {
 	Links link.Links
 	// Observe, if set, is told of every piece that arrives.
 	Observe func(Arrived)
+	// ObserveSent, if set, is told of every piece that has left.
+	ObserveSent func(to contact.Node, patch digest.Sum, index int, arrives time.Time)
 }
 
 // PieceSource is the part of the ground's depot that the node reads.
