@@ -23,7 +23,8 @@ const (
 	// A failed election is repeated after one to two times this, doubling.
 	campaignRetry    = 150 * time.Millisecond
 	campaignDoubling = 5
-	// A leader repeats its heartbeat this often while a working peer lags.
+	// A leader repeats its heartbeat this often while a working peer lags, and
+	// once more afterwards: Raft never resends a commit index in any other way.
 	nudgeAfter = 500 * time.Millisecond
 )
 
@@ -223,8 +224,6 @@ func (g *Group) advance() {
 	}
 	if g.lagging() {
 		g.nudge.Within(g.wall(nudgeAfter))
-	} else {
-		g.nudge.Stop()
 	}
 }
 

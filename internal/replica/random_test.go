@@ -153,8 +153,7 @@ func (s *schedule) watch() bool {
 		if m == s.lost && status.Phase == replica.Running {
 			s.lost = nil
 		}
-		term := [2]uint64{status.HighestEpoch, status.Term}
-		if status.Leader == index {
+		if term := [2]uint64{status.Epoch, status.Term}; status.Leading {
 			if earlier, ok := s.leaders[term]; ok && earlier != index {
 				s.t.Fatalf("term %v had leaders %d and %d", term, earlier, index)
 			}
@@ -164,8 +163,8 @@ func (s *schedule) watch() bool {
 	return false
 }
 
-func (s *schedule) play() {
-	for range 40 {
+func (s *schedule) strike(faults int) {
+	for range faults {
 		s.fault()
 		wait := s.pause()
 		for range 1 + s.random.IntN(12) {
@@ -175,6 +174,10 @@ func (s *schedule) play() {
 		index := s.random.IntN(3)
 		s.old[index] = append(s.old[index], s.members[index].Disk().Snapshot())
 	}
+}
+
+func (s *schedule) play() {
+	s.strike(40)
 	s.converge()
 	for range 60 {
 		s.request()
@@ -226,5 +229,30 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 	second.play()
 	if fmt.Sprint(first.history) != fmt.Sprint(second.history) {
 		t.Fatal("the histories differ")
+	}
+}
+
+// Reforms are asked for at drawn moments, needed or not. What they may lose is
+// not checked. That an epoch has one history, and that the group recovers, is.
+func TestRandomReformsKeepOneHistoryAnEpoch(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSchedule(t, seed)
+			epoch := uint64(replica.FirstEpoch)
+			reform := func(m *member) {
+				if epoch++; m.Process() != nil {
+					m.Reform(epoch, nil)
+				}
+			}
+			for range 5 {
+				s.strike(8)
+				reform(s.members[s.random.IntN(3)])
+			}
+			if s.Run(time.Minute); s.leading() == nil {
+				reform(s.members[0])
+			}
+			s.converge()
+		})
 	}
 }
