@@ -1,0 +1,156 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxSources leaves room for parity in the code, and holds a full piece.
+	maxSources = 190
+	// partSize is the most of one bundle that one block takes.
+	partSize = maxSources*maxSymbol - 16
+	maxParts = 2 * (MaxBundle/partSize + 1)
+	// packSize is how far small bundles are gathered into one block.
+	packSize = 64 << 10
+	// keepSize is the largest block whose bytes are kept until it is acknowledged.
+	keepSize = 2 << 10
+	// maxBlocks bounds the blocks from the oldest unfinished one to the newest.
+	maxBlocks = 1 << 18
+)
+
+// item is a bundle that the user has handed over.
+type item struct {
+	tag       uint64
+	size      int // with phantom bytes
+	blocks    []*block
+	unsent    int // blocks whose first pass has not left
+	unsettled int // blocks not yet acknowledged
+	cancelled bool
+}
+
+// pass is why a block's pending symbols are to be sent.
+type pass uint8
+
+const (
+	firstPass pass = iota
+	sizedPass
+	repeatPass
+	idlePass
+)
+
+// mark is where a datagram stands in the stream.
+type mark struct {
+	sequence uint64
+	left     time.Duration
+}
+
+// block is the unit of coding and of acknowledgement.
+type block struct {
+	number      uint64
+	class       Class
+	shape       shape
+	items       []*item
+	wanted      int // items not cancelled
+	part, parts int
+	whole       *content // nil while the user must be asked again
+
+	queue   *queue // nil while nothing is pending
+	pass    pass
+	pending symbolSet
+	gap     int           // if not 0, its symbols leave alone, this many slots apart
+	ready   time.Duration // and the next no sooner than this
+
+	bare      bool    // it has no sized parity, and relies on an answer
+	rounds    float64 // its share of each round that its first pass was in, summed
+	parity    int     // parity symbols issued
+	idleSent  int
+	last      mark // the last symbol, other than idle repair
+	lastExtra mark // the last of idle repair
+}
+
+func shapeFor(size int) shape {
+	sources := (size + maxSymbol - 1) / maxSymbol
+	return shape{sources, (size + sources - 1) / sources}
+}
+
+// bounds are the bytes of a bundle that one of its parts holds.
+func bounds(size, part, parts int) (from, until int) {
+	return size * part / parts, size * (part + 1) / parts
+}
+
+// setContent takes the bundles of the block's items, in order.
+func (b *block) setContent(bundles []Outgoing) {
+	b.whole = &content{part: b.part, parts: b.parts, chunks: make([][]byte, len(bundles))}
+	for i, out := range bundles {
+		from, until := bounds(b.items[i].size, b.part, b.parts)
+		b.whole.chunks[i] = out.Bytes[min(from, len(out.Bytes)):min(until, len(out.Bytes))]
+	}
+}
+
+// unload lets go of the bytes, unless they are few.
+func (b *block) unload() {
+	if b.shape.sources*b.shape.symbolSize > keepSize {
+		b.whole = nil
+	}
+}
+
+// spacing is how far apart, in datagrams, the first pass's symbols left.
+func (b *block) spacing() int {
+	if b.rounds == 0 {
+		return b.gap
+	}
+	return int(float64(b.shape.sources)/b.rounds + 0.01)
+}
+
+// addParity makes up to n further parity symbols pending.
+func (b *block) addParity(n int) {
+	next := b.shape.sources + b.parity
+	n = min(max(n, 0), codeLength-next)
+	b.pending = b.pending.with(span(next, n))
+	b.parity += n
+}
+
+// queue is the blocks of one class that have symbols pending.
+type queue struct {
+	lanes  []*block // the first few are interleaved
+	spaced []*block
+	turn   int // the lane whose symbol is next
+}
+
+func (q *queue) list(b *block) *[]*block {
+	if b.gap > 0 {
+		return &q.spaced
+	}
+	return &q.lanes
+}
+
+func (q *queue) add(b *block) {
+	b.queue = q
+	*q.list(b) = append(*q.list(b), b)
+}
+
+// addRepair puts a block ahead of those in their first pass.
+func (q *queue) addRepair(b *block) {
+	list := q.list(b)
+	at := len(*list)
+	for at > 0 && (*list)[at-1].pass != repeatPass {
+		at--
+	}
+	b.queue, *list = q, slices.Insert(*list, at, b)
+}
+
+func (q *queue) empty() bool { return len(q.lanes)+len(q.spaced) == 0 }
+
+func (b *block) dequeue() {
+	if b.queue == nil {
+		return
+	}
+	list := b.queue.list(b)
+	if i := slices.Index(*list, b); i == 0 {
+		(*list)[0], *list = nil, (*list)[1:]
+	} else {
+		*list = slices.Delete(*list, i, i+1)
+	}
+	b.queue, b.pending = nil, symbolSet{}
+}

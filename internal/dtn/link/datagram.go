@@ -1,0 +1,248 @@
+package link
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"lodestar/internal/dtn/contact"
+)
+
+// A datagram, where "n" is an unsigned varint:
+//
+//	clear:   version 1 | from n | to n | incarnation 7 | sequence n
+//	sealed:  flags 1 | stamp 4 | floor n | symbol or status
+//	tag:     12
+//
+//	symbol:  block-floor n | sources-1 1 | index 1 | bytes
+//	status:  top-floor n | options 1 | ack, if any
+//	ack:     incarnation 7 | heard n | loss 1 | burst 1 | base n | top-base n | holes
+//	hole:    blocks skipped n | 2*absent n
+//	    or:  blocks skipped n | 2*spans+1 n | each span's first 1 and count-1 1
+const (
+	// MTU bounds a datagram with its Headers: those of IPv4 and UDP.
+	MTU     = 1500
+	Headers = 28
+
+	datagramVersion = 1
+	incarnationSize = 7
+	tagSize         = 12
+	maxSequence     = 1 << 40 // the nonce has five bytes for it
+	maxSymbol       = 1420    // what the longest headers leave
+)
+
+const (
+	flagStatus = 1 << iota
+	flagIdle
+	flagDense
+)
+
+const (
+	optionPoll = 1 << iota
+	optionAck
+	optionFinal
+)
+
+func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
+// overhead is the most that any of the run's datagrams has besides its symbol
+// or status.
+func (r *Run) overhead() int {
+	const fixed = Headers + 1 + incarnationSize + 1 + 4 + tagSize
+	last := r.sequence + uint64(max(r.Count, 1)) - 1
+	return fixed + varintSize(uint64(r.From)) + varintSize(uint64(r.To)) + varintSize(last) + varintSize(r.floor)
+}
+
+func (r *Run) laneSize(i int) int {
+	return varintSize(r.lanes[i].block-r.floor) + 2 + r.lanes[i].shape.symbolSize
+}
+
+func appendVarints(out []byte, values ...uint64) []byte {
+	for _, n := range values {
+		out = binary.AppendUvarint(out, n)
+	}
+	return out
+}
+
+func appendIncarnation(out []byte, incarnation uint64) []byte {
+	var whole [8]byte
+	binary.BigEndian.PutUint64(whole[:], incarnation)
+	return append(out, whole[8-incarnationSize:]...)
+}
+
+func bit(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func (r *Run) appendClear(out []byte, i int) []byte {
+	out = appendVarints(append(out, datagramVersion), uint64(r.From), uint64(r.To))
+	return appendVarints(appendIncarnation(out, r.incarnation), r.sequence+uint64(i))
+}
+
+func (r *Run) appendBody(out []byte, i int) []byte {
+	out = append(out, bit(r.status != nil, flagStatus)|bit(r.idle && i == r.Count-1, flagIdle)|bit(r.dense(i), flagDense))
+	out = appendVarints(binary.BigEndian.AppendUint32(out, r.stamp), r.floor)
+	if r.status != nil {
+		return r.status.append(out, r.floor)
+	}
+	l := r.lanes[i%len(r.lanes)]
+	index := l.first + i/len(r.lanes)
+	out = append(appendVarints(out, l.block-r.floor), byte(l.shape.sources-1), byte(index))
+	return appendSymbol(out, l.whole.flatten(l.shape), l.shape, index)
+}
+
+func (s *status) append(out []byte, floor uint64) []byte {
+	a := s.ack
+	out = appendVarints(out, s.top-floor)
+	out = append(out, bit(s.poll, optionPoll)|bit(a != nil, optionAck)|bit(a != nil && a.final, optionFinal))
+	if a == nil {
+		return out
+	}
+	out = appendVarints(appendIncarnation(out, a.incarnation), a.heard)
+	out = appendVarints(append(out, a.channel.level, a.channel.burst), a.base, a.top-a.base)
+	next := a.base
+	for _, h := range a.holes {
+		out = h.append(appendVarints(out, h.block-next))
+		next = h.block + max(h.absent, 1)
+	}
+	return out
+}
+
+func (h hole) append(out []byte) []byte {
+	if h.absent > 0 {
+		return appendVarints(out, 2*h.absent)
+	}
+	var spans []byte
+	for rest := h.missing; rest != (symbolSet{}); {
+		first, count := rest.firstSpan()
+		spans = append(spans, byte(first), byte(count-1))
+		rest = rest.without(span(first, count))
+	}
+	return append(appendVarints(out, uint64(len(spans)+1)), spans...)
+}
+
+// cursor reads untrusted bytes, and returns zeros once anything is amiss.
+type cursor struct {
+	rest []byte
+	bad  bool
+}
+
+func (c *cursor) require(ok bool) {
+	if !ok {
+		c.rest, c.bad = nil, true
+	}
+}
+
+func (c *cursor) take(n int) []byte {
+	if c.require(n <= len(c.rest)); c.bad {
+		return nil
+	}
+	taken := c.rest[:n:n]
+	c.rest = c.rest[n:]
+	return taken
+}
+
+func (c *cursor) fixed(size int) (n uint64) {
+	for _, b := range c.take(size) {
+		n = n<<8 | uint64(b)
+	}
+	return n
+}
+
+func (c *cursor) varint(limit uint64) uint64 {
+	n, size := binary.Uvarint(c.rest)
+	if c.require(size > 0 && n <= limit); c.bad {
+		return 0
+	}
+	c.rest = c.rest[size:]
+	return n
+}
+
+// Route reads a datagram's two ends, which are in the clear so that a radio
+// can steer it. Every version keeps them in the same place.
+func Route(datagram []byte) (contact.Link, bool) {
+	c := cursor{rest: datagram}
+	c.take(1)
+	route := c.route()
+	return route, !c.bad
+}
+
+func (c *cursor) route() contact.Link {
+	return contact.Link{From: contact.Node(c.varint(math.MaxUint32)), To: contact.Node(c.varint(math.MaxUint32))}
+}
+
+// readBody fills in a run of one datagram, reusing its lane.
+func (r *Run) readBody(body []byte) bool {
+	c := cursor{rest: body}
+	flags := c.fixed(1)
+	r.stamp, r.floor = uint32(c.fixed(4)), c.varint(maxSequence)
+	r.idle = flags&flagIdle != 0
+	if flags&flagDense != 0 {
+		r.train = denseTrain
+	}
+	number := r.floor + c.varint(maxBlocks)
+	if flags&flagStatus != 0 {
+		options := c.fixed(1)
+		r.status = &status{top: number, poll: options&optionPoll != 0}
+		if options&optionAck != 0 {
+			r.status.ack = c.ack(options&optionFinal != 0)
+		}
+		return !c.bad
+	}
+	sources, index := int(c.fixed(1))+1, int(c.fixed(1))
+	r.lanes = append(r.lanes, lane{block: number, shape: shape{sources, len(c.rest)}, first: index, symbol: c.rest})
+	return len(c.rest) > 0 && len(c.rest) <= maxSymbol
+}
+
+func (c *cursor) ack(final bool) *ack {
+	a := &ack{final: final, incarnation: c.fixed(incarnationSize), heard: c.varint(maxSequence)}
+	a.channel = channel{level: uint8(c.fixed(1)), burst: uint8(c.fixed(1))}
+	c.require(a.channel.level > 0 && a.channel.burst > 0)
+	a.base = c.varint(maxSequence)
+	a.top = a.base + c.varint(maxBlocks+1)
+	for next := a.base; len(c.rest) > 0; {
+		h := hole{block: next + c.varint(maxBlocks)}
+		kind := c.varint(2*maxBlocks + 2)
+		if kind%2 == 0 {
+			h.absent = kind / 2
+		}
+		for spans := kind % 2 * (kind / 2); spans > 0 && !c.bad; spans-- {
+			h.missing = h.missing.with(span(int(c.fixed(1)), int(c.fixed(1))+1))
+		}
+		next = h.block + max(h.absent, 1)
+		c.require(kind > 1 && next <= a.top)
+		a.holes = append(a.holes, h)
+	}
+	return a
+}
+
+// A block's bytes are: part n | parts n | each chunk's length+1 n and its bytes | zeros.
+
+func contentOverhead(part, parts int) int {
+	return varintSize(uint64(part)) + varintSize(uint64(parts))
+}
+
+func chunkSize(length int) int { return varintSize(uint64(length)+1) + length }
+
+func (c *content) flatten(s shape) []byte {
+	if c.flat == nil {
+		flat := appendVarints(make([]byte, 0, s.sources*s.symbolSize), uint64(c.part), uint64(c.parts))
+		for _, chunk := range c.chunks {
+			flat = append(appendVarints(flat, uint64(len(chunk))+1), chunk...)
+		}
+		c.flat = flat[:cap(flat)]
+	}
+	return c.flat
+}
+
+func readContent(flat []byte) (*content, bool) {
+	c := cursor{rest: flat}
+	whole := &content{part: int(c.varint(maxParts)), parts: int(c.varint(maxParts))}
+	for len(c.rest) > 0 && c.rest[0] != 0 {
+		whole.chunks = append(whole.chunks, c.take(max(int(c.varint(MaxBundle))-1, 0)))
+	}
+	return whole, !c.bad && whole.part < whole.parts && (whole.parts == 1 || len(whole.chunks) == 1)
+}

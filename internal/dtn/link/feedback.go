@@ -1,0 +1,186 @@
+package link
+
+import (
+	"time"
+
+	"lodestar/internal/loop"
+)
+
+const (
+	// tailPause is the wait, after the last bare block, before a status shows the
+	// receiver where the stream ended.
+	tailPause = 2 * time.Second
+	// answerSlack is added to the time that an acknowledgement should take.
+	answerSlack = 10 * time.Second
+)
+
+// feedback is a sender's wait for acknowledgements in one window.
+type feedback struct {
+	probing  *loop.Alarm
+	statuses []*status
+	greeting bool
+
+	awaited  mark
+	due      time.Duration // of the answer to awaited; 0 if none is expected
+	overdue  bool
+	patience time.Duration // doubles with each unanswered probe
+	bareSent bool          // since the last tail
+	tailAt   time.Duration
+}
+
+// report queues acknowledgements, in place of older ones that have not left.
+func (s *sender) report(acks []*ack) {
+	poll := len(s.statuses) > 0 && s.statuses[0].poll
+	s.statuses = s.statuses[:0]
+	for _, a := range acks {
+		s.statuses = append(s.statuses, &status{ack: a})
+	}
+	s.statuses[0].poll = poll
+	s.pumpSoon()
+}
+
+func (s *sender) probe(poll bool) {
+	if len(s.statuses) == 0 {
+		s.statuses = append(s.statuses, &status{})
+	}
+	s.statuses[0].poll = s.statuses[0].poll || poll
+	s.pumpSoon()
+}
+
+func (s *sender) nextStatus() *status {
+	if s.greeting {
+		s.greeting = false
+		if len(s.blocks) > 0 {
+			s.probe(true)
+			s.expectAck(mark{s.sequence, s.free})
+		}
+	}
+	if len(s.statuses) == 0 {
+		return nil
+	}
+	next := s.statuses[0]
+	s.statuses = s.statuses[1:]
+	return next
+}
+
+func (s *sender) statusRun(st *status) *Run {
+	run := s.newRun()
+	st.top = s.top()
+	run.status, run.idle = st, s.idle()
+	s.sequence++
+	return run
+}
+
+// expectAck starts waiting for the answer to a datagram, unless an earlier
+// one's is awaited or the plan has no way back.
+func (s *sender) expectAck(m mark) {
+	if s.due != 0 {
+		return
+	}
+	sent := s.timeAt(m.left)
+	answered := sent.Add(s.window.Delay + lazyAck(s.window.Delay))
+	back, ok := s.plan.Next(s.node, s.self, answered)
+	if !ok {
+		return
+	}
+	wait := max(answered.Sub(sent), back.Start.Sub(sent)) + back.Delay + answerSlack + s.timing.Jitter
+	s.awaited, s.due = m, m.left+wait+s.patience
+	s.probing.Within(s.due - s.loop.Elapsed())
+}
+
+func (s *sender) wentIdle() {
+	if s.bareSent {
+		s.bareSent, s.tailAt = false, s.free+s.lead()+tailPause
+		s.probing.Within(s.tailAt - s.loop.Elapsed())
+	}
+}
+
+func (s *sender) probeIfDue() {
+	now := s.loop.Elapsed()
+	if len(s.blocks) == 0 || !s.sending() {
+		s.due, s.tailAt = 0, 0
+		return
+	}
+	if s.tailAt != 0 && now >= s.tailAt {
+		if s.tailAt = 0; s.idle() {
+			s.probe(false)
+		}
+	}
+	if s.due != 0 && now >= s.due {
+		s.due, s.overdue = 0, true
+		s.protect()
+		s.probe(true)
+		s.expectAck(mark{s.sequence, now})
+		s.patience = min(2*s.patience+time.Minute, time.Hour)
+	}
+	for _, at := range []time.Duration{s.tailAt, s.due} {
+		if at != 0 {
+			s.probing.Within(at - now)
+		}
+	}
+}
+
+// evidence says which datagrams an acknowledgement speaks for: those before the
+// last that was heard, and those that were due before it was written.
+type evidence struct {
+	heard   uint64
+	horizon time.Duration
+}
+
+func (e evidence) covers(m mark) bool { return m.sequence < e.heard || m.left < e.horizon }
+
+func (s *sender) acknowledged(a *ack, arrived time.Duration) {
+	defer s.notify()
+	if a.incarnation != s.incarnation {
+		a = &ack{final: a.final} // the peer has heard nothing of this stream
+	}
+	e := evidence{heard: a.heard, horizon: arrived - s.roundTrip(arrived) - answerSlack - s.timing.Jitter}
+	holes, end := a.holes, min(a.top, s.top())
+	if a.final {
+		end = s.top()
+	}
+	for number := max(a.base, s.floor); number < end; number++ {
+		for len(holes) > 0 && holes[0].block+max(holes[0].absent, 1) <= number {
+			holes = holes[1:]
+		}
+		switch b := s.block(number); {
+		case b == nil:
+		case number >= a.top:
+			s.lacks(b, hole{absent: 1}, e)
+		case len(holes) > 0 && holes[0].block <= number:
+			s.lacks(b, holes[0], e)
+		default:
+			s.settle(b)
+		}
+	}
+
+	s.overdue, s.patience = s.overdue && a.heard == 0, 0
+	if s.sending() {
+		if e.covers(s.awaited) {
+			s.due = 0
+		}
+		if len(s.blocks) > 0 {
+			s.expectAck(mark{s.sequence - 1, max(s.free, arrived)})
+		}
+		s.pumpSoon()
+	}
+}
+
+// roundTrip is the delay there and back, for an answer that has just come.
+func (s *sender) roundTrip(arrived time.Duration) time.Duration {
+	t := s.timeAt(arrived)
+	back, _ := s.nearest(s.node, s.self, t.Add(-s.window.Delay))
+	there, _ := s.nearest(s.self, s.node, t.Add(-back.Delay-s.window.Delay))
+	return max(there.Delay, s.window.Delay) + back.Delay
+}
+
+func (s *sender) lacks(b *block, h hole, e evidence) {
+	switch {
+	case b.queue != nil && b.pass != idlePass || !e.covers(b.last):
+		// More of it is on the way.
+	case h.absent > 0:
+		s.abandon(b)
+	case h.missing.count() > b.idleSent || e.covers(b.lastExtra):
+		s.requeue(b, h.missing)
+	}
+}

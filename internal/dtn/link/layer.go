@@ -1,0 +1,205 @@
+package link
+
+import (
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/loop"
+)
+
+// Config says where a node stands in the network.
+type Config struct {
+	Self contact.Node
+	// Ground is the node whose clock counts most.
+	Ground contact.Node
+	// Plan may be nil until SetPlan.
+	Plan   *contact.Plan
+	Repair Repair
+}
+
+// Repair is how lost datagrams are made good. Nodes use Adaptive; the others
+// are there to be measured against it.
+type Repair uint8
+
+// The kinds of repair. All have selective repeat behind them.
+const (
+	Adaptive    Repair = iota // parity, except where an answer comes in good time; more when idle
+	AlwaysCoded               // parity on short links too
+	SizedOnly                 // AlwaysCoded, with nothing in idle time
+	RepeatOnly                // no parity
+)
+
+// Layer is Links over datagrams. It decides which symbols of which bundles go
+// when, and leaves their bytes to a Radio.
+type Layer struct {
+	loop         loop.Loop
+	radio        Radio
+	timing       Timing
+	self, ground contact.Node
+	repair       Repair
+	plan         *contact.Plan
+	user         User
+
+	active  bool
+	peers   map[contact.Node]*peer
+	ordered []*peer
+	replan  *loop.Alarm
+	clock   clock
+	parity  parityTables
+	hoard   hoard
+}
+
+var _ Links = (*Layer)(nil)
+
+// New returns an inactive layer. Its radio must pass what arrives to Hear.
+func New(lp loop.Loop, config Config, radio Radio) *Layer {
+	l := &Layer{
+		loop: lp, radio: radio, timing: radio.Timing(),
+		self: config.Self, ground: config.Ground, repair: RepeatOnly, plan: config.Plan,
+		peers: map[contact.Node]*peer{}, parity: parityTables{},
+	}
+	if l.plan == nil {
+		l.plan = new(contact.Plan)
+	}
+	origin := lp.Now().Round(0).Add(-lp.Elapsed())
+	l.clock = clock{layer: l, tolerance: stampError + l.timing.Jitter, own: witness{origin: origin}, origin: origin}
+	l.replan = loop.NewAlarm(lp, l.followPlan)
+	return l
+}
+
+func (l *Layer) replanSoon() { l.replan.Within(0) }
+
+// followPlan opens and closes windows, and sleeps until the next change. It
+// also wakes hourly, in case the clock has stepped.
+func (l *Layer) followPlan() {
+	if l.user == nil {
+		return
+	}
+	for _, node := range l.plan.Neighbours(l.self) {
+		l.peer(node)
+	}
+	for _, p := range l.ordered {
+		l.replan.Within(p.followPlan())
+	}
+	if !l.active && !l.anyOpen() {
+		l.replan.Stop()
+	}
+}
+
+func (l *Layer) anyOpen() bool {
+	for _, p := range l.ordered {
+		if p.open {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Layer) peer(node contact.Node) *peer {
+	p := l.peers[node]
+	if p == nil {
+		p = newPeer(l, node)
+		l.peers[node], l.ordered = p, append(l.ordered, p)
+	}
+	return p
+}
+
+// nearest finds the link's contact that is open at t, or else the closest.
+func (l *Layer) nearest(from, to contact.Node, t time.Time) (contact.Contact, bool) {
+	next, ahead := l.plan.Next(from, to, t)
+	if ahead && next.Open(t) {
+		return next, true
+	}
+	last, behind := l.plan.Previous(from, to, t)
+	if behind && (!ahead || t.Sub(last.End) < next.Start.Sub(t)) {
+		return last, true
+	}
+	return next, ahead
+}
+
+// timeAt converts a steady time to the corrected clock's.
+func (l *Layer) timeAt(steady time.Duration) time.Time { return l.Now().Add(steady - l.loop.Elapsed()) }
+
+// Hear takes a run's datagrams from first until end, which arrived intact and
+// have waited for the loop since. It keeps nothing that the codec owns.
+func (l *Layer) Hear(run *Run, first, end int, waited time.Duration) {
+	if l.user != nil && first < end {
+		l.peer(run.From).hear(run, first, end, l.loop.Elapsed()-waited)
+	}
+}
+
+// Start implements Links.
+func (l *Layer) Start(user User) {
+	l.user = user
+	l.replanSoon()
+}
+
+// SetPlan implements Links.
+func (l *Layer) SetPlan(plan *contact.Plan) {
+	l.plan = plan
+	l.replanSoon()
+}
+
+// SetActive implements Links.
+func (l *Layer) SetActive(active bool) {
+	if active == l.active {
+		return
+	}
+	l.active = active
+	for _, p := range l.ordered {
+		p.forget()
+	}
+	l.replanSoon()
+}
+
+// Wake implements Links.
+func (l *Layer) Wake(node contact.Node) {
+	if p := l.peers[node]; p != nil && p.sending() {
+		p.sender.dry = 0
+		p.pumpSoon()
+	}
+}
+
+// Cancel implements Links.
+func (l *Layer) Cancel(node contact.Node, tag uint64) {
+	if p := l.peers[node]; p != nil && p.sender != nil {
+		p.sender.cancel(tag)
+	}
+}
+
+// Now implements Links.
+func (l *Layer) Now() time.Time { return l.clock.now() }
+
+// Heard implements Links.
+func (l *Layer) Heard(node contact.Node) time.Time {
+	if p := l.peers[node]; p != nil && p.receiver.current != nil {
+		return l.timeAt(p.receiver.heard)
+	}
+	return time.Time{}
+}
+
+// Goodput implements Links.
+func (l *Layer) Goodput(node contact.Node) float64 {
+	c, ok := l.nearest(l.self, node, l.Now())
+	if !ok {
+		return 0
+	}
+	return l.peer(node).goodput(c)
+}
+
+// Room implements Links.
+func (l *Layer) Room(node contact.Node) int64 {
+	p := l.peers[node]
+	if p == nil || !p.sending() {
+		return 0
+	}
+	return int64(max(p.slotsLeft()-float64(p.sender.backlog(Bulk)), 0) * MTU * p.goodput(p.window))
+}
+
+// Stats implements Links.
+func (l *Layer) Stats(node contact.Node) Stats {
+	if p := l.peers[node]; p != nil {
+		return p.stats
+	}
+	return Stats{}
+}

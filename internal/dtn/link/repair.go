@@ -1,0 +1,161 @@
+package link
+
+import (
+	"time"
+
+	"lodestar/internal/dtn/contact"
+)
+
+// This file decides how much repair a block gets, and how it is spread out.
+const (
+	// Interleaving saves parity, but holds back every block in it.
+	minDepth, maxDepth = 4, 16
+	interleaveTime     = time.Minute
+
+	// spacedSources is the largest block whose symbols leave one at a time, with
+	// other traffic or silence between them. One fade could take all of it.
+	spacedSources = 12
+	// copyPause is the least time between the copies of a one-datagram block.
+	copyPause = time.Second / 2
+
+	// Parity is left out only if the delay is this short, the windows have room
+	// for so many rounds of repair, and the receiver can hold what waits for it.
+	shortDelay   = 30 * time.Second
+	repairRounds = 3
+	bareInFlight = hoardLimit / 2
+)
+
+// answersInTime reports whether selective repeat alone would do, for what
+// leaves at t in a contact.
+func (p *peer) answersInTime(c contact.Contact, t time.Time) bool {
+	if p.repair != Adaptive {
+		return p.repair == RepeatOnly
+	}
+	back, ok := p.plan.Next(p.node, p.self, t.Add(c.Delay))
+	if !ok || !back.Open(t.Add(c.Delay)) || max(c.Delay, back.Delay) > shortDelay {
+		return false
+	}
+	done := t.Add(repairRounds * (c.Delay + back.Delay + lazyAck(c.Delay) + p.timing.Jitter))
+	return c.Open(done) && back.Open(done) && c.TimeFor(bareInFlight) > c.Delay+back.Delay+promptAck
+}
+
+// goesBare decides whether a class's next block is sent without parity. Bare
+// blocks cost a round trip when they lose a symbol, which urgent ones should not.
+func (s *sender) goesBare(class Class) bool {
+	if s.repair == Adaptive && (class == Urgent || s.overdue) {
+		return false
+	}
+	return s.answersInTime(s.window, s.timeAt(s.free))
+}
+
+// depth is how many of a class's blocks to interleave.
+func (s *sender) depth(class Class) int {
+	lanes := s.queues[class].lanes
+	if s.repair == RepeatOnly || len(lanes) > 0 && lanes[0].bare {
+		return 1
+	}
+	return s.codedDepth(s.window)
+}
+
+func (p *peer) codedDepth(c contact.Contact) int {
+	inTime := int(min(interleaveTime/max(c.TimeFor(maxSources*MTU), 1), maxDepth))
+	return max(min(2*int(p.channel.burst), inTime), minDepth)
+}
+
+// gapFor is the spacing of a coded pass of so many symbols, or 0 to interleave it.
+func (s *sender) gapFor(symbols int) int {
+	switch {
+	case symbols > spacedSources:
+		return 0
+	case symbols == 1:
+		return 8 * int(s.channel.burst)
+	}
+	return 3 * int(s.channel.burst)
+}
+
+// pause is the wait before a spaced block's next symbol. It shrinks to let the
+// rest leave before the window closes.
+func (s *sender) pause(b *block) time.Duration {
+	pause := time.Duration(b.gap) * s.slot()
+	if b.shape.sources == 1 {
+		pause = max(pause, copyPause)
+	}
+	return min(pause, (s.closes-s.free)/time.Duration(s.slotsFor([]*block{b})+2))
+}
+
+// partsFor says how many blocks a bundle is cut into. One that may have no other
+// to interleave with is halved, if the code is too short to protect it alone.
+func (s *sender) partsFor(class Class, size int) int {
+	parts := (size + partSize - 1) / partSize
+	if parts != 1 || size < packSize || s.goesBare(class) || len(s.queues[class].lanes) > 0 {
+		return max(parts, 1)
+	}
+	if sources := shapeFor(size).sources; sources+s.parity.need(s.channel, sources, 1) > codeLength {
+		return 2
+	}
+	return 1
+}
+
+// queueIdleRepair offers a block parity for worse weather, should the link have
+// nothing better to do.
+func (s *sender) queueIdleRepair(b *block) {
+	if s.repair >= SizedOnly || b.class == Spare || b.shape.sources == 1 || s.plan.Metered(s.self, s.node) {
+		return
+	}
+	weather := s.channel.worse()
+	if b.bare {
+		if b.shape.sources <= spacedSources {
+			return
+		}
+		weather = s.channel
+	}
+	b.addParity(s.parity.need(weather, b.shape.sources, b.spacing()) - b.parity)
+	if b.pending != (symbolSet{}) {
+		b.pass = idlePass
+		s.extra.add(b)
+	}
+}
+
+// requeue sends a block's missing symbols again, with parity of their own if
+// there will be no time to ask once more.
+func (s *sender) requeue(b *block, missing symbolSet) {
+	b.dequeue()
+	b.pass, b.pending, b.gap, b.idleSent = repeatPass, missing, 0, 0
+	if b.bare = s.repair == RepeatOnly || s.sending() && s.goesBare(b.class); !b.bare {
+		b.gap = s.gapFor(missing.count())
+		b.addParity(s.parity.need(s.channel, min(missing.count(), maxSources), b.gap))
+	}
+	s.queues[b.class].addRepair(b)
+}
+
+// protect gives sized parity to the blocks that went bare, once the answers
+// that they relied on have failed to come.
+func (s *sender) protect() {
+	if s.repair != Adaptive {
+		return
+	}
+	for _, b := range s.blocks {
+		if b == nil || !b.bare {
+			continue
+		}
+		if b.bare = false; b.queue != nil && b.pass != idlePass {
+			continue
+		}
+		b.parity -= b.pending.count()
+		b.dequeue()
+		b.addParity(s.parity.need(s.channel, b.shape.sources, b.spacing()) - b.parity)
+		if b.pending != (symbolSet{}) {
+			b.pass = sizedPass
+			s.queues[b.class].add(b)
+		}
+	}
+}
+
+func (p *peer) goodput(c contact.Contact) float64 {
+	const framing = 0.96 // a full datagram's share of symbol
+	if p.answersInTime(c, c.Start) {
+		return framing * (1 - p.channel.loss())
+	}
+	parity := min(p.parity.need(p.channel, maxSources, p.codedDepth(c)), codeLength-maxSources)
+	return framing * maxSources / float64(maxSources+parity)
+}

@@ -1,0 +1,157 @@
+package emulator
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/udp"
+)
+
+// Config describes the links that one Emulator serves.
+type Config struct {
+	Plan    *contact.Plan
+	Weather Weather
+	Seed    uint64
+	// Epoch is the fleet time that the weather's times count from.
+	Epoch time.Time
+	// Now is fleet time, which runs Speed times faster than the wall clock.
+	Now   func() time.Time
+	Speed float64
+	// Radios is where to listen for each sending site. The site's nodes send all
+	// their datagrams there. Across hosts, each emulator serves some of the sites.
+	Radios map[contact.Node]netip.AddrPort
+	// Sites is the addresses of every site's nodes. Each gets every datagram.
+	Sites map[contact.Node][]netip.AddrPort
+}
+
+// queueLimit is how much, in wall time, a transmitter buffers.
+const queueLimit = 250 * time.Millisecond
+
+// Emulator carries real datagrams, enforcing window, rate, MTU and delay.
+type Emulator struct {
+	config  Config
+	plan    atomic.Pointer[contact.Plan]
+	sockets map[contact.Node]*udp.Socket
+	bound   map[contact.Node]netip.AddrPort
+	closed  chan struct{}
+	running sync.WaitGroup
+
+	mutex   sync.Mutex
+	flights map[contact.Link]*flight
+}
+
+// Start listens on every radio's address.
+func Start(config Config) (*Emulator, error) {
+	e := &Emulator{
+		config: config, closed: make(chan struct{}), flights: map[contact.Link]*flight{},
+		sockets: map[contact.Node]*udp.Socket{}, bound: map[contact.Node]netip.AddrPort{},
+	}
+	e.plan.Store(config.Plan)
+	for site, address := range config.Radios {
+		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+		if err == nil {
+			e.bound[site] = conn.LocalAddr().(*net.UDPAddr).AddrPort()
+			e.sockets[site], err = udp.NewSocket(conn)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("the radio of node %d: %w", site, err), e.Close())
+		}
+	}
+	for site, socket := range e.sockets {
+		e.running.Go(func() { e.listen(site, socket) })
+	}
+	return e, nil
+}
+
+// Address is where a site's radio listens, which matters if its port was 0.
+func (e *Emulator) Address(site contact.Node) netip.AddrPort { return e.bound[site] }
+
+// SetPlan changes the windows that really exist. Nodes are not told.
+func (e *Emulator) SetPlan(plan *contact.Plan) { e.plan.Store(plan) }
+
+// Bytes is what each link has been offered in its windows, lost or not.
+func (e *Emulator) Bytes() map[contact.Link]int64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	bytes := map[contact.Link]int64{}
+	for l, f := range e.flights {
+		bytes[l] = f.offered.Load()
+	}
+	return bytes
+}
+
+// Close drops what is in flight. Call it once.
+func (e *Emulator) Close() error {
+	close(e.closed)
+	var err error
+	for _, socket := range e.sockets {
+		err = errors.Join(err, socket.Close())
+	}
+	e.running.Wait()
+	return err
+}
+
+func (e *Emulator) listen(site contact.Node, socket *udp.Socket) {
+	flights := map[contact.Node]*flight{}
+	for {
+		datagrams, err := socket.Read()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		// The kernel's stamps count, so that this goroutine's lateness does not.
+		wall, now := time.Now(), e.config.Now()
+		for _, d := range datagrams {
+			route, ok := link.Route(d.Data)
+			if !ok || route.From != site || e.config.Sites[route.To] == nil || len(d.Data)+link.Headers > link.MTU {
+				continue
+			}
+			if flights[route.To] == nil {
+				flights[route.To] = e.launch(route, socket)
+			}
+			flights[route.To].offer(e, d.Data, now.Add(e.fleetTime(d.Arrived.Sub(wall))))
+		}
+	}
+}
+
+func (e *Emulator) fleetTime(wall time.Duration) time.Duration {
+	return time.Duration(float64(wall) * e.config.Speed)
+}
+
+func (e *Emulator) launch(route contact.Link, socket *udp.Socket) *flight {
+	random := rand.New(rand.NewPCG(e.config.Seed, uint64(route.From)<<32|uint64(route.To)))
+	f := &flight{path: newPath(route, e.config.Weather, e.config.Epoch, random), changed: make(chan struct{}, 1)}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.flights[route] = f
+	e.running.Go(func() { e.deliver(f, socket) })
+	return f
+}
+
+func (e *Emulator) deliver(f *flight, socket *udp.Socket) {
+	for {
+		now := e.config.Now()
+		due, next := f.land(now)
+		for _, address := range e.config.Sites[f.path.link.To] {
+			_ = socket.Write(due, address) // a radio cannot tell that nobody is listening
+		}
+		if len(due) > 0 && !next.After(now) {
+			continue
+		}
+		// Sleeping a millisecond at least makes batches of a fast link's datagrams.
+		wait := time.Duration(min(float64(next.Sub(now))/e.config.Speed, float64(time.Hour)))
+		select {
+		case <-e.closed:
+			return
+		case <-f.changed:
+		case <-time.After(max(wait, time.Millisecond)):
+		}
+	}
+}

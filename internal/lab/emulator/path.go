@@ -1,0 +1,139 @@
+package emulator
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+)
+
+// path is one direction of a link: its transmitter, and its weather.
+type path struct {
+	link    contact.Link
+	weather LinkWeather
+	outages []contact.Contact // only the times are set
+	rand    *rand.Rand
+
+	free  time.Time // when the transmitter has sent all that it was given
+	bytes int64     // offered in windows
+
+	// Loss is a Gilbert chain. It steps once for each datagram, and in idle time
+	// once for each full datagram that would have fitted: a fade passes whether
+	// or not anyone is transmitting.
+	faded  bool
+	lasts  int // datagrams until faded changes
+	intact int // datagrams until one is corrupted
+}
+
+func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *path {
+	p := &path{link: l, rand: random}
+	for _, row := range w.Links {
+		if row.From.Matches(l.From) && row.To.Matches(l.To) {
+			p.weather = row
+		}
+	}
+	for _, o := range w.Outages {
+		if o.From.Matches(l.From) && o.To.Matches(l.To) {
+			p.outages = append(p.outages, contact.Contact{Start: epoch.Add(o.Start), End: epoch.Add(o.End)})
+		}
+	}
+	p.intact = p.trials(p.weather.Corrupt) - 1
+	p.enter(random.Float64() < p.weather.Loss)
+	return p
+}
+
+// trials draws how many tries it takes for something of a chance to happen.
+func (p *path) trials(chance float64) int {
+	const never = 1 << 50
+	if chance <= 0 {
+		return never
+	}
+	return 1 + int(min(p.rand.ExpFloat64()/-math.Log1p(-min(chance, 1)), never))
+}
+
+// chances are those of a fade's starting and ending, at one step.
+func (p *path) chances() (starts, ends float64) {
+	loss := p.weather.Loss
+	if loss >= 1 {
+		return 1, 0
+	}
+	ends = min(1/max(p.weather.Burst, 1), (1-loss)/loss)
+	return ends * loss / (1 - loss), ends
+}
+
+func (p *path) enter(faded bool) {
+	leaves, ends := p.chances()
+	if faded {
+		leaves = ends
+	}
+	p.faded, p.lasts = faded, p.trials(leaves)
+}
+
+// depart returns when something given to the transmitter at t starts to leave,
+// and in which contact.
+func (p *path) depart(plan *contact.Plan, t time.Time) (time.Time, contact.Contact, bool) {
+	if t.Before(p.free) {
+		t = p.free
+	}
+	c, ok := plan.Next(p.link.From, p.link.To, t)
+	if !ok || !c.Open(t) {
+		return t, c, false
+	}
+	if idle := math.Floor(float64(t.Sub(p.free)) / float64(max(c.TimeFor(link.MTU), 1))); idle >= 1 {
+		starts, ends := p.chances()
+		now := 0.0
+		if p.faded {
+			now = 1
+		}
+		p.enter(p.rand.Float64() < p.weather.Loss+(now-p.weather.Loss)*math.Pow(1-starts-ends, idle))
+	}
+	return t, c, true
+}
+
+// occupy charges the transmitter with bytes that start to leave at t.
+func (p *path) occupy(c contact.Contact, t time.Time, bytes int64) {
+	p.free = t.Add(c.TimeFor(bytes))
+	p.bytes += bytes
+}
+
+type fate uint8
+
+const (
+	delivered fate = iota
+	lost
+	corrupted
+)
+
+// draw decides the fate that the next n datagrams share. n is from 1 to most.
+func (p *path) draw(most int) (f fate, n int) {
+	n = min(most, p.lasts)
+	switch {
+	case p.faded:
+		f = lost
+	case p.intact == 0:
+		f, n, p.intact = corrupted, 1, p.trials(p.weather.Corrupt)-1
+	default:
+		n = min(n, p.intact)
+		p.intact -= n
+	}
+	if p.lasts -= n; p.lasts == 0 {
+		p.enter(!p.faded)
+	}
+	return f, n
+}
+
+// outage reports whether what leaves at t is lost, and until when that holds.
+func (p *path) outage(t time.Time) (out bool, until time.Time) {
+	until = contact.Forever
+	for _, o := range p.outages {
+		if o.Open(t) {
+			return true, o.End
+		}
+		if o.Start.After(t) && o.Start.Before(until) {
+			until = o.Start
+		}
+	}
+	return false, until
+}

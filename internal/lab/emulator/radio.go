@@ -1,0 +1,125 @@
+package emulator
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/lab/world"
+)
+
+// simulatedLead makes a busy link cost about one event a second.
+const simulatedLead = 2 * time.Second
+
+// Radio is every link of a simulated world. It carries runs of datagrams, not
+// bytes. A corrupt datagram is a lost one, and none is duplicated or reordered,
+// since neither changes what a receiver can decode.
+type Radio struct {
+	world     *world.World
+	plan      *contact.Plan
+	weather   Weather
+	paths     map[contact.Link]*path
+	listeners map[contact.Node][]listener
+}
+
+type listener struct {
+	process *world.Process
+	layer   *link.Layer
+}
+
+// stretch is the datagrams of a run from first until end.
+type stretch struct{ first, end int }
+
+// NewRadio enforces a plan. The weather's times count from world.Epoch.
+func NewRadio(w *world.World, plan *contact.Plan, weather Weather) *Radio {
+	return &Radio{world: w, plan: plan, weather: weather, paths: map[contact.Link]*path{}, listeners: map[contact.Node][]listener{}}
+}
+
+// SetPlan changes the windows that really exist. Nodes are not told.
+func (r *Radio) SetPlan(plan *contact.Plan) { r.plan = plan }
+
+// Attach gives a process its links, for as long as it lives. While its host is
+// partitioned, it neither hears nor is heard.
+func (r *Radio) Attach(p *world.Process, config link.Config) *link.Layer {
+	layer := link.New(p, config, antenna{r, p.Host()})
+	alive := slices.DeleteFunc(r.listeners[config.Self], func(l listener) bool { return l.process.Dead() })
+	r.listeners[config.Self] = append(alive, listener{p, layer})
+	return layer
+}
+
+// Bytes is what each link has been offered in its windows, lost or not.
+func (r *Radio) Bytes() map[contact.Link]int64 {
+	bytes := map[contact.Link]int64{}
+	for l, p := range r.paths {
+		bytes[l] = p.bytes
+	}
+	return bytes
+}
+
+type antenna struct {
+	radio *Radio
+	host  *world.Host
+}
+
+func (antenna) Timing() link.Timing { return link.Timing{Lead: simulatedLead} }
+
+func (a antenna) Transmit(run *link.Run) {
+	if !a.host.Partitioned() {
+		a.radio.carry(run)
+	}
+}
+
+func (r *Radio) carry(run *link.Run) {
+	route := contact.Link{From: run.From, To: run.To}
+	p := r.paths[route]
+	if p == nil {
+		p = newPath(route, r.weather, world.Epoch, r.world.NewRand(fmt.Sprint("weather", route)))
+		r.paths[route] = p
+	}
+	start, c, open := p.depart(r.plan, world.Epoch.Add(r.world.Now()))
+	if !open {
+		return
+	}
+	// before counts the datagrams that leave before t.
+	before := func(t time.Time) int {
+		if t.Sub(start) > c.TimeFor(int64(run.Count)*link.MTU) {
+			return run.Count
+		}
+		return sort.Search(run.Count, func(i int) bool { return !start.Add(c.TimeFor(run.Bytes(i))).Before(t) })
+	}
+	count := before(c.End)
+	p.occupy(c, start, run.Bytes(count))
+
+	var heard []stretch
+	for next, t := 0, start; next < count; {
+		out, until := p.outage(t)
+		for end := min(before(until), count); next < end; {
+			f, n := p.draw(end - next)
+			if f == delivered && !out {
+				heard = append(heard, stretch{next, next + n})
+			}
+			next += n
+		}
+		t = until
+	}
+	if len(heard) > 0 {
+		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, heard) })
+	}
+}
+
+func (r *Radio) deliver(run *link.Run, heard []stretch) {
+	arrived := r.world.Now()
+	for _, l := range r.listeners[run.To] {
+		if l.process.Dead() || l.process.Host().Partitioned() {
+			continue
+		}
+		l.process.Post(func() {
+			for _, s := range heard {
+				l.layer.Hear(run, s.first, s.end, r.world.Now()-arrived)
+			}
+		})
+	}
+}
