@@ -156,11 +156,7 @@ func (d *Depot) collectGarbage() {
 	if !started {
 		return
 	}
-	dropped, err := d.store.Drop(func(id digest.Sum) bool {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return d.retained[id]
-	})
+	dropped, err := d.store.Drop(d.Retains)
 	if dropped {
 		d.notify()
 	}

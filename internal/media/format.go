@@ -1,0 +1,208 @@
+// Package media carries notices and releases between sites by hand, in one file.
+//
+// The file needs no trust: notices are signed, and releases are named by hash.
+//
+//	"LSMEDIA" version(1) len(label)(4) label sha256(label)
+//	one zstd stream, with for each of the label's releases:
+//	  len(manifest)(4) manifest, and the bytes of each chunk that is new to the file
+package media
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/klauspost/compress/zstd"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/release"
+	"lodestar/internal/wire"
+)
+
+const (
+	magic    = "LSMEDIA"
+	version  = 1
+	maxLabel = 64 << 20
+	window   = 8 << 20
+)
+
+// Label says what a file holds, and for whom.
+type Label struct {
+	To contact.Node `cbor:"1,keyasint"`
+	// Site is To's name, for messages.
+	Site string `cbor:"2,keyasint,omitempty"`
+	// Notices are sealed.
+	Notices  [][]byte     `cbor:"3,keyasint,omitempty"`
+	Releases []digest.Sum `cbor:"4,keyasint,omitempty"`
+}
+
+// Source is where Write finds the label's releases.
+type Source interface {
+	release.Source
+	Manifest(id digest.Sum) (*release.Manifest, error)
+}
+
+// Sink is where Read puts releases. Each is committed after its chunks.
+type Sink interface {
+	release.Sink
+	Commit(m *release.Manifest) error
+}
+
+// ErrDamaged marks a file that is cut short, altered, or not media at all.
+var ErrDamaged = errors.New("the media file cannot be read")
+
+// Write writes a file. It needs no source if the label has no releases.
+func Write(ctx context.Context, w io.Writer, label Label, source Source) error {
+	encoded := wire.Encode(label)
+	sum := digest.Of(encoded)
+	if _, err := w.Write(append(appendSized(append([]byte(magic), version), encoded), sum[:]...)); err != nil {
+		return err
+	}
+	out, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(window), zstd.WithZeroFrames(true))
+	if err != nil {
+		return err
+	}
+	seen := map[release.Chunk]bool{}
+	for _, id := range label.Releases {
+		if err := writeRelease(ctx, out, id, source, seen); err != nil {
+			out.Reset(io.Discard)
+			return err
+		}
+	}
+	return out.Close()
+}
+
+func appendSized(out, data []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(out, uint32(len(data))), data...)
+}
+
+func writeRelease(ctx context.Context, out io.Writer, id digest.Sum, source Source, seen map[release.Chunk]bool) error {
+	m, err := source.Manifest(id)
+	if err != nil {
+		return err
+	}
+	buf := appendSized(nil, m.Encode())
+	if _, err := out.Write(buf); err != nil {
+		return err
+	}
+	for _, chunk := range m.Chunks() {
+		if seen[chunk] {
+			continue
+		}
+		seen[chunk] = true
+		if buf, err = source.Append(buf[:0], chunk); err != nil {
+			return err
+		}
+		if _, err := out.Write(buf); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// Reader reads a file from untrusted bytes.
+type Reader struct {
+	Label
+	in *bufio.Reader
+}
+
+// NewReader reads the label.
+func NewReader(r io.Reader) (*Reader, error) {
+	in := bufio.NewReaderSize(r, 256<<10)
+	head, err := in.Peek(len(magic) + 1)
+	switch {
+	case err != nil && err != io.EOF:
+		return nil, err
+	case err != nil || string(head[:len(magic)]) != magic:
+		return nil, fmt.Errorf("%w: lodestar export did not write it", ErrDamaged)
+	case head[len(magic)] != version:
+		return nil, fmt.Errorf("%w: it has format %d, and this version of Lodestar reads %d", ErrDamaged, head[len(magic)], version)
+	}
+	_, _ = in.Discard(len(head))
+	encoded, err := readSized(in, maxLabel)
+	var sum [sha256.Size]byte
+	if err == nil {
+		_, err = io.ReadFull(in, sum[:])
+	}
+	if err != nil || digest.Of(encoded) != sum {
+		return nil, damaged(err)
+	}
+	label, err := wire.Decode[Label](encoded)
+	if err != nil {
+		return nil, damaged(err)
+	}
+	return &Reader{Label: label, in: in}, nil
+}
+
+// readSized allocates only for bytes that are really there.
+func readSized(in io.Reader, most uint32) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(in, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > most {
+		return nil, ErrDamaged
+	}
+	data, err := io.ReadAll(io.LimitReader(in, int64(size)))
+	if err == nil && len(data) < int(size) {
+		err = io.ErrUnexpectedEOF
+	}
+	return data, err
+}
+
+// damaged explains a failure to read, or a failed check if err is nil.
+func damaged(err error) error {
+	switch {
+	case errors.As(err, new(*fs.PathError)):
+		return err
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return fmt.Errorf("%w: it is truncated", ErrDamaged)
+	}
+	return fmt.Errorf("%w: it is damaged", ErrDamaged)
+}
+
+// Unload checks the rest of the file, and gives its releases to sink.
+func (r *Reader) Unload(ctx context.Context, sink Sink) error {
+	in, err := zstd.NewReader(r.in, zstd.WithDecoderMaxWindow(window), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	seen, buf := map[release.Chunk]bool{}, make([]byte, release.MaxChunk)
+	for _, id := range r.Releases {
+		encoded, err := readSized(in, release.MaxManifest)
+		if err != nil || digest.Of(encoded) != id {
+			return damaged(err)
+		}
+		m, err := release.Decode(encoded)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		for _, chunk := range m.Chunks() {
+			if seen[chunk] {
+				continue
+			}
+			seen[chunk] = true
+			data := buf[:chunk.Size]
+			if _, err := io.ReadFull(in, data); err != nil || release.ChunkOf(data) != chunk {
+				return damaged(err)
+			}
+			if err := errors.Join(ctx.Err(), sink.Put(chunk, data)); err != nil {
+				return err
+			}
+		}
+		if err := sink.Commit(m); err != nil {
+			return err
+		}
+	}
+	if _, err := io.ReadFull(in, buf[:1]); err != io.EOF {
+		return damaged(err)
+	}
+	return nil
+}
