@@ -20,6 +20,7 @@ const (
 
 	firstRetry = 500 * time.Millisecond
 	lastRetry  = time.Minute
+refusalRetry = 5 * time.Second
 )
 
 // preparation gets a release's files ready, and keeps trying until it has.
@@ -47,7 +48,7 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 			if p.failures > 0 {
 				p.stuck = err.Error()
 			}
-			p.retry = a.loop.After(a.wall(backoff(firstRetry, lastRetry, p.failures)), attempt)
+			p.retry = a.loop.After(a.wall(min(lastRetry, firstRetry*time.Duration(1+p.failures/2))), attempt)
 			p.failures++
 		}
 		s.changed()
@@ -78,9 +79,6 @@ func (p *preparation) cancel() {
 	}
 }
 
-func backoff(first, last time.Duration, failures int) time.Duration {
-	return min(last, first<<min(failures, 20))
-}
 
 // launch is the way to one start: the files are checked, then a controller is
 // asked, and the start follows its permit at once.

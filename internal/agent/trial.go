@@ -50,7 +50,7 @@ func (s *slot) hear(event Event) {
 		if current && event.Refused {
 			s.trial.end()
 			s.trial.refusal = event.Problem
-			s.restFor(s.agent.wall(lastRetry))
+			s.restFor(s.agent.wall(refusalRetry))
 		} else if current {
 			s.crashed(cmp.Or(event.Problem, "exit status 0"))
 		}
@@ -116,7 +116,7 @@ func (s *slot) crashed(problem string) {
 	t := &s.trial
 	s.agent.loop.Log().Warn("an instance exited", "app", s.app, "problem", problem)
 	stop(&t.proof)
-	s.restFor(backoff(firstRestart, lastRestart, t.crashes))
+	s.restFor(min(lastRestart, firstRestart<<min(t.crashes, 10)))
 	if t.crashes++; t.crashes >= mostCrashes || t.overdue {
 		s.fail(fmt.Sprintf("exited %d times: %s", t.crashes, problem))
 	}

@@ -1,0 +1,224 @@
+package process
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/agent"
+	"lodestar/internal/digest"
+	"lodestar/internal/loop/looptest"
+	"lodestar/internal/spec"
+)
+
+var testRelease = digest.Of([]byte("release"))
+
+type rig struct {
+	*Runtime
+	t         *testing.T
+	loop      looptest.Loop
+	dir       string
+	survivors []agent.Instance
+	last      map[string]agent.Event
+}
+
+// newRig opens a runtime below a directory that only its owner may enter.
+func newRig(t *testing.T) *rig {
+	private := t.TempDir()
+	if err := os.Chmod(private, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{t: t, dir: filepath.Join(private, "apps")}
+	r.open()
+	r.prepare(testRelease)
+	t.Cleanup(func() {
+		for id := range r.live {
+			r.Stop(id)
+		}
+		r.loop.Await(func() bool { return len(r.live) == 0 })
+		r.Close()
+	})
+	return r
+}
+
+func (r *rig) open() {
+	r.loop, r.last = looptest.New(r.t, 1), map[string]agent.Event{}
+	install := func(_ digest.Sum, dir string, _, _ int) error {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(dir, "run"), []byte("#!/bin/sh\neval \"$1\"\n"), 0o755)
+	}
+	var err error
+	if r.Runtime, err = New(Config{Loop: r.loop, Dir: r.dir, Install: install}); err != nil && strings.Contains(err.Error(), "no mount namespace") {
+		r.t.Skip(err)
+	} else if err != nil {
+		r.t.Fatal(err)
+	}
+	r.survivors = r.Watch(func(event agent.Event) { r.last[event.ID] = event })
+}
+
+func (r *rig) prepare(release digest.Sum) {
+	prepared := false
+	r.Prepare(release, func(err error) { prepared = err == nil })
+	r.loop.Await(func() bool { return prepared })
+}
+
+func script(id, text string) agent.Instance {
+	app := spec.DefaultApp()
+	app.Command = []string{"./run", text}
+	return agent.Instance{ID: id, App: "web", Generation: 1, Release: testRelease, Spec: app, Env: map[string]string{"GREETING": "hi"}}
+}
+
+func (r *rig) awaitHealth(id string, healthy bool) agent.Event {
+	r.loop.Await(func() bool { return r.last[id].ID != "" && r.last[id].Healthy == healthy || r.last[id].Exited })
+	if r.last[id].Exited {
+		r.t.Fatalf("it exited: %s: %s", r.last[id].Problem, r.output())
+	}
+	return r.last[id]
+}
+
+func (r *rig) awaitExit(id string) agent.Event {
+	r.loop.Await(func() bool { return r.last[id].Exited })
+	return r.last[id]
+}
+
+func (r *rig) output() string {
+	var text *string
+	r.Tail("web", false, 1000, func(tail []byte, _ int64) { text = new(string(tail)) })
+	r.loop.Await(func() bool { return text != nil })
+	return *text
+}
+
+func TestInstanceGetsItsEnvironmentAndNothingElse(t *testing.T) {
+	t.Setenv("LODESTAR_TOKEN", "the agent's own")
+	r := newRig(t)
+	r.Start(script("a", `echo kept > "$LODESTAR_DATA/f"; cat "$LODESTAR_DATA/f" "$PWD/run" | head -2; echo "$GREETING[$LODESTAR_TOKEN]$((PORT>0))" >> /dev/stderr; exit 3`))
+	if exit := r.awaitExit("a"); exit.Problem != "exit status 3" || exit.Lost || exit.Refused {
+		t.Errorf("exit: %+v", exit)
+	}
+	if got := r.output(); got != "kept\n#!/bin/sh\nhi[]1\n" {
+		t.Errorf("output: %q", got)
+	}
+}
+
+func TestAppOfARootAgentIsNotRootAndCannotReachItsFiles(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can change user")
+	}
+	r := newRig(t)
+	keys := filepath.Join(r.dir, "..", "keys")
+	if err := os.WriteFile(keys, []byte("secret"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	r.Start(script("a", fmt.Sprintf(`id -u; id -G; { cat %s || ls ../../instances || touch run; } 2>/dev/null`, keys)))
+	if exit := r.awaitExit("a"); exit.Problem == "" || r.output() != "65534\n65534\n" {
+		t.Errorf("exit %+v, output %q", exit, r.output())
+	}
+}
+
+func TestProgramThatCannotStartSaysWhy(t *testing.T) {
+	r := newRig(t)
+	for program, want := range map[string]string{"run": "write ./run", "./absent": "no such file"} {
+		instance := script(filepath.Base(program), "")
+		instance.Spec.Command = []string{program}
+		r.Start(instance)
+		if exit := r.awaitExit(instance.ID); !strings.Contains(exit.Problem, want) || exit.Refused {
+			t.Errorf("%s: %+v", program, exit)
+		}
+	}
+}
+
+func TestMachineThatCannotRecordAnInstanceRefusesIt(t *testing.T) {
+	r := newRig(t)
+	if err := os.Remove(r.path("instances")); err != nil {
+		t.Fatal(err)
+	}
+	r.Start(script("a", "sleep 100"))
+	if exit := r.awaitExit("a"); !exit.Refused {
+		t.Errorf("exit: %+v", exit)
+	}
+}
+
+func TestHealthChecks(t *testing.T) {
+	r := newRig(t)
+	served := script("http", "sleep 100")
+	served.Spec.Health.HTTP = "/healthz"
+	r.Start(served)
+	server := &http.Server{Addr: loopback(r.awaitHealth("http", false).Port), ReadHeaderTimeout: time.Minute}
+	server.Handler = http.RedirectHandler("/elsewhere", http.StatusFound)
+	go func() { _ = server.ListenAndServe() }()
+	r.awaitHealth("http", true)
+	_ = server.Close()
+	if event := r.awaitHealth("http", false); event.Problem == "" {
+		t.Error("no problem is named")
+	}
+
+	checked := script("exec", "sleep 100")
+	checked.Spec.Health.Exec = []string{"./run", `test -e "$LODESTAR_DATA/ready"`}
+	r.Start(checked)
+	r.awaitHealth("exec", false)
+	if err := os.WriteFile(r.path("data", "web", "ready"), nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	r.awaitHealth("exec", true)
+}
+
+func TestStopEndsTheWholeGroup(t *testing.T) {
+	r := newRig(t)
+	r.Start(script("a", `(trap "" TERM; exec sleep 100) & echo $!; wait`))
+	r.loop.Await(func() bool { return r.output() != "" })
+	child, err := strconv.Atoi(strings.TrimSpace(r.output()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Stop("a")
+	r.awaitExit("a")
+	r.loop.Await(func() bool { return birth(child) == "" })
+}
+
+func TestInstancesOutliveTheAgentAndAreAdopted(t *testing.T) {
+	r := newRig(t)
+	for _, id := range []string{"dies", "lives", "unrecorded"} {
+		r.Start(script(id, "exec sleep 100"))
+		r.awaitHealth(id, true)
+	}
+	port, before := r.last["lives"].Port, r.live
+	r.Close()
+	before["dies"].signal(unix.SIGKILL)
+	r.loop.Await(func() bool { return birth(before["dies"].PID) == "" })
+	before["unrecorded"].PID = 0
+	if err := before["unrecorded"].save(); err != nil {
+		t.Fatal(err)
+	}
+
+	r.open()
+	if len(r.survivors) != 2 || r.survivors[0].ID != "lives" || r.awaitHealth("lives", true).Port != port {
+		t.Fatalf("survivors: %+v", r.survivors)
+	}
+	r.Stop("unrecorded")
+	if exit := r.awaitExit("unrecorded"); !exit.Lost {
+		t.Errorf("exit: %+v", exit)
+	}
+}
+
+func TestRetainAndPurgeFreeTheDisk(t *testing.T) {
+	r := newRig(t)
+	r.Start(script("a", `touch "$LODESTAR_DATA/f"`))
+	r.awaitExit("a")
+	kept := digest.Of([]byte("kept"))
+	r.prepare(kept)
+	r.Retain([]digest.Sum{kept})
+	r.Purge("web", func(error) {})
+	r.loop.Await(func() bool {
+		left, _ := filepath.Glob(r.path("*", "*"))
+		return len(left) == 1 && filepath.Base(left[0]) == kept.String()
+	})
+}

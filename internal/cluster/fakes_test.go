@@ -1,0 +1,248 @@
+package cluster
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/agent"
+	"lodestar/internal/depot"
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/message"
+	"lodestar/internal/wire"
+)
+
+const groundNode contact.Node = 1
+
+// fakeNode is a link with no delay. It offers each of the ground's notices
+// until some controller is done with it.
+type fakeNode struct {
+	site     *site
+	process  *world.Process
+	active   bool
+	handlers map[message.Kind]func(message.Notice, func())
+	contact  func()
+}
+
+type inbound struct {
+	notice message.Notice
+	done   bool
+}
+
+func (n *fakeNode) Activate(_, _ uint64) {
+	n.active = true
+	for _, in := range n.site.inbox {
+		n.offer(in)
+	}
+}
+
+func (n *fakeNode) offer(in *inbound) {
+	n.process.Post(func() {
+		if n.active && !in.done && n.process.Host().Reachable() {
+			n.handlers[in.notice.Slot.Kind](in.notice, func() { in.done = true })
+		}
+	})
+}
+
+func (n *fakeNode) Post(kind message.Kind, _ contact.Node, key string, body []byte) {
+	if !n.active {
+		n.site.t.Errorf("%v posted while inactive", n.process.Host())
+	}
+	if n.process.Host().Reachable() {
+		n.site.hear(kind, key, body)
+	}
+}
+
+func (n *fakeNode) PostLazily(kind message.Kind, to contact.Node, key string, body []byte) {
+	n.Post(kind, to, key, body)
+}
+
+func (n *fakeNode) Withdraw(_ message.Kind, _ contact.Node, key string) { delete(n.site.logs, key) }
+func (n *fakeNode) Deactivate()                                         { n.active = false }
+func (n *fakeNode) OnContact(f func())                                  { n.contact = f }
+func (n *fakeNode) Now() time.Time                                      { return n.process.Now() }
+func (n *fakeNode) Needed() []digest.Sum                                { return nil }
+func (n *fakeNode) Progress(string) (arrived, total int64)              { return 1, 4 }
+
+func (n *fakeNode) Handle(kind message.Kind, receive func(message.Notice, func())) {
+	n.handlers[kind] = receive
+}
+
+func (s *site) tell(kind message.Kind, body any) {
+	in := &inbound{notice: message.Notice{Slot: message.Slot{Kind: kind, From: groundNode}, Body: wire.Encode(body)}}
+	s.inbox = append(s.inbox, in)
+	for _, c := range s.controllers {
+		if c.Process() != nil {
+			c.node.offer(in)
+		}
+	}
+}
+
+// member is a controller's or an agent's host, and its depot.
+type member struct {
+	*world.Host
+	site           *site
+	whole, damaged map[digest.Sum]bool
+	full           bool
+	watcher        func()
+}
+
+func (m *member) wipe() {
+	m.Kill()
+	m.Disk().Wipe()
+	clear(m.whole)
+}
+
+func (m *member) changed() {
+	if m.watcher != nil && m.Process() != nil {
+		m.Process().Post(m.watcher)
+	}
+}
+
+func (m *member) put(release digest.Sum) {
+	m.whole[release] = true
+	delete(m.damaged, release)
+	m.changed()
+}
+
+func (m *member) damage(release digest.Sum) {
+	if m.whole[release] {
+		m.damaged[release] = true
+		delete(m.whole, release)
+		m.changed()
+	}
+}
+
+func (m *member) Has(release digest.Sum) bool                         { return m.whole[release] }
+func (m *member) Releases() []digest.Sum                              { return sortedSums(m.whole) }
+func (m *member) Watch(changed func())                                { m.watcher = changed }
+func (m *member) Apply(message.Patch, depot.PieceReader, func(error)) { panic("no patches here") }
+
+func (m *member) Damaged() (damage []message.Damage) {
+	for _, release := range sortedSums(m.damaged) {
+		damage = append(damage, message.Damage{Release: release, Chunks: []uint32{3}})
+	}
+	return damage
+}
+
+func (m *member) Fetch(release digest.Sum, done func(error)) {
+	m.Process().After(200*time.Millisecond, func() {
+		switch {
+		case m.full:
+			done(errors.New("no space left on device"))
+		case m.Reachable() && slices.ContainsFunc(m.site.members, func(o *member) bool { return o.Reachable() && o.whole[release] }):
+			m.put(release)
+			done(nil)
+		default:
+			done(depot.ErrAbsent)
+		}
+	})
+}
+
+func (m *member) Retain(releases []digest.Sum) {
+	before := len(m.whole)
+	maps.DeleteFunc(m.whole, func(release digest.Sum, _ bool) bool { return !slices.Contains(releases, release) })
+	if len(m.whole) < before {
+		m.changed()
+	}
+}
+
+// program is a pretended process. Its environment says how it behaves: APP is
+// "sick" or "crash", and HOOK is "fail" or "slow".
+type program struct {
+	agent.Instance
+	machine int
+	healthy bool
+}
+
+// fakeRuntime outlives its agents, as a machine's processes do.
+type fakeRuntime struct {
+	*member
+	index    int
+	programs map[string]*program
+	events   func(agent.Event)
+	data     map[string]bool
+	// beforePermit runs when a release has been prepared.
+	beforePermit func()
+}
+
+func (r *fakeRuntime) Retain([]digest.Sum) {}
+
+func (r *fakeRuntime) Watch(events func(agent.Event)) (survivors []agent.Instance) {
+	r.events = events
+	for _, id := range slices.Sorted(maps.Keys(r.programs)) {
+		survivors = append(survivors, r.programs[id].Instance)
+		if r.programs[id].healthy {
+			r.emit(agent.Event{ID: id, Healthy: true})
+		}
+	}
+	return survivors
+}
+
+func (r *fakeRuntime) emit(event agent.Event) {
+	if p := r.Process(); p != nil {
+		p.Post(func() { r.events(event) })
+	}
+}
+
+func (r *fakeRuntime) Prepare(_ digest.Sum, done func(error)) {
+	r.Process().After(50*time.Millisecond, func() {
+		done(nil)
+		if r.beforePermit != nil {
+			r.beforePermit()
+		}
+	})
+}
+
+func (r *fakeRuntime) Start(instance agent.Instance) {
+	p := &program{Instance: instance, machine: r.index}
+	r.programs[p.ID], r.data[p.App] = p, true
+	r.site.started(p)
+	switch behaviour := instance.Env["APP"]; {
+	case p.Hook && p.Env["HOOK"] == "fail":
+		r.exit(p.ID, time.Second, "exit status 3")
+	case p.Hook && p.Env["HOOK"] == "slow":
+		r.exit(p.ID, 20*time.Minute, "")
+	case p.Hook:
+		r.exit(p.ID, time.Second, "")
+	case behaviour == "crash":
+		r.exit(p.ID, time.Second, "exit status 1")
+	case behaviour != "sick":
+		r.site.After(time.Second, func() {
+			if p.healthy = r.programs[p.ID] != nil; p.healthy {
+				r.emit(agent.Event{ID: p.ID, Healthy: true, Port: 8000 + r.index})
+			}
+		})
+	}
+}
+
+func (r *fakeRuntime) exit(id string, after time.Duration, problem string) {
+	r.site.After(after, func() {
+		if r.programs[id] != nil {
+			delete(r.programs, id)
+			r.emit(agent.Event{ID: id, Exited: true, Problem: problem})
+			r.site.stopped()
+		}
+	})
+}
+
+func (r *fakeRuntime) Stop(id string) { r.exit(id, 100*time.Millisecond, "signal: terminated") }
+
+func (r *fakeRuntime) Tail(_ string, _ bool, limit int, done func([]byte, int64)) {
+	const words = "last words\n"
+	r.Process().Post(func() { done([]byte(words[max(0, len(words)-limit):]), 7) })
+}
+
+func (r *fakeRuntime) Purge(app string, done func(error)) {
+	delete(r.data, app)
+	r.Process().Post(func() { done(nil) })
+}
+
+// powerOff ends the machine's programs too.
+func (r *fakeRuntime) powerOff() {
+	r.PowerOff()
+	clear(r.programs)
+}

@@ -1,0 +1,300 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/agent"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/digest"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/lan"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+	"lodestar/internal/spec"
+	"lodestar/internal/wire"
+)
+
+const web = "web"
+
+// site is a cluster in a virtual world. Whatever the test, it fails if a hook
+// runs twice, or anything starts under a generation that has been passed.
+type site struct {
+	*world.World
+	t           *testing.T
+	controllers []*controllerHost
+	machines    []*fakeRuntime
+	members     []*member
+
+	inbox []*inbound
+	// What the ground has heard.
+	report     message.Report
+	reportSize int
+	plea       message.Plea
+	logs       map[string]message.Log
+	outcomes   map[uint64]message.Outcome
+
+	starts, hooks []*program
+	// settled is the newest generation of each app that has been reported settled.
+	settled map[string]uint64
+	// fewest is the least number of healthy instances since it was last set.
+	fewest int
+}
+
+type controllerHost struct {
+	*member
+	*Controller
+	node    *fakeNode
+	founded bool
+}
+
+func newSite(t *testing.T, seed uint64, machines int) *site {
+	s := &site{
+		World: world.New(seed), t: t,
+		logs: map[string]message.Log{}, outcomes: map[uint64]message.Outcome{}, settled: map[string]uint64{},
+	}
+	if os.Getenv("LODESTAR_TEST_LOG") != "" {
+		s.LogTo(t.Output(), nil)
+	}
+	network := s.NewSite("site")
+	join := func() *member {
+		s.members = append(s.members, &member{site: s, whole: map[digest.Sum]bool{}, damaged: map[digest.Sum]bool{}})
+		return s.members[len(s.members)-1]
+	}
+	for index := range lan.Replicas {
+		c := &controllerHost{member: join()}
+		c.Host = network.Add(lan.Replica(index), func(p *world.Process) { s.bootController(c, index, p) })
+		s.controllers = append(s.controllers, c)
+	}
+	for index := range machines {
+		m := &fakeRuntime{member: join(), index: index, programs: map[string]*program{}, data: map[string]bool{}}
+		m.Host = network.Add(lan.Machine(index), func(p *world.Process) { s.bootAgent(m, p) })
+		s.machines = append(s.machines, m)
+	}
+	s.startAll()
+	s.Run(10 * time.Second)
+	return s
+}
+
+func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
+	if !c.founded {
+		c.founded = true
+		replica.Init(p.KV())
+	}
+	c.node = &fakeNode{site: s, process: p, handlers: map[message.Kind]func(message.Notice, func()){}}
+	config := Config{Loop: p, KV: p.KV(), Net: p.Net(), Depot: c.member, Ground: groundNode, Index: index, Machines: len(s.machines)}
+	var err error
+	if c.Controller, err = start(config, c.node, func(func()) arrivals { return c.node }); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
+	_, err := agent.New(agent.Config{
+		Loop: p, KV: p.KV(), Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
+		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m},
+	})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) startAll() {
+	for _, m := range s.members {
+		m.Host.Start()
+	}
+}
+
+func (s *site) powerCut() {
+	for _, c := range s.controllers {
+		c.PowerOff()
+	}
+	for _, m := range s.machines {
+		m.powerOff()
+	}
+	s.Run(time.Minute)
+}
+
+func (s *site) leader() *controllerHost {
+	s.t.Helper()
+	leads := func(c *controllerHost) bool { return c.Reachable() && c.role == order.Leader }
+	s.await("a leader", func() bool { return slices.ContainsFunc(s.controllers, leads) })
+	return s.controllers[slices.IndexFunc(s.controllers, leads)]
+}
+
+func decode[T any](s *site, body []byte) T {
+	value, err := wire.Decode[T](body)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return value
+}
+
+func (s *site) hear(kind message.Kind, key string, body []byte) {
+	switch kind {
+	case message.KindPlea:
+		s.plea = decode[message.Plea](s, body)
+	case message.KindLog:
+		s.logs[key] = decode[message.Log](s, body)
+	default:
+		report := decode[message.Report](s, body)
+		if report.Compare(s.report) < 0 {
+			return
+		}
+		s.report, s.reportSize = report, len(body)
+		for _, app := range report.Apps {
+			if app.State.Settled() {
+				s.settled[app.App] = max(s.settled[app.App], app.Generation)
+			}
+		}
+		for _, o := range s.status().Outcomes {
+			if s.outcomes[o.Generation] = o; o.State != message.Superseded {
+				s.settled[web] = max(s.settled[web], o.Generation)
+			}
+		}
+	}
+}
+
+func (s *site) started(p *program) {
+	if p.Generation < s.settled[p.App] {
+		s.t.Errorf("at %v machine %d started generation %d after %d had settled", s.Now(), p.machine, p.Generation, s.settled[p.App])
+	}
+	if !p.Hook {
+		s.starts = append(s.starts, p)
+		return
+	}
+	for _, earlier := range slices.Concat(s.hooks, s.starts) {
+		if earlier.App == p.App && (earlier.Generation > p.Generation || earlier.Hook && earlier.Generation == p.Generation) {
+			s.t.Errorf("at %v the hook of generation %d ran after generation %d had acted", s.Now(), p.Generation, earlier.Generation)
+		}
+	}
+	s.hooks = append(s.hooks, p)
+}
+
+func (s *site) stopped() {
+	s.fewest = min(s.fewest, len(slices.DeleteFunc(s.instances(web), func(p *program) bool { return !p.healthy })))
+}
+
+func (s *site) instances(app string) (instances []*program) {
+	for _, m := range s.machines {
+		for _, id := range slices.Sorted(maps.Keys(m.programs)) {
+			if p := m.programs[id]; !p.Hook && p.App == app {
+				instances = append(instances, p)
+			}
+		}
+	}
+	return instances
+}
+
+func (s *site) statusOf(app string) message.AppStatus {
+	for _, status := range s.report.Apps {
+		if status.App == app {
+			return status
+		}
+	}
+	return message.AppStatus{}
+}
+
+func (s *site) status() message.AppStatus { return s.statusOf(web) }
+
+func releaseOf(name string) digest.Sum { return digest.Of([]byte(name)) }
+
+// intent is a generation of web with three replicas and a hook. Each setting
+// is NAME=value in its environment.
+func intent(generation uint64, release string, settings ...string) message.Intent {
+	app := spec.DefaultApp()
+	app.Command, app.Replicas, app.Hooks.BeforeRollout = []string{"./web"}, 3, []string{"./migrate"}
+	app.Env = map[string]string{"RELEASE": release}
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		app.Env[name] = value
+	}
+	return message.Intent{App: web, Generation: generation, Release: releaseOf(release), Spec: app}
+}
+
+// send delivers an intent, and build then its release.
+func (s *site) send(intent message.Intent) {
+	s.tell(message.KindIntent, intent)
+	s.Run(time.Second)
+}
+
+func (s *site) build(release digest.Sum) {
+	for _, c := range s.controllers {
+		if !release.IsZero() && c.Reachable() {
+			c.put(release)
+		}
+	}
+}
+
+func (s *site) deploy(intent message.Intent) {
+	s.send(intent)
+	s.build(intent.Release)
+}
+
+func (s *site) install(intent message.Intent) {
+	s.t.Helper()
+	s.deploy(intent)
+	s.expect(intent.Generation, message.Running)
+}
+
+func (s *site) await(what string, done func() bool) {
+	s.t.Helper()
+	if !s.RunUntil(2*time.Hour, done) {
+		s.t.Fatalf("no %s; the status is %+v, running %s", what, s.status(), s.running())
+	}
+}
+
+// expect waits until the ground is shown a generation in a state.
+func (s *site) expect(generation uint64, state message.State) {
+	s.t.Helper()
+	s.await(fmt.Sprintf("generation %d %v", generation, state), func() bool {
+		return s.status().Generation == generation && s.status().State == state
+	})
+}
+
+// running names the release of each instance of web, in order.
+func (s *site) running() string {
+	var releases []string
+	for _, p := range s.instances(web) {
+		releases = append(releases, p.Env["RELEASE"])
+	}
+	slices.Sort(releases)
+	return strings.Join(releases, " ")
+}
+
+func (s *site) expectRunning(releases string) {
+	s.t.Helper()
+	if got := s.running(); got != releases {
+		s.t.Fatalf("running %q, not %q", got, releases)
+	}
+}
+
+// expectWaiting lets an hour pass, after which a generation must still wait.
+func (s *site) expectWaiting(generation uint64, reason message.Reason) {
+	s.t.Helper()
+	s.Run(time.Hour)
+	if !slices.ContainsFunc(s.status().Waiting, func(w message.Waiting) bool { return w.Generation == generation && w.Reason == reason }) {
+		s.t.Fatalf("generation %d does not wait because %v: %+v", generation, reason, s.status())
+	}
+}
+
+func (s *site) host(replica int) *fakeRuntime { return s.machines[s.instances(web)[replica].machine] }
+
+func equal[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func contains(t *testing.T, text, part string) {
+	t.Helper()
+	if !strings.Contains(text, part) {
+		t.Fatalf("%q does not say %q", text, part)
+	}
+}
