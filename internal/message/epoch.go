@@ -24,6 +24,9 @@ type Epoch struct {
 	Epoch uint64 `cbor:"2,keyasint"`
 	// Floors has every app that the cluster was ever sent.
 	Floors []Floor `cbor:"3,keyasint,omitempty"`
+	// Request is the highest ID that the cluster was sent. No restart at or
+	// below it is done, since it may have been already.
+	Request uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Floor bounds what a cluster may have done with an app, and forgotten.

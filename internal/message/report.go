@@ -33,6 +33,13 @@ type Report struct {
 	Logs []uint32 `cbor:"11,keyasint,omitempty"`
 	// Heard is the highest ground epoch that the reporter has had a notice of.
 	Heard uint64 `cbor:"12,keyasint,omitempty"`
+	// Answers lists the IDs of the answers that no Receipt has confirmed.
+	Answers []uint64 `cbor:"13,keyasint,omitempty"`
+	// Drained and Retired machines are given no instances.
+	Drained Bitmap `cbor:"14,keyasint,omitempty"`
+	Retired Bitmap `cbor:"15,keyasint,omitempty"`
+	// Hold is the crew's reason, while they hold every app.
+	Hold string `cbor:"16,keyasint,omitempty"`
 }
 
 // Compare orders one cluster's reports, oldest first.
@@ -61,6 +68,8 @@ type AppStatus struct {
 	Outcomes []Outcome `cbor:"9,keyasint,omitempty"`
 	// Note says why the generation failed, or what its rollout is stuck on.
 	Note string `cbor:"10,keyasint,omitempty"`
+	// Hold is the crew's reason, while they hold this app.
+	Hold string `cbor:"11,keyasint,omitempty"`
 }
 
 // State is how far a generation has come.
@@ -88,7 +97,7 @@ type Waiting struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Reason     Reason `cbor:"2,keyasint,omitempty"`
 	// Percent is how much of the app's patches has arrived, for ForRelease.
-	Percent uint8 `cbor:"3,keyasint,omitempty"`
+	Percent  uint8  `cbor:"3,keyasint,omitempty"`
 	Revision uint32 `cbor:"4,keyasint,omitempty"`
 }
 
@@ -104,6 +113,8 @@ const (
 	ForDecision
 	ForResume
 	ForTime
+	ForCrew
+	ForNeed
 )
 
 func (r Reason) String() string {
@@ -113,11 +124,14 @@ func (r Reason) String() string {
 		"the rollout before it is finishing",
 		"the machine that ran an earlier hook has not confirmed that it is over",
 		"the outcome of a required generation was lost; rollback --abandon waives it",
-"it is staged, and paused",
-"it is staged, and its time has not come")
+		"it is staged, and paused",
+		"it is staged, and its time has not come",
+		"the crew has put it on hold",
+		"an app that it needs has not reached its generation")
 }
 
-// Outcome is how one generation ended.
+// Outcome is how one generation ended. The crew's revert turns one that was
+// Running into Failed.
 type Outcome struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	State      State  `cbor:"2,keyasint"`
@@ -164,11 +178,13 @@ type Log struct {
 }
 
 // Receipt tells a cluster what the ground has stored. The ground posts one,
-// under the empty key, while the newest report lists outcomes or logs.
+// under the empty key, while the newest report lists anything to confirm.
 type Receipt struct {
 	// Epoch and Index are that report's. They confirm its outcomes.
 	Epoch uint64 `cbor:"1,keyasint,omitempty"`
 	Index uint64 `cbor:"2,keyasint,omitempty"`
 	// Logs are those of the report's Logs that have arrived.
 	Logs []uint32 `cbor:"3,keyasint,omitempty"`
+	// Answers are those of the report's Answers that have arrived.
+	Answers []uint64 `cbor:"4,keyasint,omitempty"`
 }

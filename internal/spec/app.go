@@ -2,8 +2,11 @@
 package spec
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,6 +22,22 @@ type App struct {
 	Health   Health            `cbor:"5,keyasint,omitzero"  yaml:"health"   json:"health,omitzero"`
 	Rollout  Rollout           `cbor:"6,keyasint,omitzero"  yaml:"rollout"  json:"rollout"`
 	Hooks    Hooks             `cbor:"7,keyasint,omitzero"  yaml:"hooks"    json:"hooks"`
+	// Port is the instances' PORT. With 0, each gets a free one.
+	Port int `cbor:"8,keyasint,omitempty" yaml:"port" json:"port,omitempty"`
+	// Machines are the labels that a machine needs, to run the app.
+	Machines  map[string]string `cbor:"9,keyasint,omitempty" yaml:"machines" json:"machines,omitempty"`
+	Resources Resources         `cbor:"10,keyasint,omitzero" yaml:"resources" json:"resources,omitzero"`
+	// Stateful replicas are numbered, and each stays on its machine.
+	Stateful bool `cbor:"11,keyasint,omitempty" yaml:"stateful" json:"stateful,omitempty"`
+	// Needs maps other apps to the least generation that must have run on the
+	// cluster before this one begins.
+	Needs map[string]uint64 `cbor:"12,keyasint,omitempty" yaml:"needs" json:"needs,omitempty"`
+	// Discover lists further apps whose addresses the instances are told.
+	Discover []string `cbor:"13,keyasint,omitempty" yaml:"discover" json:"discover,omitempty"`
+	// Overrides are resolved on the ground, by For.
+	Overrides []Override `cbor:"14,keyasint,omitempty" yaml:"overrides" json:"overrides,omitempty"`
+	// Sealed maps variables to secrets that only one cluster can read.
+	Sealed map[string][]byte `cbor:"15,keyasint,omitempty" yaml:"-" json:"-"`
 }
 
 // DefaultApp is an app whose file sets nothing.
@@ -29,6 +48,66 @@ func DefaultApp() App {
 		Rollout:  Rollout{MaxUnavailable: 1, MinHealthy: Duration(10 * time.Second), Deadline: Duration(5 * time.Minute), OnFailure: Revert},
 		Hooks:    Hooks{OnUnknown: Fail, Timeout: Duration(30 * time.Minute)},
 	}
+}
+
+// Uses lists the apps whose addresses the instances are told, in order.
+func (a App) Uses() []string {
+	names := slices.AppendSeq(slices.Clone(a.Discover), maps.Keys(a.Needs))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Override gives some clusters their own values.
+type Override struct {
+	// It applies to a cluster that is in Clusters, if there are any, and has all of Labels.
+	Clusters []string          `cbor:"1,keyasint,omitempty" yaml:"clusters" json:"clusters,omitempty"`
+	Labels   map[string]string `cbor:"2,keyasint,omitempty" yaml:"labels" json:"labels,omitempty"`
+	// Env adds to the app's. The other fields replace the app's where they are set.
+	Env       map[string]string `cbor:"3,keyasint,omitempty" yaml:"env" json:"env,omitempty"`
+	Replicas  Replicas          `cbor:"4,keyasint,omitempty" yaml:"replicas" json:"replicas,omitempty"`
+	Machines  map[string]string `cbor:"5,keyasint,omitempty" yaml:"machines" json:"machines,omitempty"`
+	Resources Resources         `cbor:"6,keyasint,omitzero" yaml:"resources" json:"resources,omitzero"`
+}
+
+// For is the app as one cluster runs it. Later overrides beat earlier ones.
+func (a App) For(cluster string, labels map[string]string) App {
+	overrides := a.Overrides
+	a.Overrides = nil
+	for _, o := range overrides {
+		if (len(o.Clusters) == 0 || slices.Contains(o.Clusters, cluster)) && Selects(o.Labels, labels) {
+			a = a.with(o)
+		}
+	}
+	return a
+}
+
+func (a App) with(o Override) App {
+	env := map[string]string{}
+	maps.Copy(env, a.Env)
+	maps.Copy(env, o.Env)
+	a.Env, a.Replicas = env, cmp.Or(o.Replicas, a.Replicas)
+	a.Resources = Resources{Memory: cmp.Or(o.Resources.Memory, a.Resources.Memory), CPU: cmp.Or(o.Resources.CPU, a.Resources.CPU)}
+	if len(o.Machines) > 0 {
+		a.Machines = o.Machines
+	}
+	return a
+}
+
+// Selects reports whether labels has every pair of selector.
+func Selects(selector, labels map[string]string) bool {
+	for key, wanted := range selector {
+		if value, ok := labels[key]; !ok || value != wanted {
+			return false
+		}
+	}
+	return true
+}
+
+// Resources limits one instance. Zero is no limit.
+type Resources struct {
+	Memory units.Size `cbor:"1,keyasint,omitempty" yaml:"memory" json:"memory,omitempty"`
+	// CPU is in cores.
+	CPU float64 `cbor:"2,keyasint,omitempty" yaml:"cpu" json:"cpu,omitempty"`
 }
 
 // Runtime says what runs an app's instances.

@@ -2,7 +2,9 @@ package spec
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -34,10 +36,13 @@ type AppFile struct {
 	} `yaml:"metadata"`
 	Spec struct {
 		// Artifact is a path. ReadApp resolves it against the file's directory.
-		Artifact string `yaml:"artifact"`
-		Required bool   `yaml:"required"`
+		Artifact string                  `yaml:"artifact"`
+		Required bool                    `yaml:"required"`
+		Secrets  map[string]SecretSource `yaml:"secrets"`
 		App      `yaml:",inline"`
 	} `yaml:"spec"`
+	// Secrets are the values that ReadApp found for Spec.Secrets.
+	Secrets Secrets `yaml:"-"`
 }
 
 // ReadApp reads and checks an app file. Its artifact may be empty, since the
@@ -45,13 +50,23 @@ type AppFile struct {
 func ReadApp(path string) (AppFile, error) {
 	file := AppFile{APIVersion: appVersion, Kind: appKind}
 	file.Spec.App = DefaultApp()
-	if _, err := yamlfile.Read(path, &file); err != nil {
+	source, err := yamlfile.Read(path, &file)
+	if err != nil {
 		return AppFile{}, err
 	}
-	if artifact := file.Spec.Artifact; artifact != "" && !filepath.IsAbs(artifact) {
-		file.Spec.Artifact = filepath.Join(filepath.Dir(path), artifact)
+	file.Spec.Artifact = beside(path, file.Spec.Artifact)
+	if file.Secrets, err = readSecrets(path, file.Spec.Secrets); err == nil {
+		err = file.Secrets.Validate(file.Spec.App)
 	}
-	return file, nil
+	return file, source.Locate(err)
+}
+
+// beside resolves a path that is written in a file.
+func beside(file, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(file), path)
 }
 
 // Validate returns the file's first mistake.
@@ -64,6 +79,9 @@ func (f *AppFile) Validate() error {
 	}
 	if err := CheckAppName(f.Metadata.Name); err != nil {
 		return yamlfile.Field("metadata.name", "%v", err)
+	}
+	if _, ok := f.Spec.Needs[f.Metadata.Name]; ok {
+		return yamlfile.Field("spec.needs."+f.Metadata.Name, "an app cannot wait for itself; to find its other replicas, list it under discover")
 	}
 	return f.Spec.Validate()
 }
@@ -83,13 +101,13 @@ func CheckAppName(name string) error {
 
 // Validate returns the app's first mistake, naming its field.
 func (a App) Validate() error {
-	for _, check := range []func() error{a.checkCommands, a.checkEnv, a.checkRollout} {
+	if size := len(wire.Encode(a)); size > MaxAppSize {
+		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
+	}
+	for _, check := range []func() error{a.checkCommands, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err
 		}
-	}
-	if size := len(wire.Encode(a)); size > MaxAppSize {
-		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
 	}
 	return nil
 }
@@ -140,7 +158,7 @@ func (a App) checkEnv() error {
 // reservedEnv are the variables that the agent sets.
 var reservedEnv = []string{
 	"PORT", "LODESTAR_APP", "LODESTAR_CLUSTER", "LODESTAR_MACHINE", "LODESTAR_GENERATION",
-	"LODESTAR_DATA", "LODESTAR_PREVIOUS_RELEASE", "LODESTAR_ROLLBACK",
+	"LODESTAR_DATA", "LODESTAR_PREVIOUS_RELEASE", "LODESTAR_ROLLBACK", "LODESTAR_REPLICA", "LODESTAR_SERVICES", "LODESTAR_INSTANCE",
 }
 
 func checkEnvName(path, name string) error {
@@ -167,6 +185,47 @@ func (a App) checkRollout() error {
 		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
 		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),
 	)
+}
+
+func (a App) checkPlacement() error {
+	const leastMemory, leastCPU, mostCPU = 1 << 20, 0.01, 4096
+	switch memory, cpu := a.Resources.Memory, a.Resources.CPU; {
+	case a.Port < 0 || a.Port > math.MaxUint16:
+		return yamlfile.Field("spec.port", "expected 1 to %d, not %d", math.MaxUint16, a.Port)
+	case memory != 0 && memory < leastMemory:
+		return yamlfile.Field("spec.resources.memory", "%v is too little to run anything; write a size such as 512MiB", memory)
+	case cpu != 0 && (cpu < leastCPU || cpu > mostCPU):
+		return yamlfile.Field("spec.resources.cpu", "expected %v to %v cores, not %v", leastCPU, mostCPU, cpu)
+	case a.Stateful && a.Replicas == All:
+		return yamlfile.Field("spec.replicas", "a stateful app needs a number of replicas")
+	}
+	for _, name := range a.Uses() {
+		if err := CheckAppName(name); err != nil && slices.Contains(a.Discover, name) {
+			return yamlfile.Field("spec.discover", "%q: %v", name, err)
+		} else if err != nil {
+			return yamlfile.Field("spec.needs."+name, "%v", err)
+		}
+	}
+	return nil
+}
+
+func (a App) checkOverrides() error {
+	const mostOverrides = 1000
+	if len(a.Overrides) > mostOverrides {
+		return yamlfile.Field("spec.overrides", "there are %d, and the limit is %d", len(a.Overrides), mostOverrides)
+	}
+	for i, o := range a.Overrides {
+		path := fmt.Sprintf("spec.overrides[%d]", i)
+		if len(o.Clusters)+len(o.Labels) == 0 {
+			return yamlfile.Field(path, "say which clusters it is for, with clusters or labels")
+		}
+		merged := a.with(o)
+		merged.Overrides = nil
+		if mistake, ok := errors.AsType[*yamlfile.Error](merged.Validate()); ok {
+			return yamlfile.Field(path+strings.TrimPrefix(mistake.Path, "spec"), "%s", mistake.Cause)
+		}
+	}
+	return nil
 }
 
 func checkDuration(path string, d, least Duration) error {
