@@ -32,7 +32,7 @@ func Preinstall(app *scenario.App) *scenario.Op {
 func (p Program) Submission(app *scenario.App, op *scenario.Op, release digest.Sum) api.Submission {
 	submission := api.Submission{
 		Action: api.Action(op.Kind), App: op.App, Targets: api.Targets{Clusters: op.Clusters},
-		RequestID: fmt.Sprintf("lab-%s-%d", op.App, op.Line), Priority: &op.Priority,
+		RequestID: fmt.Sprintf("lab-%s-%d", op.App, op.Line), Priority: &op.Priority, Abandon: op.Abandon,
 	}
 	if op.Kind != scenario.Deploy {
 		return submission

@@ -99,6 +99,8 @@ type Op struct {
 	Change   float64 `yaml:"change"`
 	Broken   bool    `yaml:"broken"` // it fails its health check
 	Required bool    `yaml:"required"`
+	// Abandon is on the deploys that the simulator adds for a halted app.
+	Abandon bool `yaml:"-"`
 }
 
 // Validate checks what an op can get wrong by itself.

@@ -18,6 +18,7 @@ type intent struct {
 	outcome    string // the state that it should settle in
 
 	floor    float64
+	waived   float64 // when an operator abandoned it
 	began    float64 // its first hook or start
 	possible float64 // the earliest that its outcome can have been true
 	settled  float64 // when its outcome was witnessed
@@ -73,8 +74,8 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 		h := c.history(placement{cluster, op.App})
 		in := &intent{
 			op: op, generation: generation, version: op.Version, outcome: record.Running,
-			floor: c.network.arrival(reach, h.site.node),
-			began: never, possible: never, settled: never, done: never, shown: never,
+			floor:  c.network.arrival(reach, h.site.node),
+			waived: never, began: never, possible: never, settled: never, done: never, shown: never,
 		}
 		switch {
 		case op.Kind == scenario.Remove:
@@ -87,7 +88,21 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 		if in.version == nothing {
 			in.outcome = record.Removed
 		}
+		if op.Abandon {
+			h.abandon(op.At.Seconds())
+		}
 		h.intents = append(h.intents, in)
+	}
+}
+
+// abandon waives the required generations, which an operator should have to do
+// only after the controllers have lost their log.
+func (h *history) abandon(t float64) {
+	if !h.site.wasHeadless(0, t) {
+		h.broke(NeverDropped, t, "waited for an operator although its controllers lost nothing")
+	}
+	for _, in := range h.intents {
+		in.waived = min(in.waived, t)
 	}
 }
 

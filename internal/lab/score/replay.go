@@ -22,9 +22,9 @@ type replayer struct {
 	// progress is when the app last had its replicas, or gained a good one.
 	progress float64
 
-	current   uint64 // the newest generation begun
-	fence     uint64 // the newest generation settled
-	onMachine map[int]uint64
+	current   uint64               // the newest generation begun
+	fence     uint64               // the newest generation settled
+	onMachine map[int]record.Event // the latest start
 	hooked    map[uint64]bool
 	// tried lists the machines that started each generation's own version.
 	tried map[uint64]map[int]bool
@@ -36,7 +36,7 @@ func (h *history) replay(end float64) {
 	r := &replayer{
 		history: h, replicas: h.spec.Replicas, installed: h.preinstalled,
 		live: map[string]int{}, running: map[int]int{}, good: map[int]float64{}, complete: map[int]bool{},
-		onMachine: map[int]uint64{}, hooked: map[uint64]bool{}, tried: map[uint64]map[int]bool{},
+		onMachine: map[int]record.Event{}, hooked: map[uint64]bool{}, tried: map[uint64]map[int]bool{},
 	}
 	if h.preinstalled {
 		r.good[0] = never
@@ -44,11 +44,17 @@ func (h *history) replay(end float64) {
 			h.broke(Available, 0, "the preinstalled release is not running")
 		}
 	}
-	for i, e := range h.acts {
-		next := end
-		if i+1 < len(h.acts) {
-			next = h.acts[i+1].T
+	timeOf := func(i int) float64 {
+		if i < len(h.acts) {
+			return h.acts[i].T
 		}
+		return end
+	}
+	if !h.preinstalled {
+		r.noteOutcomes(0, timeOf(0), r.replicas) // an app can be removed before it ever ran
+	}
+	for i, e := range h.acts {
+		next := timeOf(i + 1)
 		r.apply(e)
 		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
 		r.noteTakeover(e.T, need)
@@ -85,14 +91,14 @@ func (r *replayer) checkOrder(e record.Event) {
 	own := r.intent(e.Generation)
 	opens := own != nil && own.began == never
 	// Until a rollout settles, a lost replica may still be replaced by an old one.
-	if e.Generation < r.fence || e.Generation < r.current && (opens || e.Kind == record.Hook) {
+	if e.Generation < r.fence && !r.resumes(e) || e.Generation < r.current && (opens || e.Kind == record.Hook) {
 		r.broke(Ordered, e.T, "generation %d applied after %d", e.Generation, r.current)
 	}
 	if own != nil && e.T < own.floor-rounding {
 		r.broke(Possible, e.T, "generation %d acted before any link could have brought it", e.Generation)
 	}
 	for _, in := range r.intents {
-		if in.op.Required && r.current <= in.generation && in.generation < e.Generation && in.settled == never {
+		if in.op.Required && e.T < in.waived && r.current <= in.generation && in.generation < e.Generation && in.settled == never {
 			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
 		}
 		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) {
@@ -109,6 +115,13 @@ func (r *replayer) checkOrder(e record.Event) {
 		}
 	}
 	r.current = max(r.current, e.Generation)
+}
+
+// resumes reports whether a start is a machine going back to what it last ran,
+// in a cluster whose controllers cannot tell it of anything newer.
+func (r *replayer) resumes(e record.Event) bool {
+	last, ok := r.onMachine[e.Machine]
+	return ok && e.Kind == record.Start && e.Generation == last.Generation && e.Version == last.Version && r.site.wasHeadless(e.T, e.T)
 }
 
 func (r *replayer) stillGood(version int, t float64) bool {
@@ -133,13 +146,15 @@ func (r *replayer) start(e record.Event) {
 	switch own := r.intent(e.Generation); {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
+	case r.resumes(e):
 	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && own.settled < e.T:
 		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
 	}
-	if before := r.onMachine[e.Machine]; e.Generation < before {
+	if before := r.onMachine[e.Machine].Generation; e.Generation < before {
 		r.broke(Ordered, e.T, "machine %d started generation %d after %d", e.Machine, e.Generation, before)
+	} else {
+		r.onMachine[e.Machine] = e
 	}
-	r.onMachine[e.Machine] = max(e.Generation, r.onMachine[e.Machine])
 	r.live[e.ID] = e.Version
 	r.running[e.Version]++
 	if _, ok := r.good[e.Version]; ok {

@@ -80,7 +80,7 @@ func (h *history) checkDelivered(end float64) {
 		if in.doneFrom = in.began; in.done < newer {
 			newer, newerBegan = in.done, in.began
 		}
-		if !in.op.Required {
+		if !in.op.Required || in.waived != never {
 			in.done, in.doneFrom = newer, newerBegan
 		}
 		if in.done == never {

@@ -31,6 +31,7 @@ type Depot struct {
 	process *world.Process
 
 	releases, patches, installed *shelf
+	checked                      pins // laid-out files that were just checked
 	watchers                     []func()
 
 	builds   []build
@@ -46,7 +47,7 @@ var (
 
 // Open reads a depot from a process's disk.
 func (s *Site) Open(p *world.Process, self lan.Peer) *Depot {
-	d := &Depot{Catalog: s.catalog, site: s, process: p}
+	d := &Depot{Catalog: s.catalog, site: s, process: p, checked: pins{}}
 	volume := p.Volume("depot")
 	d.releases = openShelf(p, volume, "release/", d.changed)
 	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
@@ -74,18 +75,15 @@ func (d *Depot) Has(release digest.Sum) bool { return d.releases.has(release) }
 
 // Releases implements depot.Depot.
 func (d *Depot) Releases() []digest.Sum {
-	return slices.DeleteFunc(d.releases.ids(), func(id digest.Sum) bool { return !d.Has(id) })
+	return slices.DeleteFunc(d.releases.ids(), func(id digest.Sum) bool { return d.releases.noticed[id] })
 }
 
 // Damaged implements depot.Depot.
 func (d *Depot) Damaged() []message.Damage {
 	var damaged []message.Damage
-	for id, item := range d.releases.items {
-		if item.Noticed {
-			damaged = append(damaged, message.Damage{Release: id, Chunks: item.Damaged})
-		}
+	for _, id := range slices.SortedFunc(maps.Keys(d.releases.noticed), digest.Sum.Compare) {
+		damaged = append(damaged, message.Damage{Release: id, Chunks: d.releases.items[id].Damaged})
 	}
-	slices.SortFunc(damaged, func(a, b message.Damage) int { return a.Release.Compare(b.Release) })
 	return damaged
 }
 
@@ -98,8 +96,10 @@ func (d *Depot) lacks(r *release) int64 {
 		return int64(len(item.Damaged)) * chunkSize
 	}
 	least := r.size
-	for id := range d.releases.items {
-		least = min(least, r.newChunkBytes(d.release(id)))
+	for _, other := range d.versions[r.app] {
+		if _, ok := d.releases.items[other.id]; ok {
+			least = min(least, r.newChunkBytes(other))
+		}
 	}
 	return least
 }
@@ -168,6 +168,10 @@ func (d *Depot) Import(ids []digest.Sum, done func(error)) {
 	})
 }
 
+// justChecked is how long files are spared from damage after a check. No check
+// can cover the moment between itself and the start.
+const justChecked = 2 * time.Second
+
 // Install lays out a release's files, or checks and mends those laid out before.
 func (d *Depot) Install(id digest.Sum, done func(error)) {
 	r := d.release(id)
@@ -182,6 +186,7 @@ func (d *Depot) Install(id digest.Sum, done func(error)) {
 	release := d.releases.use(id)
 	d.process.After(takes(r.size, rate), func() {
 		defer release()
+		d.process.After(justChecked, d.checked.use(id))
 		switch {
 		case d.Intact(id):
 			done(nil)
@@ -210,6 +215,9 @@ func (d *Depot) Corrupt() {
 		ids := s.ids()
 		for range min(len(ids), 1+random.IntN(3)) {
 			id, chunks := ids[random.IntN(len(ids))], 1
+			if s == d.installed && d.checked[id] > 0 {
+				continue
+			}
 			if s == d.releases {
 				chunks = d.release(id).chunks()
 			}
@@ -223,7 +231,7 @@ func (d *Depot) Corrupt() {
 const scrubPeriod = 6 * time.Hour
 
 func (d *Depot) scrubLater() {
-	for _, id := range slices.SortedFunc(maps.Keys(d.releases.items), digest.Sum.Compare) {
+	for _, id := range d.releases.order {
 		if item := d.releases.items[id]; len(item.Damaged) > 0 && !item.Noticed {
 			d.process.After(time.Duration(d.process.Rand().Int64N(int64(scrubPeriod))), func() { d.releases.check(id) })
 		}

@@ -1,7 +1,6 @@
 package simdepot
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -21,8 +20,10 @@ type shelf struct {
 	// mend, if set, is told of damage as it is found.
 	mend func(digest.Sum)
 
-	items map[digest.Sum]item
-	uses  map[digest.Sum]int
+	items   map[digest.Sum]item
+	order   []digest.Sum // the keys of items
+	noticed map[digest.Sum]bool
+	pins
 	kept  []digest.Sum
 	sweep *loop.Alarm
 }
@@ -36,20 +37,31 @@ type item struct {
 const sweepAfter = time.Second
 
 func openShelf(p *world.Process, volume disk.KV, prefix string, changed func()) *shelf {
-	s := &shelf{process: p, volume: volume, prefix: prefix, changed: changed, items: map[digest.Sum]item{}, uses: map[digest.Sum]int{}}
+	s := &shelf{process: p, volume: volume, prefix: prefix, changed: changed, items: map[digest.Sum]item{}, noticed: map[digest.Sum]bool{}, pins: pins{}}
 	s.sweep = loop.NewAlarm(p, s.collect)
 	volume.Scan(prefix, func(key string, value []byte) bool {
 		stored, err := wire.Decode[item](value)
 		if err != nil {
 			panic(err) // the world never returns damaged bytes
 		}
-		s.items[digest.Sum([]byte(key[len(prefix):]))] = stored
+		s.remember(digest.Sum([]byte(key[len(prefix):])), stored)
 		return true
 	})
 	return s
 }
 
-func (s *shelf) ids() []digest.Sum { return slices.SortedFunc(maps.Keys(s.items), digest.Sum.Compare) }
+func (s *shelf) ids() []digest.Sum { return slices.Clone(s.order) }
+
+func (s *shelf) remember(id digest.Sum, stored item) {
+	if at, found := slices.BinarySearchFunc(s.order, id, digest.Sum.Compare); !found {
+		s.order = slices.Insert(s.order, at, id)
+	}
+	s.items[id] = stored
+	delete(s.noticed, id)
+	if stored.Noticed {
+		s.noticed[id] = true
+	}
+}
 
 // has reports whether a thing is here and not known to be damaged.
 func (s *shelf) has(id digest.Sum) bool {
@@ -75,7 +87,7 @@ func (s *shelf) damage(id digest.Sum, chunk uint32) {
 }
 
 func (s *shelf) set(id digest.Sum, stored item) {
-	s.items[id] = stored
+	s.remember(id, stored)
 	s.write(disk.Change{Key: s.prefix + string(id[:]), Value: wire.Encode(stored)})
 	s.volume.Sync(func() {})
 }
@@ -93,7 +105,7 @@ func (s *shelf) put(id digest.Sum, done func(error)) {
 	release := s.use(id)
 	s.write(disk.Change{Key: s.prefix + string(id[:]), Value: wire.Encode(item{})})
 	s.volume.Sync(func() {
-		s.items[id] = item{}
+		s.remember(id, item{})
 		s.changed()
 		done(nil)
 		release()
@@ -102,16 +114,20 @@ func (s *shelf) put(id digest.Sum, done func(error)) {
 
 func (s *shelf) drop(id digest.Sum) {
 	delete(s.items, id)
+	delete(s.noticed, id)
+	s.order = slices.DeleteFunc(s.order, func(other digest.Sum) bool { return other == id })
 	s.write(disk.Change{Key: s.prefix + string(id[:]), Delete: true})
 	s.changed()
 }
 
-// use keeps a thing from being collected until release is called.
-func (s *shelf) use(id digest.Sum) (release func()) {
-	s.uses[id]++
+// pins counts the uses of each thing. A shelf collects none that is in use.
+type pins map[digest.Sum]int
+
+func (p pins) use(id digest.Sum) (release func()) {
+	p[id]++
 	return func() {
-		if s.uses[id]--; s.uses[id] == 0 {
-			delete(s.uses, id)
+		if p[id]--; p[id] == 0 {
+			delete(p, id)
 		}
 	}
 }
@@ -126,14 +142,9 @@ func (s *shelf) collect() {
 	for _, id := range s.kept {
 		kept[id] = true
 	}
-	var unwanted []digest.Sum
-	for id := range s.items {
-		if !kept[id] && s.uses[id] == 0 {
-			unwanted = append(unwanted, id)
+	for _, id := range s.ids() {
+		if !kept[id] && s.pins[id] == 0 {
+			s.drop(id)
 		}
-	}
-	slices.SortFunc(unwanted, digest.Sum.Compare)
-	for _, id := range unwanted {
-		s.drop(id)
 	}
 }

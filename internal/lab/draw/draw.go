@@ -1,0 +1,78 @@
+// Package draw makes small hostile scenarios from seeds, and plays many of them.
+package draw
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/sim"
+)
+
+// drain is long, since a run ends as soon as everything has settled.
+const drain = 72 * time.Hour
+
+// Case is one drawn run.
+type Case struct {
+	Files    scenario.Files
+	Scenario *scenario.Scenario
+	Ambushes []sim.Ambush
+	Lies     []sim.Lie
+}
+
+// drawer writes a scenario as text, which then gets a user's checks.
+type drawer struct {
+	*rand.Rand
+	files    scenario.Files
+	duration time.Duration
+	relays   []string
+	clusters []cluster
+	opTimes  []time.Duration
+	faults   []scenario.Fault
+	ambushes []sim.Ambush
+	lies     []sim.Lie
+}
+
+type cluster struct {
+	name     string
+	machines int
+}
+
+// New draws the case of a seed.
+func New(seed uint64) (*Case, error) {
+	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}}
+	d.duration = d.span(3*time.Hour, 9*time.Hour)
+	name := fmt.Sprint("drawn-", seed)
+	d.line(scenario.HeaderFile, "name: %s\nseed: %d\nduration: %v\ndrain: %v", name, seed, d.duration, drain)
+	d.drawFleet()
+	d.drawOps(d.drawApps())
+	d.drawFaults()
+	s, err := d.files.Parse(name)
+	return &Case{Files: d.files, Scenario: s, Ambushes: d.ambushes, Lies: d.lies}, err
+}
+
+func (d *drawer) line(file, format string, args ...any) {
+	d.files[file] = append(fmt.Appendf(d.files[file], format, args...), '\n')
+}
+
+func (d *drawer) chance(p float64) bool { return d.Float64() < p }
+
+// between draws a whole number from low to high.
+func (d *drawer) between(low, high int) int { return low + d.IntN(high-low+1) }
+
+// scale draws from low to high, each order of magnitude as likely as any other.
+func (d *drawer) scale(low, high float64) float64 { return low * math.Pow(high/low, d.Float64()) }
+
+// span is scale in whole seconds.
+func (d *drawer) span(low, high time.Duration) time.Duration {
+	return time.Duration(d.scale(float64(low), float64(high))).Round(time.Second)
+}
+
+// moment draws a whole second while operators act.
+func (d *drawer) moment() time.Duration {
+	return time.Duration(d.between(1, int(d.duration.Seconds())-1)) * time.Second
+}
+
+func pick[T any](d *drawer, choices ...T) T { return choices[d.IntN(len(choices))] }

@@ -1,0 +1,162 @@
+package draw
+
+import (
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/sim"
+	"lodestar/internal/lan"
+)
+
+const (
+	forGood = 10_000 * time.Hour
+	// recovery is the time that a group gets between two losses of a disk, where
+	// the promises assume one at a time.
+	recovery = 3 * time.Hour
+)
+
+var (
+	// keepingDisk are the faults that lose nothing that was synced.
+	keepingDisk = []scenario.FaultKind{scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.FillDisk, scenario.SkewClock}
+	losingDisk  = []scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}
+)
+
+func (d *drawer) drawFaults() {
+	d.hitGroup(scenario.Target{Role: scenario.Ground})
+	d.loseDisksOneByOne(scenario.Target{Role: scenario.Ground})
+	for _, name := range d.relays {
+		d.hitSingle(scenario.Target{Role: scenario.Relay, Site: name}, 40)
+		if from := d.moment(); d.chance(0.15) {
+			d.lies = append(d.lies, sim.Lie{Relay: name, From: from, Until: from + d.span(10*time.Minute, 4*time.Hour)})
+		}
+	}
+	for _, c := range d.clusters {
+		d.hitCluster(c)
+	}
+	scenario.SortFaults(d.faults)
+	d.files.SetFaults(d.faults)
+}
+
+// few is usually none or one, so that some runs are calm in most places.
+func (d *drawer) few() int { return pick(d, 0, 0, 0, 1, 1, 2, 4) }
+
+func (d *drawer) fault(kind scenario.FaultKind, target scenario.Target) scenario.Fault {
+	f := scenario.Fault{Kind: kind, Target: target, For: d.span(time.Second, 40*time.Minute)}
+	switch kind {
+	case scenario.CorruptDisk:
+		f.For = 0
+	case scenario.SkewClock:
+		f.By = pick[time.Duration](d, -1, 1) * d.span(5*time.Second, pick(d, 2*time.Hour, 400*24*time.Hour))
+	}
+	return f
+}
+
+// at plays faults together at a drawn moment.
+func (d *drawer) at(moment time.Duration, faults ...scenario.Fault) {
+	for _, f := range faults {
+		f.At = max(0, moment+f.At)
+		d.faults = append(d.faults, f)
+	}
+}
+
+// strike plays faults together, at any moment or while a process is at work.
+func (d *drawer) strike(watched scenario.Target, writes int, faults ...scenario.Fault) {
+	if d.chance(0.3) {
+		d.at(d.moment(), faults...)
+		return
+	}
+	delay := time.Duration(d.scale(float64(10*time.Microsecond), float64(3*time.Second)))
+	d.ambushes = append(d.ambushes, sim.Ambush{From: d.moment(), Watch: watched, Writes: int(d.scale(1, float64(writes))), Delay: delay, Faults: faults})
+}
+
+// hitSingle hits a relay or a machine, which may lose anything at any time.
+func (d *drawer) hitSingle(target scenario.Target, writes int) {
+	for range d.few() {
+		f := d.fault(pick(d, scenario.FaultKinds...), target)
+		if f.Kind == scenario.Pause && d.chance(0.5) { // long enough to wake a generation later
+			f.For = d.span(30*time.Minute, 4*time.Hour)
+		}
+		d.strike(target, writes, f)
+	}
+}
+
+func member(group scenario.Target, index int) scenario.Target {
+	group.Index = index
+	return group
+}
+
+func (d *drawer) anyMember(group scenario.Target) scenario.Target {
+	return member(group, pick(d, 0, 1, 2, scenario.Leader, scenario.Leader))
+}
+
+// hitGroup hits one, two or all three replicas at once.
+func (d *drawer) hitGroup(group scenario.Target) {
+	for range d.few() {
+		var faults []scenario.Fault
+		if d.chance(0.2) {
+			faults = d.onAll(scenario.PowerOff, group, lan.Replicas)
+		} else {
+			for range pick(d, 1, 1, 2, 3) {
+				faults = append(faults, d.fault(pick(d, keepingDisk...), d.anyMember(group)))
+			}
+		}
+		d.strike(member(group, d.IntN(lan.Replicas)), 60, faults...)
+	}
+}
+
+func (d *drawer) onAll(kind scenario.FaultKind, group scenario.Target, count int) []scenario.Fault {
+	dark := d.span(time.Second, 20*time.Minute)
+	faults := make([]scenario.Fault, count)
+	for i := range faults {
+		faults[i] = scenario.Fault{Kind: kind, Target: member(group, i), For: dark + d.span(time.Second, time.Minute)}
+	}
+	return faults
+}
+
+func (d *drawer) loseDisksOneByOne(group scenario.Target) {
+	var free time.Duration
+	for _, op := range d.opTimes {
+		if op < free || d.chance(0.85) {
+			continue
+		}
+		free = op + recovery
+		if d.chance(0.6) {
+			d.at(op+d.span(time.Second, 30*time.Minute), d.fault(pick(d, losingDisk...), d.anyMember(group)))
+			continue
+		}
+		// One replica misses a commit. Of the two that have it, one stays away
+		// and the other comes back without it.
+		order, missed := d.Perm(lan.Replicas), d.span(time.Minute, time.Hour)
+		d.at(op,
+			scenario.Fault{At: -10 * time.Second, Kind: scenario.Partition, Target: member(group, order[0]), For: missed + 15*time.Second},
+			scenario.Fault{At: missed, Kind: scenario.Kill, Target: member(group, order[1]), For: d.span(time.Minute, 30*time.Minute)},
+			scenario.Fault{At: missed, Kind: pick(d, scenario.StaleDisk, scenario.Wipe), Target: member(group, order[2]), For: time.Second})
+	}
+}
+
+func (d *drawer) hitCluster(c cluster) {
+	controllers := scenario.Target{Role: scenario.Controller, Site: c.name}
+	machines := scenario.Target{Role: scenario.Machine, Site: c.name}
+	busy := member(controllers, d.IntN(lan.Replicas))
+	d.hitGroup(controllers)
+	for i := range c.machines {
+		if d.chance(0.6) {
+			d.hitSingle(member(machines, i), 8)
+		}
+	}
+	powerCut := func() {
+		d.strike(busy, 60, append(d.onAll(scenario.PowerOff, controllers, lan.Replicas), d.onAll(scenario.PowerOff, machines, c.machines)...)...)
+	}
+	if d.chance(0.25) {
+		powerCut()
+	}
+	switch d.IntN(8) {
+	case 0:
+		d.strike(busy, 60, d.onAll(scenario.Wipe, controllers, pick(d, 2, 3, 3))...)
+	case 1:
+		d.at(d.moment()/2, scenario.Fault{Kind: scenario.PowerOff, Target: d.anyMember(controllers), For: forGood})
+		powerCut()
+	default:
+		d.loseDisksOneByOne(controllers)
+	}
+}

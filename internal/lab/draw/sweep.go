@@ -1,0 +1,60 @@
+package draw
+
+import (
+	"context"
+	"sync"
+
+	"lodestar/internal/lab/sim"
+)
+
+// Play draws and plays one seed. options gives only the logging.
+func Play(ctx context.Context, seed uint64, options sim.Options) (*Case, *sim.Outcome, error) {
+	drawn, err := New(seed)
+	if err != nil {
+		return nil, nil, err
+	}
+	options.Seed, options.Ambushes, options.Lies = seed, drawn.Ambushes, drawn.Lies
+	outcome, err := sim.Run(ctx, drawn.Scenario, options)
+	return drawn, outcome, err
+}
+
+// Verdict is how one seed went.
+type Verdict struct {
+	Seed          uint64
+	Faults, Pairs int
+	Err           error // a broken promise or a panic
+}
+
+// Sweep plays count seeds from first on, so many at once. It calls report, one
+// call at a time, as each finishes.
+func Sweep(ctx context.Context, first uint64, count, parallel int, report func(Verdict)) error {
+	seeds := make(chan uint64)
+	var workers sync.WaitGroup
+	var reporting sync.Mutex
+	for range parallel {
+		workers.Go(func() {
+			for seed := range seeds {
+				verdict := judge(ctx, seed)
+				if ctx.Err() == nil {
+					reporting.Lock()
+					report(verdict)
+					reporting.Unlock()
+				}
+			}
+		})
+	}
+	for i := 0; i < count && ctx.Err() == nil; i++ {
+		seeds <- first + uint64(i)
+	}
+	close(seeds)
+	workers.Wait()
+	return ctx.Err()
+}
+
+func judge(ctx context.Context, seed uint64) Verdict {
+	_, outcome, err := Play(ctx, seed, sim.Options{})
+	if err != nil {
+		return Verdict{Seed: seed, Err: err}
+	}
+	return Verdict{Seed: seed, Faults: len(outcome.Faults), Pairs: len(outcome.Pairs), Err: outcome.Err()}
+}

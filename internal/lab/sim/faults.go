@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/scenario"
+)
+
+// Ambush is faults that strike while a process is at work. A moment drawn
+// blindly would nearly always find it idle.
+type Ambush struct {
+	// From From on, the lab counts Watch's writes to disk. Delay after that
+	// many, the faults' own times begin.
+	From   time.Duration
+	Watch  scenario.Target
+	Writes int
+	Delay  time.Duration
+	Faults []scenario.Fault
+}
+
+// staleAge is how old a stale disk is, at the least and at the most.
+var staleAge = [2]time.Duration{time.Hour + time.Minute, 6 * time.Hour}
+
+func (r *run) playFaults(ambushes []Ambush) {
+	random := r.world.NewRand("faults")
+	r.faults = &play.Faults{
+		Clock:  r.world,
+		Find:   func(target scenario.Target) play.Victim { return r.nodes[target] },
+		Leader: r.leader,
+		Age: func(scenario.Fault) time.Duration {
+			return staleAge[0] + time.Duration(random.Int64N(int64(staleAge[1]-staleAge[0])))
+		},
+	}
+	r.inflict(r.scenario.Faults)
+	for _, ambush := range ambushes {
+		r.world.At(ambush.From, func() {
+			r.nodes[ambush.Watch].host.Disk().AfterWrites(ambush.Writes, func() { r.spring(ambush) })
+		})
+	}
+}
+
+func (r *run) spring(ambush Ambush) {
+	// Later faults would leave too little time to deliver everything.
+	if r.now() > 2*r.scenario.Duration {
+		return
+	}
+	faults := slices.Clone(ambush.Faults)
+	for i := range faults {
+		faults[i].At += r.now() + ambush.Delay
+	}
+	r.inflict(faults)
+}
+
+func (r *run) inflict(faults []scenario.Fault) {
+	r.played = append(r.played, faults...)
+	for _, f := range faults {
+		if r.calmAfter = max(r.calmAfter, f.At); f.At+f.For < r.scenario.End() {
+			r.calmAfter = max(r.calmAfter, f.At+f.For)
+		}
+		r.world.At(f.At, func() { r.world.Logger("lab").Info("fault", "kind", f.Kind, "target", f.Target, "for", f.For) })
+	}
+	r.faults.Play(faults)
+}
+
+func (r *run) leader(group scenario.Target) int {
+	for _, target := range group.Candidates() {
+		if n := r.nodes[target]; n.host.Reachable() && n.tap.active {
+			return target.Index
+		}
+	}
+	return 0
+}
+
+// The methods of play.Victim.
+
+func (n *node) Kill(silently bool) {
+	if n.runtime != nil {
+		n.runtime.die()
+	}
+	if silently {
+		n.host.PowerOff()
+	} else {
+		n.host.Kill()
+	}
+}
+
+func (n *node) Start() { n.host.Start() }
+
+func (n *node) SetPaused(paused bool) {
+	if paused {
+		n.host.Pause()
+	} else {
+		n.host.Resume()
+	}
+}
+
+func (n *node) SetPartitioned(partitioned bool) {
+	if partitioned {
+		n.host.Partition()
+	} else {
+		n.host.Heal()
+	}
+}
+
+func (n *node) SetFull(full bool)        { n.host.Disk().SetFull(full) }
+func (n *node) SetSkew(by time.Duration) { n.host.Skew(by) }
+func (n *node) Wipe()                    { n.host.Disk().Wipe() }
+
+func (n *node) CopyDisk() (putBack, discard func()) {
+	old := n.host.Disk().Snapshot()
+	return func() { n.host.Disk().Restore(old) }, func() {}
+}
+
+// Corrupt damages content, and half the time the node's state too.
+func (n *node) Corrupt() {
+	p := n.host.Process()
+	if p == nil {
+		return
+	}
+	const blobs = 5
+	n.host.Disk().DamageBlobs(blobs)
+	if n.depot != nil {
+		n.depot.Corrupt()
+	}
+	if p.Rand().IntN(2) == 0 && !n.host.Paused() {
+		n.Kill(false)
+		n.host.Disk().DamageKV()
+		n.Start()
+	}
+}

@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/ground"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/lan"
+	"lodestar/internal/spec"
+)
+
+// program is as long as a real app's commands, since intents carry it.
+var program = play.Program{Command: []string{"./app", "serve"}, Hook: []string{"./app", "hook"}, Health: spec.Health{HTTP: "/healthz"}}
+
+func (f *fleet) groundReplica(index int) *node {
+	return f.nodes[scenario.Target{Role: scenario.Ground, Index: index}]
+}
+
+// submit is one attempt by an operator's client, on any replica in reach.
+func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
+	r.history.submitted(op, r.now())
+	n := r.groundReplica(r.random.IntN(lan.Replicas))
+	if !n.host.Reachable() {
+		done(play.Answer{})
+		return
+	}
+	p, finished := n.host.Process(), false
+	finish := func(answer play.Answer) {
+		if finished {
+			return
+		}
+		finished = true
+		if answer != (play.Answer{}) {
+			r.history.answered(op, answer.Generation, r.now())
+			r.probe(op)
+		}
+		done(answer)
+	}
+	var watch func()
+	watch = func() {
+		if p.Dead() || !n.host.Reachable() {
+			finish(play.Answer{})
+		} else if !finished {
+			r.world.After(time.Second, watch)
+		}
+	}
+	watch()
+
+	var release digest.Sum
+	save := func(err error) {
+		if err != nil {
+			finish(play.Answer{})
+			return
+		}
+		submission := program.Submission(r.scenario.App(op.App), op, release)
+		n.ground.Submit(api.Administrator(op.Operator), submission, func(saved api.Saved, err error) {
+			finish(play.AnswerOf(saved, err))
+		})
+	}
+	if op.Kind != scenario.Deploy {
+		p.Post(func() { save(nil) })
+		return
+	}
+	release = r.catalog.Release(op.App, op.Version)
+	n.depot.Upload(release, save)
+}
+
+// probe asks every replica at once about an op that was just answered, even
+// one that is cut off or frozen, which is where a stale answer would come from.
+func (r *run) probe(op *scenario.Op) {
+	for index := range lan.Replicas {
+		if n := r.groundReplica(index); n.host.Process() != nil && r.now() >= 0 {
+			n.reader.ask(row{op.Clusters[0], op.App})
+		}
+	}
+}
+
+// row is one app on one cluster. The zero row stands for all of them.
+type row struct{ cluster, app string }
+
+// reader is a client that follows the status of one start of a ground replica.
+type reader struct {
+	run     *run
+	process *world.Process
+	ground  *ground.Ground
+	index   int
+	// asking has the rows with a request under way: true if one changed again.
+	asking map[row]bool
+}
+
+func (r *run) newReader(p *world.Process, g *ground.Ground, index int) *reader {
+	rd := &reader{run: r, process: p, ground: g, index: index, asking: map[row]bool{}}
+	g.Watch(func(cluster, app string) { rd.ask(row{cluster, app}) })
+	rd.ask(row{})
+	return rd
+}
+
+func (rd *reader) ask(wanted row) {
+	if _, under := rd.asking[wanted]; under {
+		rd.asking[wanted] = true
+		return
+	}
+	rd.asking[wanted] = false
+	query := api.Query{App: wanted.app}
+	if wanted.cluster != "" {
+		query.Targets.Clusters = []string{wanted.cluster}
+	}
+	asked := rd.run.now()
+	rd.process.Post(func() {
+		rd.ground.Status(api.Administrator("watcher"), query, func(rows []api.Status, err error) {
+			again := rd.asking[wanted]
+			delete(rd.asking, wanted)
+			for _, status := range rows {
+				rd.note(status, asked)
+			}
+			if err != nil {
+				rd.process.After(time.Second, func() { rd.ask(row{}) })
+			} else if again {
+				rd.ask(wanted)
+			}
+		})
+	})
+}
+
+func (rd *reader) note(status api.Status, asked time.Duration) {
+	if asked < 0 {
+		return
+	}
+	reading := play.ReadingOf(status)
+	reading.Replica, reading.Asked, reading.Answered = rd.index, asked, rd.run.now()
+	rd.run.board.Show(reading)
+	rd.run.decider.note(status)
+	rd.run.history.read(status, asked, reading.Answered)
+}
+
+// preinstall deploys each app's version 0 and carries it to its clusters by hand.
+func (r *run) preinstall() error {
+	pending := 0
+	var failure error
+	await := func(what string) error {
+		if !r.world.RunUntil(setupTime/4, func() bool { return pending == 0 }) {
+			return fmt.Errorf("preinstalling: %d %s did not finish", pending, what)
+		}
+		return failure
+	}
+	for i := range r.scenario.Apps {
+		if app := &r.scenario.Apps[i]; len(app.Preinstalled) > 0 {
+			pending++
+			r.install(play.Preinstall(app), func(answer play.Answer) {
+				if pending--; answer.Refusal != "" {
+					failure = fmt.Errorf("preinstalling %s: %s", app.Name, answer.Refusal)
+				}
+			})
+		}
+	}
+	if err := await("deploys"); err != nil {
+		return err
+	}
+	for _, cluster := range r.scenario.Fleet.Clusters {
+		pending++
+		r.groundReplica(0).ground.Export(api.Administrator("installer"), cluster.Name, setupTime, func(cargo ground.Cargo, err error) {
+			if pending--; err != nil {
+				failure = fmt.Errorf("exporting %s: %w", cluster.Name, err)
+				return
+			}
+			for _, target := range (scenario.Target{Role: scenario.Controller, Site: cluster.Name, Index: scenario.Leader}).Candidates() {
+				pending++
+				r.nodes[target].load(cargo, func(err error) { pending, failure = pending-1, errors.Join(failure, err) })
+			}
+		})
+	}
+	if err := await("exports"); err != nil {
+		return err
+	}
+	r.world.Run(-r.now())
+	return nil
+}
+
+func (r *run) install(op *scenario.Op, done func(play.Answer)) {
+	r.world.After(time.Second, func() {
+		r.submit(op, func(answer play.Answer) {
+			if answer == (play.Answer{}) {
+				r.install(op, done)
+			} else {
+				done(answer)
+			}
+		})
+	})
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"lodestar/internal/agent"
+	"lodestar/internal/digest"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/simdepot"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/loop"
+)
+
+// How long a simulated app takes.
+const (
+	launchTime = 50 * time.Millisecond
+	readyTime  = time.Second // until its first health check, or the end of its hook
+	stopTime   = 100 * time.Millisecond
+)
+
+// runtime is one machine's apps. They do nothing but witness their own starts.
+type runtime struct {
+	run       *run
+	process   *world.Process
+	depot     *simdepot.Depot
+	cluster   string
+	machine   int
+	events    func(agent.Event)
+	instances []*instance
+}
+
+type instance struct {
+	agent.Instance
+	next      loop.Timer
+	stopping  bool
+	witnessed string // its id in the record, once it runs
+}
+
+func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
+	r.events = events
+	return nil // a fault on a machine hits its apps too
+}
+
+func (r *runtime) Prepare(release digest.Sum, done func(error)) { r.depot.Install(release, done) }
+
+func (r *runtime) Start(wanted agent.Instance) {
+	in := &instance{Instance: wanted}
+	r.instances = append(r.instances, in)
+	in.next = r.process.After(launchTime, func() {
+		r.witness(in)
+		in.next = r.process.After(readyTime, func() {
+			switch {
+			case in.Hook:
+				r.exit(in, "")
+			case in.Env[play.BrokenEnv] != "":
+				r.events(agent.Event{ID: in.ID, Problem: "the health check failed"})
+			default:
+				r.events(agent.Event{ID: in.ID, Healthy: true})
+			}
+		})
+	})
+}
+
+func (r *runtime) witness(in *instance) {
+	event := record.Event{Kind: record.Hook, T: record.Seconds(r.run.now()), Cluster: r.cluster, App: in.App, Generation: in.Generation}
+	if !in.Hook {
+		r.run.started++
+		in.witnessed = fmt.Sprint("p", r.run.started)
+		version, err := strconv.Atoi(in.Env[play.VersionEnv])
+		event.Kind, event.ID, event.Machine, event.Version = record.Start, in.witnessed, r.machine, version
+		event.Intact = err == nil && in.Release == r.run.catalog.Release(in.App, version) && r.depot.Intact(in.Release)
+	}
+	r.run.witness(event)
+}
+
+func (r *runtime) Stop(id string) {
+	for _, in := range r.instances {
+		if in.ID == id && !in.stopping {
+			in.stopping = true
+			in.next.Stop()
+			r.process.After(stopTime, func() { r.exit(in, "terminated") })
+		}
+	}
+}
+
+func (r *runtime) exit(in *instance, problem string) {
+	r.instances = slices.DeleteFunc(r.instances, func(other *instance) bool { return other == in })
+	r.witnessStop(in)
+	r.events(agent.Event{ID: in.ID, Exited: true, Problem: problem})
+}
+
+// die ends every app with the machine.
+func (r *runtime) die() {
+	for _, in := range r.instances {
+		r.witnessStop(in)
+	}
+	r.instances = nil
+}
+
+func (r *runtime) witnessStop(in *instance) {
+	if in.witnessed != "" {
+		r.run.witness(record.Event{Kind: record.Stop, T: record.Seconds(r.run.now()), ID: in.witnessed})
+	}
+}
+
+func (r *runtime) Tail(app string, _ bool, limit int, done func(tail []byte, dropped int64)) {
+	tail := fmt.Appendf(nil, "%s: listening\n%s: answering its health check with 500\n", app, app)
+	r.process.Post(func() { done(tail[max(0, len(tail)-limit):], 0) })
+}
+
+func (r *runtime) Purge(_ string, done func(error)) { r.process.Post(func() { done(nil) }) }
+
+func (r *runtime) Retain(releases []digest.Sum) { r.depot.RetainInstalled(releases) }

@@ -1,0 +1,134 @@
+// Package sim plays a scenario with the system's own protocol code, in one
+// goroutine under virtual time. One seed gives one record.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/lab/world"
+)
+
+const (
+	// setupTime is for preinstalling apps, before time zero.
+	setupTime = 2 * time.Hour
+	// afterglow is how long a run goes on once all is settled. It is longer than
+	// the checker waits for a missing replica.
+	afterglow = 20 * time.Minute
+	// stride is how often the run looks at whether it is over.
+	stride = time.Minute
+)
+
+// Options vary a run.
+type Options struct {
+	Seed     uint64
+	Ambushes []Ambush
+	Lies     []Lie
+	// Log gets the logs of the hosts that Logged accepts, or of all if that is nil.
+	Log    io.Writer
+	Logged func(host string) bool
+}
+
+// Outcome is a finished run.
+type Outcome struct {
+	*score.Result
+	Events []record.Event
+	// Faults are those played, ambushes included.
+	Faults    []scenario.Fault
+	Delays    []Delay
+	Traffic   Traffic
+	Callbacks uint64
+}
+
+// run is one simulation.
+type run struct {
+	*fleet
+	log     record.Log
+	board   *play.Board
+	started int // app processes so far
+	history history
+	decider decider
+	watch   watch
+	scales  map[string]*scale // by relay
+
+	faults    *play.Faults
+	lies      []Lie
+	played    []scenario.Fault
+	calmAfter time.Duration // when the last fault ends, of those that do
+}
+
+// Run plays a scenario and checks its record. A panic in a node is an error.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *Outcome, err error) {
+	w := world.NewEarly(options.Seed, setupTime)
+	w.LogTo(options.Log, options.Logged)
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic on %v at %.3f s: %v\n%s", w.Running(), w.Now().Seconds(), cause, debug.Stack())
+		}
+	}()
+	r := &run{lies: options.Lies, scales: map[string]*scale{}}
+	r.watch.copies, r.watch.received = map[sitePatch][]journey{}, map[contact.Node][]digest.Sum{}
+	r.decider.halted, r.decider.decided = map[row]uint64{}, map[row]uint64{}
+	r.board = play.NewBoard(&r.log)
+	r.fleet = newFleet(w, s, options.Seed)
+	r.build()
+	if err := r.preinstall(); err != nil {
+		return nil, err
+	}
+	if err := r.play(ctx, options.Ambushes); err != nil {
+		return nil, err
+	}
+	return r.finish(), nil
+}
+
+func (r *run) now() time.Duration { return r.world.Now() }
+
+// witness records what an app did. Preinstalled ones count as started at zero.
+func (r *run) witness(event record.Event) {
+	event.T = max(0, event.T)
+	r.log.Add(event)
+}
+
+func (r *run) play(ctx context.Context, ambushes []Ambush) error {
+	operators := &play.Operators{Clock: r.world, Log: &r.log, Board: r.board, Submit: r.submit}
+	operators.Play(r.scenario.Ops)
+	r.playFaults(ambushes)
+
+	end := r.scenario.End()
+	for busy := r.now(); r.now() < min(end, busy+afterglow); {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		r.world.Run(min(stride, end-r.now()))
+		if operators.Done() {
+			r.decide(operators)
+		}
+		if !operators.Done() || !r.board.Settled() || r.now() < r.calmAfter+stride {
+			busy = r.now()
+		}
+	}
+	return nil
+}
+
+func (r *run) finish() *Outcome {
+	r.log.Add(record.Event{Kind: record.Run, Mode: record.Simulated, Speed: 1, Seconds: record.Seconds(r.now())})
+	r.recordLinks()
+	played := *r.scenario
+	played.Ops, played.Faults = slices.Concat(played.Ops, r.decider.ops), slices.Clone(r.played)
+	scenario.SortFaults(played.Faults)
+	outcome := &Outcome{Events: r.log.Events(), Faults: played.Faults, Callbacks: r.world.Events()}
+	outcome.Result = score.Check(&played, outcome.Events)
+	outcome.Broken = append(outcome.Broken, r.history.check()...)
+	outcome.Delays, outcome.Traffic = r.delays(outcome.Result), r.traffic()
+	return outcome
+}

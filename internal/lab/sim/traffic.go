@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"time"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/message"
+)
+
+// Traffic is where the links' bytes went.
+type Traffic struct {
+	// Sent is by the senders' own count, headers included.
+	Sent link.Stats `json:"sent"`
+	// The rest are bytes of pieces, counted at each site that they reached.
+	Arrived int64 `json:"arrived"`
+	// Again had reached that site before and were still held. Spare copies and
+	// guesses, which take only idle time, are counted apart.
+	Again      int64 `json:"again"`
+	SpareAgain int64 `json:"spareAgain"`
+	Refused    int64 `json:"refused"` // for want of room
+}
+
+// watch follows every piece across the links.
+type watch struct {
+	Traffic
+	taps   []*tap
+	copies map[sitePatch][]journey
+	// received lists the patches that have reached each site.
+	received map[contact.Node][]digest.Sum
+}
+
+type sitePatch struct {
+	site  contact.Node
+	patch digest.Sum
+}
+
+// journey is how one piece first reached one site. Zero times are none.
+type journey struct {
+	due, arrived time.Duration
+	from         contact.Node
+}
+
+func (r *run) journey(site contact.Node, patch digest.Sum, index int) *journey {
+	key := sitePatch{site, patch}
+	copies, ok := r.watch.copies[key]
+	if !ok {
+		copies = make([]journey, message.PieceCount(r.catalog.Describe(patch).Size))
+		r.watch.copies[key], r.watch.received[site] = copies, append(r.watch.received[site], patch)
+	}
+	if index >= len(copies) {
+		return &journey{} // forged
+	}
+	return &copies[index]
+}
+
+// tap sits between one process and its links.
+type tap struct {
+	link.Links
+	run    *run
+	self   contact.Node
+	active bool
+}
+
+func (r *run) tap(self contact.Node, links link.Links) *tap {
+	t := &tap{Links: links, run: r, self: self}
+	r.watch.taps = append(r.watch.taps, t)
+	return t
+}
+
+func (t *tap) SetActive(active bool) {
+	t.active = active
+	t.Links.SetActive(active)
+}
+
+func (t *tap) sent(to contact.Node, patch digest.Sum, index int, arrives time.Time) {
+	due := t.run.now() + arrives.Sub(t.Now())
+	if j := t.run.journey(to, patch, index); j.due == 0 || due < j.due {
+		j.due = due
+	}
+}
+
+func (t *tap) arrived(a custody.Arrived) {
+	if j := t.run.journey(t.self, a.Patch, a.Index); j.arrived == 0 && !a.Refused {
+		j.arrived, j.from = t.run.now(), a.From
+	}
+	if !t.active {
+		return // all three replicas hear the radio
+	}
+	total, bytes := &t.run.watch.Traffic, int64(a.Bytes)
+	switch total.Arrived += bytes; {
+	case a.Refused:
+		total.Refused += bytes
+	case a.Again && a.Spare:
+		total.SpareAgain += bytes
+	case a.Again:
+		total.Again += bytes
+	}
+}
+
+func (r *run) traffic() Traffic {
+	total := r.watch.Traffic
+	for _, t := range r.watch.taps {
+		for _, peer := range r.scenario.Plan.Neighbours(t.self) {
+			s := t.Stats(peer)
+			total.Sent.Payload += s.Payload
+			total.Sent.Spare += s.Spare
+			total.Sent.SizedRepair += s.SizedRepair
+			total.Sent.IdleRepair += s.IdleRepair
+			total.Sent.Repeats += s.Repeats
+			total.Sent.Acks += s.Acks
+		}
+	}
+	return total
+}
+
+func (r *run) recordLinks() {
+	bytes := r.radio.Bytes()
+	for _, from := range r.scenario.Plan.Nodes() {
+		for _, to := range r.scenario.Plan.Neighbours(from) {
+			r.log.Add(record.Event{Kind: record.Link, From: uint64(from), To: uint64(to), Bytes: bytes[contact.Link{From: from, To: to}]})
+		}
+	}
+	for _, relay := range r.scenario.Fleet.Relays {
+		r.log.Add(record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.scales[relay.Name].peak})
+	}
+}
