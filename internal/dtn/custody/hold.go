@@ -161,15 +161,17 @@ func (n *Node) store(a *arrival, encoded []byte, priority message.Priority) (aga
 	p.touched = n.hold.touches
 	again = p.built || p.held.has(a.index) || p.arriving.has(a.index)
 	if !again {
-		one := spans{{a.index, a.index + 1}}
-		if !n.makeRoom(p, p.space(one), priority, len(a.bound) > 0) {
-			return false, errNoRoom
+		// Marked first, so that evicting its other pieces does not forget the patch.
+		p.arriving.add(a.index, a.index+1)
+		space := p.space(spans{{a.index, a.index + 1}})
+		if err = errNoRoom; n.makeRoom(p, space, priority, len(a.bound) > 0) {
+			err = n.put(p, a.index, encoded)
 		}
-		if err := n.put(p, a.index, encoded); err != nil {
+		if err != nil {
+			p.arriving = p.arriving.without(a.index)
 			return false, err
 		}
-		p.arriving.add(a.index, a.index+1)
-		n.hold.used += p.space(one)
+		n.hold.used += space
 	}
 	if !p.built && len(a.bound) > 0 {
 		for _, to := range a.bound {
@@ -187,7 +189,7 @@ func (n *Node) store(a *arrival, encoded []byte, priority message.Priority) (aga
 // put gives up the cache if the disk is fuller than this node's own count.
 func (n *Node) put(p *patch, index int, encoded []byte) error {
 	err := n.config.Blobs.Put(p.blobKey(index), encoded)
-	if err != nil && n.self.Role == message.Relay && n.evict(p, 4*message.PieceSize, false) {
+	if err != nil && n.self.Role == message.Relay && n.evict(4*message.PieceSize, false) {
 		err = n.config.Blobs.Put(p.blobKey(index), encoded)
 	}
 	return err

@@ -44,13 +44,13 @@ func (n *Node) makeRoom(p *patch, space int64, priority message.Priority, custod
 	h := &n.hold
 	if n.self.Role == message.Cluster {
 		// The quota has reserved room for whatever a shipment lists.
-		return len(p.wanted) > 0 || n.unlistedSpace()+space <= maxUnlisted
+		return len(p.wanted) > 0 || n.unlistedSpace() <= maxUnlisted
 	}
 	if custody && h.pinned+space > n.self.limit(priority) {
 		return false
 	}
 	short := h.used + space - n.self.capacity()
-	return short <= 0 || n.evict(p, short, custody)
+	return short <= 0 || n.evict(short, custody)
 }
 
 func (n *Node) unlistedSpace() (total int64) {
@@ -62,9 +62,9 @@ func (n *Node) unlistedSpace() (total int64) {
 	return total
 }
 
-// evict frees cache for a piece of one patch, and reports whether it freed
+// evict frees cache for a piece, and reports whether it freed
 // enough. Cache that some cluster still lacks gives way only to custody.
-func (n *Node) evict(incoming *patch, space int64, custody bool) bool {
+func (n *Node) evict(space int64, custody bool) bool {
 	h := &n.hold
 	target := h.used - space
 	for _, evenWanted := range []bool{false, true} {
@@ -81,7 +81,7 @@ func (n *Node) evict(incoming *patch, space int64, custody bool) bool {
 			}
 			p := h.victims[len(h.victims)-1]
 			loose := n.evictable(p, evenWanted)
-			if len(loose) == 0 || p == incoming && len(p.held) == 1 {
+			if len(loose) == 0 {
 				h.victims = h.victims[:len(h.victims)-1]
 				continue
 			}
