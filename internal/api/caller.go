@@ -125,3 +125,10 @@ type AuditEntry struct {
 	// Refused says why the action had no effect.
 	Refused string `json:"refused,omitempty" cbor:"9,keyasint,omitempty"`
 }
+
+// AuditPage is part of the audit log, newest first.
+type AuditPage struct {
+	Entries []AuditEntry `json:"entries"`
+	// Next is the number to go on from, or zero at the end.
+	Next uint64 `json:"next,omitempty"`
+}

@@ -111,18 +111,20 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 			return none, err
 		}
 	}
-	return hedge(ctx, c, func(ctx context.Context, base string) (T, error) {
-		var answer T
-		response, err := c.open(ctx, method, base+path, data)
-		if err != nil {
-			return answer, err
-		}
-		defer response.Body.Close()
-		if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
-			return answer, Errorf(Unavailable, "reading the answer of %s: %v", base, err)
-		}
-		return answer, nil
-	})
+	return hedge(ctx, c, func(ctx context.Context, base string) (T, error) { return exchange[T](ctx, c, method, base+path, data) })
+}
+
+// exchange is one request to one replica.
+func exchange[T any](ctx context.Context, c *Client, method, target string, body []byte) (answer T, err error) {
+	response, err := c.open(ctx, method, target, body)
+	if err != nil {
+		return answer, err
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		return answer, Errorf(Unavailable, "reading the answer of %s: %v", response.Request.URL.Host, err)
+	}
+	return answer, nil
 }
 
 // hedge tries the replicas until one gives an answer other than Unavailable.
@@ -189,6 +191,10 @@ func (c *Client) open(ctx context.Context, method, target string, body []byte) (
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
+	return c.do(request)
+}
+
+func (c *Client) do(request *http.Request) (*http.Response, error) {
 	response, err := c.http.Do(request)
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return nil, fmt.Errorf("%w (LODESTAR_CACERT names the fleet's certificate authority)", err)
@@ -200,14 +206,19 @@ func (c *Client) open(ctx context.Context, method, target string, body []byte) (
 		return response, nil
 	}
 	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody))
 	var refusal Error
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBody)).Decode(&refusal) == nil && refusal.Kind != "" {
+	if json.Unmarshal(text, &refusal) == nil && refusal.Kind != "" {
 		return nil, &refusal
 	}
-	if response.StatusCode >= http.StatusBadGateway {
-		return nil, Errorf(Unavailable, "%s answered %s", request.URL.Host, response.Status)
+	// The answer is the upload handler's, or a proxy's.
+	kind := Unavailable
+	if response.StatusCode == http.StatusBadRequest || response.StatusCode == http.StatusRequestEntityTooLarge {
+		kind = Invalid
+	} else if response.StatusCode < http.StatusInternalServerError && !strings.Contains(request.URL.Path, uploadsPath) {
+		kind = Internal
 	}
-	return nil, Errorf(Internal, "%s answered %s", request.URL.Host, response.Status)
+	return nil, Errorf(kind, "%s answered %s: %.200s", request.URL.Host, response.Status, bytes.TrimSpace(text))
 }
 
 // sleep reports whether d passed before ctx ended.

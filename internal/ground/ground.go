@@ -50,6 +50,7 @@ type Config struct {
 // Keys is the part of a keys.Ring that the ground uses.
 type Keys interface {
 	message.Trust
+	Holds(public message.PublicKeys) bool
 }
 
 // Ground is one of the three replicas.

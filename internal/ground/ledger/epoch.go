@@ -23,6 +23,12 @@ const (
 	offerLife = 7 * 24 * 3600
 )
 
+// Recovering reports whether the cluster has asked for a new epoch, and has not
+// reported since.
+func (s *Site) Recovering() bool {
+	return len(s.Offers) > 0 && (s.Moment == nil || s.Moment.Received < s.Offers[len(s.Offers)-1].Made)
+}
+
 // plea answers a cluster that cannot trust its own log with a new epoch.
 func (u *update) plea() {
 	site, plea := u.sites[u.Plea.Cluster], u.Plea.Body

@@ -102,7 +102,7 @@ func (u *update) found() {
 	}
 	u.saveMeta()
 	u.saveFleet(Fleet{Spec: u.Found.Fleet})
-	u.saveToken(Token{Name: firstAdmin, Hash: u.Found.AdminToken, Grants: []api.Grant{{Role: api.Admin}}})
+	u.saveToken(Token{Name: FirstAdmin, Hash: u.Found.AdminToken, Grants: []api.Grant{{Role: api.Admin}}})
 }
 
 // Amendment replaces the fleet, its charter, or both.

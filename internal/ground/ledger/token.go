@@ -7,8 +7,8 @@ import (
 	"lodestar/internal/digest"
 )
 
-// firstAdmin names the token that init makes.
-const firstAdmin = "admin"
+// FirstAdmin names the token that init makes.
+const FirstAdmin = "admin"
 
 // Token is an operator's credential. The ground keeps only its hash.
 type Token struct {

@@ -102,7 +102,7 @@ func (v View) Saved(app string, number uint64) api.Saved {
 		target.QuotaLeft = int64(limits.Quota) - pair.Site().Used()
 		saved.Clusters = append(saved.Clusters, target)
 	}
-	saved.Release = commonRelease(saved.Clusters)
+	saved.Release = common(saved.Clusters, func(t api.Target) string { return t.Release })
 	return saved
 }
 
@@ -122,7 +122,7 @@ func (v View) Quote(app string, draft ledger.Draft) api.Saved {
 		target.Forecast, target.QuotaLeft = v.describe(pair.Cluster, target.ETA, forecast), draft.QuotaLeft[i]
 		saved.Clusters = append(saved.Clusters, target)
 	}
-	saved.Release = commonRelease(saved.Clusters)
+	saved.Release = common(saved.Clusters, func(t api.Target) string { return t.Release })
 	return saved
 }
 
@@ -144,9 +144,10 @@ func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generati
 	return latest.SpecOn(pair.Cluster)
 }
 
-func commonRelease(targets []api.Target) string {
-	if len(targets) == 0 || slices.ContainsFunc(targets, func(t api.Target) bool { return t.Release != targets[0].Release }) {
+// common is the value that all items share, or else empty.
+func common[T any](items []T, value func(T) string) string {
+	if len(items) == 0 || slices.ContainsFunc(items, func(item T) bool { return value(item) != value(items[0]) }) {
 		return ""
 	}
-	return targets[0].Release
+	return value(items[0])
 }

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,9 +21,25 @@ const (
 
 // Status lists the matching pairs, in order of app and then cluster.
 func (v View) Status(query api.Query) ([]api.Status, error) {
+	update, err := v.Update(query, Touched{{}: true})
+	return update.Rows, err
+}
+
+// Touched gathers the ledger's changes for one watcher.
+type Touched map[ledger.Change]bool
+
+// Add notes a change. An empty name stands for all.
+func (t Touched) Add(cluster, app string) { t[ledger.Change{Cluster: cluster, App: app}] = true }
+
+// Update lists the matching pairs that were touched.
+func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
+	update := api.Update{Whole: touched[ledger.Change{}], Rows: []api.Status{}, Now: v.now}
+	if len(touched) == 0 {
+		return update, nil
+	}
 	clusters, refusal := v.Ledger.Fleet().Select(query.Targets)
 	if refusal != nil {
-		return nil, refusal
+		return update, refusal
 	}
 	apps := []string{query.App}
 	if query.App == "" {
@@ -31,15 +48,25 @@ func (v View) Status(query api.Query) ([]api.Status, error) {
 			apps = append(apps, app.Name)
 		}
 	}
-	rows := []api.Status{}
+	if !update.Whole {
+		concerned := map[string]bool{}
+		for change := range touched {
+			concerned[change.Cluster] = true
+		}
+		clusters = slices.DeleteFunc(clusters, func(cluster string) bool { return !concerned[cluster] })
+	}
 	for _, app := range apps {
 		for _, cluster := range clusters {
-			if pair := v.Ledger.Pair(cluster, app); pair != nil && v.sees(app, cluster) {
-				rows = append(rows, v.row(pair))
+			pair := v.Ledger.Pair(cluster, app)
+			if pair == nil || !v.sees(app, cluster) {
+				continue
+			}
+			if update.Whole || touched[ledger.Change{Cluster: cluster}] || touched[ledger.Change{Cluster: cluster, App: app}] {
+				update.Rows = append(update.Rows, v.row(pair))
 			}
 		}
 	}
-	return rows, nil
+	return update, nil
 }
 
 func (v View) row(pair *ledger.Pair) api.Status {

@@ -1,0 +1,86 @@
+package amend
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/units"
+)
+
+var roleNames = map[message.Role]string{message.Ground: "ground", message.Relay: "relay", message.Cluster: "cluster"}
+
+// Fleet drafts the replacement of the sites and their keys. The plan stays.
+func Fleet(old spec.Fleet, charter message.Charter, fleet spec.Fleet, members []message.Member, now time.Time) (Draft, error) {
+	draft := newDraft(fleet, charter)
+	draft.Charter.Members = members
+	if err := fleet.Validate(); err != nil {
+		return Draft{}, api.Errorf(api.Invalid, "%v", err)
+	}
+	if len(members) != len(fleet.Sites()) || slices.ContainsFunc(fleet.Sites(), func(site spec.Site) bool { return draft.name(site.Node) != site.Name }) {
+		return Draft{}, api.Errorf(api.Invalid, "the keys are not those of this fleet; run init again")
+	}
+	for _, member := range members {
+		if err := draft.compareMember(charter, member); err != nil {
+			return Draft{}, err
+		}
+	}
+	for _, was := range charter.Members {
+		if _, stays := draft.Charter.Member(was.Node); !stays {
+			draft.change("retire %s %s", roleNames[was.Role], was.Name)
+			if was.Role == message.Cluster {
+				draft.warn("%s goes on running its apps, but the ground will neither hear nor steer it", was.Name)
+			}
+		}
+	}
+	for _, cluster := range fleet.Clusters {
+		if was, ok := old.Cluster(cluster.Name); ok {
+			draft.compareCluster(was, cluster)
+		}
+	}
+	plan, err := contact.Decode(charter.Plan)
+	if err != nil {
+		return Draft{}, err
+	}
+	draft.checkReach(plan, now)
+	return draft, nil
+}
+
+func (d *Draft) compareMember(old message.Charter, member message.Member) error {
+	at := slices.IndexFunc(old.Members, func(m message.Member) bool { return m.Node == member.Node || m.Name == member.Name })
+	if at < 0 {
+		d.change("add %s %s", roleNames[member.Role], member.Name)
+		return nil
+	}
+	switch was := old.Members[at]; {
+	case was.Node != member.Node || was.Name != member.Name || was.Role != member.Role:
+		return api.Errorf(api.Conflict, "%s %s is node %d, and a site keeps its name, number and role; retire it first", roleNames[was.Role], was.Name, was.Node)
+	case member.Keys.Version < was.Keys.Version:
+		return api.Errorf(api.Conflict, "%s has key version %d, and a replaced key cannot come back", was.Name, was.Keys.Version)
+	case member.Keys.Exchange != was.Keys.Exchange:
+		return api.Errorf(api.Conflict, "the keys of %s come from another authority; run init in the fleet's own directory", was.Name)
+	case member.Keys.Version > was.Keys.Version:
+		d.change("%s: key version %d, from %d", was.Name, member.Keys.Version, was.Keys.Version)
+		d.warn("every node of %s must have its new keys file by now, or what it signs is refused", was.Name)
+	}
+	if was := old.Members[at]; was.Storage != member.Storage {
+		d.change("%s: storage %s, from %s", was.Name, units.Size(member.Storage), units.Size(was.Storage))
+	}
+	return nil
+}
+
+func (d *Draft) compareCluster(was, is spec.Cluster) {
+	if was.Quota != is.Quota {
+		d.change("%s: quota %s, from %s", is.Name, is.Quota, was.Quota)
+	}
+	if was.Machines != is.Machines {
+		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)
+	}
+	if !maps.Equal(was.Labels, is.Labels) {
+		d.change("%s: labels %s, from %s", is.Name, api.LabelText(is.Labels), api.LabelText(was.Labels))
+	}
+}

@@ -1,0 +1,149 @@
+// Package amend works out what a new contact plan or fleet would change, and
+// what an operator should know before applying it.
+package amend
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// horizon is how far ahead two plans are compared, since one may repeat for ever.
+const horizon = 30 * 24 * time.Hour
+
+// Draft is a fleet and its charter as they would be. The charter keeps its old version.
+type Draft struct {
+	api.Amendment
+	Fleet   spec.Fleet
+	Charter message.Charter
+}
+
+func newDraft(fleet spec.Fleet, charter message.Charter) Draft {
+	return Draft{Amendment: api.Amendment{Changes: []string{}, Warnings: []string{}}, Fleet: fleet, Charter: charter}
+}
+
+func (d *Draft) change(format string, args ...any) { d.Changes = append(d.Changes, fmt.Sprintf(format, args...)) }
+
+func (d *Draft) warn(format string, args ...any) { d.Warnings = append(d.Warnings, fmt.Sprintf(format, args...)) }
+
+func (d *Draft) name(node contact.Node) string {
+	if member, ok := d.Charter.Member(node); ok {
+		return member.Name
+	}
+	return fmt.Sprintf("node %d", node)
+}
+
+// difference is how one link's coming contacts change.
+type difference struct {
+	added, dropped int
+	first          time.Time
+}
+
+// Plan drafts the replacement of the contact plan.
+func Plan(fleet spec.Fleet, charter message.Charter, plan *contact.Plan, now time.Time) (Draft, error) {
+	old, err := contact.Decode(charter.Plan)
+	if err != nil {
+		return Draft{}, err
+	}
+	draft := newDraft(fleet, charter)
+	if draft.Charter.Plan = plan.Encode(); bytes.Equal(draft.Charter.Plan, charter.Plan) {
+		return draft, nil
+	}
+	routes := draft.routes(plan, charter.Ground().Node, now)
+	if !slices.ContainsFunc(charter.Members, func(m message.Member) bool { return len(routes.Path(m.Node)) > 0 }) {
+		return Draft{}, api.Errorf(api.Invalid, "the plan has no contact from the ground to any site after %s; check its node numbers and --epoch", stamp(now))
+	}
+	differences := compare(old, plan, now)
+	firstChange := map[contact.Node]time.Time{}
+	for _, link := range slices.SortedFunc(maps.Keys(differences), compareLinks) {
+		d := differences[link]
+		draft.change("%s to %s: %d contacts added and %d dropped, from %s", draft.name(link.From), draft.name(link.To), d.added, d.dropped, stamp(d.first))
+		firstChange[link.From] = earlier(firstChange[link.From], d.first)
+	}
+	if len(draft.Changes) == 0 {
+		draft.change("no contact of the next %d days changes", horizon/(24*time.Hour))
+	}
+	for _, node := range plan.Nodes() {
+		if _, known := charter.Member(node); !known {
+			draft.warn("node %d is in the plan but not in the fleet", node)
+		}
+	}
+	draft.checkReach(plan, now)
+	for _, member := range charter.Members {
+		// A sender that has the new plan follows it, so the plan spreads by its own contacts.
+		arrives, reached := routes.Arrival(member.Node)
+		if first, changes := firstChange[member.Node]; changes && reached && member.Role != message.Ground && arrives.After(first) {
+			draft.warn("%s gets this plan too late: at %s, while its own contacts change from %s", member.Name, stamp(arrives), stamp(first))
+		}
+	}
+	return draft, nil
+}
+
+func (d *Draft) routes(plan *contact.Plan, from contact.Node, now time.Time) contact.Routes {
+	relays := map[contact.Node]bool{}
+	for _, member := range d.Charter.Members {
+		relays[member.Node] = member.Role == message.Relay
+	}
+	return plan.Earliest(contact.Query{From: from, At: now, Forwards: func(node contact.Node) bool { return relays[node] }})
+}
+
+// checkReach warns of each site that the plan cuts off, either way.
+func (d *Draft) checkReach(plan *contact.Plan, now time.Time) {
+	ground := d.Charter.Ground().Node
+	routes := d.routes(plan, ground, now)
+	for _, member := range d.Charter.Members {
+		if member.Node == ground {
+			continue
+		}
+		if arrives, ok := routes.Arrival(member.Node); !ok {
+			d.warn("no planned contact reaches %s", member.Name)
+		} else if _, ok := d.routes(plan, member.Node, arrives).Arrival(ground); !ok {
+			d.warn("no planned contact leads back from %s", member.Name)
+		}
+	}
+}
+
+func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference {
+	type window struct {
+		link             contact.Link
+		start, end, rate int64
+		delay            time.Duration
+	}
+	balance := map[window]int{}
+	for sign, each := range map[int]*contact.Plan{-1: old, 1: plan} {
+		for c := range status.Windows(each, now, now.Add(horizon)) {
+			balance[window{c.Link(), max(c.Start.UnixMilli(), now.UnixMilli()), c.End.UnixMilli(), c.Rate, c.Delay}] += sign
+		}
+	}
+	differences := map[contact.Link]difference{}
+	for w, sign := range balance {
+		if sign == 0 {
+			continue
+		}
+		d := differences[w.link]
+		d.added, d.dropped, d.first = d.added+max(sign, 0), d.dropped+max(-sign, 0), earlier(d.first, time.UnixMilli(w.start))
+		differences[w.link] = d
+	}
+	return differences
+}
+
+func compareLinks(a, b contact.Link) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) }
+
+// earlier passes over a zero time.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

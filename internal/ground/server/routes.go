@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/internal/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/status"
+)
+
+// Limits on a request's body. A plan file grows by a third in JSON.
+const (
+	maxBody     = 4 << 20
+	maxPlanBody = contact.MaxFileSize/3*4 + maxBody
+)
+
+type body[T any] struct{ Body T }
+
+type nothing = struct{}
+
+// route registers an operation that runs on the loop.
+func route[In, Out any](s *Server, method, path, id, summary string, run func(api.Caller, In, func(Out, error))) {
+	operation := huma.Operation{OperationID: id, Method: method, Path: path, Summary: summary, MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute}
+	if path == "/v1/contacts" {
+		operation.MaxBodyBytes = maxPlanBody
+	}
+	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*body[Out], error) {
+		out, err := onLoop(ctx, s, func(done func(Out, error)) { run(callerOf(ctx), *in, done) })
+		return &body[Out]{out}, err
+	})
+}
+
+// write registers an operation that takes a JSON body.
+func write[In, Out any](s *Server, method, path, id, summary string, run func(api.Caller, In, func(Out, error))) {
+	route(s, method, path, id, summary, func(caller api.Caller, in body[In], done func(Out, error)) { run(caller, in.Body, done) })
+}
+
+// read registers a linearizable read.
+func read[In, Out any](s *Server, path, id, summary string, question func(status.View, In) (Out, error)) {
+	route(s, http.MethodGet, path, id, summary, func(caller api.Caller, in In, done func(Out, error)) {
+		ground.Read(s.ground, caller, func(view status.View) (Out, error) { return question(view, in) }, done)
+	})
+}
+
+type selection struct {
+	App      string   `query:"app"`
+	Clusters []string `query:"cluster,explode"`
+	Labels   []string `query:"label,explode" doc:"key=value"`
+}
+
+func (s selection) query() api.Query {
+	query := api.Query{App: s.App, Targets: api.Targets{Clusters: s.Clusters, Labels: map[string]string{}}}
+	for _, label := range s.Labels {
+		key, value, _ := strings.Cut(label, "=")
+		query.Targets.Labels[key] = value
+	}
+	return query
+}
+
+type paged struct {
+	App   string `query:"app"`
+	By    string `query:"by" doc:"In the audit log, one operator's entries"`
+	From  uint64 `query:"from" doc:"The highest number wanted"`
+	Limit int    `query:"limit" minimum:"0"`
+}
+
+func (p paged) page() api.Page { return api.Page{From: p.From, Limit: p.Limit} }
+
+func (s *Server) addApps() {
+	write(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", s.ground.Submit)
+	write(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", s.ground.Try)
+	write(s, http.MethodPost, "/v1/steerings", "steer", "Pause, resume or hasten a generation, or open its next wave", s.ground.Steer)
+	read(s, "/v1/apps", "apps", "Name the apps", func(view status.View, _ nothing) ([]string, error) { return view.Apps() })
+	read(s, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
+		func(view status.View, in selection) ([]api.Status, error) { return view.Status(in.query()) })
+	read(s, "/v1/journeys", "explain", "Where an app's newest generation is, and what it waits for",
+		func(view status.View, in selection) ([]api.Journey, error) { return view.Explain(in.query()) })
+	read(s, "/v1/history", "history", "An app's generations, newest first",
+		func(view status.View, in paged) ([]api.Generation, error) { return view.History(in.App, in.page()) })
+}
+
+func (s *Server) addFleet() {
+	type oneCluster struct {
+		Cluster string `query:"cluster" required:"true"`
+	}
+	type span struct {
+		Site          string `query:"site"`
+		WithinSeconds int64  `query:"withinSeconds" default:"86400" minimum:"0" maximum:"315360000"`
+	}
+	read(s, "/v1/clusters", "clusters", "The clusters, their quotas and their latest reports",
+		func(view status.View, in selection) ([]api.Cluster, error) { return view.Clusters(in.query().Targets) })
+	read(s, "/v1/machines", "machines", "A cluster's controllers and workers",
+		func(view status.View, in oneCluster) ([]api.Machine, error) { return view.Machines(in.Cluster) })
+	read(s, "/v1/relays", "relays", "The relays and their storage", func(view status.View, _ nothing) ([]api.Relay, error) { return view.Relays() })
+	read(s, "/v1/contacts", "contacts", "The coming contacts, with what each will carry", func(view status.View, in span) ([]api.Contact, error) {
+		return view.Contacts(in.Site, time.Duration(in.WithinSeconds)*time.Second)
+	})
+	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, _ nothing) ([]api.Backlog, error) { return view.Queue() })
+	write(s, http.MethodPut, "/v1/contacts", "apply-plan", "Replace the contact plan", s.ground.ApplyPlan)
+	write(s, http.MethodPut, "/v1/fleet", "apply-fleet", "Replace the sites, their keys, quotas and labels", s.ground.ApplyFleet)
+	route(s, http.MethodGet, "/v1/replica", "replica", "This replica's health, even without a majority",
+		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { done(s.ground.Health(), nil) })
+	route(s, http.MethodPost, "/v1/vouch", "vouch", "Let a waiting ground go on from the best log in reach",
+		func(caller api.Caller, _ nothing, done func(nothing, error)) { done(nothing{}, s.ground.Vouch(caller)) })
+}
+
+func (s *Server) addAccess() {
+	type revocation struct {
+		Name      string `query:"name" required:"true"`
+		RequestID string `query:"requestId"`
+	}
+	route(s, http.MethodGet, "/v1/caller", "caller", "Whom the token stands for",
+		func(caller api.Caller, _ nothing, done func(api.Caller, error)) { done(caller, nil) })
+	read(s, "/v1/audit", "audit", "What operators did or were refused, newest first",
+		func(view status.View, in paged) (api.AuditPage, error) { return view.Audit(in.App, in.By, in.page()) })
+	read(s, "/v1/tokens", "tokens", "The operators' tokens", func(view status.View, _ nothing) ([]api.Token, error) { return view.Tokens() })
+	write(s, http.MethodPost, "/v1/tokens", "create-token", "Register a token", func(caller api.Caller, token api.NewToken, done func(nothing, error)) {
+		s.ground.CreateToken(caller, token, empty(done))
+	})
+	route(s, http.MethodDelete, "/v1/tokens", "revoke-token", "Revoke a token", func(caller api.Caller, in revocation, done func(nothing, error)) {
+		s.ground.RevokeToken(caller, in.Name, in.RequestID, empty(done))
+	})
+}
+
+func empty(done func(nothing, error)) func(error) { return func(err error) { done(nothing{}, err) } }

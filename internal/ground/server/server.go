@@ -1,0 +1,161 @@
+// Package server is the ground's HTTP interface. Any replica takes any request.
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"reflect"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground"
+	"lodestar/internal/loop"
+	"lodestar/internal/spec"
+)
+
+// Config is what a server is made of.
+type Config struct {
+	Loop   loop.Loop
+	Ground *ground.Ground
+	// Uploads is the depot's handler.
+	Uploads http.Handler
+}
+
+// Server is an http.Handler. Serve it over TLS.
+type Server struct {
+	http.Handler
+	config Config
+	ground *ground.Ground
+	api    huma.API
+}
+
+func init() {
+	// This is how huma takes an error type, for its own refusals and for OpenAPI.
+	huma.NewError = func(status int, message string, details ...error) huma.StatusError {
+		if detail := errors.Join(details...); detail != nil {
+			message += ": " + strings.ReplaceAll(detail.Error(), "\n", "; ")
+		}
+		if status >= http.StatusInternalServerError {
+			return api.Errorf(api.Internal, "%s", message)
+		}
+		return api.Errorf(api.Invalid, "%s", message)
+	}
+}
+
+// New builds the routes. It may be called off the loop.
+func New(config Config) *Server {
+	s := &Server{config: config, ground: config.Ground}
+	routes := http.NewServeMux()
+	s.api = humago.New(routes, description())
+	s.addApps()
+	s.addFleet()
+	s.addAccess()
+	s.addWatch()
+	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", config.Uploads)))
+
+	outer := http.NewServeMux()
+	outer.Handle("/v1/", s.guard(routes, s.authenticate))
+	outer.Handle("/v1/replica", s.guard(routes, s.recognise))
+	outer.Handle("/v1/vouch", s.guard(routes, s.recognise))
+	outer.Handle("/", routes)
+	s.Handler = outer
+	return s
+}
+
+func description() huma.Config {
+	config := huma.DefaultConfig("Lodestar", "1")
+	// The stock pages and links would load scripts from elsewhere, and add fields.
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	config.Security = []map[string][]string{{"token": {}}}
+	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
+	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[spec.Replicas](), reflect.TypeFor[replicas]())
+	return config
+}
+
+// schemaName keeps spec.Cluster apart from api.Cluster.
+func schemaName(t reflect.Type, hint string) string {
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if t.PkgPath() == reflect.TypeFor[spec.App]().PkgPath() {
+		return t.Name() + "Spec"
+	}
+	return huma.DefaultSchemaNamer(t, hint)
+}
+
+type replicas int
+
+func (replicas) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{OneOf: []*huma.Schema{{Type: huma.TypeInteger}, {Type: huma.TypeString, Enum: []any{"all"}}}}
+}
+
+type credentialKey struct{}
+
+// credential is a request's token, and whom it stood for when the request came.
+type credential struct {
+	token  string
+	caller api.Caller
+}
+
+func callerOf(ctx context.Context) api.Caller { return ctx.Value(credentialKey{}).(credential).caller }
+
+func (s *Server) guard(next http.Handler, identify func(context.Context, string) (api.Caller, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		caller, err := identify(r.Context(), token)
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential{token, caller})))
+	})
+}
+
+func (s *Server) authenticate(ctx context.Context, token string) (api.Caller, error) {
+	return onLoop(ctx, s, func(done func(api.Caller, error)) { s.ground.Authenticate(token, done) })
+}
+
+func (s *Server) recognise(ctx context.Context, token string) (api.Caller, error) {
+	return onLoop(ctx, s, func(done func(api.Caller, error)) { done(s.ground.Recognise(token)) })
+}
+
+func (s *Server) forDeployers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if caller := callerOf(r.Context()); !caller.May(api.Deployer, "", "") {
+			refuse(w, api.Errorf(api.Forbidden, "%s is not a deployer of any app", caller.Name))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	refusal := api.Errorf(api.KindOf(err), "%v", err)
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(refusal.GetStatus())
+	_ = json.NewEncoder(w).Encode(refusal)
+}
+
+// onLoop starts an operation on the node's loop, and waits for its one answer.
+func onLoop[T any](ctx context.Context, s *Server, start func(done func(T, error))) (T, error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	answers := make(chan answer, 1)
+	s.config.Loop.Post(func() { start(func(value T, err error) { answers <- answer{value, err} }) })
+	select {
+	case a := <-answers:
+		return a.value, a.err
+	case <-ctx.Done():
+		var none T
+		return none, api.Errorf(api.Unavailable, "the request ended before its answer")
+	}
+}

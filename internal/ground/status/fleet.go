@@ -1,0 +1,107 @@
+package status
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/lan"
+	"lodestar/internal/message"
+)
+
+// Clusters lists those that targets pick, or all.
+func (v View) Clusters(targets api.Targets) ([]api.Cluster, error) {
+	names, refusal := v.Ledger.Fleet().Select(targets)
+	if refusal != nil {
+		return nil, refusal
+	}
+	clusters := []api.Cluster{}
+	for _, name := range names {
+		if v.sees("", name) {
+			clusters = append(clusters, v.cluster(v.Ledger.Site(name)))
+		}
+	}
+	return clusters, nil
+}
+
+func (v View) cluster(site *ledger.Site) api.Cluster {
+	limits, _ := v.Ledger.Fleet().Cluster(site.Name)
+	cluster := api.Cluster{
+		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
+		Machines: cmp.Or(site.Report.Machines, limits.Machines), Observed: v.sighting(site),
+		Recovering: site.Recovering(), Reach: optional(v.outbound(site.Name, v.now)),
+	}
+	maps.Copy(cluster.Labels, limits.Labels)
+	cluster.MachinesDown, cluster.ControllersDown = count(site.Report.Down, cluster.Machines), count(site.Report.ControllersDown, lan.Replicas)
+	for _, pair := range site.Pairs() {
+		if !pair.Newest().Removes() {
+			cluster.Apps++
+		}
+		if pair.Open(pair.Newest()) {
+			cluster.Pending++
+		}
+	}
+	return cluster
+}
+
+func count(set message.Bitmap, below int) (members int) {
+	for number := range below {
+		if set.Has(number) {
+			members++
+		}
+	}
+	return members
+}
+
+func (v View) sighting(site *ledger.Site) *api.Sighting {
+	if site.Moment == nil {
+		return nil
+	}
+	return &api.Sighting{Time: api.Unix(site.Moment.Observed), AgeSeconds: v.age(*site.Moment), Overdue: v.isOverdue(site.Name, *site.Moment)}
+}
+
+// Machines lists a cluster's controllers, and then its workers.
+func (v View) Machines(name string) ([]api.Machine, error) {
+	if _, refusal := v.Ledger.Fleet().Select(api.Targets{Clusters: []string{name}}); refusal != nil {
+		return nil, refusal
+	}
+	if !v.sees("", name) {
+		return nil, api.Errorf(api.Forbidden, "%s is not a viewer of %s", v.caller.Name, name)
+	}
+	site := v.Ledger.Site(name)
+	limits, _ := v.Ledger.Fleet().Cluster(name)
+	observed := v.sighting(site)
+	var machines []api.Machine
+	add := func(role string, total, reported int, down message.Bitmap) {
+		for index := range total {
+			machine := api.Machine{Role: role, Index: index, State: "up", Observed: observed}
+			if observed == nil || index >= reported {
+				machine.State = "unknown"
+			} else if down.Has(index) {
+				machine.State = "down"
+			}
+			machines = append(machines, machine)
+		}
+	}
+	add("controller", lan.Replicas, lan.Replicas, site.Report.ControllersDown)
+	add("worker", max(limits.Machines, site.Report.Machines), site.Report.Machines, site.Report.Down)
+	return machines, nil
+}
+
+// Relays lists them in order of name.
+func (v View) Relays() ([]api.Relay, error) {
+	relays, uses := []api.Relay{}, v.Network.Relays()
+	for _, member := range v.Ledger.Fleet().Spec.Relays {
+		relay := api.Relay{Name: member.Name, Node: uint32(member.Node), Storage: int64(member.Storage)}
+		for _, use := range uses {
+			if use.Node == member.Node {
+				relay.Custody, relay.Cached, relay.AsOf = use.Custody, use.Cached, optional(use.AsOf, true)
+			}
+		}
+		relays = append(relays, relay)
+	}
+	slices.SortFunc(relays, func(a, b api.Relay) int { return cmp.Compare(a.Name, b.Name) })
+	return relays, nil
+}
