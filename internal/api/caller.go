@@ -69,6 +69,15 @@ func (g Grant) String() string {
 	return text
 }
 
+// GrantText describes a list of grants.
+func GrantText(grants []Grant) string {
+	texts := make([]string, len(grants))
+	for i, grant := range grants {
+		texts[i] = grant.String()
+	}
+	return strings.Join(texts, "; ")
+}
+
 func (g Grant) covers(role Role, app, cluster string) bool {
 	return slices.Index(roles, g.Role) >= slices.Index(roles, role) && matches(g.Apps, app) && matches(g.Clusters, cluster)
 }

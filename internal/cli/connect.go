@@ -9,17 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lodestar/internal/api"
 	"lodestar/internal/exit"
+	"lodestar/internal/units"
 )
-
-// connection holds the flags that say how to reach the ground.
-type connection struct {
-	addr, token, caFile string
-}
 
 // credentials is the file that `login` writes.
 type credentials struct {
@@ -30,10 +27,9 @@ type credentials struct {
 
 // operatorCommand gives a command the connection flags, and runs it with a client.
 func operatorCommand(command *cobra.Command, run func(cmd *cobra.Command, client *api.Client, args []string) error) *cobra.Command {
-	var flags connection
-	flags.bind(command)
+	bindConnection(command)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
-		client, err := flags.dial()
+		client, err := dial(cmd)
 		if err != nil {
 			return err
 		}
@@ -43,33 +39,38 @@ func operatorCommand(command *cobra.Command, run func(cmd *cobra.Command, client
 	return command
 }
 
-func (c *connection) bind(command *cobra.Command) {
+func bindConnection(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&c.addr, "addr", "", "the ground's URLs, comma-separated (default $LODESTAR_ADDR)")
-	flags.StringVar(&c.token, "token", "", "your token (default $LODESTAR_TOKEN)")
-	flags.StringVar(&c.caFile, "cacert", "", "the fleet's certificate authority, a PEM file (default $LODESTAR_CACERT)")
+	flags.String("addr", "", "the ground's URLs, comma-separated (default $LODESTAR_ADDR)")
+	flags.String("token", "", "your token (default $LODESTAR_TOKEN)")
+	flags.String("cacert", "", "the fleet's certificate authority, a PEM file (default $LODESTAR_CACERT)")
 }
 
-func (c *connection) dial() (*api.Client, error) {
-	resolved, err := c.resolve()
+// setting is a connection flag's value, or else its variable's.
+func setting(cmd *cobra.Command, flag string) string {
+	return cmp.Or(cmd.Flag(flag).Value.String(), os.Getenv("LODESTAR_"+strings.ToUpper(flag)))
+}
+
+func dial(cmd *cobra.Command) (*api.Client, error) {
+	resolved, err := resolveCredentials(cmd)
 	if err != nil {
 		return nil, err
 	}
 	return resolved.client()
 }
 
-// resolve prefers flags to the environment, and that to the login file.
-func (c *connection) resolve() (credentials, error) {
+// resolveCredentials prefers flags to the environment, and that to the login file.
+func resolveCredentials(cmd *cobra.Command) (credentials, error) {
 	saved, err := readCredentials()
 	if err != nil {
 		return saved, err
 	}
 	resolved := credentials{
-		Addr:   cmp.Or(c.addr, os.Getenv("LODESTAR_ADDR"), saved.Addr),
-		Token:  cmp.Or(c.token, os.Getenv("LODESTAR_TOKEN"), saved.Token),
+		Addr:   cmp.Or(setting(cmd, "addr"), saved.Addr),
+		Token:  cmp.Or(setting(cmd, "token"), saved.Token),
 		CACert: saved.CACert,
 	}
-	if file := cmp.Or(c.caFile, os.Getenv("LODESTAR_CACERT")); file != "" {
+	if file := setting(cmd, "cacert"); file != "" {
 		pem, err := os.ReadFile(file)
 		if err != nil {
 			return resolved, exit.BadInput.Errorf("reading the certificate authority: %w", err)
@@ -112,4 +113,25 @@ func bindTargets(command *cobra.Command, targets *api.Targets) {
 	command.Flags().StringSliceVar(&targets.Clusters, "cluster", nil, "clusters by name, comma-separated")
 	command.Flags().StringToStringVarP(&targets.Labels, "selector", "l", nil, "clusters with these labels, as key=value")
 	command.MarkFlagsMutuallyExclusive("cluster", "selector")
+	_ = command.RegisterFlagCompletionFunc("cluster", completeClusters)
+}
+
+// durationFlag reads a span as a spec does, days included.
+func durationFlag(command *cobra.Command, value *time.Duration, name, usage string) {
+	command.Flags().Var((*duration)(value), name, usage)
+	command.Flags().Lookup(name).DefValue = ""
+}
+
+type duration time.Duration
+
+func (d *duration) String() string { return time.Duration(*d).String() }
+func (d *duration) Type() string   { return "duration" }
+
+func (d *duration) Set(text string) error {
+	parsed, err := units.ParseDuration(text)
+	if err == nil && parsed < 0 {
+		return errors.New("it cannot be negative")
+	}
+	*d = duration(parsed)
+	return err
 }

@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"fmt"
 	"iter"
-	"strings"
 
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
@@ -108,7 +106,7 @@ func (u *update) perform() (Result, api.AuditEntry) {
 	case u.Carry != nil:
 		return u.carry(), api.AuditEntry{Action: "export", Clusters: []string{u.Carry.Cluster}}
 	case u.Issue != nil:
-		return u.administer(u.issue), api.AuditEntry{Action: "create-token", Detail: u.Issue.Name + ": " + describe(u.Issue.Grants)}
+		return u.administer(u.issue), api.AuditEntry{Action: "create-token", Detail: u.Issue.Name + ": " + api.GrantText(u.Issue.Grants)}
 	case u.Revoke != nil:
 		return u.administer(u.revoke), api.AuditEntry{Action: "revoke-token", Detail: *u.Revoke}
 	case u.Amend != nil:
@@ -137,14 +135,6 @@ func (u *update) record() {
 	default:
 		panic("ledger: a command has no operation")
 	}
-}
-
-func describe(grants []api.Grant) string {
-	texts := make([]string, len(grants))
-	for i, grant := range grants {
-		texts[i] = fmt.Sprint(grant)
-	}
-	return strings.Join(texts, "; ")
 }
 
 func (u *update) audit(entry api.AuditEntry) {

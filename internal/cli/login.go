@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+	xterm "golang.org/x/term"
+
+	"lodestar/internal/api"
+)
+
+func init() { register(newLogin) }
+
+func newLogin(term *terminal) *cobra.Command {
+	command := &cobra.Command{
+		Use: "login", Short: "Check a token, and remember it with the ground's address", GroupID: groupTools, Args: cobra.NoArgs,
+		Long: `Check a token, and remember it with the ground's address and certificate authority.
+Without --token or LODESTAR_TOKEN, the token is read from standard input.`,
+		Example: "  lodestar login --addr https://ground-0:7403,https://ground-1:7403,https://ground-2:7403 --cacert ca.pem",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return login(cmd, term) },
+	}
+	bindConnection(command)
+	return command
+}
+
+func login(cmd *cobra.Command, term *terminal) error {
+	resolved, err := resolveCredentials(cmd)
+	if err != nil {
+		return err
+	}
+	if _, err := resolved.client(); err != nil {
+		return err
+	}
+	if setting(cmd, "token") == "" {
+		if resolved.Token, err = askToken(term); err != nil {
+			return err
+		}
+	}
+	client, err := resolved.client()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	caller, err := client.Caller(cmd.Context())
+	if err != nil {
+		return err
+	}
+	if err := resolved.save(); err != nil {
+		return err
+	}
+	return term.print(caller, func(w io.Writer) { fmt.Fprintf(w, "Logged in as %s: %s.\n", plain(caller.Name), plain(api.GrantText(caller.Grants))) })
+}
+
+func askToken(term *terminal) (string, error) {
+	if file, ok := term.in.(*os.File); ok && xterm.IsTerminal(int(file.Fd())) {
+		fmt.Fprint(term.err, "Token: ")
+		defer fmt.Fprintln(term.err)
+		typed, err := xterm.ReadPassword(int(file.Fd()))
+		return strings.TrimSpace(string(typed)), err
+	}
+	lines := bufio.NewScanner(term.in)
+	lines.Scan()
+	return strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\uFEFF")), lines.Err()
+}
+
+func (c credentials) save() error {
+	path, err := credentialsPath()
+	if err != nil {
+		return err
+	}
+	data, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+}

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/internal/api"
+	"lodestar/internal/exit"
+	"lodestar/internal/message"
+)
+
+// submitOptions are the flags of every command that makes a generation.
+type submitOptions struct {
+	submission   api.Submission
+	priority     string
+	ifGeneration uint64
+	at           string
+	waves        []string
+	manual       bool
+	tolerate     int
+	dryRun       bool
+}
+
+func (o *submitOptions) bind(command *cobra.Command, action api.Action) {
+	o.submission.Action = action
+	bindTargets(command, &o.submission.Targets)
+	flags := command.Flags()
+	flags.StringVar(&o.priority, "priority", o.submission.EffectivePriority().String(), "urgent, routine or bulk")
+	flags.Uint64Var(&o.ifGeneration, "if-generation", 0, "refuse unless this is the app's newest generation (0: it has none)")
+	flags.StringVar(&o.submission.RequestID, "request-id", "", "repeating the command with this id returns the first answer")
+	flags.StringVarP(&o.submission.Message, "message", "m", "", "a note for the history")
+	flags.BoolVar(&o.submission.Abandon, "abandon", false, "waive required generations that have not begun")
+	flags.BoolVar(&o.dryRun, "dry-run", false, "show the forecast and save nothing")
+	completeWords(command, "priority", "urgent", "routine", "bulk")
+	if action == api.Cancel {
+		return
+	}
+	flags.StringVar(&o.at, "at", "", "send now, but begin at this RFC 3339 time")
+	flags.StringArrayVar(&o.waves, "wave", nil, "targets that go first, as a,b or key=value; repeat for more waves")
+	flags.BoolVar(&o.manual, "manual", false, "open each later wave only by 'lodestar rollout promote'")
+	flags.IntVar(&o.tolerate, "tolerate", 0, "clusters of earlier waves that may still be silent when the next opens")
+}
+
+// finish returns the submission that the flags describe.
+func (o *submitOptions) finish(command *cobra.Command, app string) (api.Submission, error) {
+	submission := o.submission
+	submission.App, submission.Priority = app, new(message.Priority)
+	if err := submission.Priority.UnmarshalText([]byte(o.priority)); err != nil {
+		return submission, exit.BadInput.Wrap(err)
+	}
+	if command.Flags().Changed("if-generation") {
+		submission.IfGeneration = &o.ifGeneration
+	}
+	var err error
+	if submission.NotBefore, err = parseTime("--at", o.at); err != nil {
+		return submission, err
+	}
+	if len(o.waves) == 0 {
+		if o.manual || o.tolerate != 0 {
+			return submission, exit.BadInput.Errorf("--manual and --tolerate need a --wave")
+		}
+		return submission, nil
+	}
+	submission.Waves = &api.Waves{Manual: o.manual, Tolerate: o.tolerate}
+	for _, wave := range o.waves {
+		submission.Waves.First = append(submission.Waves.First, parseWave(wave))
+	}
+	return submission, nil
+}
+
+func parseWave(text string) api.Targets {
+	targets := api.Targets{Labels: map[string]string{}}
+	for word := range strings.SplitSeq(text, ",") {
+		if key, value, isLabel := strings.Cut(strings.TrimSpace(word), "="); isLabel {
+			targets.Labels[key] = value
+		} else {
+			targets.Clusters = append(targets.Clusters, key)
+		}
+	}
+	return targets
+}
+
+// parseTime gives the zero time for no text.
+func parseTime(flag, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return parsed, exit.BadInput.Errorf("%s takes a time with its zone, such as 2027-03-01T06:00:00Z, not %q", flag, text)
+	}
+	return parsed, nil
+}
+
+// run submits what needs no upload.
+func (o *submitOptions) run(cmd *cobra.Command, term *terminal, client *api.Client, app string) error {
+	submission, err := o.finish(cmd, app)
+	if err == nil {
+		err = submission.Validate()
+	}
+	if err != nil {
+		return err
+	}
+	return o.report(cmd.Context(), term, submission, func(submission api.Submission) (api.Saved, error) {
+		if o.dryRun {
+			return client.Try(cmd.Context(), api.Trial{Submission: submission})
+		}
+		return client.Submit(cmd.Context(), submission)
+	})
+}
+
+// report sends a submission and prints the answer. If none comes, it says how
+// to ask again without making a second generation.
+func (o *submitOptions) report(ctx context.Context, term *terminal, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
+	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
+	saved, err := send(submission)
+	if !o.dryRun && (api.KindOf(err) == api.Unavailable || (err != nil && errors.Is(err, ctx.Err()))) {
+		return fmt.Errorf("%w; it may or may not be saved: repeat the command with --request-id %s", err, plain(submission.RequestID))
+	}
+	if err != nil {
+		return err
+	}
+	return term.print(saved, func(w io.Writer) {
+		heading := "Saved generation %d of %s.\n"
+		if o.dryRun {
+			heading = "Nothing was saved. This would be generation %d of %s.\n"
+		}
+		fmt.Fprintf(w, heading, saved.Generation, saved.App)
+		printTargets(w, saved)
+	})
+}
+
+func printTargets(w io.Writer, saved api.Saved) {
+	rows := newTable(w, "CLUSTER", "CHANGES", "TO SEND", "QUOTA LEFT", "ROUTE", "RUNS AT", "CONFIRMED AT")
+	for _, target := range saved.Clusters {
+		changes := cmp.Or(strings.Join(target.Changes, ", "), "none")
+		if target.Restores != 0 {
+			changes = fmt.Sprintf("back to generation %d", target.Restores)
+		}
+		runs := optionalStamp(target.ETA)
+		if runs == "" && target.Wave > 1 {
+			runs = fmt.Sprintf("after wave %d", target.Wave-1)
+		}
+		rows.row(target.Name, changes, bytesToSend(target.Forecast), size(target.QuotaLeft), routeText(target.Forecast.Route), runs, optionalStamp(target.Forecast.Confirmed))
+	}
+	rows.end()
+	for _, target := range saved.Clusters {
+		if target.Restores != 0 && target.Forecast.Bytes > 0 {
+			fmt.Fprintf(w, "%s is not known to hold that release, so %s must travel first. --to last-good needs no bytes.\n", target.Name, bytesToSend(target.Forecast))
+		}
+		for _, delay := range target.Forecast.Delays {
+			fmt.Fprintf(w, "Sending it to %s delays %s on %s by %s.\n", target.Name, delay.App, delay.Cluster, span(delay.Seconds))
+		}
+	}
+}
+
+func bytesToSend(forecast api.Forecast) string {
+	if forecast.Estimated {
+		return "~" + size(forecast.Bytes)
+	}
+	return size(forecast.Bytes)
+}
+
+func routeText(route []api.Hop) string {
+	if len(route) == 0 {
+		return ""
+	}
+	names := []string{route[0].From}
+	for _, hop := range route {
+		names = append(names, hop.To)
+	}
+	return strings.Join(names, " > ")
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/internal/api"
+)
+
+func init() { register(newToken) }
+
+func newToken(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "token", Short: "Create, list and revoke operators' tokens", GroupID: groupFleet}
+	command.AddCommand(newTokenCreate(term), newTokenList(term), newTokenRevoke(term))
+	return command
+}
+
+// grantOptions are the flags that describe what someone may do.
+type grantOptions struct {
+	grant   api.Grant
+	viewAll bool
+}
+
+func (o *grantOptions) bind(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar((*string)(&o.grant.Role), "role", string(api.Viewer), "viewer, deployer or admin")
+	flags.StringSliceVar(&o.grant.Apps, "app", nil, "only these apps; names or patterns such as 'nav-*'")
+	flags.StringSliceVar(&o.grant.Clusters, "cluster", nil, "only these clusters; names or patterns")
+	flags.BoolVar(&o.grant.Urgent, "urgent", false, "a deployer may use the urgent priority")
+	flags.BoolVar(&o.viewAll, "view-all", false, "also a viewer of every other app and cluster")
+	completeWords(command, "role", "viewer", "deployer", "admin")
+}
+
+func (o *grantOptions) grants() []api.Grant {
+	if o.viewAll {
+		return []api.Grant{o.grant, {Role: api.Viewer}}
+	}
+	return []api.Grant{o.grant}
+}
+
+func newTokenCreate(term *terminal) *cobra.Command {
+	var options grantOptions
+	var life time.Duration
+	command := &cobra.Command{
+		Use: "create NAME", Short: "Make a token and print it, this once", Args: cobra.ExactArgs(1),
+		Example: "  lodestar token create ada --role deployer --app 'nav-*' --cluster 'moon-*' --view-all --expires 90d",
+	}
+	options.bind(command)
+	durationFlag(command, &life, "expires", "its life (default for ever)")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		secret, err := client.CreateToken(cmd.Context(), args[0], options.grants(), life)
+		if err != nil {
+			return err
+		}
+		return term.print(map[string]string{"name": args[0], "token": secret}, func(w io.Writer) { fmt.Fprintln(w, secret) })
+	})
+}
+
+func newTokenList(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tokens and their roles", Args: cobra.NoArgs}
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		tokens, err := client.Tokens(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return term.print(tokens, func(w io.Writer) {
+			out := newTable(w, "NAME", "CREATED", "EXPIRES", "ROLES")
+			for _, token := range tokens {
+				out.row(token.Name, stamp(token.Created), optionalStamp(token.Expires), api.GrantText(token.Grants))
+			}
+			out.end()
+		})
+	})
+}
+
+func newTokenRevoke(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "revoke NAME", Short: "End a token at once", Args: cobra.ExactArgs(1)}
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		if err := client.RevokeToken(cmd.Context(), args[0]); err != nil {
+			return err
+		}
+		return term.print(map[string]string{"revoked": args[0]}, func(w io.Writer) { fmt.Fprintf(w, "Revoked %s.\n", plain(args[0])) })
+	})
+}
