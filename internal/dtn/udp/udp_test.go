@@ -1,0 +1,173 @@
+package udp_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/udp"
+	"lodestar/internal/lab/emulator"
+	"lodestar/internal/loop/realloop"
+)
+
+// courier sends a list of bundles, again if they are Lost, and passes on what
+// it receives.
+type courier struct {
+	links    *udp.Links
+	bundles  [][]byte
+	waiting  []uint64
+	received chan []byte
+}
+
+func (c *courier) Next(peer contact.Node, worst link.Class) (link.Outgoing, bool) {
+	if len(c.waiting) == 0 || worst < link.Routine {
+		return link.Outgoing{}, false
+	}
+	tag := c.waiting[0]
+	c.waiting = c.waiting[1:]
+	return c.Again(peer, tag)
+}
+
+func (c *courier) Again(_ contact.Node, tag uint64) (link.Outgoing, bool) {
+	return link.Outgoing{Tag: tag, Class: link.Routine, Bytes: c.bundles[tag-1]}, true
+}
+
+func (c *courier) Lost(peer contact.Node, tag uint64) {
+	c.waiting = append(c.waiting, tag)
+	c.links.Wake(peer)
+}
+
+func (c *courier) Receive(_ contact.Node, bundle []byte) { c.received <- bundle }
+func (*courier) Sent(contact.Node, uint64, time.Time)    {}
+func (*courier) Opened(contact.Node, contact.Contact)    {}
+func (*courier) Closed(contact.Node)                     {}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type network struct {
+	speed   float64
+	rate    int64
+	delay   time.Duration
+	weather emulator.LinkWeather
+}
+
+// carry sends bundles from node 1 to both replicas of node 2, through the
+// emulator, and returns the link's bytes and the fleet time taken.
+func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
+	epoch, began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), time.Now()
+	now := func() time.Time { return epoch.Add(time.Duration(float64(time.Since(began)) * n.speed)) }
+	plan := must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{
+		contact.Always(1, 2, n.rate, n.delay), contact.Always(2, 1, 32_000, n.delay),
+	}}))
+	loopback := netip.MustParseAddrPort("127.0.0.1:0")
+	nodes := []contact.Node{1, 2, 2}
+	var conns []*net.UDPConn
+	sites := map[contact.Node][]netip.AddrPort{}
+	for i, node := range nodes {
+		conns = append(conns, must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(loopback))))
+		sites[node] = append(sites[node], conns[i].LocalAddr().(*net.UDPAddr).AddrPort())
+	}
+	radio := must(emulator.Start(emulator.Config{
+		Plan: plan, Weather: emulator.Weather{Links: []emulator.LinkWeather{n.weather}}, Epoch: epoch, Now: now, Speed: n.speed,
+		Radios: map[contact.Node]netip.AddrPort{1: loopback, 2: loopback}, Sites: sites,
+	}))
+	defer radio.Close()
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	couriers := make([]*courier, len(nodes))
+	for i := len(nodes) - 1; i >= 0; i-- {
+		lp := realloop.New(realloop.Config{Now: now, Speed: n.speed, Log: slog.Default()})
+		c := &courier{received: make(chan []byte, 4*len(bundles))}
+		c.links = must(udp.Open(lp, link.Config{Self: nodes[i], Ground: 1, Plan: plan}, udp.Config{
+			Conn:      conns[i],
+			Addresses: func(contact.Node) []netip.AddrPort { return []netip.AddrPort{radio.Address(nodes[i])} },
+			Keys:      func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
+		}))
+		defer c.links.Close()
+		if couriers[i] = c; i == 0 {
+			c.bundles = bundles
+			for j := range bundles {
+				c.waiting = append(c.waiting, uint64(j+1))
+			}
+		}
+		c.links.Start(c)
+		c.links.SetActive(i < 2)
+		running.Go(func() { lp.Run(ctx) })
+	}
+
+	start := now()
+	expect(ctx, t, couriers[1], bundles)
+	took := now().Sub(start)
+	// The follower asks for no repair, so if its own socket overflows it may lack some.
+	expect(ctx, t, couriers[2], bundles[:1])
+	return radio.Bytes()[contact.Link{From: 1, To: 2}], took
+}
+
+func expect(ctx context.Context, t testing.TB, c *courier, bundles [][]byte) {
+	missing := map[[32]byte]bool{}
+	for _, b := range bundles {
+		missing[sha256.Sum256(b)] = true
+	}
+	for len(missing) > 0 {
+		select {
+		case b := <-c.received:
+			delete(missing, sha256.Sum256(b))
+		case <-ctx.Done():
+			t.Fatalf("%d of %d bundles did not arrive", len(missing), len(bundles))
+		}
+	}
+}
+
+func randomBundles(count int, size func(i int) int) (bundles [][]byte, total int64) {
+	random := rand.NewChaCha8([32]byte{})
+	for i := range count {
+		bundles = append(bundles, make([]byte, size(i)))
+		total += int64(must(random.Read(bundles[i])))
+	}
+	return bundles, total
+}
+
+func TestRealBytesCrossAFoulLinkAtItsRate(t *testing.T) {
+	sizes := []int{20, 1400, 1500, 30_000, 256 << 10, 700_000}
+	bundles, total := randomBundles(60, func(i int) int { return sizes[i%len(sizes)] })
+	for _, delay := range []time.Duration{3 * time.Second, 40 * time.Second} {
+		n := network{speed: 100, rate: 100_000, delay: delay, weather: emulator.LinkWeather{
+			Loss: 0.03, Burst: 8, Corrupt: 0.01, Duplicate: 0.02, Reorder: 0.02,
+		}}
+		sent, took := n.carry(t, bundles)
+		if least := delay + time.Duration(total/n.rate)*time.Second; took < least || sent < total {
+			t.Errorf("%d bytes took %v and %d on the link, which the plan does not allow", total, took, sent)
+		}
+	}
+}
+
+// BenchmarkLink reports how much of a fast link's rate real sockets fill.
+func BenchmarkLink(b *testing.B) {
+	for name, size := range map[string]int{"pieces": 256 << 10, "1kB": 1000} {
+		b.Run(name, func(b *testing.B) {
+			bundles, total := randomBundles(400<<20/size, func(int) int { return size })
+			n := network{speed: 100, rate: 1_250_000, delay: 40 * time.Second, weather: emulator.LinkWeather{Loss: 0.01, Burst: 3}}
+			for b.Loop() {
+				sent, took := n.carry(b, bundles)
+				b.ReportMetric(float64(sent)/float64(total), "bytes/byte")
+				b.ReportMetric(float64(total)/(took-n.delay).Seconds()/float64(n.rate), "goodput")
+			}
+		})
+	}
+}
