@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/internal/exit"
+	"lodestar/internal/node"
 )
 
 // The headings of the top-level help, for a command's GroupID.
@@ -57,6 +58,7 @@ func newRoot(term *terminal) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "lodestar",
 		Short:         "Deploy and watch apps on remote clusters over store-and-forward links",
+		Version: node.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

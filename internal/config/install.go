@@ -74,10 +74,13 @@ func (in *Installation) Nodes() []Node {
 		nodes = append(nodes, node)
 	}
 	for _, cluster := range in.Fleet.Clusters {
-		nodes = append(nodes, in.replicas(Controller, cluster.Site, cluster.MachineAddresses)...)
+		for _, controller := range in.replicas(Controller, cluster.Site, cluster.MachineAddresses) {
+			controller.MachineCount = cluster.Machines
+			nodes = append(nodes, controller)
+		}
 		for index := range cluster.Machines {
 			agent := in.node(Agent, cluster.Site, index, cluster.MachineAddresses)
-			if len(agent.Machines) > 0 {
+			if agent.MachineCount = cluster.Machines; len(agent.Machines) > 0 {
 				agent.Listen = agent.Machines[index]
 			}
 			nodes = append(nodes, agent)

@@ -47,6 +47,8 @@ type Node struct {
 	// Replicas and Machines are where the site's members listen.
 	Replicas []spec.Address `yaml:"replicas,omitempty,flow"`
 	Machines []spec.Address `yaml:"machines,omitempty,flow"`
+	// MachineCount is how many agents the cluster has.
+	MachineCount int `yaml:"machineCount,omitempty"`
 	// Datagrams go to Radio if there is one, and otherwise to Neighbours.
 	Radio      spec.Address                    `yaml:"radio,omitempty"`
 	Neighbours map[contact.Node][]spec.Address `yaml:"neighbours,omitempty"`
@@ -116,6 +118,8 @@ func (n Node) Validate() error {
 		return yamlfile.Field("index", "%d is out of range", n.Index)
 	case n.Role != Relay && len(n.Replicas) != lan.Replicas:
 		return yamlfile.Field("replicas", "it must list %d addresses, not %d", lan.Replicas, len(n.Replicas))
+	case n.Role == Controller && (n.MachineCount < 1 || n.MachineCount > spec.MaxMachines):
+		return yamlfile.Field("machineCount", "it must be from 1 to %d", spec.MaxMachines)
 	case n.Role != Agent && n.Listen.IsZero():
 		return yamlfile.Field("listen", "an address is needed")
 	case !n.Clock.IsZero() && (n.Clock.Speed <= 0 || n.Clock.Epoch.IsZero() || n.Clock.Start.IsZero()):

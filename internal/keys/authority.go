@@ -36,6 +36,12 @@ func SeededAuthority(seed uint64) Authority {
 	return sha256.Sum256(strconv.AppendUint(nil, seed, 10))
 }
 
+// SharedAuthority is the same for all who know a secret.
+func SharedAuthority(secret string) Authority { return expand([]byte(secret), "shared authority") }
+
+// Name tells one fleet from another, and gives nothing away.
+func (a Authority) Name() string { return fmt.Sprintf("%.4x", a.derive("name")) }
+
 // Private is one site's secrets.
 type Private struct {
 	Node contact.Node `cbor:"1,keyasint"`

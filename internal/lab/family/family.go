@@ -56,8 +56,8 @@ func Found() (*Family, error) {
 type Command struct {
 	Argv, Env []string
 	Dir       string
-	// Input may be nil. Output takes standard error too.
-	Input, Output *os.File
+	// Output takes standard error too.
+	Output *os.File
 }
 
 // Start starts a process in a group of its own, so that a terminal's interrupt
@@ -71,7 +71,7 @@ func (f *Family) Start(command Command) (*Child, error) {
 	pid, err := syscall.ForkExec(command.Argv[0], command.Argv, &syscall.ProcAttr{
 		Env:   command.Env,
 		Dir:   command.Dir,
-		Files: []uintptr{command.Input.Fd(), command.Output.Fd(), command.Output.Fd()},
+		Files: []uintptr{os.Stdin.Fd(), command.Output.Fd(), command.Output.Fd()},
 		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL},
 	})
 	if err != nil {

@@ -5,20 +5,32 @@ package meddle
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
+	"lodestar/internal/dtn/udp"
 	"lodestar/internal/node"
 )
 
-// Condition is what is wrong with the computer. The lab writes one line of it
-// to the node's standard input at the start, and at each change.
+// Condition is what is wrong with the computer.
 type Condition struct {
 	Partitioned bool
 	Skew        time.Duration
+}
+
+// A condition is kept in a file, so that it outlasts any restart of the node.
+func pathIn(dir string) string { return filepath.Join(dir, "condition.json") }
+
+// Set sets the condition of the node in dir.
+func Set(dir string, condition Condition) error {
+	text, err := json.Marshal(condition)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(pathIn(dir), text, 0o644)
 }
 
 type computer struct {
@@ -31,25 +43,26 @@ type computer struct {
 	}
 }
 
-// Host reads the first condition, and follows the rest in the background.
-func Host(conditions io.Reader) (node.Host, error) {
+// Host follows the condition of the node in dir until ctx ends.
+func Host(ctx context.Context, dir string) node.Host {
 	c := &computer{real: node.RealHost{}}
-	c.mu.Partitioned, c.mu.connected = true, make(chan struct{})
-	decoder := json.NewDecoder(conditions)
-	if err := c.follow(decoder); err != nil {
-		return nil, fmt.Errorf("reading the lab's first condition: %w", err)
-	}
+	c.mu.connected = make(chan struct{})
+	close(c.mu.connected)
+	c.follow(dir)
 	go func() {
-		for c.follow(decoder) == nil {
+		for range time.Tick(20 * time.Millisecond) {
+			if c.follow(dir); ctx.Err() != nil {
+				return
+			}
 		}
 	}()
-	return c, nil
+	return c
 }
 
-func (c *computer) follow(decoder *json.Decoder) error {
+func (c *computer) follow(dir string) {
 	var next Condition
-	if err := decoder.Decode(&next); err != nil {
-		return err
+	if text, err := os.ReadFile(pathIn(dir)); err != nil || json.Unmarshal(text, &next) != nil {
+		return // not written yet, or being written
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -60,7 +73,6 @@ func (c *computer) follow(decoder *json.Decoder) error {
 		close(c.mu.connected)
 	}
 	c.mu.Condition = next
-	return nil
 }
 
 func (c *computer) condition() Condition {
@@ -97,5 +109,8 @@ func (c *computer) Listen(address string) (net.Listener, error) {
 
 func (c *computer) ListenPacket(address string) (net.PacketConn, error) {
 	inner, err := c.real.ListenPacket(address)
-	return packetConn{inner, c}, err
+	if err != nil {
+		return nil, err
+	}
+	return packetConn{inner, c}, udp.Tune(inner.(*net.UDPConn))
 }

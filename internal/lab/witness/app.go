@@ -18,14 +18,14 @@ import (
 	"os"
 	"strconv"
 	"time"
+
+	"lodestar/internal/lab/play"
 )
 
-// The variables that the lab sets in each release's spec.
+// The variables that a run adds to those of play.Program.
 const (
-	EnvRun     = "LAB"     // names the run
-	EnvVersion = "VERSION" // the scenario's version number
-	EnvFiles   = "FILES"   // HashFiles of what was submitted
-	EnvBroken  = "BROKEN"  // set if the health check must fail
+	EnvRun   = "LAB_RUN"   // names the run
+	EnvFiles = "LAB_FILES" // HashFiles of what was submitted
 )
 
 // greeting is the first thing that a process says. An instance then says
@@ -44,7 +44,7 @@ func socketName(run, cluster, machine string) string {
 
 func greet(hook bool) (net.Conn, error) {
 	generation, generationErr := strconv.ParseUint(os.Getenv("LODESTAR_GENERATION"), 10, 64)
-	version, versionErr := strconv.Atoi(os.Getenv(EnvVersion))
+	version, versionErr := strconv.Atoi(os.Getenv(play.VersionEnv))
 	if err := errors.Join(generationErr, versionErr); err != nil {
 		return nil, fmt.Errorf("this process was not deployed by the lab: %w", err)
 	}
@@ -95,7 +95,7 @@ func serve(lab net.Conn) error {
 		return err
 	}
 	status := http.StatusOK
-	if os.Getenv(EnvBroken) != "" {
+	if os.Getenv(play.BrokenEnv) != "" {
 		status = http.StatusInternalServerError
 		fmt.Println("this version is broken on purpose")
 	}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/internal/config"
+	"lodestar/internal/exit"
+	"lodestar/internal/lab/live"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/lab/stage"
+)
+
+func init() {
+	registerLab(newLabUpCommand)
+	registerLab(newLabRunCommand)
+	registerLab(newLabMergeCommand)
+}
+
+const secretEnv = "LODESTAR_LAB_SECRET"
+
+// liveFlags adds the flags of every lab of real processes.
+func liveFlags(cmd *cobra.Command, options *live.Options) {
+	cmd.Flags().Float64Var(&options.Speed, "speed", 1, "how many times faster than the wall clock fleet time runs")
+	cmd.Flags().IntVar(&options.Hosts.Port, "port", stage.DefaultPort, "the first port to use; each node takes four, and each site one")
+}
+
+func completeLiveOptions(term *terminal, options *live.Options, name string) (err error) {
+	const fastest = 10_000
+	if !(options.Speed > 0 && options.Speed <= fastest) {
+		return exit.BadInput.Errorf("--speed must be above 0 and at most %d", fastest)
+	}
+	if options.Hosts.Port < 1 || options.Hosts.Port > math.MaxUint16 {
+		return exit.BadInput.Errorf("--port must be from 1 to %d", math.MaxUint16)
+	}
+	options.Progress = term.err
+	options.Scenario, err = scenario.Load(name)
+	return exit.BadInput.Wrap(err)
+}
+
+func newLabUpCommand(term *terminal) *cobra.Command {
+	var options live.Options
+	cmd := &cobra.Command{
+		Use:   "up SCENARIO --dir DIR",
+		Short: "Start a scenario's fleet, links and weather, until interrupted",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := completeLiveOptions(term, &options, args[0]); err != nil {
+				return err
+			}
+			return live.Up(cmd.Context(), options, func(ctx context.Context, fleet live.Fleet) error { return keepUp(ctx, term, fleet) })
+		},
+	}
+	liveFlags(cmd, &options)
+	cmd.Flags().StringVar(&options.Dir, "dir", "", "where the nodes' data, their logs, env and nodes.json go")
+	cmd.Flags().StringSliceVar(&options.Hosts.Names, "bind", nil, "the address to listen on, in place of a loopback one")
+	requireFlags(cmd, "dir")
+	return cmd
+}
+
+// keepUp says how to reach a fleet, and waits for an interrupt.
+func keepUp(ctx context.Context, term *terminal, fleet live.Fleet) error {
+	env, nodes := filepath.Join(fleet.Dir, config.EnvFile), filepath.Join(fleet.Dir, live.NodesFile)
+	err := term.print(map[string]string{"env": env, "nodes": nodes}, func(w io.Writer) {
+		fmt.Fprintf(w, "%d nodes are up at speed %v, until you press Ctrl-C. In another terminal:\n  source %s\n  lodestar clusters\n",
+			len(fleet.Processes), fleet.Clock.Speed, env)
+	})
+	<-ctx.Done()
+	return err
+}
+
+func newLabRunCommand(term *terminal) *cobra.Command {
+	var options live.Options
+	var start string
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO --out DIR",
+		Short: "Play a scenario on real processes, and check the promises",
+		Long: `Play a scenario on real processes, sockets, disks and bytes, and check the promises.
+
+To share a run among computers, give each the same --hosts, --start and
+` + secretEnv + `, and its own --host. Then join their records with 'lab merge'.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := errors.Join(completeLiveOptions(term, &options, args[0]), completeSharing(&options, start)); err != nil {
+				return err
+			}
+			return runLab(cmd.Context(), term, options)
+		},
+	}
+	liveFlags(cmd, &options)
+	cmd.Flags().StringVar(&options.Dir, "out", "", "where record.jsonl and the nodes' logs go")
+	cmd.Flags().StringSliceVar(&options.Hosts.Names, "hosts", nil, "the names or addresses of the computers that share the run")
+	cmd.Flags().IntVar(&options.Hosts.Self, "host", 0, "this computer's place in --hosts, from 0")
+	cmd.Flags().StringVar(&start, "start", "", "when a shared run's scenario begins, in RFC 3339 or Unix seconds")
+	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")
+	requireFlags(cmd, "out")
+	return cmd
+}
+
+func completeSharing(options *live.Options, start string) (err error) {
+	if len(options.Hosts.Names) == 0 {
+		return nil
+	}
+	if seconds, notNumber := strconv.ParseInt(start, 10, 64); notNumber == nil {
+		options.Start = time.Unix(seconds, 0)
+	} else if options.Start, err = time.Parse(time.RFC3339, start); err != nil {
+		return exit.BadInput.Errorf("--start %q is neither RFC 3339 nor Unix seconds", start)
+	}
+	const shortestSecret = 16
+	switch options.Secret = os.Getenv(secretEnv); {
+	case options.Hosts.Self < 0 || options.Hosts.Self >= len(options.Hosts.Names):
+		return exit.BadInput.Errorf("--host must be from 0 to %d", len(options.Hosts.Names)-1)
+	case len(slices.Compact(slices.Sorted(slices.Values(options.Hosts.Names)))) != len(options.Hosts.Names):
+		return exit.BadInput.Errorf("--hosts names a computer twice")
+	case time.Now().After(options.Start):
+		return exit.BadInput.Errorf("--start has passed; leave time to start the fleet and load its first apps")
+	case len(options.Secret) < shortestSecret:
+		return exit.BadInput.Errorf("set %s to the same %d or more random characters on every host: the fleet's keys come from it", secretEnv, shortestSecret)
+	}
+	return nil
+}
+
+func runLab(ctx context.Context, term *terminal, options live.Options) error {
+	events, tidy, err := live.Run(ctx, options)
+	if events == nil {
+		return err
+	}
+	if len(options.Hosts.Names) > 0 || err != nil {
+		err = errors.Join(err, record.WriteFile(filepath.Join(options.Dir, record.FileName), events))
+	} else {
+		err = judge(term, options.Scenario, events, options.Dir)
+	}
+	if err != nil {
+		return err
+	}
+	return tidy()
+}
+
+func newLabMergeCommand(term *terminal) *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "merge SCENARIO RECORD... --out DIR",
+		Short: "Join the records of a shared run's hosts, and check the promises",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			played, err := scenario.Load(args[0])
+			if err != nil {
+				return exit.BadInput.Wrap(err)
+			}
+			events, err := live.Merge(args[1:])
+			if err != nil {
+				return exit.BadInput.Wrap(err)
+			}
+			return judge(term, played, events, out)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "where the joined record.jsonl goes")
+	requireFlags(cmd, "out")
+	return cmd
+}
+
+// judge writes a record into dir and prints its report. It fails if a promise
+// is broken.
+func judge(term *terminal, played *scenario.Scenario, events []record.Event, dir string) error {
+	if err := errors.Join(os.MkdirAll(dir, 0o755), record.WriteFile(filepath.Join(dir, record.FileName), events)); err != nil {
+		return err
+	}
+	result := score.Check(played, events)
+	return errors.Join(term.print(result.Figures(), func(w io.Writer) { fmt.Fprint(w, result.Report()) }), result.Err())
+}

@@ -1,0 +1,2 @@
+links:
+  - {from: "*", to: "*", loss: 0.002, burst: 2}

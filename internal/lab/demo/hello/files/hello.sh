@@ -1,0 +1,2 @@
+cat greeting.txt || exit 1
+exec sleep infinity

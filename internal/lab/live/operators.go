@@ -1,0 +1,160 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/lab/artifact"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/witness"
+	"lodestar/internal/release"
+	"lodestar/internal/spec"
+)
+
+// operators submit this host's share of the apps, through the public API.
+type operators struct {
+	*run
+	ctx    context.Context
+	fail   func(error)
+	client *api.Client
+	// preinstalls and ops are those of this host's apps.
+	preinstalls []*scenario.Op
+	ops         []scenario.Op
+	builds      map[version]*build
+}
+
+type version struct {
+	app    string
+	number int
+}
+
+// build is a version's files, which are on disk from shortly before they are
+// deployed until the ground has answered.
+type build struct {
+	dir string
+	// write writes them at its first call, and returns their witness.HashFiles.
+	write func() (string, error)
+}
+
+func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators, err error) {
+	o := &operators{run: r, ctx: ctx, fail: fail, builds: map[version]*build{}}
+	deploys, mine := r.Scenario.Deploys(), map[string]bool{}
+	for i := range r.Scenario.Apps {
+		app := &r.Scenario.Apps[i]
+		if mine[app.Name] = r.Hosts.Owns(i); !mine[app.Name] {
+			continue
+		}
+		if len(app.Preinstalled) > 0 {
+			o.preinstalls = append(o.preinstalls, play.Preinstall(app))
+		}
+		var changes []float64
+		o.addBuild(app, nil)
+		for _, op := range deploys[app.Name] {
+			changes = append(changes, op.Change)
+			o.addBuild(app, changes)
+		}
+	}
+	o.ops = slices.DeleteFunc(slices.Clone(r.Scenario.Ops), func(op scenario.Op) bool { return !mine[op.App] })
+	o.client, err = r.stage.Client()
+	return o, err
+}
+
+func (o *operators) addBuild(app *scenario.App, changes []float64) {
+	series := artifact.App{Seed: o.Scenario.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}
+	dir := o.stage.Scratch(fmt.Sprintf("%s.%d", app.Name, len(changes)))
+	o.builds[version{app.Name, len(changes)}] = &build{dir: dir, write: sync.OnceValues(func() (string, error) {
+		if err := series.Version(changes...).Write(dir); err != nil {
+			return "", err
+		}
+		return witness.HashFiles(dir)
+	})}
+}
+
+// preinstall saves version 0 of the apps that start out installed.
+func (o *operators) preinstall(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(4)
+	for _, op := range o.preinstalls {
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				if answer := o.attempt(op); answer.Refusal != "" {
+					return fmt.Errorf("preinstalling %s: %s", op.App, answer.Refusal)
+				} else if answer.Generation != 0 {
+					return nil
+				}
+			}
+			return context.Cause(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+// buildAhead writes each version just before it is due. Making up files is the
+// lab's work, so it must not count as lateness; reading and uploading them does.
+func (o *operators) buildAhead() {
+	const slowestBytesPerSecond = 20e6
+	for _, op := range o.ops {
+		if op.Kind == scenario.Deploy {
+			seconds := 2 + float64(o.Scenario.App(op.App).Size)/slowestBytesPerSecond
+			o.clock.At(op.At-time.Duration(seconds*o.Speed*float64(time.Second)), func() {
+				_, _ = o.builds[version{op.App, op.Version}].write() // the attempt gets the error
+			})
+		}
+	}
+}
+
+func (o *operators) submit(op *scenario.Op, done func(play.Answer)) { done(o.attempt(op)) }
+
+func (o *operators) attempt(op *scenario.Op) play.Answer {
+	program := play.Program{
+		Command: []string{o.stage.Program, "lab", "app"}, Hook: []string{o.stage.Program, "lab", "hook"},
+		Health: spec.Health{HTTP: "/"},
+	}
+	submission := program.Submission(o.Scenario.App(op.App), op, digest.Sum{})
+	if op.Kind != scenario.Deploy {
+		saved, err := o.client.Submit(o.ctx, submission)
+		return o.answer(op, saved, err)
+	}
+	build := o.builds[version{op.App, op.Version}]
+	files, err := build.write()
+	if err != nil {
+		o.fail(fmt.Errorf("making version %d of %s: %w", op.Version, op.App, err))
+		return play.Answer{}
+	}
+	submission.Spec.Env[witness.EnvRun], submission.Spec.Env[witness.EnvFiles] = o.id, files
+	saved, err := o.deploy(submission, build.dir)
+	answer := o.answer(op, saved, err)
+	if answer != (play.Answer{}) {
+		if err := os.RemoveAll(build.dir); err != nil {
+			o.fail(err)
+		}
+	}
+	return answer
+}
+
+func (o *operators) deploy(submission api.Submission, dir string) (api.Saved, error) {
+	files, err := release.Open(o.ctx, dir)
+	if err != nil {
+		return api.Saved{}, err
+	}
+	defer files.Close()
+	return o.client.Deploy(o.ctx, submission, files, func(int64, int64) {})
+}
+
+func (o *operators) answer(op *scenario.Op, saved api.Saved, err error) play.Answer {
+	answer := play.AnswerOf(saved, err)
+	if answer == (play.Answer{}) && o.ctx.Err() == nil {
+		o.say("op %d got no answer, and will be tried again: %v", op.Line, err)
+		sleep(o.ctx, 100*time.Millisecond)
+	}
+	return answer
+}

@@ -1,0 +1,183 @@
+// Package live plays scenarios on real processes, sockets, disks and bytes.
+package live
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestar/internal/config"
+	"lodestar/internal/keys"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/stage"
+	"lodestar/internal/lab/witness"
+)
+
+// Options say what to play, where and how fast.
+type Options struct {
+	Scenario *scenario.Scenario
+	Dir      string
+	Speed    float64
+	Hosts    stage.Hosts
+	// Start and Secret are the same on every host of a shared run: the wall
+	// time at which the scenario begins, and what the fleet's keys come from.
+	Start  time.Time
+	Secret string
+	// Progress gets a line now and then.
+	Progress io.Writer
+}
+
+func (o Options) shared() bool { return !o.Start.IsZero() }
+
+func (o Options) authority() keys.Authority {
+	if o.shared() {
+		return keys.SharedAuthority(fmt.Sprint(o.Secret, o.Start.Unix()))
+	}
+	return keys.NewAuthority()
+}
+
+// run is this host's part in one run.
+type run struct {
+	Options
+	// id tells this run's apps from another's on the same computer.
+	id     string
+	stage  *stage.Stage
+	clock  *clock
+	log    record.Log
+	board  *play.Board
+	saying sync.Mutex
+}
+
+// Run plays this host's share of a scenario, and stops all that it started. It
+// returns what it witnessed, even with an error, if the scenario began. tidy
+// deletes the nodes' data.
+func Run(ctx context.Context, options Options) (events []record.Event, tidy func() error, err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r := &run{Options: options, clock: &clock{ctx: ctx}}
+	r.board = play.NewBoard(&r.log)
+	authority := options.authority()
+	r.id = authority.Name()
+	r.stage, err = stage.New(stage.Options{
+		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: authority, Fail: fail,
+		Died: func(p *stage.Process, how string) {
+			fail(fmt.Errorf("%s ended by itself (%s); see %s", p.Target(), how, p.LogPath()))
+		},
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	r.Hosts = r.stage.Hosts
+	defer r.stage.Close()
+	defer r.deafen()
+
+	operators, err := r.newOperators(ctx, fail)
+	if err != nil {
+		return nil, nil, err
+	}
+	faults := r.localFaults()
+	if err := r.setUp(ctx, operators); err != nil {
+		return nil, nil, err
+	}
+	err = r.play(ctx, operators, faults)
+	return r.log.Events(), r.stage.Delete, err
+}
+
+// listen gives each machine an ear. Its apps keep the lab's own user, even
+// root, since they are the lab's program, which another may not be able to read.
+func (r *run) listen() (err error) {
+	for _, p := range r.withRole(config.Agent) {
+		if os.Geteuid() == 0 {
+			p.AppUser = "0"
+		}
+		if p.Ear, err = witness.Listen(r.id, p.Site, p.Index, &r.log, r.clock.Now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) deafen() {
+	for _, p := range r.stage.Processes {
+		if p.Ear != nil {
+			p.Ear.Deafen()
+		}
+	}
+}
+
+func (r *run) withRole(roles ...config.Role) (found []*stage.Process) {
+	for _, p := range r.stage.Processes {
+		if slices.Contains(roles, p.Role) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) error {
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	var watchers sync.WaitGroup
+	for _, relay := range r.withRole(config.Relay) {
+		watchers.Go(func() { r.weighRelay(watching, relay) })
+	}
+	if r.Hosts.Owns(0) {
+		for replica, url := range r.stage.Installation.URLs() {
+			client, err := r.stage.Client(url)
+			if err != nil {
+				return err
+			}
+			watchers.Go(func() { r.watchReplica(watching, replica, client) })
+		}
+	}
+	ops := &play.Operators{Clock: r.clock, Log: &r.log, Board: r.board, Submit: o.submit}
+	o.buildAhead()
+	ops.Play(o.ops)
+	injuries := r.playFaults(ctx, faults)
+	r.tellTime(r.Scenario.End() / 12)
+
+	settled := r.board.Settled
+	if r.shared() {
+		settled = r.settledEverywhere(watching, o.client)
+	}
+	err := stage.Await(ctx, func() bool {
+		return r.clock.Now() >= r.Scenario.End() || (ops.Done() && injuries.Done() && settled())
+	})
+	if r.shared() && err == nil {
+		// Let the host that watches the ground see what this one has seen.
+		sleep(ctx, time.Second)
+	}
+
+	r.deafen()
+	covered := min(r.clock.Now(), r.Scenario.End())
+	stopWatching()
+	watchers.Wait()
+	for link, bytes := range r.stage.LinkBytes() {
+		r.log.Add(record.Event{Kind: record.Link, From: uint64(link.From), To: uint64(link.To), Bytes: bytes})
+	}
+	r.log.Add(record.Event{Kind: record.Run, Mode: record.Processes, Speed: r.Speed, Seconds: record.Seconds(covered)})
+	if r.shared() && err == nil {
+		// Keep the nodes up until every other host has ended its record too.
+		sleep(ctx, 3*r.pollInterval())
+	}
+	return err
+}
+
+// tellTime reports progress at every step of fleet time.
+func (r *run) tellTime(step time.Duration) {
+	for at := step; step > 0 && at < r.Scenario.End(); at += step {
+		r.clock.At(at, func() {
+			counts := map[record.Kind]int{}
+			for _, event := range r.log.Events() {
+				counts[event.Kind]++
+			}
+			r.say("%d ops saved, %d hooks run, %d instances started", counts[record.Saved], counts[record.Hook], counts[record.Start])
+		})
+	}
+}

@@ -1,0 +1,87 @@
+package live
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/lab/record"
+)
+
+// pollInterval keeps the hosts' questions to about twenty a second in all.
+func (r *run) pollInterval() time.Duration {
+	return max(3*time.Second, time.Duration(len(r.Hosts.Names))*50*time.Millisecond)
+}
+
+// settledEverywhere returns a test of whether a shared run is over. No host
+// hears from another, so each asks the ground.
+func (r *run) settledEverywhere(ctx context.Context, client *api.Client) func() bool {
+	var quiet time.Duration // when the last op is due and the last fault over
+	generations := map[string]uint64{}
+	for _, app := range r.Scenario.Apps {
+		generations[app.Name] = uint64(min(1, len(app.Preinstalled)))
+	}
+	for i, op := range r.Scenario.Ops {
+		if quiet = max(quiet, op.At); !r.Scenario.OverQuota(&r.Scenario.Ops[i]) {
+			generations[op.App]++
+		}
+	}
+	for _, fault := range r.Scenario.Faults {
+		quiet = max(quiet, fault.At+fault.For)
+	}
+	var asked time.Time
+	return func() bool {
+		if r.clock.Now() < quiet || time.Since(asked) < r.pollInterval() {
+			return false
+		}
+		asked = time.Now()
+		rows, err := client.Status(ctx, api.Query{})
+		return err == nil && allSettled(rows, generations)
+	}
+}
+
+// allSettled reports whether each app has had so many generations, and each
+// cluster has settled on its newest.
+func allSettled(rows []api.Status, generations map[string]uint64) bool {
+	newest := map[string]uint64{}
+	for _, row := range rows {
+		if row.Observed == nil || !row.Observed.Settled() || row.Observed.Generation < row.Desired.Generation {
+			return false
+		}
+		newest[row.App] = max(newest[row.App], row.Desired.Generation)
+	}
+	for app, count := range generations {
+		if newest[app] < count {
+			return false
+		}
+	}
+	return true
+}
+
+// Merge joins the records of a shared run's hosts. The result covers as much
+// time as the shortest of them.
+func Merge(paths []string) ([]record.Event, error) {
+	var runs, merged []record.Event
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		events, err := record.Parse(path, data)
+		if err != nil {
+			return nil, err
+		}
+		at := slices.IndexFunc(events, func(event record.Event) bool { return event.Kind == record.Run })
+		if at < 0 {
+			return nil, fmt.Errorf("%s has no run line", path)
+		}
+		runs = append(runs, events[at])
+		merged = append(merged, slices.Delete(events, at, at+1)...)
+	}
+	slices.SortStableFunc(merged, func(a, b record.Event) int { return cmp.Compare(a.T, b.T) })
+	return append(merged, slices.MinFunc(runs, func(a, b record.Event) int { return cmp.Compare(a.Seconds, b.Seconds) })), nil
+}

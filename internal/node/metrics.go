@@ -1,0 +1,157 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"lodestar/internal/agent"
+	"lodestar/internal/config"
+	"lodestar/internal/depot"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/replica"
+)
+
+// HealthPath answers with a Health: 200 if it is ready, and otherwise 503.
+const HealthPath = "/healthz"
+
+// Health says whether a node can do its job.
+type Health struct {
+	Ready   bool   `json:"ready"`
+	Leading bool   `json:"leading"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// reading is one look at a node. It is taken only when someone asks, so an
+// idle node pays nothing for its metrics.
+type reading struct {
+	Health
+	metrics []prometheus.Metric
+}
+
+func (p *process) serveMetrics() error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{p}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) {
+		health := p.read().Health
+		w.Header().Set("Content-Type", "application/json")
+		if !health.Ready {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = json.NewEncoder(w).Encode(health) // the caller has gone
+	})
+	return p.serve(p.Listen.Plus(config.MetricsPort), nil, mux)
+}
+
+func (p *process) read() reading {
+	const patience = 5 * time.Second
+	asked, taken := time.Now(), make(chan reading, 1)
+	p.loop.Post(func() {
+		var r reading
+		r.gauge("loop_delay_seconds", "How long this reading waited for the node's loop.", time.Since(asked).Seconds())
+		for _, probe := range p.probes {
+			probe(&r)
+		}
+		taken <- r
+	})
+	r := reading{Health: Health{Problem: "the node's loop is not answering"}}
+	select {
+	case r = <-taken:
+	case <-time.After(patience):
+	}
+	r.Ready = r.Problem == ""
+	r.gauge("ready", "Whether the node can do its job.", oneIf(r.Ready))
+	r.gauge("info", "The node's role and build.", 1, "role", string(p.Role), "site", p.Site, "version", Version())
+	return r
+}
+
+type collector struct{ process *process }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(to chan<- prometheus.Metric) {
+	for _, metric := range c.process.read().metrics {
+		to <- metric
+	}
+}
+
+// add takes labels as names and values in turn.
+func (r *reading) add(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
+	named := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		named[labels[i]] = labels[i+1]
+	}
+	r.metrics = append(r.metrics, prometheus.MustNewConstMetric(prometheus.NewDesc("lodestar_"+name, help, nil, named), kind, value))
+}
+
+func (r *reading) gauge(name, help string, value float64, labels ...string) {
+	r.add(prometheus.GaugeValue, name, help, value, labels...)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (r *reading) addReplica(status replica.Status) {
+	switch r.Leading = status.Leading; {
+	case status.Stalled:
+		r.Problem = "the disk accepts no writes"
+	case status.Phase == replica.Waiting && len(status.WaitingFor) > 0:
+		r.Problem = fmt.Sprintf("waiting for replicas %v", status.WaitingFor)
+	case status.Phase != replica.Running:
+		r.Problem = "the replica is " + status.Phase.String()
+	case status.Leader == replica.NoLeader:
+		r.Problem = "the group has no leader"
+	}
+	r.gauge("replica_leading", "Whether this replica leads its group.", oneIf(status.Leading))
+	r.gauge("replica_epoch", "The group's epoch.", float64(status.Epoch))
+	r.gauge("replica_term", "The group's Raft term.", float64(status.Term))
+	r.gauge("replica_applied_index", "The last log entry applied here.", float64(status.Applied))
+}
+
+func (r *reading) addDepot(d depot.Depot) {
+	r.gauge("releases", "Releases that are whole here.", float64(len(d.Releases())))
+	r.gauge("releases_damaged", "Releases that await repair here.", float64(len(d.Damaged())))
+}
+
+func (r *reading) addAgent(a *agent.Agent) {
+	if !a.Connected() {
+		r.Problem = "no controller is in reach"
+	}
+	r.gauge("instances", "Instances on this machine.", float64(a.Instances()))
+}
+
+func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.Node) {
+	charter, now := node.Charter(), links.Now()
+	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(charter.Version))
+	for _, peer := range node.Plan().Neighbours(self) {
+		member, known := charter.Member(peer)
+		if !known {
+			continue
+		}
+		stats := links.Stats(peer)
+		for purpose, bytes := range map[string]int64{
+			"payload": stats.Payload, "spare": stats.Spare, "sized_repair": stats.SizedRepair,
+			"idle_repair": stats.IdleRepair, "repeats": stats.Repeats, "acks": stats.Acks,
+		} {
+			r.add(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent, headers included.", float64(bytes), "peer", member.Name, "purpose", purpose)
+		}
+		next, planned := node.Plan().Next(self, peer, now)
+		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now)), "peer", member.Name)
+		if heard := links.Heard(peer); !heard.IsZero() {
+			r.gauge("link_silence_seconds", "Time since the peer was last heard.", now.Sub(heard).Seconds(), "peer", member.Name)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+// Package node runs one role as a real process: it opens the disks and sockets
+// that the role's logic runs on, and serves its metrics and health.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/config"
+	"lodestar/internal/keys"
+	"lodestar/internal/loop/realloop"
+)
+
+// process is what every role is built from.
+type process struct {
+	config.Node
+	secrets config.Secrets
+	ring *keys.Ring // nil on an agent
+	tls     *tls.Config
+	host    Host
+	log     *slog.Logger
+	loop    *realloop.Loop
+	// fail stops the node, from any goroutine.
+	fail    context.CancelCauseFunc
+	closers []io.Closer
+	// probes fill in a reading. They run on the loop.
+	probes []func(*reading)
+}
+
+// Run runs a node until ctx ends. Its log goes to logs as lines of key=value,
+// or as JSON.
+func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSON bool) (err error) {
+	p := &process{Node: node, host: host}
+	now := func() time.Time { return node.Clock.Now().Add(host.ClockError()) }
+	p.log = newLogger(logs, asJSON, node.LogLevel, now).With("node", node.Target())
+	p.loop = realloop.New(realloop.Config{Now: now, Speed: node.Clock.Speed, Log: p.log})
+	if p.secrets, err = node.Secrets(); err != nil {
+		return err
+	}
+	if p.tls, err = p.secrets.Identity.MutualTLS(); err != nil {
+		return err
+	}
+	running, fail := context.WithCancelCause(ctx)
+	p.fail = fail
+	defer func() {
+		fail(nil)
+		err = errors.Join(err, p.close())
+	}()
+	if err := p.start(running); err != nil {
+		return err
+	}
+	p.log.Info("started", "version", Version())
+	p.loop.Run(running)
+	if ctx.Err() == nil {
+		return context.Cause(running)
+	}
+	p.log.Info("stopping")
+	return nil
+}
+
+func (p *process) start(ctx context.Context) error {
+	if err := p.lockData(); err != nil {
+		return err
+	}
+	startRole := map[config.Role]func(context.Context) error{
+		config.Ground: p.startGround, config.Relay: p.startRelay, config.Controller: p.startController, config.Agent: p.startAgent,
+	}[p.Role]
+	if err := startRole(ctx); err != nil {
+		return err
+	}
+	return p.serveMetrics()
+}
+
+// lockData keeps a second process out of the data directory.
+func (p *process) lockData() error {
+	if err := os.MkdirAll(p.Data, 0o755); err != nil {
+		return err
+	}
+	dir, err := os.Open(p.Data)
+	if err != nil {
+		return err
+	}
+	p.closeLater(dir)
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another process is using %s: %w", p.Data, err)
+	}
+	return nil
+}
+
+func (p *process) closeLater(closer io.Closer) { p.closers = append(p.closers, closer) }
+
+func (p *process) close() (err error) {
+	for _, closer := range slices.Backward(p.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
+
+// restart runs this program again in the same process, so that it needs no
+// supervisor. The damaged state is set aside as it opens.
+func (p *process) restart(damage error) {
+	p.log.Error("the stored state is damaged; starting again without it", "error", damage)
+	program, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	p.log.Error("cannot start again", "error", err)
+	os.Exit(1)
+}
+
+// newLogger stamps records with fleet time, like every other time shown.
+func newLogger(w io.Writer, asJSON bool, level slog.Level, now func() time.Time) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(groups []string, attr slog.Attr) slog.Attr {
+		if attr.Key == slog.TimeKey && len(groups) == 0 {
+			attr.Value = slog.TimeValue(now().UTC())
+		}
+		return attr
+	}}
+	if asJSON {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"runtime"
+
+	"lodestar/internal/agent"
+	agentprocess "lodestar/internal/agent/process"
+	"lodestar/internal/cluster"
+	"lodestar/internal/config"
+	"lodestar/internal/depot/ondisk"
+	"lodestar/internal/disk/filekv"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/server"
+	"lodestar/internal/spec"
+)
+
+func (p *process) startRelay(context.Context) error {
+	roster, err := config.ReadRoster(p.Dir)
+	if err != nil {
+		return err
+	}
+	kv, err := p.openKV()
+	if err != nil {
+		return err
+	}
+	_, err = p.startCustody(roster.Charter, custody.Config{KV: kv})
+	return err
+}
+
+// openReplica opens what a ground replica and a controller both need.
+func (p *process) openReplica(ctx context.Context) (roster config.Roster, parts custody.Config, err error) {
+	if roster, err = config.ReadRoster(p.Dir); err != nil {
+		return roster, parts, err
+	}
+	if parts.KV, err = p.openKV(); err != nil {
+		return roster, parts, err
+	}
+	parts.LAN, err = p.joinSite(ctx)
+	return roster, parts, err
+}
+
+func (p *process) startGround(ctx context.Context) error {
+	roster, parts, err := p.openReplica(ctx)
+	if err != nil {
+		return err
+	}
+	depot, err := ondisk.OpenGround(p.depotConfig())
+	if err != nil {
+		return err
+	}
+	p.closeLater(depot)
+	parts.Patches = depot
+	node, err := p.startCustody(roster.Charter, parts)
+	if err != nil {
+		return err
+	}
+	g, err := ground.New(ground.Config{
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
+		Keys: p.ring, Fleet: roster.Fleet, AdminToken: p.secrets.AdminToken,
+	})
+	if err != nil {
+		return err
+	}
+	p.probes = append(p.probes, func(r *reading) { r.addReplica(g.Replica()); r.addDepot(depot) })
+	if err := p.serveContent(depot.Handler()); err != nil {
+		return err
+	}
+	// Operators prove themselves by token, not by certificate.
+	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates}
+	return p.serve(p.Listen.Plus(config.APIPort), public, server.New(server.Config{Loop: p.loop, Ground: g, Uploads: depot.Uploads()}))
+}
+
+func (p *process) startController(ctx context.Context) error {
+	roster, parts, err := p.openReplica(ctx)
+	if err != nil {
+		return err
+	}
+	depot, err := p.openDepot()
+	if err != nil {
+		return err
+	}
+	node, err := p.startCustody(roster.Charter, parts)
+	if err != nil {
+		return err
+	}
+	controller, err := cluster.New(cluster.Config{
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
+		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount,
+	})
+	if err != nil {
+		return err
+	}
+	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
+	return nil
+}
+
+func (p *process) startAgent(ctx context.Context) error {
+	// The machine's cores are its apps'.
+	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0)))
+	kv, err := filekv.Open(p.loop, p.dataPath("kv"))
+	if err != nil {
+		return err
+	}
+	depot, err := p.openDepot()
+	if err != nil {
+		return err
+	}
+	processes, err := agentprocess.New(agentprocess.Config{Loop: p.loop, Dir: p.dataPath("apps"), Install: depot.Install, User: p.AppUser})
+	if err != nil {
+		return err
+	}
+	p.closeLater(processes)
+	site, err := p.joinSite(ctx)
+	if err != nil {
+		return err
+	}
+	a, err := agent.New(agent.Config{
+		Loop: p.loop, KV: kv, Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
+		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: processes},
+	})
+	if err != nil {
+		return err
+	}
+	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
+	return nil
+}
+
+// openDepot opens and serves a controller's or an agent's.
+func (p *process) openDepot() (*ondisk.Depot, error) {
+	depot, err := ondisk.Open(p.depotConfig())
+	if err != nil {
+		return nil, err
+	}
+	p.closeLater(depot)
+	p.probes = append(p.probes, func(r *reading) { r.addDepot(depot) })
+	return depot, p.serveContent(depot.Handler())
+}

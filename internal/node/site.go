@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"lodestar/internal/config"
+	"lodestar/internal/depot/ondisk"
+	"lodestar/internal/disk"
+	"lodestar/internal/disk/pebblekv"
+	"lodestar/internal/keys"
+	"lodestar/internal/lan"
+	"lodestar/internal/lan/tlsnet"
+	"lodestar/internal/replica"
+	"lodestar/internal/spec"
+)
+
+func (p *process) dataPath(name string) string { return filepath.Join(p.Data, name) }
+
+// openKV opens a relay's or a replica's state, and founds a new replica's group.
+func (p *process) openKV() (disk.KV, error) {
+	kv, err := pebblekv.Open(p.loop, p.dataPath("kv"), pebblekv.Options{Small: p.Role != config.Ground, OnDamage: p.restart})
+	if err != nil {
+		return nil, err
+	}
+	p.closeLater(kv)
+	return kv, replica.UseMarker(p.loop, p.Data, kv)
+}
+
+// joinSite keeps sessions with the site's other members.
+func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
+	settings := tlsnet.Config{Self: p.Peer(), Dial: p.host.Dial, TLS: p.tls, Identify: keys.PeerOf}
+	for _, address := range p.Replicas {
+		settings.Replicas = append(settings.Replicas, address.String())
+	}
+	if p.Role != config.Agent {
+		if settings.Listener, err = p.host.Listen(p.Listen.String()); err != nil {
+			return nil, err
+		}
+	}
+	return tlsnet.Start(ctx, p.loop, settings), nil
+}
+
+func (p *process) depotConfig() ondisk.Config {
+	return ondisk.Config{
+		Dir: p.dataPath("depot"), Loop: p.loop, Self: p.Peer(), Machines: p.MachineCount, URL: p.contentURL,
+		Client: &http.Client{Transport: &http.Transport{
+			DialContext: p.host.Dial, TLSClientConfig: p.tls, DisableCompression: true,
+			MaxIdleConnsPerHost: 4, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second,
+		}},
+	}
+}
+
+// contentURL is empty for a member whose address is unknown.
+func (p *process) contentURL(peer lan.Peer) string {
+	addresses := p.Replicas
+	if peer.Machine {
+		addresses = p.Machines
+	}
+	if peer.Index < 0 || peer.Index >= len(addresses) {
+		return ""
+	}
+	return "https://" + addresses[peer.Index].Plus(config.ContentPort).String()
+}
+
+// serveContent lets the site's other members fetch from this one's depot.
+func (p *process) serveContent(depot http.Handler) error {
+	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, depot)
+}
+
+// serve answers HTTP until the node stops, under TLS unless secure is nil. A
+// node with no address serves nothing.
+func (p *process) serve(address spec.Address, secure *tls.Config, handler http.Handler) error {
+	if address.Host == "" {
+		return nil
+	}
+	listener, err := p.host.Listen(address.String())
+	if err != nil {
+		return err
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),
+	}
+	p.closeLater(server)
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			p.fail(fmt.Errorf("serving %s: %w", address, err))
+		}
+	}()
+	return nil
+}
