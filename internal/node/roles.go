@@ -69,7 +69,7 @@ func (p *process) startGround(ctx context.Context) error {
 		return err
 	}
 	// Operators prove themselves by token, not by certificate.
-	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates}
+	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
 	return p.serve(p.Listen.Plus(config.APIPort), public, server.New(server.Config{Loop: p.loop, Ground: g, Uploads: depot.Uploads()}))
 }
 
@@ -112,7 +112,7 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.closeLater(processes)
+	context.AfterFunc(ctx, processes.Close)
 	site, err := p.joinSite(ctx)
 	if err != nil {
 		return err

@@ -26,11 +26,17 @@ var files embed.FS
 
 // Scenario is the tour's fleet: the ground, an orbiter and a base on Mars.
 func Scenario() (*scenario.Scenario, error) {
-	fleet, err := fs.Sub(files, "fleet")
+	entries, err := files.ReadDir("fleet")
 	if err != nil {
 		return nil, err
 	}
-	return scenario.Read(fleet, "demo")
+	fleet := scenario.Files{}
+	for _, entry := range entries {
+		if fleet[entry.Name()], err = files.ReadFile("fleet/" + entry.Name()); err != nil {
+			return nil, err
+		}
+	}
+	return fleet.Parse("demo")
 }
 
 // act is one generation of the example app.
