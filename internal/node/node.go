@@ -25,7 +25,7 @@ import (
 type process struct {
 	config.Node
 	secrets config.Secrets
-	ring *keys.Ring // nil on an agent
+	ring    *keys.Ring // nil on an agent
 	tls     *tls.Config
 	host    Host
 	log     *slog.Logger

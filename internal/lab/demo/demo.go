@@ -93,10 +93,10 @@ func (t tour) play(ctx context.Context, act act, generation int) error {
 	if err := t.run(ctx, act.command, exit.Done); err != nil {
 		return err
 	}
-	if err := t.run(ctx, fmt.Sprintf("wait hello --generation %d --timeout 3m", generation), act.outcome); err != nil {
+	if err := t.run(ctx, "status", exit.Done); err != nil {
 		return err
 	}
-	return t.run(ctx, "status", exit.Done)
+	return t.run(ctx, fmt.Sprintf("wait hello --generation %d --timeout 3m", generation), act.outcome)
 }
 
 func (t tour) tell(story string) {

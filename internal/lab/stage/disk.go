@@ -30,7 +30,9 @@ func (p *Process) CopyDisk() (putBack, discard func()) {
 		err = errors.Join(copyTree(old, p.Data), os.Chmod(old, 0o755))
 	}
 	p.check("copying the disk of", err)
-	putBack = func() { p.check("putting back the disk of", errors.Join(release.Remove(p.Data), os.Rename(old, p.Data))) }
+	putBack = func() {
+		p.check("putting back the disk of", errors.Join(release.Remove(p.Data), os.Rename(old, p.Data)))
+	}
 	discard = func() { p.check("discarding a disk of", release.Remove(old)) }
 	return putBack, discard
 }

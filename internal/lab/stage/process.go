@@ -29,10 +29,10 @@ type Process struct {
 	stage *Stage
 	mu    struct {
 		sync.Mutex
-		child      *family.Child // nil while it is meant to be down
-		condition  meddle.Condition
-		full       bool
-		frozen     []int
+		child     *family.Child // nil while it is meant to be down
+		condition meddle.Condition
+		full      bool
+		frozen    []int
 	}
 }
 
@@ -45,7 +45,9 @@ func (p *Process) Argv() []string {
 }
 
 // LogPath is where the node's output goes. It outlives the node's data.
-func (p *Process) LogPath() string { return filepath.Join(p.stage.Dir, logsDir, strings.ReplaceAll(p.Target(), "/", "-")+".log") }
+func (p *Process) LogPath() string {
+	return filepath.Join(p.stage.Dir, logsDir, strings.ReplaceAll(p.Target(), "/", "-")+".log")
+}
 
 // PID is 0 while the node is down.
 func (p *Process) PID() int {

@@ -153,7 +153,9 @@ func (s *Stage) install() error {
 }
 
 // Scratch is a directory that is deleted with the nodes' data.
-func (s *Stage) Scratch(name string) string { return filepath.Join(s.Installation.Dir, "scratch", name) }
+func (s *Stage) Scratch(name string) string {
+	return filepath.Join(s.Installation.Dir, "scratch", name)
+}
 
 // Find returns a node of this host, or nil.
 func (s *Stage) Find(target string) *Process {
