@@ -55,6 +55,7 @@ func (h *history) replay(end float64) {
 	}
 	for i, e := range h.acts {
 		next := timeOf(i + 1)
+		before := r.healthy(e.T)
 		r.apply(e)
 		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
 		r.noteTakeover(e.T, need)
@@ -62,7 +63,8 @@ func (h *history) replay(end float64) {
 		if e.T >= removal {
 			r.installed = r.installed && len(r.live) > 0
 		} else if r.installed {
-			r.checkAvailable(e, min(next, removal))
+			r.checkStop(e, before)
+			r.checkAvailable(min(next, removal))
 		}
 	}
 	r.checkEnd(end)
@@ -228,11 +230,20 @@ func (r *replayer) noteOutcomes(t, next float64, need int) (removal float64) {
 	return removal
 }
 
-func (r *replayer) checkAvailable(e record.Event, next float64) {
-	site := r.site
-	if missing := r.replicas - r.healthy(e.T); e.Kind == record.Stop && missing > max(1, r.replicas/2)+site.down(e.T, e.T) && !site.wasHeadless(e.T, e.T) {
-		r.broke(Available, e.T, "only %d of %d replicas were left running a good release", r.healthy(e.T), r.replicas)
+// checkStop checks that a stop leaves enough good replicas. One that takes no
+// good replica away is harmless where a headless time may have left too few.
+func (r *replayer) checkStop(e record.Event, before int) {
+	left := r.healthy(e.T)
+	if e.Kind != record.Stop || r.site.wasHeadless(e.T, e.T) || left == before && r.site.wasHeadless(0, e.T) {
+		return
 	}
+	if r.replicas-left > max(1, r.replicas/2)+r.site.down(e.T, e.T) {
+		r.broke(Available, e.T, "only %d of %d replicas were left running a good release", left, r.replicas)
+	}
+}
+
+func (r *replayer) checkAvailable(next float64) {
+	site := r.site
 	wrong := max(r.replicas-r.healthy(next), len(r.live)-r.replicas)
 	switch since := next - site.patience; {
 	case wrong <= 0:

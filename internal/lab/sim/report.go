@@ -42,7 +42,7 @@ func (o *Outcome) Report() string {
 			mb(t.Sent.Payload), mb(t.Sent.Spare), mb(t.Sent.SizedRepair), mb(t.Sent.IdleRepair), mb(t.Sent.Repeats), mb(t.Sent.Acks)),
 		fmt.Sprintf("MB of pieces arrived: %.1f; already held %.1f (%.2f%%), and %.1f more as spare copies; refused %.1f",
 			mb(t.Arrived), mb(t.Again), 100*float64(t.Again)/float64(max(1, t.Arrived)), mb(t.SpareAgain), mb(t.Refused)))
-	return strings.Join(lines, "\n") + "\n\n" + o.Result.Report()
+	return strings.Join(append(lines, o.Unsettled...), "\n") + "\n\n" + o.Result.Report()
 }
 
 func meanMinutes(delays []Delay) string {

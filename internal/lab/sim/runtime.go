@@ -17,9 +17,8 @@ import (
 
 // How long a simulated app takes.
 const (
-	launchTime = 50 * time.Millisecond
-	readyTime  = time.Second // until its first health check, or the end of its hook
-	stopTime   = 100 * time.Millisecond
+	readyTime = time.Second // until its first health check, or the end of its hook
+	stopTime  = 100 * time.Millisecond
 )
 
 // runtime is one machine's apps. They do nothing but witness their own starts.
@@ -37,7 +36,7 @@ type instance struct {
 	agent.Instance
 	next      loop.Timer
 	stopping  bool
-	witnessed string // its id in the record, once it runs
+	witnessed string // its id in the record; a hook has none
 }
 
 func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
@@ -50,18 +49,16 @@ func (r *runtime) Prepare(release digest.Sum, done func(error)) { r.depot.Instal
 func (r *runtime) Start(wanted agent.Instance) {
 	in := &instance{Instance: wanted}
 	r.instances = append(r.instances, in)
-	in.next = r.process.After(launchTime, func() {
-		r.witness(in)
-		in.next = r.process.After(readyTime, func() {
-			switch {
-			case in.Hook:
-				r.exit(in, "")
-			case in.Env[play.BrokenEnv] != "":
-				r.events(agent.Event{ID: in.ID, Problem: "the health check failed"})
-			default:
-				r.events(agent.Event{ID: in.ID, Healthy: true})
-			}
-		})
+	r.witness(in)
+	in.next = r.process.After(readyTime, func() {
+		switch {
+		case in.Hook:
+			r.exit(in, "")
+		case in.Env[play.BrokenEnv] != "":
+			r.events(agent.Event{ID: in.ID, Problem: "the health check failed"})
+		default:
+			r.events(agent.Event{ID: in.ID, Healthy: true})
+		}
 	})
 }
 

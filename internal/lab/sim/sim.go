@@ -44,9 +44,11 @@ type Outcome struct {
 	*score.Result
 	Events []record.Event
 	// Faults are those played, ambushes included.
-	Faults    []scenario.Fault
-	Delays    []Delay
-	Traffic   Traffic
+	Faults  []scenario.Fault
+	Delays  []Delay
+	Traffic Traffic
+	// Unsettled describes what was never shown settled.
+	Unsettled []string
 	Callbacks uint64
 }
 
@@ -130,5 +132,6 @@ func (r *run) finish() *Outcome {
 	outcome.Result = score.Check(&played, outcome.Events)
 	outcome.Broken = append(outcome.Broken, r.history.check()...)
 	outcome.Delays, outcome.Traffic = r.delays(outcome.Result), r.traffic()
+	outcome.Unsettled = r.unsettled()
 	return outcome
 }

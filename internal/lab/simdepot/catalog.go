@@ -44,6 +44,7 @@ type Catalog struct {
 	releases map[digest.Short]*release
 	recipes  map[string]*patch
 	patches  map[digest.Sum]*patch
+	ordered  map[string][]digest.Sum // by app
 }
 
 // release is one content. Versions that change no bytes share theirs.
@@ -59,7 +60,7 @@ type release struct {
 func NewCatalog(s *scenario.Scenario) *Catalog {
 	c := &Catalog{
 		versions: map[string][]*release{}, releases: map[digest.Short]*release{},
-		recipes: map[string]*patch{}, patches: map[digest.Sum]*patch{},
+		recipes: map[string]*patch{}, patches: map[digest.Sum]*patch{}, ordered: map[string][]digest.Sum{},
 	}
 	deploys := s.Deploys()
 	for _, app := range s.Apps {
@@ -134,6 +135,9 @@ type Description struct {
 	Built time.Duration // when it first was, since the start
 }
 
+// Patches lists an app's patches, in the order in which they were ordered.
+func (c *Catalog) Patches(app string) []digest.Sum { return c.ordered[app] }
+
 // Describe returns the zero Description for a patch that was never built.
 func (c *Catalog) Describe(id digest.Sum) Description {
 	p := c.patches[id]
@@ -166,6 +170,7 @@ func (c *Catalog) patch(target, base *release, repairs []uint32) *patch {
 	p.tree = message.NewPieceTree(p.Size, leaves)
 	p.ID = p.tree.PatchID()
 	c.recipes[recipe], c.patches[p.ID] = p, p
+	c.ordered[target.app] = append(c.ordered[target.app], p.ID)
 	return p
 }
 
