@@ -1,0 +1,213 @@
+package delta
+
+import (
+	"io"
+
+	"lodestar/internal/patch/exe"
+	"lodestar/internal/patch/mix"
+)
+
+const (
+	// literalBlock is how many literals are judged random, or not, together.
+	literalBlock = 16 << 10
+	// A run shorter than minKindRun is of the same kind as what precedes it.
+	minKindRun = 32
+	// storedKind is beside the exe.Kinds. It marks literals that bypass the models.
+	storedKind = exe.Table + 1
+	maxPriming = 7
+)
+
+// literalModel codes the bytes that no segment covers.
+type literalModel struct {
+	*mix.Model
+	// priming makes it learn from up to 2^priming bytes before each literal.
+	priming  int
+	learntTo int
+	lastKind exe.Kind
+}
+
+// codeLiterals codes data[at:end] as runs of one kind each. The previous
+// segment took its bytes from alignment positions further on.
+func (b *body) codeLiterals(at, end, alignment int) error {
+	for at < end {
+		kind, n := b.kind, end-at
+		if n >= minKindRun {
+			if !b.coder.Decoding() {
+				kind, n = b.classify(at, end)
+			}
+			kind = exe.Kind(b.numbers.Uint(numberLiteralKind, int(kind), int(b.kind), int(b.literals.lastKind)))
+			n = end - at - b.numbers.Uint(numberLiteralLength, end-at-n, 0, 0)
+			b.literals.lastKind = kind
+		}
+		if n <= 0 || kind > storedKind {
+			return errRange
+		}
+		switch {
+		case kind != storedKind:
+			b.kind = kind
+			b.count("literals", n)
+			if err := b.modelLiterals(at, at+n, alignment); err != nil {
+				return err
+			}
+		case b.coder.Decoding():
+			if _, err := io.ReadFull(b.stored, b.data[at:at+n]); err != nil {
+				return err
+			}
+		default:
+			b.bypass = append(b.bypass, b.data[at:at+n]...)
+		}
+		b.dump("LIT", at, b.data[max(at-30, 0):at], b.data[at:at+n])
+		b.mark("lit", at)
+		at += n
+	}
+	return nil
+}
+
+// classify picks the kind of the literals from at on, and tells how many share it.
+func (b *body) classify(at, end int) (kind exe.Kind, n int) {
+	if b.storeAll {
+		return storedKind, end - at
+	}
+	for at+n < end {
+		next, stop := b.targetRegions.kindAt(at + n)
+		stop = min(max(stop, at+n+minKindRun), at+n+literalBlock, end)
+		if end-stop < minKindRun {
+			stop = end
+		}
+		if LooksRandom(b.data[at+n:stop]) && (stop-at-n >= 256 || next == exe.Plain) {
+			next = storedKind
+		}
+		if n > 0 && next != kind {
+			break
+		}
+		kind, n = next, stop-at
+	}
+	return kind, n
+}
+
+func (b *body) modelLiterals(at, end, alignment int) error {
+	m := &b.literals
+	if m.Model == nil {
+		m.Model = b.coder.NewModel(mix.Shape{Contexts: 13, Guesses: 3, Coarse: 4, Fine: 4 * 32})
+	}
+	const maxPrimed = 1 << 16
+	if m.priming > 0 && end-at >= 4 {
+		b.coder.Train(func() {
+			for p := max(m.learntTo, at-min((end-at)<<m.priming/2, maxPrimed)); p < at; p++ {
+				b.literal(p, mix.Guess{})
+			}
+		})
+		m.learntTo = end
+	}
+	matched := 0
+	for p := at; p < end; p++ {
+		var old mix.Guess
+		if alignment != 0 {
+			old = mix.Guess{Value: b.data[p+alignment], Trust: uint8(1 + matched&15 + 16*min(p-at, 2))}
+		}
+		b.data[p] = b.literal(p, old)
+		if matched <<= 1; b.data[p] == old.Value {
+			matched |= 1
+		}
+		if b.coder.Overrun() {
+			return errTruncated
+		}
+	}
+	return nil
+}
+
+// literal codes data[at]. old is the byte that it replaces.
+func (b *body) literal(at int, old mix.Guess) byte {
+	m := b.literals.Model
+	past := b.before(at)
+	short, long := b.repeats[0].guess(b.data, at), b.repeats[1].guess(b.data, at)
+	m.Guesses[0], m.Guesses[1], m.Guesses[2] = short, long, old
+	c := (*[13]uint64)(m.Contexts)
+	c[0], c[1], c[2], c[3], c[4] = past&0xff, past&0xffff, past&0xffffff, past&0xffffffff, past&(1<<48-1)
+	c[5] = uint64(short.Value) | uint64(min(short.Trust, 1))<<8 | past&0xff<<16
+	role := 0
+	switch b.kind {
+	case exe.X86Code:
+		t := &b.x86
+		t.advance(b.data, at)
+		role = t.role()
+		instruction := t.instruction()
+		operand := uint64(0) // the bytes so far of a number
+		if t.Next >= exe.Displacement && t.Left < 4 {
+			operand = past & (1<<(32-8*t.Left) - 1)
+		}
+		c[0] |= uint64(role) << 8
+		c[6] = uint64(role) | operand<<8
+		c[7] = instruction | operand<<40
+		c[8] = mix.Hash(c[7], uint64(t.previous&0xff00))
+		c[9] = mix.Hash(c[7], uint64(t.previous&0xffff))
+		c[10] = mix.Hash(c[7], uint64(t.previous))
+		c[11] = mix.Hash(instruction&0xffff, uint64(t.previous&0xff00ff00))
+		c[12] = uint64(old.Value) | instruction&0xffff<<8
+	case exe.ARMCode:
+		role = (at - b.targetAt) & 3
+		word, earlier := past&(1<<(8*role)-1)|1<<(8*role), b.before(at-role)
+		c[0] |= uint64(role) << 8
+		c[6] = word
+		c[7] = word | earlier&0xff<<32
+		c[8] = word | earlier&0xffff<<32
+		c[9] = word | earlier&0xff<<32 | earlier>>32&0xff<<40
+		c[10] = word | earlier<<32
+		c[11] = past>>24&0xff | uint64(role)<<8
+		c[12] = uint64(old.Value) | word<<8
+	default:
+		word, previous := b.words(at)
+		role = byteClass[byte(past)]
+		c[6] = 0
+		c[7] = word
+		c[8] = mix.Hash(word, previous)
+		c[9] = past & 0xffff00
+		c[10] = past&0xff000000 | uint64(at-b.targetAt)&3
+		c[11] = past>>56 | past&0xff<<8 | uint64(at-b.targetAt)&7<<16
+		c[12] = uint64(old.Value) | past&0xff<<8
+	}
+	for i := 6; i < len(c); i++ {
+		c[i] += uint64(b.kind) << 60
+	}
+	m.Coarse, m.Fine = int(b.kind), int(b.kind)*32+role
+	return byte(m.Symbol(uint32(b.data[at]), 8))
+}
+
+const letter = 1
+
+var byteClass = func() (t [256]int) {
+	for b := range t {
+		switch {
+		case b|0x20 >= 'a' && b|0x20 <= 'z' || b == '_':
+			t[b] = letter
+		case b >= '0' && b <= '9':
+			t[b] = 2
+		case b == ' ':
+			t[b] = 3
+		case b == 0:
+			t[b] = 4
+		case b < ' ':
+			t[b] = 5
+		case b < 0x80:
+			t[b] = 6
+		}
+	}
+	return t
+}()
+
+// words hashes the letters just before a position, and the word before those.
+func (b *body) words(at int) (current, previous uint64) {
+	p, limit := at-1, max(at-32, 0)
+	for ; p >= limit && byteClass[b.data[p]] == letter; p-- {
+		current = current*773 + uint64(b.data[p]|0x20)
+	}
+	for ; p >= limit && byteClass[b.data[p]] != letter; p-- {
+		if current == 0 {
+			current = uint64(b.data[p]) << 32
+		}
+	}
+	for ; p >= limit && byteClass[b.data[p]] == letter; p-- {
+		previous = previous*773 + uint64(b.data[p]|0x20)
+	}
+	return current, previous
+}

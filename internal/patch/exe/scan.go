@@ -1,0 +1,252 @@
+package exe
+
+import (
+	"cmp"
+	"debug/elf"
+	"math"
+	"slices"
+
+	"lodestar/internal/patch/elf64"
+)
+
+// An anchor is what a group of fields count from.
+type anchor struct {
+	// origin is a position, or ownPosition.
+	origin int32
+	// bias tells apart the targets whose addresses may drift from their positions by different amounts.
+	bias int64
+}
+
+const ownPosition = -1
+
+// scanner finds the fields of one normalized executable. Its arguments are
+// file offsets (at) and addresses (addr); it records positions in the buffer.
+type scanner struct {
+	*image
+	refs  *References
+	start int64 // the file's position
+	// unstored gives positions, past the end of the buffer, to sections without bytes.
+	unstored   map[*elf64.Section]int64
+	anchors    map[anchor]uint16
+	lastAnchor [2]struct {
+		anchor
+		index uint16
+	}
+	// tables are the addresses that code loads, some of which start jump tables.
+	tables []int64
+}
+
+// maxUnstored bounds the positions that all sections without bytes take together.
+const maxUnstored = 64 << 20
+
+func (r *References) scan(file []byte, start int) {
+	im := load(file)
+	if im == nil {
+		return
+	}
+	s := &scanner{image: im, refs: r, start: int64(start), unstored: map[*elf64.Section]int64{}, anchors: map[anchor]uint16{}}
+	for _, section := range s.loaded {
+		if !section.InFile() && r.extent+section.Size <= int64(r.size)+maxUnstored {
+			s.unstored[section] = r.extent
+			r.extent += section.Size
+		}
+	}
+	// The first to claim a field keeps it, so the guesswork comes last.
+	module := s.findGoModule()
+	if module != nil {
+		s.scanGo(module)
+	}
+	s.scanDWARF(module)
+	for i := range s.Sections {
+		switch section := &s.Sections[i]; {
+		case !section.InFile():
+		case isCode(section) && s.Machine == elf.EM_X86_64:
+			s.scanX86(section)
+		case isCode(section):
+			s.scanARM(section)
+		case section.Name == ".eh_frame":
+			s.scanFrames(section)
+		case section.Type == elf.SHT_SYMTAB || section.Type == elf.SHT_DYNSYM:
+			s.scanSymbols(section)
+		case section.Type == elf.SHT_RELA:
+			for at := section.Offset; at+24 <= section.Offset+section.Size; at += 24 {
+				s.pointer(at)
+				s.pointer(at + 16)
+			}
+		case s.mayHoldPointers(section, module):
+			for at := section.Offset + -section.Addr&7; at+8 <= section.Offset+section.Size; at += 8 {
+				s.pointer(at)
+			}
+		}
+	}
+	if module == nil {
+		s.scanJumpTables()
+	}
+}
+
+func (s *scanner) mayHoldPointers(section *elf64.Section, module *goModule) bool {
+	switch {
+	case section.Flags&elf.SHF_ALLOC == 0:
+		return false
+	case section.Flags&elf.SHF_WRITE != 0 && section.Name != ".data.rel.ro.gopclntab":
+		return true
+	case section.Name == ".gopclntab":
+		return module != nil && module.entrySize == 8
+	default:
+		// Position-independent files keep no pointers in read-only data.
+		return s.Type == elf.ET_EXEC && section.Name == ".rodata" || section.Name == ".itablink"
+	}
+}
+
+func (s *scanner) add(at int64, f form, aux uint8, target int64, a anchor) {
+	r := s.refs
+	recent := &s.lastAnchor[0]
+	if a.origin == ownPosition {
+		recent = &s.lastAnchor[1]
+	}
+	if recent.anchor != a || recent.index == 0 {
+		index, ok := s.anchors[a]
+		if !ok {
+			if len(r.anchors) > math.MaxUint16 {
+				return
+			}
+			index = uint16(len(r.anchors))
+			s.anchors[a], r.anchors = index, append(r.anchors, a)
+		}
+		recent.anchor, recent.index = a, index
+	}
+	added := field{at: int32(s.start + at), target: int32(target), anchor: recent.index, form: f, aux: aux}
+	if s.holds(at, int64(added.width())) && len(r.fields) < cap(r.fields) && r.claimed.add(added.at) {
+		r.fields = append(r.fields, added)
+	}
+}
+
+// locate gives an address's position, and the address less the file offset.
+func (s *scanner) locate(addr int64) (position, bias int64, ok bool) {
+	section := s.sectionAt(addr)
+	if section == nil {
+		return 0, 0, false
+	}
+	if section.InFile() {
+		return s.start + section.Offset + addr - section.Addr, section.Addr - section.Offset, true
+	}
+	position, ok = s.unstored[section]
+	return position + addr - section.Addr, -position << 20, ok
+}
+
+// address records a field that holds addr.
+func (s *scanner) address(at int64, f form, aux uint8, addr int64) {
+	if target, bias, ok := s.locate(addr); ok {
+		s.add(at, f, aux, target, anchor{int32(s.start), bias})
+	}
+}
+
+// distance records a field, in section, that holds the distance from itself to addr.
+func (s *scanner) distance(at int64, f form, aux uint8, section *elf64.Section, addr int64) {
+	if target, bias, ok := s.locate(addr); ok {
+		s.add(at, f, aux, target, anchor{ownPosition, bias - (section.Addr - section.Offset)})
+	}
+}
+
+// offset records a field that holds the distance from one file offset to another.
+func (s *scanner) offset(at int64, f form, aux uint8, origin, target int64) {
+	if s.holds(origin, 1) && s.holds(target, 1) {
+		s.add(at, f, aux, s.start+target, anchor{origin: int32(s.start + origin)})
+	}
+}
+
+// index records a word that holds an offset from origin, where zero and less mean none.
+func (s *scanner) index(at, origin int64) {
+	if value := s.i32(at); value > 0 {
+		s.offset(at, word, 0, origin, origin+value)
+	}
+}
+
+// pointer records 64 bits that seem to be an address. Small numbers seldom are.
+func (s *scanner) pointer(at int64) {
+	if addr := s.i64(at); addr >= 1<<12 && addr < 1<<32 {
+		s.address(at, word, 0, addr)
+	}
+}
+
+// extent records a word that holds the length of what starts at addr, the previous field's target.
+func (s *scanner) extent(at, addr int64) {
+	if n := s.i32(at); n > 0 && s.sectionAt(addr) != nil {
+		s.address(at, length, 0, addr+n-1)
+	}
+}
+
+func (s *scanner) scanSymbols(section *elf64.Section) {
+	for at := section.Offset; at+24 <= section.Offset+section.Size; at += 24 {
+		if section.Link < len(s.Sections) {
+			s.index(at, s.Sections[section.Link].Offset)
+		}
+		if addr := s.i64(at + 8); addr > 0 {
+			s.address(at+8, word, 0, addr)
+			if elf.ST_TYPE(uint8(s.u8(at+4))) == elf.STT_FUNC {
+				s.extent(at+16, addr)
+			}
+		}
+	}
+}
+
+// scanJumpTables finds the switch tables of position-independent x86-64 code:
+// runs of distances from the table's start to places in the code.
+func (s *scanner) scanJumpTables() {
+	slices.Sort(s.tables)
+	tables := append(slices.Compact(s.tables), math.MaxInt64)
+	for i, start := range tables[:len(tables)-1] {
+		section := s.sectionAt(start)
+		if section == nil || isCode(section) || !section.InFile() {
+			continue
+		}
+		for addr := start; addr < min(tables[i+1], section.Addr+section.Size); addr += 4 {
+			at := section.Offset + addr - section.Addr
+			if !isCode(s.sectionAt(start + s.i32(at))) {
+				break
+			}
+			s.distance(at, word, 0, section, start+s.i32(at))
+		}
+	}
+}
+
+// eachFrame visits the offset and the address of each function's entry in .eh_frame.
+func (im *image) eachFrame(section *elf64.Section, visit func(at, addr int64)) {
+	for at := section.Offset; at+16 <= section.Offset+section.Size && im.i32(at) > 0; at += 4 + im.i32(at) {
+		if im.i32(at+4) != 0 {
+			visit(at, section.Addr+at-section.Offset)
+		}
+	}
+}
+
+func (s *scanner) scanFrames(section *elf64.Section) {
+	s.eachFrame(section, func(at, addr int64) {
+		function := addr + 8 + s.i32(at+8)
+		s.distance(at+4, negated, 0, section, addr+4-s.i32(at+4))
+		s.distance(at+8, word, 0, section, function)
+		s.extent(at+12, function)
+		if handlers := s.i32(at + 17); s.u8(at+16) == 4 && handlers != 0 {
+			s.distance(at+17, word, 0, section, addr+17+handlers)
+		}
+	})
+}
+
+// cancelFrameIndex XORs .eh_frame_hdr's table with the sorted list of .eh_frame's entries.
+func (im *image) cancelFrameIndex() {
+	index, frames := im.Section(".eh_frame_hdr"), im.Section(".eh_frame")
+	const headerSize = 12
+	if index == nil || frames == nil || index.Size < headerSize {
+		return
+	}
+	type entry struct{ function, frame int32 }
+	var entries []entry
+	im.eachFrame(frames, func(at, addr int64) {
+		entries = append(entries, entry{int32(addr + 8 + im.i32(at+8) - index.Addr), int32(addr - index.Addr)})
+	})
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.function, b.function) })
+	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.function == b.function })
+	table := im.bytes(index)[headerSize:]
+	for i, e := range entries[:min(len(entries), len(table)/8)] {
+		le.PutUint64(table[8*i:], le.Uint64(table[8*i:])^uint64(uint32(e.function))^uint64(e.frame)<<32)
+	}
+}

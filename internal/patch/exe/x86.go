@@ -1,0 +1,206 @@
+package exe
+
+import "lodestar/internal/patch/elf64"
+
+// What follows each opcode, sixteen to a row:
+//
+//	.  nothing           p  it is a prefix       m  a ModRM operand
+//	1 2  that many bytes z  2 or 4 bytes         q  2, 4 or 8 bytes   8  8 bytes   3  3 bytes
+//	b  ModRM and a byte  Z  ModRM and z          t T  as b and Z for TEST, else as m
+//	j  an 8-bit jump     J  a 32-bit jump        C  a 32-bit call
+//	x  an escape         v V E  a VEX or EVEX prefix of 1, 2 or 3 more bytes
+const (
+	oneByteOps = "mmmm1z..mmmm1z.x" + "mmmm1z..mmmm1z.." + "mmmm1zp.mmmm1zp." + "mmmm1zp.mmmm1zp." +
+		"pppppppppppppppp" + "................" + "..EmppppzZ1b...." + "jjjjjjjjjjjjjjjj" +
+		"bZ.bmmmmmmmmmmmm" + "................" + "8888....1z......" + "11111111qqqqqqqq" +
+		"bb2.VvbZ3.2..1.." + "mmmm....mmmmmmmm" + "jjjj1111CJ.j...." + "p.pp..tT......mm"
+	twoByteOps = "mmmm.........m.b" + "mmmmmmmmmmmmmmmm" + "mmmm....mmmmmmmm" + "........x.x....." +
+		"mmmmmmmmmmmmmmmm" + "mmmmmmmmmmmmmmmm" + "mmmmmmmmmmmmmmmm" + "bbbbmmm.mm..mmmm" +
+		"JJJJJJJJJJJJJJJJ" + "mmmmmmmmmmmmmmmm" + "...mbm.....mbmmm" + "mmmmmmmmmmbmmmmm" +
+		"mmbmbbbm........" + "mmmmmmmmmmmmmmmm" + "mmmmmmmmmmmmmmmm" + "mmmmmmmmmmmmmmmm"
+)
+
+// Part is the role of one byte in an x86-64 instruction.
+type Part uint8
+
+// The parts of an instruction. Those from Displacement on are numbers.
+const (
+	Opcode Part = iota
+	Escaped
+	VectorPrefix
+	ModRM
+	SIB
+	Displacement
+	Immediate
+	ShortJump
+	LongJump
+	Call
+	DataReference // a RIP-relative displacement
+)
+
+// X86 follows x86-64 code a byte at a time. The zero value is at the start of an instruction.
+type X86 struct {
+	// Next is the role of the next byte, and Left how many bytes have that role.
+	Next Part
+	Left uint8
+	// Op, Map and Operand are the opcode, its table and its ModRM byte, so far as they are known.
+	Op, Map, Operand uint8
+	// Prefix is the REX byte, with bit 7 for an operand-size prefix.
+	Prefix    uint8
+	immediate uint8
+}
+
+// Step takes in a byte.
+func (x *X86) Step(b byte) {
+	switch x.Next {
+	case Opcode:
+		x.opcode(b, oneByteOps[b])
+	case Escaped:
+		x.opcode(b, [4]byte{'m', twoByteOps[b], 'm', 'b'}[x.Map&3])
+	case VectorPrefix:
+		if x.Map == 0 {
+			x.Map = max(b&3, 1)
+		}
+		if x.Left--; x.Left == 0 {
+			x.Next = Escaped
+		}
+	case ModRM:
+		x.Operand = b
+		if x.Map == 0 && x.Op&0xfe == 0xf6 && b&0x30 != 0 {
+			x.immediate = 0
+		}
+		switch {
+		case b&0xc7 == 5:
+			x.Next, x.Left = DataReference, 4
+		case b < 0xc0 && b&7 == 4:
+			x.Next = SIB
+		default:
+			x.displace()
+		}
+	case SIB:
+		if x.Operand < 0x40 && b&7 == 5 {
+			x.Next, x.Left = Displacement, 4
+		} else {
+			x.displace()
+		}
+	default:
+		if x.Left--; x.Left == 0 {
+			x.finish()
+		}
+	}
+}
+
+func (x *X86) opcode(b, class byte) {
+	x.Op = b
+	sized := uint8(4)
+	if x.Prefix&0x88 == 0x80 {
+		sized = 2
+	}
+	switch class {
+	case 'p':
+		if b == 0x66 {
+			x.Prefix |= 0x80
+		} else if b&0xf0 == 0x40 {
+			x.Prefix = x.Prefix&0x80 | b
+		}
+	case 'm':
+		x.Next = ModRM
+	case 'b', 't':
+		x.Next, x.immediate = ModRM, 1
+	case 'Z', 'T':
+		x.Next, x.immediate = ModRM, sized
+	case '1', '2', '3', '8':
+		x.Next, x.Left = Immediate, class-'0'
+	case 'z':
+		x.Next, x.Left = Immediate, sized
+	case 'q':
+		x.Next, x.Left = Immediate, sized+x.Prefix&8/2
+	case 'j':
+		x.Next, x.Left = ShortJump, 1
+	case 'J':
+		x.Next, x.Left = LongJump, 4
+	case 'C':
+		x.Next, x.Left = Call, 4
+	case 'x':
+		x.Next, x.Map = Escaped, 1
+		if b != 0x0f {
+			x.Map = 2 + b>>1&1
+		}
+	case 'v':
+		x.Next, x.Left, x.Map = VectorPrefix, 1, 1
+	case 'V':
+		x.Next, x.Left = VectorPrefix, 2
+	case 'E':
+		x.Next, x.Left = VectorPrefix, 3
+	default:
+		*x = X86{}
+	}
+}
+
+func (x *X86) displace() {
+	switch x.Operand >> 6 {
+	case 1:
+		x.Next, x.Left = Displacement, 1
+	case 2:
+		x.Next, x.Left = Displacement, 4
+	default:
+		x.finish()
+	}
+}
+
+// finish moves on to the immediate operand, or to the next instruction.
+func (x *X86) finish() {
+	if x.immediate == 0 {
+		*x = X86{}
+		return
+	}
+	x.Next, x.Left, x.immediate = Immediate, x.immediate, 0
+}
+
+// sweepX86 calls visit at each jump, call and data reference. What it visits
+// does not depend on their values.
+func sweepX86(code []byte, visit func(at int, x X86)) {
+	var x X86
+	for at := 0; at+4 <= len(code); {
+		if x.Next < Displacement {
+			x.Step(code[at])
+			at++
+			continue
+		}
+		if x.Next >= ShortJump {
+			visit(at, x)
+		}
+		at += int(x.Left)
+		x.finish()
+	}
+}
+
+func rebaseX86(code []byte, addr, sign int64) {
+	sweepX86(code, func(at int, x X86) {
+		if x.Next >= Call {
+			end := addr + int64(at) + 4 + int64(x.immediate)
+			le.PutUint32(code[at:], le.Uint32(code[at:])+uint32(sign*end))
+		}
+	})
+}
+
+// scanX86 finds the references in normalized code.
+func (s *scanner) scanX86(section *elf64.Section) {
+	const lea = 0x8d
+	code := s.bytes(section)
+	sweepX86(code, func(i int, x X86) {
+		at, addr := section.Offset+int64(i), section.Addr+int64(i)
+		value := int64(int32(le.Uint32(code[i:])))
+		switch x.Next {
+		case ShortJump:
+			s.distance(at, signedByte, 0, section, addr+1+int64(int8(value)))
+		case LongJump:
+			s.distance(at, word, 0, section, addr+4+value)
+		default:
+			s.address(at, word, 0, value)
+			if x.Op == lea && value%4 == 0 {
+				s.tables = append(s.tables, value)
+			}
+		}
+	})
+}

@@ -1,0 +1,300 @@
+package match
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"lodestar/internal/patch/tune"
+)
+
+var (
+	tSkip  = int32(tune.Int("SKIP", 24))
+	tFar   = int32(tune.Int("FAR", 4))
+	tKnown = int32(tune.Int("KNOWN", 12))
+	tOpen  = int32(tune.Int("OPEN", 24))
+	tLook  = int32(tune.Int("LOOK", 256))
+)
+
+const (
+	lanes = 8
+	// memory is how far back a newly found alignment may start.
+	memory = 256
+	never  = 1 << 29
+)
+
+// A path is the cheapest known way to code the target up to the current
+// position, among those that end in one alignment.
+type path struct {
+	cost int32
+	// offset leads from a target position to its source. Zero means literals.
+	offset int32
+	start  int32 // where the open segment starts
+	before int32 // the cost at start
+	closed int32 // the newest closed segment, as an index into parser.closed plus one
+}
+
+// A lane follows one alignment.
+type lane struct {
+	path
+	missed  bool  // the previous byte differed
+	led     bool  // it has been the cheapest path, so returning to it costs less
+	lastUse int32 // when it was found or last led
+}
+
+type closedSegment struct {
+	Segment
+	previous int32
+}
+
+// parser runs the Viterbi algorithm over a few alignments at a time, and
+// leaps over the stretches where the cheapest of them matches exactly.
+type parser struct {
+	Options
+	data     []byte
+	index    *index
+	targetAt int32
+
+	lanes   []lane
+	literal path
+	best    path
+	// history holds best at each of the last positions from historyFrom on.
+	history     [memory]path
+	historyFrom int32
+	lastOffset  int32 // of the newest alignment that led
+	lastLed     int32
+	closed      []closedSegment
+}
+
+func (p *parser) parse(start, end int32) []Segment {
+	p.historyFrom, p.lastLed = start, start
+	p.lastOffset = -p.targetAt
+	hint, _ := slices.BinarySearchFunc(p.Hints, start+1, func(h Hint, at int32) int { return int(h.At - at) })
+	hint = max(hint-1, 0)
+	looked := start
+	for at := start; at < end; {
+		p.history[at%memory] = p.best
+		for ; hint < len(p.Hints) && p.Hints[hint].At <= at; hint++ {
+			p.lastOffset = p.Hints[hint].From - p.Hints[hint].At
+			p.admit(p.lastOffset, at, at)
+		}
+		if p.best.offset != 0 {
+			if run := int32(CommonPrefix(p.data[at+p.best.offset:], p.data[at:end])); run >= tSkip {
+				p.leap(at, run)
+				at += run
+				continue
+			}
+		}
+		if at-p.lastLed > memory {
+			// Nothing has fitted for a while: search in bursts, and let admit reach back.
+			if !p.search(at, at+int32(p.Stride), at) {
+				at = p.drift(at, min(end-at, int32(p.Stride)+min((at-p.lastLed)/memory, memory/4)))
+				continue
+			}
+		} else if upTo := at + int32(p.Stride); looked < upTo {
+			p.search(max(looked, at), upTo, at)
+			looked = upTo
+		}
+		p.step(at)
+		at++
+	}
+	var segments []Segment
+	for i := p.close(p.best, end); i > 0; i = p.closed[i-1].previous {
+		segments = append(segments, p.closed[i-1].Segment)
+	}
+	slices.Reverse(segments)
+	return segments
+}
+
+// close ends a path's open segment, and returns what a path that goes on from there has closed.
+func (p *parser) close(from path, at int32) int32 {
+	if from.offset == 0 || from.start == at {
+		return from.closed
+	}
+	s := closedSegment{Segment{from.start, from.start + from.offset, at - from.start}, from.closed}
+	if n := len(p.closed); n == 0 || p.closed[n-1] != s {
+		p.closed = append(p.closed, s)
+	}
+	return int32(len(p.closed))
+}
+
+// switchCost estimates what it costs to start a segment in a lane.
+func (p *parser) switchCost(l *lane) int32 {
+	if l.led {
+		return p.Switch + tKnown
+	}
+	return p.Switch + p.distanceCost(l.offset)
+}
+
+func (p *parser) distanceCost(offset int32) int32 {
+	d := offset - p.lastOffset
+	return tFar * int32(bits.Len32(uint32(max(d, -d))))
+}
+
+// step advances every path over the byte at at.
+func (p *parser) step(at int32) {
+	from := p.best
+	if from.offset != 0 && from.cost+tOpen < p.literal.cost {
+		p.literal = path{cost: from.cost + tOpen, closed: p.close(from, at)}
+	}
+	p.literal.cost += p.Literal
+	best, leader := &p.literal, -1
+	for i := range p.lanes {
+		l := &p.lanes[i]
+		switch {
+		case p.data[at+l.offset] == p.data[at]:
+			if l.cost > from.cost+p.Switch {
+				if cost := from.cost + p.switchCost(l); cost < l.cost {
+					l.path = path{cost, l.offset, at, from.cost, p.close(from, at)}
+				}
+			}
+			l.missed = false
+		case l.missed:
+			l.cost += p.MissAgain
+		default:
+			l.cost += p.Miss
+			l.missed = true
+		}
+		if l.cost < best.cost {
+			best, leader = &l.path, i
+		}
+	}
+	p.best = *best
+	if leader >= 0 {
+		p.lanes[leader].lastUse = at
+		p.lastLed = at
+	}
+}
+
+// leap advances over run bytes that the best path matches exactly.
+func (p *parser) leap(at, run int32) {
+	for i := range p.lanes {
+		l := &p.lanes[i]
+		l.missed = false
+		switch {
+		case l.offset == p.best.offset:
+			l.led, l.lastUse = true, at+run
+		case l.cost >= never || CommonPrefix(p.data[at+l.offset:], p.data[at:at+run]) < int(run):
+			l.cost = never
+		}
+	}
+	p.literal.cost = never
+	p.lastOffset, p.lastLed, p.historyFrom = p.best.offset, at+run, at+run
+}
+
+// drift advances over n bytes as literals.
+func (p *parser) drift(at, n int32) int32 {
+	p.literal = path{cost: p.best.cost, closed: p.close(p.best, at)}
+	for i := range p.lanes {
+		p.lanes[i].cost = never
+	}
+	for i := range n {
+		p.history[(at+i)%memory] = p.literal
+		p.literal.cost += p.Literal
+	}
+	p.best = p.literal
+	return at + n
+}
+
+// search looks up the strings at from to upTo, and gives the most promising
+// alignment a lane. It reports whether there was one.
+func (p *parser) search(from, upTo, at int32) bool {
+	var bestOffset, bestAt int32
+	bestGain := p.Switch / 2
+	for q := from; q < min(upTo, int32(len(p.data)-longKey)); q++ {
+		ahead := p.data[q:min(int(q+tLook), len(p.data))]
+		key := binary.LittleEndian.Uint64(ahead)
+		try := func(source int32) {
+			if binary.LittleEndian.Uint64(p.data[source:]) != key || source >= q || at+source-q < 0 {
+				return
+			}
+			gain := int32(CommonPrefix(p.data[source:], ahead))*p.Literal - p.distanceCost(source-q)
+			if gain > bestGain {
+				bestGain, bestOffset, bestAt = gain, source-q, q
+			}
+		}
+		bucket := p.index.bucket(ahead)
+		if len(bucket) > 2*p.Tries {
+			try(p.index.first[hashLong(ahead)>>p.index.longShift])
+			self, _ := slices.BinarySearch(bucket, q)
+			for _, source := range bucket[max(self-p.Tries/4, 0):self] {
+				try(source)
+			}
+			expected, _ := slices.BinarySearch(bucket[:self], q+p.lastOffset)
+			bucket = bucket[max(expected-p.Tries, 0):min(expected+p.Tries, self)]
+		}
+		for _, source := range bucket {
+			if source >= q {
+				break
+			}
+			try(source)
+		}
+	}
+	if bestOffset == 0 {
+		return false
+	}
+	p.admit(bestOffset, at, bestAt)
+	return true
+}
+
+// admit gives an alignment a lane, and starts it at the best point up to at.
+func (p *parser) admit(offset, at, foundAt int32) {
+	i := slices.IndexFunc(p.lanes, func(l lane) bool { return l.offset == offset })
+	switch {
+	case i >= 0 && p.lanes[i].cost < never:
+		return
+	case i >= 0:
+	case len(p.lanes) < lanes:
+		i = len(p.lanes)
+		p.lanes = append(p.lanes, lane{})
+	default:
+		i = p.victim(at)
+		p.lanes[i] = lane{}
+	}
+	l := &p.lanes[i]
+	l.offset, l.lastUse, l.missed = offset, foundAt, false
+	entry := p.switchCost(l)
+
+	start, cost, walked := at, p.best.cost, int32(0)
+	q, missed := at-1, false
+	for ; q >= max(p.historyFrom, at-memory+1, -offset); q-- {
+		switch {
+		case p.data[q+offset] == p.data[q]:
+			missed = false
+		case missed:
+			walked += p.MissAgain
+		default:
+			walked += p.Miss
+			missed = true
+		}
+		if total := p.history[q%memory].cost + walked; total <= cost {
+			start, cost = q, total
+		} else if total > cost+4*p.Miss {
+			break
+		}
+	}
+	from := p.history[start%memory]
+	// If it also fits all of the segment that it follows, it replaces that segment.
+	const maxTakeover = 1 << 12
+	if n := start - from.start; from.offset != 0 && n <= maxTakeover && from.start+offset >= 0 &&
+		CommonPrefix(p.data[from.start+offset:], p.data[from.start:start]) == int(n) {
+		l.path = path{cost - from.cost + from.before + entry, offset, from.start, from.before, from.closed}
+		return
+	}
+	l.path = path{cost + entry, offset, start, from.cost, p.close(from, start)}
+}
+
+// victim picks the lane to give up. One that has led lasts longer.
+func (p *parser) victim(at int32) int {
+	victim, worst := 0, int32(-never)
+	for i, l := range p.lanes {
+		age := at - l.lastUse
+		if l.led {
+			age /= 64
+		}
+		if age > worst && l.offset != p.best.offset {
+			victim, worst = i, age
+		}
+	}
+	return victim
+}

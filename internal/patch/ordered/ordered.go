@@ -1,0 +1,56 @@
+// Package ordered runs jobs at the same time and takes their results in turn.
+package ordered
+
+// Queue is used by one goroutine, on which it also calls take.
+type Queue[T any] struct {
+	width   int
+	take    func(T) error
+	pending []chan result[T]
+	err     error
+}
+
+type result[T any] struct {
+	value T
+	err   error
+}
+
+// New returns a queue that holds at most width unfinished or untaken jobs.
+func New[T any](width int, take func(T) error) *Queue[T] {
+	return &Queue[T]{width: width, take: take}
+}
+
+// Go starts a job once there is room. After an error it starts nothing, and returns that error.
+func (q *Queue[T]) Go(job func() (T, error)) error {
+	if len(q.pending) >= q.width {
+		q.takeFirst()
+	}
+	if q.err != nil {
+		return q.err
+	}
+	done := make(chan result[T], 1)
+	q.pending = append(q.pending, done)
+	go func() {
+		value, err := job()
+		done <- result[T]{value, err}
+	}()
+	return nil
+}
+
+// Wait ends all jobs and returns the first error.
+func (q *Queue[T]) Wait() error {
+	for len(q.pending) > 0 {
+		q.takeFirst()
+	}
+	return q.err
+}
+
+func (q *Queue[T]) takeFirst() {
+	r := <-q.pending[0]
+	q.pending = q.pending[1:]
+	if q.err == nil {
+		q.err = r.err
+	}
+	if q.err == nil {
+		q.err = q.take(r.value)
+	}
+}
