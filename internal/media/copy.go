@@ -2,6 +2,7 @@ package media
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -19,8 +20,48 @@ type Contents struct {
 	Bytes    int64  `json:"bytes"`
 }
 
-// Copy checks a file while it passes from r to the file at path, which appears
-// only once it is whole and durable. accept may refuse it by its label.
+// Check reads a whole file. accept may refuse it early, by its label.
+func Check(ctx context.Context, r io.Reader, accept func(Label) error) (Label, Contents, error) {
+	var size counter
+	reader, err := NewReader(io.TeeReader(r, &size))
+	if err == nil {
+		err = accept(reader.Label)
+	}
+	if err == nil {
+		err = reader.Unload(ctx, checkOnly{release.Discard})
+	}
+	if err != nil {
+		return Label{}, Contents{}, err
+	}
+	return reader.Label, Contents{Site: reader.Site, Notices: len(reader.Notices), Releases: len(reader.Releases), Bytes: int64(size)}, nil
+}
+
+type checkOnly struct{ release.Sink }
+
+func (checkOnly) Commit(*release.Manifest) error { return nil }
+
+type counter int64
+
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
+}
+
+// Writable says why Copy could not write to a path, if it could not.
+func Writable(path string) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	draft, err := files.NewDraft(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	draft.Discard()
+	return nil
+}
+
+// Copy is Check, and writes the file to a path, where it appears only once it
+// is whole and durable.
 func Copy(ctx context.Context, path string, r io.Reader, accept func(Label) error) (Contents, error) {
 	draft, err := files.NewDraft(filepath.Dir(path))
 	if err != nil {
@@ -28,26 +69,12 @@ func Copy(ctx context.Context, path string, r io.Reader, accept func(Label) erro
 	}
 	defer draft.Discard()
 	adoptOwner(draft.Name())
-	reader, err := NewReader(io.TeeReader(r, draft))
+	_, contents, err := Check(ctx, io.TeeReader(r, draft), accept)
 	if err != nil {
-		return Contents{}, err
+		return contents, err
 	}
-	if err := accept(reader.Label); err != nil {
-		return Contents{}, err
-	}
-	if err := reader.Unload(ctx, checkOnly{release.Discard}); err != nil {
-		return Contents{}, err
-	}
-	size, err := draft.Seek(0, io.SeekCurrent)
-	if err == nil {
-		err = draft.Commit(filepath.Base(path))
-	}
-	return Contents{Site: reader.Site, Notices: len(reader.Notices), Releases: len(reader.Releases), Bytes: size}, err
+	return contents, draft.Commit(filepath.Base(path))
 }
-
-type checkOnly struct{ release.Sink }
-
-func (checkOnly) Commit(*release.Manifest) error { return nil }
 
 // adoptOwner gives a file to its directory's owner, so that a node can read
 // what root left for it. Anyone else's attempt fails, and changes nothing.

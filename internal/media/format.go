@@ -40,6 +40,8 @@ type Label struct {
 	// Notices are sealed.
 	Notices  [][]byte     `cbor:"3,keyasint,omitempty"`
 	Releases []digest.Sum `cbor:"4,keyasint,omitempty"`
+	// ForGround marks a file of reports.
+	ForGround bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Source is where Write finds the label's releases.

@@ -133,7 +133,9 @@ func (in Inbox) unload(ctx context.Context, path string) (arrival, error) {
 	if err != nil {
 		return arrival{}, err
 	}
-	if err := in.Inject(ctx, reader.Notices); err != nil {
+	if err := in.Inject(ctx, reader.Notices); errors.Is(err, ErrRefused) {
+		in.Log.Error("carried media hold a notice that this site cannot take", "error", err)
+	} else if err != nil {
 		letGo()
 		return arrival{}, err
 	}

@@ -24,6 +24,7 @@ type Config struct {
 	Ground *ground.Ground
 	// Uploads is the depot's handler.
 	Uploads http.Handler
+	Media   Media
 }
 
 // Server is an http.Handler. Serve it over TLS.
@@ -56,6 +57,7 @@ func New(config Config) *Server {
 	s.addFleet()
 	s.addAccess()
 	s.addWatch()
+	s.addMedia()
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", config.Uploads)))
 
 	outer := http.NewServeMux()

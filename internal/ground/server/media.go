@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground"
+	"lodestar/internal/media"
+	"lodestar/internal/message"
+)
+
+// Media is what carried media are loaded from, and their reports handed to.
+type Media struct {
+	media.Desk
+	Load func(ctx context.Context, w io.Writer, label media.Label) error
+}
+
+type export struct {
+	Cluster        string `query:"cluster" required:"true"`
+	JourneySeconds int64  `query:"journeySeconds" minimum:"0" maximum:"315360000"`
+}
+
+func (s *Server) addMedia() {
+	huma.Register(s.api, huma.Operation{OperationID: "export", Method: http.MethodPost, Path: "/v1/exports", Summary: "A media file with what a cluster lacks"}, s.export)
+	huma.Register(s.api, huma.Operation{
+		OperationID: "import", Method: http.MethodPost, Path: "/v1/imports", Summary: "Take in the notices carried from a cluster",
+		MaxBodyBytes: 16 * maxBody, BodyReadTimeout: time.Minute,
+	}, s.importNotices)
+}
+
+func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, error) {
+	caller := callerOf(ctx)
+	if !caller.May(api.Deployer, "", in.Cluster) {
+		return nil, api.Errorf(api.Forbidden, "%s is not a deployer on %s", caller.Name, in.Cluster)
+	}
+	cargo, err := onLoop(ctx, s, func(done func(ground.Cargo, error)) {
+		s.ground.Export(caller, in.Cluster, time.Duration(in.JourneySeconds)*time.Second, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	label, err := s.config.Media.Label(ctx, in.Cluster, message.KindCharter, message.KindEpoch, message.KindReceipt)
+	if err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	label.Notices, label.Releases = append(label.Notices, cargo.Notices...), cargo.Releases
+	return &huma.StreamResponse{Body: func(response huma.Context) {
+		response.SetHeader("Content-Type", "application/octet-stream")
+		// The client checks the file, and so notices one that stops short.
+		if err := s.config.Media.Load(ctx, response.BodyWriter(), label); err != nil {
+			s.config.Loop.Log().Warn("an export failed", "cluster", in.Cluster, "error", err)
+		}
+	}}, nil
+}
+
+// importNotices needs no role: a notice proves itself, as one from a relay must.
+func (s *Server) importNotices(ctx context.Context, in *body[[][]byte]) (*body[nothing], error) {
+	if err := s.config.Media.Inject(ctx, in.Body); errors.Is(err, media.ErrRefused) {
+		return nil, api.Errorf(api.Invalid, "%v", err)
+	} else if err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	return &body[nothing]{}, nil
+}
