@@ -1,0 +1,172 @@
+package status_test
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/message"
+)
+
+// sky opens every link for an instant each six hours, with a delay of 20 minutes.
+// Bytes take one window more than a notice.
+type sky struct {
+	status.Network
+	desk *lt.Desk
+}
+
+func (s sky) Now() time.Time { return s.desk.Now }
+
+func (s sky) Arrival(_, _ contact.Node, leaving time.Time) (time.Time, bool) {
+	return leaving.Truncate(6 * time.Hour).Add(6*time.Hour + 20*time.Minute), true
+}
+
+func (s sky) Forecast(contact.Node, string) planner.Forecast {
+	arrives, _ := s.Arrival(0, 0, s.Now().Add(6*time.Hour))
+	return planner.Forecast{Bytes: 7, Arrives: arrives}
+}
+
+func (s sky) Quote(node contact.Node, app string, _ message.Priority, _ int64) planner.Forecast {
+	return s.Forecast(node, app)
+}
+
+func view(d *lt.Desk, caller api.Caller) status.View {
+	return status.View{Ledger: d.Ledger, Planner: sky{desk: d}, Network: sky{desk: d}}.For(caller)
+}
+
+func row(t *testing.T, d *lt.Desk, cluster string) api.Status {
+	t.Helper()
+	rows, err := view(d, lt.Admin).Status(api.Query{Targets: lt.On(cluster)})
+	if err != nil || len(rows) != 1 {
+		t.Fatalf("%v, %v", rows, err)
+	}
+	return rows[0]
+}
+
+func TestETA(t *testing.T) {
+	d := lt.New()
+	start := d.Now
+	want := func(after time.Duration) {
+		t.Helper()
+		if eta := row(t, d, "a").ETA; eta == nil || eta.Sub(start) != after+20*time.Minute+10*time.Second {
+			t.Fatalf("eta %v, want the window at %v", eta, after)
+		}
+	}
+	d.Submit(lt.Deploy(1, "a"))
+	want(12 * time.Hour)
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.Running, 1, 2)
+	if got := row(t, d, "a"); got.ETA != nil || got.Observed.Release != lt.Release(2).String() {
+		t.Fatalf("once running: %+v", got)
+	}
+
+	d.Submit(lt.Act(api.Rollback, "a"))
+	want(6 * time.Hour)
+	d.Now = start.Add(9 * time.Hour)
+	want(6 * time.Hour) // Its report is on the way back.
+	d.Report("a", 2, message.Running, 1, 2)
+	want(12 * time.Hour) // It was lost.
+}
+
+func TestASilentClusterIsShownOverdue(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	start := d.Now
+	for _, age := range []time.Duration{0, 6*time.Hour + 30*time.Minute, 7 * time.Hour} {
+		d.Now = start.Add(age)
+		overdue := age == 7*time.Hour
+		clusters, _ := view(d, lt.Admin).Clusters(lt.On("a"))
+		machines, _ := view(d, lt.Admin).Machines("a")
+		seen := row(t, d, "a").Observed
+		if seen.AgeSeconds != int64(age.Seconds()) || seen.Overdue != overdue || clusters[0].Observed.Overdue != overdue || machines[0].Observed.Overdue != overdue {
+			t.Errorf("after %v: %+v, %+v, %+v", age, seen, clusters[0].Observed, machines[0].Observed)
+		}
+	}
+}
+
+func TestAFastClockDoesNotKeepAReportFresh(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	report := message.Report{Epoch: 1, Time: d.Now.AddDate(1, 0, 0).Unix(), Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running}}}
+	d.Do(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}})
+	d.Now = d.Now.Add(24 * time.Hour)
+	if seen := row(t, d, "a").Observed; seen.AgeSeconds != 24*3600 || !seen.Overdue {
+		t.Fatalf("%+v", seen)
+	}
+}
+
+func TestALaterWaveNamesWhatItWaitsFor(t *testing.T) {
+	d := lt.New()
+	submission := lt.Deploy(1, "a", "b", "c")
+	submission.Waves = &api.Waves{First: []api.Targets{lt.On("a", "b")}}
+	d.Submit(submission)
+	d.Report("a", 1, message.Running, 1)
+	if got := row(t, d, "c"); !strings.HasSuffix(got.Pending, "success on b") || got.Halted || got.ETA != nil {
+		t.Fatalf("%+v", got)
+	}
+	d.Report("b", 1, message.Failed)
+	if got := row(t, d, "c"); got.Pending != "halted: it failed on b" || !got.Halted {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func TestHistoryPagesAndHoldsAFailuresLog(t *testing.T) {
+	d := lt.New()
+	for version := 1; version <= 4; version++ {
+		d.Submit(lt.Deploy(version, "a"))
+	}
+	d.Do(ledger.Command{Log: &ledger.Heard[message.Log]{Cluster: "a", Body: message.Log{App: lt.App, Generation: 3, Tail: []byte("boom"), Dropped: 9}}})
+	d.Report("a", 3, message.Failed)
+	history, err := view(d, lt.Admin).History(lt.App, api.Page{From: 3, Limit: 2})
+	if err != nil || len(history) != 2 || history[1].Clusters[0].State != api.StateSuperseded {
+		t.Fatalf("%+v, %v", history, err)
+	}
+	if logs := history[0].Clusters[0].Logs; !reflect.DeepEqual(logs, []api.Log{{Text: "boom", Dropped: 9}}) {
+		t.Fatalf("%+v", logs)
+	}
+}
+
+func TestChangesNameFieldsAndNotValues(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	next := lt.Deploy(1, "a", "b")
+	next.Spec.Env, next.Spec.Replicas = map[string]string{"KEY": "value"}, 2
+	d.Submit(next)
+	saved := view(d, lt.Admin).Saved(lt.App, 2)
+	if got := [][]string{saved.Clusters[0].Changes, saved.Clusters[1].Changes}; !reflect.DeepEqual(got, [][]string{{"env.KEY", "replicas"}, {"install"}}) {
+		t.Fatal(got)
+	}
+}
+
+func TestAViewerSeesOnlyWhatItsRolesCover(t *testing.T) {
+	d := lt.New()
+	other := lt.Deploy(1, "a")
+	other.App = "other"
+	d.Submit(other)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a", "b"))
+	narrow := view(d, api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Viewer, Apps: []string{lt.App}, Clusters: []string{"a"}}}})
+	rows, _ := narrow.Status(api.Query{})
+	history, _ := narrow.History(lt.App, api.Page{})
+	clusters, _ := narrow.Clusters(api.Targets{})
+	audit, _ := narrow.Audit("", "", api.Page{})
+	if len(rows) != 1 || len(history[0].Clusters) != 1 || len(clusters) != 1 || len(audit.Entries) != 1 {
+		t.Errorf("%+v\n%+v\n%+v\n%+v", rows, history, clusters, audit)
+	}
+	_, historyErr := narrow.History("other", api.Page{})
+	_, machinesErr := narrow.Machines("b")
+	_, tokensErr := narrow.Tokens()
+	for _, err := range []error{historyErr, machinesErr, tokensErr} {
+		if api.KindOf(err) != api.Forbidden {
+			t.Errorf("got %v, want a refusal", err)
+		}
+	}
+}
