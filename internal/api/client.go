@@ -130,6 +130,9 @@ func get[T any](ctx context.Context, c *Client, path string, values url.Values) 
 
 func (q Query) values() url.Values {
 	values := url.Values{"cluster": q.Targets.Clusters, "label": labelList(q.Targets.Labels)}
+	if q.NoForecast {
+		values.Set("noForecast", "true")
+	}
 	if q.App != "" {
 		values.Set("app", q.App)
 	}

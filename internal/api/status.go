@@ -9,6 +9,8 @@ func Unix(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
 type Query struct {
 	App     string
 	Targets Targets
+	// NoForecast leaves every ETA null, which makes a large read cheaper.
+	NoForecast bool
 }
 
 // The states of an observed generation. All but RollingOut are settled.

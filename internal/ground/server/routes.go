@@ -49,13 +49,14 @@ func read[In, Out any](s *Server, path, id, summary string, question func(status
 }
 
 type selection struct {
-	App      string   `query:"app"`
-	Clusters []string `query:"cluster,explode"`
-	Labels   []string `query:"label,explode" doc:"key=value"`
+	App        string   `query:"app"`
+	Clusters   []string `query:"cluster,explode"`
+	Labels     []string `query:"label,explode" doc:"key=value"`
+	NoForecast bool     `query:"noForecast" doc:"In status, leave every eta null"`
 }
 
 func (s selection) query() api.Query {
-	query := api.Query{App: s.App, Targets: api.Targets{Clusters: s.Clusters, Labels: map[string]string{}}}
+	query := api.Query{App: s.App, NoForecast: s.NoForecast, Targets: api.Targets{Clusters: s.Clusters, Labels: map[string]string{}}}
 	for _, label := range s.Labels {
 		key, value, _ := strings.Cut(label, "=")
 		query.Targets.Labels[key] = value

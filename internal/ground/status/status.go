@@ -62,14 +62,14 @@ func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
 				continue
 			}
 			if update.Whole || touched[ledger.Change{Cluster: cluster}] || touched[ledger.Change{Cluster: cluster, App: app}] {
-				update.Rows = append(update.Rows, v.row(pair))
+				update.Rows = append(update.Rows, v.row(pair, !query.NoForecast))
 			}
 		}
 	}
 	return update, nil
 }
 
-func (v View) row(pair *ledger.Pair) api.Status {
+func (v View) row(pair *ledger.Pair, forecast bool) api.Status {
 	step := pair.Newest()
 	row := api.Status{
 		App: pair.App, Cluster: pair.Cluster, Observed: v.observed(pair),
@@ -78,11 +78,11 @@ func (v View) row(pair *ledger.Pair) api.Status {
 	for _, waiting := range pair.Reported().Waiting {
 		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})
 	}
-	if pair.Open(step) {
-		row.ETA = v.eta(pair, step, v.forecast(pair))
-	}
 	if !pair.Begun(step) {
 		row.Pending, row.Halted = v.pending(pair, step)
+	}
+	if forecast && pair.Open(step) && !row.Halted {
+		row.ETA = v.eta(pair, step, v.forecast(pair))
 	}
 	return row
 }
@@ -152,6 +152,10 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return "staged until " + api.Unix(step.NotBefore).Format(time.RFC3339), false
 	}
 	for _, waiting := range pair.Reported().Waiting {
+		// What holds up a required generation holds up all that follow it.
+		if waiting.Reason == message.ForDecision && step.After != 0 && waiting.Generation <= step.After {
+			return waitingReason(waiting), true
+		}
 		if waiting.Generation == step.Generation && waiting.Revision >= step.Revision {
 			return waitingReason(waiting), waiting.Reason == message.ForDecision
 		}
