@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"net/http"
 	"runtime"
 
 	"lodestar/internal/agent"
@@ -14,6 +15,7 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/server"
+	"lodestar/internal/media"
 	"lodestar/internal/spec"
 )
 
@@ -70,7 +72,10 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	// Operators prove themselves by token, not by certificate.
 	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
-	return p.serve(p.Listen.Plus(config.APIPort), public, server.New(server.Config{Loop: p.loop, Ground: g, Uploads: depot.Uploads()}))
+	return p.serve(p.Listen.Plus(config.APIPort), public, server.New(server.Config{
+		Loop: p.loop, Ground: g, Uploads: depot.Uploads(),
+		Media: server.Media{Desk: media.Desk{Loop: p.loop, Node: node, KV: parts.KV}, Load: depot.Load},
+	}))
 }
 
 func (p *process) startController(ctx context.Context) error {
@@ -94,7 +99,12 @@ func (p *process) startController(ctx context.Context) error {
 		return err
 	}
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
-	return nil
+	desk := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}
+	go media.Inbox{Data: p.Data, Depot: depot, Inject: desk.Inject, Log: p.log}.Run(ctx)
+	routes := http.NewServeMux()
+	routes.Handle("/content/", depot.Handler())
+	routes.Handle("GET "+media.ReportsPath, desk.Reports(spec.GroundName))
+	return p.serveContent(routes)
 }
 
 func (p *process) startAgent(ctx context.Context) error {
@@ -125,10 +135,10 @@ func (p *process) startAgent(ctx context.Context) error {
 		return err
 	}
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
-	return nil
+	return p.serveContent(depot.Handler())
 }
 
-// openDepot opens and serves a controller's or an agent's.
+// openDepot opens a controller's or an agent's.
 func (p *process) openDepot() (*ondisk.Depot, error) {
 	depot, err := ondisk.Open(p.depotConfig())
 	if err != nil {
@@ -136,5 +146,5 @@ func (p *process) openDepot() (*ondisk.Depot, error) {
 	}
 	p.closeLater(depot)
 	p.probes = append(p.probes, func(r *reading) { r.addDepot(depot) })
-	return depot, p.serveContent(depot.Handler())
+	return depot, nil
 }

@@ -89,7 +89,7 @@ func (p *process) serve(address spec.Address, secure *tls.Config, handler http.H
 	}
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelWarn),
 	}
 	p.closeLater(server)
 	go func() {

@@ -58,14 +58,12 @@ func (r *run) preinstall(ctx context.Context, o *operators) error {
 	if err := o.preinstall(ctx); err != nil {
 		return err
 	}
-	controllers := map[string][]*stage.Process{}
-	for _, p := range r.withRole(config.Controller) {
-		controllers[p.Site] = append(controllers[p.Site], p)
-	}
 	var loaders errgroup.Group
 	loaders.SetLimit(4)
-	for cluster, local := range controllers {
-		loaders.Go(func() error { return r.load(ctx, o.client, cluster, local) })
+	for _, controller := range r.withRole(config.Controller) {
+		if controller.Index == 0 {
+			loaders.Go(func() error { return r.load(ctx, o.client, controller) })
+		}
 	}
 	if err := loaders.Wait(); err != nil {
 		return err
@@ -79,9 +77,9 @@ func (r *run) preinstall(ctx context.Context, o *operators) error {
 	return nil
 }
 
-// load exports a cluster's first apps, and imports them on some of its controllers.
-func (r *run) load(ctx context.Context, client *api.Client, cluster string, controllers []*stage.Process) error {
-	apps := 0
+// load exports a cluster's first apps, and imports them on one of its controllers.
+func (r *run) load(ctx context.Context, client *api.Client, controller *stage.Process) error {
+	cluster, apps := controller.Site, 0
 	for _, app := range r.Scenario.Apps {
 		if slices.Contains(app.Preinstalled, cluster) {
 			apps++
@@ -100,10 +98,8 @@ func (r *run) load(ctx context.Context, client *api.Client, cluster string, cont
 	if _, err := r.stage.Lodestar(ctx, r.stage.Dir, "export", cluster, media); err != nil {
 		return err
 	}
-	for _, controller := range controllers {
-		if _, err := r.stage.Lodestar(ctx, r.stage.Dir, "import", media, "--config", controller.Path()); err != nil {
-			return err
-		}
+	if _, err := r.stage.Lodestar(ctx, r.stage.Dir, "import", media, "--config", controller.Path()); err != nil {
+		return err
 	}
 	return os.Remove(media)
 }
