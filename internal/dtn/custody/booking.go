@@ -35,21 +35,9 @@ type booking struct {
 	outcomes map[*job]*outcome
 }
 
-// copyAt is some pieces of a patch, and from when a site has them.
-type copyAt struct {
-	stop   *stop
-	pieces spans
-	at     float64
-	claims claims
-	// settled is set if the site had them before this booking.
-	settled bool
-	// first is the neighbour by which this booking sends them there, if any.
-	first *site
-}
-
 type boundPieces struct {
 	cluster *site
-	pieces  span
+	pieces  spans
 }
 
 // outcome is what a booking foresees for a job.
@@ -114,110 +102,45 @@ func (n *Node) newBooking(r *region, hasJobs bool) *booking {
 	return b
 }
 
-// addFlights counts the pieces under way to a neighbour as copies there. Those
-// that should have been accepted by now count only from its next contact, so
-// that another route may take them but this link does not send them twice.
-func (b *booking) addFlights(to *stop) {
-	n := b.node
-	retry := never
-	next := b.made
-	if to.open {
-		next = to.contact.End
-	}
-	if c, ok := n.nextContact(n.self, to.site, next); ok {
-		retry = b.at(c.Start.Add(c.Delay)) + hopCost
-	}
-	overdue := map[int64]bool{}
-	for _, f := range to.underWay() {
-		if f.patch == nil {
-			continue
-		}
-		at := retry
-		switch minute := f.arrives.Unix()/60 + 1; {
-		case f.arrives.IsZero():
-			if to.open {
-				at = to.contact.Delay.Seconds()
-			}
-		case f.missed.IsZero():
-			if _, known := overdue[minute]; !known {
-				back, ok := n.Arrival(to.Node, n.self.Node, time.Unix(minute*60, 0).Add(signalDelay+landingTime))
-				overdue[minute] = ok && b.made.After(back.Add(signalDelay+landingTime))
-			}
-			if !overdue[minute] {
-				at = b.at(time.Unix(minute*60, 0))
-			}
-		case to.open && to.contact.Delay <= nearby:
-			at = 0 // the link is repairing it
-		}
-		list := b.flying[f.patch.short]
-		if k := len(list) - 1; k < 0 || list[k].stop != to || list[k].at != at {
-			list = append(list, copyAt{stop: to, at: at})
-		}
-		c := &list[len(list)-1]
-		c.pieces.add(f.index, f.index+1)
-		for _, bound := range f.bound {
-			c.claims = c.claims.with(bound, f.index)
-		}
-		b.flying[f.patch.short] = list
-	}
-}
-
-func (b *booking) listCopies(p *patch) {
-	if _, listed := b.copies[p.short]; listed {
-		return
-	}
-	list := append([]copyAt{{stop: b.senders[0], pieces: p.held}}, b.flying[p.short]...)
-	for _, relay := range b.senders[1:] {
-		if has := relay.has[p.short]; len(has) > 0 {
-			list = append(list, copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short], settled: true})
-		}
-	}
-	b.copies[p.short] = list
-}
-
 func (b *booking) bookAll(jobs []*job) {
 	for _, j := range jobs {
 		result := &outcome{arrives: -never}
 		b.outcomes[j] = result
 		for _, p := range j.patches {
-			b.listCopies(p)
-			for lacking := b.node.lacks(j.cluster, p); len(lacking) > 0; {
-				booked, arrives := b.bookRun(j, p, lacking[0], result)
-				if arrives == never && b.senders[0].site == b.node.ground {
-					// Every other piece could start from the ground too, and fare no better.
-					b.endCustody(j.cluster, p, lacking, never)
-					break
+			if lacking := b.node.lacks(j.cluster, p); len(lacking) > 0 {
+				b.listCopies(p)
+				for _, l := range b.lots(j.cluster, p, lacking) {
+					b.bookLot(j, p, l, result)
 				}
-				lacking = lacking.minus(spans{booked})
 			}
 		}
 	}
 }
 
-// bookRun books the first of some pieces, and as many after it as can go the
-// same way.
-func (b *booking) bookRun(j *job, p *patch, pieces span, result *outcome) (booked span, arrives float64) {
+// bookLot sends a lot by the soonest route until that is full, then by the next.
+func (b *booking) bookLot(j *job, p *patch, l lot, result *outcome) {
 	cluster := b.stops[j.cluster]
-	size := float64(message.PieceLen(p.size, pieces.lo)) + pieceFraming
 	for _, s := range b.senders {
 		s.notBefore = -never
 	}
-	for {
-		pieces.hi = b.seed(j, p, pieces)
+	for len(l.pieces) > 0 {
+		size := float64(message.PieceLen(p.size, l.pieces[0].lo)) + pieceFraming
+		b.seed(j, l)
 		route, ok := b.search(cluster, size)
 		if len(route) == 0 {
-			if arrives = cluster.at; !ok {
+			arrives := cluster.at
+			if !ok {
 				arrives = never
 			}
-			b.endCustody(j.cluster, p, spans{pieces}, arrives)
+			b.endCustody(j.cluster, p, l, arrives)
 			if arrives > result.arrives {
 				result.arrives, result.route = arrives, nil
 			}
-			return pieces, arrives
+			return
 		}
-		if count := b.fit(j, route, size); count > 0 {
-			pieces.hi = min(pieces.hi, pieces.lo+count)
-			return pieces, b.take(j, p, pieces, route, result)
+		if some := l.pieces.first(b.fit(j, route, size)); len(some) > 0 {
+			b.take(j, p, lot{some, l.copies}, route, result)
+			l.pieces = l.pieces.minus(some)
 		}
 	}
 }
@@ -225,42 +148,20 @@ func (b *booking) bookRun(j *job, p *patch, pieces span, result *outcome) (booke
 // pieceFraming is what a bundle and a proof add to a piece.
 const pieceFraming = 400
 
-// seed starts a search from the sites that have the first of some pieces. It
-// returns the end of the run of pieces that just the same sites have.
-func (b *booking) seed(j *job, p *patch, pieces span) (end int) {
-	cluster := b.stops[j.cluster]
+// seed starts a search from the sites that have a lot.
+func (b *booking) seed(j *job, l lot) {
 	for _, s := range b.senders {
 		s.at, s.hops, s.via, s.holder, s.done = never, 0, leg{}, false, false
 	}
+	cluster := b.stops[j.cluster]
 	cluster.at, cluster.holder = never, false
-	end = pieces.hi
-	for _, c := range b.copies[p.short] {
-		if c.stop.Role == message.Cluster && c.stop != cluster {
-			continue
-		}
-		has, until := c.pieces.run(pieces.lo)
-		if end = min(end, until); !has {
-			continue
-		}
+	for _, c := range l.copies {
 		at := c.at
-		if c.settled && !c.claims.of(cluster.Node).has(pieces.lo) {
+		if c.settled && !l.owedTo(c, j.cluster) {
 			at = max(at, b.wordReaches(c.stop, j))
 		}
 		c.stop.holder, c.stop.at = true, min(c.stop.at, at)
 	}
-	return end
-}
-
-// wordReaches is when a relay can first have heard that a job needs its cache.
-func (b *booking) wordReaches(relay *stop, j *job) float64 {
-	if j.known == nil {
-		routes := b.node.routes(b.node.ground.Node, j.since)
-		j.known = &routes
-	}
-	if t, ok := j.known.Arrival(relay.Node); ok {
-		return b.at(t) + replanGap.Seconds()
-	}
-	return never
 }
 
 // fit is how many pieces a route has room for. If a relay has none, the next
@@ -281,27 +182,29 @@ func (b *booking) fit(j *job, route []leg, size float64) int {
 	return count
 }
 
-// take books a route for some pieces, and returns when the last arrives.
-func (b *booking) take(j *job, p *patch, pieces span, route []leg, result *outcome) (arrives float64) {
-	set := spans{pieces}
+// take books a route for a lot.
+func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
+	set := l.pieces
 	bytes := bytesOf(p.size, set)
-	first := b.firstHop(p, route[0], pieces.lo)
+	first := b.firstHop(l, route[0])
 	if start := route[0]; start.lane.from == b.senders[0] && first.open && start.slot.contact.Start.Before(first.contact.End) {
-		b.parcels[first] = append(b.parcels[first], parcel{p, pieces, classOf(j.priority)})
+		for _, r := range set {
+			b.parcels[first] = append(b.parcels[first], parcel{p, r, classOf(j.priority)})
+		}
 	}
 	if first != nil {
 		key := stayKey{first, p.short}
-		b.bound[key] = append(b.bound[key], boundPieces{j.cluster, pieces})
+		b.bound[key] = append(b.bound[key], boundPieces{j.cluster, set})
 	}
 	hops := make([]Hop, len(route))
-	arrives = -never
+	arrives := -never
 	for k, hop := range route {
 		// A hop that is faster than the one before it still ends after it.
-		left := max(hop.take(float64(bytes)+pieceFraming*float64(pieces.hi-pieces.lo)), arrives)
+		left := max(hop.take(float64(bytes)+pieceFraming*float64(set.count())), arrives)
 		if k == 0 {
-			b.endCustody(j.cluster, p, set, left)
+			b.endCustody(j.cluster, p, l, left)
 		}
-		b.occupy(hop.lane.from, p, pieces, hop.lane.from.at, left)
+		b.occupy(hop.lane.from, p, set, hop.lane.from.at, left)
 		arrives = left + hop.slot.delay
 		hop.slot.load(j, bytes)
 		b.copies[p.short] = append(b.copies[p.short], copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first})
@@ -310,17 +213,16 @@ func (b *booking) take(j *job, p *patch, pieces span, route []leg, result *outco
 	if arrives > result.arrives {
 		result.arrives, result.route = arrives, hops
 	}
-	return arrives
 }
 
 // firstHop is the neighbour to which this node gives a piece that goes on by a
 // route. It is nil if the piece has left this node already.
-func (b *booking) firstHop(p *patch, start leg, index int) *site {
+func (b *booking) firstHop(l lot, start leg) *site {
 	if start.lane.from == b.senders[0] {
 		return start.lane.to.site
 	}
-	for _, c := range b.copies[p.short] {
-		if c.stop == start.lane.from && c.first != nil && c.pieces.has(index) {
+	for _, c := range l.copies {
+		if c.stop == start.lane.from && c.first != nil {
 			return c.first
 		}
 	}
@@ -338,10 +240,9 @@ func (s *slot) load(j *job, bytes int64) {
 // clustersFor lists those that a piece goes on to from a neighbour.
 func (b *booking) clustersFor(peer *site, p *patch, index int) (clusters []*site) {
 	for _, one := range b.bound[stayKey{peer, p.short}] {
-		if one.pieces.lo <= index && index < one.pieces.hi && !slices.Contains(clusters, one.cluster) {
+		if one.pieces.has(index) && !slices.Contains(clusters, one.cluster) {
 			clusters = append(clusters, one.cluster)
 		}
 	}
 	return clusters
 }
-

@@ -78,9 +78,17 @@ func (s spans) and(other spans) spans { return s.minus(s.minus(other)) }
 
 // or returns a new set.
 func (s spans) or(other spans) spans {
-	both := slices.Clone(s)
-	for _, r := range other {
-		both.add(r.lo, r.hi)
+	both := make(spans, 0, max(len(s), len(other)))
+	for len(s)+len(other) > 0 {
+		if len(s) == 0 || len(other) > 0 && other[0].lo < s[0].lo {
+			s, other = other, s
+		}
+		if last := len(both) - 1; last >= 0 && s[0].lo <= both[last].hi {
+			both[last].hi = max(both[last].hi, s[0].hi)
+		} else {
+			both = append(both, s[0])
+		}
+		s = s[1:]
 	}
 	return both
 }
@@ -106,4 +114,16 @@ func (lengths runs) spans() (s spans) {
 		}
 	}
 	return s
+}
+
+// first returns the lowest numbers of the set, at most count of them.
+func (s spans) first(count int) (some spans) {
+	for _, r := range s {
+		if count <= 0 {
+			break
+		}
+		r.hi = r.lo + min(r.hi-r.lo, count)
+		some, count = append(some, r), count-(r.hi-r.lo)
+	}
+	return some
 }

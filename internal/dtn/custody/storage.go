@@ -19,7 +19,7 @@ type stayKey struct {
 type stay []int16
 
 // occupy books storage for some pieces from one time until another.
-func (b *booking) occupy(relay *stop, p *patch, pieces span, from, until float64) {
+func (b *booking) occupy(relay *stop, p *patch, pieces spans, from, until float64) {
 	if relay.used == nil || until <= 0 {
 		return
 	}
@@ -30,17 +30,23 @@ func (b *booking) occupy(relay *stop, p *patch, pieces span, from, until float64
 		b.stays[key] = ends
 	}
 	end := int16(periodOf(until) + 1)
-	for lo := pieces.lo; lo < pieces.hi; {
-		was, hi := ends[lo], lo
-		for ; hi < pieces.hi && ends[hi] == was; hi++ {
-			ends[hi] = max(was, end)
-		}
-		space := p.space(spans{{lo, hi}})
+	was, space := end, int64(0)
+	book := func() {
 		for k := max(int(was), periodOf(from)); k < int(end); k++ {
 			relay.used[k] += space
 		}
-		lo = hi
 	}
+	for _, r := range pieces {
+		for index := r.lo; index < r.hi; index++ {
+			if ends[index] != was {
+				book()
+				was, space = ends[index], 0
+			}
+			ends[index] = max(was, end)
+			space += int64(message.PieceLen(p.size, index)) + pieceOverhead
+		}
+	}
+	book()
 }
 
 // room is the most that a relay can take for a stay. If that is too little for
@@ -89,17 +95,17 @@ func (b *booking) occupyAsIn(trial *booking) {
 type custodyUntil struct {
 	relay  *site
 	patch  *patch
-	pieces span
+	pieces spans
 	until  float64
 }
 
-// endCustody notes when the relays that have custody of some pieces for a
-// cluster will be free of it.
-func (b *booking) endCustody(cluster *site, p *patch, pieces spans, until float64) {
-	for _, c := range b.copies[p.short] {
-		for _, r := range c.claims.of(cluster.Node).and(pieces) {
-			b.custody = append(b.custody, custodyUntil{c.stop.site, p, r, until})
-			b.occupy(c.stop, p, r, 0, until)
+// endCustody notes when the relays that have custody of a lot for a cluster
+// will be free of it.
+func (b *booking) endCustody(cluster *site, p *patch, l lot, until float64) {
+	for _, c := range l.copies {
+		if l.owedTo(c, cluster) {
+			b.custody = append(b.custody, custodyUntil{c.stop.site, p, l.pieces, until})
+			b.occupy(c.stop, p, l.pieces, 0, until)
 		}
 	}
 }

@@ -1,0 +1,160 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lodestar/internal/message"
+)
+
+// copyAt is some pieces of a patch, and from when a site has them.
+type copyAt struct {
+	stop   *stop
+	pieces spans
+	at     float64
+	claims claims
+	// settled is set if the site had them before this booking.
+	settled bool
+	// first is the neighbour by which this booking sends them there, if any.
+	first *site
+}
+
+// addFlights counts the pieces under way to a neighbour as copies there. Those
+// that should have been accepted by now count only from its next contact, so
+// that another route may take them but this link does not send them twice.
+func (b *booking) addFlights(to *stop) {
+	n := b.node
+	retry := never
+	next := b.made
+	if to.open {
+		next = to.contact.End
+	}
+	if c, ok := n.nextContact(n.self, to.site, next); ok {
+		retry = b.at(c.Start.Add(c.Delay)) + hopCost
+	}
+	overdue := map[int64]bool{}
+	for _, f := range to.underWay() {
+		if f.patch == nil {
+			continue
+		}
+		at := retry
+		switch minute := f.arrives.Unix()/60 + 1; {
+		case f.arrives.IsZero():
+			if to.open {
+				at = to.contact.Delay.Seconds()
+			}
+		case f.missed.IsZero():
+			if _, known := overdue[minute]; !known {
+				back, ok := n.Arrival(to.Node, n.self.Node, time.Unix(minute*60, 0).Add(signalDelay+landingTime))
+				overdue[minute] = ok && b.made.After(back.Add(signalDelay+landingTime))
+			}
+			if !overdue[minute] {
+				at = b.at(time.Unix(minute*60, 0))
+			}
+		case to.open && to.contact.Delay <= nearby:
+			at = 0 // the link is repairing it
+		}
+		list := b.flying[f.patch.short]
+		if k := len(list) - 1; k < 0 || list[k].stop != to || list[k].at != at {
+			list = append(list, copyAt{stop: to, at: at})
+		}
+		c := &list[len(list)-1]
+		c.pieces.add(f.index, f.index+1)
+		for _, bound := range f.bound {
+			c.claims = c.claims.with(bound, f.index)
+		}
+		b.flying[f.patch.short] = list
+	}
+}
+
+func (b *booking) listCopies(p *patch) {
+	if _, listed := b.copies[p.short]; listed {
+		return
+	}
+	list := append([]copyAt{{stop: b.senders[0], pieces: p.held}}, b.flying[p.short]...)
+	for _, relay := range b.senders[1:] {
+		if has := relay.has[p.short]; len(has) > 0 {
+			list = append(list, copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short], settled: true})
+		}
+	}
+	b.copies[p.short] = list
+}
+
+// wordReaches is when a relay can first have heard that a job needs its cache.
+func (b *booking) wordReaches(relay *stop, j *job) float64 {
+	if j.known == nil {
+		routes := b.node.routes(b.node.ground.Node, j.since)
+		j.known = &routes
+	}
+	if t, ok := j.known.Arrival(relay.Node); ok {
+		return b.at(t) + replanGap.Seconds()
+	}
+	return never
+}
+
+// lot is the pieces of a patch that just the same copies hold, so that one
+// search serves them all, however losses have scattered them.
+type lot struct {
+	pieces spans
+	copies []copyAt
+}
+
+// lots divides some pieces of a patch that a cluster lacks.
+func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
+	var copies []copyAt
+	for _, c := range b.copies[p.short] {
+		if c.stop.Role != message.Cluster || c.stop.site == cluster {
+			copies = append(copies, c)
+		}
+	}
+	// Each set flips its own random mark on and off, so equal sums of marks
+	// mean the same sets.
+	type flip struct {
+		at   int
+		mark uint64
+	}
+	var flips []flip
+	mark := uint64(0)
+	add := func(set spans) {
+		mark = (mark^mark>>29)*0x9e3779b97f4a7c15 + 0x632be59bd9b4e019
+		for _, r := range set {
+			flips = append(flips, flip{r.lo, mark}, flip{r.hi, mark})
+		}
+	}
+	if p.count > 1 {
+		for _, c := range copies {
+			add(c.pieces)
+			add(c.claims.of(cluster.Node))
+		}
+	}
+	slices.SortFunc(flips, func(x, y flip) int { return cmp.Compare(x.at, y.at) })
+	var sums []uint64
+	sum := uint64(0)
+	for _, r := range lacking {
+		for lo, hi := r.lo, 0; lo < r.hi; lo = hi {
+			for ; len(flips) > 0 && flips[0].at <= lo; flips = flips[1:] {
+				sum ^= flips[0].mark
+			}
+			if hi = r.hi; len(flips) > 0 {
+				hi = min(hi, flips[0].at)
+			}
+			k := slices.Index(sums, sum)
+			if k < 0 {
+				k, sums, lots = len(lots), append(sums, sum), append(lots, lot{})
+				for _, c := range copies {
+					if c.pieces.has(lo) {
+						lots[k].copies = append(lots[k].copies, c)
+					}
+				}
+			}
+			lots[k].pieces.add(lo, hi)
+		}
+	}
+	return lots
+}
+
+// owedTo reports whether a copy is in custody for a cluster.
+func (l lot) owedTo(c copyAt, cluster *site) bool {
+	return c.claims.of(cluster.Node).has(l.pieces[0].lo)
+}
