@@ -7,7 +7,7 @@ import (
 
 // These methods give a cluster's intake the patches that have arrived.
 
-// OnPieces registers the callback for a new shipment or new pieces.
+// OnPieces registers the callback for a new shipment, or a patch's last piece.
 func (n *Node) OnPieces(f func()) { n.onPieces = f }
 
 // Shipment is the newest one for this cluster.

@@ -81,13 +81,21 @@ func (b *booking) listCopies(p *patch) {
 	b.copies[p.short] = list
 }
 
+// maxWordRoutes bounds the searches that wordReaches remembers.
+const maxWordRoutes = 8192
+
 // wordReaches is when a relay can first have heard that a job needs its cache.
 func (b *booking) wordReaches(relay *stop, j *job) float64 {
-	if j.known == nil {
-		routes := b.node.routes(b.node.ground.Node, j.since)
-		j.known = &routes
+	n := b.node
+	routes, known := n.wordRoutes[j.since.Unix()]
+	if !known {
+		if len(n.wordRoutes) >= maxWordRoutes {
+			clear(n.wordRoutes)
+		}
+		routes = n.routes(n.ground.Node, j.since)
+		n.wordRoutes[j.since.Unix()] = routes
 	}
-	if t, ok := j.known.Arrival(relay.Node); ok {
+	if t, ok := routes.Arrival(relay.Node); ok {
 		return b.at(t) + replanGap.Seconds()
 	}
 	return never

@@ -28,8 +28,6 @@ type job struct {
 	priority message.Priority
 	since    time.Time
 	patches  []*patch
-	// known, once looked up, is when word of the job can reach each relay.
-	known *contact.Routes
 }
 
 // Ship says what a cluster needs. Every ground replica is told, and the active

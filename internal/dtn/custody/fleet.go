@@ -15,6 +15,8 @@ type fleet struct {
 	plan         *contact.Plan
 	sites        map[contact.Node]*site
 	self, ground *site
+	// wordRoutes remembers the routes from the ground, by Unix second of leaving.
+	wordRoutes map[int64]contact.Routes
 	// These lists are in order of node number.
 	neighbours, clusters, relays []*site
 }
@@ -58,7 +60,7 @@ func (n *Node) adopt(charter message.Charter) {
 			plan = new(contact.Plan)
 		}
 	}
-	n.charter, n.plan = charter, plan
+	n.charter, n.plan, n.wordRoutes = charter, plan, map[int64]contact.Routes{}
 	n.config.Trust.Adopt(charter)
 	n.listSites()
 	n.findRegions()

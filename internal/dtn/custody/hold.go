@@ -244,6 +244,7 @@ func (n *Node) save() {
 }
 
 func (n *Node) land(arrivals []*arrival, stored bool) {
+	completed := false
 	for _, a := range arrivals {
 		p := a.patch
 		if p.arriving.has(a.index) {
@@ -253,12 +254,15 @@ func (n *Node) land(arrivals []*arrival, stored bool) {
 				n.discard(p, spans{{a.index, a.index + 1}})
 			}
 		}
+		completed = completed || p.held.count() == p.count
 		a.done(p.built || p.held.has(a.index) && stored)
 	}
 	n.postStock(true)
 	n.changed(n.self)
 	n.scrubSoon()
-	n.onPieces()
+	if completed {
+		n.onPieces()
+	}
 }
 
 // read returns a piece in its wire form. One that proves damaged is forgotten.
