@@ -29,6 +29,13 @@ type Config struct {
 	// Cluster is the cluster's name, and Machine this machine's index in it.
 	Cluster string
 	Machine int
+	// Host is the name or address by which the other machines reach this one.
+	Host string
+	// Labels are what a spec's machines selector matches.
+	Labels map[string]string
+	// Publish tells this machine's instances the addresses of an app. It is nil
+	// where no instance could read them.
+	Publish func(app string, addresses []string)
 }
 
 // Agent is one machine's agent. Nothing that it does waits for its disk: the
@@ -178,7 +185,17 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 		a.slot(received.Order.App).obey(*received.Order)
 	case received.Permit != nil && a.slots[received.Permit.App] != nil:
 		a.slots[received.Permit.App].permit(peer.Index, *received.Permit)
+	case received.Service != nil && a.sessions[peer.Index].role != order.Follower && a.config.Publish != nil:
+		a.config.Publish(received.Service.App, received.Service.Addresses)
+	case received.Read != nil:
+		a.read(peer, *received.Read)
 	}
+}
+
+func (a *Agent) read(asker lan.Peer, read order.Read) {
+	a.runtime(a.slot(read.App).Runtime).Tail(read.App, read.Hook, read.Limit, func(text []byte, dropped int64) {
+		a.config.Net.Send(asker, lan.Agents, order.Encode(order.FromAgent{Tail: &order.Tail{Request: read.Request, Text: text, Dropped: dropped}}))
+	})
 }
 
 func (a *Agent) greet(controller int, hello order.Hello) {
@@ -197,7 +214,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 	if hello.Role == order.Follower {
 		return
 	}
-	answer := order.FromAgent{Incarnation: a.incarnation, Hello: hello.Seq}
+	answer := order.FromAgent{Incarnation: a.incarnation, Hello: hello.Seq, Host: a.config.Host, Labels: a.config.Labels}
 	for _, s := range a.sorted() {
 		if hello.Role == order.Leader {
 			s.ack = hello.Seq

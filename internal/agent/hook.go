@@ -49,7 +49,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	if h.launch = nil; v != granted {
 		return
 	}
-	started := s.describe(h.Generation, &h.Version)
+	started := s.describe(h.Generation, &h.Version, permit.Env)
 	started.Hook = true
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {

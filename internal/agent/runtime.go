@@ -15,9 +15,11 @@ type Instance struct {
 	Spec       spec.App   `cbor:"5,keyasint"`
 	// Hook runs Spec.Hooks.BeforeRollout in place of Spec.Command, unchecked.
 	Hook bool `cbor:"6,keyasint,omitempty"`
-	// Env is the whole environment but PORT and LODESTAR_DATA, which the
-	// runtime adds.
+	// Env is the whole environment but PORT, LODESTAR_DATA and
+	// LODESTAR_SERVICES, which the runtime adds. It holds secrets.
 	Env map[string]string `cbor:"7,keyasint,omitempty"`
+	// Restart is the agent's own, and comes back with a survivor.
+	Restart uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Event is a change in an instance.

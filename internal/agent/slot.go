@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/disk"
 	"lodestar/internal/loop"
+	"lodestar/internal/spec"
 )
 
 // tailBytes is how much of a failure's log goes to the ground.
@@ -26,6 +27,8 @@ type stored struct {
 	Hook      order.HookStatus `cbor:"5,keyasint,omitzero"`
 	DataSince uint64           `cbor:"6,keyasint,omitempty"`
 	Purge     bool             `cbor:"7,keyasint,omitempty"`
+	// Runtime made the last start, and so has the logs.
+	Runtime spec.Runtime `cbor:"8,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -38,7 +41,10 @@ type slot struct {
 	instance *instance
 	launch   *launch
 	// rest delays the next launch.
-	rest    loop.Timer
+	rest loop.Timer
+	// granted is what the last permit added to the version's environment. It is
+	// never stored, because of the secrets.
+	granted map[string]string
 	trial   trial
 	fetch   *preparation
 	hook    *hook
@@ -176,7 +182,7 @@ func (s *slot) setVersion(version *order.Version) {
 	s.launch.cancel()
 	s.trial.end()
 	stop(&s.rest)
-	s.launch, s.trial = nil, trial{}
+	s.launch, s.trial, s.granted = nil, trial{}, nil
 	if s.current() { // the order before was taken back in time
 		s.judge()
 	}
@@ -230,6 +236,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	}
 	switch v, generation := s.launch.weigh(s.agent, controller, permit); v {
 	case granted:
+		s.granted = permit.Env
 		s.startInstance(max(generation, s.Generation))
 	case expired:
 		s.launch = nil
@@ -241,7 +248,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 
 func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
-	started := s.describe(generation, s.Version)
+	started := s.describe(generation, s.Version, s.granted)
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	s.follow(runtime, started.ID, s.Version)
 	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
@@ -249,17 +256,18 @@ func (s *slot) startInstance(generation uint64) {
 }
 
 // describe returns a new instance of a version, which may then write data.
-func (s *slot) describe(generation uint64, version *order.Version) Instance {
-	s.DataSince = cmp.Or(s.DataSince, generation)
+func (s *slot) describe(generation uint64, version *order.Version, granted map[string]string) Instance {
+	s.DataSince, s.Runtime = cmp.Or(s.DataSince, generation), version.Spec.Runtime
 	env := map[string]string{}
 	maps.Copy(env, version.Spec.Env)
+	maps.Copy(env, granted)
 	env["LODESTAR_APP"] = s.app
 	env["LODESTAR_CLUSTER"] = s.agent.config.Cluster
 	env["LODESTAR_MACHINE"] = strconv.Itoa(s.agent.config.Machine)
 	env["LODESTAR_GENERATION"] = strconv.FormatUint(generation, 10)
 	return Instance{
 		ID: fmt.Sprintf("%s-%016x", s.app, s.agent.draw()), App: s.app, Generation: generation,
-		Release: version.Release, Spec: version.Spec, Env: env,
+		Release: version.Release, Spec: version.Spec, Env: env, Restart: version.Restart,
 	}
 }
 
@@ -274,8 +282,8 @@ func (s *slot) follow(runtime Runtime, id string, version *order.Version) {
 // adopt takes over an instance that an earlier agent started. What runs
 // outranks a disk that has forgotten it.
 func (s *slot) adopt(runtime Runtime, survivor Instance) {
-	version := order.NewVersion(survivor.Release, survivor.Spec)
-	s.DataSince, s.edited = cmp.Or(s.DataSince, survivor.Generation), true
+	version := order.NewVersion(survivor.Release, survivor.Spec, survivor.Restart)
+	s.DataSince, s.Runtime, s.edited = cmp.Or(s.DataSince, survivor.Generation), survivor.Spec.Runtime, true
 	switch {
 	case survivor.Hook:
 		s.adoptHook(runtime, survivor.ID, version)
@@ -285,7 +293,9 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 		if survivor.Generation > s.Generation {
 			s.Generation, s.Version = survivor.Generation, version
 		}
-		s.follow(runtime, survivor.ID, version)
+		if s.follow(runtime, survivor.ID, version); s.current() {
+			s.granted = survivor.Env
+		}
 	}
 }
 

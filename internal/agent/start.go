@@ -18,9 +18,9 @@ const (
 	// believes that the caretakers are all the controllers in reach.
 	settling = 3 * time.Second
 
-	firstRetry = 500 * time.Millisecond
-	lastRetry  = time.Minute
-refusalRetry = 5 * time.Second
+	firstRetry   = 500 * time.Millisecond
+	lastRetry    = time.Minute
+	refusalRetry = 5 * time.Second
 )
 
 // preparation gets a release's files ready, and keeps trying until it has.
@@ -78,7 +78,6 @@ func (p *preparation) cancel() {
 		p.retry.Stop()
 	}
 }
-
 
 // launch is the way to one start: the files are checked, then a controller is
 // asked, and the start follows its permit at once.

@@ -45,6 +45,8 @@ type Config struct {
 	Machines int
 	// PatchFormat is the newest patch format that Depot applies.
 	PatchFormat uint8
+	// Unseal opens a secret that was sealed to this cluster.
+	Unseal func(label string, sealed []byte) ([]byte, error)
 }
 
 // uplink is the part of the store-and-forward node that a controller uses.
@@ -95,6 +97,7 @@ type Controller struct {
 	holdings *holdings
 	reporter *reporter
 	recovery *recovery
+	desk     *desk
 }
 
 // app is one app's record, and what the leader knows besides.
@@ -131,6 +134,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)
 	c.intake = newIntake(c.holdings.now)
 	group.Register(appsTag, (*ledger)(c))
+	c.desk = newDesk(c)
 	group.Start()
 	if c.broken != nil {
 		return nil, c.broken
@@ -185,7 +189,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 			c.request(a, func(r *record) bool { return r.confirm(receipt, c.fence.Epoch) }, finish)
 		}
 	}
-	finish()
+	c.desk.confirm(receipt.Answers, finish)
 }
 
 func (c *Controller) watch(status replica.Status) {
@@ -214,12 +218,13 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	c.role, c.fence, c.mustered = role, fence, false
 	c.reign++
 	c.reporter.reset()
+	c.desk.errands = nil
 	for _, a := range c.sorted {
 		a.slots, a.requests, a.committing, a.progressed = map[int]*slot{}, nil, false, c.loop.Elapsed()
 	}
 	for index := range c.machines {
 		m := &c.machines[index]
-		m.heard, m.present, m.slots = false, false, nil
+		m.heard, m.present, m.slots, m.services = false, false, nil, nil
 		if m.up {
 			c.greet(index)
 		}
@@ -248,7 +253,8 @@ func (c *Controller) recorded(a *app, previous *record) {
 		c.loop.Log().Info("generation", "app", a.name, "generation", r.Generation, "state", r.Phase.state(), "note", r.Note)
 	}
 	c.touch(a)
-	c.reporter.changed(len(r.Outcomes) > len(previous.Outcomes) || r.Settled != previous.Settled || len(r.Logs) > len(previous.Logs))
+	c.touchUsers(a)
+	c.reporter.changed(len(r.Outcomes) > len(previous.Outcomes) || r.Phase != previous.Phase && !r.Phase.inProgress() || len(r.Logs) > len(previous.Logs))
 }
 
 // touch makes an app take a step soon.
@@ -273,8 +279,8 @@ func (c *Controller) touchAll() {
 	for _, a := range c.sorted {
 		c.touch(a)
 	}
-	if c.role != order.Follower {
-		c.ready()
+	if c.role != order.Follower && c.ready() {
+		c.desk.work()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/internal/agent"
@@ -165,8 +166,7 @@ type fakeRuntime struct {
 	programs map[string]*program
 	events   func(agent.Event)
 	data     map[string]bool
-	// beforePermit runs when a release has been prepared.
-	beforePermit func()
+	services map[string]string
 }
 
 func (r *fakeRuntime) Retain([]digest.Sum) {}
@@ -189,12 +189,7 @@ func (r *fakeRuntime) emit(event agent.Event) {
 }
 
 func (r *fakeRuntime) Prepare(_ digest.Sum, done func(error)) {
-	r.Process().After(50*time.Millisecond, func() {
-		done(nil)
-		if r.beforePermit != nil {
-			r.beforePermit()
-		}
-	})
+	r.Process().After(50*time.Millisecond, func() { done(nil) })
 }
 
 func (r *fakeRuntime) Start(instance agent.Instance) {
@@ -245,4 +240,13 @@ func (r *fakeRuntime) Purge(app string, done func(error)) {
 func (r *fakeRuntime) powerOff() {
 	r.PowerOff()
 	clear(r.programs)
+}
+
+// unseal opens "LABEL=secret".
+func unseal(label string, sealed []byte) ([]byte, error) {
+	secret, ok := strings.CutPrefix(string(sealed), label+"=")
+	if !ok {
+		return nil, errors.New("it was sealed to another key")
+	}
+	return []byte(secret), nil
 }

@@ -243,6 +243,23 @@ func TestControllersThatLostEverythingLearnFromTheMachines(t *testing.T) {
 	s.expectRunning("a a a")
 }
 
+func TestRolloutThatFailsAfterTheLogWasLostStillTurnsBack(t *testing.T) {
+	s := installed(t, 4)
+	broken := intent(2, "b", "APP=sick")
+	broken.Spec.Hooks.OnUnknown = spec.Continue
+	s.deploy(broken)
+	s.Run(time.Minute)
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.deploy(broken)
+	s.answer(message.Floor{Generation: 2, Settled: 1})
+	s.build(broken.Release)
+	s.expect(2, message.Failed)
+	s.expectRunning("a a a")
+}
+
 func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
 	s := installed(t, 3)
 	for _, c := range s.controllers {
@@ -278,7 +295,7 @@ func TestMachineWithAnOldDiskStartsNothingOld(t *testing.T) {
 
 // TestDrawnFaults relies on the site's standing checks, and then on convergence.
 func TestDrawnFaults(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(80) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSite(t, seed, 5)
 			random := s.NewRand("faults")

@@ -22,6 +22,9 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 		})
 		return
 	}
+	if c.settleHomes(a, r.Version, slots) {
+		return
+	}
 	chosen := c.choose(a, r.Version, slots).chosen
 	for _, s := range chosen {
 		c.prefetch(a, s, r.Version)
@@ -41,7 +44,7 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 func (c *Controller) followHook(a *app) bool {
 	r := a.record
 	hook, wanted := *r.Hook, r.Phase == hooking
-	if hook.Machine >= len(c.machines) {
+	if hook.Machine >= len(c.machines) || c.desk.retired(hook.Machine) && !c.machines[hook.Machine].present {
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
 		return true
 	}
@@ -58,7 +61,7 @@ func (c *Controller) followHook(a *app) bool {
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
 	case s.Hook.ID == hook.ID && wanted && !c.behind(r, nil):
-		c.permit(a, s, s.Hook.Ask, &s.hookPermitted, r.Generation)
+		c.permit(a, s, r.Version, s.Hook.Ask, &s.hookPermitted, r.Generation)
 	case s.Hook.State.Open():
 	case m.incarnation != hook.Incarnation || r.Generation <= r.Floor.Generation:
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
@@ -97,7 +100,7 @@ func (c *Controller) closeHook(a *app, status order.HookStatus) {
 		case order.HookFailed:
 			c.fail(r, "the hook", machine, status.Failure)
 		case order.HookLost:
-			r.loseHook(fmt.Sprintf("machine %d restarted", machine), c.now())
+			r.loseHook(fmt.Sprintf("machine %d lost track of it", machine), c.now())
 		default: // declined, so it can go to another machine
 			if s := a.slots[machine]; s != nil {
 				s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false

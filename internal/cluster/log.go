@@ -61,11 +61,7 @@ func (l *ledger) Apply(tx replica.Tx, index uint64, command []byte) any {
 
 func (l *ledger) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
 	c := (*Controller)(l)
-	floors, err := order.Decode[[]message.Floor](note)
-	if err != nil {
-		c.unreadable(err)
-	}
-	for _, floor := range floors {
+	for _, floor := range readOwn[message.Epoch](c, note).Floors {
 		a := c.app(floor.App)
 		next := a.record.clone()
 		next.Revision++

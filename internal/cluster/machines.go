@@ -3,6 +3,7 @@ package cluster
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"lodestar/internal/cluster/order"
@@ -30,6 +31,10 @@ type machine struct {
 	present, heard bool
 	incarnation    uint64
 	slots          []*slot
+	host           string
+	labels         map[string]string
+	// services holds the addresses that it has been told in this session.
+	services map[string][]string
 }
 
 // slot is one app on one machine.
@@ -79,10 +84,13 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		for _, s := range m.slots {
 			delete(c.apps[s.App].slots, peer.Index)
 		}
-		m.slots = nil
+		m.slots, m.host, m.labels, m.services = nil, news.Host, news.Labels, nil
 		c.machinesChanged()
 	} else if !m.present || news.Hello != 0 {
 		return
+	}
+	if news.Tail != nil {
+		c.desk.hear(peer.Index, *news.Tail)
 	}
 	for _, status := range news.Slots {
 		if spec.CheckAppName(status.App) == nil {
@@ -123,6 +131,7 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		s.shunnedUntil = 0
 	}
 	if (status.Phase >= order.Healthy) != (s.Phase >= order.Healthy) {
+		c.touchUsers(a)
 		c.reporter.changed(false)
 	}
 	s.Slot = status
@@ -171,6 +180,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 	if o.Run != nil || o.Stop {
 		o.Generation, s.Generation = a.record.Generation, a.record.Generation
 		if o.Stop || o.Run.ID != s.Version {
+			c.touchUsers(a)
 			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck = 0, nil, order.Idle, 0, nil, ""
 		}
 	}
@@ -200,12 +210,25 @@ func (s *slot) acknowledged() bool { return s.Ack >= s.sent }
 
 // permit answers an ask. A leader first makes sure that it still leads, and
 // that the app has not moved on meanwhile.
-func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, generation uint64) {
-	if ask == 0 || ask == *answered {
+func (c *Controller) permit(a *app, s *slot, version *order.Version, ask uint64, answered *uint64, generation uint64) {
+	if ask == 0 || ask == *answered || version == nil {
 		return
 	}
 	*answered = ask
-	permit := order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: generation}}
+	env, err := version.Spec.Unseal(a.name, c.config.Unseal)
+	if err != nil {
+		c.loop.Log().Error("cannot permit a start", "app", a.name, "error", err)
+		return
+	}
+	homes := a.record.Homes
+	if homes == nil {
+		homes = s.Settled.Homes
+	}
+	if replica := slices.Index(homes, s.machine); version.Spec.Stateful && replica >= 0 {
+		env["LODESTAR_REPLICA"] = strconv.Itoa(replica)
+	}
+	c.publish(s.machine, version)
+	permit := order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: generation, Env: env}}
 	if c.role == order.Caretaker {
 		c.send(s.machine, permit)
 		return

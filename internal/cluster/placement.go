@@ -54,51 +54,107 @@ func (c *Controller) suitability(s *slot, version *order.Version) int {
 	return nothingThere
 }
 
-// choose picks the machines for a version. Instances stay where they are, and
-// new ones go to where the app's data is, or else to the emptiest machines.
+// choose picks the machines for a version.
 func (c *Controller) choose(a *app, version *order.Version, slots []*slot) placement {
+	var machines []int
+	replicas := int(version.Spec.Replicas)
+	switch {
+	case version.Spec.Stateful:
+		homes := a.record.Homes[:min(replicas, len(a.record.Homes))]
+		machines = slices.DeleteFunc(slices.Clone(homes), func(index int) bool { return !c.atHand(index) || c.desk.retired(index) })
+	case version.Spec.Replicas == spec.All:
+		machines, replicas = c.best(a, version, len(c.machines), nil), len(c.machines)
+	default:
+		machines = c.best(a, version, replicas-c.awaited(a, version, slots), nil)
+	}
+	p := placement{short: len(machines) < replicas}
+	for _, index := range machines {
+		p.chosen = append(p.chosen, c.slot(a, index))
+	}
+	for _, s := range slots {
+		if s.Version != 0 && !slices.Contains(machines, s.machine) {
+			p.spare = append(p.spare, s)
+		}
+	}
+	return p
+}
+
+func (c *Controller) atHand(index int) bool {
+	return index < len(c.machines) && c.machines[index].present
+}
+
+// eligible reports whether a machine may run a version, as far as is known.
+func (c *Controller) eligible(a *app, version *order.Version, index int) bool {
+	m := &c.machines[index]
+	clashes := func(s *slot) bool {
+		return s.App != a.name && s.Detail != nil && s.Detail.Spec.Port == version.Spec.Port
+	}
+	return !c.desk.excused(index) && spec.Selects(version.Spec.Machines, m.labels) &&
+		(version.Spec.Port == 0 || !slices.ContainsFunc(m.slots, clashes))
+}
+
+// best lists up to count machines in reach, best first. Instances stay where
+// they are, and new ones go where the app's data is, or to the emptiest machines.
+func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
 	type candidate struct{ machine, suitability, empty, fresh, load int }
 	var candidates []candidate
-	for index := range c.machines {
-		if m := &c.machines[index]; m.present {
-			candidates = append(candidates, candidate{machine: index, suitability: nothingThere, empty: 1, fresh: 1})
+	consider := func(index int, s *slot) {
+		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
+			candidates = append(candidates, candidate{index, c.suitability(s, version), rank(s.Version == 0), rank(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
-	count, short := len(candidates), len(candidates) < len(c.machines)
-	if replicas := version.Spec.Replicas; replicas != spec.All {
-		count, short = min(count, int(replicas)), count < int(replicas)
-	}
-	holders, suited := 0, 0
-	for i := range candidates {
-		if s := a.slots[candidates[i].machine]; s != nil {
-			candidates[i] = candidate{machine: s.machine, suitability: c.suitability(s, version), empty: rank(s.Version == 0), fresh: rank(s.DataSince == 0)}
-			holders += rank(s.Version != 0)
-			suited += rank(candidates[i].suitability < nothingThere)
+	for _, s := range c.present(a) {
+		if c.suitability(s, version) < nothingThere {
+			consider(s.machine, s)
 		}
 	}
-	if holders < count && !a.record.Phase.inProgress() && version.Spec.Replicas != spec.All {
-		count = max(holders, min(count, int(version.Spec.Replicas)-c.expectedBack(a)))
-	}
-	if suited >= count {
-		candidates = slices.DeleteFunc(candidates, func(m candidate) bool { return m.suitability >= nothingThere })
-	} else {
-		for i := range candidates {
-			candidates[i].load = c.machines[candidates[i].machine].load()
+	if len(candidates) < count {
+		candidates = nil
+		for index := range c.machines {
+			consider(index, cmp.Or(a.slots[index], &slot{}))
 		}
 	}
 	slices.SortStableFunc(candidates, func(x, y candidate) int {
 		return cmp.Or(x.suitability-y.suitability, x.empty-y.empty, x.fresh-y.fresh, x.load-y.load)
 	})
-	p := placement{short: short}
-	for _, m := range candidates[:count] {
-		p.chosen = append(p.chosen, c.slot(a, m.machine))
+	var machines []int
+	for _, m := range candidates[:min(count, len(candidates))] {
+		machines = append(machines, m.machine)
 	}
-	for _, s := range slots {
-		if s.Version != 0 && !slices.Contains(p.chosen, s) {
-			p.spare = append(p.spare, s)
+	return machines
+}
+
+// settleHomes gives each stateful replica a machine for good, in the log, before
+// it first starts. It reports whether it committed.
+func (c *Controller) settleHomes(a *app, version *order.Version, slots []*slot) bool {
+	if !version.Spec.Stateful {
+		return false
+	}
+	homes := slices.Clone(a.record.Homes)
+	if homes == nil { // machines remember them for controllers that have not
+		for _, s := range slots {
+			if s.Settled.Generation > a.record.Purged && len(s.Settled.Homes) > len(homes) {
+				homes = slices.Clone(s.Settled.Homes)
+			}
 		}
 	}
-	return p
+	for replica := range int(version.Spec.Replicas) {
+		if replica < len(homes) && homes[replica] < len(c.machines) && !c.desk.retired(homes[replica]) {
+			continue
+		}
+		found := c.best(a, version, 1, homes)
+		if len(found) == 0 {
+			break
+		} else if replica < len(homes) {
+			homes[replica] = found[0]
+		} else {
+			homes = append(homes, found[0])
+		}
+	}
+	if !slices.Equal(homes, a.record.Homes) {
+		c.change(a, func(r *record) { r.Homes = homes })
+	}
+	return a.committing
 }
 
 func rank(worse bool) int {
@@ -115,14 +171,21 @@ func (m *machine) load() (apps int) {
 	return apps
 }
 
-// expectedBack counts the machines that went down a moment ago, and hold one
-// of the app's instances or may.
-func (c *Controller) expectedBack(a *app) (count int) {
-	for index, m := range c.machines {
-		holds := !m.heard || a.slots[index] != nil && a.slots[index].Version != 0
-		count += rank(!m.present && holds && !c.passed(m.since, c.grace()))
+// awaited counts the missing replicas that are not replaced yet, because their
+// machines went down only a moment ago. A rollout waits for none.
+func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int {
+	missing, absent := int(version.Spec.Replicas), 0
+	for _, s := range slots {
+		missing -= rank(s.Version != 0)
 	}
-	return count
+	if missing <= 0 || a.record.Phase.inProgress() {
+		return 0
+	}
+	for index, m := range c.machines {
+		mayHold := !m.heard || a.slots[index] != nil && a.slots[index].Version != 0
+		absent += rank(!m.present && mayHold && !c.desk.excused(index) && !c.passed(m.since, c.grace()))
+	}
+	return min(missing, absent)
 }
 
 // absencesCertain reports whether every machine out of reach has been so for

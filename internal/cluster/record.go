@@ -93,6 +93,16 @@ type record struct {
 	// Outcomes and Logs stay until the ground confirms them.
 	Outcomes []outcome     `cbor:"19,keyasint,omitempty"`
 	Logs     []message.Log `cbor:"20,keyasint,omitempty"`
+
+	// Prior was good before Good, for the crew to revert to.
+	Prior *order.Version `cbor:"21,keyasint,omitempty"`
+	// Proven and PriorProven are the generations that made Good and Prior good.
+	Proven      uint64 `cbor:"22,keyasint,omitempty"`
+	PriorProven uint64 `cbor:"25,keyasint,omitempty"`
+	// Restart is the last request to restart the app.
+	Restart uint64 `cbor:"23,keyasint,omitempty"`
+	// Homes holds the machine of each stateful replica.
+	Homes []int `cbor:"24,keyasint,omitempty"`
 }
 
 type openHook struct {
@@ -178,6 +188,7 @@ func (r *record) skip(now int64, chosen func(message.Intent) bool) {
 }
 
 func (r *record) conclude(o message.Outcome) {
+	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(known outcome) bool { return known.Outcome.Generation == o.Generation })
 	at, _ := slices.BinarySearchFunc(r.Outcomes, o.Generation, func(known outcome, generation uint64) int {
 		return cmp.Compare(known.Outcome.Generation, generation)
 	})
@@ -198,19 +209,19 @@ func (r *record) begin(intent message.Intent, now int64) {
 	r.Required, r.Rollback = intent.Required, intent.Rollback
 	switch {
 	case intent.Remove:
-		r.Phase, r.Version, r.Good = removing, nil, nil
+		r.Phase, r.Version, r.Good, r.Prior, r.Proven = removing, nil, nil, nil, 0
 		if len(r.Waiting) == 0 {
 			r.Recent = nil
 		}
 		if intent.Purge {
-			r.Purged = intent.Generation
+			r.Purged, r.Homes = intent.Generation, nil
 		}
 	case intent.LastGood && r.Good == nil:
 		r.Phase, r.Version, r.Note = reverting, nil, "no release has been good on this cluster"
 	case intent.LastGood:
 		r.roll(r.Good)
 	default:
-		r.roll(order.NewVersion(intent.Release, intent.Spec))
+		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
 	}
 }
 
@@ -243,7 +254,10 @@ func (r *record) fail(note string, now int64) {
 func (r *record) settle(p phase, now int64) {
 	r.Phase, r.Settled = p, r.Generation
 	if p == running {
-		r.Good = r.Version
+		if r.Good != nil && r.Good.ID != r.Version.ID {
+			r.Prior, r.PriorProven = r.Good, r.Proven
+		}
+		r.Good, r.Proven = r.Version, r.Generation
 	}
 	r.conclude(message.Outcome{Generation: r.Generation, State: p.state(), Time: now, Note: r.Note})
 }
@@ -264,15 +278,36 @@ func (r *record) confirm(receipt message.Receipt, epoch uint64) bool {
 
 // adopt takes up a generation that a machine saw settle and the log has lost.
 func (r *record) adopt(settled order.Settled, good *order.Version, now int64) {
+	if settled.Generation < r.Generation {
+		if r.Settled = settled.Generation; r.Version != nil {
+			r.Good = good
+		}
+		return
+	}
 	r.skip(now, func(w message.Intent) bool { return w.Generation < settled.Generation })
 	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool { return w.Generation == settled.Generation })
 	r.Generation, r.Intent, r.Version, r.Good = settled.Generation, settled.Intent, good, good
 	r.Required, r.Protected, r.Note = false, false, ""
+	r.Restart, r.Homes = good.Restart, settled.Homes
 	if settled.State == message.Running {
 		r.settle(running, now)
 	} else {
 		r.settle(failed, now)
 	}
+}
+
+// restart makes every instance differ from its version, once for each request.
+func (r *record) restart(request uint64) bool {
+	if request <= r.Restart {
+		return false
+	}
+	r.Restart = request
+	for _, version := range []**order.Version{&r.Version, &r.Good, &r.Prior} {
+		if old := *version; old != nil {
+			*version = order.NewVersion(old.Release, old.Spec, request)
+		}
+	}
+	return true
 }
 
 // truncate cuts text to at most limit bytes of valid UTF-8, which CBOR requires.

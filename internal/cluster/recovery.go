@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -79,13 +78,13 @@ func (r *recovery) review() {
 		c.node.Deactivate()
 	}
 	if r.answer != nil && slices.ContainsFunc(c.holdings.peers[:], adrift) {
-		c.group.Reform(r.answer.Epoch, order.Encode(r.answer.Floors))
+		c.group.Reform(r.answer.Epoch, order.Encode(r.answer))
 	}
 }
 
 func (r *recovery) plead(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
 	if c := r.c; r.nonce != 0 {
 		plea := message.Plea{Nonce: r.nonce, Epoch: c.group.Status().HighestEpoch, Report: c.report()}
-		post(message.KindPlea, c.config.Ground, fmt.Sprintf("%016x", r.nonce), wire.Encode(plea))
+		post(message.KindPlea, c.config.Ground, keyOf(r.nonce), wire.Encode(plea))
 	}
 }

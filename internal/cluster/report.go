@@ -3,7 +3,9 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"lodestar/internal/cluster/order"
@@ -26,7 +28,8 @@ type reporter struct {
 	c      *Controller
 	alarm  *loop.Alarm
 	urgent bool
-	logs   []uint32 // those posted
+	// logs and answers are the IDs of those posted.
+	logs, answers []uint64
 }
 
 func newReporter(c *Controller) *reporter {
@@ -41,7 +44,7 @@ func newReporter(c *Controller) *reporter {
 
 func (r *reporter) reset() {
 	r.alarm.Stop()
-	r.urgent, r.logs = false, nil
+	r.urgent, r.logs, r.answers = false, nil, nil
 }
 
 // changed schedules a report. An urgent one is worth a transmission of its own.
@@ -75,22 +78,34 @@ func (r *reporter) post() {
 	}
 	report := c.report()
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
+	logs := map[uint64]message.Log{}
 	for _, a := range c.sorted {
 		for _, log := range a.record.Logs {
-			if !slices.Contains(r.logs, log.ID) {
-				c.node.Post(message.KindLog, c.config.Ground, logKey(log.ID), wire.Encode(log))
-			}
+			logs[uint64(log.ID)] = log
 		}
 	}
-	for _, id := range r.logs {
-		if !slices.Contains(report.Logs, id) {
-			c.node.Withdraw(message.KindLog, c.config.Ground, logKey(id))
-		}
-	}
-	r.logs = report.Logs
+	r.logs = repost(c, message.KindLog, r.logs, logs)
+	r.answers = repost(c, message.KindAnswer, r.answers, c.desk.answers)
 }
 
-func logKey(id uint32) string { return fmt.Sprintf("%08x", id) }
+// repost posts what is newly open and withdraws what no longer is. It returns
+// the IDs that are then posted.
+func repost[T any](c *Controller, kind message.Kind, posted []uint64, open map[uint64]T) []uint64 {
+	ids := slices.Sorted(maps.Keys(open))
+	for _, id := range ids {
+		if !slices.Contains(posted, id) {
+			c.node.Post(kind, c.config.Ground, keyOf(id), wire.Encode(open[id]))
+		}
+	}
+	for _, id := range posted {
+		if !slices.Contains(ids, id) {
+			c.node.Withdraw(kind, c.config.Ground, keyOf(id))
+		}
+	}
+	return ids
+}
+
+func keyOf(id uint64) string { return strconv.FormatUint(id, 36) }
 
 func (c *Controller) report() message.Report {
 	status := c.group.Status()
@@ -99,10 +114,11 @@ func (c *Controller) report() message.Report {
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard,
 	}
 	for index, m := range c.machines {
-		if !m.present {
+		if !m.present && !c.desk.retired(index) {
 			report.Down.Add(index)
 		}
 	}
+	c.desk.describe(&report)
 	for index, peer := range c.holdings.peers {
 		if peer == nil && index != c.config.Index {
 			report.ControllersDown.Add(index)
@@ -121,18 +137,24 @@ func (c *Controller) report() message.Report {
 
 func (c *Controller) status(a *app) message.AppStatus {
 	r, slots := a.record, c.present(a)
-	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state()}
+	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.desk.state.Holds[a.name]}
 	if target := r.target(); target != nil {
 		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
 		if target.Spec.Replicas == spec.All {
-			status.Replicas = len(c.machines)
+			status.Replicas = 0
+			for index := range c.machines {
+				status.Replicas += rank(c.eligible(a, target, index))
+			}
 		}
 		for _, s := range slots {
-			status.Healthy += rank(s.Phase >= order.Healthy && (s.Version == target.ID || r.Phase == held))
+			status.Healthy += rank(s.Phase >= order.Healthy && (s.Version == target.ID || !r.Phase.inProgress()))
 		}
 	}
 	if r.Phase.inProgress() {
-		status.Note = cmp.Or(r.Note, stuck(slots))
+		status.Note = cmp.Or(stuck(slots), r.Note)
+	}
+	if r.Phase.inProgress() && r.target() != nil && !r.target().Spec.Stateful && len(c.best(a, r.target(), 1, nil)) == 0 {
+		status.Note = "no machine in reach has the spec's labels and port free, and is not drained"
 	}
 	for _, intent := range r.Waiting {
 		waiting := message.Waiting{Generation: intent.Generation, Revision: intent.Revision, Reason: message.ForRollout}

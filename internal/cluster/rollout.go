@@ -16,6 +16,9 @@ func (c *Controller) step(a *app) {
 		return
 	}
 	r, slots := a.record, c.present(a)
+	for _, s := range slots {
+		c.publish(s.machine, s.Detail)
+	}
 	if c.role == order.Caretaker {
 		c.permitRestarts(a, slots)
 		return
@@ -38,6 +41,9 @@ func (c *Controller) step(a *app) {
 		}
 	}
 	switch target := r.target(); {
+	case r.Phase.inProgress() && r.Phase != reverting && c.desk.holds(a.name):
+		c.permitRestarts(a, slots)
+	case (r.Phase == hooking || r.Phase == rolling) && c.failUnreadable(a):
 	case r.Phase == hooking:
 		c.permitRestarts(a, slots)
 		if r.Hook == nil {
@@ -50,6 +56,16 @@ func (c *Controller) step(a *app) {
 	default:
 		c.converge(a, target, slots)
 	}
+}
+
+// failUnreadable fails a generation whose secrets this cluster cannot open,
+// before anything is stopped for it.
+func (c *Controller) failUnreadable(a *app) bool {
+	_, err := a.record.Version.Spec.Unseal(a.name, c.config.Unseal)
+	if err != nil {
+		c.change(a, func(r *record) { r.fail(err.Error(), c.now()) })
+	}
+	return err != nil
 }
 
 // hold leaves each machine with what it has, under the failed generation's number.
@@ -91,7 +107,14 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 			return
 		}
 	}
+	if c.settleHomes(a, target, slots) {
+		return
+	}
 	p := c.choose(a, target, slots)
+	if len(p.chosen) == 0 && r.Phase == rolling {
+		c.permitRestarts(a, slots)
+		return
+	}
 	c.replace(a, target, p, slots)
 	proven := !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven })
 	for _, s := range p.spare {
@@ -101,14 +124,14 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	}
 	for _, s := range p.chosen {
 		if s.Version == target.ID {
-			c.permit(a, s, s.Ask, &s.permitted, r.Generation)
+			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
 		}
 	}
 	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy })
 	switch {
 	case !r.Phase.inProgress():
 		c.mark(a, target, slots)
-	case proven && len(p.chosen) > 0 && !lingering && (!p.short || c.absencesCertain()):
+	case proven && !lingering && (!p.short || c.absencesCertain()):
 		c.finish(a)
 	}
 }
@@ -151,9 +174,11 @@ func (c *Controller) prefetch(a *app, s *slot, version *order.Version) {
 // mark tells the machines how the generation settled, and ends needless fetches.
 func (c *Controller) mark(a *app, target *order.Version, slots []*slot) {
 	r := a.record
+	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID, Homes: r.Homes}
 	for _, s := range slots {
-		if s.Version == target.ID && s.Settled.Generation != r.Generation {
-			c.order(a, s, order.Order{Run: target, Settled: &order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID}})
+		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
+		if s.Version == target.ID && !marked {
+			c.order(a, s, order.Order{Run: target, Settled: &settled})
 		} else if s.Version == 0 && s.Fetch != 0 {
 			c.order(a, s, order.Order{Stop: true})
 		}

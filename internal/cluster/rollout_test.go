@@ -56,7 +56,7 @@ func TestFailedRolloutReturnsToTheLastGoodReleaseUnderItsOwnNumber(t *testing.T)
 			equal(t, "release", s.status().Release, releaseOf("a").Short())
 			equal(t, "two stayed healthy", s.fewest >= 2, true)
 			contains(t, s.outcomes[2].Note, note)
-			log := s.logs[logKey(s.report.Logs[0])]
+			log := s.logs[keyOf(uint64(s.report.Logs[0]))]
 			equal(t, "log", fmt.Sprint(log.Generation, log.Dropped, string(log.Tail)), "2 7last words\n")
 
 			host := s.host(2)

@@ -37,6 +37,7 @@ type site struct {
 	reportSize int
 	plea       message.Plea
 	logs       map[string]message.Log
+	answers    map[uint64]message.Answer
 	outcomes   map[uint64]message.Outcome
 
 	starts, hooks []*program
@@ -55,7 +56,7 @@ type controllerHost struct {
 
 func newSite(t *testing.T, seed uint64, machines int) *site {
 	s := &site{
-		World: world.New(seed), t: t,
+		World: world.New(seed), t: t, answers: map[uint64]message.Answer{},
 		logs: map[string]message.Log{}, outcomes: map[uint64]message.Outcome{}, settled: map[string]uint64{},
 	}
 	if os.Getenv("LODESTAR_TEST_LOG") != "" {
@@ -72,7 +73,7 @@ func newSite(t *testing.T, seed uint64, machines int) *site {
 		s.controllers = append(s.controllers, c)
 	}
 	for index := range machines {
-		m := &fakeRuntime{member: join(), index: index, programs: map[string]*program{}, data: map[string]bool{}}
+		m := &fakeRuntime{member: join(), index: index, programs: map[string]*program{}, data: map[string]bool{}, services: map[string]string{}}
 		m.Host = network.Add(lan.Machine(index), func(p *world.Process) { s.bootAgent(m, p) })
 		s.machines = append(s.machines, m)
 	}
@@ -88,6 +89,7 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 	}
 	c.node = &fakeNode{site: s, process: p, handlers: map[message.Kind]func(message.Notice, func()){}}
 	config := Config{Loop: p, KV: p.KV(), Net: p.Net(), Depot: c.member, Ground: groundNode, Index: index, Machines: len(s.machines)}
+	config.Unseal = unseal
 	var err error
 	if c.Controller, err = start(config, c.node, func(func()) arrivals { return c.node }); err != nil {
 		s.t.Fatal(err)
@@ -97,6 +99,8 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 	_, err := agent.New(agent.Config{
 		Loop: p, KV: p.KV(), Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
+		Host: fmt.Sprint("m", m.index), Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
+		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m},
 	})
 	if err != nil {
@@ -139,6 +143,9 @@ func (s *site) hear(kind message.Kind, key string, body []byte) {
 	switch kind {
 	case message.KindPlea:
 		s.plea = decode[message.Plea](s, body)
+	case message.KindAnswer:
+		answer := decode[message.Answer](s, body)
+		s.answers[answer.ID] = answer
 	case message.KindLog:
 		s.logs[key] = decode[message.Log](s, body)
 	default:

@@ -25,7 +25,9 @@ func (c *Controller) next(a *app, r *record) (message.Intent, bool) {
 // obstacle says what a waiting intent waits for, if anything.
 func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason message.Reason, waits bool) {
 	slots := c.present(a)
-	unsettled := func(required uint64) bool { return required > max(r.Settled, r.Floor.Settled) && required >= r.Generation }
+	unsettled := func(required uint64) bool {
+		return required > max(r.Settled, r.Floor.Settled) && required >= r.Generation
+	}
 	forgotten := func(required uint64) bool {
 		return unsettled(required) && required <= r.Floor.Generation && (required != r.Generation || c.behind(r, slots))
 	}
@@ -42,6 +44,10 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 		return message.ForResume, true
 	case !c.reached(intent.NotBefore):
 		return message.ForTime, true
+	case c.desk.holds(a.name):
+		return message.ForCrew, true
+	case !c.needsMet(intent):
+		return message.ForNeed, true
 	case r.Hook != nil || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() }):
 		return message.ForHook, true
 	case intent.Generation < highest(slots):
@@ -105,23 +111,30 @@ func highest(slots []*slot) (generation uint64) {
 	return generation
 }
 
-// relearn restores a generation that the machines saw settle and the log has
-// lost. It reports whether there was one.
+// relearn restores what the machines remember and the log has lost: the newest
+// settled generation, or at least a good version to turn back to. It reports
+// whether it committed.
 func (c *Controller) relearn(a *app, slots []*slot) bool {
+	r := a.record
 	var witness *slot
-	newest := a.record.Generation
-	if !a.record.Phase.inProgress() {
-		newest++
-	}
+	newest := r.Settled
 	for _, s := range slots {
-		if s.Settled.Generation >= max(1, newest) && s.Detail != nil && s.Detail.ID == s.Settled.Good {
+		if s.Settled.Generation > newest && s.Detail != nil && s.Detail.ID == s.Settled.Good {
 			witness, newest = s, s.Settled.Generation
 		}
 	}
 	if witness != nil {
 		c.change(a, func(r *record) { r.adopt(witness.Settled, witness.Detail, c.now()) })
+		return true
 	}
-	return witness != nil
+	if r.Good != nil || r.Version == nil || r.Generation > r.Floor.Generation || !r.Phase.inProgress() {
+		return false
+	}
+	at := slices.IndexFunc(slots, func(s *slot) bool { return s.Phase == order.Proven && s.Detail != nil && s.Version != r.Version.ID })
+	if at >= 0 {
+		c.change(a, func(r *record) { r.Good = slots[at].Detail })
+	}
+	return at >= 0
 }
 
 // permitRestarts lets machines restart what they last ran, unless a newer
@@ -136,9 +149,9 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 	for _, s := range slots {
 		switch target := r.target(); {
 		case target != nil && target.ID == s.Version && r.Generation >= settled:
-			c.permit(a, s, s.Ask, &s.permitted, r.Generation)
+			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
 		case s.Generation >= settled && r.Phase != removing:
-			c.permit(a, s, s.Ask, &s.permitted, s.Generation)
+			c.permit(a, s, s.Detail, s.Ask, &s.permitted, s.Generation)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/user"
 	"path/filepath"
 	"runtime"
@@ -22,8 +21,10 @@ const nobody = 65534
 // account starts commands as the user that apps run as.
 type account struct {
 	// uid and gid are -1 if that is the agent's own.
-	uid, gid int
-	start    func(cmd *exec.Cmd) error
+	uid, gid   int
+	credential *syscall.Credential
+	// within calls start where the runtime's directory is in that user's reach.
+	within func(start func() error) error
 }
 
 func openAccount(ctx context.Context, name, dir string) (account, error) {
@@ -31,23 +32,20 @@ func openAccount(ctx context.Context, name, dir string) (account, error) {
 	if err != nil {
 		return account{}, err
 	}
+	within := func(start func() error) error { return start() }
 	if uid == os.Geteuid() {
-		return account{uid: -1, gid: -1, start: (*exec.Cmd).Start}, nil
+		return account{uid: -1, gid: -1, within: within}, nil
 	}
 	if os.Geteuid() != 0 {
 		return account{}, fmt.Errorf("only an agent that runs as root can run apps as %s", name)
 	}
-	start := (*exec.Cmd).Start
 	if barrier := outermostBarrier(dir, uid); barrier != "" {
-		if start, err = tunnel(ctx, barrier, dir); err != nil {
+		if within, err = tunnel(ctx, barrier, dir); err != nil {
 			return account{}, fmt.Errorf("apps run as %s, who cannot enter %s (%w); run chmod o+x on it, or move the agent's data",
 				cmp.Or(name, "nobody"), barrier, err)
 		}
 	}
-	return account{uid: uid, gid: gid, start: func(cmd *exec.Cmd) error {
-		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-		return start(cmd)
-	}}, nil
+	return account{uid: uid, gid: gid, credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, within: within}, nil
 }
 
 func lookUp(name string) (uid, gid int, err error) {
@@ -83,23 +81,23 @@ func outermostBarrier(dir string, uid int) (barrier string) {
 // tunnel returns a way to start commands in a mount namespace where barrier
 // holds nothing but the way to dir. So apps reach their files under a private
 // directory, such as /root, by the usual path, and still see nothing else in it.
-func tunnel(ctx context.Context, barrier, dir string) (start func(*exec.Cmd) error, err error) {
-	commands, results := make(chan *exec.Cmd), make(chan error)
+func tunnel(ctx context.Context, barrier, dir string) (within func(start func() error) error, err error) {
+	starts, results := make(chan func() error), make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good, since the namespace is this thread's
 		err := cover(barrier, dir)
 		for results <- err; err == nil; {
 			select {
-			case cmd := <-commands:
-				results <- cmd.Start()
+			case start := <-starts:
+				results <- start()
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
-	return func(cmd *exec.Cmd) error {
+	return func(start func() error) error {
 		select {
-		case commands <- cmd:
+		case starts <- start:
 			return <-results
 		case <-ctx.Done():
 			return ctx.Err()

@@ -86,8 +86,10 @@ func (in *instance) start() (refused bool, problem string) {
 // provide sets up all that the process needs of the machine.
 func (in *instance) provide() (output *os.File, err error) {
 	r := in.runtime
-	if in.Port, err = freePort(); err != nil {
-		return nil, err
+	if in.Port = in.Instance.Spec.Port; in.Port == 0 || in.Instance.Hook {
+		if in.Port, err = freePort(); err != nil {
+			return nil, err
+		}
 	}
 	data, log := r.path("data", in.Instance.App), r.logPath(in.Instance.App, in.Instance.Hook)
 	err = errors.Join(os.MkdirAll(data, 0o700), os.Lchown(data, r.account.uid, r.account.gid), os.MkdirAll(filepath.Dir(log), 0o700), in.save())
@@ -122,11 +124,13 @@ func (in *instance) spawn(argv []string, output *os.File) (*exec.Cmd, error) {
 	dir, data := r.path("releases", in.Instance.Release.String()), r.path("data", in.Instance.App)
 	env := map[string]string{"PATH": os.Getenv("PATH"), "HOME": data}
 	maps.Copy(env, in.Instance.Env)
-	env["PORT"], env["LODESTAR_DATA"] = strconv.Itoa(in.Port), data
+	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(in.Port), data, r.path("services")
 	program, err := lookPath(argv[0], env["PATH"], dir)
 	if err != nil {
 		return nil, err
 	}
+	limits := in.Instance.Spec.Resources
+	program, argv = limitMemory(limits.Memory, program, argv)
 	// Another goroutine's fork can briefly hold a new file open for writing.
 	for attempt := 0; ; attempt++ {
 		cmd := &exec.Cmd{Path: program, Args: argv, Dir: dir, SysProcAttr: &syscall.SysProcAttr{Setsid: true}}
@@ -137,7 +141,8 @@ func (in *instance) spawn(argv []string, output *os.File) (*exec.Cmd, error) {
 			cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(cmd.Env, marker(in.Instance.ID))
 		}
 		const mostAttempts = 8
-		if err = r.account.start(cmd); !errors.Is(err, unix.ETXTBSY) || attempt == mostAttempts {
+		cmd.SysProcAttr.Credential = r.account.credential
+		if err = r.account.within(func() error { return startOnCores(limits.CPU, cmd) }); !errors.Is(err, unix.ETXTBSY) || attempt == mostAttempts {
 			return cmd, err
 		}
 		time.Sleep(time.Millisecond << attempt)

@@ -5,6 +5,7 @@
 //
 //	DIR/releases/ID     a release's files, which apps only read
 //	DIR/data/APP        LODESTAR_DATA
+//	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
 //	DIR/logs/APP/       instance.log and hook.log
 //	DIR/instances/ID    a live instance's record
 package process
@@ -15,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"lodestar/internal/agent"
@@ -73,7 +75,10 @@ func New(config Config) (*Runtime, error) {
 }
 
 func makeDirs(dir string) (resolved string, err error) {
-	modes := map[string]os.FileMode{".": 0o711, "releases": 0o711, "data": 0o711, "logs": 0o700, "instances": 0o700, "trash": 0o700}
+	modes := map[string]os.FileMode{
+		".": 0o711, "releases": 0o711, "data": 0o711, "services": 0o755,
+		"logs": 0o700, "instances": 0o700, "trash": 0o700,
+	}
 	for name, mode := range modes {
 		path := filepath.Join(dir, name)
 		if err := errors.Join(os.MkdirAll(path, 0o711), os.Chmod(path, mode)); err != nil {
@@ -194,6 +199,25 @@ func (r *Runtime) Retain(releases []digest.Sum) {
 		r.warn("cannot discard a release", os.Rename(r.path("releases", entry.Name()), trash))
 		r.config.Loop.Go(func() { r.warn("cannot delete a release", release.Remove(trash)) }, func() {})
 	}
+}
+
+// Publish is an agent.Config.Publish. It writes a host:port on each line.
+func (r *Runtime) Publish(app string, addresses []string) {
+	var text strings.Builder
+	for _, address := range addresses {
+		text.WriteString(address + "\n")
+	}
+	r.warn("cannot publish addresses", r.replace(r.path("services", app), []byte(text.String()), 0o644))
+}
+
+// replace writes a file that readers see whole or not at all.
+func (r *Runtime) replace(path string, data []byte, mode os.FileMode) error {
+	draft := r.path("trash", filepath.Base(path))
+	if err := errors.Join(os.WriteFile(draft, data, mode), os.Chmod(draft, mode)); err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	return os.Rename(draft, path)
 }
 
 func (r *Runtime) warn(what string, err error) {

@@ -124,6 +124,17 @@ func TestAppOfARootAgentIsNotRootAndCannotReachItsFiles(t *testing.T) {
 	}
 }
 
+func TestLimitsFixedPortAndAddresses(t *testing.T) {
+	r := newRig(t)
+	r.Publish("db", []string{"a:1", "b:2"})
+	instance := script("a", `ulimit -d; nproc; echo $PORT; cat "$LODESTAR_SERVICES/db"`)
+	instance.Spec.Port, instance.Spec.Resources = 8080, spec.Resources{Memory: 64 << 20, CPU: 0.5}
+	r.Start(instance)
+	if exit := r.awaitExit("a"); exit.Problem != "" || r.output() != "65536\n1\n8080\na:1\nb:2\n" {
+		t.Errorf("exit %+v, output %q", exit, r.output())
+	}
+}
+
 func TestProgramThatCannotStartSaysWhy(t *testing.T) {
 	r := newRig(t)
 	for program, want := range map[string]string{"run": "write ./run", "./absent": "no such file"} {

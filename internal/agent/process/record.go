@@ -31,12 +31,7 @@ type record struct {
 
 func (in *instance) save() error {
 	in.Format = recordFormat
-	draft := in.runtime.path("trash", in.Instance.ID)
-	if err := os.WriteFile(draft, wire.Encode(in.record), 0o600); err != nil {
-		_ = os.Remove(draft)
-		return err
-	}
-	return os.Rename(draft, in.runtime.path("instances", in.Instance.ID))
+	return in.runtime.replace(in.runtime.path("instances", in.Instance.ID), wire.Encode(in.record), 0o600)
 }
 
 // birth tells a process from any other that has had, or will have, its number.

@@ -42,13 +42,17 @@ type Version struct {
 	ID      digest.Short `cbor:"1,keyasint"`
 	Release digest.Sum   `cbor:"2,keyasint"`
 	Spec    spec.App     `cbor:"3,keyasint"`
+	// Restart is the last request to restart the app. It is part of the ID.
+	Restart uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // NewVersion works out a version's ID.
-func NewVersion(release digest.Sum, app spec.App) *Version {
+func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	instance := app
 	instance.Replicas, instance.Rollout, instance.Hooks = 0, spec.Rollout{}, spec.Hooks{}
-	return &Version{ID: digest.Of(wire.Encode([]any{release, instance})).Short(), Release: release, Spec: app}
+	instance.Machines, instance.Needs, instance.Discover = nil, nil, nil
+	id := digest.Of(wire.Encode([]any{release, instance, restart})).Short()
+	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
 }
 
 // Fence orders a cluster's leaders.
@@ -64,9 +68,32 @@ func (f Fence) Compare(other Fence) int {
 
 // ToAgent is one message from a controller. One field is set.
 type ToAgent struct {
-	Hello  *Hello  `cbor:"1,keyasint,omitempty"`
-	Order  *Order  `cbor:"2,keyasint,omitempty"`
-	Permit *Permit `cbor:"3,keyasint,omitempty"`
+	Hello   *Hello   `cbor:"1,keyasint,omitempty"`
+	Order   *Order   `cbor:"2,keyasint,omitempty"`
+	Permit  *Permit  `cbor:"3,keyasint,omitempty"`
+	Service *Service `cbor:"4,keyasint,omitempty"`
+	Read    *Read    `cbor:"5,keyasint,omitempty"`
+}
+
+// Service lists the host:port of each of an app's healthy instances.
+type Service struct {
+	App       string   `cbor:"1,keyasint"`
+	Addresses []string `cbor:"2,keyasint,omitempty"`
+}
+
+// Read asks for the end of a log.
+type Read struct {
+	Request uint64 `cbor:"1,keyasint"`
+	App     string `cbor:"2,keyasint"`
+	Hook    bool   `cbor:"3,keyasint,omitempty"`
+	Limit   int    `cbor:"4,keyasint"`
+}
+
+// Tail answers a Read.
+type Tail struct {
+	Request uint64 `cbor:"1,keyasint"`
+	Text    []byte `cbor:"2,keyasint,omitempty"`
+	Dropped int64  `cbor:"3,keyasint,omitempty"`
 }
 
 // Role is what a controller is to the agents.
@@ -115,6 +142,8 @@ type Settled struct {
 	State      message.State `cbor:"3,keyasint"`
 	// Good is the ID of the version that it left running.
 	Good digest.Short `cbor:"4,keyasint"`
+	// Homes are the machines of a stateful app's replicas.
+	Homes []int `cbor:"5,keyasint,omitempty"`
 }
 
 // Fetch names a release to get ready.
@@ -139,15 +168,21 @@ type Permit struct {
 	Ask uint64 `cbor:"2,keyasint"`
 	// Generation is the number that an instance runs under.
 	Generation uint64 `cbor:"3,keyasint,omitempty"`
+	// Env adds the secrets, and a stateful replica's number.
+	Env map[string]string `cbor:"4,keyasint,omitempty"`
 }
 
-// FromAgent is one message from an agent: all its slots, or one that changed.
+// FromAgent is one message from an agent: all its slots, one that changed, or a log.
 type FromAgent struct {
 	// Incarnation is set in the answer to a Hello. It differs on every start.
 	Incarnation uint64 `cbor:"1,keyasint,omitempty"`
 	// Hello is the Seq of the Hello that is answered.
 	Hello uint64 `cbor:"2,keyasint,omitempty"`
 	Slots []Slot `cbor:"3,keyasint,omitempty"`
+	// Host and Labels describe the machine, in the answer to a Hello.
+	Host   string            `cbor:"4,keyasint,omitempty"`
+	Labels map[string]string `cbor:"5,keyasint,omitempty"`
+	Tail   *Tail             `cbor:"6,keyasint,omitempty"`
 }
 
 // Phase is how far a slot's version has come.

@@ -1,0 +1,114 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/message"
+)
+
+// ErrNotLeader means that another controller must be asked.
+var ErrNotLeader = errors.New("this controller does not lead the cluster")
+
+// Instance is one app on one machine, as the crew sees it.
+type Instance struct {
+	App     string `json:"app"`
+	Machine int    `json:"machine"`
+	// State is waiting, unhealthy or healthy.
+	State   string `json:"state"`
+	Port    int    `json:"port,omitempty"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// Status is the cluster as it is now. Without a leader, any controller that
+// has waited long enough for one answers, and leading is false.
+func (c *Controller) Status() (report message.Report, instances []Instance, leading bool, err error) {
+	if c.role == order.Follower || !c.mustered {
+		return report, nil, false, ErrNotLeader
+	}
+	report = c.report()
+	for i, status := range report.Apps {
+		a := c.apps[status.App]
+		report.Apps[i].Note = cmp.Or(status.Note, a.record.Note)
+	}
+	for _, a := range c.sorted {
+		for _, s := range c.present(a) {
+			if s.Version == 0 {
+				continue
+			}
+			state := map[order.Phase]string{order.Idle: "waiting", order.Unhealthy: "unhealthy"}[s.Phase]
+			instance := Instance{App: a.name, Machine: s.machine, State: cmp.Or(state, "healthy"), Port: s.Port, Problem: s.Stuck}
+			if s.Failure != nil {
+				instance.Problem = s.Failure.Problem
+			}
+			instances = append(instances, instance)
+		}
+	}
+	return report, instances, c.role == order.Leader, nil
+}
+
+// Hold stops an app's rollouts, or every app's if app is empty, until it is
+// called with no reason. Instances are still healed.
+func (c *Controller) Hold(app, reason string, done func(error)) {
+	switch {
+	case c.role != order.Leader:
+		done(ErrNotLeader)
+	case app != "" && c.apps[app] == nil:
+		done(fmt.Errorf("this cluster has no app %q", app))
+	default:
+		c.command(deskCommand{Hold: &hold{App: app, Reason: truncate(reason, longestNote)}}, done)
+	}
+}
+
+// Assign drains, retires or enlists a machine.
+func (c *Controller) Assign(machine int, action message.Action, done func(error)) {
+	switch {
+	case c.role != order.Leader:
+		done(ErrNotLeader)
+	case machine < 0 || machine >= len(c.machines):
+		done(fmt.Errorf("this cluster's machines are 0 to %d", len(c.machines)-1))
+	default:
+		c.command(deskCommand{Duty: &duty{Machine: machine, Action: action}}, done)
+	}
+}
+
+func (c *Controller) command(command deskCommand, done func(error)) {
+	c.group.Propose(deskTag, order.Encode(command), func(_ any, err error) { done(err) })
+}
+
+// Revert fails an app's current generation, and returns to the last release
+// that was good before it. No hook runs. done is not called if this controller
+// stops leading first.
+func (c *Controller) Revert(app, reason string, done func(error)) {
+	a := c.apps[app]
+	if c.role != order.Leader {
+		done(ErrNotLeader)
+		return
+	} else if a == nil {
+		done(fmt.Errorf("this cluster has no app %q", app))
+		return
+	}
+	var refusal error
+	c.request(a, func(r *record) bool {
+		good := r.Good
+		if r.Phase == running {
+			good = r.Prior
+		}
+		switch refusal = nil; {
+		case r.Phase == reverting || r.Phase == failed:
+			return false
+		case good == nil:
+			refusal = fmt.Errorf("no earlier release of %s has been good here", app)
+		case !c.config.Depot.Has(good.Release):
+			refusal = fmt.Errorf("the earlier release of %s is no longer kept here", app)
+		default:
+			if r.Phase == running {
+				r.Good, r.Prior, r.Proven = good, nil, r.PriorProven
+			}
+			r.Phase, r.Note = reverting, truncate("reverted by the crew: "+reason, longestNote)
+		}
+		return refusal == nil
+	}, func() { done(refusal) })
+}

@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"net"
+	"slices"
+	"strconv"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/message"
+)
+
+// needsMet reports whether every app that an intent needs has run at its generation.
+func (c *Controller) needsMet(intent message.Intent) bool {
+	for name, generation := range intent.Spec.Needs {
+		if other := c.apps[name]; name != intent.App && (other == nil || other.record.Proven < max(1, generation)) {
+			return false
+		}
+	}
+	return true
+}
+
+// touchUsers makes the apps that need or discover an app take a step.
+func (c *Controller) touchUsers(used *app) {
+	uses := func(version *order.Version) bool {
+		if version == nil || len(version.Spec.Needs)+len(version.Spec.Discover) == 0 {
+			return false
+		}
+		return slices.Contains(version.Spec.Uses(), used.name)
+	}
+	for _, a := range c.sorted {
+		needs := slices.ContainsFunc(a.record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 })
+		if needs || uses(a.record.Version) || uses(a.record.Good) {
+			c.touch(a)
+		}
+	}
+}
+
+// publish brings a machine's lists of the addresses that a version uses up to date.
+func (c *Controller) publish(index int, version *order.Version) {
+	if version == nil {
+		return
+	}
+	m := &c.machines[index]
+	for _, name := range version.Spec.Uses() {
+		addresses := c.addresses(name)
+		if told, ok := m.services[name]; ok && slices.Equal(told, addresses) {
+			continue
+		}
+		if m.services == nil {
+			m.services = map[string][]string{}
+		}
+		m.services[name] = addresses
+		c.send(index, order.ToAgent{Service: &order.Service{App: name, Addresses: addresses}})
+	}
+}
+
+func (c *Controller) addresses(name string) (addresses []string) {
+	if c.apps[name] == nil {
+		return nil
+	}
+	for _, s := range c.present(c.apps[name]) {
+		if s.Phase >= order.Healthy && s.Port != 0 {
+			addresses = append(addresses, net.JoinHostPort(c.machines[s.machine].host, strconv.Itoa(s.Port)))
+		}
+	}
+	return addresses
+}
