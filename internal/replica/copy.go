@@ -148,7 +148,7 @@ func (g *Group) wanted(f *fetch) bool {
 	case h.Meta.Identity.Lineage != f.lineage:
 		return false
 	case f.founding:
-		return g.reform.Epoch > g.highestEpoch()
+		return g.reform.Epoch > g.highestEpoch() && g.stoppedFor(f.from)
 	case g.trusted:
 		// A running member's log may be overwritten only by a current leader's.
 		return h.Leader && h.Meta.Term >= g.store.Term
@@ -174,7 +174,7 @@ func (g *Group) install(f *fetch) {
 		g.beginEpoch(&b)
 	} else {
 		if !s.Identity.holds(f.lineage) {
-			s.Identity = identity{f.lineage, only(g.index)}
+			s.Identity = identity{Lineage: f.lineage, Members: only(g.index)}
 		}
 		s.Identity.Members |= theirs.Identity.Members
 		g.admitting = true

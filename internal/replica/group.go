@@ -76,6 +76,7 @@ func New(config Config) (*Group, error) {
 		g.stalled = true
 		g.wake()
 	})
+	g.lapse = loop.NewAlarm(g.loop, g.reformLapsed)
 	g.election = loop.NewAlarm(g.loop, g.campaign)
 	g.nudge = loop.NewAlarm(g.loop, g.heartbeat)
 	g.expiry = loop.NewAlarm(g.loop, g.expire)

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"math/bits"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"lodestar/internal/disk"
-	"lodestar/internal/wire"
+	"lodestar/internal/lan"
+	"lodestar/internal/loop"
 )
 
 // joining is the state of the rule for old and empty disks, and of reforms.
@@ -21,28 +20,9 @@ type joining struct {
 	awaited   members
 	fetch     *fetch
 	reform    reform
-}
-
-// reform is a wish for a new epoch. It spreads in reports, and is never stored,
-// so an old disk cannot bring it back.
-type reform struct {
-	Epoch uint64          `cbor:"1,keyasint,omitempty"`
-	Note  cbor.ByteString `cbor:"2,keyasint,omitempty"`
-}
-
-// Reform begins a new epoch from the best log among the replicas in reach, as
-// soon as there are two, empty or not. One call on one replica is enough, and
-// more do no harm. It does nothing unless epoch is above Status.HighestEpoch,
-// and is forgotten if they all restart first. The machines get note in NewEpoch.
-func (g *Group) Reform(epoch uint64, note []byte) {
-	g.wish(reform{Epoch: epoch, Note: cbor.ByteString(note)})
-	g.wake()
-}
-
-func (g *Group) wish(r reform) {
-	if r.Epoch > max(g.reform.Epoch, g.highestEpoch(), FirstEpoch) {
-		g.reform = r
-	}
+	// invited is the lineage whose founding this process has witnessed.
+	invited lineage
+	lapse   *loop.Alarm // of the reform
 }
 
 func (g *Group) highestEpoch() uint64 {
@@ -65,12 +45,14 @@ func (g *Group) settled() bool {
 func (g *Group) join() {
 	for _, p := range g.peers {
 		if p.heard != nil {
-			g.wish(p.heard.Reform)
 			g.enrol(p)
+			if l := p.heard.Identity.Lineage; p.party && l.Epoch == g.reform.Epoch {
+				g.invited = l
+			}
 		}
 	}
-	if g.reform.Epoch <= g.store.Identity.Lineage.Epoch {
-		g.reform = reform{}
+	if g.reform.Epoch <= g.store.Identity.Lineage.Epoch || g.countPeers(isParty) == 0 {
+		g.dropReform()
 	}
 	if g.fetch != nil || g.admitting || !g.settled() {
 		return
@@ -126,7 +108,7 @@ func (g *Group) chooseLineage() lineage {
 		theirs := p.heard.Identity
 		if cmp.Or(
 			cmp.Compare(theirs.Lineage.Epoch, best.Lineage.Epoch),
-			cmp.Compare(theirs.Members.count(), best.Members.count()),
+			cmp.Compare(theirs.standing(), best.standing()),
 			cmp.Compare(theirs.Lineage.ID, best.Lineage.ID),
 		) > 0 {
 			best = theirs
@@ -141,6 +123,14 @@ func (g *Group) chooseLineage() lineage {
 	return mine.Lineage
 }
 
+// standing ranks the lineages of one epoch by how far their founding came.
+func (i identity) standing() int {
+	if i.Agreed {
+		return lan.Replicas + 1
+	}
+	return i.Members.count()
+}
+
 func (m members) count() int { return bits.OnesCount8(uint8(m)) }
 
 // catchUp is the rule for old and empty disks: read every other member afresh,
@@ -149,8 +139,10 @@ func (g *Group) catchUp(target lineage) {
 	var all, holders, silent, unaware members
 	var source *peer
 	var best position
-	if g.store.Identity.holds(target) {
-		all, holders, best = g.store.Identity.Members, only(g.index), g.store.last()
+	agreed := false
+	if mine := g.store.Identity; mine.holds(target) {
+		all, holders, best = mine.Members, only(g.index), g.store.last()
+		agreed = mine.Agreed
 	}
 	for _, p := range g.peers {
 		if p.heard == nil {
@@ -161,13 +153,17 @@ func (g *Group) catchUp(target lineage) {
 		}
 		if p.holds(target) {
 			all, holders = all|p.heard.Identity.Members, holders|only(p.index)
+			agreed = agreed || p.heard.Identity.Agreed
 			if p.heard.Last.compare(best) > 0 {
 				source, best = p, p.heard.Last
 			}
 		}
 	}
+	// A peer that a reform left out need not be read, unless this replica
+	// cannot know that the epoch was the last that it took part in.
+	sure := target == g.invited || agreed && g.store.Identity.holds(target)
 	switch {
-	case holders == 0:
+	case holders == 0, !sure && silent != 0:
 		g.awaited = silent
 	case all&silent != 0:
 		g.awaited = all & silent
@@ -178,7 +174,10 @@ func (g *Group) catchUp(target lineage) {
 	case all&unaware != 0:
 		// Each member must know to read this replica when it next starts.
 		g.awaited = all & unaware
+	case holders.count() == 1: // a founder, whom nobody has joined yet
+		g.awaited = unaware
 	default:
+		g.store.Identity.Agreed = true
 		g.spendVote(0)
 		g.admitting = true
 		g.save(&disk.Batch{}, func() { g.admitting, g.trusted = false, true })
@@ -194,50 +193,4 @@ func (g *Group) spendVote(term uint64) {
 		}
 	}
 	g.store.Term, g.store.Vote = max(term, g.store.Term), raftID(g.index)
-}
-
-// found begins the wished-for epoch, if this replica is the one to do so: the
-// first whose disk works, once all in reach have stopped their logs. Any two
-// that stop have fenced the old group, and hold all that it committed unless a
-// disk was lost.
-func (g *Group) found() {
-	var source *peer
-	best := g.report()
-	for _, p := range g.peers {
-		switch {
-		case !p.up:
-		case p.heard == nil || p.heard.Reform.Epoch != g.reform.Epoch || p.heard.Run != 0,
-			p.index < g.index && !p.heard.Stalled:
-			g.awaited |= only(p.index)
-		case cmp.Or(
-			cmp.Compare(p.heard.Identity.Lineage.Epoch, best.Identity.Lineage.Epoch),
-			p.heard.Last.compare(best.Last),
-		) > 0:
-			source, best = p, *p.heard
-		}
-	}
-	switch {
-	case g.countPeers(func(p *peer) bool { return p.up }) == 0:
-		g.awaited = everyone &^ only(g.index)
-	case g.awaited != 0 || g.stalled:
-	case source != nil:
-		g.beginFetch(source, best.Identity.Lineage)
-		g.fetch.founding = true
-	default:
-		g.beginEpoch(&disk.Batch{})
-	}
-}
-
-// beginEpoch writes b, and ends the log with the entry that tells the machines.
-// Every member copies that log before it votes, so the entry cannot be lost.
-func (g *Group) beginEpoch(b *disk.Batch) {
-	s := g.store
-	g.spendVote(0)
-	s.Term++
-	s.Identity = identity{lineage{g.reform.Epoch, g.loop.Rand().Uint64()}, only(g.index)}
-	first := wire.Encode(command{Epoch: g.reform.Epoch, Body: []byte(g.reform.Note)})
-	s.append(b, []entry{{position{s.Term, s.last().Index + 1}, first}})
-	g.log.Warn("beginning a new epoch", "epoch", g.reform.Epoch)
-	g.trusted = false
-	g.save(b, func() {})
 }

@@ -40,6 +40,7 @@ type peer struct {
 	up    bool
 	heard *report // nil until it has answered
 	told  *report // nil if it is owed one
+	party bool    // to this replica's reform
 	// serving is the copy that it is taking, and pinned is until when the log
 	// is kept for it afterwards.
 	serving *serving
@@ -81,7 +82,7 @@ func (g *Group) send(to *peer, m message) {
 func (g *Group) report() report {
 	r := report{
 		Identity: g.durable, Term: g.store.Term, Last: g.store.last(),
-		Trusted: g.trusted, Stalled: g.stalled, Reform: g.reform,
+		Trusted: g.trusted, Stalled: g.stalled,
 	}
 	if g.node != nil {
 		r.Run, r.Leader = g.run, g.route.leader() == g.index
@@ -97,6 +98,9 @@ func (g *Group) announce() {
 	}
 	r := g.report()
 	for _, p := range g.peers {
+		if r.Reform = (reform{}); p.party {
+			r.Reform = g.reform
+		}
 		if p.told != nil {
 			p.told.Last = r.Last
 		}
@@ -166,6 +170,10 @@ func (h handler) Receive(from lan.Peer, data []byte) {
 
 func (g *Group) hear(p *peer, r *report) {
 	resumed := p.heard == nil || p.heard.Run != r.Run || p.heard.Stalled != r.Stalled
+	if p.heard == nil || p.heard.Reform != r.Reform {
+		g.wish(r.Reform)
+		p.party = p.party || r.Reform.Epoch != 0 && r.Reform.Epoch == g.reform.Epoch
+	}
 	p.heard = r
 	if r.Stalled {
 		p.serving = nil // or the log would grow for as long as it stalls

@@ -242,7 +242,7 @@ func TestRandomReformsKeepOneHistoryAnEpoch(t *testing.T) {
 			epoch := uint64(replica.FirstEpoch)
 			reform := func(m *member) {
 				if epoch++; m.Process() != nil {
-					m.Reform(epoch, nil)
+					_ = m.Reform(epoch, nil) // it may be alone
 				}
 			}
 			for range 5 {

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -11,6 +12,13 @@ import (
 	"lodestar/internal/lab/world"
 	"lodestar/internal/replica"
 )
+
+func (s *site) reform(m *member, epoch uint64, note string) {
+	s.t.Helper()
+	if err := m.Reform(epoch, []byte(note)); err != nil {
+		s.t.Fatal(err)
+	}
+}
 
 func TestReformOutlivesADeadMember(t *testing.T) {
 	for seed := range uint64(20) {
@@ -26,17 +34,23 @@ func TestReformOutlivesADeadMember(t *testing.T) {
 		behind.start()
 		s.expectWaiting(behind, dead)
 
-		behind.Reform(2, []byte("vouched"))
+		s.reform(behind, 2, "vouched")
 		s.expect(s.leader(), "k", "saved")
 		s.expect(behind, "epoch2", "vouched")
 
-		// The two need only each other from now on, even if one loses its disk.
+		// The two need only each other from now on, even if one has an old disk.
+		old := behind.Disk().Snapshot()
 		s.put(ahead, "k=later")
 		ahead.PowerOff()
-		behind.Disk().Wipe()
+		behind.Disk().Restore(old)
 		ahead.start()
 		behind.start()
 		s.expect(s.leader(), "k", "later")
+
+		// An empty disk may have been in a later epoch, with the third.
+		behind.Disk().Wipe()
+		behind.start()
+		s.expectWaiting(behind, dead)
 
 		// Once the third is back, it must be read again.
 		dead.start()
@@ -57,7 +71,7 @@ func TestOldEpochMemberDiscardsItsState(t *testing.T) {
 	second.Disk().Wipe()
 	s.startAll()
 	s.Run(5 * time.Second)
-	first.Reform(7, []byte("afresh"))
+	s.reform(first, 7, "afresh")
 	s.put(s.leader(), "new=1")
 	survivor.Heal()
 	s.converge()
@@ -66,15 +80,19 @@ func TestOldEpochMemberDiscardsItsState(t *testing.T) {
 	}
 }
 
-func TestLoneSurvivorReformsWhenAnotherComes(t *testing.T) {
+func TestLoneSurvivorNeedsAnotherToReform(t *testing.T) {
 	s := runningSite(t, 1)
 	first, second, survivor := s.roles()
 	s.put(survivor, "k=saved")
 	first.Disk().Wipe()
 	second.Disk().Wipe()
-	survivor.Reform(2, nil)
-	s.expectWaiting(survivor, first, second)
+	s.Run(time.Second)
+	if err := survivor.Reform(2, nil); !errors.Is(err, replica.ErrAlone) {
+		t.Fatalf("a lone replica's reform gave %v", err)
+	}
 	first.start()
+	s.expectWaiting(first, second)
+	s.reform(survivor, 2, "")
 	s.leader()
 	s.expect(first, "k", "saved")
 }
@@ -94,10 +112,10 @@ func TestReformOfAWorkingGroupLosesNothing(t *testing.T) {
 		}
 		for _, m := range s.members {
 			s.Run(time.Duration(seed) * 500 * time.Microsecond)
-			m.Reform(2, []byte("once"))
+			s.reform(m, 2, "once")
 		}
 		s.converge()
-		s.members[0].Reform(2, []byte("replayed"))
+		s.reform(s.members[0], 2, "replayed")
 		s.converge()
 		s.expect(s.members[0], "epoch2", "once")
 		for _, key := range saved {
@@ -117,14 +135,14 @@ func TestReformSurvivesACrashAtEveryStep(t *testing.T) {
 			s.startAll()
 			s.Run(time.Second)
 			began := s.Events()
-			s.members[0].Reform(2, []byte("vouched"))
+			s.reform(s.members[0], 2, "vouched")
 			s.RunUntil(time.Minute, func() bool { return s.Events() >= began+step })
 			ended = s.Events() < began+step
 			s.members[index].Kill()
 			s.Run(5 * time.Second)
 			s.startAll()
 			s.Run(5 * time.Second)
-			s.members[0].Reform(2, []byte("vouched"))
+			s.reform(s.members[0], 2, "vouched")
 			s.converge()
 			s.expect(s.members[0], "epoch2", "vouched")
 			// Without the survivor, the two empty ones may rightly have gone ahead.
@@ -168,7 +186,7 @@ func TestRestoredBackupRunsOnlyInANewEpoch(t *testing.T) {
 		}
 		s.startAll()
 		s.expectWaiting(s.members[2])
-		s.members[0].Reform(s.members[0].Status().HighestEpoch+1, []byte("restored"))
+		s.reform(s.members[0], s.members[0].Status().HighestEpoch+1, "restored")
 		s.converge()
 		if want["epoch2"] = "restored"; !maps.Equal(s.members[0].all(), want) {
 			t.Fatalf("with %d copies, the state is not that at the backup", copies)

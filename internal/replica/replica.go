@@ -54,6 +54,8 @@ var (
 	ErrUnavailable = errors.New("the replica group is unavailable")
 	// ErrUnknown means that a command may have been applied, or may be later.
 	ErrUnknown = errors.New("the replica group lost track of the request, which may still take effect")
+	// ErrAlone refuses a Reform: it takes two replicas to fence the old group.
+	ErrAlone = errors.New("no other replica is in reach; start one, even with an empty disk")
 	// ErrTooLarge refuses a command of more than MaxCommand bytes.
 	ErrTooLarge = fmt.Errorf("the command is larger than %d bytes", MaxCommand)
 )

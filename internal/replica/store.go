@@ -46,6 +46,9 @@ func (m members) has(index int) bool { return m&only(index) != 0 }
 type identity struct {
 	Lineage lineage `cbor:"1,keyasint,omitempty"`
 	Members members `cbor:"2,keyasint,omitempty"`
+	// Agreed is set once two members know of each other. Before that, the
+	// lineage may have been abandoned for another, which any peer may hold.
+	Agreed bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (i identity) holds(l lineage) bool { return i.Members != 0 && i.Lineage == l }

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lodestar/internal/disk"
+	"lodestar/internal/wire"
+)
+
+// reformPatience is how long a replica stays stopped for a reform that makes
+// no progress.
+const reformPatience = 10 * time.Second
+
+// reform is a wish for a new epoch. It spreads in reports, but only over the
+// sessions that existed when it came, and is never stored. Otherwise a replica
+// that missed the epoch could begin it again, with one that had since lost it.
+type reform struct {
+	Epoch uint64          `cbor:"1,keyasint,omitempty"`
+	Note  cbor.ByteString `cbor:"2,keyasint,omitempty"`
+}
+
+// Reform begins a new epoch from the best log among the replicas now in reach,
+// empty or not, and fails with ErrAlone if there is no other. The machines get
+// note in NewEpoch. It does nothing unless epoch is above Status.HighestEpoch.
+//
+// One call on one replica is enough, unless one fails meanwhile, and more do no
+// harm. But a call must not outlive the situation that it was meant for: only
+// a disk remembers that an epoch has been used.
+func (g *Group) Reform(epoch uint64, note []byte) error {
+	if g.countPeers(func(p *peer) bool { return p.heard != nil }) == 0 {
+		return ErrAlone
+	}
+	if epoch > g.highestEpoch() {
+		g.wish(reform{Epoch: epoch, Note: cbor.ByteString(note)})
+		g.wake()
+	}
+	return nil
+}
+
+func (g *Group) wish(r reform) {
+	if r.Epoch <= max(g.reform.Epoch, g.store.Identity.Lineage.Epoch, FirstEpoch) {
+		return
+	}
+	g.dropReform()
+	g.reform = r
+	g.lapse.Within(g.wall(reformPatience))
+	for _, p := range g.peers {
+		p.party = p.up
+	}
+}
+
+func isParty(p *peer) bool { return p.party }
+
+func (g *Group) dropReform() {
+	g.reform = reform{}
+	g.lapse.Stop()
+	for _, p := range g.peers {
+		p.party = false
+	}
+}
+
+func (g *Group) reformLapsed() {
+	if g.fetch != nil || g.pinned() {
+		g.lapse.Within(g.wall(reformPatience))
+		return
+	}
+	g.dropReform()
+	g.wake()
+}
+
+// stoppedFor reports whether p has stopped its log for this replica's reform.
+func (g *Group) stoppedFor(p *peer) bool {
+	return p.party && p.heard != nil && p.heard.Reform.Epoch == g.reform.Epoch && p.heard.Run == 0
+}
+
+// found begins the wished-for epoch, if this replica is the one to do so: the
+// first whose disk works, once all in reach have stopped their logs. Any two
+// that stop have fenced the old group, and hold all that it committed unless a
+// disk was lost.
+func (g *Group) found() {
+	var source *peer
+	best := g.report()
+	for _, p := range g.peers {
+		switch {
+		case !p.party:
+		case !g.stoppedFor(p), p.index < g.index && !p.heard.Stalled:
+			g.awaited |= only(p.index)
+		case cmp.Or(
+			cmp.Compare(p.heard.Identity.Lineage.Epoch, best.Identity.Lineage.Epoch),
+			p.heard.Last.compare(best.Last),
+		) > 0:
+			source, best = p, *p.heard
+		}
+	}
+	switch {
+	case g.awaited != 0 || g.stalled:
+	case source != nil:
+		g.beginFetch(source, best.Identity.Lineage)
+		g.fetch.founding = true
+	default:
+		g.beginEpoch(&disk.Batch{})
+	}
+}
+
+// beginEpoch writes b, and ends the log with the entry that tells the machines.
+// Every member copies that log before it votes, so the entry cannot be lost.
+func (g *Group) beginEpoch(b *disk.Batch) {
+	s := g.store
+	g.spendVote(0)
+	s.Term++
+	g.invited = lineage{g.reform.Epoch, g.loop.Rand().Uint64()}
+	s.Identity = identity{Lineage: g.invited, Members: only(g.index)}
+	first := wire.Encode(command{Epoch: g.reform.Epoch, Body: []byte(g.reform.Note)})
+	s.append(b, []entry{{position{s.Term, s.last().Index + 1}, first}})
+	g.log.Warn("beginning a new epoch", "epoch", g.reform.Epoch)
+	g.trusted = false
+	g.save(b, func() {})
+}
