@@ -45,7 +45,7 @@ func New(seed uint64) (*Case, error) {
 	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}}
 	d.duration = d.span(3*time.Hour, 9*time.Hour)
 	name := fmt.Sprint("drawn-", seed)
-	d.line(scenario.HeaderFile, "name: %s\nseed: %d\nduration: %v\ndrain: %v", name, seed, d.duration, drain)
+	d.line(scenario.HeaderFile, "name: %s\nseed: %d\nduration: %v\ndrain: %v\nrough: true", name, seed, d.duration, drain)
 	d.drawFleet()
 	d.drawOps(d.drawApps())
 	d.drawFaults()

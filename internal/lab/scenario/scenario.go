@@ -36,6 +36,9 @@ type Header struct {
 	Duration time.Duration `yaml:"duration"`
 	Drain    time.Duration `yaml:"drain"`
 	Apps     []App         `yaml:"apps"`
+	// Rough marks a scenario whose faults may take most of a small cluster's
+	// machines at once, so that their number says little about what is running.
+	Rough bool `yaml:"rough"`
 }
 
 // End is when the run stops at the latest.

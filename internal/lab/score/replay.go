@@ -61,7 +61,7 @@ func (h *history) replay(end float64) {
 		r.noteTakeover(e.T, need)
 		removal := r.noteOutcomes(e.T, next, need)
 		if e.T >= removal {
-			r.installed = r.installed && len(r.live) > 0
+			r.installed = r.installed && len(r.live) > r.frozen(e.T)
 		} else if r.installed {
 			r.checkStop(e, before)
 			r.checkAvailable(min(next, removal))
@@ -123,7 +123,7 @@ func (r *replayer) checkOrder(e record.Event) {
 // in a cluster whose controllers cannot tell it of anything newer.
 func (r *replayer) resumes(e record.Event) bool {
 	last, ok := r.onMachine[e.Machine]
-	return ok && e.Kind == record.Start && e.Generation == last.Generation && e.Version == last.Version && r.site.wasHeadless(e.T, e.T)
+	return ok && e.Kind == record.Start && e.Generation >= last.Generation && e.Version == last.Version && r.site.wasHeadless(e.T, e.T)
 }
 
 func (r *replayer) stillGood(version int, t float64) bool {
@@ -149,7 +149,7 @@ func (r *replayer) start(e record.Event) {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
 	case r.resumes(e):
-	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && own.settled < e.T:
+	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && own.settled < e.T && (!r.site.rough || r.fence >= own.generation):
 		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
 	}
 	if before := r.onMachine[e.Machine].Generation; e.Generation < before {
@@ -189,8 +189,11 @@ func (r *replayer) noteTakeover(t float64, need int) {
 		if was || !r.complete[version] {
 			continue
 		}
-		for other, replaced := range r.good {
-			r.good[other] = min(replaced, t)
+		// Controllers that lose their group just then may never see it proved.
+		if (!r.site.rough || r.running[version] >= r.replicas) && !r.site.wasHeadless(t, t+r.site.notice) {
+			for other, replaced := range r.good {
+				r.good[other] = min(replaced, t)
+			}
 		}
 		r.good[version], r.installed = never, true
 	}
@@ -223,11 +226,23 @@ func (r *replayer) noteOutcomes(t, next float64, need int) (removal float64) {
 		if seen {
 			in.settled = min(in.settled, t)
 		}
-		if seen && in.generation == r.current {
+		if seen && in.generation == r.current && r.beyondDoubt(in, t) {
 			r.fence = r.current
 		}
 	}
 	return removal
+}
+
+// beyondDoubt reports whether an intent that looks settled is so without
+// counting on machines that faults may have taken.
+func (r *replayer) beyondDoubt(in *intent, t float64) bool {
+	switch {
+	case !r.site.rough:
+		return true
+	case in.outcome == record.Running:
+		return r.running[in.version] >= r.replicas
+	}
+	return r.site.down(t, t) == 0
 }
 
 // checkStop checks that a stop leaves enough good replicas. One that takes no
@@ -246,11 +261,29 @@ func (r *replayer) checkAvailable(next float64) {
 	site := r.site
 	wrong := max(r.replicas-r.healthy(next), len(r.live)-r.replicas)
 	switch since := next - site.patience; {
-	case wrong <= 0:
+	case wrong <= r.frozen(next):
 		r.progress = next
-	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next):
+	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next) && !r.belowFloor(next):
 		r.broke(Available, next, "has been left running versions %v, not %d of a good one", r.versions(), r.replicas)
 	}
+}
+
+// frozen is how many replicas a rough scenario's faults may hold beyond the
+// controllers' reach, where there may be no spare machine to stand in.
+func (r *replayer) frozen(t float64) int {
+	if !r.site.rough {
+		return 0
+	}
+	return r.site.down(t, t)
+}
+
+// belowFloor reports whether the controllers may have lost their log, and have
+// yet to reach a generation that they might once have applied. Until then they
+// must not start an older one anywhere new.
+func (r *replayer) belowFloor(t float64) bool {
+	return slices.ContainsFunc(r.intents, func(in *intent) bool {
+		return in.generation > r.current && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
+	})
 }
 
 func (r *replayer) versions() []int { return slices.Sorted(maps.Values(r.live)) }

@@ -89,7 +89,9 @@ func (r *Result) Err() error {
 	if len(r.Broken) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d broken promises; the first is %v", len(r.Broken), r.Broken[0])
+	// What was never delivered is often only the consequence of another finding.
+	cause := max(0, slices.IndexFunc(r.Broken, func(f Finding) bool { return f.Promise != NeverDropped }))
+	return fmt.Errorf("%d broken promises, such as %v", len(r.Broken), r.Broken[cause])
 }
 
 // Report is the text that the lab prints.

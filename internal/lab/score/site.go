@@ -13,6 +13,7 @@ type site struct {
 	network  *network
 	node     uint64
 	machines int
+	rough    bool
 
 	notice   float64 // how long a change on the LAN may go unnoticed
 	patience float64 // and how long until it must have been acted on
@@ -30,7 +31,7 @@ type stretch struct{ from, to float64 }
 
 func (c *checker) newSite(index int) *site {
 	cluster := c.scenario.Fleet.Clusters[index]
-	s := &site{network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, notice: noticing, returns: map[float64]float64{}}
+	s := &site{network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, rough: c.scenario.Rough, notice: noticing, returns: map[float64]float64{}}
 	if c.Run.Mode == record.Processes {
 		s.notice += wallNotice * c.Run.Speed
 	}

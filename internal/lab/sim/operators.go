@@ -107,7 +107,7 @@ func (rd *reader) ask(wanted row) {
 		return
 	}
 	rd.asking[wanted] = false
-	query := api.Query{App: wanted.app}
+	query := api.Query{App: wanted.app, NoForecast: true}
 	if wanted.cluster != "" {
 		query.Targets.Clusters = []string{wanted.cluster}
 	}

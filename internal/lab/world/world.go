@@ -27,7 +27,7 @@ import (
 var Epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // livelock is how many callbacks may run at one instant.
-const livelock = 5_000_000
+const livelock = 1_000_000
 
 // World is a virtual clock and everything that waits on it.
 type World struct {
@@ -116,15 +116,16 @@ func (w *World) play(e *event) {
 		return
 	}
 	w.running = p
-	if w.events++; w.events-w.instantBegan > livelock {
-		panic(fmt.Sprintf("world: callbacks keep posting each other at %v, the last on %v", w.now, w.Running()))
-	}
+	w.events++
 	e.f = nil
 	f()
 	w.running = nil
 }
 
 func (w *World) schedule(p *Process, at time.Duration, f func()) *event {
+	if at <= w.now && w.events-w.instantBegan > livelock {
+		panic("world: callbacks keep posting each other, and time stands still")
+	}
 	e := &event{queue: &w.queue, at: max(at, w.now), process: p, f: f}
 	w.queue.push(e, w.now)
 	return e
