@@ -11,8 +11,8 @@ import (
 
 // A patch's first byte names its format. The numbers are part of the wire format.
 const (
-	formatChunks = 1
-	formatRepair = 2
+	formatChunks = 0x80
+	formatRepair = 0x81
 )
 
 // decode gives a patch's new chunks to sink. A repair has no manifest to return.

@@ -1,0 +1,106 @@
+package media
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/release"
+)
+
+type shelf struct {
+	release.Memory
+	manifests []*release.Manifest
+}
+
+func (s *shelf) Manifest(id digest.Sum) (*release.Manifest, error) {
+	return s.manifests[slices.IndexFunc(s.manifests, func(m *release.Manifest) bool { return m.ID() == id })], nil
+}
+
+func (s *shelf) Commit(m *release.Manifest) error {
+	s.manifests = append(s.manifests, m)
+	for _, chunk := range m.Chunks() {
+		if _, err := s.Append(nil, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sample has two releases that hold the same bytes under different names.
+func sample(t testing.TB, size int) (Label, []byte) {
+	source, data := &shelf{}, make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	label := Label{To: 7, Site: "mars", Notices: [][]byte{[]byte("sealed")}}
+	for _, name := range []string{"one", "two"} {
+		chunks, _ := release.Split(data, source)
+		m, _ := release.New([]release.Entry{{Path: name, Chunks: chunks}})
+		source.manifests, label.Releases = append(source.manifests, m), append(label.Releases, m.ID())
+	}
+	var file bytes.Buffer
+	if err := Write(t.Context(), &file, label, source); err != nil {
+		t.Fatal(err)
+	}
+	return label, file.Bytes()
+}
+
+func TestAFileHoldsEachChunkOnce(t *testing.T) {
+	const size = 9_000_000
+	label, file := sample(t, size)
+	reader, err := NewReader(bytes.NewReader(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sink shelf
+	if err := reader.Unload(t.Context(), &sink); err != nil || len(sink.manifests) != 2 || sink.manifests[1].ID() != label.Releases[1] || len(file) > size*101/100 {
+		t.Fatalf("%d releases from %d bytes: %v", len(sink.manifests), len(file), err)
+	}
+}
+
+func TestNothingIsDeliveredFromABadFile(t *testing.T) {
+	_, file := sample(t, 200)
+	data := t.TempDir()
+	deliver := func(file []byte) error {
+		_, err := Deliver(t.Context(), bytes.NewReader(file), data, 7)
+		return err
+	}
+	for at := range file {
+		if err := deliver(file[:at]); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("cut at %d of %d: %v", at, len(file), err)
+		}
+		changed := slices.Clone(file)
+		changed[at] ^= 0x80
+		if err := deliver(changed); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("changed at %d: %v", at, err)
+		}
+	}
+	if _, err := Deliver(t.Context(), bytes.NewReader(file), data, 8); !errors.Is(err, ErrWrongSite) {
+		t.Fatal(err)
+	}
+	if err := deliver([]byte(magic + "\x02")); !strings.Contains(err.Error(), "format 2") {
+		t.Fatal(err)
+	}
+	if left, _ := os.ReadDir(filepath.Join(data, inboxName)); len(left) > 0 {
+		t.Fatalf("the inbox holds %v", left)
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	_, file := sample(f, 200)
+	f.Add(file)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		reader, err := NewReader(bytes.NewReader(file))
+		if err == nil {
+			err = reader.Unload(t.Context(), &shelf{})
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
