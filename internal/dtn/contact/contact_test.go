@@ -66,9 +66,9 @@ func TestEarliestMatchesBruteForce(t *testing.T) {
 		unrolled := s.Contacts
 		if seed%2 == 0 {
 			s.Period = 1000 * time.Second
-			for round := range time.Duration(20) {
+			for shift := s.Period; shift <= 20*s.Period; shift += s.Period {
 				for _, c := range s.Contacts {
-					unrolled = append(unrolled, c.shifted((round+1)*s.Period))
+					unrolled = append(unrolled, c.shifted(shift))
 				}
 			}
 		}

@@ -207,7 +207,7 @@ func (p *Plan) Next(from, to Node, t time.Time) (Contact, bool) {
 	}
 	var shift time.Duration
 	if end, period := contacts[len(contacts)-1].End, p.schedule.Period; period > 0 && !t.Before(end) {
-		shift = (t.Sub(end)/period + 1) * period
+		shift = t.Sub(end).Truncate(period) + period
 		t = t.Add(-shift)
 	}
 	i := sort.Search(len(contacts), func(i int) bool { return contacts[i].End.After(t) })
@@ -225,7 +225,7 @@ func (p *Plan) Previous(from, to Node, t time.Time) (Contact, bool) {
 	}
 	var shift time.Duration
 	if period := p.schedule.Period; period > 0 && contacts[len(contacts)-1].End.Before(Forever) {
-		shift = t.Sub(contacts[0].Start) / period * period
+		shift = t.Sub(contacts[0].Start).Truncate(period)
 		t = t.Add(-shift)
 	}
 	i := sort.Search(len(contacts), func(i int) bool { return contacts[i].Start.After(t) })

@@ -175,12 +175,16 @@ func (s *sender) roundTrip(arrived time.Duration) time.Duration {
 }
 
 func (s *sender) lacks(b *block, h hole, e evidence) {
+	needs := b.shape.sources
+	if h.absent == 0 {
+		needs = h.missing.count()
+	}
 	switch {
-	case b.queue != nil && b.pass != idlePass || !e.covers(b.last):
-		// More of it is on the way.
+	case b.queue != nil && b.pass != idlePass, !e.covers(b.last), needs <= b.idleSent && !e.covers(b.lastExtra):
+		// Enough may be on the way.
 	case h.absent > 0:
 		s.abandon(b)
-	case h.missing.count() > b.idleSent || e.covers(b.lastExtra):
+	default:
 		s.requeue(b, h.missing)
 	}
 }

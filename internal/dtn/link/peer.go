@@ -128,6 +128,9 @@ func (p *peer) ensureSender() {
 
 func (p *peer) begin(c contact.Contact) {
 	p.open, p.window = true, c
+	if _, answers := p.nearest(p.node, p.self, c.Start); !answers {
+		p.channel = new(meter).estimate().worse() // it will never be measured
+	}
 	p.ensureSender()
 	p.sender.opened()
 	p.receiver.opened()

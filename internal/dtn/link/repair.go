@@ -10,7 +10,7 @@ import (
 const (
 	// Interleaving saves parity, but holds back every block in it.
 	minDepth, maxDepth = 4, 16
-	interleaveTime     = time.Minute
+	interleaveTime     = 2 * time.Minute
 
 	// spacedSources is the largest block whose symbols leave one at a time, with
 	// other traffic or silence between them. One fade could take all of it.
@@ -99,7 +99,7 @@ func (s *sender) partsFor(class Class, size int) int {
 // queueIdleRepair offers a block parity for worse weather, should the link have
 // nothing better to do.
 func (s *sender) queueIdleRepair(b *block) {
-	if s.repair >= SizedOnly || b.class == Spare || b.shape.sources == 1 || s.plan.Metered(s.self, s.node) {
+	if s.repair == SizedOnly || s.repair == RepeatOnly || b.class == Spare || b.shape.sources == 1 || s.plan.Metered(s.self, s.node) {
 		return
 	}
 	weather := s.channel.worse()
