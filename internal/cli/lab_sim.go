@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -23,6 +24,9 @@ import (
 )
 
 func init() { registerLab(newLabSim) }
+
+// sweepGCPercent trades memory for time, since each drawn run needs little.
+const sweepGCPercent = 800
 
 type labSimOptions struct {
 	out, profile     string
@@ -129,6 +133,7 @@ func (o *labSimOptions) sweep(ctx context.Context, term *terminal) error {
 		Pairs  int      `json:"pairs"`
 		Failed []uint64 `json:"failed"`
 	}{Failed: []uint64{}}
+	defer debug.SetGCPercent(debug.SetGCPercent(sweepGCPercent))
 	err := draw.Sweep(ctx, o.seed, o.draw, o.jobs, func(v draw.Verdict) {
 		total.Seeds, total.Faults, total.Pairs = total.Seeds+1, total.Faults+v.Faults, total.Pairs+v.Pairs
 		if v.Err != nil {

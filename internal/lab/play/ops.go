@@ -27,7 +27,7 @@ type Answer struct {
 }
 
 // retryAfter is the pause between attempts.
-const retryAfter = time.Second
+const retryAfter = 500 * time.Millisecond
 
 // Operators plays a scenario's ops.
 type Operators struct {

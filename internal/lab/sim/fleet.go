@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math/rand/v2"
 
 	"lodestar/internal/agent"
@@ -24,14 +25,15 @@ import (
 
 // fleet is a scenario's nodes, and the world that they run in.
 type fleet struct {
-	world     *world.World
-	scenario  *scenario.Scenario
-	catalog   *simdepot.Catalog
-	radio     *emulator.Radio
-	authority keys.Authority
-	charter   message.Charter
-	nodes     map[scenario.Target]*node
-	random    *rand.Rand // the operators'
+	world      *world.World
+	scenario   *scenario.Scenario
+	catalog    *simdepot.Catalog
+	radio      *emulator.Radio
+	authority  keys.Authority
+	charter    message.Charter
+	signatures signatures
+	nodes      map[scenario.Target]*node
+	random     *rand.Rand // the operators'
 }
 
 // node is a host, and the parts of its latest process that the lab touches.
@@ -50,7 +52,8 @@ func newFleet(w *world.World, s *scenario.Scenario, seed uint64) *fleet {
 	return &fleet{
 		world: w, scenario: s, catalog: simdepot.NewCatalog(s), radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: authority.Charter(s.Fleet, s.Plan.Encode()),
-		nodes: map[scenario.Target]*node{}, random: w.NewRand("operators"),
+		signatures: signatures{maphash.MakeSeed(), map[signed]struct{}{}},
+		nodes:      map[scenario.Target]*node{}, random: w.NewRand("operators"),
 	}
 }
 
@@ -93,9 +96,9 @@ func (r *run) addGround(self spec.Site) {
 	for index := range lan.Replicas {
 		r.add(site, depots, scenario.Target{Role: scenario.Ground, Index: index}, func(n *node, p *world.Process) (err error) {
 			n.depot.KeepAWhile()
-			ring := r.openCustody(n, p, self, custody.Config{LAN: p.Net(), Patches: n.depot})
+			trust := r.openCustody(n, p, self, custody.Config{LAN: p.Net(), Patches: n.depot})
 			n.ground, err = ground.New(ground.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Node: n.custody, Keys: ring,
+				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Node: n.custody, Keys: trust,
 				Fleet: r.scenario.Fleet, AdminToken: digest.Of([]byte(r.authority.AdminToken())),
 			})
 			if err == nil {
@@ -131,15 +134,15 @@ func (r *run) addCluster(c spec.Cluster) {
 }
 
 // openCustody starts a store-and-forward node. config has what its role adds.
-func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) *keys.Ring {
+func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ring {
 	config.Self, config.Charter, config.Loop, config.KV = site.Node, r.charter, p, p.KV()
-	ring := keys.NewRing(r.authority.Private(site), r.charter)
-	config.Trust = ring
+	trust := ring{keys.NewRing(r.authority.Private(site), r.charter), site.Node, &r.signatures}
+	config.Trust = trust
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.scenario.Plan})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent
 	n.custody = custody.New(config)
-	return ring
+	return trust
 }
 
 // load imports carried media on a controller.

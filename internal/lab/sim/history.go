@@ -21,6 +21,10 @@ type history struct {
 	called map[*scenario.Op]time.Duration // the first attempt
 }
 
+func newHistory() history {
+	return history{apps: map[string][]porcupine.Operation{}, called: map[*scenario.Op]time.Duration{}}
+}
+
 // ledgerState is the model of one app: its newest generation, and each cluster's.
 type ledgerState struct {
 	newest  uint64
@@ -62,17 +66,11 @@ var ledgerModel = porcupine.Model{
 }
 
 func (h *history) add(app string, input any, generation uint64, call, answer time.Duration) {
-	if h.apps == nil {
-		h.apps = map[string][]porcupine.Operation{}
-	}
 	h.apps[app] = append(h.apps[app], porcupine.Operation{Input: input, Output: generation, Call: int64(call), Return: int64(answer)})
 }
 
 // submitted notes an attempt. All the attempts at an op are one operation.
 func (h *history) submitted(op *scenario.Op, now time.Duration) {
-	if h.called == nil {
-		h.called = map[*scenario.Op]time.Duration{}
-	}
 	if _, retry := h.called[op]; !retry {
 		h.called[op] = now
 	}

@@ -71,18 +71,12 @@ type run struct {
 
 // Run plays a scenario and checks its record. A panic in a node is an error.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *Outcome, err error) {
-	w := world.NewEarly(options.Seed, setupTime)
-	w.LogTo(options.Log, options.Logged)
+	r := newRun(s, options)
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic on %v at %.3f s: %v\n%s", w.Running(), w.Now().Seconds(), cause, debug.Stack())
+			err = fmt.Errorf("panic on %v at %.3f s: %v\n%s", r.world.Running(), r.now().Seconds(), cause, debug.Stack())
 		}
 	}()
-	r := &run{lies: options.Lies, scales: map[string]*scale{}}
-	r.watch.copies, r.watch.received = map[sitePatch][]journey{}, map[contact.Node][]digest.Sum{}
-	r.decider.halted, r.decider.decided = map[row]uint64{}, map[row]uint64{}
-	r.board = play.NewBoard(&r.log)
-	r.fleet = newFleet(w, s, options.Seed)
 	r.build()
 	if err := r.preinstall(); err != nil {
 		return nil, err
@@ -91,6 +85,19 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 		return nil, err
 	}
 	return r.finish(), nil
+}
+
+func newRun(s *scenario.Scenario, options Options) *run {
+	w := world.NewEarly(options.Seed, setupTime)
+	w.LogTo(options.Log, options.Logged)
+	r := &run{
+		fleet: newFleet(w, s, options.Seed), lies: options.Lies, scales: map[string]*scale{},
+		watch:   watch{copies: map[sitePatch][]journey{}, received: map[contact.Node][]digest.Sum{}},
+		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}},
+		history: newHistory(),
+	}
+	r.board = play.NewBoard(&r.log)
+	return r
 }
 
 func (r *run) now() time.Duration { return r.world.Now() }

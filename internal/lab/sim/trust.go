@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"hash/maphash"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/keys"
+)
+
+// signatures remembers what each site has really signed. Checking Ed25519 again
+// at every hop and replica would be a third of a run's work. Anything else,
+// such as a forgery, still gets the real check.
+type signatures struct {
+	seed maphash.Seed
+	made map[signed]struct{}
+}
+
+type signed struct {
+	by              contact.Node
+	data, signature uint64
+}
+
+func (s *signatures) key(by contact.Node, data, signature []byte) signed {
+	return signed{by, maphash.Bytes(s.seed, data), maphash.Bytes(s.seed, signature)}
+}
+
+// ring is a site's keys, which never change in a simulation.
+type ring struct {
+	*keys.Ring
+	self       contact.Node
+	signatures *signatures
+}
+
+func (r ring) Sign(data []byte) []byte {
+	signature := r.Ring.Sign(data)
+	r.signatures.made[r.signatures.key(r.self, data, signature)] = struct{}{}
+	return signature
+}
+
+func (r ring) Verify(from contact.Node, data, signature []byte) bool {
+	_, made := r.signatures.made[r.signatures.key(from, data, signature)]
+	return made || r.Ring.Verify(from, data, signature)
+}
