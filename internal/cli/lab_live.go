@@ -52,6 +52,7 @@ func completeLiveOptions(term *terminal, options *live.Options, name string) (er
 
 func newLabUpCommand(term *terminal) *cobra.Command {
 	var options live.Options
+	var address string
 	cmd := &cobra.Command{
 		Use:   "up SCENARIO --dir DIR",
 		Short: "Start a scenario's fleet, links and weather, until interrupted",
@@ -60,12 +61,15 @@ func newLabUpCommand(term *terminal) *cobra.Command {
 			if err := completeLiveOptions(term, &options, args[0]); err != nil {
 				return err
 			}
+			if address != "" {
+				options.Hosts.Names = []string{address}
+			}
 			return live.Up(cmd.Context(), options, func(ctx context.Context, fleet live.Fleet) error { return keepUp(ctx, term, fleet) })
 		},
 	}
 	liveFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "where the nodes' data, their logs, env and nodes.json go")
-	cmd.Flags().StringSliceVar(&options.Hosts.Names, "bind", nil, "the address to listen on, in place of a loopback one")
+	cmd.Flags().StringVar(&address, "address", "", "this computer's name or address, to listen on in place of a loopback one")
 	requireFlags(cmd, "dir")
 	return cmd
 }
@@ -104,6 +108,7 @@ To share a run among computers, give each the same --hosts, --start and
 	cmd.Flags().StringSliceVar(&options.Hosts.Names, "hosts", nil, "the names or addresses of the computers that share the run")
 	cmd.Flags().IntVar(&options.Hosts.Self, "host", 0, "this computer's place in --hosts, from 0")
 	cmd.Flags().StringVar(&start, "start", "", "when a shared run's scenario begins, in RFC 3339 or Unix seconds")
+	cmd.Flags().StringVar(&options.Hosts.Bind, "bind", "", "where to listen in a shared run, such as 0.0.0.0 (default: this computer's entry in --hosts)")
 	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")
 	requireFlags(cmd, "out")
 	return cmd
@@ -111,6 +116,9 @@ To share a run among computers, give each the same --hosts, --start and
 
 func completeSharing(options *live.Options, start string) (err error) {
 	if len(options.Hosts.Names) == 0 {
+		if options.Hosts.Bind != "" {
+			return exit.BadInput.Errorf("--bind needs --hosts")
+		}
 		return nil
 	}
 	if seconds, notNumber := strconv.ParseInt(start, 10, 64); notNumber == nil {
@@ -137,10 +145,10 @@ func runLab(ctx context.Context, term *terminal, options live.Options) error {
 	if events == nil {
 		return err
 	}
-	if len(options.Hosts.Names) > 0 || err != nil {
+	if len(options.Hosts.Names) > 0 || ctx.Err() != nil {
 		err = errors.Join(err, record.WriteFile(filepath.Join(options.Dir, record.FileName), events))
 	} else {
-		err = judge(term, options.Scenario, events, options.Dir)
+		err = errors.Join(err, judge(term, options.Scenario, events, options.Dir))
 	}
 	if err != nil {
 		return err

@@ -3,11 +3,13 @@ package live
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/config"
@@ -52,6 +54,8 @@ type run struct {
 	log    record.Log
 	board  *play.Board
 	saying sync.Mutex
+	// firstDeath is that of a node that no fault struck.
+	firstDeath atomic.Pointer[error]
 }
 
 // Run plays this host's share of a scenario, and stops all that it started. It
@@ -65,10 +69,7 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 	authority := options.authority()
 	r.id = authority.Name()
 	r.stage, err = stage.New(stage.Options{
-		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: authority, Fail: fail,
-		Died: func(p *stage.Process, how string) {
-			fail(fmt.Errorf("%s ended by itself (%s); see %s", p.Target(), how, p.LogPath()))
-		},
+		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: authority, Fail: fail, Died: r.died,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -86,7 +87,26 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 		return nil, nil, err
 	}
 	err = r.play(ctx, operators, faults)
+	if death := r.firstDeath.Load(); death != nil {
+		err = errors.Join(err, *death)
+	}
 	return r.log.Events(), r.stage.Delete, err
+}
+
+// died fails the run in the end. Meanwhile it starts the node again, as a
+// supervisor would, so that a long run still shows what else it can.
+func (r *run) died(p *stage.Process, how string) {
+	err := fmt.Errorf("%s ended by itself (%s); see %s", p.Target(), how, p.LogPath())
+	if r.clock.Now() < 0 {
+		r.stage.Fail(err)
+		return
+	}
+	if r.firstDeath.CompareAndSwap(nil, &err) {
+		r.say("%v", err)
+	}
+	if sleep(r.clock.ctx, shortestFault) {
+		p.Revive()
+	}
 }
 
 // listen gives each machine an ear. Its apps keep the lab's own user, even

@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -26,12 +27,19 @@ type Hosts struct {
 	Self int
 	// Port is the first that each host uses.
 	Port int
+	// Bind, if set, is where this computer listens in place of its name.
+	Bind string
+}
+
+// listenAt is where to listen for a local address.
+func (h Hosts) listenAt(address spec.Address) spec.Address {
+	return spec.Address{Host: cmp.Or(h.Bind, address.Host), Port: address.Port}
 }
 
 // claim binds the first port, which keeps other labs off this address.
 func (h *Hosts) claim() (net.Listener, error) {
 	listen := func(host string) (net.Listener, error) {
-		return net.Listen("tcp", spec.Address{Host: host, Port: h.Port}.String())
+		return net.Listen("tcp", h.listenAt(spec.Address{Host: host, Port: h.Port}).String())
 	}
 	if len(h.Names) > 0 {
 		return listen(h.Names[h.Self])

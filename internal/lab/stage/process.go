@@ -76,6 +76,15 @@ func (p *Process) Start() {
 	p.check("starting", p.startLocked())
 }
 
+// Revive starts the node if it has ended while it was meant to be up.
+func (p *Process) Revive() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.mu.child != nil && p.mu.child.Gone() {
+		p.check("starting", p.startLocked())
+	}
+}
+
 func (p *Process) startLocked() error {
 	output, err := os.OpenFile(p.LogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {

@@ -145,6 +145,7 @@ func (s *Stage) install() error {
 	var nodes []config.Node
 	for _, node := range s.Installation.Nodes() {
 		if s.Hosts.isLocal(node.Listen) {
+			node.Listen = s.Hosts.listenAt(node.Listen)
 			nodes = append(nodes, node)
 			s.Processes = append(s.Processes, &Process{Node: node, stage: s})
 		}
@@ -188,7 +189,7 @@ func (s *Stage) OpenLinks(clock config.Clock) (err error) {
 		Radios: map[contact.Node]netip.AddrPort{}, Sites: map[contact.Node][]netip.AddrPort{},
 	}
 	for _, site := range s.Installation.Fleet.Sites() {
-		resolved, err := spec.Resolve(append([]spec.Address{site.Radio}, site.Addresses...))
+		resolved, err := spec.Resolve(append([]spec.Address{s.Hosts.listenAt(site.Radio)}, site.Addresses...))
 		if err != nil {
 			return err
 		}
