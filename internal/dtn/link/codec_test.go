@@ -205,7 +205,7 @@ func probed() (*world.World, *Layer, *probe) {
 	w, p := world.New(1), new(probe)
 	plan, _ := contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{contact.Always(1, 2, 32_000, 0), contact.Always(2, 1, 32_000, 0)}})
 	var l *Layer
-	w.NewHost("node", func(lp *world.Process) { l = New(lp, Config{Self: 2, Ground: 1, Plan: plan, Repair: Adaptive}, p) }).Start()
+	w.NewHost("node", func(lp *world.Process) { l = New(lp, Config{Self: 2, Ground: 1, Plan: plan}, p) }).Start()
 	l.Start(p)
 	l.SetActive(true)
 	w.Run(10 * time.Second)

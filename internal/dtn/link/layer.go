@@ -17,16 +17,16 @@ type Config struct {
 	Repair Repair
 }
 
-// Repair is how lost datagrams are made good. Nodes use the zero value; the
-// others are there to be measured against it.
+// Repair is how lost datagrams are made good. Nodes use Adaptive; the others
+// are there to be measured against it.
 type Repair uint8
 
 // The kinds of repair. All have selective repeat behind them.
 const (
-	RepeatOnly  Repair = iota // no parity
-	Adaptive                  // parity, except where an answer comes in good time; more when idle
+	Adaptive    Repair = iota // parity, except where an answer comes in good time; more when idle
 	AlwaysCoded               // parity on short links too
 	SizedOnly                 // AlwaysCoded, with nothing in idle time
+	RepeatOnly                // no parity
 )
 
 // Layer is Links over datagrams. It decides which symbols of which bundles go

@@ -55,7 +55,7 @@ func newRig(t testing.TB, seed uint64, s contact.Schedule, weather emulator.Weat
 		t.Fatal(err)
 	}
 	w := world.New(seed)
-	return &rig{World: w, t: t, plan: plan, repair: link.Adaptive, radio: emulator.NewRadio(w, plan, weather)}
+	return &rig{World: w, t: t, plan: plan, radio: emulator.NewRadio(w, plan, weather)}
 }
 
 // station is a node with the simplest user: it queues by class, and sends again
