@@ -29,6 +29,7 @@ type stored struct {
 	Purge     bool             `cbor:"7,keyasint,omitempty"`
 	// Runtime made the last start, and so has the logs.
 	Runtime spec.Runtime `cbor:"8,keyasint,omitempty"`
+	Ran     bool         `cbor:"9,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -99,7 +100,7 @@ func (s *slot) publish() {
 func (s *slot) status() order.Slot {
 	status := order.Slot{
 		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil,
-		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook,
+		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran,
 	}
 	if !s.Purge {
 		status.DataSince = s.DataSince
@@ -182,8 +183,8 @@ func (s *slot) setVersion(version *order.Version) {
 	s.launch.cancel()
 	s.trial.end()
 	stop(&s.rest)
-	s.launch, s.trial, s.granted = nil, trial{}, nil
-	if s.current() { // the order before was taken back in time
+	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
+	if s.Ran { // the order before was taken back in time
 		s.judge()
 	}
 }
@@ -234,14 +235,16 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	if permit.Ask == 0 || permit.Ask != s.launch.asking() {
 		return
 	}
-	switch v, generation := s.launch.weigh(s.agent, controller, permit); v {
-	case granted:
+	switch v, permit := s.launch.weigh(s.agent, controller, permit); {
+	case v == granted && permit.Instead != nil:
+		s.Generation, s.edited = max(permit.Generation, s.Generation), true
+		s.setVersion(permit.Instead)
+	case v == granted:
 		s.granted = permit.Env
-		s.startInstance(max(generation, s.Generation))
-	case expired:
+		s.startInstance(max(permit.Generation, s.Generation))
+	case v == expired:
 		s.launch = nil
 		s.restFor(s.agent.wall(firstRetry))
-	case undecided:
 	}
 	s.changed()
 }
@@ -275,6 +278,7 @@ func (s *slot) follow(runtime Runtime, id string, version *order.Version) {
 	s.instance = &instance{id: id, version: version, runtime: runtime, phase: order.Unhealthy}
 	s.agent.listeners[id] = s.hear
 	if s.current() {
+		s.Ran = true
 		s.judge()
 	}
 }

@@ -118,27 +118,27 @@ const (
 )
 
 // weigh takes one permit. The leader's is enough; without one, every
-// controller in reach must agree.
-func (l *launch) weigh(a *Agent, controller int, permit order.Permit) (v verdict, generation uint64) {
+// controller in reach must agree, and the newest generation counts.
+func (l *launch) weigh(a *Agent, controller int, permit order.Permit) (verdict, order.Permit) {
 	switch a.sessions[controller].role {
 	case order.Follower:
-		return undecided, 0
+		return undecided, permit
 	case order.Caretaker:
-		l.permits[controller] = &permit
+		l.permits[controller] = new(permit)
 		for index, s := range a.sessions {
 			if s.up && (s.role != order.Caretaker || l.permits[index] == nil) {
-				return undecided, 0
-			} else if s.up {
-				permit.Generation = max(permit.Generation, l.permits[index].Generation)
+				return undecided, permit
+			} else if s.up && l.permits[index].Generation > permit.Generation {
+				permit = *l.permits[index]
 			}
 		}
 		if a.loop.Elapsed()-a.rewired < a.wall(settling) {
-			return expired, 0
+			return expired, permit
 		}
 	case order.Leader:
 	}
 	if a.loop.Elapsed()-l.asked > a.wall(lease) {
-		return expired, 0
+		return expired, permit
 	}
-	return granted, permit.Generation
+	return granted, permit
 }

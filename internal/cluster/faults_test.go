@@ -131,6 +131,31 @@ func TestHookOutlivesItsAgentButNotItsMachine(t *testing.T) {
 	s.expectRunning("b b b")
 }
 
+func TestMachineThatRebootsDuringATrialRunsTheGoodRelease(t *testing.T) {
+	for _, machines := range []int{3, 5} {
+		s := installed(t, machines)
+		s.deploy(intent(2, "b", "APP=sick"))
+		s.Run(time.Minute)
+		host := s.host(2)
+		host.powerOff()
+		s.Run(time.Minute)
+		host.Host.Start()
+		s.Run(time.Minute)
+		s.expectRunning("a a b")
+	}
+}
+
+func TestGenerationDisplacedBeforeItStartedNeverStarts(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b"))
+	s.await("a stop", func() bool { return s.running() == "a a" })
+	s.machines[0].powerOff()
+	s.deploy(intent(3, "c", "HOOK=slow"))
+	s.machines[0].Host.Start()
+	s.expect(3, message.Running)
+	equal(t, "starts", len(s.starts), 6)
+}
+
 func TestHookHasATimeLimit(t *testing.T) {
 	s := installed(t, 3)
 	slow := intent(2, "b", "HOOK=slow")
@@ -287,10 +312,22 @@ func TestMachineWithAnOldDiskStartsNothingOld(t *testing.T) {
 		m.Host.Start()
 	}
 	s.Run(time.Hour)
-	s.expectRunning("b b")
-	s.startAll()
-	s.Run(time.Minute)
 	s.expectRunning("b b b")
+}
+
+func TestPowerCutInMidRolloutWithNoLeaderAfterIt(t *testing.T) {
+	for setting, want := range map[string]string{"APP=well": "b b b", "APP=sick": "a a b"} {
+		s := installed(t, 3)
+		s.deploy(intent(2, "b", setting))
+		s.await("the first new instance", func() bool { return len(s.starts) == 4 })
+		s.Run(time.Second)
+		s.powerCut()
+		for _, m := range s.members[1:] {
+			m.Host.Start()
+		}
+		s.Run(10 * time.Minute)
+		s.expectRunning(want)
+	}
 }
 
 // TestDrawnFaults relies on the site's standing checks, and then on convergence.

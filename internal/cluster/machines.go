@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/digest"
 	"lodestar/internal/lan"
 	"lodestar/internal/spec"
 )
@@ -121,6 +122,8 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	}
 	if status.Detail == nil && status.Version == s.Version {
 		status.Detail = s.Detail
+	} else if status.Detail == nil && status.Version != 0 {
+		status.Detail = c.spellOut(a, status.Version)
 	}
 	if status.Phase == order.Proven && s.Phase != order.Proven {
 		a.progressed = c.loop.Elapsed()
@@ -136,6 +139,16 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	}
 	s.Slot = status
 	c.touch(a)
+}
+
+// spellOut finds a version that a machine took up without an order from here.
+func (c *Controller) spellOut(a *app, id digest.Short) *order.Version {
+	for _, s := range c.present(a) {
+		if s.Version == id && s.Detail != nil {
+			return s.Detail
+		}
+	}
+	return nil
 }
 
 func (c *Controller) slot(a *app, index int) *slot {
@@ -181,7 +194,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		o.Generation, s.Generation = a.record.Generation, a.record.Generation
 		if o.Stop || o.Run.ID != s.Version {
 			c.touchUsers(a)
-			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck = 0, nil, order.Idle, 0, nil, ""
+			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
 		}
 	}
 	if o.Run != nil {
@@ -229,6 +242,9 @@ func (c *Controller) permit(a *app, s *slot, version *order.Version, ask uint64,
 	}
 	c.publish(s.machine, version)
 	permit := order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: generation, Env: env}}
+	if version.ID != s.Version && ask == s.Ask {
+		permit.Permit.Instead, permit.Permit.Env = version, nil
+	}
 	if c.role == order.Caretaker {
 		c.send(s.machine, permit)
 		return

@@ -76,7 +76,9 @@ type record struct {
 	Version *order.Version `cbor:"10,keyasint,omitempty"`
 	Good    *order.Version `cbor:"11,keyasint,omitempty"`
 	// Settled is the newest generation with an outcome other than superseded.
-	Settled uint64 `cbor:"12,keyasint,omitempty"`
+	Settled       uint64        `cbor:"12,keyasint,omitempty"`
+	SettledIntent digest.Short  `cbor:"26,keyasint,omitempty"`
+	SettledState  message.State `cbor:"27,keyasint,omitempty"`
 	// Hook is set from before a hook may start until it is known to be over.
 	Hook *openHook `cbor:"13,keyasint,omitempty"`
 	// Purged is the last removal that deleted the app's data.
@@ -252,7 +254,7 @@ func (r *record) fail(note string, now int64) {
 }
 
 func (r *record) settle(p phase, now int64) {
-	r.Phase, r.Settled = p, r.Generation
+	r.Phase, r.Settled, r.SettledIntent, r.SettledState = p, r.Generation, r.Intent, p.state()
 	if p == running {
 		if r.Good != nil && r.Good.ID != r.Version.ID {
 			r.Prior, r.PriorProven = r.Good, r.Proven
@@ -279,7 +281,8 @@ func (r *record) confirm(receipt message.Receipt, epoch uint64) bool {
 // adopt takes up a generation that a machine saw settle and the log has lost.
 func (r *record) adopt(settled order.Settled, good *order.Version, now int64) {
 	if settled.Generation < r.Generation {
-		if r.Settled = settled.Generation; r.Version != nil {
+		r.Settled, r.SettledIntent, r.SettledState = settled.Generation, settled.Intent, settled.State
+		if r.Version != nil {
 			r.Good = good
 		}
 		return

@@ -138,7 +138,12 @@ func (c *Controller) report() message.Report {
 func (c *Controller) status(a *app) message.AppStatus {
 	r, slots := a.record, c.present(a)
 	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.desk.state.Holds[a.name]}
-	if target := r.target(); target != nil {
+	target := r.target()
+	if r.Phase.inProgress() && c.behind(r, slots) && highest(slots) < r.Generation {
+		// It had no effect before the log was lost, and now never will.
+		status.Generation, status.Intent, status.State, target = r.Settled, r.SettledIntent, r.SettledState, r.Good
+	}
+	if target != nil {
 		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
 		if target.Spec.Replicas == spec.All {
 			status.Replicas = 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/spec"
 )
 
 // step takes an app as far as it can go now. It commits at most once, and the
@@ -115,7 +116,12 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.permitRestarts(a, slots)
 		return
 	}
-	c.replace(a, target, p, slots)
+	if proved := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven }); proved ||
+		r.Phase != rolling || r.Good == nil || r.Good.ID == target.ID {
+		c.replace(a, target, p.chosen, slots, len(p.chosen))
+	} else {
+		c.try(a, target, p.chosen, slots)
+	}
 	proven := !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven })
 	for _, s := range p.spare {
 		if proven || s.Phase < order.Healthy || r.Phase != rolling && s.Version != target.ID {
@@ -136,18 +142,49 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	}
 }
 
-// replace gives the target to as many chosen machines as can be spared.
-func (c *Controller) replace(a *app, target *order.Version, p placement, slots []*slot) {
-	spareable := target.Spec.Rollout.MaxUnavailable - len(p.chosen)
+// try gives an unproven version to no more machines than can be spared. Other
+// replicas that are lost meanwhile come back with the last good version.
+func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
+	good, most := a.record.Good, target.Spec.Rollout.MaxUnavailable
+	c.replace(a, target, chosen, slots, most)
+	proving := slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Healthy })
+	if proving || target.Spec.Rollout.OnFailure == spec.Hold {
+		return
+	}
+	missing := int(good.Spec.Replicas)
+	for _, s := range slots {
+		missing -= rank(s.Version != 0)
+	}
+	for _, s := range chosen {
+		switch {
+		case s.Version == target.ID && most > 0:
+			most--
+		case s.Version == good.ID:
+			c.permit(a, s, good, s.Ask, &s.permitted, a.record.Generation)
+		case s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.eligible(a, good, s.machine):
+			missing -= rank(s.Version == 0)
+			c.order(a, s, order.Order{Run: good})
+		}
+	}
+}
+
+// replace gives the target to as many chosen machines as can be spared, until
+// most of them have it.
+func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slot, most int) {
+	spareable := target.Spec.Rollout.MaxUnavailable - len(chosen)
 	for _, s := range slots {
 		spareable += rank(s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID)
 	}
+	for _, s := range chosen {
+		most -= rank(s.Version == target.ID)
+	}
 	var serving []*slot
-	for _, s := range p.chosen {
+	for _, s := range chosen {
 		switch {
 		case s.Version == target.ID:
-		case s.Phase < order.Healthy: // nothing is lost by replacing it
+		case s.Phase < order.Healthy && most > 0: // nothing is lost by replacing it
 			c.order(a, s, order.Order{Run: target})
+			most--
 		default:
 			c.prefetch(a, s, target)
 			serving = append(serving, s)
@@ -158,9 +195,9 @@ func (c *Controller) replace(a *app, target *order.Version, p placement, slots [
 		slices.SortStableFunc(serving, func(x, y *slot) int { return rank(x.Version == good.ID) - rank(y.Version == good.ID) })
 	}
 	for _, s := range serving {
-		if s.Fetched && spareable > 0 {
+		if s.Fetched && spareable > 0 && most > 0 {
 			c.order(a, s, order.Order{Run: target})
-			spareable--
+			spareable, most = spareable-1, most-1
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -138,19 +139,31 @@ func (c *Controller) relearn(a *app, slots []*slot) bool {
 }
 
 // permitRestarts lets machines restart what they last ran, unless a newer
-// generation is known to have settled. It serves whenever the app cannot be
-// rolled: without a leader, before the hook is over, and on hold.
+// generation is known. It serves whenever the app cannot be rolled: without a
+// leader, before the hook is over, and on hold.
 func (c *Controller) permitRestarts(a *app, slots []*slot) {
 	r := a.record
-	settled := max(r.Settled, r.Floor.Settled)
+	settled, pioneer := max(r.Settled, r.Floor.Settled), &slot{}
+	// A generation that was displaced before it started must not start now.
+	unspoilt := func(s *slot) bool { return s.Ran || s.Generation >= r.Generation }
 	for _, s := range slots {
 		settled = max(settled, s.Settled.Generation)
+		if s.Detail != nil && unspoilt(s) && cmp.Or(cmp.Compare(s.Generation, pioneer.Generation), cmp.Compare(s.Phase, pioneer.Phase)) > 0 {
+			pioneer = s
+		}
 	}
+	// With no rollout to follow, the machine that got furthest tries the newest
+	// version for the others.
+	follow := (c.role == order.Caretaker || c.behind(r, slots)) && pioneer.Generation >= settled && pioneer.Failure == nil && pioneer.Stuck == ""
 	for _, s := range slots {
 		switch target := r.target(); {
+		case follow && s.Generation < pioneer.Generation:
+			if pioneer.Phase == order.Proven || pioneer.Version == s.Version {
+				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, pioneer.Generation)
+			}
 		case target != nil && target.ID == s.Version && r.Generation >= settled:
 			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
-		case s.Generation >= settled && r.Phase != removing:
+		case s.Generation >= settled && unspoilt(s) && r.Phase != removing:
 			c.permit(a, s, s.Detail, s.Ask, &s.permitted, s.Generation)
 		}
 	}

@@ -53,6 +53,8 @@ type Node struct {
 	Radio      spec.Address                    `yaml:"radio,omitempty"`
 	Neighbours map[contact.Node][]spec.Address `yaml:"neighbours,omitempty"`
 	Clock      Clock                           `yaml:"clock,omitempty"`
+	// Labels describe an agent's machine, for the specs that choose machines.
+	Labels map[string]string `yaml:"labels,omitempty"`
 	// AppUser is who an agent that is root runs apps as.
 	AppUser  string     `yaml:"appUser,omitempty"`
 	LogLevel slog.Level `yaml:"logLevel,omitempty"`

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"os"
 	"runtime"
 
 	"lodestar/internal/agent"
 	agentprocess "lodestar/internal/agent/process"
 	"lodestar/internal/cluster"
+	"lodestar/internal/cluster/crew"
 	"lodestar/internal/config"
 	"lodestar/internal/depot/ondisk"
 	"lodestar/internal/disk/filekv"
@@ -93,7 +95,7 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
-		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount,
+		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal,
 	})
 	if err != nil {
 		return err
@@ -104,6 +106,7 @@ func (p *process) startController(ctx context.Context) error {
 	routes := http.NewServeMux()
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.ReportsPath, desk.Reports(spec.GroundName))
+	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }
 
@@ -129,6 +132,7 @@ func (p *process) startAgent(ctx context.Context) error {
 	}
 	a, err := agent.New(agent.Config{
 		Loop: p.loop, KV: kv, Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
+		Host: p.reachedAt(), Labels: p.Labels, Publish: processes.Publish,
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: processes},
 	})
 	if err != nil {
@@ -136,6 +140,15 @@ func (p *process) startAgent(ctx context.Context) error {
 	}
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
 	return p.serveContent(depot.Handler())
+}
+
+// reachedAt is the name by which other machines reach an agent's apps.
+func (p *process) reachedAt() string {
+	if p.Index < len(p.Machines) {
+		return p.Machines[p.Index].Host
+	}
+	name, _ := os.Hostname() // it fails on no running system
+	return name
 }
 
 // openDepot opens a controller's or an agent's.

@@ -170,6 +170,9 @@ type Permit struct {
 	Generation uint64 `cbor:"3,keyasint,omitempty"`
 	// Env adds the secrets, and a stateful replica's number.
 	Env map[string]string `cbor:"4,keyasint,omitempty"`
+	// Instead refuses the start, and names a newer version that another machine
+	// has proven. It is how a cluster with no leader converges.
+	Instead *Version `cbor:"5,keyasint,omitempty"`
 }
 
 // FromAgent is one message from an agent: all its slots, one that changed, or a log.
@@ -227,6 +230,8 @@ type Slot struct {
 	// DataSince is the first generation that may have written the app's data
 	// here, or 0 if there is none.
 	DataSince uint64 `cbor:"17,keyasint,omitempty"`
+	// Ran is true if the version has started here since it was ordered.
+	Ran bool `cbor:"18,keyasint,omitempty"`
 }
 
 // Failure is why an instance or a hook failed, and its last words.

@@ -1,0 +1,109 @@
+// Package crew lets the people at a site see and steer its cluster over the
+// LAN, with no link to the ground.
+package crew
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"lodestar/internal/cluster"
+	"lodestar/internal/keys"
+	"lodestar/internal/loop"
+	"lodestar/internal/message"
+)
+
+// Prefix is where a controller serves the crew, under the site's mutual TLS.
+const Prefix = "/crew/v1/"
+
+// patience bounds a command's wait for the log.
+const patience = 15 * time.Second
+
+// Verb is what a command does.
+type Verb string
+
+// The verbs.
+const (
+	Look    Verb = "status"
+	Hold    Verb = "hold"
+	Release Verb = "release"
+	Revert  Verb = "revert"
+	Drain   Verb = "drain"
+	Retire  Verb = "retire"
+	Enlist  Verb = "enlist"
+)
+
+// Command is one thing that the crew asks. The answer to each is the Status.
+type Command struct {
+	Verb    Verb   `json:"verb"`
+	App     string `json:"app,omitempty"`
+	Machine int    `json:"machine,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+}
+
+// Handler serves a controller's crew commands.
+func Handler(l loop.Loop, controller *cluster.Controller) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var command Command
+		const longest = 4 << 10
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, longest)).Decode(&command); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		if peer, err := keys.PeerOf(*r.TLS); err != nil || peer.Machine && command.Verb != Look {
+			http.Error(w, "that needs a controller's configuration, not a machine's", http.StatusForbidden)
+			return
+		}
+		var status Status
+		finished := make(chan error, 1)
+		l.Post(func() {
+			if command.Verb != Look {
+				l.Log().Info("the crew's command", "verb", command.Verb, "app", command.App, "machine", command.Machine, "reason", command.Reason)
+			}
+			obey(controller, command, func(err error) {
+				if err == nil {
+					status, err = statusOf(controller)
+				}
+				finished <- err
+			})
+		})
+		select {
+		case err := <-finished:
+			respond(w, status, err)
+		case <-time.After(patience):
+			http.Error(w, "no outcome in time; see the status before you repeat it", http.StatusGatewayTimeout)
+		}
+	})
+}
+
+func obey(controller *cluster.Controller, command Command, done func(error)) {
+	duties := map[Verb]message.Action{Drain: message.Drain, Retire: message.Retire, Enlist: message.Enlist}
+	switch command.Verb {
+	case Look:
+		done(nil)
+	case Hold:
+		controller.Hold(command.App, command.Reason, done)
+	case Release:
+		controller.Hold(command.App, "", done)
+	case Revert:
+		controller.Revert(command.App, command.Reason, done)
+	case Drain, Retire, Enlist:
+		controller.Assign(command.Machine, duties[command.Verb], done)
+	default:
+		done(fmt.Errorf("this controller's version does not know %q", command.Verb))
+	}
+}
+
+func respond(w http.ResponseWriter, status Status, err error) {
+	switch {
+	case errors.Is(err, cluster.ErrNotLeader):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusConflict)
+	default:
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(status) // the asker has gone
+	}
+}

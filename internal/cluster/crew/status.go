@@ -1,0 +1,80 @@
+package crew
+
+import (
+	"time"
+
+	"lodestar/internal/cluster"
+	"lodestar/internal/lan"
+	"lodestar/internal/message"
+)
+
+// Status is a cluster as it is now.
+type Status struct {
+	Time time.Time `json:"time"`
+	// Leading is false if the controllers have no leader. The generations may
+	// then be out of date.
+	Leading         bool               `json:"leading"`
+	Hold            string             `json:"hold,omitempty"`
+	Machines        int                `json:"machines"`
+	Down            []int              `json:"down,omitempty"`
+	Drained         []int              `json:"drained,omitempty"`
+	Retired         []int              `json:"retired,omitempty"`
+	ControllersDown []int              `json:"controllersDown,omitempty"`
+	Apps            []App              `json:"apps"`
+	Instances       []cluster.Instance `json:"instances"`
+}
+
+// App is one app's newest generation that has begun.
+type App struct {
+	Name       string    `json:"name"`
+	Generation uint64    `json:"generation"`
+	State      string    `json:"state"`
+	Release    string    `json:"release,omitempty"`
+	Healthy    int       `json:"healthy"`
+	Replicas   int       `json:"replicas"`
+	Note       string    `json:"note,omitempty"`
+	Hold       string    `json:"hold,omitempty"`
+	Waiting    []Waiting `json:"waiting,omitempty"`
+}
+
+// Waiting is a generation that has arrived and not begun.
+type Waiting struct {
+	Generation uint64 `json:"generation"`
+	Reason     string `json:"reason"`
+}
+
+func statusOf(controller *cluster.Controller) (Status, error) {
+	report, instances, leading, err := controller.Status()
+	status := Status{
+		Time: time.Unix(report.Time, 0).UTC(), Leading: leading, Hold: report.Hold, Machines: report.Machines,
+		Down: members(report.Down, report.Machines), Drained: members(report.Drained, report.Machines),
+		Retired: members(report.Retired, report.Machines), ControllersDown: members(report.ControllersDown, lan.Replicas),
+		Apps: []App{}, Instances: append([]cluster.Instance{}, instances...),
+	}
+	for _, reported := range report.Apps {
+		app := App{
+			Name: reported.App, Generation: reported.Generation, State: reported.State.String(),
+			Healthy: reported.Healthy, Replicas: reported.Replicas, Note: reported.Note, Hold: reported.Hold,
+		}
+		if reported.Generation == 0 {
+			app.State = "waiting"
+		}
+		if reported.Release != 0 {
+			app.Release = reported.Release.String()
+		}
+		for _, waiting := range reported.Waiting {
+			app.Waiting = append(app.Waiting, Waiting{Generation: waiting.Generation, Reason: waiting.Reason.String()})
+		}
+		status.Apps = append(status.Apps, app)
+	}
+	return status, err
+}
+
+func members(set message.Bitmap, size int) (numbers []int) {
+	for number := range size {
+		if set.Has(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
