@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/digest"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/exit"
 	"lodestar/internal/keys"
 	"lodestar/internal/message"
@@ -97,22 +96,10 @@ func (in *Installation) node(role Role, site spec.Site, index int, machines []sp
 }
 
 func (in *Installation) replicas(role Role, site spec.Site, machines []spec.Address) []Node {
-	var neighbours map[contact.Node][]spec.Address
-	if site.Radio.IsZero() {
-		neighbours = map[contact.Node][]spec.Address{}
-		reachable := in.Fleet
-		if role == Controller {
-			reachable.Clusters = nil // they forward nothing
-		}
-		for _, other := range reachable.Sites() {
-			neighbours[other.Node] = other.Addresses
-		}
-		delete(neighbours, site.Node)
-	}
 	var nodes []Node
 	for index, address := range site.Addresses {
 		node := in.node(role, site, index, machines)
-		node.Listen, node.Radio, node.Neighbours = address, site.Radio, neighbours
+		node.Listen, node.Radio = address, site.Radio
 		nodes = append(nodes, node)
 	}
 	return nodes

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lan"
 	"lodestar/internal/spec"
 	"lodestar/internal/yamlfile"
@@ -49,10 +48,9 @@ type Node struct {
 	Machines []spec.Address `yaml:"machines,omitempty,flow"`
 	// MachineCount is how many agents the cluster has.
 	MachineCount int `yaml:"machineCount,omitempty"`
-	// Datagrams go to Radio if there is one, and otherwise to Neighbours.
-	Radio      spec.Address                    `yaml:"radio,omitempty"`
-	Neighbours map[contact.Node][]spec.Address `yaml:"neighbours,omitempty"`
-	Clock      Clock                           `yaml:"clock,omitempty"`
+	// Datagrams go to Radio if there is one, and otherwise to the charter's addresses.
+	Radio spec.Address `yaml:"radio,omitempty"`
+	Clock Clock        `yaml:"clock,omitempty"`
 	// Labels describe an agent's machine, for the specs that choose machines.
 	Labels map[string]string `yaml:"labels,omitempty"`
 	// AppUser is who an agent that is root runs apps as.

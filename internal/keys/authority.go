@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"lodestar/internal/dtn/contact"
@@ -62,7 +63,8 @@ func (a Authority) Private(site spec.Site) Private {
 	return private
 }
 
-// Members lists a fleet's sites with their public keys.
+// Members lists a fleet's sites with their public keys, and with their
+// addresses unless radios carry everything.
 func (a Authority) Members(fleet spec.Fleet) []message.Member {
 	ground := a.member(fleet.Ground, message.Ground)
 	ground.Name = spec.GroundName
@@ -76,6 +78,14 @@ func (a Authority) Members(fleet spec.Fleet) []message.Member {
 	}
 	for _, cluster := range fleet.Clusters {
 		members = append(members, a.member(cluster.Site, message.Cluster))
+	}
+	sites := fleet.Sites()
+	if slices.ContainsFunc(sites, func(site spec.Site) bool { return site.Radio.IsZero() }) {
+		for i, site := range sites {
+			for _, address := range site.Addresses {
+				members[i].Addresses = append(members[i].Addresses, address.String())
+			}
+		}
 	}
 	return members
 }

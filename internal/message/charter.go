@@ -29,6 +29,8 @@ type Member struct {
 	// Storage is how many bytes of disk a relay may use.
 	Storage int64      `cbor:"4,keyasint,omitempty"`
 	Keys    PublicKeys `cbor:"5,keyasint,omitzero"`
+	// Addresses are where the site takes datagrams from those with no radio.
+	Addresses []string `cbor:"6,keyasint,omitempty"`
 }
 
 // PublicKeys are a site's.

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/record"
+)
+
+// faults has every kind of fault, on every kind of node.
+const faults = "testdata/faults"
+
+// checkWitnessed fails unless a record has the whole of that scenario.
+func checkWitnessed(t *testing.T, dir string) {
+	t.Helper()
+	path, counts := filepath.Join(dir, record.FileName), map[record.Kind]int{}
+	for _, event := range must(record.Parse(path, must(os.ReadFile(path)))) {
+		counts[event.Kind]++
+	}
+	if counts[record.Saved] != 5 || counts[record.Link] != 4 || counts[record.Relay] != 1 || counts[record.Start] < 6 || counts[record.Hook] < 2 {
+		t.Errorf("the record has %v", counts)
+	}
+}
+
+func TestLabRunKeepsThePromisesUnderEveryFault(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	start(t, nil, "lab", "run", faults, "--speed", "100", "--out", out).exits(0)
+	checkWitnessed(t, out)
+	if exists(filepath.Join(out, "nodes")) {
+		t.Error("the nodes' data is left after a clean run")
+	}
+}
+
+func TestHostsShareARun(t *testing.T) {
+	t.Parallel()
+	hosts, begin := []string{loopback(), loopback(), loopback()}, time.Now().Add(15*time.Second)
+	out := t.TempDir()
+	merge := []string{"lab", "merge", faults, "--out", out}
+	secret := rand.Text()
+	var runs []command
+	for i := range hosts {
+		dir := t.TempDir()
+		merge = append(merge, filepath.Join(dir, record.FileName))
+		runs = append(runs, start(t, []string{"LODESTAR_LAB_SECRET=" + secret}, "lab", "run", faults, "--speed", "100", "--out", dir,
+			"--hosts", strings.Join(hosts, ","), "--host", strconv.Itoa(i), "--start", begin.Format(time.RFC3339)))
+	}
+	for _, run := range runs {
+		run.exits(0)
+	}
+	start(t, nil, merge...).exits(0)
+	checkWitnessed(t, out)
+}
+
+func TestLabUpStopsEverythingWhenInterrupted(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	lab := start(t, nil, "lab", "up", faults, "--speed", "100", "--dir", dir)
+	eventually(t, "the env file", func() bool { return exists(filepath.Join(dir, "env")) || lab.Gone() })
+	start(t, nil, "lab", "up", faults, "--dir", dir).exits(2)
+	start(t, environment(dir), "deploy", "-f", writeApp(t, 1), "--cluster", "mars").exits(0)
+	start(t, environment(dir), "wait", "hello", "--generation", "1").exits(0)
+
+	var nodes []struct{ PID int }
+	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, "nodes.json"))), &nodes); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "three instances", func() bool { return len(instancesOf(dir, 1)) == 3 })
+	pids := instancesOf(dir, 1)
+	for _, node := range nodes {
+		pids = append(pids, node.PID)
+	}
+	if len(pids) != 3+10 || slices.ContainsFunc(pids, func(pid int) bool { return !alive(pid) }) {
+		t.Fatalf("not all of %v are running", pids)
+	}
+	lab.interrupt().exits(0)
+	if slices.ContainsFunc(pids, alive) {
+		t.Errorf("some of %v are left", pids)
+	}
+}

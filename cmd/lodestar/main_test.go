@@ -1,0 +1,158 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/family"
+)
+
+// patience bounds every wait. Only a failure, or a very busy machine, nears it.
+const patience = 4 * time.Minute
+
+var processes *family.Family
+
+// TestMain lets the test binary stand in for lodestar, so that nodes run under
+// the race detector too.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		main()
+	}
+	processes = must(family.Found())
+	defer processes.End()
+	m.Run()
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// command is one run of lodestar.
+type command struct {
+	*family.Child
+	t      *testing.T
+	args   []string
+	output string
+}
+
+func start(t *testing.T, env []string, args ...string) command {
+	t.Helper()
+	output := must(os.Create(filepath.Join(t.TempDir(), "output")))
+	defer output.Close()
+	env = append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0"), env...)
+	child := must(processes.Start(family.Command{Argv: append([]string{must(os.Executable())}, args...), Env: env, Output: output}))
+	c := command{Child: child, t: t, args: args, output: output.Name()}
+	t.Cleanup(func() {
+		if !c.Gone() {
+			family.Signal(syscall.SIGKILL, family.Freeze(c.PID)...)
+			<-c.Done
+		}
+		if t.Failed() {
+			t.Logf("lodestar %s:\n%s", strings.Join(args, " "), c.printed())
+		}
+	})
+	return c
+}
+
+func (c command) printed() string { return string(must(os.ReadFile(c.output))) }
+
+// exits waits for the command to end with a status, and returns what it printed.
+func (c command) exits(status int) string {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprint("the end of ", c.args), c.Gone)
+	if c.Status.ExitStatus() != status {
+		c.t.Fatalf("%v exited with %d, not %d", c.args, c.Status.ExitStatus(), status)
+	}
+	return c.printed()
+}
+
+func (c command) interrupt() command {
+	family.Signal(syscall.SIGINT, c.PID)
+	return c
+}
+
+func eventually(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func write(t *testing.T, path, text string) string {
+	t.Helper()
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(text), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// loopback is an address that no other test is likely to have.
+func loopback() string { return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)) }
+
+// environment reads the variables that an env file exports.
+func environment(dir string) []string {
+	text := strings.NewReplacer("export ", "", "'", "").Replace(string(must(os.ReadFile(filepath.Join(dir, "env")))))
+	return strings.Split(strings.TrimSpace(text), "\n")
+}
+
+// writeApp writes an app whose instances note their process ids in their data.
+func writeApp(t *testing.T, version int) string {
+	t.Helper()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "files", "run.sh"), fmt.Sprintf("echo $$ >\"$LODESTAR_DATA/pid.%d\"\nexec sleep 600\n", version))
+	return write(t, filepath.Join(dir, "app.yaml"),
+		"metadata: {name: hello}\nspec: {artifact: files, command: [sh, run.sh], replicas: all, rollout: {minHealthy: 200ms}}\n")
+}
+
+// instancesOf lists the process ids that a version's instances noted under dir.
+func instancesOf(dir string, version int) (pids []int) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(path) == fmt.Sprintf("pid.%d", version) {
+			text, _ := os.ReadFile(path)
+			if pid, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
+				pids = append(pids, pid)
+			}
+		}
+		return nil
+	})
+	return pids
+}
+
+func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
+
+func TestWrongUsageExitsWithTwo(t *testing.T) {
+	fleet := write(t, filepath.Join(t.TempDir(), "fleet.yaml"), "ground: {node: 1}\nrelais: []\n")
+	for line, want := range map[string]string{
+		"deplyo":                               "Did you mean this?",
+		"lab rnu":                              `unknown command "rnu"`,
+		"relay":                                `"config" not set`,
+		"status -o xml":                        "it must be text or json",
+		"agent --config absent.yaml":           "no such file",
+		"lab run smoke --out unused --speed 0": "--speed must be above 0",
+		"init --out unused -f " + fleet:        `fleet.yaml:2: unknown key "relais"; did you mean "relays"?`,
+		"lab run smoke --out unused --hosts a,b,c": "missing [host start]",
+	} {
+		if got := start(t, nil, strings.Fields(line)...).exits(2); !strings.Contains(got, want) {
+			t.Errorf("%s printed %q, without %q", line, got, want)
+		}
+	}
+}

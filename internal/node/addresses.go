@@ -1,0 +1,99 @@
+package node
+
+import (
+	"net/netip"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/loop"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// How long a lookup is kept, on the wall clock.
+const (
+	keepFound  = 5 * time.Minute
+	keepFailed = 2 * time.Second
+)
+
+// addressBook says where to send each neighbour's datagrams. It follows the
+// charter, so a relay reaches a new site without anyone visiting the relay.
+// It is used on the loop.
+type addressBook struct {
+	loop    loop.Loop
+	radio   spec.Address
+	members map[contact.Node][]spec.Address
+	lookups map[spec.Address]*lookup
+}
+
+// lookup is what a host name last stood for.
+type lookup struct {
+	found []netip.AddrPort
+	// stale is when to look again, by Elapsed. busy is set meanwhile.
+	stale time.Duration
+	busy  bool
+}
+
+func (b *addressBook) adopt(charter message.Charter) {
+	b.members = map[contact.Node][]spec.Address{}
+	for _, member := range charter.Members {
+		for _, text := range member.Addresses {
+			var address spec.Address
+			if address.UnmarshalText([]byte(text)) == nil {
+				b.members[member.Node] = append(b.members[member.Node], address)
+			}
+		}
+	}
+}
+
+func (b *addressBook) addresses(peer contact.Node) (found []netip.AddrPort) {
+	if !b.radio.IsZero() {
+		return b.resolve(b.radio)
+	}
+	for _, address := range b.members[peer] {
+		found = append(found, b.resolve(address)...)
+	}
+	return found
+}
+
+// resolve never waits. A name that is not known yet loses a few datagrams.
+func (b *addressBook) resolve(address spec.Address) []netip.AddrPort {
+	l := b.lookups[address]
+	if l == nil {
+		l = &lookup{}
+		b.lookups[address] = l
+		if literal, err := netip.ParseAddrPort(address.String()); err == nil {
+			l.found, l.busy = []netip.AddrPort{literal}, true // for good
+		}
+	}
+	if !l.busy && b.loop.Elapsed() >= l.stale {
+		b.lookUp(address, l)
+	}
+	return l.found
+}
+
+func (b *addressBook) lookUp(address spec.Address, l *lookup) {
+	var found []netip.AddrPort
+	var err error
+	l.busy = true
+	b.loop.Go(func() { found, err = spec.Resolve([]spec.Address{address}) }, func() {
+		keep := keepFailed
+		if err == nil {
+			l.found, keep = found, keepFound
+		} else {
+			b.loop.Log().Warn("cannot look up a neighbour", "error", err)
+		}
+		l.busy, l.stale = false, b.loop.Elapsed()+loop.Wall(b.loop, keep)
+	})
+}
+
+// addressedTrust keeps an address book in step with the adopted charter.
+type addressedTrust struct {
+	message.Trust
+	book *addressBook
+}
+
+func (t addressedTrust) Adopt(charter message.Charter) {
+	t.Trust.Adopt(charter)
+	t.book.adopt(charter)
+}
