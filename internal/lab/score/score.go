@@ -58,6 +58,8 @@ type Pair struct {
 	Floor      float64 // when a zero-byte message could have arrived
 	Done       float64 // when it, or a permitted newer generation, had settled
 	Began      float64 // the first hook or start of the generation that settled
+	// Skipped is set if a newer generation ran in its place.
+	Skipped bool
 	// StatusLateness is how long after the earliest possible report it was shown.
 	StatusLateness float64
 }
@@ -230,6 +232,7 @@ func (h *history) pairs() []Pair {
 			continue
 		}
 		pair := Pair{Op: in.op, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, Began: in.doneFrom, StatusLateness: never}
+		pair.Skipped = in.began == never && in.doneFrom != never
 		if in.done != never && in.shown != never {
 			// The last replica has to prove healthy before it can be reported.
 			pair.StatusLateness = max(0, in.shown-h.site.earliestReturn(in.done+noticing))

@@ -20,12 +20,13 @@ const (
 	AtRelay                // from relay to relay
 	OnLastHop              // to the cluster
 	InRepair               // on any hop, after a piece should first have arrived
+	Overtaken              // its bytes never all came, and a generation that needed none ended it
 	AtCluster              // bytes there, but not the intent, or not its turn yet
 	InRollout              // from the hook on
 	stages
 )
 
-var stageNames = [stages]string{"ground", "trunk", "relay", "last hop", "repair", "cluster", "rollout"}
+var stageNames = [stages]string{"ground", "trunk", "relay", "last hop", "repair", "overtaken", "its turn", "rollout"}
 
 // Delay divides a pair's lateness among the stages, in seconds.
 //
@@ -118,6 +119,9 @@ func (r *run) divide(result *score.Result, pair score.Pair, cluster contact.Node
 			}
 			charge(stage, best(site, j.arrived))
 		}
+	}
+	if critical.at == 0 && pair.Skipped {
+		charge(Overtaken, pair.Began)
 	}
 	charge(AtCluster, pair.Began)
 	charge(InRollout, pair.Done)

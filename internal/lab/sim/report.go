@@ -24,7 +24,7 @@ func (o *Outcome) Figures() Figures { return Figures{o.Result.Figures(), o.Traff
 
 // Report is the checker's report, and where the time and the bytes went.
 func (o *Outcome) Report() string {
-	lines := []string{"mean minutes lost at each stage, and the latest pairs", fmt.Sprintf("%-9s", "") + columns(stageNames[:], "%9s")}
+	lines := []string{"mean minutes lost at each stage, and the latest pairs", fmt.Sprintf("%-9s", "") + columns(stageNames[:], "%10s")}
 	for priority := message.Urgent; priority <= message.Bulk; priority++ {
 		delays := slices.DeleteFunc(slices.Clone(o.Delays), func(d Delay) bool { return d.Op.Priority != priority })
 		if len(delays) == 0 {
@@ -52,7 +52,7 @@ func meanMinutes(delays []Delay) string {
 			mean[stage] += seconds / 60 / float64(len(delays))
 		}
 	}
-	return columns(mean[:], "%9.1f")
+	return columns(mean[:], "%10.1f")
 }
 
 func columns[T any](values []T, format string) (line string) {
