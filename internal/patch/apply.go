@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/patch/container"
 	"lodestar/internal/patch/delta"
 	"lodestar/internal/patch/mix"
+	"lodestar/internal/patch/offheap"
 	"lodestar/internal/patch/scratch"
 	"lodestar/internal/release"
 )
@@ -111,7 +112,9 @@ func (a *applier) apply(r *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	units, err := codePlan(mix.NewDecoder(planTableBits, plan), a.roots)
+	var arena offheap.Arena
+	units, err := codePlan(mix.NewDecoder(&arena, planTableBits, plan), a.roots)
+	arena.Free()
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"lodestar/internal/patch/delta"
 	"lodestar/internal/patch/mix"
+	"lodestar/internal/patch/offheap"
 	"lodestar/internal/patch/ordered"
 	"lodestar/internal/patch/scratch"
 	"lodestar/internal/release"
@@ -130,7 +131,9 @@ func (m *maker) write(w io.Writer) error {
 	if err := m.plan(known); err != nil {
 		return err
 	}
-	coder := mix.NewEncoder(planTableBits)
+	var arena offheap.Arena
+	defer arena.Free()
+	coder := mix.NewEncoder(&arena, planTableBits)
 	planned, err := codePlan(coder, m.roots)
 	if err != nil {
 		return err

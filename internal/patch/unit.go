@@ -2,13 +2,12 @@ package patch
 
 import (
 	"context"
-	"errors"
-	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
 	"lodestar/internal/patch/delta"
 	"lodestar/internal/patch/match"
+	"lodestar/internal/patch/offheap"
 )
 
 // unit is the layout of the fresh runs that one delta makes.
@@ -58,15 +57,12 @@ var errLargeUnit = malformed("a unit is past the limit of %d MiB", maxUnit>>20)
 
 func (u *unit) size() int { return u.sourceSize + u.targetSize }
 
-// withUnit runs work with the unit's buffer holding extents from its start. The
-// buffer is mapped outside the heap: the collector would let as much garbage
-// pile up again before it freed the last one.
+// withUnit runs work with the unit's buffer holding extents from its start.
 func (f *forest) withUnit(u *unit, extents []extent, work func() error) error {
-	mapped, err := syscall.Mmap(-1, 0, u.size()+1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
-	if err != nil {
-		return err
-	}
-	u.Data = mapped[:u.size():u.size()]
+	var arena offheap.Arena
+	defer arena.Free()
+	u.Data = offheap.Make[byte](&arena, u.size())
+	defer func() { u.Data = nil }()
 	type load struct {
 		into []byte
 		from extent
@@ -78,11 +74,10 @@ func (f *forest) withUnit(u *unit, extents []extent, work func() error) error {
 			loads, rest = append(loads, load{rest[:piece.size()], piece}), rest[piece.size():]
 		}
 	}
-	if err = each(f.ctx, loads, func(l load) error { return f.read(l.into, l.from) }); err == nil {
-		err = work()
+	if err := each(f.ctx, loads, func(l load) error { return f.read(l.into, l.from) }); err != nil {
+		return err
 	}
-	u.Data = nil
-	return errors.Join(err, syscall.Munmap(mapped))
+	return work()
 }
 
 // pieces divides a file's extent, so that several goroutines can fetch and check its chunks.

@@ -1,73 +1,133 @@
 package delta
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math/bits"
+	"slices"
 	"sort"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/mix"
+	"lodestar/internal/patch/offheap"
 )
 
-// body codes a unit's target in order. In a decoder, data beyond the current position is not yet right.
-type body struct {
-	data     []byte
-	targetAt int
-	coder    *mix.Coder
-	numbers  *mix.Numbers
-	moves    *exe.Moves // nil without executables in the source
-
+// job is the coding of one unit, in either direction.
+type job struct {
+	arena         *offheap.Arena
+	data          []byte
+	targetAt      int
+	flags         byte
+	tableBits     int
+	lanes         []*lane
+	moves         *exe.Moves // nil without executables in the source
 	sourceRegions regionList
-	kind          exe.Kind // of the bytes being coded
-	x86           x86Tracker
-	repeats       [2]repeatFinder
-	literals      literalModel
-	edits         editModel
-
-	indexSource bool
-	tableBits   int
-
-	stored io.Reader // decoder: the literals that bypass the models
+	// sourceIndex finds a position in the source by the bytes before it, if flagIndexSource is set.
+	sourceIndex repeatTable
 
 	// Only an encoder uses these.
 	targetRegions regionList
 	storeAll      bool
-	bypass        []byte
-	expected      []byte
+}
+
+func newJob(arena *offheap.Arena, u Unit, flags byte, tableBits int) *job {
+	return &job{arena: arena, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits, sourceRegions: u.regions(0, u.Sources)}
+}
+
+const (
+	maxLanes = 8
+	// guardSize bytes before each later lane travel as they are. No context
+	// looks further back, so no lane reads what another is writing.
+	guardSize = 64
+)
+
+// maxTableBits shares one allowance of memory among the lanes.
+func maxTableBits(lanes int) int { return mix.MaxTableBits - min(bits.Len(uint(lanes-1)), 2) }
+
+func laneRanges(starts []int, end int) []match.Range {
+	ranges := make([]match.Range, len(starts))
+	for i, start := range slices.Backward(starts) {
+		ranges[i], end = match.Range{Start: start, End: end}, start-guardSize
+	}
+	return ranges
+}
+
+// lane codes a range of the target in order. In a decoder, data beyond the current position is not yet right.
+type lane struct {
+	*job
+	match.Range
+	coder   *mix.Coder
+	numbers *mix.Numbers
+
+	kind     exe.Kind // of the bytes being coded
+	x86      x86Tracker
+	repeats  [2]repeatFinder
+	literals literalModel
+	edits    editModel
+
+	// stored is the literals that bypass the models. A decoder reads them through storedReader.
+	stored       []byte
+	storedReader io.Reader
+	expected     []byte // an encoder's scratch space
 	debug
 }
 
-func newBody(u Unit, coder *mix.Coder, flags byte, tableBits int) *body {
-	b := &body{data: u.Data, targetAt: u.targetAt(), coder: coder, numbers: coder.NewNumbers(numberKinds)}
-	b.sourceRegions = u.regions(0, u.Sources)
-	b.literals = literalModel{priming: int(flags>>primingShift) % (maxPriming + 1)}
-	b.indexSource = flags&flagIndexSource != 0
-	b.tableBits = tableBits
-	return b
+func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {
+	l := &lane{job: j, Range: r, coder: coder, numbers: coder.NewNumbers(numberKinds)}
+	for i, order := range [...]int{tOrder1, tOrder2} {
+		l.repeats[i].repeatTable = newRepeatTable(j.arena, order, j.tableBits-5)
+	}
+	j.lanes = append(j.lanes, l)
+	return l
 }
 
-// code writes, or reads, all of the arithmetic code. A decoder passes no segments or corrections.
-func (b *body) code(segments []match.Segment, references *exe.References, corrections exe.Corrections) error {
-	segments, err := codeSegments(b.coder, b.numbers, segments, b.targetAt, len(b.data))
-	if err != nil {
+// code writes, or reads, every lane. A decoder passes no segments or corrections.
+func (j *job) code(segments []match.Segment, references *exe.References, corrections exe.Corrections) error {
+	var group errgroup.Group
+	group.Go(j.indexSource)
+	first := j.lanes[0]
+	segments, err := codeSegments(first.coder, first.numbers, segments, j.targetAt, len(j.data))
+	first.count("segments", len(segments))
+	first.mark("segments", -1)
+	if err == nil && references != nil {
+		j.moves = references.Follow(j.arena, segments)
+		err = codeCorrections(first.coder, first.numbers, j.moves, corrections)
+		first.count("overrides", len(corrections.Overrides))
+		first.mark("overrides", -1)
+	}
+	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
-	b.count("segments", len(segments))
-	b.mark("segments", -1)
-	if references != nil {
-		b.moves = references.Follow(segments)
-		if err := codeCorrections(b.coder, b.numbers, b.moves, corrections); err != nil {
+	for _, l := range j.lanes {
+		n := sort.Search(len(segments), func(i int) bool { return int(segments[i].At) >= l.End })
+		own := segments[:n]
+		segments = segments[n:]
+		group.Go(func() error { return l.code(own) })
+	}
+	return group.Wait()
+}
+
+func (b *lane) code(segments []match.Segment) error {
+	b.storedReader = bytes.NewReader(b.stored)
+	if b.coder.Decoding() && b.flags&flagZstd != 0 {
+		z, err := zstd.NewReader(b.storedReader, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindow))
+		if err != nil {
 			return err
 		}
-		b.count("overrides", len(corrections.Overrides))
-		b.mark("overrides", -1)
+		defer z.Close()
+		b.storedReader = z
 	}
-	b.startRepeats()
-	at, alignment := b.targetAt, -b.targetAt
+	at, alignment := b.Start, -b.targetAt
 	for _, s := range segments {
+		if int(s.At) < at || int(s.End()) > b.End || int(s.From) >= b.targetAt && int(s.From) < b.Start {
+			return errRange
+		}
 		if err := b.codeLiterals(at, int(s.At), alignment); err != nil {
 			return err
 		}
@@ -76,7 +136,7 @@ func (b *body) code(segments []match.Segment, references *exe.References, correc
 		}
 		at, alignment = int(s.End()), int(s.From-s.At)
 	}
-	if err := b.codeLiterals(at, len(b.data), alignment); err != nil {
+	if err := b.codeLiterals(at, b.End, alignment); err != nil {
 		return err
 	}
 	if b.coder.Overrun() {
@@ -85,10 +145,15 @@ func (b *body) code(segments []match.Segment, references *exe.References, correc
 	return nil
 }
 
+// sees reports whether the lane may read an earlier position, and the half of a guard before it.
+func (b *lane) sees(at int) bool {
+	return at >= 0 && (at < b.targetAt || at >= b.Start-guardSize/2 || b.Start == b.targetAt)
+}
+
 var errTruncated = errors.New("it ends too soon")
 
 // before returns the eight bytes before a position, the nearest lowest.
-func (b *body) before(at int) uint64 {
+func (b *lane) before(at int) uint64 {
 	if at < 8 {
 		return 0
 	}
@@ -154,84 +219,4 @@ const roles = 24
 // instruction is all that is known of the current instruction.
 func (t *x86Tracker) instruction() uint64 {
 	return uint64(t.Next) | uint64(t.Left)<<4 | uint64(t.Op)<<8 | uint64(t.Operand)<<16 | uint64(t.Prefix)<<24 | uint64(t.Map)<<32
-}
-
-// repeatFinder predicts a byte from the last time that the bytes before it occurred.
-type repeatFinder struct {
-	order  int
-	table  []int32
-	shift  int
-	offset int // from a position to its earlier occurrence, or zero
-	length int // how many bytes have matched since the last miss
-	misses int
-	at     int // the position that it last predicted
-}
-
-func (r *repeatFinder) slot(data []byte, at int) *int32 {
-	h := binary.LittleEndian.Uint64(data[at-8:]) >> (64 - 8*min(r.order, 8))
-	if r.order > 8 {
-		h ^= bits.RotateLeft64(binary.LittleEndian.Uint64(data[at-r.order:])*0x9e3779b97f4a7c15, 32)
-	}
-	return &r.table[h*0xbf58476d1ce4e5b9>>r.shift]
-}
-
-const longestOrder = 16
-
-func (b *body) startRepeats() {
-	width := b.tableBits - 5
-	if b.indexSource {
-		width = max(width, min(bits.Len(uint(b.targetAt)), 22))
-	}
-	for i, order := range [...]int{tOrder1, tOrder2} {
-		r := &b.repeats[i]
-		*r = repeatFinder{order: order, table: make([]int32, 1<<width), shift: 64 - width}
-		if b.indexSource {
-			for at, stride := longestOrder, 1+b.targetAt>>23; at < b.targetAt; at += stride {
-				*r.slot(b.data, at) = int32(at)
-			}
-		}
-	}
-}
-
-// guess predicts data[at], and notes its position for later.
-func (r *repeatFinder) guess(data []byte, at int) mix.Guess {
-	const confident, maxMisses = 32, 8
-	if at < longestOrder {
-		return mix.Guess{}
-	}
-	if r.offset != 0 {
-		switch {
-		case at != r.at+1:
-			r.length, r.misses = commonSuffix(data, at, at+r.offset, confident), 1
-			if r.length < 2 {
-				r.offset = 0
-			}
-		case data[r.at] == data[r.at+r.offset]:
-			r.length++
-		default:
-			if r.length, r.misses = 0, r.misses+1; r.misses > maxMisses {
-				r.offset = 0
-			}
-		}
-	}
-	r.at = at
-	slot := r.slot(data, at)
-	if candidate := int(*slot); candidate > 0 && candidate < at && (r.offset == 0 || r.length < confident) {
-		if n := commonSuffix(data, at, candidate, confident); n >= r.order && (n > r.length || r.offset == 0) {
-			r.offset, r.length, r.misses = candidate-at, n, 0
-		}
-	}
-	*slot = int32(at)
-	if r.offset == 0 {
-		return mix.Guess{}
-	}
-	trust := min(r.length, 8) + min(r.length, 48)/8
-	return mix.Guess{Value: data[at+r.offset], Trust: uint8(1 + trust + 15*min(r.misses, 3))}
-}
-
-func commonSuffix(data []byte, a, b, limit int) (n int) {
-	for n < min(limit, a, b) && data[a-1-n] == data[b-1-n] {
-		n++
-	}
-	return n
 }

@@ -22,7 +22,7 @@ type debug struct {
 	last  int
 }
 
-func (b *body) count(name string, n int) {
+func (b *lane) count(name string, n int) {
 	if debugging > 0 {
 		if b.costs == nil {
 			b.costs = map[string]int{}
@@ -31,7 +31,7 @@ func (b *body) count(name string, n int) {
 	}
 }
 
-func (b *body) mark(name string, at int) {
+func (b *lane) mark(name string, at int) {
 	if debugging == 0 || b.coder.Decoding() {
 		return
 	}
@@ -45,7 +45,7 @@ func (b *body) mark(name string, at int) {
 	b.last = b.coder.Len()
 }
 
-func (b *body) dump(what string, at int, old, now []byte) {
+func (b *lane) dump(what string, at int, old, now []byte) {
 	if debugging < 2 || b.coder.Decoding() {
 		return
 	}
@@ -62,11 +62,11 @@ func (b *body) dump(what string, at int, old, now []byte) {
 	fmt.Fprintf(os.Stderr, "%s %s cost=%d %.40x %.40x\n", what, name, b.coder.Len()-b.last, old, now)
 }
 
-func (b *body) report() {
+func (b *lane) report() {
 	if debugging == 0 {
 		return
 	}
-	s := fmt.Sprintf("unit %d+%d -> %d +%d stored, table %d:", b.targetAt, len(b.data)-b.targetAt, b.coder.Len(), len(b.bypass), b.tableBits)
+	s := fmt.Sprintf("unit %d+%d -> %d +%d stored, table %d:", b.targetAt, len(b.data)-b.targetAt, b.coder.Len(), len(b.stored), b.tableBits)
 	for _, k := range slices.Sorted(maps.Keys(b.costs)) {
 		if b.costs[k] > b.coder.Len()/100 || k[0] == '#' {
 			s += fmt.Sprintf(" %s=%d", k, b.costs[k])

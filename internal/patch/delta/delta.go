@@ -1,23 +1,28 @@
 // Package delta codes some files as their difference from others, in memory.
 //
-// A delta is:
+// The target is divided into lanes, usually one, whose bytes are coded side by side. A delta is:
 //
-//	flags, table bits        one byte each
-//	length, stored bytes     if flagged: literals that bypass the models, perhaps as a zstd frame
-//	arithmetic code          the segments, corrections to the moves that they imply, then the bytes
+//	flags, table bits + 32 × (lanes - 1)   one byte each
+//	for each lane after the first          the distance from the last one's start, and the bytes before its own
+//	for each lane                          its stored bytes (if flagged), and its arithmetic code
+//
+// Each of those but the very last has its length in front. Stored bytes are
+// literals that bypass the models, perhaps as a zstd frame. The first lane's
+// code starts with all the segments, and corrections to the moves that they imply.
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 
-	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/mix"
+	"lodestar/internal/patch/offheap"
 )
 
 // ErrMalformed is returned for a delta that no encoder wrote.
@@ -59,6 +64,21 @@ func (u Unit) files(start int, sizes []int) iter.Seq2[int, []byte] {
 	}
 }
 
+// eachFile visits the executables among some files, in parallel.
+func (u Unit) eachFile(start int, sizes []int, visit func(file []byte)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, file := range u.files(start, sizes) {
+		if exe.Is(file) {
+			group.Go(func() error {
+				visit(file)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // the goroutines return no errors
+}
+
 func (u Unit) regions(start int, sizes []int) (regions regionList) {
 	for at, file := range u.files(start, sizes) {
 		for _, r := range exe.Regions(file) {
@@ -74,7 +94,7 @@ func Overhead(delta []byte, sourceSize int) int {
 	if len(delta) < 2 {
 		return 0
 	}
-	size := 3 << min(delta[1], mix.MaxTableBits) / 2
+	size := (1 + int(delta[1]>>5)) * 3 << min(delta[1]&31, mix.MaxTableBits) / 2
 	if delta[0]&flagExecutables != 0 {
 		size += sourceSize
 	}
@@ -87,43 +107,73 @@ func Overhead(delta []byte, sourceSize int) int {
 // Decode fills in u's targets. It may change the sources. Its memory and time
 // are bounded by the size of u, whatever the delta.
 func Decode(u Unit, delta []byte) error {
-	if len(delta) < 2 || delta[1] < mix.MinTableBits || delta[1] > mix.MaxTableBits {
-		return ErrMalformed
-	}
-	flags, tableBits, delta := delta[0], int(delta[1]), delta[2:]
-	targetAt := u.targetAt()
-	var stored []byte
-	if flags&flagStored != 0 {
-		size, n := binary.Uvarint(delta)
-		if n <= 0 || size > uint64(len(delta)-n) {
-			return ErrMalformed
-		}
-		stored, delta = delta[n:n+int(size)], delta[n+int(size):]
-	}
-	b := newBody(u, mix.NewDecoder(tableBits, delta), flags, tableBits)
-	b.stored = bytes.NewReader(stored)
-	if flags&flagZstd != 0 {
-		z, err := zstd.NewReader(b.stored, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindow))
-		if err != nil {
-			return err
-		}
-		defer z.Close()
-		b.stored = z
+	var arena offheap.Arena
+	defer arena.Free()
+	job, err := parse(&arena, u, delta)
+	if err != nil {
+		return err
 	}
 	var references *exe.References
-	if flags&flagExecutables != 0 {
-		for _, file := range u.files(0, u.Sources) {
-			exe.Normalize(file)
-		}
-		references = exe.Scan(u.Data[:targetAt], u.Sources)
+	if job.flags&flagExecutables != 0 {
+		u.eachFile(0, u.Sources, exe.Normalize)
+		references = exe.Scan(&arena, u.Data[:job.targetAt], u.Sources)
 	}
-	if err := b.code(nil, references, exe.Corrections{}); err != nil {
+	if err := job.code(nil, references, exe.Corrections{}); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if flags&flagExecutables != 0 {
-		for _, file := range u.files(targetAt, u.Targets) {
-			exe.Restore(file)
-		}
+	if job.flags&flagExecutables != 0 {
+		u.eachFile(job.targetAt, u.Targets, exe.Restore)
 	}
 	return nil
+}
+
+// parse reads a delta's framing, and readies its lanes.
+func parse(arena *offheap.Arena, u Unit, delta []byte) (*job, error) {
+	if len(delta) < 2 {
+		return nil, ErrMalformed
+	}
+	tableBits, lanes := int(delta[1]&31), 1+int(delta[1]>>5)
+	if tableBits < mix.MinTableBits || tableBits > maxTableBits(lanes) {
+		return nil, ErrMalformed
+	}
+	j, rest, ok := newJob(arena, u, delta[0], tableBits), delta[2:], true
+	number := func(most int) int {
+		v, n := binary.Uvarint(rest)
+		if ok = ok && n > 0 && v <= uint64(most); !ok {
+			return 0
+		}
+		rest = rest[n:]
+		return int(v)
+	}
+	take := func(n int) (taken []byte) {
+		if ok = ok && n <= len(rest); ok {
+			taken, rest = rest[:n], rest[n:]
+		}
+		return taken
+	}
+	starts := []int{j.targetAt}
+	for range lanes - 1 {
+		last := starts[len(starts)-1]
+		start := last + number(len(u.Data)-last)
+		if start-last < guardSize {
+			return nil, ErrMalformed
+		}
+		copy(u.Data[start-guardSize:], take(guardSize))
+		starts = append(starts, start)
+	}
+	for i, r := range laneRanges(starts, len(u.Data)) {
+		var stored []byte
+		if j.flags&flagStored != 0 {
+			stored = take(number(len(rest)))
+		}
+		code := rest
+		if i < lanes-1 {
+			code = take(number(len(rest)))
+		}
+		j.addLane(r, mix.NewDecoder(arena, tableBits, code)).stored = stored
+	}
+	if !ok {
+		return nil, ErrMalformed
+	}
+	return j, nil
 }

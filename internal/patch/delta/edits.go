@@ -58,7 +58,7 @@ type span struct {
 	kindEnd int
 }
 
-func (b *body) codeSegment(s match.Segment) error {
+func (b *lane) codeSegment(s match.Segment) error {
 	at, from, n := int(s.At), int(s.From), int(s.Len)
 	if s.Overlaps() {
 		for done := 0; done < n && b.coder.Decoding(); {
@@ -95,7 +95,7 @@ func (b *body) codeSegment(s match.Segment) error {
 }
 
 // followKind takes the kind of a byte from its source.
-func (b *body) followKind(sp *span, i int) {
+func (b *lane) followKind(sp *span, i int) {
 	if from := int(sp.From) + i; from >= sp.kindEnd && from < b.targetAt {
 		b.kind, sp.kindEnd = b.sourceRegions.kindAt(from)
 	}
@@ -116,7 +116,7 @@ func (e *editModel) nextSuspect(expected []byte, i, end int) int {
 }
 
 // fieldAt describes the field that holds the span's i'th byte: its kind, times four, plus the byte's place in it.
-func (b *body) fieldAt(sp *span, i int) (index int32, place int) {
+func (b *lane) fieldAt(sp *span, i int) (index int32, place int) {
 	if sp.field < 0 {
 		return 0, 0
 	}
@@ -133,7 +133,7 @@ func (b *body) fieldAt(sp *span, i int) (index int32, place int) {
 }
 
 // chooseEvent picks the cheapest way to lead from i to the edit at next.
-func (b *body) chooseEvent(sp *span, i, next int) int {
+func (b *lane) chooseEvent(sp *span, i, next int) int {
 	e := &b.edits
 	if next == len(sp.expected) {
 		return eventEnd
@@ -154,7 +154,7 @@ func (b *body) chooseEvent(sp *span, i, next int) int {
 }
 
 // leap codes an event, and returns the position that it leads to and whether that is surely edited.
-func (b *body) leap(sp *span, i int) (next int, edited bool, err error) {
+func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 	e, n := &b.edits, len(sp.expected)
 	event := 0
 	if !b.coder.Decoding() {
@@ -211,7 +211,7 @@ var (
 )
 
 // passSuspects flags each suspect from i on, up to the edited one, and returns its position.
-func (b *body) passSuspects(sp *span, i, edit int) int {
+func (b *lane) passSuspects(sp *span, i, edit int) int {
 	e, n := &b.edits, len(sp.expected)
 	e.changed, e.quiet = 0, 255
 	for i = e.nextSuspect(sp.expected, i, n); i < n && len(e.alarms) < maxAlarms; i = e.nextSuspect(sp.expected, i+1, n) {
@@ -224,7 +224,7 @@ func (b *body) passSuspects(sp *span, i, edit int) int {
 }
 
 // codeByte codes whether the span's i'th byte is edited, unless that is known, and how.
-func (b *body) codeByte(sp *span, i int, edited bool) {
+func (b *lane) codeByte(sp *span, i int, edited bool) {
 	e, at := &b.edits, int(sp.At)+i
 	expected := sp.expected[i]
 	if edited {
@@ -256,7 +256,7 @@ func (b *body) codeByte(sp *span, i int, edited bool) {
 }
 
 // prepare sets the flag's contexts for the span's i'th byte.
-func (b *body) prepare(sp *span, i int) {
+func (b *lane) prepare(sp *span, i int) {
 	e, at := &b.edits, int(sp.At)+i
 	if e.flag == nil {
 		e.flag = b.coder.NewModel(mix.Shape{Contexts: 13, Guesses: 1, Coarse: 4 * 4, Fine: 64})
@@ -272,7 +272,7 @@ func (b *body) prepare(sp *span, i int) {
 		b.x86.advance(b.data, at)
 		e.role, e.instruction = 4+b.x86.role(), b.x86.instruction()
 	}
-	e.repeat = b.repeats[0].guess(b.data, at)
+	e.repeat = b.guess(0, at)
 	e.repeat.Value -= byte(ahead)
 	recent, quiet, old := e.changed&7, uint64(e.quiet), ahead&0xff
 	carry := uint64(0)
@@ -306,7 +306,7 @@ func (b *body) prepare(sp *span, i int) {
 }
 
 // prepareValue sets the contexts of a difference, after prepare.
-func (b *body) prepareValue(sp *span, i int) {
+func (b *lane) prepareValue(sp *span, i int) {
 	e, at := &b.edits, int(sp.At)+i
 	ahead, past := e.ahead, b.before(at)
 	run := e.changed & 1
@@ -330,7 +330,7 @@ func (b *body) prepareValue(sp *span, i int) {
 		e.gaps&0xff | uint64(e.quiet)<<8 | e.changes&0xffffff<<16,
 	}
 	m.Guesses[0] = e.repeat
-	m.Guesses[1] = b.repeats[1].guess(b.data, at)
+	m.Guesses[1] = b.guess(1, at)
 	m.Guesses[1].Value -= byte(old)
 	m.Coarse, m.Fine = int(b.kind)*2+int(run), e.role+32*min(e.place, 1)
 }

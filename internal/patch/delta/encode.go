@@ -5,14 +5,15 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
-	"lodestar/internal/digest"
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/mix"
+	"lodestar/internal/patch/offheap"
 	"lodestar/internal/patch/tune"
 )
 
@@ -33,58 +34,73 @@ type Options struct {
 
 // Encode returns the delta from u's sources to its targets. It may change both.
 func Encode(u Unit, o Options) ([]byte, error) {
-	targetAt := u.targetAt()
+	var arena offheap.Arena
+	defer arena.Free()
 	var flags byte
-	var references *exe.References
 	if normalize(u) {
 		flags |= flagExecutables
-		references = exe.Scan(u.Data[:targetAt], u.Sources)
 	}
-	segments, corrections := align(u, references, o)
+	a := align(&arena, u, flags != 0, o)
 
-	work := measure(u.Data, targetAt, segments)
+	targetAt, work := u.targetAt(), a.work
 	modelled := work.literals <= o.Modelled
-	size := work.segments * 32
+	size := 32*len(a.segments) + 4*work.edits
 	if modelled {
-		size += work.literals
 		// Learning from the source takes time that only a small delta can spare.
-		priming := min(bits.Len(uint(min(o.Modelled, tune.Int("PRIME", 1<<20))/(work.literals+1))), maxPriming)
+		priming := min(bits.Len(uint(min(o.Modelled, tune.Int("PRIME", 1<<20))/(work.literals+work.edits+1))), maxPriming)
 		flags |= byte(priming) << primingShift
-		size += min(work.literals<<priming, targetAt)
-		if work.literals > targetAt/tune.Int("INDEXSRC", 2000) {
+		size += work.literals + min(work.literals<<priming, targetAt)
+		if work.literals > targetAt/tune.Int("INDEXSRC", 2000) && targetAt > 0 {
 			flags |= flagIndexSource
 		}
 	}
-	if !work.random {
-		size += (len(u.Data) - targetAt) / 64
-	}
-	tableBits := min(max(bits.Len(uint(size))+8, mix.MinTableBits), mix.MaxTableBits)
+	tableBits := min(max(bits.Len(uint(size))+tune.Int("TABLE", 7), mix.MinTableBits), maxTableBits(len(a.lanes)))
 
-	b := newBody(u, mix.NewEncoder(tableBits), flags, tableBits)
-	b.targetRegions, b.storeAll = u.regions(targetAt, u.Targets), !modelled
-	if err := b.code(segments, references, corrections); err != nil {
+	j := newJob(&arena, u, flags, tableBits)
+	j.targetRegions, j.storeAll = u.regions(targetAt, u.Targets), !modelled
+	for _, r := range a.lanes {
+		j.addLane(r, mix.NewEncoder(&arena, tableBits))
+	}
+	if err := j.code(a.segments, a.references, a.corrections); err != nil {
 		return nil, err
 	}
-	b.report()
+	return j.frame(o.Thorough)
+}
 
-	stored := b.bypass
-	if len(stored) > 0 {
-		flags |= flagStored
-	}
-	if !modelled {
-		packed, err := compress(stored, o.Thorough)
-		if err != nil {
-			return nil, err
+// frame puts together what the lanes wrote.
+func (j *job) frame(thorough bool) ([]byte, error) {
+	var group errgroup.Group
+	for _, l := range j.lanes {
+		l.report()
+		if len(l.stored) == 0 {
+			continue
 		}
-		if len(packed) < len(stored) {
-			stored, flags = packed, flags|flagZstd
+		if j.flags |= flagStored; j.storeAll {
+			j.flags |= flagZstd
+			group.Go(func() (err error) {
+				l.stored, err = compress(l.stored, thorough)
+				return err
+			})
 		}
 	}
-	out := []byte{flags, byte(tableBits)}
-	if len(stored) > 0 {
-		out = binary.AppendUvarint(out, uint64(len(stored)))
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
-	return slices.Concat(out, stored, b.coder.Finish()), nil
+	out := []byte{j.flags, byte(j.tableBits | (len(j.lanes)-1)<<5)}
+	for i, l := range j.lanes[1:] {
+		out = append(binary.AppendUvarint(out, uint64(l.Start-j.lanes[i].Start)), j.data[l.Start-guardSize:l.Start]...)
+	}
+	for i, l := range j.lanes {
+		code := l.coder.Finish()
+		if j.flags&flagStored != 0 {
+			out = append(binary.AppendUvarint(slices.Grow(out, len(l.stored)+len(code)+16), uint64(len(l.stored))), l.stored...)
+		}
+		if i < len(j.lanes)-1 {
+			out = binary.AppendUvarint(out, uint64(len(code)))
+		}
+		out = append(out, code...)
+	}
+	return out, nil
 }
 
 func compress(data []byte, thorough bool) ([]byte, error) {
@@ -103,95 +119,23 @@ func compress(data []byte, thorough bool) ([]byte, error) {
 // normalize normalizes every executable in u, unless there is no target among
 // them or one would not be restored.
 func normalize(u Unit) bool {
-	var executables [][]byte
-	for _, file := range u.files(u.targetAt(), u.Targets) {
-		if exe.Is(file) {
-			executables = append(executables, file)
+	var arena offheap.Arena
+	defer arena.Free()
+	targetAt := u.targetAt()
+	var found, spoilt atomic.Bool
+	u.eachFile(targetAt, u.Targets, func(file []byte) {
+		found.Store(true)
+		trial := offheap.Clone(&arena, file)
+		exe.Normalize(trial)
+		if exe.Restore(trial); !bytes.Equal(trial, file) {
+			spoilt.Store(true)
 		}
-	}
-	normalized := make([][]byte, len(executables))
-	for i, file := range executables {
-		normalized[i] = bytes.Clone(file)
-		exe.Normalize(normalized[i])
-		restored := bytes.Clone(normalized[i])
-		if exe.Restore(restored); digest.Of(restored) != digest.Of(file) {
-			return false
-		}
-	}
-	for i, file := range executables {
-		copy(file, normalized[i])
-	}
-	if len(executables) == 0 {
+	})
+	if !found.Load() || spoilt.Load() {
 		return false
 	}
-	for _, file := range u.files(0, u.Sources) {
-		exe.Normalize(file)
-	}
+	u.eachFile(0, slices.Concat(u.Sources, u.Targets), exe.Normalize)
 	return true
-}
-
-// align finds the segments. For executables it first matches with all
-// addresses blanked, and then against a source whose addresses have moved as
-// that match implies, which also aligns the tables that hold nothing else.
-func align(u Unit, references *exe.References, o Options) ([]match.Segment, exe.Corrections) {
-	targetAt := u.targetAt()
-	options := searchOptions(u.Data[targetAt:], len(u.Data), o)
-	if targetAt == 0 && len(u.Data) > o.Modelled && options.Stride != randomStride {
-		return nil, exe.Corrections{} // zstd will find what repeats
-	}
-	if references == nil {
-		return match.Find(u.Data, targetAt, options), exe.Corrections{}
-	}
-	scratch := bytes.Clone(u.Data)
-	var wg sync.WaitGroup
-	wg.Go(func() { references.Blank(scratch) })
-	if own := exe.Scan(u.Data[targetAt:], u.Targets); own != nil {
-		own.Blank(scratch[targetAt:])
-	}
-	wg.Wait()
-	first := options
-	first.SourceOnly = true
-	segments := match.Find(scratch, targetAt, first)
-	moves := references.Follow(segments)
-	corrections := moves.Learn(u.Data, segments)
-	for range tune.Int("PASSES", 1) {
-		copy(scratch, u.Data)
-		moves.Rewrite(scratch, segments)
-		segments = match.Find(scratch, targetAt, options)
-		moves = references.Follow(segments)
-		corrections = moves.Learn(u.Data, segments)
-	}
-	return segments, corrections
-}
-
-// searchOptions estimates, from samples of the target, what its bytes will cost.
-func searchOptions(target []byte, total int, o Options) match.Options {
-	const samples, sampleSize = 64, 512
-	var random, text, taken int
-	for at := 0; at < len(target); at += max(len(target)/samples, sampleSize) {
-		sample := target[at:min(at+sampleSize, len(target))]
-		taken++
-		if LooksRandom(sample) {
-			random++
-		} else if bytes.IndexByte(sample, 0) < 0 {
-			text++
-		}
-	}
-	t := func(name string, def int) int32 { return int32(tune.Int(name, def)) }
-	options := match.Options{
-		Stride: min(1+total/tune.Int("STRIDE", 24<<20), 4), Tries: tune.Int("TRIES", 16), Hints: o.Hints,
-		Literal: t("LIT", 16), Miss: t("MISS", 44), MissAgain: t("AGAIN", 22), Switch: t("SWITCH", 48),
-	}
-	switch {
-	case random*16 >= taken*15:
-		options.Stride, options.Literal, options.Miss, options.MissAgain = randomStride, 32, 100, 48
-	case text*4 >= taken*3:
-		options.Literal, options.Miss, options.MissAgain, options.Switch = t("TLIT", 9), t("TMISS", 60), t("TAGAIN", 24), t("TSWITCH", 48)
-	}
-	if !o.Thorough {
-		options.Stride, options.Tries = max(options.Stride, 4), 4
-	}
-	return options
 }
 
 // LooksRandom reports whether data is too evenly spread to compress: its bytes
@@ -209,26 +153,4 @@ func LooksRandom(data []byte) bool {
 	expected := len(data) * (len(data) - 1) / 512
 	// The standard deviation is a little under len(data)/22.
 	return len(data) >= least && pairs <= expected+expected/32+len(data)/5
-}
-
-// workload is what a parse leaves to code.
-type workload struct {
-	segments int
-	literals int // those that are worth modelling
-	random   bool
-}
-
-func measure(data []byte, at int, segments []match.Segment) workload {
-	w := workload{segments: len(segments)}
-	all := 0
-	for _, s := range append(slices.Clip(segments), match.Segment{At: int32(len(data))}) {
-		for block := range slices.Chunk(data[at:s.At], literalBlock) {
-			if all += len(block); !LooksRandom(block) {
-				w.literals += len(block)
-			}
-		}
-		at = int(s.End())
-	}
-	w.random = w.literals < all/16
-	return w
 }

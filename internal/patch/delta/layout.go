@@ -102,7 +102,7 @@ func codeSegments(c *mix.Coder, n *mix.Numbers, segments []match.Segment, start,
 		}
 		s = match.Segment{At: int32(at), From: int32(from), Len: int32(length)}
 		if c.Decoding() {
-			if len(segments) >= maxSegments(end-start) {
+			if len(segments) >= maxSegments {
 				return nil, errors.New("too many segments")
 			}
 			segments = append(segments, s)
@@ -113,8 +113,8 @@ func codeSegments(c *mix.Coder, n *mix.Numbers, segments []match.Segment, start,
 	return segments, nil
 }
 
-// maxSegments bounds a decoder's memory. Real deltas stay far below it.
-func maxSegments(targetSize int) int { return targetSize/12 + 16 }
+// maxSegments bounds a decoder's memory.
+const maxSegments = 1 << 20
 
 // codeCorrections codes what it takes to get from the moves that the segments imply to the true ones.
 func codeCorrections(c *mix.Coder, n *mix.Numbers, moves *exe.Moves, known exe.Corrections) error {

@@ -20,15 +20,13 @@ const (
 // literalModel codes the bytes that no segment covers.
 type literalModel struct {
 	*mix.Model
-	// priming makes it learn from up to 2^priming bytes before each literal.
-	priming  int
 	learntTo int
 	lastKind exe.Kind
 }
 
 // codeLiterals codes data[at:end] as runs of one kind each. The previous
 // segment took its bytes from alignment positions further on.
-func (b *body) codeLiterals(at, end, alignment int) error {
+func (b *lane) codeLiterals(at, end, alignment int) error {
 	for at < end {
 		kind, n := b.kind, end-at
 		if n >= minKindRun {
@@ -50,11 +48,11 @@ func (b *body) codeLiterals(at, end, alignment int) error {
 				return err
 			}
 		case b.coder.Decoding():
-			if _, err := io.ReadFull(b.stored, b.data[at:at+n]); err != nil {
+			if _, err := io.ReadFull(b.storedReader, b.data[at:at+n]); err != nil {
 				return err
 			}
 		default:
-			b.bypass = append(b.bypass, b.data[at:at+n]...)
+			b.stored = append(b.stored, b.data[at:at+n]...)
 		}
 		b.dump("LIT", at, b.data[max(at-30, 0):at], b.data[at:at+n])
 		b.mark("lit", at)
@@ -64,7 +62,7 @@ func (b *body) codeLiterals(at, end, alignment int) error {
 }
 
 // classify picks the kind of the literals from at on, and tells how many share it.
-func (b *body) classify(at, end int) (kind exe.Kind, n int) {
+func (b *lane) classify(at, end int) (kind exe.Kind, n int) {
 	if b.storeAll {
 		return storedKind, end - at
 	}
@@ -85,15 +83,15 @@ func (b *body) classify(at, end int) (kind exe.Kind, n int) {
 	return kind, n
 }
 
-func (b *body) modelLiterals(at, end, alignment int) error {
+func (b *lane) modelLiterals(at, end, alignment int) error {
 	m := &b.literals
 	if m.Model == nil {
 		m.Model = b.coder.NewModel(mix.Shape{Contexts: 13, Guesses: 3, Coarse: 4, Fine: 4 * 32})
 	}
 	const maxPrimed = 1 << 16
-	if m.priming > 0 && end-at >= 4 {
+	if priming := b.flags >> primingShift & maxPriming; priming > 0 && end-at >= 4 {
 		b.coder.Train(func() {
-			for p := max(m.learntTo, at-min((end-at)<<m.priming/2, maxPrimed)); p < at; p++ {
+			for p := max(m.learntTo, b.Start, at-min((end-at)<<priming/2, maxPrimed)); p < at; p++ {
 				b.literal(p, mix.Guess{})
 			}
 		})
@@ -102,7 +100,7 @@ func (b *body) modelLiterals(at, end, alignment int) error {
 	matched := 0
 	for p := at; p < end; p++ {
 		var old mix.Guess
-		if alignment != 0 {
+		if alignment != 0 && b.sees(p+alignment) {
 			old = mix.Guess{Value: b.data[p+alignment], Trust: uint8(1 + matched&15 + 16*min(p-at, 2))}
 		}
 		b.data[p] = b.literal(p, old)
@@ -117,10 +115,10 @@ func (b *body) modelLiterals(at, end, alignment int) error {
 }
 
 // literal codes data[at]. old is the byte that it replaces.
-func (b *body) literal(at int, old mix.Guess) byte {
+func (b *lane) literal(at int, old mix.Guess) byte {
 	m := b.literals.Model
 	past := b.before(at)
-	short, long := b.repeats[0].guess(b.data, at), b.repeats[1].guess(b.data, at)
+	short, long := b.guess(0, at), b.guess(1, at)
 	m.Guesses[0], m.Guesses[1], m.Guesses[2] = short, long, old
 	c := (*[13]uint64)(m.Contexts)
 	c[0], c[1], c[2], c[3], c[4] = past&0xff, past&0xffff, past&0xffffff, past&0xffffffff, past&(1<<48-1)
@@ -196,7 +194,7 @@ var byteClass = func() (t [256]int) {
 }()
 
 // words hashes the letters just before a position, and the word before those.
-func (b *body) words(at int) (current, previous uint64) {
+func (b *lane) words(at int) (current, previous uint64) {
 	p, limit := at-1, max(at-32, 0)
 	for ; p >= limit && byteClass[b.data[p]] == letter; p-- {
 		current = current*773 + uint64(b.data[p]|0x20)

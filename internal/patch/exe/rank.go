@@ -1,6 +1,10 @@
 package exe
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"lodestar/internal/patch/offheap"
+)
 
 // rankSet is a set of positions that, once sealed, tells how many members precede one.
 type rankSet struct {
@@ -8,7 +12,9 @@ type rankSet struct {
 	before []int32
 }
 
-func newRankSet(size int64) *rankSet { return &rankSet{words: make([]uint64, size/64+1)} }
+func newRankSet(arena *offheap.Arena, size int64) *rankSet {
+	return &rankSet{offheap.Make[uint64](arena, int(size/64+1)), offheap.Make[int32](arena, int(size/64+1))}
+}
 
 // add reports whether p is new.
 func (s *rankSet) add(p int32) bool {
@@ -20,7 +26,6 @@ func (s *rankSet) add(p int32) bool {
 
 // seal returns the number of members.
 func (s *rankSet) seal() int32 {
-	s.before = make([]int32, len(s.words))
 	count := int32(0)
 	for i, w := range s.words {
 		s.before[i] = count

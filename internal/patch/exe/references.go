@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/patch/match"
+	"lodestar/internal/patch/offheap"
 )
 
 // References are the fields of the executables in a buffer.
@@ -21,32 +22,56 @@ type References struct {
 	count   int32
 }
 
-// Scan finds the references in data, which is normalized files of these sizes, end to end.
-func Scan(data []byte, sizes []int) *References {
+// maxFields bounds memory. Any further fields are ignored.
+const maxFields = 8 << 20
+
+// collect finds the fields, in no order. It returns nil if data holds no executable.
+func collect(arena, temporary *offheap.Arena, data []byte, sizes []int) *References {
 	r := &References{data: data, size: int32(len(data)), extent: int64(len(data)), anchors: make([]anchor, 1)}
 	room, start := 0, 0
 	for _, size := range sizes {
 		if Is(data[start : start+size]) {
-			room += size / 7
+			room += size / 5
 		}
 		start += size
 	}
 	if room == 0 {
 		return nil
 	}
-	r.fields, r.claimed = make([]field, 0, room), newRankSet(r.extent)
+	r.fields, r.claimed = offheap.Make[field](temporary, min(room, maxFields))[:0], newRankSet(arena, r.extent)
 	start = 0
 	for _, size := range sizes {
 		r.scan(data[start:start+size], start)
 		start += size
 	}
-	r.claimed.seal()
-	for i := range r.fields {
-		for j := r.claimed.rank(r.fields[i].at); int(j) != i; j = r.claimed.rank(r.fields[i].at) {
-			r.fields[i], r.fields[j] = r.fields[j], r.fields[i]
-		}
+	return r
+}
+
+// Blank erases, in a copy of data, everything that depends on an address. Its arguments are otherwise Scan's.
+func Blank(out, data []byte, sizes []int) {
+	var arena offheap.Arena
+	defer arena.Free()
+	if r := collect(&arena, &arena, data, sizes); r != nil {
+		r.Blank(out)
 	}
-	r.targets = newRankSet(r.extent)
+}
+
+// Scan finds the references in data, which is normalized files of these sizes,
+// end to end. It returns nil if none is an executable.
+func Scan(arena *offheap.Arena, data []byte, sizes []int) *References {
+	var temporary offheap.Arena
+	defer temporary.Free()
+	r := collect(arena, &temporary, data, sizes)
+	if r == nil {
+		return nil
+	}
+	found := r.fields
+	r.fields = offheap.Make[field](arena, int(r.claimed.seal()))
+	for _, f := range found {
+		r.fields[r.claimed.rank(f.at)] = f
+	}
+	temporary.Free()
+	r.targets = newRankSet(arena, r.extent)
 	for _, f := range r.fields {
 		r.targets.add(f.target)
 	}
@@ -86,9 +111,12 @@ type Moves struct {
 
 // Follow assumes that everything moved with the longest segment that copies
 // it, and that what no segment copies moved like what precedes it.
-func (r *References) Follow(segments []match.Segment) *Moves {
+func (r *References) Follow(arena *offheap.Arena, segments []match.Segment) *Moves {
 	const unknown = -1 << 31
-	m := &Moves{References: r, shifts: slices.Repeat([]int32{unknown}, int(r.count))}
+	m := &Moves{References: r, shifts: offheap.Make[int32](arena, int(r.count))}
+	for i := range m.shifts {
+		m.shifts[i] = unknown
+	}
 	segments = slices.DeleteFunc(slices.Clone(segments), func(s match.Segment) bool { return s.From >= r.size })
 	slices.SortStableFunc(segments, func(a, b match.Segment) int { return cmp.Compare(a.Len, b.Len) })
 	for _, s := range segments {

@@ -1,6 +1,13 @@
 package exe
 
-import "lodestar/internal/patch/elf64"
+import (
+	"slices"
+	"sync"
+
+	"lodestar/internal/patch/elf64"
+	"lodestar/internal/patch/ordered"
+	"lodestar/internal/patch/tune"
+)
 
 // What follows each opcode, sixteen to a row:
 //
@@ -175,32 +182,73 @@ func sweepX86(code []byte, visit func(at int, x X86)) {
 	}
 }
 
+// sweepSize is how much code is decoded in one go. Each stretch starts afresh, so cores can share them.
+const sweepSize = 4 << 20
+
 func rebaseX86(code []byte, addr, sign int64) {
-	sweepX86(code, func(at int, x X86) {
-		if x.Next >= Call {
-			end := addr + int64(at) + 4 + int64(x.immediate)
-			le.PutUint32(code[at:], le.Uint32(code[at:])+uint32(sign*end))
+	var wg sync.WaitGroup
+	for start := 0; start < len(code); start += sweepSize {
+		stretch := code[start:min(start+sweepSize, len(code))]
+		wg.Go(func() {
+			sweepX86(stretch, func(at int, x X86) {
+				if x.Next >= Call {
+					end := addr + int64(start+at) + 4 + int64(x.immediate)
+					le.PutUint32(stretch[at:], le.Uint32(stretch[at:])+uint32(sign*end))
+				}
+			})
+		})
+	}
+	wg.Wait()
+}
+
+// A site is the place of a reference in a stretch of code, times 16, plus its Part, or siteLEA.
+type site uint32
+
+const siteLEA = DataReference + 1
+
+func findSites(stretch []byte) []site {
+	const lea = 0x8d
+	sites := make([]site, 0, len(stretch)/16)
+	sweepX86(stretch, func(at int, x X86) {
+		if x.Next == DataReference && x.Op == lea {
+			x.Next = siteLEA
 		}
+		sites = append(sites, site(at<<4)|site(x.Next))
 	})
+	return sites
 }
 
 // scanX86 finds the references in normalized code.
 func (s *scanner) scanX86(section *elf64.Section) {
-	const lea = 0x8d
-	code := s.bytes(section)
-	sweepX86(code, func(i int, x X86) {
-		at, addr := section.Offset+int64(i), section.Addr+int64(i)
-		value := int64(int32(le.Uint32(code[i:])))
-		switch x.Next {
-		case ShortJump:
-			s.distance(at, signedByte, 0, section, addr+1+int64(int8(value)))
-		case LongJump:
-			s.distance(at, word, 0, section, addr+4+value)
-		default:
-			s.address(at, word, 0, value)
-			if x.Op == lea && value%4 == 0 {
-				s.tables = append(s.tables, value)
-			}
+	start := int64(0)
+	queue := ordered.New(4, func(sites []site) error {
+		for _, site := range sites {
+			s.scanSite(section, start+int64(site>>4), Part(site&15))
 		}
+		start += sweepSize
+		return nil
 	})
+	for stretch := range slices.Chunk(s.bytes(section), sweepSize) {
+		_ = queue.Go(func() ([]site, error) { return findSites(stretch), nil })
+	}
+	_ = queue.Wait() // nothing here returns an error
+}
+
+func (s *scanner) scanSite(section *elf64.Section, offset int64, part Part) {
+	at, addr := section.Offset+offset, section.Addr+offset
+	value := s.i32(at)
+	switch part {
+	case ShortJump:
+		if tune.X&1 != 0 {
+			return
+		}
+		s.distance(at, signedByte, 0, section, addr+1+int64(int8(value)))
+	case LongJump:
+		s.distance(at, word, 0, section, addr+4+value)
+	default:
+		s.address(at, word, 0, value)
+		if part == siteLEA && value%4 == 0 {
+			s.tables = append(s.tables, value)
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync"
+
+	"lodestar/internal/patch/offheap"
 )
 
 const (
@@ -34,15 +36,15 @@ func hashLong(b []byte) uint64 {
 	return (bits.RotateLeft64(left*golden, 31) + right) * golden
 }
 
-func newIndex(data []byte, stride int) *index {
+func newIndex(arena *offheap.Arena, data []byte, stride int) *index {
 	count := max(len(data)-longKey, 0) / stride
 	width := max(bits.Len(uint(count)), 8)
 	x := &index{
 		stride:     stride,
-		starts:     make([]int32, 1<<(width-3)+1),
-		positions:  make([]int32, count),
+		starts:     offheap.Make[int32](arena, 1<<(width-3)+1),
+		positions:  offheap.Make[int32](arena, count),
 		shortShift: uint(64 - (width - 3)),
-		first:      make([]int32, 1<<(width-1)),
+		first:      offheap.Make[int32](arena, 1<<(width-1)),
 		longShift:  uint(64 - (width - 1)),
 	}
 	var wg sync.WaitGroup
@@ -51,19 +53,47 @@ func newIndex(data []byte, stride int) *index {
 			x.first[hashLong(data[p:])>>x.longShift] = int32(p)
 		}
 	})
-	for p := 0; p < count*stride; p += stride {
-		x.starts[hashShort(data[p:])>>x.shortShift]++
-	}
-	for h := 1; h < len(x.starts); h++ {
-		x.starts[h] += x.starts[h-1]
-	}
-	for p := (count - 1) * stride; p >= 0; p -= stride {
-		start := &x.starts[hashShort(data[p:])>>x.shortShift]
-		*start--
-		x.positions[*start] = int32(p)
-	}
+	x.sort(data)
 	wg.Wait()
 	return x
+}
+
+// sort is a counting sort. Each goroutine counts, and then places, the positions of one stripe of data.
+func (x *index) sort(data []byte) {
+	var arena offheap.Arena
+	defer arena.Free()
+	next := make([][]int32, min(1+len(x.positions)>>20, 4))
+	eachStripe := func(work func(next []int32, from, to int)) {
+		var wg sync.WaitGroup
+		for i := range next {
+			wg.Go(func() {
+				work(next[i], i*len(x.positions)/len(next)*x.stride, (i+1)*len(x.positions)/len(next)*x.stride)
+			})
+		}
+		wg.Wait()
+	}
+	for i := range next {
+		next[i] = offheap.Make[int32](&arena, len(x.starts))
+	}
+	eachStripe(func(counts []int32, from, to int) {
+		for p := from; p < to; p += x.stride {
+			counts[hashShort(data[p:])>>x.shortShift]++
+		}
+	})
+	total := int32(0)
+	for h := range x.starts {
+		x.starts[h] = total
+		for _, stripe := range next {
+			stripe[h], total = total, total+stripe[h]
+		}
+	}
+	eachStripe(func(next []int32, from, to int) {
+		for p := from; p < to; p += x.stride {
+			slot := &next[hashShort(data[p:])>>x.shortShift]
+			x.positions[*slot] = int32(p)
+			*slot++
+		}
+	})
 }
 
 func (x *index) bucket(key []byte) []int32 {

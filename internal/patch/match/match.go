@@ -7,6 +7,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/patch/offheap"
 )
 
 // Segment says that data[At:At+Len] resembles data[From:From+Len]. From is
@@ -45,44 +47,63 @@ type Options struct {
 // the result does not depend on the number of cores.
 const sliceSize = 1 << 20
 
-// Find covers as much of the target, data[targetAt:], as is worthwhile with
-// segments from the source, data[:targetAt], and from the earlier target.
-func Find(data []byte, targetAt int, o Options) []Segment {
+// Finder searches one buffer: a source, then from targetAt on a target.
+type Finder struct {
+	Options
+	data     []byte
+	targetAt int32
+	index    *index
+}
+
+// NewFinder indexes data, in memory from arena.
+func NewFinder(arena *offheap.Arena, data []byte, targetAt int, o Options) *Finder {
 	indexed := data
 	if o.SourceOnly {
 		indexed = data[:targetAt]
 	}
-	x := newIndex(indexed, o.Stride)
-	parts := make([][]Segment, (len(data)-targetAt+sliceSize-1)/sliceSize)
+	return &Finder{o, data, int32(targetAt), newIndex(arena, indexed, o.Stride)}
+}
+
+// Range is a stretch of the target.
+type Range struct{ Start, End int }
+
+// Find covers as much of the ranges, which are in order, as is worthwhile. A
+// segment copies from the source, or from earlier in its own range.
+func (f *Finder) Find(ranges []Range) (segments []Segment) {
+	parts := make([][][]Segment, len(ranges))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range parts {
-		group.Go(func() error {
-			start := targetAt + i*sliceSize
-			p := parser{Options: o, data: data, index: x, targetAt: int32(targetAt)}
-			parts[i] = p.parse(int32(start), int32(min(start+sliceSize, len(data))))
-			return nil
-		})
+	for i, r := range ranges {
+		parts[i] = make([][]Segment, (r.End-r.Start+sliceSize-1)/sliceSize)
+		for j := range parts[i] {
+			group.Go(func() error {
+				p, start := parser{Finder: f, floor: int32(r.Start)}, r.Start+j*sliceSize
+				parts[i][j] = p.parse(int32(start), int32(min(start+sliceSize, r.End)))
+				return nil
+			})
+		}
 	}
 	_ = group.Wait() // the goroutines return no errors
 
-	var joined []Segment
-	for _, part := range parts {
-		if len(joined) > 0 && len(part) > 0 {
-			part = join(data, int32(targetAt), &joined[len(joined)-1], part)
+	for i, r := range ranges {
+		var joined []Segment
+		for _, part := range parts[i] {
+			if len(joined) > 0 {
+				part = f.join(&joined[len(joined)-1], part)
+			}
+			joined = append(joined, part...)
 		}
-		joined = append(joined, part...)
-	}
-	segments := make([]Segment, 0, len(joined))
-	for _, s := range joined {
-		segments = appendLegal(segments, data, int32(targetAt), s)
+		for _, s := range joined {
+			segments = f.appendLegal(segments, s, int32(r.Start))
+		}
 	}
 	return segments
 }
 
 // join mends the seam between two slices: last takes over the leading
 // segments of next for as long as its own alignment fits them exactly.
-func join(data []byte, targetAt int32, last *Segment, next []Segment) []Segment {
+func (f *Finder) join(last *Segment, next []Segment) []Segment {
+	data, targetAt := f.data, f.targetAt
 	for len(next) > 0 {
 		s := next[0]
 		from := last.From + last.Len
@@ -100,12 +121,19 @@ func join(data []byte, targetAt int32, last *Segment, next []Segment) []Segment 
 	return next
 }
 
-// appendLegal appends s, cut up as far as Segment's rules demand.
-func appendLegal(segments []Segment, data []byte, targetAt int32, s Segment) []Segment {
-	if n := targetAt - s.From; n > 0 && n < s.Len {
+// appendLegal appends s, cut up as far as the rules demand. It may copy the target only from floor on.
+func (f *Finder) appendLegal(segments []Segment, s Segment, floor int32) []Segment {
+	if n := min(f.targetAt-s.From, s.Len); n > 0 {
 		segments = append(segments, Segment{s.At, s.From, n})
-		s = Segment{s.At + n, targetAt, s.Len - n}
+		s = Segment{s.At + n, s.From + n, s.Len - n}
 	}
+	if n := floor - s.From; n > 0 {
+		s = Segment{s.At + n, floor, s.Len - n}
+	}
+	if s.Len <= 0 {
+		return segments
+	}
+	data := f.data
 	if !s.Overlaps() {
 		return append(segments, s)
 	}

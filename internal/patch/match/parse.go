@@ -50,10 +50,9 @@ type closedSegment struct {
 // parser runs the Viterbi algorithm over a few alignments at a time, and
 // leaps over the stretches where the cheapest of them matches exactly.
 type parser struct {
-	Options
-	data     []byte
-	index    *index
-	targetAt int32
+	*Finder
+	floor   int32 // the target before this cannot be copied
+	touched byte  // keeps the compiler from dropping a prefetching load
 
 	lanes   []lane
 	literal path
@@ -205,7 +204,7 @@ func (p *parser) search(from, upTo, at int32) bool {
 		ahead := p.data[q:min(int(q+tLook), len(p.data))]
 		key := binary.LittleEndian.Uint64(ahead)
 		try := func(source int32) {
-			if binary.LittleEndian.Uint64(p.data[source:]) != key || source >= q || at+source-q < 0 {
+			if binary.LittleEndian.Uint64(p.data[source:]) != key || source >= q || at+source-q < 0 || source >= p.targetAt && source < p.floor {
 				return
 			}
 			gain := int32(CommonPrefix(p.data[source:], ahead))*p.Literal - p.distanceCost(source-q)
@@ -222,6 +221,9 @@ func (p *parser) search(from, upTo, at int32) bool {
 			}
 			expected, _ := slices.BinarySearch(bucket[:self], q+p.lastOffset)
 			bucket = bucket[max(expected-p.Tries, 0):min(expected+p.Tries, self)]
+		}
+		for _, source := range bucket {
+			p.touched += p.data[source]
 		}
 		for _, source := range bucket {
 			if source >= q {

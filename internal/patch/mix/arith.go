@@ -8,7 +8,11 @@
 // is therefore written once, for both directions.
 package mix
 
-import "math"
+import (
+	"math"
+
+	"lodestar/internal/patch/offheap"
+)
 
 // Coder holds the arithmetic coder and the statistics of every context.
 type Coder struct {
@@ -29,14 +33,14 @@ const (
 )
 
 // NewEncoder returns a Coder that writes.
-func NewEncoder(tableBits int) *Coder {
-	return &Coder{high: math.MaxUint32, statistics: newStatistics(tableBits)}
+func NewEncoder(arena *offheap.Arena, tableBits int) *Coder {
+	return &Coder{high: math.MaxUint32, statistics: newStatistics(arena, tableBits)}
 }
 
 // NewDecoder returns a Coder that reads what an encoder with the same
 // tableBits wrote. Any input decodes to something: see Overrun.
-func NewDecoder(tableBits int, data []byte) *Coder {
-	c := NewEncoder(tableBits)
+func NewDecoder(arena *offheap.Arena, tableBits int, data []byte) *Coder {
+	c := NewEncoder(arena, tableBits)
 	c.data, c.decoding = data, true
 	for range 4 {
 		c.shiftIn()

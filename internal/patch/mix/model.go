@@ -85,8 +85,15 @@ func (m *Model) hash(i int, prefix uint32) uint32 {
 // Flag codes a yes or no. A guess of zero means no.
 func (m *Model) Flag(yes bool) bool {
 	n := len(m.Contexts)
+	var hashes [MaxInputs]uint32
+	table, touched := m.coder.flags, uint32(0)
 	for i := range n {
-		m.slots[i] = m.coder.flag(m.hash(i, 0))
+		hashes[i] = m.hash(i, 0)
+		touched += table[uint64(hashes[i])*uint64(len(table))>>32].check
+	}
+	m.coder.touched = touched
+	for i := range n {
+		m.slots[i] = m.coder.flag(hashes[i])
 	}
 	for i, g := range m.Guesses {
 		m.slots[n+i] = &m.guessed[i][g.Trust][min(g.Value, 1)]

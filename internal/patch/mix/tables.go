@@ -1,6 +1,10 @@
 package mix
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"lodestar/internal/patch/offheap"
+)
 
 // A logit is ln(p/(1-p)) in units of 1/256.
 const maxLogit = 12*256 - 1
@@ -97,8 +101,8 @@ type statistics struct {
 	touched uint32 // keeps the compiler from dropping a prefetching load
 }
 
-func newStatistics(tableBits int) statistics {
-	return statistics{buckets: make([]bucket, 1<<(tableBits-6)), flags: make([]flagEntry, 1<<(tableBits-5))}
+func newStatistics(arena *offheap.Arena, tableBits int) statistics {
+	return statistics{buckets: offheap.Make[bucket](arena, 1<<(tableBits-6)), flags: offheap.Make[flagEntry](arena, 1<<(tableBits-5))}
 }
 
 // bucket finds a context's bucket, or evicts the less used of two for it.

@@ -13,3 +13,6 @@ func Int(name string, def int) int {
 	}
 	return def
 }
+
+// X is a set of switches.
+var X = Int("X", 0)
