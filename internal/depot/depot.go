@@ -45,6 +45,8 @@ type Order struct {
 	Others []digest.Sum
 	// Repair, if not empty, asks for just these chunks of Target.
 	Repair []uint32
+	// Plain asks for whole chunks, which every version of Lodestar can apply.
+	Plain bool
 	// Priority orders the queue of builds.
 	Priority message.Priority
 	// Within is the fleet time left before a contact could carry the patch.

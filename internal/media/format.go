@@ -119,7 +119,7 @@ func NewReader(r io.Reader) (*Reader, error) {
 	in := bufio.NewReaderSize(r, 256<<10)
 	head, err := in.Peek(len(magic) + 1)
 	switch {
-	case err != nil && err != io.EOF:
+	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
 	case err != nil || string(head[:len(magic)]) != magic:
 		return nil, fmt.Errorf("%w: lodestar export did not write it", ErrDamaged)

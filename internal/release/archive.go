@@ -110,10 +110,10 @@ func readTar(ctx context.Context, stream io.Reader, inPlace string, files *tree,
 		switch {
 		case err != nil && next == 0 && (errors.Is(err, tar.ErrHeader) || inPlace != "" && counted.count < tarBlock):
 			return invalid("not a directory, tar or zip; put a lone file in a directory")
-		case err == io.EOF && counted.count < next+tarBlock:
+		case errors.Is(err, io.EOF) && counted.count < next+tarBlock:
 			// The tar package takes a cut between two entries for the end.
 			return io.ErrUnexpectedEOF
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return readTrailer(stream)
 		case err != nil:
 			return err
@@ -168,7 +168,7 @@ func readTrailer(stream io.Reader) error {
 		if bytes.Count(buf[:n], []byte{0}) != n {
 			break
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err

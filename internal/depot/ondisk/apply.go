@@ -77,7 +77,7 @@ func (d *Depot) unpack(patch message.Patch, baseIDs []digest.Sum, read depot.Pie
 			return err
 		}
 		pieces = &pieceStream{read: read, count: message.PieceCount(patch.Size)}
-		if target, err = decode(d.ctx, pieces, bases, d.store, d.store); err != nil || target != nil {
+		if target, err = d.decode(pieces, bases, d.store, d.store); err != nil || target != nil {
 			return err
 		}
 		ids, err := d.resolve(patch.Target)

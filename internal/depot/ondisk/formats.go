@@ -1,31 +1,34 @@
 package ondisk
 
 import (
-	"context"
-	"fmt"
+	"bufio"
 	"io"
 
 	"lodestar/internal/depot/chunkpatch"
+	"lodestar/internal/patch"
 	"lodestar/internal/release"
 )
 
-// A patch's first byte names its format. The numbers are part of the wire format.
+// A patch's first byte names its format: one of these, which every version of
+// Lodestar reads, or else a patch.Version.
 const (
 	formatChunks = 0x80
 	formatRepair = 0x81
 )
 
 // decode gives a patch's new chunks to sink. A repair has no manifest to return.
-func decode(ctx context.Context, patch io.Reader, bases []*release.Manifest, _ release.Source, sink release.Sink) (*release.Manifest, error) {
-	var format [1]byte
-	if _, err := io.ReadFull(patch, format[:]); err != nil {
+func (d *Depot) decode(r io.Reader, bases []*release.Manifest, source release.Source, sink release.Sink) (*release.Manifest, error) {
+	in := bufio.NewReader(r)
+	format, err := in.ReadByte()
+	if err != nil {
 		return nil, err
 	}
-	switch format[0] {
+	switch format {
 	case formatChunks:
-		return chunkpatch.Apply(ctx, patch, bases, sink)
+		return chunkpatch.Apply(d.ctx, in, bases, sink)
 	case formatRepair:
-		return nil, chunkpatch.ApplyRepair(ctx, patch, sink)
+		return nil, chunkpatch.ApplyRepair(d.ctx, in, sink)
 	}
-	return nil, fmt.Errorf("it has format %d, which this version of Lodestar does not read", format[0])
+	_ = in.UnreadByte()
+	return patch.Apply(d.ctx, in, bases, source, sink, patch.ApplyOptions{TempDir: d.config.Dir})
 }

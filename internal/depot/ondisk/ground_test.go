@@ -67,7 +67,8 @@ func TestPatchesCarryOnlyWhatTheClusterLacks(t *testing.T) {
 		bases  int
 	}{
 		{first, depot.Order{}, 1_802_000, 0},
-		{second, depot.Order{Base: first.ID()}, release.MaxChunk, 1},
+		{second, depot.Order{Base: first.ID()}, 1100, 1},
+		{second, depot.Order{Base: first.ID(), Plain: true}, release.MaxChunk, 1},
 		{other, depot.Order{Others: []digest.Sum{unrelated.ID(), second.ID()}}, 101_000, 1},
 	} {
 		c.order.Target = c.target.ID()
