@@ -295,6 +295,10 @@ func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
 	required := intent(2, "b")
 	required.Required = true
 	s.deploy(required)
+	lost := s.host(0)
+	lost.powerOff()
+	lost.wipe()
+	lost.Host.Start()
 	s.expectWaiting(2, message.ForDecision)
 	s.expectRunning("a a a")
 	s.install(intent(3, "c"))

@@ -2,10 +2,15 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/spec"
 )
+
+// secondChance is how long instances that ran before a power cut have to prove
+// their version again, before it counts as unproven.
+const secondChance = time.Minute
 
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
@@ -32,7 +37,7 @@ func (c *Controller) step(a *app) {
 		c.change(a, func(r *record) { r.begin(intent, c.now()) })
 		return
 	}
-	if r.Phase == unborn || c.behind(r, slots) {
+	if r.Phase == unborn || c.behind(r, slots) && !c.unmoved(r, slots) {
 		c.permitRestarts(a, slots)
 		return
 	}
@@ -157,7 +162,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 	}
 	for _, s := range chosen {
 		switch {
-		case s.Version == target.ID && most > 0:
+		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(a.progressed, secondChance)):
 			most--
 		case s.Version == good.ID:
 			c.permit(a, s, good, s.Ask, &s.permitted, a.record.Generation)

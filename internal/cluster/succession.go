@@ -105,6 +105,19 @@ func (c *Controller) behind(r *record, slots []*slot) bool {
 	return r.Generation < max(r.Floor.Generation, highest(slots))
 }
 
+// unmoved reports whether the machines show that no forgotten generation took
+// effect: all are in reach, none has heard of one, and the settled version
+// still runs. Its lost replicas may then be replaced.
+func (c *Controller) unmoved(r *record, slots []*slot) bool {
+	for index, m := range c.machines {
+		if !m.present && !c.desk.retired(index) {
+			return false
+		}
+	}
+	return !r.Phase.inProgress() && r.target() != nil && r.Generation >= max(highest(slots), r.Floor.Reported, r.Floor.Settled) &&
+		slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == r.target().ID && s.Phase == order.Proven })
+}
+
 func highest(slots []*slot) (generation uint64) {
 	for _, s := range slots {
 		generation = max(generation, s.Generation)
