@@ -46,7 +46,10 @@ func (d *drawer) fault(kind scenario.FaultKind, target scenario.Target) scenario
 	case scenario.CorruptDisk:
 		f.For = 0
 	case scenario.SkewClock:
-		f.By = pick[time.Duration](d, -1, 1) * d.span(5*time.Second, pick(d, 2*time.Hour, 400*24*time.Hour))
+		behind := pick(d, true, false)
+		if f.By = d.span(5*time.Second, pick(d, 2*time.Hour, 400*24*time.Hour)); behind {
+			f.By = -f.By
+		}
 	}
 	return f
 }

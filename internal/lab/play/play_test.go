@@ -86,8 +86,8 @@ func TestOverlappingFaultsEndWithTheLast(t *testing.T) {
 		Leader: func(scenario.Target) int { return 1 },
 		Age:    func(scenario.Fault) time.Duration { return 2 * time.Minute },
 	}
-	on := func(kind scenario.FaultKind, at, length time.Duration) scenario.Fault {
-		return scenario.Fault{At: at * time.Minute, For: length * time.Minute, Kind: kind, Target: scenario.Target{Role: scenario.Ground, Index: scenario.Leader}}
+	on := func(kind scenario.FaultKind, at, length int) scenario.Fault {
+		return scenario.Fault{At: time.Duration(at) * time.Minute, For: time.Duration(length) * time.Minute, Kind: kind, Target: scenario.Target{Role: scenario.Ground, Index: scenario.Leader}}
 	}
 	faults.Play([]scenario.Fault{on(scenario.Pause, 1, 9), on(scenario.Kill, 3, 3), on(scenario.StaleDisk, 4, 3)})
 	w.RunUntil(time.Hour, faults.Done)

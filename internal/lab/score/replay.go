@@ -263,7 +263,7 @@ func (r *replayer) checkAvailable(next float64) {
 	switch since := next - site.patience; {
 	case wrong <= r.frozen(next):
 		r.progress = next
-	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next) && !r.belowFloor(next):
+	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next) && !r.belowFloor(since, next):
 		r.broke(Available, next, "has been left running versions %v, not %d of a good one", r.versions(), r.replicas)
 	}
 }
@@ -280,9 +280,9 @@ func (r *replayer) frozen(t float64) int {
 // belowFloor reports whether the controllers may have lost their log, and have
 // yet to reach a generation that they might once have applied. Until then they
 // must not start an older one anywhere new.
-func (r *replayer) belowFloor(t float64) bool {
+func (r *replayer) belowFloor(since, t float64) bool {
 	return slices.ContainsFunc(r.intents, func(in *intent) bool {
-		return in.generation > r.current && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
+		return (in.generation > r.current || in.generation == r.current && in.began > since) && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
 	})
 }
 

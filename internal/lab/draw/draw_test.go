@@ -1,0 +1,58 @@
+package draw_test
+
+import (
+	"reflect"
+	"testing"
+
+	"lodestar/internal/lab/draw"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/sim"
+)
+
+// The checks play a few hundred more, without the race detector.
+func TestDrawnSeedsKeepThePromises(t *testing.T) {
+	const count = 8
+	played := 0
+	err := draw.Sweep(t.Context(), 1, count, 2, func(v draw.Verdict) {
+		if played++; v.Err != nil {
+			t.Errorf("seed %d: %v", v.Seed, v.Err)
+		}
+	})
+	if err != nil || played != count {
+		t.Fatalf("played %d seeds: %v", played, err)
+	}
+}
+
+func TestASeedWithFaultsReplaysExactly(t *testing.T) {
+	var outcomes [2]*sim.Outcome
+	for i := range outcomes {
+		var err error
+		if _, outcomes[i], err = draw.Play(t.Context(), 1, sim.Options{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first, again := outcomes[0], outcomes[1]
+	if len(first.Faults) < 10 || first.Callbacks != again.Callbacks || !reflect.DeepEqual(first.Events, again.Events) {
+		t.Fatalf("with %d faults, %d callbacks became %d, or the records differ", len(first.Faults), first.Callbacks, again.Callbacks)
+	}
+}
+
+func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
+	seen := map[[2]string]bool{}
+	for seed := range uint64(100) {
+		drawn, err := draw.New(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		faults := drawn.Scenario.Faults
+		for _, ambush := range drawn.Ambushes {
+			faults = append(faults, ambush.Faults...)
+		}
+		for _, f := range faults {
+			seen[[2]string{string(f.Kind), string(f.Target.Role)}] = true
+		}
+	}
+	if want := 4 * len(scenario.FaultKinds); len(seen) != want {
+		t.Errorf("%d pairs of fault and role, want %d: %v", len(seen), want, seen)
+	}
+}
