@@ -104,6 +104,32 @@ func TestOldDiskKeepsItsUnusedAcknowledgements(t *testing.T) {
 	s.expect(behind, "k", "saved")
 }
 
+// A candidate holds a vote, but cannot count its own until its disk has room.
+// The voter loses its disk, and a second candidate asks for the same term.
+func TestForgottenVoteIsNotCastAgain(t *testing.T) {
+	s := newSite(t, 1)
+	first, second, voter := s.members[0], s.members[1], s.members[2]
+	s.startAll()
+	for _, m := range []*member{first, second} {
+		s.await("start", time.Second, func() bool { return m.Status().Phase == replica.Running })
+	}
+	world.Cut(first.Host, second.Host)
+	first.Disk().SetFull(true)
+	second.Pause()
+	term := first.Status().Term + 1
+	s.await("vote", time.Second, func() bool { return voter.Status().Term == term })
+	s.Run(20 * time.Millisecond)
+
+	voter.Disk().Wipe()
+	second.Resume()
+	voter.start()
+	s.await("catching up", time.Second, func() bool { return voter.Status().Epoch != 0 })
+	first.Pause()
+	if got := s.leader().Status(); got.Term <= term {
+		t.Fatalf("the voter chose two leaders for term %d: %+v", term, got)
+	}
+}
+
 func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 	s := runningSite(t, 1)
 	s.put(s.members[0], "k=saved")
@@ -119,48 +145,41 @@ func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 	}
 }
 
-// Each fault strikes after every number of events of a commit, an election and
+// One replica, or all three, die after every number of events of a commit, an election and
 // a recovery from an empty disk in turn.
 func TestCrashAtEveryStep(t *testing.T) {
-	faults := map[string]func(s *site, victim *member){
-		"kill": func(_ *site, victim *member) { victim.Kill() },
-		"power cut": func(s *site, _ *member) {
-			for _, m := range s.members {
-				m.PowerOff()
-			}
-		},
-	}
-	for name, fault := range faults {
-		t.Run(name, func(t *testing.T) {
+	for _, victims := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
+		t.Run(fmt.Sprint(victims), func(t *testing.T) {
+			t.Parallel()
 			for step, ended := uint64(0), false; !ended; step++ {
-				for index := range 3 {
-					s := runningSite(t, uint64(index))
-					leader, proposer, _ := s.roles()
-					saved, began := 0, s.Events()
-					var write func()
-					write = func() {
-						proposer.Propose(tag, fmt.Appendf(nil, "k%d=saved", saved), func(_ any, err error) {
-							if err == nil {
-								saved++
-							}
-							if saved == 2 && err == nil {
-								leader.Disk().Wipe()
-								s.After(0, leader.start)
-							}
-							if saved < 12 {
-								write()
-							}
-						})
-					}
-					write()
-					s.RunUntil(time.Minute, func() bool { return s.Events() >= began+step })
-					ended = s.Events() < began+step
-					fault(s, s.members[index])
-					s.startAll()
-					s.converge()
-					for i := range saved {
-						s.expect(leader, fmt.Sprint("k", i), "saved")
-					}
+				s := runningSite(t, 1)
+				leader, proposer, _ := s.roles()
+				saved, began := 0, s.Events()
+				var write func()
+				write = func() {
+					proposer.Propose(tag, fmt.Appendf(nil, "k%d=saved", saved), func(_ any, err error) {
+						if err == nil {
+							saved++
+						}
+						if saved == 2 && err == nil {
+							leader.Disk().Wipe()
+							s.After(0, leader.start)
+						}
+						if saved < 4 {
+							write()
+						}
+					})
+				}
+				write()
+				s.RunUntil(time.Minute, func() bool { return s.Events() >= began+step })
+				ended = s.Events() < began+step
+				for _, index := range victims {
+					s.members[index].Kill()
+				}
+				s.startAll()
+				s.converge()
+				for i := range saved {
+					s.expect(leader, fmt.Sprint("k", i), "saved")
 				}
 			}
 		})

@@ -143,11 +143,14 @@ func TestLogIsCompactedAndALaggardGetsACopy(t *testing.T) {
 		s.fill(leader, "k", 2000, 1001)
 	}
 	laggard.Heal()
-	for i := 0; i < 400; i++ { // the copy must be of one moment, though keys come and go
+	for i := range 400 { // the copy must be of one moment, though keys come and go
 		leader.Propose(tag, fmt.Appendf(nil, "k%d=", i*7), nil)
-		s.put(leader, fmt.Sprintf("k%dnew=%d", i*7, i))
+		leader.Propose(tag, fmt.Appendf(nil, "k%d=+", i*7+1), nil)
+		leader.Propose(tag, fmt.Appendf(nil, "new%d=+", i), nil)
+		s.put(leader, "z=+")
 	}
 	s.converge()
+	s.put(leader, "z=+") // the log was kept for the copy until now
 	if laggard.loads != 2 {
 		t.Errorf("the laggard loaded %d times, want at its start and after one copy", laggard.loads)
 	}

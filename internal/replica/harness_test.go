@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 const tag replica.Tag = "test"
 
 // registers is a machine whose command "key=value" returns the key's old value.
+// No value deletes the key, and "+" lengthens it, which shows a replayed command.
 type registers struct {
 	state disk.Reader
 	loads int
@@ -33,9 +35,12 @@ func (r *registers) Apply(tx replica.Tx, index uint64, command []byte) any {
 	r.applied(index, command)
 	key, value, _ := strings.Cut(string(command), "=")
 	old, _ := tx.Get(key)
-	if value == "" {
+	switch value {
+	case "":
 		tx.Delete(key)
-	} else {
+	case "+":
+		tx.Set(key, slices.Concat(old, []byte(value)))
+	default:
 		tx.Set(key, []byte(value))
 	}
 	return string(old)
