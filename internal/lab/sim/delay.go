@@ -36,6 +36,7 @@ var stageNames = [stages]string{"ground", "trunk", "relay", "last hop", "repair"
 type Delay struct {
 	score.Pair
 	Stages [stages]float64
+	ETA    float64 // as given with the save, or zero
 }
 
 // delivery is the last piece of a patch to reach a cluster.
@@ -87,7 +88,7 @@ func lastPiece(copies []journey) (last delivery, whole bool) {
 }
 
 func (r *run) divide(result *score.Result, pair score.Pair, cluster contact.Node, critical delivery) Delay {
-	delay, reached := Delay{Pair: pair}, pair.Floor
+	delay, reached := Delay{Pair: pair, ETA: r.etas[target{pair.Op.Line, pair.Cluster}]}, pair.Floor
 	charge := func(stage Stage, until float64) {
 		until = max(reached, min(until, pair.Done))
 		delay.Stages[stage], reached = delay.Stages[stage]+until-reached, until

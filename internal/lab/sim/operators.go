@@ -60,6 +60,7 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		}
 		submission := program.Submission(r.scenario.App(op.App), op, release)
 		n.ground.Submit(api.Administrator(op.Operator), submission, func(saved api.Saved, err error) {
+			r.noteForecasts(op, saved)
 			finish(play.AnswerOf(saved, err))
 		})
 	}

@@ -16,11 +16,12 @@ const latest = 3
 // Figures is the report for programs.
 type Figures struct {
 	score.Figures
-	Traffic Traffic `json:"traffic"`
+	Traffic   Traffic   `json:"traffic"`
+	Forecasts Forecasts `json:"forecasts"`
 }
 
 // Figures sums the outcome up.
-func (o *Outcome) Figures() Figures { return Figures{o.Result.Figures(), o.Traffic} }
+func (o *Outcome) Figures() Figures { return Figures{o.Result.Figures(), o.Traffic, o.Forecasts} }
 
 // Report is the checker's report, and where the time and the bytes went.
 func (o *Outcome) Report() string {
@@ -37,7 +38,10 @@ func (o *Outcome) Report() string {
 		}
 	}
 	t, mb := o.Traffic, func(bytes int64) float64 { return float64(bytes) / 1e6 }
+	f, share := o.Forecasts, func(pairs int) float64 { return 100 * float64(pairs) / float64(max(1, len(o.Delays))) }
 	lines = append(lines,
+		fmt.Sprintf("the ETA at the save named the right window for %.1f%% of pairs; %.1f%% came earlier, %.1f%% later, and %.1f%% had none",
+			share(f.Right), share(f.Earlier), share(f.Later), share(f.None)),
 		fmt.Sprintf("MB sent: payload %.1f, spare copies %.1f, sized repair %.1f, idle repair %.1f, repeats %.1f, acknowledgements %.1f",
 			mb(t.Sent.Payload), mb(t.Sent.Spare), mb(t.Sent.SizedRepair), mb(t.Sent.IdleRepair), mb(t.Sent.Repeats), mb(t.Sent.Acks)),
 		fmt.Sprintf("MB of pieces arrived: %.1f; already held %.1f (%.2f%%), and %.1f more as spare copies; refused %.1f",
@@ -64,9 +68,9 @@ func columns[T any](values []T, format string) (line string) {
 
 // Table has a line of comma-separated values for each delivered pair, in seconds.
 func (o *Outcome) Table() []byte {
-	table := fmt.Appendln(nil, "op,app,cluster,priority,generation,at,floor,lateness,status lateness"+columns(stageNames[:], ",%s"))
+	table := fmt.Appendln(nil, "op,app,cluster,priority,generation,at,eta,floor,lateness,status lateness"+columns(stageNames[:], ",%s"))
 	for _, d := range o.Delays {
-		times := append([]float64{d.Op.At.Seconds(), d.Floor, d.Lateness(), d.StatusLateness}, d.Stages[:]...)
+		times := append([]float64{d.Op.At.Seconds(), d.ETA, d.Floor, d.Lateness(), d.StatusLateness}, d.Stages[:]...)
 		table = fmt.Appendf(table, "%d,%s,%s,%v,%d%s\n", d.Op.Line, d.Op.App, d.Cluster, d.Op.Priority, d.Generation, columns(times, ",%.0f"))
 	}
 	return table

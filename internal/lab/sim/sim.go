@@ -44,9 +44,10 @@ type Outcome struct {
 	*score.Result
 	Events []record.Event
 	// Faults are those played, ambushes included.
-	Faults  []scenario.Fault
-	Delays  []Delay
-	Traffic Traffic
+	Faults    []scenario.Fault
+	Delays    []Delay
+	Traffic   Traffic
+	Forecasts Forecasts
 	// Unsettled describes what was never shown settled.
 	Unsettled []string
 	Callbacks uint64
@@ -60,6 +61,7 @@ type run struct {
 	started int // app processes so far
 	history history
 	decider decider
+	etas    map[target]float64
 	watch   watch
 	scales  map[string]*scale // by relay
 
@@ -94,7 +96,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		fleet: newFleet(w, s, options.Seed), lies: options.Lies, scales: map[string]*scale{},
 		watch:   watch{copies: map[sitePatch][]journey{}, received: map[contact.Node][]digest.Sum{}},
 		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}},
-		history: newHistory(),
+		history: newHistory(), etas: map[target]float64{},
 	}
 	r.board = play.NewBoard(&r.log)
 	return r
@@ -139,6 +141,7 @@ func (r *run) finish() *Outcome {
 	outcome.Result = score.Check(&played, outcome.Events)
 	outcome.Broken = append(outcome.Broken, r.history.check()...)
 	outcome.Delays, outcome.Traffic = r.delays(outcome.Result), r.traffic()
+	outcome.Forecasts = r.forecasts(outcome.Delays)
 	outcome.Unsettled = r.unsettled()
 	return outcome
 }
