@@ -78,7 +78,6 @@ func TestAClusterThatMissedRotationsCatchesUpFromOneCharter(t *testing.T) {
 		t.Fatal("the charter with the new key was refused")
 	}
 	cluster.Adopt(latest)
-	cluster.Adopt(charter(authority, 0))
 	if !accepts(cluster, intent) {
 		t.Error("the new key was refused")
 	}

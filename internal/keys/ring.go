@@ -34,13 +34,9 @@ func NewRing(private Private, charter message.Charter) *Ring {
 	return ring
 }
 
-// Adopt takes up the keys in a verified charter. It ignores one that would
-// bring back a ground key that has been replaced.
+// Adopt takes up the keys in a verified charter.
 func (r *Ring) Adopt(charter message.Charter) {
 	next := &directory{ground: charter.Ground(), members: make(map[contact.Node]message.PublicKeys, len(charter.Members))}
-	if known := r.known.Load(); known != nil && next.ground.Keys.Version < known.ground.Keys.Version {
-		return
-	}
 	for _, member := range charter.Members {
 		next.members[member.Node] = member.Keys
 	}

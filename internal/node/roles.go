@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"os"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/server"
 	"lodestar/internal/media"
+	"lodestar/internal/patch"
 	"lodestar/internal/spec"
 )
 
@@ -68,7 +70,13 @@ func (p *process) startGround(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.probes = append(p.probes, func(r *reading) { r.addReplica(g.Replica()); r.addDepot(depot) })
+	p.probes = append(p.probes, func(r *reading) {
+		if lacking := g.Health().Lacking; lacking > 0 {
+			r.Problem = fmt.Sprintf("%d releases have yet to be copied here", lacking)
+		}
+		r.addReplica(g.Replica())
+		r.addDepot(depot)
+	})
 	if err := p.serveContent(depot.Handler()); err != nil {
 		return err
 	}
@@ -95,7 +103,7 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
-		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal,
+		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version,
 	})
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ type Address struct {
 	Port int
 }
 
-var hostPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,252}$`)
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]*$`)
 
 // UnmarshalText reads HOST, HOST:PORT or [IPV6]:PORT.
 func (a *Address) UnmarshalText(text []byte) error {

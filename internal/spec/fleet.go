@@ -139,15 +139,15 @@ type fleetCheck struct {
 }
 
 var (
-	siteNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-	labelKeyPattern = regexp.MustCompile(`^[^\s=,!]{1,253}$`)
+	siteNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	labelKeyPattern = regexp.MustCompile(`^[^\s=,!]+$`)
 )
 
 func (c fleetCheck) site(path string, site Site, nodes int) error {
 	switch {
 	case site.Name == "":
 		return yamlfile.Field(path+".name", "a name is needed")
-	case !siteNamePattern.MatchString(site.Name):
+	case len(site.Name) > 63 || !siteNamePattern.MatchString(site.Name):
 		return yamlfile.Field(path+".name", "%q must be up to 63 letters, digits, dots, dashes and underscores, and begin with a letter or digit", site.Name)
 	case c.names[site.Name] != "":
 		return yamlfile.Field(path+".name", "%q is already the name of %s", site.Name, c.names[site.Name])
@@ -208,7 +208,7 @@ func (c fleetCheck) cluster(path string, cluster Cluster) error {
 		return yamlfile.Field(path+".machineAddresses", "it lists %d, but there are %d machines", listed, cluster.Machines)
 	}
 	for key := range cluster.Labels {
-		if !labelKeyPattern.MatchString(key) {
+		if len(key) > 253 || !labelKeyPattern.MatchString(key) {
 			return yamlfile.Field(path+".labels."+key, "a label's key has 1 to 253 characters, and no space, comma, = or !")
 		}
 	}
