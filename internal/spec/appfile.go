@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -17,9 +18,10 @@ import (
 
 // Limits on an app. A spec travels whole in every intent, so it must be small.
 const (
-	MaxAppSize  = 32 << 10
-	MaxReplicas = 10_000
-	maxDuration = Duration(7 * 24 * time.Hour)
+	MaxAppSize     = 32 << 10
+	MaxReplicas    = 10_000
+	longestAppName = 63
+	maxDuration    = Duration(7 * 24 * time.Hour)
 )
 
 const (
@@ -87,13 +89,13 @@ func (f *AppFile) Validate() error {
 }
 
 var (
-	appName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+	appName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)
 	envName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
 )
 
 // CheckAppName refuses a name that is unfit for a path, a key or a DNS label.
 func CheckAppName(name string) error {
-	if !appName.MatchString(name) {
+	if len(name) > longestAppName || !appName.MatchString(name) {
 		return errors.New("an app needs a name of up to 63 lower-case letters, digits and inner hyphens")
 	}
 	return nil
@@ -121,7 +123,7 @@ func (a App) checkCommands() error {
 		return yamlfile.Field("spec.command", "a command is needed, such as [./server]")
 	case a.Health.HTTP != "" && len(a.Health.Exec) > 0:
 		return yamlfile.Field("spec.health", "give http or exec, not both")
-	case a.Health.HTTP != "" && (a.Health.HTTP[0] != '/' || strings.ContainsFunc(a.Health.HTTP, func(r rune) bool { return r <= ' ' })):
+	case a.Health.HTTP != "" && !isURLPath(a.Health.HTTP):
 		return yamlfile.Field("spec.health.http", "expected a path such as /healthz, not %q", a.Health.HTTP)
 	}
 	return firstError(
@@ -129,6 +131,11 @@ func (a App) checkCommands() error {
 		checkCommand("spec.health.exec", a.Health.Exec),
 		checkCommand("spec.hooks.beforeRollout", a.Hooks.BeforeRollout),
 	)
+}
+
+func isURLPath(text string) bool {
+	_, err := url.ParseRequestURI(text)
+	return err == nil && text[0] == '/' && !strings.Contains(text, " ")
 }
 
 func checkCommand(path string, command []string) error {

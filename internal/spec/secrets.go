@@ -26,6 +26,11 @@ type SecretSource struct {
 // Secrets maps variables to their values, in the clear.
 type Secrets map[string]string
 
+// UnmarshalText refuses a secret that is written in the file, without quoting it.
+func (*SecretSource) UnmarshalText([]byte) error { return errNoSource }
+
+var errNoSource = errors.New("expected {file: PATH} or {env: VARIABLE}")
+
 func readSecrets(appFile string, sources map[string]SecretSource) (Secrets, error) {
 	secrets := Secrets{}
 	for _, name := range slices.Sorted(maps.Keys(sources)) {
@@ -39,7 +44,7 @@ func readSecrets(appFile string, sources map[string]SecretSource) (Secrets, erro
 
 func (s SecretSource) read(appFile string) (string, error) {
 	if (s.File == "") == (s.Env == "") {
-		return "", errors.New("expected {file: PATH} or {env: VARIABLE}")
+		return "", errNoSource
 	}
 	if value, ok := os.LookupEnv(s.Env); ok {
 		return value, nil

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/ground"
 	"lodestar/internal/loop"
 	"lodestar/internal/spec"
+	"lodestar/internal/units"
 )
 
 // Config is what a server is made of.
@@ -77,6 +78,7 @@ func description() huma.Config {
 	config.Security = []map[string][]string{{"token": {}}}
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[spec.Replicas](), reflect.TypeFor[replicas]())
+	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[units.Size](), reflect.TypeFor[int64]())
 	return config
 }
 
