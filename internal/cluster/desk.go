@@ -10,10 +10,11 @@ import (
 	"lodestar/internal/replica"
 )
 
+const deskTag replica.Tag = "desk"
+
 const (
-	deskTag      replica.Tag = "desk"
-	deskStateKey             = "state"
-	answerPrefix             = "answer/"
+	deskStateKey = "state"
+	answerPrefix = "answer/"
 	// servedPrefix marks each request that was ever answered, against replays.
 	servedPrefix = "served/"
 )

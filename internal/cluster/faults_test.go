@@ -225,7 +225,7 @@ func TestPowerCutWithOneControllerDeadForGood(t *testing.T) {
 	s := installed(t, 4)
 	s.powerCut()
 	for _, m := range s.members[1:] {
-		m.Host.Start()
+		m.Start()
 	}
 	s.Run(time.Hour)
 	s.expectRunning("a a a")
@@ -313,7 +313,7 @@ func TestMachineWithAnOldDiskStartsNothingOld(t *testing.T) {
 	s.powerCut()
 	host.Disk().Restore(old)
 	for _, m := range s.members[1:] { // with no leader, too
-		m.Host.Start()
+		m.Start()
 	}
 	s.Run(time.Hour)
 	s.expectRunning("b b b")
@@ -327,7 +327,7 @@ func TestPowerCutInMidRolloutWithNoLeaderAfterIt(t *testing.T) {
 		s.Run(time.Second)
 		s.powerCut()
 		for _, m := range s.members[1:] {
-			m.Host.Start()
+			m.Start()
 		}
 		s.Run(10 * time.Minute)
 		s.expectRunning(want)
@@ -370,9 +370,9 @@ func (s *site) strike(victim, fault int, lasting time.Duration) {
 	case fault == 2 && machine >= 0:
 		s.machines[machine].powerOff()
 		m.wipe()
-		s.After(lasting, m.Host.Start)
+		s.After(lasting, m.Start)
 	default:
 		m.Kill()
-		s.After(lasting, m.Host.Start)
+		s.After(lasting, m.Start)
 	}
 }

@@ -39,6 +39,7 @@ type news struct {
 type holdings struct {
 	c      *Controller
 	alarm  *loop.Alarm
+	stale  bool
 	own    news
 	peers  [lan.Replicas]*news // nil while out of reach
 	copies map[digest.Sum]*copying
@@ -71,8 +72,20 @@ func newHoldings(c *Controller) *holdings {
 	return h
 }
 
-func (h *holdings) now()  { h.alarm.Within(0) }
-func (h *holdings) soon() { h.alarm.Within(reviewDelay) }
+func (h *holdings) now()  { h.within(0) }
+func (h *holdings) soon() { h.within(reviewDelay) }
+
+func (h *holdings) within(d time.Duration) {
+	h.stale = true
+	h.alarm.Within(d)
+}
+
+// refresh does a review that is due later now.
+func (h *holdings) refresh() {
+	if h.stale {
+		h.review()
+	}
+}
 
 func (h *holdings) Up(peer lan.Peer) {
 	if !peer.Machine {
@@ -103,7 +116,16 @@ func (h *holdings) hear(peer lan.Peer, heard *news) {
 	}
 	h.peers[peer.Index] = heard
 	h.c.recovery.review()
-	h.now()
+	if heard == nil || slices.ContainsFunc(heard.Held, h.lacks) {
+		h.now()
+	} else {
+		h.soon()
+	}
+}
+
+func (h *holdings) lacks(release digest.Sum) bool {
+	_, retained := slices.BinarySearchFunc(h.retained, release, digest.Sum.Compare)
+	return !retained || h.copies[release] != nil || !h.c.config.Depot.Has(release)
 }
 
 func (h *holdings) announce(own news) {
@@ -121,6 +143,8 @@ func (h *holdings) announce(own news) {
 // review works out what to keep, copy and report.
 func (h *holdings) review() {
 	c := h.c
+	h.stale = false
+	h.alarm.Stop()
 	damaged := c.config.Depot.Damaged()
 	whole, known := map[digest.Sum]bool{}, map[digest.Short]digest.Sum{}
 	for _, release := range c.config.Depot.Releases() {

@@ -10,10 +10,9 @@ import (
 	"lodestar/internal/replica"
 )
 
-const (
-	appsTag   replica.Tag = "apps"
-	appPrefix             = "app/"
-)
+const appsTag replica.Tag = "apps"
+
+const appPrefix = "app/"
 
 // ledger is the controller as a replicated machine. The leader works out each
 // change, and a command is just an app's next record. So controllers of

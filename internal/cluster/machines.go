@@ -255,7 +255,10 @@ func (c *Controller) permit(a *app, s *slot, version *order.Version, ask uint64,
 			c.send(s.machine, permit)
 			return
 		}
-		*answered = 0
-		c.touch(a)
+		if *answered = 0; err == nil {
+			c.touch(a)
+		} else {
+			c.wake.Within(c.wall(commitRetry))
+		}
 	})
 }

@@ -71,6 +71,8 @@ type record struct {
 	// then finish, so that a stream of generations cannot starve the app.
 	Protected bool   `cbor:"8,keyasint,omitempty"`
 	Note      string `cbor:"9,keyasint,omitempty"`
+	// Passed is true once any machine has proven the generation's version.
+	Passed bool `cbor:"28,keyasint,omitempty"`
 	// Version is the generation's own. Good is the last that was proven on all
 	// its replicas.
 	Version *order.Version `cbor:"10,keyasint,omitempty"`
@@ -208,7 +210,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 	r.skip(now, func(w message.Intent) bool { return w.Generation < intent.Generation })
 	r.Waiting = r.Waiting[1:]
 	r.Generation, r.Intent, r.Note = intent.Generation, intent.Hash(), ""
-	r.Required, r.Rollback = intent.Required, intent.Rollback
+	r.Required, r.Rollback, r.Passed = intent.Required, intent.Rollback, false
 	switch {
 	case intent.Remove:
 		r.Phase, r.Version, r.Good, r.Prior, r.Proven = removing, nil, nil, nil, 0

@@ -74,12 +74,32 @@ func (r *recovery) review() {
 		c.node.Activate(status.HighestEpoch, status.Term)
 		c.reporter.changed(true)
 	case !pleads && r.nonce != 0:
-		r.nonce, r.answer = 0, nil
-		c.node.Deactivate()
+		r.endPlea()
 	}
-	if r.answer != nil && slices.ContainsFunc(c.holdings.peers[:], adrift) {
-		c.group.Reform(r.answer.Epoch, order.Encode(r.answer))
+	if r.answer != nil && slices.ContainsFunc(c.holdings.peers[:], adrift) && c.group.Reform(r.answer.Epoch, order.Encode(r.answer)) == nil {
+		r.awaitReform(r.nonce)
 	}
+}
+
+// awaitReform pleads afresh if a reform comes to nothing, since one that is cut off
+// may have used up its epoch's number.
+func (r *recovery) awaitReform(nonce uint64) {
+	c := r.c
+	c.loop.After(time.Minute+c.wall(2*doubt), func() {
+		switch {
+		case r.nonce != nonce:
+		case c.group.Status().Phase == replica.CatchingUp:
+			r.awaitReform(nonce)
+		default:
+			r.endPlea()
+			r.review()
+		}
+	})
+}
+
+func (r *recovery) endPlea() {
+	r.nonce, r.answer = 0, nil
+	r.c.node.Deactivate()
 }
 
 func (r *recovery) plead(post func(kind message.Kind, to contact.Node, key string, body []byte)) {

@@ -64,7 +64,7 @@ func (r *reporter) post() {
 	if c.role == order.Follower || !c.mustered {
 		return
 	}
-	c.holdings.review()
+	c.holdings.refresh()
 	post := c.node.PostLazily
 	if r.urgent {
 		post = c.node.Post
@@ -166,8 +166,9 @@ func (c *Controller) status(a *app) message.AppStatus {
 		if reason, waits := c.obstacle(a, r, intent); waits {
 			waiting.Reason = reason
 		}
-		if arrived, total := c.intake.Progress(a.name); waiting.Reason == message.ForRelease && total > 0 {
-			waiting.Percent = uint8(100 * arrived / total)
+		if waiting.Reason == message.ForRelease {
+			arrived, total := c.intake.Progress(a.name)
+			waiting.Percent = uint8(100 * arrived / max(1, total))
 		}
 		status.Waiting = append(status.Waiting, waiting)
 	}

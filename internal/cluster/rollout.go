@@ -2,15 +2,10 @@ package cluster
 
 import (
 	"slices"
-	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/spec"
 )
-
-// secondChance is how long instances that ran before a power cut have to prove
-// their version again, before it counts as unproven.
-const secondChance = time.Minute
 
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
@@ -104,14 +99,14 @@ func (c *Controller) finish(a *app) {
 // converge moves the instances to the target version, a few at a time.
 func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	r := a.record
-	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Failure != nil }); at >= 0 {
-		if r.Phase == rolling {
-			c.change(a, func(r *record) { c.fail(r, "the instance", slots[at].machine, slots[at].Failure) })
-			return
-		} else if r.Phase == reverting { // the last good one fails too, and nothing better is to be had
-			c.finish(a)
-			return
-		}
+	failing := slices.IndexFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Failure != nil })
+	if failing >= 0 && r.Phase == rolling {
+		c.change(a, func(r *record) { c.fail(r, "the instance", slots[failing].machine, slots[failing].Failure) })
+		return
+	}
+	if failing >= 0 && r.Phase == reverting { // the last good one fails too, and nothing better is to be had
+		c.finish(a)
+		return
 	}
 	if c.settleHomes(a, target, slots) {
 		return
@@ -121,10 +116,13 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.permitRestarts(a, slots)
 		return
 	}
-	if proved := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven }); proved ||
-		r.Phase != rolling || r.Good == nil || r.Good.ID == target.ID {
+	switch {
+	case r.Phase != rolling || r.Passed || r.Good == nil || r.Good.ID == target.ID:
 		c.replace(a, target, p.chosen, slots, len(p.chosen))
-	} else {
+	case slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven }):
+		c.change(a, func(r *record) { r.Passed = true })
+		return
+	default:
 		c.try(a, target, p.chosen, slots)
 	}
 	proven := !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven })
@@ -162,7 +160,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 	}
 	for _, s := range chosen {
 		switch {
-		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(a.progressed, secondChance)):
+		case s.Version == target.ID && most > 0:
 			most--
 		case s.Version == good.ID:
 			c.permit(a, s, good, s.Ask, &s.permitted, a.record.Generation)

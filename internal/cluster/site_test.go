@@ -110,7 +110,7 @@ func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 
 func (s *site) startAll() {
 	for _, m := range s.members {
-		m.Host.Start()
+		m.Start()
 	}
 }
 

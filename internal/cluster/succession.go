@@ -153,15 +153,17 @@ func (c *Controller) relearn(a *app, slots []*slot) bool {
 
 // permitRestarts lets machines restart what they last ran, unless a newer
 // generation is known. It serves whenever the app cannot be rolled: without a
-// leader, before the hook is over, and on hold.
+// leader, before the hook is over, and on hold. What a machine was given and
+// never ran may have been displaced since, so that is not its to start.
 func (c *Controller) permitRestarts(a *app, slots []*slot) {
 	r := a.record
-	settled, pioneer := max(r.Settled, r.Floor.Settled), &slot{}
-	// A generation that was displaced before it started must not start now.
-	unspoilt := func(s *slot) bool { return s.Ran || s.Generation >= r.Generation }
+	settled, begun, pioneer := max(r.Settled, r.Floor.Settled), highest(slots), &slot{}
+	if r.Phase != hooking {
+		begun = max(begun, r.Generation)
+	}
 	for _, s := range slots {
 		settled = max(settled, s.Settled.Generation)
-		if s.Detail != nil && unspoilt(s) && cmp.Or(cmp.Compare(s.Generation, pioneer.Generation), cmp.Compare(s.Phase, pioneer.Phase)) > 0 {
+		if s.Detail != nil && s.Ran && cmp.Or(cmp.Compare(s.Generation, pioneer.Generation), cmp.Compare(s.Phase, pioneer.Phase)) > 0 {
 			pioneer = s
 		}
 	}
@@ -170,13 +172,16 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 	follow := (c.role == order.Caretaker || c.behind(r, slots)) && pioneer.Generation >= settled && pioneer.Failure == nil && pioneer.Stuck == ""
 	for _, s := range slots {
 		switch target := r.target(); {
-		case follow && s.Generation < pioneer.Generation:
+		case follow && (s.Generation < pioneer.Generation || s.Generation == pioneer.Generation && !s.Ran):
 			if pioneer.Phase == order.Proven || pioneer.Version == s.Version {
 				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, pioneer.Generation)
 			}
 		case target != nil && target.ID == s.Version && r.Generation >= settled:
 			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
-		case s.Generation >= settled && unspoilt(s) && r.Phase != removing:
+		case !s.Ran || s.Generation < settled || r.Phase == removing:
+		case s.Version == s.Settled.Good: // the number never goes back, even on an old disk
+			c.permit(a, s, s.Detail, s.Ask, &s.permitted, begun)
+		default:
 			c.permit(a, s, s.Detail, s.Ask, &s.permitted, s.Generation)
 		}
 	}

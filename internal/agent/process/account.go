@@ -9,7 +9,9 @@ import (
 	"os/user"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +25,8 @@ type account struct {
 	// uid and gid are -1 if that is the agent's own.
 	uid, gid   int
 	credential *syscall.Credential
+	// path is the agent's PATH, less what that user cannot enter.
+	path string
 	// within calls start where the runtime's directory is in that user's reach.
 	within func(start func() error) error
 }
@@ -34,7 +38,7 @@ func openAccount(ctx context.Context, name, dir string) (account, error) {
 	}
 	within := func(start func() error) error { return start() }
 	if uid == os.Geteuid() {
-		return account{uid: -1, gid: -1, within: within}, nil
+		return account{uid: -1, gid: -1, path: os.Getenv("PATH"), within: within}, nil
 	}
 	if os.Geteuid() != 0 {
 		return account{}, fmt.Errorf("only an agent that runs as root can run apps as %s", name)
@@ -45,7 +49,13 @@ func openAccount(ctx context.Context, name, dir string) (account, error) {
 				cmp.Or(name, "nobody"), barrier, err)
 		}
 	}
-	return account{uid: uid, gid: gid, credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, within: within}, nil
+	folders := slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(folder string) bool {
+		return !filepath.IsAbs(folder) || outermostBarrier(folder, uid) != ""
+	})
+	return account{
+		uid: uid, gid: gid, credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)},
+		path: strings.Join(folders, ":"), within: within,
+	}, nil
 }
 
 func lookUp(name string) (uid, gid int, err error) {

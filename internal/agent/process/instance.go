@@ -122,7 +122,7 @@ func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.It
 func (in *instance) spawn(argv []string, output *os.File) (*exec.Cmd, error) {
 	r := in.runtime
 	dir, data := r.path("releases", in.Instance.Release.String()), r.path("data", in.Instance.App)
-	env := map[string]string{"PATH": os.Getenv("PATH"), "HOME": data}
+	env := map[string]string{"PATH": r.account.path, "HOME": data}
 	maps.Copy(env, in.Instance.Env)
 	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(in.Port), data, r.path("services")
 	program, err := lookPath(argv[0], env["PATH"], dir)

@@ -29,13 +29,17 @@ type rig struct {
 	last      map[string]agent.Event
 }
 
-// newRig opens a runtime below a directory that only its owner may enter.
-func newRig(t *testing.T) *rig {
+// privateDir is one that only its owner may enter.
+func privateDir(t *testing.T) string {
 	private := t.TempDir()
 	if err := os.Chmod(private, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{t: t, dir: filepath.Join(private, "apps")}
+	return private
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, dir: filepath.Join(privateDir(t), "apps")}
 	r.open()
 	r.prepare(testRelease)
 	t.Cleanup(func() {
@@ -113,7 +117,11 @@ func TestAppOfARootAgentIsNotRootAndCannotReachItsFiles(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can change user")
 	}
+	t.Setenv("PATH", privateDir(t)+":"+os.Getenv("PATH"))
 	r := newRig(t)
+	if strings.Contains(r.account.path, t.Name()) {
+		t.Errorf("the apps' PATH has a folder that they cannot enter: %s", r.account.path)
+	}
 	keys := filepath.Join(r.dir, "..", "keys")
 	if err := os.WriteFile(keys, []byte("secret"), 0o644); err != nil {
 		t.Fatal(err)
