@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"lodestar/internal/digest"
 )
 
 // Submit saves a generation. A deploy's release must be uploaded already.
@@ -112,8 +110,8 @@ func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 
 // CreateToken draws a secret, and registers it. life is zero for no expiry.
 func (c *Client) CreateToken(ctx context.Context, name string, grants []Grant, life time.Duration) (secret string, err error) {
-	secret = "lodestar_" + rand.Text()
-	token := NewToken{Name: name, Hash: digest.Of([]byte(secret)).String(), Grants: grants, LifeSeconds: int64(life.Seconds()), RequestID: rand.Text()}
+	secret, hash := drawSecret()
+	token := NewToken{Name: name, Hash: hash, Grants: grants, LifeSeconds: int64(life.Seconds()), RequestID: rand.Text()}
 	_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/tokens", token)
 	return secret, err
 }

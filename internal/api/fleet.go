@@ -31,15 +31,19 @@ type Cluster struct {
 	ControllersDown int       `json:"controllersDown"`
 	// Recovering is set while the cluster has asked for a new epoch.
 	Recovering bool `json:"recovering,omitempty"`
+	// Hold is the crew's reason, while they hold every app.
+	Hold string `json:"hold,omitempty"`
 	// Reach is the earliest that something sent now can be there.
 	Reach *time.Time `json:"reach"`
 }
 
 // Machine is one of a cluster's controllers or workers.
 type Machine struct {
-	Role     string    `json:"role" enum:"controller,worker"`
-	Index    int       `json:"index"`
-	State    string    `json:"state" enum:"up,down,unknown"`
+	Role  string `json:"role" enum:"controller,worker"`
+	Index int    `json:"index"`
+	State string `json:"state" enum:"up,down,unknown"`
+	// Duty is empty for a machine in service.
+	Duty     string    `json:"duty,omitempty" enum:"drained,retired"`
 	Observed *Sighting `json:"observed"`
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ func (c *Client) Vouch(ctx context.Context) error {
 		return err
 	}
 	waiting := slices.IndexFunc(replicas, func(r Replica) bool { return r.Phase == "waiting" })
-	if waiting < 0 || slices.ContainsFunc(replicas, func(r Replica) bool { return r.Phase == "running" && r.Leader >= 0 }) {
+	if waiting < 0 || slices.ContainsFunc(replicas, Replica.serving) {
 		return Errorf(Conflict, "the ground is not waiting for anyone to vouch for it; see `lodestar replicas`")
 	}
 	if _, err := exchange[struct{}](ctx, c, http.MethodPost, replicas[waiting].URL+"/v1/vouch", nil); err != nil {
@@ -50,3 +51,27 @@ func (c *Client) Vouch(ctx context.Context) error {
 	_, err = c.Caller(ctx)
 	return err
 }
+
+// Backup opens a backup from the replica that has the most releases. lacking
+// counts those that even it does not have.
+func (c *Client) Backup(ctx context.Context) (file io.ReadCloser, lacking int, err error) {
+	if _, err := c.Caller(ctx); err != nil {
+		return nil, 0, err
+	}
+	replicas, err := c.Replicas(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	replicas = slices.DeleteFunc(replicas, func(r Replica) bool { return !r.serving() })
+	if len(replicas) == 0 {
+		return nil, 0, Errorf(Unavailable, "no ground replica is running; see `lodestar replicas`")
+	}
+	best := slices.MinFunc(replicas, func(a, b Replica) int { return a.Lacking - b.Lacking })
+	response, err := c.open(ctx, http.MethodGet, best.URL+"/v1/backup", nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	return response.Body, best.Lacking, nil
+}
+
+func (r Replica) serving() bool { return r.Phase == "running" && r.Leader >= 0 }

@@ -35,7 +35,9 @@ type Status struct {
 	Waiting []Waiting `json:"waiting,omitempty"`
 	// Pending says what the desired generation waits for, until it has begun.
 	Pending string `json:"pending,omitempty"`
-	// Halted is set if it will not begin until an operator acts.
+	// Hold is the crew's reason, while they hold the app or the whole cluster.
+	Hold string `json:"hold,omitempty"`
+	// Halted is set if it will not begin until someone acts.
 	Halted bool `json:"halted,omitempty"`
 }
 

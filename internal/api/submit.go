@@ -51,6 +51,8 @@ type Submission struct {
 	Release  digest.Sum `json:"release,omitzero" cbor:"9,keyasint,omitzero"`
 	Spec     spec.App   `json:"spec,omitzero" cbor:"10,keyasint,omitzero"`
 	Required bool       `json:"required,omitempty" cbor:"11,keyasint,omitempty"`
+	// Secrets are a deploy's, in the clear. The ground keeps them only sealed.
+	Secrets spec.Secrets `json:"secrets,omitempty" cbor:"-"`
 
 	// To and LastGood are a rollback's. With neither, it returns to what was
 	// intended before the latest deploy.

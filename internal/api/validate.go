@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"unicode/utf8"
 
@@ -40,7 +41,7 @@ func (s Submission) Validate() error {
 		}
 	}
 	if s.Action == Deploy {
-		if err := s.Spec.Validate(); err != nil {
+		if err := cmp.Or(s.Spec.Validate(), s.Secrets.Validate(s.Spec)); err != nil {
 			return Errorf(Invalid, "%v", err)
 		}
 	}

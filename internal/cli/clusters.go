@@ -29,6 +29,8 @@ func newClusters(term *terminal) *cobra.Command {
 				}
 				if c.Recovering {
 					note = "its controllers have asked for a new epoch"
+				} else if c.Hold != "" {
+					note = "held by the crew: " + c.Hold
 				} else if c.ControllersDown > 0 {
 					note = fmt.Sprintf("%d of 3 controllers down", c.ControllersDown)
 				}

@@ -40,7 +40,9 @@ func newDeploy(term *terminal) *cobra.Command {
 	command.Flags().BoolVar(&options.submission.Required, "required", false, "this generation may not be skipped")
 	_ = command.MarkFlagRequired("file")
 	command.MarkFlagsOneRequired("cluster", "selector")
-	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error { return options.deploy(cmd, term, client) })
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		return options.deploy(cmd, term, client)
+	})
 }
 
 func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.Client) error {
@@ -53,6 +55,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return err
 	}
 	submission.Spec, submission.Required = file.Spec.App, submission.Required || file.Spec.Required
+	submission.Secrets = file.Secrets
 	path := cmp.Or(o.artifact, file.Spec.Artifact)
 	if path == "" {
 		return exit.BadInput.Errorf("%s: spec.artifact is needed, unless --artifact gives one", o.file)

@@ -41,6 +41,9 @@ func printJourney(w io.Writer, journey api.Journey) {
 		state += ": " + outcome.Reason
 	}
 	out := newTable(w, "  State", state)
+	if row.Hold != "" {
+		out.row("  Crew's hold", row.Hold)
+	}
 	if seen := row.Observed; seen != nil {
 		out.row("  Last report", fmt.Sprintf("generation %d %s, %d of %d healthy, %s", seen.Generation, seen.State, seen.Healthy, seen.Replicas, ageText(seen.AgeSeconds, seen.Overdue)))
 	} else {

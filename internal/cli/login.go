@@ -19,29 +19,36 @@ import (
 func init() { register(newLogin) }
 
 func newLogin(term *terminal) *cobra.Command {
+	var sso bool
 	command := &cobra.Command{
 		Use: "login", Short: "Check a token, and remember it with the ground's address", GroupID: groupTools, Args: cobra.NoArgs,
 		Long: `Check a token, and remember it with the ground's address and certificate authority.
-Without --token or LODESTAR_TOKEN, the token is read from standard input.`,
+Without --sso, --token or LODESTAR_TOKEN, the token is read from standard input.`,
 		Example: "  lodestar login --addr https://ground-0:7403,https://ground-1:7403,https://ground-2:7403 --cacert ca.pem",
-		RunE:    func(cmd *cobra.Command, _ []string) error { return login(cmd, term) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return login(cmd, term, sso) },
 	}
 	bindConnection(command)
+	command.Flags().BoolVar(&sso, "sso", false, "sign on in a browser, for 12 hours")
 	return command
 }
 
-func login(cmd *cobra.Command, term *terminal) error {
+func login(cmd *cobra.Command, term *terminal, sso bool) error {
 	resolved, err := resolveCredentials(cmd)
 	if err != nil {
 		return err
 	}
-	if _, err := resolved.client(); err != nil {
+	visitor, err := resolved.client()
+	if err != nil {
 		return err
 	}
-	if setting(cmd, "token") == "" {
-		if resolved.Token, err = askToken(term); err != nil {
-			return err
-		}
+	defer visitor.Close()
+	if sso {
+		resolved.Token, err = signOn(cmd.Context(), term, visitor)
+	} else if setting(cmd, "token") == "" {
+		resolved.Token, err = askToken(term)
+	}
+	if err != nil {
+		return err
 	}
 	client, err := resolved.client()
 	if err != nil {
@@ -55,7 +62,9 @@ func login(cmd *cobra.Command, term *terminal) error {
 	if err := resolved.save(); err != nil {
 		return err
 	}
-	return term.print(caller, func(w io.Writer) { fmt.Fprintf(w, "Logged in as %s: %s.\n", plain(caller.Name), plain(api.GrantText(caller.Grants))) })
+	return term.print(caller, func(w io.Writer) {
+		fmt.Fprintf(w, "Logged in as %s: %s.\n", plain(caller.Name), plain(api.GrantText(caller.Grants)))
+	})
 }
 
 func askToken(term *terminal) (string, error) {

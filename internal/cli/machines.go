@@ -2,10 +2,13 @@ package cli
 
 import (
 	"io"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"lodestar/internal/api"
+	"lodestar/internal/exit"
+	"lodestar/internal/message"
 )
 
 func init() { register(newMachines) }
@@ -15,17 +18,35 @@ func newMachines(term *terminal) *cobra.Command {
 		Use: "machines CLUSTER", Short: "List a cluster's controllers and workers", GroupID: groupFleet,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: firstArgument(completeClusters),
 	}
+	command.AddCommand(
+		machineCommand(term, message.Drain, "Move a machine's instances away, except stateful ones"),
+		machineCommand(term, message.Retire, "Give a machine up, with its data and any hook that it was running"),
+		machineCommand(term, message.Enlist, "Undo a drain or a retirement"),
+	)
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		machines, err := client.Machines(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
 		return term.print(machines, func(w io.Writer) {
-			out := newTable(w, "ROLE", "INDEX", "STATE", "AS OF")
+			out := newTable(w, "ROLE", "INDEX", "STATE", "DUTY", "AS OF")
 			for _, machine := range machines {
-				out.row(machine.Role, machine.Index, machine.State, sightingText(machine.Observed))
+				out.row(machine.Role, machine.Index, machine.State, machine.Duty, sightingText(machine.Observed))
 			}
 			out.end()
 		})
+	})
+}
+
+func machineCommand(term *terminal, action message.Action, short string) *cobra.Command {
+	oneOff := api.OneOff{Action: action.String()}
+	command := &cobra.Command{Use: oneOff.Action + " CLUSTER MACHINE", Short: short, Args: cobra.ExactArgs(2), ValidArgsFunction: firstArgument(completeClusters)}
+	return oneOffCommand(term, command, &oneOff, func(args []string) error {
+		machine, err := strconv.Atoi(args[1])
+		if err != nil {
+			return exit.BadInput.Errorf("a machine is named by its number, not %q", args[1])
+		}
+		oneOff.Targets.Clusters, oneOff.Machine = args[:1], &machine
+		return nil
 	})
 }

@@ -58,7 +58,7 @@ func newRoot(term *terminal) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "lodestar",
 		Short:         "Deploy and watch apps on remote clusters over store-and-forward links",
-		Version: node.Version(),
+		Version:       node.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -96,6 +96,9 @@ func ageText(seconds int64, overdue bool) string {
 
 func statusNote(row api.Status) string {
 	var notes []string
+	if row.Hold != "" {
+		notes = append(notes, "held by the crew: "+row.Hold)
+	}
 	if row.Observed != nil && row.Observed.Reason != "" {
 		notes = append(notes, row.Observed.Reason)
 	}

@@ -1,7 +1,10 @@
 package ground
 
 import (
+	"maps"
 	"regexp"
+	"slices"
+	"strings"
 
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
@@ -24,15 +27,20 @@ func (g *Ground) Authenticate(token string, done func(api.Caller, error)) {
 // empty. It serves only what must work while the group is down.
 func (g *Ground) Recognise(token string) (api.Caller, error) {
 	hash := digest.Of([]byte(token))
-	known := g.ledger.Token(hash)
+	known, session, now := g.ledger.Token(hash), g.ledger.Session(hash), g.config.Node.Now().Unix()
 	switch {
 	case token == "":
 		return api.Caller{}, api.Errorf(api.Unauthenticated, "no token was given: set LODESTAR_TOKEN, or run `lodestar login`")
 	case g.ledger.Fleet() == nil && hash == g.config.AdminToken:
 		return api.Administrator(ledger.FirstAdmin), nil
+	case session != nil:
+		if member := g.ledger.Member(*session); session.Expires >= now && len(member.Grants) > 0 {
+			return member, nil
+		}
+		return api.Caller{}, api.Errorf(api.Unauthenticated, "the session of %s has ended: run `lodestar login --sso`", session.Name)
 	case known == nil:
 		return api.Caller{}, api.Errorf(api.Unauthenticated, "the token is not known; it may have been revoked")
-	case known.Expires != 0 && known.Expires < g.config.Node.Now().Unix():
+	case known.Expires != 0 && known.Expires < now:
 		return api.Caller{}, api.Errorf(api.Unauthenticated, "the token of %s has expired", known.Name)
 	}
 	return known.Caller(), nil
@@ -76,4 +84,32 @@ func checkGrants(grants []api.Grant) error {
 // RevokeToken ends an operator's token.
 func (g *Ground) RevokeToken(caller api.Caller, name, requestID string, done func(error)) {
 	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, requestID, name), Revoke: &name}, func(_ uint64, err error) { done(err) })
+}
+
+// SetSignOn replaces the settings of single sign-on.
+func (g *Ground) SetSignOn(caller api.Caller, change api.NewSignOn, done func(error)) {
+	if err := checkSignOn(change.SignOn); err != nil {
+		g.loop.Post(func() { done(err) })
+		return
+	}
+	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, change.RequestID, change), Configure: &change.SignOn}, func(_ uint64, err error) { done(err) })
+}
+
+func checkSignOn(settings api.SignOn) error {
+	for _, group := range slices.Sorted(maps.Keys(settings.Groups)) {
+		if err := checkGrants(settings.Groups[group]); err != nil {
+			return err
+		}
+	}
+	provider := settings.Provider
+	if provider.Issuer != "" && (!strings.HasPrefix(provider.Issuer, "https://") || provider.ClientID == "" || settings.GroupsClaim == "") {
+		return api.Errorf(api.Invalid, "single sign-on needs an https issuer, a client id and the name of the groups claim")
+	}
+	return nil
+}
+
+// OpenSession gives a token to someone whose ID token has been verified.
+func (g *Ground) OpenSession(session ledger.Session, done func(error)) {
+	caller := api.Caller{Name: session.Name}
+	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, session.Hash.String(), session), Open: &session}, func(_ uint64, err error) { done(err) })
 }

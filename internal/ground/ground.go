@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/depot"
 	"lodestar/internal/digest"
 	"lodestar/internal/disk"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
@@ -50,6 +51,7 @@ type Config struct {
 // Keys is the part of a keys.Ring that the ground uses.
 type Keys interface {
 	message.Trust
+	Seal(to contact.Node, label string, secret []byte) ([]byte, error)
 	Holds(public message.PublicKeys) bool
 }
 

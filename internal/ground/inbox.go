@@ -16,6 +16,9 @@ func (g *Ground) listen() {
 	handle(g, message.KindLog, func(heard *ledger.Heard[message.Log]) (ledger.Command, bool) {
 		return ledger.Command{Log: heard}, true
 	})
+	handle(g, message.KindAnswer, func(heard *ledger.Heard[message.Answer]) (ledger.Command, bool) {
+		return ledger.Command{Answer: heard}, true
+	})
 	handle(g, message.KindPlea, func(heard *ledger.Heard[message.Plea]) (ledger.Command, bool) {
 		return ledger.Command{Plea: heard}, true
 	})

@@ -80,6 +80,9 @@ func (o *outbox) updateSite(site *ledger.Site) {
 	for _, offer := range site.Offers {
 		notices = append(notices, notice{slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, offer.Epoch})
 	}
+	for _, request := range site.Errands {
+		notices = append(notices, notice{slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, request})
+	}
 	o.replace(ledger.Change{Cluster: site.Name}, notices)
 	for _, pair := range site.Pairs() {
 		o.replace(ledger.Change{Cluster: site.Name, App: pair.App}, o.intents(pair))

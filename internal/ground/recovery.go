@@ -1,7 +1,11 @@
 package ground
 
 import (
+	"io"
+	"slices"
+
 	"lodestar/internal/api"
+	"lodestar/internal/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/replica"
 	"lodestar/internal/wire"
@@ -20,7 +24,7 @@ func (g *Ground) Health() api.Replica {
 }
 
 // Vouch makes a group that cannot prove its log whole go on from the best log
-// in reach, as soon as two replicas are up.
+// in reach. Two replicas must be up, though one may be empty.
 func (g *Ground) Vouch(caller api.Caller) error {
 	if refusal := caller.CheckAdmin(); refusal != nil {
 		return refusal
@@ -31,6 +35,21 @@ func (g *Ground) Vouch(caller api.Caller) error {
 	}
 	// A backup knows nothing of the epochs since, but the clock has passed them.
 	epoch := max(state.HighestEpoch+1, uint64(max(now, 0)))
-	g.group.Reform(epoch, wire.Encode(ledger.Vouching{By: caller.Name, Time: now}))
+	if err := g.group.Reform(epoch, wire.Encode(ledger.Vouching{By: caller.Name, Time: now})); err != nil {
+		return api.Errorf(api.Conflict, "%v: start a second replica, with an empty data directory if need be", err)
+	}
 	return nil
+}
+
+// Backup writes the group's state to w, off the loop, and lists the releases
+// that belong with it and are on this replica.
+func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(releases []digest.Sum, err error)) {
+	g.operate(caller, ledger.Command{Backup: true}, func(_ uint64, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		releases := slices.DeleteFunc(g.stock.wanted(), func(release digest.Sum) bool { return !g.config.Depot.Has(release) })
+		g.group.Backup(w, func(err error) { done(releases, err) })
+	})
 }

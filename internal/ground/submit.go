@@ -68,6 +68,10 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		}
 		submit := ledger.Submit{Submission: submission}
 		clusters, _ := g.ledger.Targets(submission)
+		if submit.Specs, err = g.resolve(submission, clusters); err != nil {
+			done(api.Saved{}, err)
+			return
+		}
 		for _, cluster := range clusters {
 			if pair := g.ledger.Pair(cluster, submission.App); pair != nil {
 				if base, ok := pair.Base(); ok && !slices.Contains(submit.Measure.Bases, base) {
@@ -128,6 +132,17 @@ func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.S
 	}
 	command := ledger.Command{Request: ledger.NewRequest(caller, steering.RequestID, steering), Steer: &steering}
 	g.operate(caller, command, g.saved(caller, steering.App, done))
+}
+
+// Ask saves a one-off request.
+func (g *Ground) Ask(caller api.Caller, oneOff api.OneOff, done func(api.Request, error)) {
+	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, oneOff.RequestID, oneOff), Ask: &oneOff}, func(id uint64, err error) {
+		if err != nil {
+			done(api.Request{}, err)
+			return
+		}
+		done(g.view.For(caller).Request(id), nil)
+	})
 }
 
 // operate commits an operator's command that needs no preparing.

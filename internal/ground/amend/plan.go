@@ -31,9 +31,13 @@ func newDraft(fleet spec.Fleet, charter message.Charter) Draft {
 	return Draft{Amendment: api.Amendment{Changes: []string{}, Warnings: []string{}}, Fleet: fleet, Charter: charter}
 }
 
-func (d *Draft) change(format string, args ...any) { d.Changes = append(d.Changes, fmt.Sprintf(format, args...)) }
+func (d *Draft) change(format string, args ...any) {
+	d.Changes = append(d.Changes, fmt.Sprintf(format, args...))
+}
 
-func (d *Draft) warn(format string, args ...any) { d.Warnings = append(d.Warnings, fmt.Sprintf(format, args...)) }
+func (d *Draft) warn(format string, args ...any) {
+	d.Warnings = append(d.Warnings, fmt.Sprintf(format, args...))
+}
 
 func (d *Draft) name(node contact.Node) string {
 	if member, ok := d.Charter.Member(node); ok {
@@ -136,7 +140,9 @@ func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference
 	return differences
 }
 
-func compareLinks(a, b contact.Link) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) }
+func compareLinks(a, b contact.Link) int {
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+}
 
 // earlier passes over a zero time.
 func earlier(a, b time.Time) time.Time {

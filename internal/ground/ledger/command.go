@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"iter"
 
 	"lodestar/internal/api"
@@ -17,19 +18,25 @@ type Command struct {
 
 	// An operator's command has a Caller, and is audited. One with a Request
 	// takes effect once, however often it is proposed.
-	Caller  *api.Caller   `cbor:"3,keyasint,omitempty"`
-	Request Request       `cbor:"4,keyasint,omitzero"`
-	Submit  *Submit       `cbor:"5,keyasint,omitempty"`
-	Steer   *api.Steering `cbor:"6,keyasint,omitempty"`
-	Carry   *Carry        `cbor:"7,keyasint,omitempty"`
-	Issue   *Token        `cbor:"8,keyasint,omitempty"`
-	Revoke  *string       `cbor:"9,keyasint,omitempty"`
-	Amend   *Amendment    `cbor:"10,keyasint,omitempty"`
+	Caller    *api.Caller   `cbor:"3,keyasint,omitempty"`
+	Request   Request       `cbor:"4,keyasint,omitzero"`
+	Submit    *Submit       `cbor:"5,keyasint,omitempty"`
+	Steer     *api.Steering `cbor:"6,keyasint,omitempty"`
+	Carry     *Carry        `cbor:"7,keyasint,omitempty"`
+	Issue     *Token        `cbor:"8,keyasint,omitempty"`
+	Revoke    *string       `cbor:"9,keyasint,omitempty"`
+	Amend     *Amendment    `cbor:"10,keyasint,omitempty"`
+	Ask       *api.OneOff   `cbor:"11,keyasint,omitempty"`
+	Configure *api.SignOn   `cbor:"12,keyasint,omitempty"`
+	Open      *Session      `cbor:"13,keyasint,omitempty"`
+	// Backup only leaves its entry in the audit log.
+	Backup bool `cbor:"14,keyasint,omitempty"`
 
 	Found  *Founding              `cbor:"20,keyasint,omitempty"`
 	Report *Heard[message.Report] `cbor:"21,keyasint,omitempty"`
 	Log    *Heard[message.Log]    `cbor:"22,keyasint,omitempty"`
 	Plea   *Heard[message.Plea]   `cbor:"23,keyasint,omitempty"`
+	Answer *Heard[message.Answer] `cbor:"24,keyasint,omitempty"`
 }
 
 // Encode gives the command's form in the log.
@@ -109,6 +116,19 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return u.administer(u.issue), api.AuditEntry{Action: "create-token", Detail: u.Issue.Name + ": " + api.GrantText(u.Issue.Grants)}
 	case u.Revoke != nil:
 		return u.administer(u.revoke), api.AuditEntry{Action: "revoke-token", Detail: *u.Revoke}
+	case u.Ask != nil:
+		clusters, _ := u.fleet.Select(u.Ask.Targets)
+		entry := api.AuditEntry{Action: u.Ask.Action, App: u.Ask.App, Clusters: clusters}
+		if u.Ask.Machine != nil {
+			entry.Detail = fmt.Sprintf("machine %d", *u.Ask.Machine)
+		}
+		return u.ask(), entry
+	case u.Configure != nil:
+		return u.administer(u.setSignOn), api.AuditEntry{Action: "set-sign-on", Detail: fmt.Sprintf("issuer %q, groups %v", u.Configure.Provider.Issuer, u.Configure.Groups)}
+	case u.Open != nil:
+		return u.openSession(), api.AuditEntry{Action: "sign-on", Detail: api.GrantText(u.Member(*u.Open).Grants)}
+	case u.Backup:
+		return Result{Refusal: u.Caller.CheckAdmin()}, api.AuditEntry{Action: "backup"}
 	case u.Amend != nil:
 		return u.administer(u.amend), api.AuditEntry{Action: "amend-fleet", Detail: u.Amend.Summary}
 	}
@@ -132,6 +152,8 @@ func (u *update) record() {
 		u.log()
 	case u.Plea != nil:
 		u.plea()
+	case u.Answer != nil:
+		u.reply()
 	default:
 		panic("ledger: a command has no operation")
 	}

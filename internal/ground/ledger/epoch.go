@@ -37,7 +37,7 @@ func (u *update) plea() {
 	}
 	site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
 	site.Issued = max(site.Issued, plea.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
-	epoch := message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued}
+	epoch := message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued, Request: max(u.meta.Errands, u.meta.Floor)}
 	for _, pair := range site.Pairs() {
 		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
 		if pair.Shown != nil {
@@ -69,7 +69,7 @@ type Vouching struct {
 func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	vouching := must(wire.Decode[Vouching](note))
 	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
-	highest := u.meta.Floor
+	highest := max(u.meta.Floor, u.meta.Errands)
 	for _, app := range u.apps {
 		highest = max(highest, app.Newest, app.Seen)
 	}

@@ -63,7 +63,7 @@ func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) {
 		if !ok {
 			return nil, f.unknown(name)
 		}
-		if hasLabels(cluster, targets.Labels) {
+		if spec.Selects(targets.Labels, cluster.Labels) {
 			picked = append(picked, name)
 		}
 	}
@@ -72,15 +72,6 @@ func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) {
 	}
 	slices.Sort(picked)
 	return slices.Compact(picked), nil
-}
-
-func hasLabels(cluster spec.Cluster, labels map[string]string) bool {
-	for key, want := range labels {
-		if value, ok := cluster.Labels[key]; !ok || value != want {
-			return false
-		}
-	}
-	return true
 }
 
 func (f *Fleet) unknown(name string) *api.Error {

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"lodestar/internal/api"
+	"lodestar/internal/digest"
 	"lodestar/internal/disk"
 	"lodestar/internal/replica"
 	"lodestar/internal/wire"
@@ -28,6 +29,7 @@ const format = 1
 const (
 	metaKey          = "meta"
 	fleetKey         = "fleet"
+	signOnKey        = "sign-on"
 	appPrefix        = "app/"     // APP
 	generationPrefix = "gen/"     // APP/NUMBER
 	stepPrefix       = "step/"    // APP/CLUSTER/NUMBER
@@ -37,6 +39,9 @@ const (
 	answerPrefix     = "request/" // hash of the caller and the request id
 	auditPrefix      = "audit/"   // NUMBER
 	tokenPrefix      = "token/"   // NAME
+	sessionPrefix    = "session/" // HASH
+	errandPrefix     = "errand/"  // ID
+	replyPrefix      = "reply/"   // ID/CLUSTER
 )
 
 func newestFirst(number uint64) string { return fmt.Sprintf("%016x", math.MaxUint64-number) }
@@ -49,6 +54,8 @@ type meta struct {
 	// Every later generation is above Floor.
 	Reformed uint64 `cbor:"3,keyasint,omitempty"`
 	Floor    uint64 `cbor:"4,keyasint,omitempty"`
+	// Errands is the ID of the latest one-off.
+	Errands uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Change names what a command touched: one app on a cluster, the whole cluster
@@ -60,11 +67,13 @@ type Ledger struct {
 	state   disk.Reader
 	changed func(Change)
 
-	meta   meta
-	fleet  *Fleet
-	apps   map[string]*App
-	sites  map[string]*Site
-	tokens map[string]*Token
+	meta     meta
+	fleet    *Fleet
+	apps     map[string]*App
+	sites    map[string]*Site
+	tokens   map[string]*Token
+	signOn   api.SignOn
+	sessions map[digest.Sum]*Session
 }
 
 // New returns an empty ledger. changed is called from inside commands, so it
@@ -102,6 +111,11 @@ func (l *Ledger) Load(state disk.Reader) {
 	}
 	for token := range scan[Token](state, tokenPrefix, "") {
 		l.tokens[token.Name] = &token
+	}
+	l.signOn, _ = get[api.SignOn](state, signOnKey)
+	l.sessions = map[digest.Sum]*Session{}
+	for session := range scan[Session](state, sessionPrefix, "") {
+		l.sessions[session.Hash] = &session
 	}
 	l.changed(Change{})
 }

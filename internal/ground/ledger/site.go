@@ -33,6 +33,8 @@ type Site struct {
 	// Issued is the highest epoch ever offered, and Pleas the latest nonces.
 	Issued uint64   `cbor:"7,keyasint,omitempty"`
 	Pleas  []uint64 `cbor:"8,keyasint,omitempty"`
+	// Errands are the one-offs that it has yet to answer.
+	Errands []message.Request `cbor:"9,keyasint,omitempty"`
 
 	pairs map[string]*Pair
 }
@@ -215,7 +217,8 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 			receipt.Logs = append(receipt.Logs, id)
 		}
 	}
-	return receipt, len(receipt.Logs) > 0 || slices.ContainsFunc(site.Report.Apps, func(s message.AppStatus) bool { return len(s.Outcomes) > 0 })
+	receipt.Answers = slices.DeleteFunc(slices.Clone(site.Report.Answers), site.awaits)
+	return receipt, len(receipt.Logs)+len(receipt.Answers) > 0 || slices.ContainsFunc(site.Report.Apps, func(s message.AppStatus) bool { return len(s.Outcomes) > 0 })
 }
 
 func (u *update) log() {

@@ -59,25 +59,34 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	return draft, nil
 }
 
-// Targets names a submission's clusters. Other than in a deploy, a selector
-// passes over the clusters where there is nothing to act on.
+// Targets names a submission's clusters.
 func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
-	clusters, refusal := l.fleet.Select(submission.Targets)
-	if refusal != nil || submission.Action == api.Deploy {
-		return clusters, refusal
+	if submission.Action == api.Deploy {
+		return l.fleet.Select(submission.Targets)
+	}
+	return l.running(submission.App, submission.Targets, func(pair *Pair) bool {
+		return submission.Action != api.Cancel || !pair.Begun(pair.Newest())
+	})
+}
+
+// running names the targets that have an app. A selector passes over the other
+// clusters, and those that are not eligible; a name does not.
+func (l *Ledger) running(app string, targets api.Targets, eligible func(*Pair) bool) ([]string, *api.Error) {
+	clusters, refusal := l.fleet.Select(targets)
+	if refusal != nil {
+		return nil, refusal
 	}
 	var found []string
 	for _, cluster := range clusters {
-		pair := l.Pair(cluster, submission.App)
-		switch named := len(submission.Targets.Clusters) > 0; {
+		switch pair, named := l.Pair(cluster, app), len(targets.Clusters) > 0; {
 		case pair == nil && named:
-			return nil, api.Errorf(api.NotFound, "%s was never deployed to %s", submission.App, cluster)
-		case pair != nil && (named || submission.Action != api.Cancel || !pair.Begun(pair.Newest())):
+			return nil, api.Errorf(api.NotFound, "%s was never deployed to %s", app, cluster)
+		case pair != nil && (named || eligible(pair)):
 			found = append(found, cluster)
 		}
 	}
 	if len(found) == 0 {
-		return nil, api.Errorf(api.NotFound, "there is no %s to %s on those clusters", submission.App, submission.Action)
+		return nil, api.Errorf(api.NotFound, "none of those clusters has anything of %s to act on", app)
 	}
 	return found, nil
 }
@@ -91,6 +100,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step, origin := Step{}, generation
 	switch submission.Action {
 	case api.Deploy:
+		if _, resolved := submit.Specs[cluster]; submit.Specs != nil && !resolved {
+			return nil, 0, api.Errorf(api.Conflict, "the fleet changed during the deploy; repeat it")
+		}
 		step = Step{Origin: generation.Number, Release: submission.Release, Size: submit.Measure.Size}
 	case api.Rollback, api.Cancel:
 		if step, refusal = l.restoration(pair, submission); refusal != nil {

@@ -52,6 +52,9 @@ func (u *update) saveToken(token Token) {
 
 func (u *update) revoke() *api.Error {
 	name := *u.Revoke
+	if u.endSessions(func(s *Session) bool { return s.Name == name }) {
+		return nil
+	}
 	if u.tokens[name] == nil {
 		return api.Errorf(api.NotFound, "there is no token named %s", name)
 	}

@@ -77,6 +77,9 @@ func (s *Server) addApps() {
 	write(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", s.ground.Submit)
 	write(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", s.ground.Try)
 	write(s, http.MethodPost, "/v1/steerings", "steer", "Pause, resume or hasten a generation, or open its next wave", s.ground.Steer)
+	write(s, http.MethodPost, "/v1/requests", "ask", "Save a one-off: logs, a restart, or a change to a machine", s.ground.Ask)
+	read(s, "/v1/requests", "requests", "The latest one-offs and their answers; with a limit of 1, their logs too",
+		func(view status.View, in paged) ([]api.Request, error) { return view.Requests(in.App, in.page()) })
 	read(s, "/v1/apps", "apps", "Name the apps", func(view status.View, _ nothing) ([]string, error) { return view.Apps() })
 	read(s, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
 		func(view status.View, in selection) ([]api.Status, error) { return view.Status(in.query()) })

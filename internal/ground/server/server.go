@@ -31,9 +31,10 @@ type Config struct {
 // Server is an http.Handler. Serve it over TLS.
 type Server struct {
 	http.Handler
-	config Config
-	ground *ground.Ground
-	api    huma.API
+	config    Config
+	ground    *ground.Ground
+	api       huma.API
+	providers providers
 }
 
 func init() {
@@ -58,6 +59,8 @@ func New(config Config) *Server {
 	s.addFleet()
 	s.addAccess()
 	s.addWatch()
+	s.addBackup()
+	s.addSignOn()
 	s.addMedia()
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", config.Uploads)))
 
@@ -65,6 +68,8 @@ func New(config Config) *Server {
 	outer.Handle("/v1/", s.guard(routes, s.authenticate))
 	outer.Handle("/v1/replica", s.guard(routes, s.recognise))
 	outer.Handle("/v1/vouch", s.guard(routes, s.recognise))
+	outer.Handle("/v1/sessions", routes)
+	outer.Handle("/v1/sessions/provider", routes)
 	outer.Handle("/", routes)
 	s.Handler = outer
 	return s

@@ -33,7 +33,10 @@ func changes(before, after ledger.Step, was, is spec.App) []string {
 			changed = append(changed, "env."+name)
 		}
 	}
-	was.Env, is.Env = nil, nil
+	if len(was.Sealed)+len(is.Sealed) > 0 && before.Origin != after.Origin {
+		changed = append(changed, "secrets (sealed afresh)")
+	}
+	was.Env, is.Env, was.Sealed, is.Sealed = nil, nil, nil, nil
 	old, now := reflect.ValueOf(was), reflect.ValueOf(is)
 	for i := range old.NumField() {
 		if !reflect.DeepEqual(old.Field(i).Interface(), now.Field(i).Interface()) {

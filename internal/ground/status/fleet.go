@@ -31,7 +31,7 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	cluster := api.Cluster{
 		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
 		Machines: cmp.Or(site.Report.Machines, limits.Machines), Observed: v.sighting(site),
-		Recovering: site.Recovering(), Reach: optional(v.outbound(site.Name, v.now)),
+		Hold: site.Report.Hold, Recovering: site.Recovering(), Reach: optional(v.outbound(site.Name, v.now)),
 	}
 	maps.Copy(cluster.Labels, limits.Labels)
 	cluster.MachinesDown, cluster.ControllersDown = count(site.Report.Down, cluster.Machines), count(site.Report.ControllersDown, lan.Replicas)
@@ -87,6 +87,13 @@ func (v View) Machines(name string) ([]api.Machine, error) {
 	}
 	add("controller", lan.Replicas, lan.Replicas, site.Report.ControllersDown)
 	add("worker", max(limits.Machines, site.Report.Machines), site.Report.Machines, site.Report.Down)
+	for index := range machines[lan.Replicas:] {
+		if worker := &machines[lan.Replicas+index]; site.Report.Retired.Has(index) {
+			worker.Duty = "retired"
+		} else if site.Report.Drained.Has(index) {
+			worker.Duty = "drained"
+		}
+	}
 	return machines, nil
 }
 

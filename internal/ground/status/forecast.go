@@ -15,7 +15,19 @@ func (v View) forecast(pair *ledger.Pair) planner.Forecast {
 	if !needsBytes(pair) {
 		return planner.Forecast{}
 	}
-	return v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App)
+	if forecast := v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App); !forecast.Building {
+		return forecast
+	}
+	return v.guess(pair)
+}
+
+// guess stands the new chunks of the newest release in for a patch that is not made yet.
+func (v View) guess(pair *ledger.Pair) planner.Forecast {
+	step := pair.Newest()
+	holding, _ := pair.Holding(step.Release)
+	forecast := v.Planner.Quote(v.Ledger.Fleet().Node(pair.Cluster), pair.App, step.Priority, holding.Added)
+	forecast.Building = true
+	return forecast
 }
 
 func needsBytes(pair *ledger.Pair) bool {
@@ -46,7 +58,7 @@ func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, boo
 // of it is on its way back.
 func (v View) eta(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) *time.Time {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
-	return v.etaOf(pair, step, origin.Spec, forecast)
+	return v.etaOf(pair, step, origin.SpecOn(pair.Cluster), forecast)
 }
 
 func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) *time.Time {
@@ -114,9 +126,7 @@ func (v View) Quote(app string, draft ledger.Draft) api.Saved {
 		target := v.target(pair, step, draft.Generation)
 		var forecast planner.Forecast
 		if needsBytes(pair) {
-			holding, _ := pair.Holding(step.Release)
-			forecast = v.Planner.Quote(v.Ledger.Fleet().Node(pair.Cluster), app, step.Priority, holding.Added)
-			forecast.Building = true
+			forecast = v.guess(pair)
 		}
 		target.ETA = v.etaOf(pair, step, v.specOf(pair, step, draft.Generation), forecast)
 		target.Forecast, target.QuotaLeft = v.describe(pair.Cluster, target.ETA, forecast), draft.QuotaLeft[i]

@@ -88,7 +88,7 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 	}
 	if step.Outcome.State == message.Failed || outcome.State == api.StateRollingOut {
 		for log := range v.Ledger.Logs(cluster, app, step.Generation) {
-			outcome.Logs = append(outcome.Logs, api.Log{Machine: log.Machine, Text: string(log.Tail), Dropped: log.Dropped})
+			outcome.Logs = append(outcome.Logs, logOf(log))
 		}
 	}
 	return outcome
@@ -155,6 +155,14 @@ func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
 		}
 	}
 	return found, nil
+}
+
+// SignOn is the settings of single sign-on, for an admin.
+func (v View) SignOn() (api.SignOn, error) {
+	if refusal := v.caller.CheckAdmin(); refusal != nil {
+		return api.SignOn{}, refusal
+	}
+	return v.Ledger.SignOn(), nil
 }
 
 // Tokens lists the operators' tokens, for an admin.

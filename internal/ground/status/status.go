@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -75,6 +76,7 @@ func (v View) row(pair *ledger.Pair, forecast bool) api.Status {
 		App: pair.App, Cluster: pair.Cluster, Observed: v.observed(pair),
 		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Release), Action: step.Action, Priority: step.Priority.String()},
 	}
+	row.Hold = cmp.Or(pair.Reported().Hold, pair.Site().Report.Hold)
 	for _, waiting := range pair.Reported().Waiting {
 		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})
 	}
@@ -157,7 +159,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			return waitingReason(waiting), true
 		}
 		if waiting.Generation == step.Generation && waiting.Revision >= step.Revision {
-			return waitingReason(waiting), waiting.Reason == message.ForDecision
+			return waitingReason(waiting), waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
 		}
 	}
 	if step.Generation <= pair.Carried {

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/http"
+
+	"lodestar/internal/digest"
+)
+
+// Provider is an OpenID Connect provider that operators sign on with.
+type Provider struct {
+	// Issuer is empty if single sign-on is off.
+	Issuer   string `json:"issuer" cbor:"1,keyasint,omitempty"`
+	ClientID string `json:"clientId" cbor:"2,keyasint,omitempty"`
+	// Scopes are asked for besides openid and email.
+	Scopes []string `json:"scopes,omitempty" cbor:"3,keyasint,omitempty"`
+}
+
+// SignOn is the provider, and what the members of its groups may do.
+type SignOn struct {
+	Provider Provider `json:"provider" cbor:"1,keyasint,omitzero"`
+	// GroupsClaim names the ID token's list of groups.
+	GroupsClaim string             `json:"groupsClaim,omitempty" cbor:"2,keyasint,omitempty"`
+	Groups      map[string][]Grant `json:"groups,omitempty" cbor:"3,keyasint,omitempty"`
+	// Revision counts the changes. A change names the one that it was made to.
+	Revision uint64 `json:"revision" cbor:"4,keyasint,omitempty"`
+}
+
+// NewSignOn replaces the settings of single sign-on.
+type NewSignOn struct {
+	SignOn    SignOn `json:"signOn"`
+	RequestID string `json:"requestId,omitempty"`
+}
+
+// NewSession trades an ID token for a token that its caller drew.
+type NewSession struct {
+	IDToken string `json:"idToken"`
+	// Hash is the new token's SHA-256, in hex.
+	Hash string `json:"hash"`
+}
+
+// Provider needs no token.
+func (c *Client) Provider(ctx context.Context) (Provider, error) {
+	return get[Provider](ctx, c, "/v1/sessions/provider", nil)
+}
+
+// OpenSession returns a token for whoever an ID token names. It needs no other.
+func (c *Client) OpenSession(ctx context.Context, idToken string) (secret string, err error) {
+	secret, hash := drawSecret()
+	_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/sessions", NewSession{IDToken: idToken, Hash: hash})
+	return secret, err
+}
+
+// SignOn reads the settings of single sign-on.
+func (c *Client) SignOn(ctx context.Context) (SignOn, error) {
+	return get[SignOn](ctx, c, "/v1/sign-on", nil)
+}
+
+// SetSignOn replaces them, unless someone else has since they were read.
+func (c *Client) SetSignOn(ctx context.Context, change NewSignOn) error {
+	change.RequestID = cmp.Or(change.RequestID, rand.Text())
+	_, err := call[struct{}](ctx, c, http.MethodPut, "/v1/sign-on", change)
+	return err
+}
+
+func drawSecret() (secret, hash string) {
+	secret = "lodestar_" + rand.Text()
+	return secret, digest.Of([]byte(secret)).String()
+}

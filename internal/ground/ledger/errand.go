@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/message"
+)
+
+// mostErrands bounds the unanswered one-offs of one cluster.
+const mostErrands = 100
+
+// Errand is a saved one-off. Its ID is the same on all its clusters.
+type Errand struct {
+	Request  message.Request `cbor:"1,keyasint"`
+	By       string          `cbor:"2,keyasint"`
+	Saved    int64           `cbor:"3,keyasint"`
+	Clusters []string        `cbor:"4,keyasint"`
+}
+
+// Errands yields them newest first, from an ID down.
+func (l *Ledger) Errands(from uint64) iter.Seq[Errand] {
+	return scan[Errand](l.state, errandPrefix, newestFirst(from))
+}
+
+// Reply reads one cluster's answer to an errand.
+func (l *Ledger) Reply(id uint64, cluster string) (message.Answer, bool) {
+	return get[message.Answer](l.state, replyKey(id, cluster))
+}
+
+func replyKey(id uint64, cluster string) string { return replyPrefix + newestFirst(id) + "/" + cluster }
+
+func (s *Site) awaits(id uint64) bool {
+	return slices.ContainsFunc(s.Errands, func(r message.Request) bool { return r.ID == id })
+}
+
+func (u *update) ask() Result {
+	request, refusal := u.Ask.Message()
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	clusters, refusal := u.errandTargets(request)
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	request.ID = max(u.meta.Errands, u.meta.Floor) + 1
+	u.meta.Errands = request.ID
+	u.saveMeta()
+	u.put(errandPrefix+newestFirst(request.ID), Errand{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
+	for _, cluster := range clusters {
+		site := u.sites[cluster]
+		site.Errands = append(site.Errands, request)
+		u.saveSite(site)
+	}
+	return Result{Number: request.ID}
+}
+
+func (u *update) errandTargets(request message.Request) (clusters []string, refusal *api.Error) {
+	if request.App == "" {
+		if refusal = u.Caller.CheckAdmin(); refusal == nil {
+			clusters, refusal = u.fleet.Select(u.Ask.Targets)
+		}
+	} else if clusters, refusal = u.running(request.App, u.Ask.Targets, func(*Pair) bool { return true }); refusal == nil {
+		refusal = u.Caller.Check(api.Deployer, request.App, clusters)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	for _, name := range clusters {
+		cluster, _ := u.fleet.Cluster(name)
+		if machines := max(cluster.Machines, u.sites[name].Report.Machines); request.Machine >= machines {
+			return nil, api.Errorf(api.NotFound, "%s has machines 0 to %d, and no %d", name, machines-1, request.Machine)
+		}
+		if len(u.sites[name].Errands) >= mostErrands {
+			return nil, api.Errorf(api.OverQuota, "%s has %d requests to answer already", name, mostErrands)
+		}
+	}
+	return clusters, nil
+}
+
+func (u *update) reply() {
+	site, answer := u.sites[u.Answer.Cluster], u.Answer.Body
+	if site == nil || !site.awaits(answer.ID) {
+		return
+	}
+	u.put(replyKey(answer.ID, site.Name), answer)
+	site.Errands = slices.DeleteFunc(site.Errands, func(r message.Request) bool { return r.ID == answer.ID })
+	u.saveSite(site)
+}

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+)
+
+// sessionLife is how many seconds a sign-on lasts.
+const sessionLife = 12 * 3600
+
+// Session is a token that a sign-on made. It holds groups and not grants, so
+// a change to a group's roles counts at once.
+type Session struct {
+	Hash    digest.Sum `cbor:"1,keyasint"`
+	Name    string     `cbor:"2,keyasint"`
+	Groups  []string   `cbor:"3,keyasint"`
+	Issuer  string     `cbor:"4,keyasint"`
+	Expires int64      `cbor:"5,keyasint,omitempty"`
+}
+
+// SignOn is the settings of single sign-on.
+func (l *Ledger) SignOn() api.SignOn { return l.signOn }
+
+// Session finds one by its token's hash, or returns nil.
+func (l *Ledger) Session(hash digest.Sum) *Session { return l.sessions[hash] }
+
+// Member is whom a session stands for now. It may have no grants.
+func (l *Ledger) Member(session Session) api.Caller {
+	caller := api.Caller{Name: session.Name}
+	if session.Issuer == l.signOn.Provider.Issuer {
+		for _, group := range session.Groups {
+			caller.Grants = append(caller.Grants, l.signOn.Groups[group]...)
+		}
+	}
+	return caller
+}
+
+func (u *update) setSignOn() *api.Error {
+	if u.Configure.Revision != u.signOn.Revision {
+		return api.Errorf(api.Conflict, "someone else changed single sign-on meanwhile; repeat the change")
+	}
+	u.signOn = *u.Configure
+	u.signOn.Revision++
+	u.put(signOnKey, u.signOn)
+	return nil
+}
+
+func (u *update) openSession() Result {
+	session := *u.Open
+	if len(u.Member(session).Grants) == 0 {
+		return Result{Refusal: api.Errorf(api.Forbidden, "%s is in no group that has a role", session.Name)}
+	}
+	if u.Token(session.Hash) != nil || u.sessions[session.Hash] != nil {
+		return Result{Refusal: api.Errorf(api.Conflict, "that token is in use")}
+	}
+	u.endSessions(func(s *Session) bool { return s.Expires < u.Time })
+	session.Expires = u.Time + sessionLife
+	u.sessions[session.Hash] = &session
+	u.put(sessionPrefix+session.Hash.String(), session)
+	return Result{}
+}
+
+func (u *update) endSessions(over func(*Session) bool) (ended bool) {
+	for _, hash := range slices.SortedFunc(maps.Keys(u.sessions), digest.Sum.Compare) {
+		if over(u.sessions[hash]) {
+			ended = true
+			delete(u.sessions, hash)
+			u.tx.Delete(sessionPrefix + hash.String())
+		}
+	}
+	return ended
+}

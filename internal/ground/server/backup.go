@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/media"
+)
+
+func (s *Server) addBackup() {
+	operation := huma.Operation{OperationID: "backup", Method: http.MethodGet, Path: "/v1/backup", Summary: "The ground's state and its releases, in one file"}
+	huma.Register(s.api, operation, func(ctx context.Context, _ *nothing) (*huma.StreamResponse, error) {
+		if refusal := callerOf(ctx).CheckAdmin(); refusal != nil {
+			return nil, refusal
+		}
+		return &huma.StreamResponse{Body: func(response huma.Context) {
+			response.SetHeader("Content-Type", "application/octet-stream")
+			// The client checks the file, and so notices one that stops short.
+			if err := s.backup(ctx, response.BodyWriter()); err != nil {
+				s.config.Loop.Log().Warn("a backup failed", "error", err)
+			}
+		}}, nil
+	})
+}
+
+func (s *Server) backup(ctx context.Context, w io.Writer) error {
+	state := &revocable{w: w}
+	defer state.revoke()
+	releases, err := onLoop(ctx, s, func(done func([]digest.Sum, error)) { s.ground.Backup(callerOf(ctx), state, done) })
+	if err != nil {
+		return err
+	}
+	return s.config.Media.Load(ctx, w, media.Label{Releases: releases})
+}
+
+// revocable keeps the loop's writer from using a response that has ended.
+type revocable struct {
+	mu sync.Mutex
+	w  io.Writer
+}
+
+func (r *revocable) Write(data []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.w == nil {
+		return 0, io.ErrClosedPipe
+	}
+	return r.w.Write(data)
+}
+
+func (r *revocable) revoke() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.w = nil
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
+)
+
+const providerTimeout = 10 * time.Second
+
+func (s *Server) addSignOn() {
+	read(s, "/v1/sign-on", "sign-on", "The settings of single sign-on", func(view status.View, _ nothing) (api.SignOn, error) { return view.SignOn() })
+	write(s, http.MethodPut, "/v1/sign-on", "set-sign-on", "Replace the settings of single sign-on",
+		func(caller api.Caller, change api.NewSignOn, done func(nothing, error)) {
+			s.ground.SetSignOn(caller, change, empty(done))
+		})
+
+	public := []map[string][]string{{}}
+	huma.Register(s.api, huma.Operation{OperationID: "provider", Method: http.MethodGet, Path: "/v1/sessions/provider", Summary: "Where to sign on", Security: public},
+		func(ctx context.Context, _ *nothing) (*body[api.Provider], error) {
+			settings, err := s.signOn(ctx)
+			return &body[api.Provider]{settings.Provider}, err
+		})
+	huma.Register(s.api, huma.Operation{OperationID: "open-session", Method: http.MethodPost, Path: "/v1/sessions", Summary: "Trade an ID token for a session", Security: public},
+		func(ctx context.Context, in *body[api.NewSession]) (*body[nothing], error) {
+			return &body[nothing]{}, s.openSession(ctx, in.Body)
+		})
+}
+
+func (s *Server) signOn(ctx context.Context) (api.SignOn, error) {
+	settings, err := onLoop(ctx, s, func(done func(api.SignOn, error)) {
+		ground.Read(s.ground, api.Caller{}, func(view status.View) (api.SignOn, error) { return view.Ledger.SignOn(), nil }, done)
+	})
+	if err == nil && settings.Provider.Issuer == "" {
+		err = api.Errorf(api.NotFound, "this ground has no single sign-on; ask an admin for a token")
+	}
+	return settings, err
+}
+
+func (s *Server) openSession(ctx context.Context, wish api.NewSession) error {
+	settings, err := s.signOn(ctx)
+	if err != nil {
+		return err
+	}
+	session := ledger.Session{Issuer: settings.Provider.Issuer}
+	if session.Hash.UnmarshalText([]byte(wish.Hash)) != nil {
+		return api.Errorf(api.Invalid, "the token's hash must be a SHA-256 in hex")
+	}
+	provider, err := s.providers.find(ctx, session.Issuer)
+	if err != nil {
+		return api.Errorf(api.Internal, "reaching the identity provider: %v", err)
+	}
+	verified, err := provider.Verifier(&oidc.Config{ClientID: settings.Provider.ClientID}).Verify(ctx, wish.IDToken)
+	var claims map[string]any
+	if err == nil {
+		err = verified.Claims(&claims)
+	}
+	if err != nil {
+		return api.Errorf(api.Unauthenticated, "the ID token is refused: %v", err)
+	}
+	// The prefix keeps these names apart from those of tokens.
+	session.Name = "sso:" + verified.Subject
+	if email, ok := claims["email"].(string); ok && claims["email_verified"] == true {
+		session.Name = "sso:" + email
+	}
+	groups, isList := claims[settings.GroupsClaim].([]any)
+	if !isList {
+		groups = []any{claims[settings.GroupsClaim]}
+	}
+	for _, group := range groups {
+		if name, ok := group.(string); ok {
+			session.Groups = append(session.Groups, name)
+		}
+	}
+	_, err = onLoop(ctx, s, func(done func(nothing, error)) { s.ground.OpenSession(session, empty(done)) })
+	return err
+}
+
+// providers remembers each issuer's discovery document, and with it its keys.
+type providers struct{ known sync.Map }
+
+func (p *providers) find(ctx context.Context, issuer string) (*oidc.Provider, error) {
+	if known, ok := p.known.Load(issuer); ok {
+		return known.(*oidc.Provider), nil
+	}
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout}), issuer)
+	if err == nil {
+		p.known.Store(issuer, provider)
+	}
+	return provider, err
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"lodestar/internal/config"
+	"lodestar/internal/depot/ondisk"
+	"lodestar/internal/disk/pebblekv"
+	"lodestar/internal/ground/backup"
+	"lodestar/internal/loop/realloop"
+)
+
+// Restore loads a backup into a stopped ground replica that has no state.
+func Restore(ctx context.Context, node config.Node, file io.ReadSeeker) (err error) {
+	p := &process{Node: node, host: RealHost{}}
+	p.loop = realloop.New(realloop.Config{Now: time.Now, Speed: 1, Log: slog.New(slog.DiscardHandler)})
+	defer func() { err = errors.Join(err, p.close()) }()
+	if err := p.lockData(); err != nil {
+		return err
+	}
+	running, finish := context.WithCancel(ctx)
+	defer finish()
+	kv, err := pebblekv.Open(p.loop, p.dataPath("kv"), pebblekv.Options{OnDamage: func(error) { finish() }})
+	if err != nil {
+		return err
+	}
+	p.closeLater(kv)
+	depot, err := ondisk.OpenGround(p.depotConfig())
+	if err != nil {
+		return err
+	}
+	p.closeLater(depot)
+	if err := backup.Restore(file, kv, depot); err != nil {
+		return err
+	}
+	err = errors.New("the restore ended before its state was on disk")
+	kv.Sync(func() {
+		err = nil
+		finish()
+	})
+	p.loop.Run(running)
+	return err
+}
