@@ -46,14 +46,14 @@ func (g *Ground) Recognise(token string) (api.Caller, error) {
 	return known.Caller(), nil
 }
 
-var operatorName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]{0,127}$`)
+var operatorName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
 
 // CreateToken registers an operator's token.
 func (g *Ground) CreateToken(caller api.Caller, wish api.NewToken, done func(error)) {
 	token := ledger.Token{Name: wish.Name, Grants: wish.Grants}
 	err := checkGrants(wish.Grants)
 	switch {
-	case !operatorName.MatchString(wish.Name):
+	case len(wish.Name) > 128 || !operatorName.MatchString(wish.Name):
 		err = api.Errorf(api.Invalid, "an operator's name has up to 128 letters, digits and . _ @ + -, unlike %q", wish.Name)
 	case token.Hash.UnmarshalText([]byte(wish.Hash)) != nil:
 		err = api.Errorf(api.Invalid, "the token's hash must be a SHA-256 in hex")

@@ -56,7 +56,8 @@ func (d *Draft) compareMember(old message.Charter, member message.Member) error 
 		d.change("add %s %s", roleNames[member.Role], member.Name)
 		return nil
 	}
-	switch was := old.Members[at]; {
+	was := old.Members[at]
+	switch {
 	case was.Node != member.Node || was.Name != member.Name || was.Role != member.Role:
 		return api.Errorf(api.Conflict, "%s %s is node %d, and a site keeps its name, number and role; retire it first", roleNames[was.Role], was.Name, was.Node)
 	case member.Keys.Version < was.Keys.Version:
@@ -67,7 +68,10 @@ func (d *Draft) compareMember(old message.Charter, member message.Member) error 
 		d.change("%s: key version %d, from %d", was.Name, member.Keys.Version, was.Keys.Version)
 		d.warn("every node of %s must have its new keys file by now, or what it signs is refused", was.Name)
 	}
-	if was := old.Members[at]; was.Storage != member.Storage {
+	if !slices.Equal(was.Addresses, member.Addresses) {
+		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)
+	}
+	if was.Storage != member.Storage {
 		d.change("%s: storage %s, from %s", was.Name, units.Size(member.Storage), units.Size(was.Storage))
 	}
 	return nil
