@@ -99,7 +99,7 @@ func (in *Installation) replicas(role Role, site spec.Site, machines []spec.Addr
 	var nodes []Node
 	for index, address := range site.Addresses {
 		node := in.node(role, site, index, machines)
-		node.Listen, node.Radio = address, site.Radio
+		node.Listen, node.Radio, node.Gateways = address, site.Radio, site.Gateways
 		nodes = append(nodes, node)
 	}
 	return nodes

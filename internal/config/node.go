@@ -49,8 +49,9 @@ type Node struct {
 	// MachineCount is how many agents the cluster has.
 	MachineCount int `yaml:"machineCount,omitempty"`
 	// Datagrams go to Radio if there is one, and otherwise to the charter's addresses.
-	Radio spec.Address `yaml:"radio,omitempty"`
-	Clock Clock        `yaml:"clock,omitempty"`
+	Radio    spec.Address   `yaml:"radio,omitempty"`
+	Gateways []spec.Gateway `yaml:"gateways,omitempty"`
+	Clock    Clock          `yaml:"clock,omitempty"`
 	// Labels describe an agent's machine, for the specs that choose machines.
 	Labels map[string]string `yaml:"labels,omitempty"`
 	// AppUser is who an agent that is root runs apps as.

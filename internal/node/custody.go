@@ -5,6 +5,7 @@ import (
 	"lodestar/internal/disk/blobs"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/gateway"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/udp"
 	"lodestar/internal/keys"
@@ -53,5 +54,15 @@ func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Li
 		return nil, err
 	}
 	p.closeLater(links)
-	return links, nil
+	if len(p.Gateways) == 0 {
+		return links, nil
+	}
+	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host}
+	for _, g := range p.Gateways {
+		settings.Gateways = append(settings.Gateways,
+			gateway.Gateway{Simple: g.Protocol == spec.STCP, Connect: string(g.Connect), Listen: string(g.Listen), Peers: g.Peers})
+	}
+	gateways := gateway.New(p.loop, links, settings)
+	p.closeLater(gateways)
+	return gateways, nil
 }

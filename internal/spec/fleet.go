@@ -45,6 +45,8 @@ type Site struct {
 	// Radio is where the site hands over its datagrams. Without one, it sends
 	// them straight to its neighbours' Addresses.
 	Radio Address `yaml:"radio" json:"-" cbor:"-"`
+	// Gateways carry the bundles of some neighbours, in place of datagrams.
+	Gateways []Gateway `yaml:"gateways" json:"-" cbor:"-"`
 }
 
 // Relay is a site that forwards.
@@ -127,7 +129,7 @@ func (f Fleet) Validate() error {
 			return err
 		}
 	}
-	return nil
+	return check.gateways(f)
 }
 
 // fleetCheck remembers which field took each name, node number and port.

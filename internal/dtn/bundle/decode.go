@@ -87,7 +87,7 @@ func (b *Bundle) validate() error {
 	if _, aged := b.Block(AgeBlock); b.Created == 0 && !aged {
 		return errors.New("it has neither a creation time nor an age")
 	}
-	if b.CRC == NoCRC {
+	if b.CRC == NoCRC && !b.primarySigned() {
 		return errors.New("the primary block has no CRC")
 	}
 	return nil

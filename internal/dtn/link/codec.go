@@ -30,14 +30,12 @@ type Codec struct {
 }
 
 type pairKeys struct {
-	secret  [32]byte
 	checked time.Duration
 	out, in cipher.AEAD
-	// former opens what was sealed before the peer learnt of a new key.
-	former cipher.AEAD
 }
 
-// keyRefresh is how long a key is used before Keys is asked again.
+// keyRefresh is how long a key is used before Keys is asked again, since the
+// peer may have left the fleet.
 const keyRefresh = time.Minute
 
 // ErrForeign is what Open returns for noise, which every radio link has.
@@ -58,14 +56,8 @@ func (c *Codec) pair(peer contact.Node) *pairKeys {
 		delete(c.pairs, peer)
 		return nil
 	}
-	if known == nil || known.secret != secret {
-		fresh := &pairKeys{secret: secret, out: directionCipher(secret, c.self), in: directionCipher(secret, peer)}
-		if known != nil {
-			fresh.former = known.in
-		}
-		known, c.pairs[peer] = fresh, fresh
-	}
-	known.checked = now
+	known = &pairKeys{checked: now, out: directionCipher(secret, c.self), in: directionCipher(secret, peer)}
+	c.pairs[peer] = known
 	return known
 }
 
@@ -121,9 +113,6 @@ func (c *Codec) Open(datagram []byte) (*Run, error) {
 	}
 	header, nonce := datagram[:len(datagram)-len(in.rest)], c.nonceFor(c.run.incarnation, c.run.sequence)
 	body, err := keys.in.Open(c.plain[:0], nonce, in.rest, header)
-	if err != nil && keys.former != nil {
-		body, err = keys.former.Open(c.plain[:0], nonce, in.rest, header)
-	}
 	if err != nil || !c.run.readBody(body) {
 		return nil, ErrForeign
 	}

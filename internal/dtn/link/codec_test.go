@@ -15,12 +15,11 @@ import (
 	"lodestar/internal/lab/world"
 )
 
-func codecFor(self contact.Node, secret *byte, now *time.Duration) *Codec {
-	return NewCodec(self, func(contact.Node) ([32]byte, bool) { return [32]byte{*secret}, true }, func() time.Duration { return *now })
-}
+func sameKey(contact.Node) ([32]byte, bool) { return [32]byte{1}, true }
 
 func codecs(from, to contact.Node) (*Codec, *Codec) {
-	return codecFor(from, new(byte), new(time.Duration)), codecFor(to, new(byte), new(time.Duration))
+	stopped := func() time.Duration { return 0 }
+	return NewCodec(from, sameKey, stopped), NewCodec(to, sameKey, stopped)
 }
 
 func randomBytes(random *rand.Rand, n int) []byte {
@@ -103,21 +102,15 @@ func TestOnlyThePeersOwnDatagramsOpen(t *testing.T) {
 	}
 }
 
-func TestANewKeyStillOpensWhatTheOldOneSealed(t *testing.T) {
-	var secret byte
+func TestARetiredPeerIsSoonShutOut(t *testing.T) {
 	var now time.Duration
-	behind, _ := codecs(1, 2)
-	sealer, opener := codecFor(1, &secret, &now), codecFor(2, &secret, &now)
-	for range 2 {
-		for _, c := range []*Codec{behind, sealer} {
-			if _, err := opener.Open(c.Seal(wholeCode([]byte("x")))[0]); err != nil {
-				t.Fatalf("key %d: %v", secret, err)
-			}
-		}
-		secret, now = secret+1, now+keyRefresh
-	}
-	if _, err := opener.Open(behind.Seal(wholeCode([]byte("x")))[0]); err == nil {
-		t.Error("a key from two changes ago works")
+	sealer, _ := codecs(1, 2)
+	opener := NewCodec(2, func(contact.Node) ([32]byte, bool) { return [32]byte{1}, now == 0 }, func() time.Duration { return now })
+	datagram := sealer.Seal(wholeCode([]byte("x")))[0]
+	_, before := opener.Open(datagram)
+	now = keyRefresh
+	if _, after := opener.Open(datagram); before != nil || after == nil {
+		t.Errorf("before: %v; after: %v", before, after)
 	}
 }
 

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/loop"
+)
+
+const (
+	// lead is how far ahead of the contact's rate, in wall time, bundles may go.
+	// Beyond that they would queue in the gateway, which knows no priorities.
+	lead = 20 * time.Millisecond
+	// maxTracked bounds the tags kept for a retry. Those of bundles without
+	// custody are never cancelled.
+	maxTracked = 1 << 16
+)
+
+// peer is a neighbour behind a gateway.
+type peer struct {
+	*trunk
+	node  contact.Node
+	alarm *loop.Alarm
+	heard time.Time
+	stats link.Stats
+
+	open, stale bool // as the user was told, and whether activity has changed since
+	window      contact.Contact
+	free        time.Duration // when the contact will have carried all it was given
+	tracked     map[uint64]*line
+}
+
+func newPeer(t *trunk, node contact.Node) *peer {
+	p := &peer{trunk: t, node: node, tracked: map[uint64]*line{}}
+	p.alarm = loop.NewAlarm(t.loop, p.pump)
+	return p
+}
+
+func (p *peer) forget() {
+	clear(p.tracked)
+	p.stale = p.open
+	p.alarm.Within(0)
+}
+
+func (p *peer) freeAt() time.Time { return p.Now().Add(max(p.free-p.loop.Elapsed(), 0)) }
+
+func (p *peer) room() int64 {
+	if !p.open {
+		return 0
+	}
+	return p.window.Volume(p.freeAt())
+}
+
+// pump follows the plan, and sends what is due. A contact is open only while
+// the gateway is connected.
+func (p *peer) pump() {
+	if p.user == nil {
+		return
+	}
+	now := p.Now()
+	c, planned := p.config.Plan.Next(p.config.Self, p.node, now)
+	open := planned && c.Open(now) && len(p.lines) > 0
+	switch {
+	case p.open && (p.stale || !open || c != p.window):
+		p.open, p.stale = false, false
+		p.alarm.Within(0)
+		p.user.Closed(p.node)
+	case open && !p.open:
+		p.open, p.window = true, c
+		p.alarm.Within(0)
+		p.user.Opened(p.node, c)
+	case open:
+		p.alarm.Within(min(c.End.Sub(now), time.Hour))
+		p.sendNext()
+	case planned && len(p.lines) > 0:
+		p.alarm.Within(min(c.Start.Sub(now), time.Hour))
+	}
+}
+
+func (p *peer) sendNext() {
+	now, l := p.loop.Elapsed(), p.lines[len(p.lines)-1]
+	if wait := p.free - now - loop.Wall(p.loop, lead); wait > 0 {
+		p.alarm.Within(wait)
+		return
+	}
+	if l.waiting == lineDepth {
+		return
+	}
+	worst := link.Spare
+	if p.config.Plan.Metered(p.config.Self, p.node) {
+		worst = link.Bulk
+	}
+	out, ok := p.user.Next(p.node, worst)
+	if !ok {
+		return
+	}
+	p.alarm.Within(0)
+	p.free = max(p.free, now) + p.window.TimeFor(int64(len(out.Bytes)))
+	p.hand(l, out)
+}
+
+func (p *peer) hand(l *line, out link.Outgoing) {
+	if len(p.tracked) >= maxTracked {
+		clear(p.tracked)
+	}
+	if out.Tag != 0 {
+		p.tracked[out.Tag] = l
+		p.user.Sent(p.node, out.Tag, p.freeAt().Add(p.window.Delay))
+	}
+	data, err := p.sign(out.Bytes)
+	if err != nil {
+		p.complain(err)
+		return
+	}
+	if out.Class == link.Spare {
+		p.stats.Spare += int64(len(data))
+	} else {
+		p.stats.Payload += int64(len(data))
+	}
+	written := func() {
+		l.waiting--
+		p.wakeAll()
+	}
+	retry := func() {
+		if p.tracked[out.Tag] == l {
+			delete(p.tracked, out.Tag)
+			p.user.Lost(p.node, out.Tag)
+		}
+	}
+	l.waiting++
+	l.outbox <- parcel{data: data, written: func() { p.loop.Post(written) }, retry: func() { p.loop.Post(retry) }}
+}
+
+func (p *peer) key() ([]byte, error) {
+	secret, ok := p.config.Keys(p.node)
+	if !ok {
+		return nil, fmt.Errorf("node %d is not in the fleet", p.node)
+	}
+	return hkdf.Key(sha256.New, secret[:], nil, "lodestar bundle integrity", sha256.Size)
+}
+
+func (p *peer) sign(data []byte) ([]byte, error) {
+	b, err := bundle.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	key, err := p.key()
+	if err != nil {
+		return nil, err
+	}
+	// A relay rewrites the age, so that is left unsigned.
+	targets := slices.DeleteFunc(b.Numbers(), func(number uint64) bool {
+		return slices.ContainsFunc(b.Blocks, func(block bundle.Block) bool { return block.Number == number && block.Type == bundle.AgeBlock })
+	})
+	b.Sign(bundle.Integrity{Source: bundle.IPN(p.config.Self, 0), Targets: targets, Digest: bundle.SHA256, Scope: bundle.ScopeAll}, key)
+	return b.Encode(), nil
+}
+
+// receive passes on only what the peer signed, and the age.
+func (p *peer) receive(b bundle.Bundle) error {
+	key, err := p.key()
+	if err != nil {
+		return err
+	}
+	signed, err := b.Verify(bundle.IPN(p.node, 0), key)
+	if err == nil && (signed.Scope != bundle.ScopeAll || !slices.Contains(signed.Targets, b.Numbers()[0])) {
+		err = errUncovered
+	}
+	if err != nil {
+		return fmt.Errorf("it delivered a bundle that node %d did not sign: %w", p.node, err)
+	}
+	b.Blocks = slices.DeleteFunc(b.Blocks, func(block bundle.Block) bool {
+		return block.Type != bundle.AgeBlock && !slices.Contains(signed.Targets, block.Number)
+	})
+	if p.heard = p.Now(); p.user != nil {
+		p.user.Receive(p.node, b.Encode())
+	}
+	return nil
+}
+
+var errUncovered = errors.New("the integrity block leaves out the payload or a header")

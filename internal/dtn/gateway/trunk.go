@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/tcpcl"
+)
+
+// These are wall times.
+const (
+	firstRetry, lastRetry = 200 * time.Millisecond, 10 * time.Second
+	complaintEvery        = time.Minute
+)
+
+const (
+	// maxAccepted bounds the connections to one listener, and so their memory.
+	maxAccepted = 8
+	// lineDepth is how many bundles wait for a connection, in each direction.
+	lineDepth = 4
+)
+
+// trunk is the connections to one gateway. Its fields belong to the loop.
+type trunk struct {
+	*Links
+	Gateway
+	lines      []*line // those that can send, oldest first
+	complained time.Time
+}
+
+// line is the sending side of a session.
+type line struct {
+	outbox  chan parcel
+	waiting int
+}
+
+// parcel is a signed bundle. Its functions may be called from any goroutine.
+type parcel struct {
+	data           []byte
+	written, retry func()
+}
+
+func (t *trunk) start(ctx context.Context) {
+	if t.Connect != "" {
+		go t.persist(ctx, t.dial)
+	}
+	if t.Listen != "" {
+		go t.persist(ctx, t.listen)
+	}
+}
+
+// persist calls attempt again each time that it ends.
+func (t *trunk) persist(ctx context.Context, attempt func(context.Context) error) {
+	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, lastRetry) {
+		began := time.Now()
+		t.report(ctx, attempt(ctx))
+		if time.Since(began) > lastRetry {
+			wait = firstRetry
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+}
+
+// post runs f on the loop, unless the spell of activity is over by then.
+func (t *trunk) post(ctx context.Context, f func()) {
+	t.loop.Post(func() {
+		if ctx.Err() == nil {
+			f()
+		}
+	})
+}
+
+func (t *trunk) report(ctx context.Context, err error) { t.post(ctx, func() { t.complain(err) }) }
+
+func (t *trunk) complain(err error) {
+	if err != nil && time.Since(t.complained) > complaintEvery {
+		t.complained = time.Now()
+		t.loop.Log().Warn("a gateway is failing", "connect", t.Connect, "listen", t.Listen, "error", err)
+	}
+}
+
+func (t *trunk) dial(ctx context.Context) error {
+	conn, err := t.config.Network.Dial(ctx, "tcp", t.Connect)
+	if err != nil {
+		return err
+	}
+	return t.serve(ctx, conn, true)
+}
+
+func (t *trunk) listen(ctx context.Context) error {
+	listener, err := t.config.Network.Listen(t.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	// The oldest connection makes way, so that dead ones cannot lock the gateway out.
+	var accepted []net.Conn
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		if accepted = append(accepted, conn); len(accepted) > maxAccepted {
+			accepted[0].Close()
+			accepted = accepted[1:]
+		}
+		go func() { t.report(ctx, t.serve(ctx, conn, false)) }()
+	}
+}
+
+func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool) (err error) {
+	session := tcpcl.Simple(conn)
+	if !t.Simple {
+		stop := context.AfterFunc(ctx, func() { conn.Close() })
+		session, err = tcpcl.Open(conn, bundle.IPN(t.config.Self, 0).String(), dialled)
+		if stop(); err != nil {
+			return err
+		}
+	}
+	defer context.AfterFunc(ctx, func() { session.Close() })()
+
+	// Anyone can connect, so bundles go out that way only if there is no other.
+	if dialled || t.Connect == "" {
+		l := &line{outbox: make(chan parcel, lineDepth)}
+		go t.write(ctx, session, l.outbox)
+		t.post(ctx, func() {
+			t.lines = append(t.lines, l)
+			t.wakeAll()
+		})
+		defer t.loop.Post(func() {
+			t.lines = slices.DeleteFunc(t.lines, func(other *line) bool { return other == l })
+			close(l.outbox)
+			t.wakeAll()
+		})
+	}
+	return t.read(ctx, session)
+}
+
+func (t *trunk) write(ctx context.Context, session tcpcl.Session, outbox <-chan parcel) {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case p, open := <-outbox:
+			if !open {
+				return
+			}
+			if err := session.Send(p.data, p.retry); errors.Is(err, tcpcl.ErrTooLarge) {
+				t.report(ctx, err)
+			}
+			p.written()
+		}
+	}
+}
+
+func (t *trunk) read(ctx context.Context, session tcpcl.Session) error {
+	waiting := make(chan struct{}, lineDepth)
+	for {
+		data, err := session.Receive()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case waiting <- struct{}{}:
+		}
+		t.loop.Post(func() {
+			<-waiting
+			t.complain(t.receive(data))
+		})
+	}
+}
+
+func (t *trunk) receive(data []byte) error {
+	b, err := bundle.Decode(data)
+	if err != nil {
+		return err
+	}
+	for _, node := range t.Peers {
+		if uint64(node) == b.Source.Node && b.Destination.Node == uint64(t.config.Self) {
+			return t.peers[node].receive(b)
+		}
+	}
+	return fmt.Errorf("it delivered a bundle from %v to %v, which is not from one of its peers to this site", b.Source, b.Destination)
+}
