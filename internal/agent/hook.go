@@ -50,7 +50,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
-	started.Hook = true
+	started.Hook, s.Generation = true, h.Generation
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {
 		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()

@@ -170,19 +170,23 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 	// With no rollout to follow, the machine that got furthest tries the newest
 	// version for the others.
 	follow := (c.role == order.Caretaker || c.behind(r, slots)) && pioneer.Generation >= settled && pioneer.Failure == nil && pioneer.Stuck == ""
+	// A good version takes the newest number, which never goes back even on an old disk.
+	number := func(s *slot) uint64 {
+		if s.Version == s.Settled.Good {
+			return begun
+		}
+		return s.Generation
+	}
 	for _, s := range slots {
 		switch target := r.target(); {
 		case follow && (s.Generation < pioneer.Generation || s.Generation == pioneer.Generation && !s.Ran):
 			if pioneer.Phase == order.Proven || pioneer.Version == s.Version {
-				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, pioneer.Generation)
+				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, number(pioneer))
 			}
 		case target != nil && target.ID == s.Version && r.Generation >= settled:
 			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
-		case !s.Ran || s.Generation < settled || r.Phase == removing:
-		case s.Version == s.Settled.Good: // the number never goes back, even on an old disk
-			c.permit(a, s, s.Detail, s.Ask, &s.permitted, begun)
-		default:
-			c.permit(a, s, s.Detail, s.Ask, &s.permitted, s.Generation)
+		case s.Ran && s.Generation >= settled && r.Phase != removing:
+			c.permit(a, s, s.Detail, s.Ask, &s.permitted, number(s))
 		}
 	}
 }
