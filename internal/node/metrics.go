@@ -33,6 +33,8 @@ type Health struct {
 // idle node pays nothing for its metrics.
 type reading struct {
 	Health
+	// heard is whether any neighbour has been heard since the start.
+	heard   bool
 	metrics []prometheus.Metric
 }
 
@@ -151,6 +153,7 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		next, planned := node.Plan().Next(self, peer, now)
 		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now)), "peer", member.Name)
 		if heard := links.Heard(peer); !heard.IsZero() {
+			r.heard = true
 			r.gauge("link_silence_seconds", "Time since the peer was last heard.", now.Sub(heard).Seconds(), "peer", member.Name)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +18,7 @@ import (
 	"lodestar/internal/config"
 	"lodestar/internal/keys"
 	"lodestar/internal/loop/realloop"
+	"lodestar/internal/upgrade"
 )
 
 // process is what every role is built from.
@@ -28,6 +28,7 @@ type process struct {
 	ring    *keys.Ring // nil on an agent
 	tls     *tls.Config
 	host    Host
+	keeper  *upgrade.Keeper
 	log     *slog.Logger
 	loop    *realloop.Loop
 	// fail stops the node, from any goroutine.
@@ -50,6 +51,18 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if p.tls, err = p.secrets.Identity.MutualTLS(); err != nil {
 		return err
 	}
+	if p.keeper, err = upgrade.Boot(ctx, p.dataPath("program"), p.log, logs); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err = p.run(ctx); errors.Is(err, upgrade.ErrRestart) {
+		return p.keeper.Restart()
+	}
+	return err
+}
+
+func (p *process) run(ctx context.Context) (err error) {
 	running, fail := context.WithCancelCause(ctx)
 	p.fail = fail
 	defer func() {
@@ -110,11 +123,7 @@ func (p *process) close() (err error) {
 // supervisor. The damaged state is set aside as it opens.
 func (p *process) restart(damage error) {
 	p.log.Error("the stored state is damaged; starting again without it", "error", damage)
-	program, err := os.Executable()
-	if err == nil {
-		err = syscall.Exec(program, os.Args, os.Environ())
-	}
-	p.log.Error("cannot start again", "error", err)
+	p.log.Error("cannot start again", "error", p.keeper.Restart())
 	os.Exit(1)
 }
 

@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/media"
 	"lodestar/internal/patch"
 	"lodestar/internal/spec"
+	"lodestar/internal/upgrade"
 )
 
 func (p *process) startRelay(context.Context) error {
@@ -111,7 +112,9 @@ func (p *process) startController(ctx context.Context) error {
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
 	desk := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}
 	go media.Inbox{Data: p.Data, Depot: depot, Inject: desk.Inject, Log: p.log}.Run(ctx)
+	go p.keeper.Follow(ctx, p.Index, p.allowUpgrades(ctx, depot), func() (upgrade.Want, bool) { return p.wantedProgram(ctx, controller) })
 	routes := http.NewServeMux()
+	routes.Handle("GET "+upgrade.StatusPath, p.keeper)
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.ReportsPath, desk.Reports(spec.GroundName))
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
@@ -134,6 +137,10 @@ func (p *process) startAgent(ctx context.Context) error {
 		return err
 	}
 	context.AfterFunc(ctx, processes.Close)
+	self, err := upgrade.NewRuntime(ctx, p.loop, p.keeper, p.allowUpgrades(ctx, depot))
+	if err != nil {
+		return err
+	}
 	site, err := p.joinSite(ctx)
 	if err != nil {
 		return err
@@ -141,7 +148,7 @@ func (p *process) startAgent(ctx context.Context) error {
 	a, err := agent.New(agent.Config{
 		Loop: p.loop, KV: kv, Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
 		Host: p.reachedAt(), Labels: p.Labels, Publish: processes.Publish,
-		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: processes},
+		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: processes, spec.Self: self},
 	})
 	if err != nil {
 		return err

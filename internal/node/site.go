@@ -50,11 +50,15 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 func (p *process) depotConfig() ondisk.Config {
 	return ondisk.Config{
 		Dir: p.dataPath("depot"), Loop: p.loop, Self: p.Peer(), Machines: p.MachineCount, URL: p.contentURL,
-		Client: &http.Client{Transport: &http.Transport{
-			DialContext: p.host.Dial, TLSClientConfig: p.tls, DisableCompression: true,
-			MaxIdleConnsPerHost: 4, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second,
-		}},
+		Client: p.siteClient(),
 	}
+}
+
+func (p *process) siteClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: p.host.Dial, TLSClientConfig: p.tls, DisableCompression: true,
+		MaxIdleConnsPerHost: 4, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second,
+	}}
 }
 
 // contentURL is empty for a member whose address is unknown.

@@ -115,7 +115,7 @@ func (a App) Validate() error {
 }
 
 func (a App) checkCommands() error {
-	if err := oneOf("spec.runtime", a.Runtime, Process, Container, Kubernetes); err != nil {
+	if err := oneOf("spec.runtime", a.Runtime, Process, Container, Kubernetes, Self); err != nil {
 		return err
 	}
 	switch {
