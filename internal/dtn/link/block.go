@@ -97,7 +97,7 @@ func (b *block) unload() {
 
 // spacing is how far apart, in datagrams, the first pass's symbols left.
 func (b *block) spacing() int {
-	if b.rounds == 0 {
+	if b.gap > 0 || b.rounds == 0 {
 		return b.gap
 	}
 	return int(float64(b.shape.sources)/b.rounds + 0.01)

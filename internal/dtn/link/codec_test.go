@@ -167,7 +167,7 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 		}
 		return chance
 	}
-	for _, sources := range []int{1, 10, 100, maxSources} {
+	for _, sources := range []int{2, 10, 100, maxSources} {
 		parity := parityTables{}.need(c, sources, 1000)
 		if fails(sources+parity, parity) > residual || fails(sources+parity-1, parity-1) < residual {
 			t.Errorf("%d sources get %d parity", sources, parity)

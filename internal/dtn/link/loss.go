@@ -63,9 +63,14 @@ func (c channel) loss() float64 { return math.Exp2(-float64(c.level) / 4) }
 // worse is the weather that idle repair prepares for.
 func (c channel) worse() channel { return channelOf(2*c.loss()+0.01, 1.5*float64(c.burst)) }
 
-// residual is the chance of losing a block that sized repair aims for. On a
-// long link that costs a window, and a large release is thousands of blocks.
-const residual = 1e-5
+const (
+	// residual is the chance of losing a block that sized repair aims for. On a
+	// long link that costs a window, and a large release is thousands of blocks.
+	residual = 1e-5
+	// copyResidual is the same for a block of one datagram, which stands alone
+	// and whose every parity symbol is a whole copy.
+	copyResidual = 1e-4
+)
 
 // parityTables remembers how much parity each size of block needs.
 type parityTables map[parityKey]*[codeLength]uint8
@@ -98,13 +103,16 @@ func (k parityKey) table() *[codeLength]uint8 {
 	good[0], bad[0] = 1-loss, loss
 	table, covered := new([codeLength]uint8), 0
 	for n := 1; n <= codeLength; n++ {
-		worst, tail := n, 0.0
+		worst, tail, aim := n, 0.0, residual
+		if covered == 0 {
+			aim = copyResidual
+		}
 		for lost := n; lost >= 0; lost-- {
 			good[lost], bad[lost] = good[lost]*(1-fades)+bad[lost]*(1-staysFaded), 0
 			if lost > 0 {
 				bad[lost] = good[lost-1]*fades + bad[lost-1]*staysFaded
 			}
-			if tail += good[lost] + bad[lost]; tail <= residual {
+			if tail += good[lost] + bad[lost]; tail <= aim {
 				worst = lost - 1
 			}
 		}

@@ -144,15 +144,27 @@ func TestAMeteredLinkLeavesIdleTimeIdle(t *testing.T) {
 	}
 }
 
+func TestOneLostAnswerCostsASmallBundleFewCopies(t *testing.T) {
+	weather := emulator.Weather{Outages: []emulator.Outage{{From: emulator.Selector(relay), End: time.Hour}}}
+	r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), weather)
+	a, _ := r.pair()
+	a.send(relay, link.Control, 1, 1000)
+	r.Run(time.Hour)
+	if repair := a.links.Stats(relay).SizedRepair; repair < 1000 || repair > 3500 {
+		t.Errorf("%d bytes of copies", repair)
+	}
+}
+
 func TestABareBlockGetsParityWhenNoAnswerComes(t *testing.T) {
 	weather := lossy(0.01, 2)
 	weather.Outages = []emulator.Outage{{From: emulator.Selector(relay), End: time.Hour}}
 	r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), weather)
 	a, b := r.pair()
 	a.send(relay, link.Routine, 20, piece)
+	a.send(relay, link.Control, 1, 500)
 	a.send(relay, link.Bulk, 1000, piece) // so that there is no idle time
 	r.Run(15 * time.Minute)
-	for tag := range uint64(20) {
+	for tag := range uint64(21) {
 		if _, ok := b.received[tag+1]; !ok {
 			t.Errorf("piece %d has not arrived", tag+1)
 		}

@@ -99,14 +99,15 @@ func (s *sender) partsFor(class Class, size int) int {
 // queueIdleRepair offers a block parity for worse weather, should the link have
 // nothing better to do.
 func (s *sender) queueIdleRepair(b *block) {
-	if s.repair == SizedOnly || s.repair == RepeatOnly || b.class == Spare || b.shape.sources == 1 || s.plan.Metered(s.self, s.node) {
+	if s.repair >= SizedOnly || b.class == Spare || s.plan.Metered(s.self, s.node) {
+		return
+	}
+	// These are mostly status and signals, which have a budget and are repeated.
+	if b.shape.sources <= spacedSources && (b.bare || b.class == Control) {
 		return
 	}
 	weather := s.channel.worse()
 	if b.bare {
-		if b.shape.sources <= spacedSources {
-			return
-		}
 		weather = s.channel
 	}
 	b.addParity(s.parity.need(weather, b.shape.sources, b.spacing()) - b.parity)
@@ -143,6 +144,7 @@ func (s *sender) protect() {
 		}
 		b.parity -= b.pending.count()
 		b.dequeue()
+		b.gap = s.gapFor(b.shape.sources)
 		b.addParity(s.parity.need(s.channel, b.shape.sources, b.spacing()) - b.parity)
 		if b.pending != (symbolSet{}) {
 			b.pass = sizedPass
