@@ -39,23 +39,26 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 		j.config.Loop.Log().Warn("sending whole chunks, since the difference failed", "release", j.target.ID().Short(), "error", err)
 		return j.draft(j.writeChunks)
 	}
-	// Saving less than a thousandth is not worth a second build.
-	room := budget(difference.size - difference.size/1000 - 1)
-	if j.writeChunks(&room) != nil {
-		return difference, nil
+	// This stops as soon as it has lost, which is usually at once.
+	chunks, err := j.draft(func(w io.Writer) error { return j.writeChunks(&cappedWriter{w, difference.size - 1}) })
+	if err != nil {
+		return difference, nil //nolint:nilerr // The difference is good whatever stopped the other.
 	}
 	difference.Discard()
-	return j.draft(j.writeChunks)
+	return chunks, nil
 }
 
-// budget is a writer that fails once it has been given more than so many bytes.
-type budget int64
+// cappedWriter fails once it has been given more than room bytes.
+type cappedWriter struct {
+	io.Writer
+	room int64
+}
 
-func (b *budget) Write(p []byte) (int, error) {
-	if *b -= budget(len(p)); *b < 0 {
+func (w *cappedWriter) Write(p []byte) (int, error) {
+	if w.room -= int64(len(p)); w.room < 0 {
 		return 0, io.ErrShortWrite
 	}
-	return len(p), nil
+	return w.Writer.Write(p)
 }
 
 func (j job) writeChunks(w io.Writer) error {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,15 +43,37 @@ type member struct {
 	server *httptest.Server
 	frozen atomic.Bool
 	sent   atomic.Int64
+	// uplink, if set, limits all that the member sends.
+	uplink *uplink
+}
+
+type uplink struct {
+	bytesPerSecond int
+	mu             sync.Mutex
+	free           time.Time
+}
+
+func (u *uplink) pass(size int) {
+	u.mu.Lock()
+	// The slack makes up for oversleeping.
+	if earliest := time.Now().Add(-10 * time.Millisecond); u.free.Before(earliest) {
+		u.free = earliest
+	}
+	u.free = u.free.Add(time.Duration(size) * time.Second / time.Duration(u.bytesPerSecond))
+	wait := time.Until(u.free)
+	u.mu.Unlock()
+	time.Sleep(wait)
 }
 
 type countingWriter struct {
 	http.ResponseWriter
-	sent *atomic.Int64
+	*member
 }
 
 func (w countingWriter) Write(p []byte) (int, error) {
-	w.sent.Add(int64(len(p)))
+	if w.sent.Add(int64(len(p))); w.uplink != nil {
+		w.uplink.pass(len(p))
+	}
 	return w.ResponseWriter.Write(p)
 }
 
@@ -91,7 +114,7 @@ func newSite(t testing.TB, machines int) []*member {
 				<-t.Context().Done()
 				return
 			}
-			routes.ServeHTTP(countingWriter{w, &m.sent}, r)
+			routes.ServeHTTP(countingWriter{w, m}, r)
 		})
 		m.server.Start()
 		t.Cleanup(func() {
