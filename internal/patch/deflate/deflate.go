@@ -6,8 +6,9 @@
 // bytes per block. For other writers it is larger, but depends only on nearby
 // text, so the recipes of two similar streams are similar.
 //
-// A recipe is a series of segments: the size of its text plus one (0 for all that is
-// left), the size of its description, and that description.
+// A recipe is a series of segments. Each starts with the size of its text plus
+// one (0 for all that is left), doubled, plus one if it carries on goSpeed's
+// table. Then come the size of its description, and that description.
 package deflate
 
 import (
@@ -60,6 +61,7 @@ func Unpack(plain, recipe io.Writer, r io.Reader, limit int64) (int64, error) {
 
 func (f *inflater) unpack(plain io.Writer, limit int64, describe bool, queue *ordered.Queue[[]byte]) error {
 	var skip int64
+	var speed *speedTable
 	for final := false; !final; {
 		s := segment{text: text{start: len(f.text), skip: skip}, phase: uint(f.position() % 8)}
 		if describe {
@@ -77,9 +79,16 @@ func (f *inflater) unpack(plain io.Writer, limit int64, describe bool, queue *or
 		}
 		if describe {
 			s.data = slices.Clone(f.text)
-			size := len(s.data) - s.start + 1
+			size := 2 * (len(s.data) - s.start + 1)
 			if final {
 				size = 0
+			}
+			// Only goSpeed writes blocks of this size, unless they are stored.
+			if first := s.blocks[0]; first.size == maxStored && first.kind != storedBlock || speed != nil {
+				if size++; speed == nil {
+					speed = new(speedTable)
+				}
+				speed.follow(&s.text)
 			}
 			if err := queue.Go(func() ([]byte, error) {
 				description := s.describe()
@@ -121,11 +130,12 @@ func Pack(w io.Writer, plain io.Reader, size int64, recipe *bufio.Reader) error 
 
 func readSegments(plain io.Reader, left int64, recipe *bufio.Reader, queue *ordered.Queue[packed]) error {
 	var previous text
+	var speed *speedTable
 	for final := false; !final; {
 		n, err1 := binary.ReadUvarint(recipe)
 		length, err2 := binary.ReadUvarint(recipe)
-		size := n - 1
-		if final = n == 0; final {
+		size := n/2 - 1
+		if final = n/2 == 0; final {
 			size = uint64(left)
 		}
 		if err1 != nil || err2 != nil || size > min(maxSegment, uint64(left)) || length > 3*size+segmentBlocks*512 {
@@ -141,6 +151,12 @@ func readSegments(plain io.Reader, left int64, recipe *bufio.Reader, queue *orde
 		copy(t.data, previous.data[drop:])
 		if _, err := io.ReadFull(plain, t.data[t.start:]); err != nil {
 			return err
+		}
+		if n%2 != 0 {
+			if speed == nil {
+				speed = new(speedTable)
+			}
+			speed.follow(&t)
 		}
 		if err := queue.Go(func() (packed, error) { return rebuild(t, description) }); err != nil {
 			return err

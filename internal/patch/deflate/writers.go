@@ -55,19 +55,24 @@ var writers = [...]writer{
 }
 
 // historySize is how much earlier text a writer replays to get into its stride.
-const historySize = 3 * maxStored
+const historySize = 4 * windowSize
 
 // text is a stretch of plain text with what precedes it.
 type text struct {
 	data  []byte
 	start int   // where the stretch begins in data
 	skip  int64 // the offset of data in the stream
+	// speed is goSpeed's parse, if that had to be made in turn with the stretches before.
+	speed []token
 }
 
 // parse appends the tokens that the writer would choose for t.data[t.start:end].
 func (w *writer) parse(tokens []token, t text, end int) []token {
 	if w.family == goSpeed {
-		return parseSpeed(tokens, t, end)
+		if t.speed != nil {
+			return append(tokens, t.speed...)
+		}
+		return new(speedTable).parse(tokens, t, end)
 	}
 	s := searchers.Get().(*searcher)
 	defer searchers.Put(s)
@@ -195,23 +200,34 @@ func (s *searcher) parseLazy(tokens []token, at, end int) []token {
 }
 
 // speedTable holds the last position, plus one, of each hash of four bytes.
-type speedTable [1 << 14]int32
+// Its state never settles after a different start, so no replay can recover it.
+type speedTable struct {
+	positions [1 << 14]int32
+	skip      int64 // the offset in the stream that they count from
+}
 
-func parseSpeed(tokens []token, t text, end int) []token {
-	table := new(speedTable)
-	for at := t.start % maxStored; at < t.start; at += maxStored {
-		tokens = table.parseBlock(tokens, t.data[:at+maxStored], at)[:len(tokens)]
+func (table *speedTable) parse(tokens []token, t text, end int) []token {
+	if moved := int32(min(t.skip-table.skip, maxSegment+historySize)); moved > 0 {
+		for i, position := range table.positions {
+			table.positions[i] = max(position-moved, 0)
+		}
 	}
+	table.skip = t.skip
 	for at := t.start; at < end; at += maxStored {
 		tokens = table.parseBlock(tokens, t.data[:min(at+maxStored, end)], at)
 	}
 	return tokens
 }
 
+// follow parses the next stretch of a stream.
+func (table *speedTable) follow(t *text) {
+	t.speed = table.parse(make([]token, 0, (len(t.data)-t.start)/3), *t, len(t.data))
+}
+
 // exchange indexes a position, and returns the distance to the last one if it holds the same four bytes.
 func (table *speedTable) exchange(data []byte, at int) (distance int) {
 	word := binary.LittleEndian.Uint32(data[at:])
-	entry := &table[word*goMultiplier>>18]
+	entry := &table.positions[word*goMultiplier>>18]
 	last := int(*entry) - 1
 	*entry = int32(at + 1)
 	if last < 0 || at-last > windowSize || binary.LittleEndian.Uint32(data[last:]) != word {

@@ -161,13 +161,13 @@ func searchOptions(target []byte, total int, o Options) match.Options {
 	t := func(name string, def int) int32 { return int32(tune.Int(name, def)) }
 	options := match.Options{
 		Stride: min(1+total/tune.Int("STRIDE", 24<<20), 4), Tries: tune.Int("TRIES", 16), Hints: o.Hints,
-		Literal: t("LIT", 16), Miss: t("MISS", 44), MissAgain: t("AGAIN", 22), Switch: t("SWITCH", 48),
+		Literal: t("LIT", 16), Miss: t("MISS", 36), MissAgain: t("AGAIN", 22), Switch: t("SWITCH", 64),
 	}
 	switch {
 	case random*16 >= taken*15:
 		options.Stride, options.Literal, options.Miss, options.MissAgain = randomStride, 32, 100, 48
 	case text*4 >= taken*3:
-		options.Literal, options.Miss, options.MissAgain, options.Switch = t("TLIT", 9), t("TMISS", 60), t("TAGAIN", 24), t("TSWITCH", 48)
+		options.Literal, options.Miss, options.MissAgain, options.Switch = t("TLIT", 8), t("TMISS", 46), t("TAGAIN", 20), t("TSWITCH", 64)
 	}
 	if !o.Thorough {
 		options.Stride, options.Tries = max(options.Stride, 4), 4

@@ -28,8 +28,7 @@ type job struct {
 	lanes         []*lane
 	moves         *exe.Moves // nil without executables in the source
 	sourceRegions regionList
-	// sourceIndex finds a position in the source by the bytes before it, if flagIndexSource is set.
-	sourceIndex repeatTable
+	fileEnds      []int // of the targets
 
 	// Only an encoder uses these.
 	targetRegions regionList
@@ -37,7 +36,11 @@ type job struct {
 }
 
 func newJob(arena *offheap.Arena, u Unit, flags byte, tableBits int) *job {
-	return &job{arena: arena, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits, sourceRegions: u.regions(0, u.Sources)}
+	j := &job{arena: arena, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits, sourceRegions: u.regions(0, u.Sources)}
+	for at, file := range u.files(j.targetAt, u.Targets) {
+		j.fileEnds = append(j.fileEnds, at+len(file))
+	}
+	return j
 }
 
 const (
@@ -66,6 +69,7 @@ type lane struct {
 	numbers *mix.Numbers
 
 	kind     exe.Kind // of the bytes being coded
+	file     int      // the index of the target that holds them
 	x86      x86Tracker
 	repeats  [2]repeatFinder
 	literals literalModel
@@ -90,7 +94,6 @@ func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {
 // code writes, or reads, every lane. A decoder passes no segments or corrections.
 func (j *job) code(segments []match.Segment, references *exe.References, corrections exe.Corrections) error {
 	var group errgroup.Group
-	group.Go(j.indexSource)
 	first := j.lanes[0]
 	segments, err := codeSegments(first.coder, first.numbers, segments, j.targetAt, len(j.data))
 	first.count("segments", len(segments))
@@ -101,7 +104,7 @@ func (j *job) code(segments []match.Segment, references *exe.References, correct
 		first.count("overrides", len(corrections.Overrides))
 		first.mark("overrides", -1)
 	}
-	if err := errors.Join(err, group.Wait()); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, l := range j.lanes {
@@ -131,6 +134,7 @@ func (b *lane) code(segments []match.Segment) error {
 		if err := b.codeLiterals(at, int(s.At), alignment); err != nil {
 			return err
 		}
+		b.dumpSegment(s, alignment)
 		if err := b.codeSegment(s); err != nil {
 			return err
 		}

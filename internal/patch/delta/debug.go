@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 
+	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/tune"
 )
 
@@ -13,7 +14,7 @@ var (
 	debugging = tune.Int("DEBUG", 0)
 	tOrder1   = tune.Int("ORDER1", 5)
 	tOrder2   = tune.Int("ORDER2", 12)
-	tQuiet    = tune.Int("QUIET", 12)
+	tQuiet    = tune.Int("QUIET", 24)
 	tX        = tune.Int("X", 0)
 )
 
@@ -60,6 +61,12 @@ func (b *lane) dump(what string, at int, old, now []byte) {
 		return
 	}
 	fmt.Fprintf(os.Stderr, "%s %s cost=%d %.40x %.40x\n", what, name, b.coder.Len()-b.last, old, now)
+}
+
+func (b *lane) dumpSegment(s match.Segment, alignment int) {
+	if debugging > 1 {
+		b.dump(fmt.Sprintf("SEG(%d,%d)", int(s.From-s.At)-alignment, s.Len), int(s.At), nil, b.data[s.At:s.End()])
+	}
 }
 
 func (b *lane) report() {

@@ -40,8 +40,7 @@ const (
 	flagExecutables = 1 << iota // both sides were normalized, and addresses are predicted
 	flagStored
 	flagZstd
-	flagIndexSource // the models may copy from anywhere in the source
-	primingShift    = iota
+	primingShift = iota
 )
 
 func (u Unit) targetAt() (at int) {
@@ -97,9 +96,6 @@ func Overhead(delta []byte, sourceSize int) int {
 	size := (1 + int(delta[1]>>5)) * 3 << min(delta[1]&31, mix.MaxTableBits) / 2
 	if delta[0]&flagExecutables != 0 {
 		size += sourceSize
-	}
-	if delta[0]&flagIndexSource != 0 {
-		size += min(8*sourceSize, 32<<20)
 	}
 	return size
 }

@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/mix"
+	"lodestar/internal/patch/tune"
 )
 
 // editModel codes where and how a segment differs from what is expected of it.
@@ -29,9 +30,9 @@ type editModel struct {
 	lastByRole [32]uint64
 
 	// What prepare found out about the current byte.
-	ahead, instruction uint64
-	place, role        int
-	repeat             mix.Guess
+	ahead, instruction, local, wasExpected uint64
+	place, role                            int
+	repeat                                 mix.Guess
 
 	// suspects scores each pattern of three bytes by how it has come with edits.
 	suspects [1 << 16]int8
@@ -206,8 +207,8 @@ func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 }
 
 var (
-	tBan = int8(8)
-	tArm = int8(6)
+	tBan = int8(tune.Int("BAN", 8))
+	tArm = int8(tune.Int("ARM", 6))
 )
 
 // passSuspects flags each suspect from i on, up to the edited one, and returns its position.
@@ -259,7 +260,7 @@ func (b *lane) codeByte(sp *span, i int, edited bool) {
 func (b *lane) prepare(sp *span, i int) {
 	e, at := &b.edits, int(sp.At)+i
 	if e.flag == nil {
-		e.flag = b.coder.NewModel(mix.Shape{Contexts: 13, Guesses: 1, Coarse: 4 * 4, Fine: 64})
+		e.flag = b.coder.NewModel(mix.Shape{Contexts: 15, Guesses: 1, Coarse: 4 * 4, Fine: 64})
 		e.value = b.coder.NewModel(mix.Shape{Contexts: 14, Guesses: 2, Coarse: 4 * 2, Fine: 64})
 	}
 	b.followKind(sp, i)
@@ -280,8 +281,17 @@ func (b *lane) prepare(sp *span, i int) {
 		carry = uint64(1 + e.carry)
 	}
 	where := uint64(e.place)<<8 | uint64(e.role)
+	for b.fileEnds[b.file] <= at {
+		b.file++
+	}
+	e.local, e.wasExpected = uint64(b.file+1)<<40, past
+	if e.changed&1 != 0 {
+		e.wasExpected = e.replaced
+	}
 	m := e.flag
-	*(*[13]uint64)(m.Contexts) = [13]uint64{
+	*(*[15]uint64)(m.Contexts) = [15]uint64{
+		e.local | old | e.wasExpected&0xff<<8,
+		e.local | ahead&0xffff | e.changed&1<<16,
 		e.changed&0xff | where<<8 | carry<<32,
 		e.changed&0xffffffff | uint64(e.role)<<32,
 		old | past&0xff<<8 | recent<<16,
@@ -321,12 +331,12 @@ func (b *lane) prepareValue(sp *span, i int) {
 		old | recent<<8 | where<<16,
 		old | past&0xff<<8 | run<<16,
 		old | past&0xffff<<8 | run<<24,
-		old | past&0xffffffff<<8,
+		e.local | old>>4 | e.wasExpected&0xff<<8 | run<<16,
 		ahead | recent<<32 | e.changes&0xff*run<<40,
-		ahead&0xffff | run<<16 | e.changes&0xff*run<<24,
+		e.local | ahead&0xffff | run<<16 | e.changes&0xff*run<<24,
 		e.instruction | old<<40,
 		e.instruction | carry<<40 | e.lastByRole[e.role]<<48,
-		e.changes&0xff | old<<8 | e.replaced&0xff<<16,
+		e.local | old | e.wasExpected&0xff<<8,
 		e.gaps&0xff | uint64(e.quiet)<<8 | e.changes&0xffffff<<16,
 	}
 	m.Guesses[0] = e.repeat

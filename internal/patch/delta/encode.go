@@ -50,9 +50,6 @@ func Encode(u Unit, o Options) ([]byte, error) {
 		priming := min(bits.Len(uint(min(o.Modelled, tune.Int("PRIME", 1<<20))/(work.literals+work.edits+1))), maxPriming)
 		flags |= byte(priming) << primingShift
 		size += work.literals + min(work.literals<<priming, targetAt)
-		if work.literals > targetAt/tune.Int("INDEXSRC", 2000) && targetAt > 0 {
-			flags |= flagIndexSource
-		}
 	}
 	tableBits := min(max(bits.Len(uint(size))+tune.Int("TABLE", 7), mix.MinTableBits), maxTableBits(len(a.lanes)))
 

@@ -6,7 +6,6 @@ import (
 
 	"lodestar/internal/patch/mix"
 	"lodestar/internal/patch/offheap"
-	"lodestar/internal/patch/tune"
 )
 
 // repeatTable holds the last position that came after each string of order bytes.
@@ -29,16 +28,6 @@ func (t *repeatTable) slot(data []byte, at int) *int32 {
 	return &t.positions[h*0xbf58476d1ce4e5b9>>t.shift]
 }
 
-func (j *job) indexSource() error {
-	if j.flags&flagIndexSource != 0 {
-		j.sourceIndex = newRepeatTable(j.arena, tune.Int("ORDERS", 8), min(bits.Len(uint(j.targetAt)), 22))
-		for at, stride := longestOrder, 1+j.targetAt>>23; at < j.targetAt; at += stride {
-			*j.sourceIndex.slot(j.data, at) = int32(at)
-		}
-	}
-	return nil
-}
-
 // repeatFinder predicts a byte from an earlier place where the bytes before it occurred.
 type repeatFinder struct {
 	repeatTable
@@ -50,7 +39,7 @@ type repeatFinder struct {
 
 const confident = guardSize / 2
 
-// guess predicts data[at] with the i'th finder, and notes its position for later. The last finder also searches the source.
+// guess predicts data[at] with the i'th finder, and notes its position for later.
 func (b *lane) guess(i, at int) mix.Guess {
 	const maxMisses = 8
 	r, data := &b.repeats[i], b.data
@@ -74,9 +63,7 @@ func (b *lane) guess(i, at int) mix.Guess {
 	r.at = at
 	slot := r.slot(data, at)
 	r.consider(data, at, int(*slot), r.order)
-	if *slot = int32(at); i == len(b.repeats)-1 && b.sourceIndex.positions != nil && (r.offset == 0 || r.length < longestOrder) {
-		r.consider(data, at, int(*b.sourceIndex.slot(data, at)), b.sourceIndex.order)
-	}
+	*slot = int32(at)
 	if r.offset == 0 {
 		return mix.Guess{}
 	}

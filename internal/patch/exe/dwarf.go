@@ -44,9 +44,11 @@ func (s *scanner) scanDWARF(module *goModule) {
 	}
 	if info, abbrev := d.sections["info"], d.sections["abbrev"]; info != nil && abbrev != nil {
 		d.scanUnits(info, abbrev)
+		d.scanNames(d.sections["pubnames"], info)
+		d.scanNames(d.sections["pubtypes"], info)
 	}
 	if frames := d.sections["frame"]; frames != nil {
-		s.eachFrame(frames, func(at, _ int64) {
+		s.eachFrame(frames, -1, func(at, _ int64) {
 			s.pointer(at + 8)
 			s.extent(at+16, s.i64(at+8))
 		})
@@ -59,6 +61,19 @@ func (s *scanner) scanDWARF(module *goModule) {
 	if d.module != nil {
 		d.scanLists("rnglists", false)
 		d.scanLists("loclists", true)
+	}
+}
+
+// scanNames reads an index of names: for each unit, its offset, then pairs of an offset in it and a string.
+func (d *dwarfScanner) scanNames(section, info *elf64.Section) {
+	if section == nil {
+		return
+	}
+	for set, limit := section.Offset, section.Offset+section.Size; set < limit && d.i32(set) > 0; set += 4 + d.i32(set) {
+		d.index(set+6, info.Offset)
+		for at, end := set+14, min(set+d.i32(set), limit); at < end; at = d.skip(formString, at+4, end) {
+			d.index(at, info.Offset+d.i32(set+6))
+		}
 	}
 }
 
@@ -179,7 +194,7 @@ func (d *dwarfScanner) reference(a dwarfAttribute, at, unit int64) {
 	}
 	switch a.form {
 	case formAddr:
-		if a.name == attrGoRuntimeType && d.module != nil && d.module.entrySize == 4 {
+		if a.name == attrGoRuntimeType && d.module != nil {
 			d.index(at, d.module.types)
 		} else {
 			d.pointer(at)

@@ -5,9 +5,8 @@ type form uint8
 
 const (
 	word       form = iota // 32 bits, or the low half of 64
-	negated                // a word that counts backward
+	implied                // not stored: it gives the length that follows a start
 	wordIndex              // a word that counts 4-byte entries
-	signedByte             //
 	varIndex               // LEB128, of length aux, that counts 8-byte entries
 	length                 // a word: the distance from the previous field's target to this one's
 	branch26               // arm64 B and BL
@@ -29,14 +28,10 @@ type field struct {
 }
 
 func (f *field) width() int32 {
-	switch f.form {
-	case signedByte:
-		return 1
-	case varIndex:
+	if f.form == varIndex {
 		return int32(f.aux)
-	default:
-		return 4
 	}
+	return 4
 }
 
 // lowBits reads the offset that completes an ADRP at the start of b.
@@ -58,11 +53,7 @@ func (f *field) readVarIndex(b []byte) (n int32) {
 
 // move writes to out the field at the start of old, with its target moved by change bytes.
 func (f *field) move(out, old []byte, change int32) {
-	switch f.form {
-	case signedByte:
-		out[0] = old[0] + byte(change)
-		return
-	case varIndex:
+	if f.form == varIndex {
 		n := f.readVarIndex(old) + change>>3
 		for i := range f.aux {
 			out[i] = old[i]&0x80 | byte(n>>(7*i))&0x7f
@@ -71,8 +62,7 @@ func (f *field) move(out, old []byte, change int32) {
 	}
 	w := le.Uint32(old)
 	switch f.form {
-	case negated:
-		w -= uint32(change)
+	case implied:
 	case wordIndex:
 		w += uint32(change >> 2)
 	case branch26:
@@ -95,21 +85,17 @@ func (f *field) move(out, old []byte, change int32) {
 // old and next, unless this field cannot tell.
 func (f *field) observe(old, next []byte) (change int32, ok bool) {
 	switch f.form {
-	case signedByte, pageOffset, length:
+	case implied, pageOffset, length, branch19, branch14:
 		return 0, false
 	case varIndex:
 		return (f.readVarIndex(next) - f.readVarIndex(old)) << 3, true
 	}
 	was, now := le.Uint32(old), le.Uint32(next)
 	switch f.form {
-	case negated:
-		return int32(was - now), true
 	case wordIndex:
 		return int32(now-was) << 2, true
 	case branch26:
 		return signedBits(now-was, 0, 26) << 2, was>>26 == now>>26
-	case branch19, branch14:
-		return 0, false
 	case page:
 		return int32(armPage(now)-armPage(was))<<12 + f.lowBits(next) - f.lowBits(old), isARMPage(now)
 	default:
@@ -119,7 +105,7 @@ func (f *field) observe(old, next []byte) (change int32, ok bool) {
 
 // blank clears the bits of the field at the start of b that depend on its target.
 func (f *field) blank(b []byte) {
-	keep := [...]uint32{branch26: 0xfc000000, branch19: 0xff00001f, branch14: 0xfff8001f, page: 0x9f00001f, pageOffset: 0xffc003ff}[f.form]
+	keep := [...]uint32{implied: 0xffffffff, branch26: 0xfc000000, branch19: 0xff00001f, branch14: 0xfff8001f, page: 0x9f00001f, pageOffset: 0xffc003ff}[f.form]
 	for i := range f.width() {
 		b[i] &= byte(keep >> (8 * i))
 	}

@@ -82,18 +82,41 @@ func (im *image) readGoModule(at, header int64, layout goLayout) *goModule {
 	return m
 }
 
-// entry is the address of the i'th function.
-func (m *goModule) entry(i int64) int64 {
-	if m.entrySize == 8 {
-		return m.i64(m.funcIndex + 16*i)
+// records returns the offset of each function's record. Since Go 1.18 they lie
+// end to end after their index, so the index is not needed to find them.
+func (m *goModule) records() []int64 {
+	records := make([]int64, m.functions)
+	next := m.funcIndex + 8*m.functions + 4
+	for i := range records {
+		if m.entrySize == 8 {
+			records[i] = m.funcs + m.i32(m.funcIndex+16*int64(i)+8)
+			continue
+		}
+		records[i] = next + (m.funcs-next)&7
+		next = records[i] + m.funcSize + 4*(m.u8(records[i]+28)+m.u8(records[i]+m.funcSize-1))
 	}
-	return m.textAddr + m.i32(m.funcIndex+8*i)
+	return records
 }
 
-// cancelBuckets XORs findfunctab with what the list of functions implies. For
+// cancelIndexes XORs the two indexes of functions with what the records imply.
+func (m *goModule) cancelIndexes() {
+	records := m.records()
+	entries := make([]int64, len(records))
+	for i, record := range records {
+		if m.entrySize == 8 {
+			entries[i] = m.i64(record)
+		} else if at := m.funcIndex + 8*int64(i); m.holds(at, 8) {
+			entries[i] = m.textAddr + m.i32(record)
+			le.PutUint64(m.data[at:], le.Uint64(m.data[at:])^uint64(uint32(m.i32(record)))^uint64(record-m.funcs)<<32)
+		}
+	}
+	m.cancelBuckets(entries)
+}
+
+// cancelBuckets XORs findfunctab with what the functions' addresses imply. For
 // each 4096 bytes of code it holds the first function's number, then for each
 // 256 bytes how many functions further on that is.
-func (m *goModule) cancelBuckets() {
+func (m *goModule) cancelBuckets(entries []int64) {
 	const slot, slotsInBucket, bucketSize = 256, 16, 20
 	var function, first int64
 	for i := int64(0); i*slot < m.maxPC-m.minPC; i++ {
@@ -101,7 +124,7 @@ func (m *goModule) cancelBuckets() {
 		if !m.holds(at, bucketSize) {
 			return
 		}
-		for function+1 < m.functions && m.entry(function+1) <= m.minPC+i*slot {
+		for function+1 < m.functions && entries[function+1] <= m.minPC+i*slot {
 			function++
 		}
 		if i%slotsInBucket == 0 {
@@ -117,12 +140,10 @@ func (s *scanner) scanGo(m *goModule) {
 		s.index(m.units+4*i, m.files)
 	}
 	funcData := map[int64]int64{} // which kind of funcdata starts at each offset
-	for i := range m.functions {
-		at := m.funcIndex + 2*m.entrySize*i
-		s.index(at+m.entrySize, m.funcs)
-		function := m.funcs + s.i32(at+m.entrySize)
-		if m.entrySize == 4 {
-			s.index(at, m.text)
+	for i, function := range m.records() {
+		if m.entrySize == 8 {
+			s.index(m.funcIndex+16*int64(i)+8, m.funcs)
+		} else {
 			s.index(function, m.text)
 		}
 		s.scanGoFunction(m, function, funcData)

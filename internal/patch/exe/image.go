@@ -123,42 +123,50 @@ func Is(data []byte) bool { return load(data) != nil }
 
 // Normalize rewrites an executable in place into a form that changes less
 // between builds: calls and data references name their targets by address
-// rather than by distance, and tables that follow from others become zeros.
+// rather than by distance, table entries count from their neighbours, and
+// tables that follow from others become zeros.
 // Restore undoes it for any file that a linker wrote, but a caller that must
 // be sure has to check.
 func Normalize(data []byte) {
 	if im := load(data); im != nil {
 		im.rebase(1)
 		im.cancelDerived()
+		im.chainFrames(false)
+		im.chainRelocations(false)
 	}
 }
 
 // Restore undoes Normalize.
 func Restore(data []byte) {
 	if im := load(data); im != nil {
+		im.chainRelocations(true)
+		im.chainFrames(true)
 		im.cancelDerived()
 		im.rebase(-1)
 	}
 }
 
-// rebase adds (or, for a sign of -1, subtracts) each far reference's own address.
+// rebase adds (or, for a sign of -1, subtracts) each far reference's own
+// address, and converts the switch tables that those lead to.
 func (im *image) rebase(sign int64) {
+	var loaded []int64
 	for _, s := range im.loaded {
 		switch {
 		case !isCode(s):
 		case im.Machine == elf.EM_X86_64:
-			rebaseX86(im.bytes(s), s.Addr, sign)
+			loaded = append(loaded, rebaseX86(im.bytes(s), s.Addr, sign)...)
 		default:
 			rebaseARM(im.bytes(s), s.Addr, sign)
 		}
 	}
+	im.swapCases(loaded)
 }
 
 // cancelDerived XORs tables with what they should hold. It is its own inverse.
 func (im *image) cancelDerived() {
 	im.cancelFrameIndex()
 	if module := im.findGoModule(); module != nil {
-		module.cancelBuckets()
+		module.cancelIndexes()
 	}
 }
 

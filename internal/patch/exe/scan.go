@@ -1,10 +1,8 @@
 package exe
 
 import (
-	"cmp"
 	"debug/elf"
 	"math"
-	"slices"
 
 	"lodestar/internal/patch/elf64"
 )
@@ -32,8 +30,8 @@ type scanner struct {
 		anchor
 		index uint16
 	}
-	// tables are the addresses that code loads, some of which start jump tables.
-	tables []int64
+	// loadedAddresses are those that x86-64 code loads.
+	loadedAddresses []int64
 }
 
 // maxUnstored bounds the positions that all sections without bytes take together.
@@ -70,7 +68,7 @@ func (r *References) scan(file []byte, start int) {
 			s.scanSymbols(section)
 		case section.Type == elf.SHT_RELA:
 			for at := section.Offset; at+24 <= section.Offset+section.Size; at += 24 {
-				s.pointer(at)
+				s.pointer(at) // unless it is chained
 				s.pointer(at + 16)
 			}
 		case s.mayHoldPointers(section, module):
@@ -79,9 +77,7 @@ func (r *References) scan(file []byte, start int) {
 			}
 		}
 	}
-	if module == nil {
-		s.scanJumpTables()
-	}
+	s.scanCases()
 }
 
 func (s *scanner) mayHoldPointers(section *elf64.Section, module *goModule) bool {
@@ -187,66 +183,5 @@ func (s *scanner) scanSymbols(section *elf64.Section) {
 				s.extent(at+16, addr)
 			}
 		}
-	}
-}
-
-// scanJumpTables finds the switch tables of position-independent x86-64 code:
-// runs of distances from the table's start to places in the code.
-func (s *scanner) scanJumpTables() {
-	slices.Sort(s.tables)
-	tables := append(slices.Compact(s.tables), math.MaxInt64)
-	for i, start := range tables[:len(tables)-1] {
-		section := s.sectionAt(start)
-		if section == nil || isCode(section) || !section.InFile() {
-			continue
-		}
-		for addr := start; addr < min(tables[i+1], section.Addr+section.Size); addr += 4 {
-			at := section.Offset + addr - section.Addr
-			if !isCode(s.sectionAt(start + s.i32(at))) {
-				break
-			}
-			s.distance(at, word, 0, section, start+s.i32(at))
-		}
-	}
-}
-
-// eachFrame visits the offset and the address of each function's entry in .eh_frame.
-func (im *image) eachFrame(section *elf64.Section, visit func(at, addr int64)) {
-	for at := section.Offset; at+16 <= section.Offset+section.Size && im.i32(at) > 0; at += 4 + im.i32(at) {
-		if im.i32(at+4) != 0 {
-			visit(at, section.Addr+at-section.Offset)
-		}
-	}
-}
-
-func (s *scanner) scanFrames(section *elf64.Section) {
-	s.eachFrame(section, func(at, addr int64) {
-		function := addr + 8 + s.i32(at+8)
-		s.distance(at+4, negated, 0, section, addr+4-s.i32(at+4))
-		s.distance(at+8, word, 0, section, function)
-		s.extent(at+12, function)
-		if handlers := s.i32(at + 17); s.u8(at+16) == 4 && handlers != 0 {
-			s.distance(at+17, word, 0, section, addr+17+handlers)
-		}
-	})
-}
-
-// cancelFrameIndex XORs .eh_frame_hdr's table with the sorted list of .eh_frame's entries.
-func (im *image) cancelFrameIndex() {
-	index, frames := im.Section(".eh_frame_hdr"), im.Section(".eh_frame")
-	const headerSize = 12
-	if index == nil || frames == nil || index.Size < headerSize {
-		return
-	}
-	type entry struct{ function, frame int32 }
-	var entries []entry
-	im.eachFrame(frames, func(at, addr int64) {
-		entries = append(entries, entry{int32(addr + 8 + im.i32(at+8) - index.Addr), int32(addr - index.Addr)})
-	})
-	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.function, b.function) })
-	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.function == b.function })
-	table := im.bytes(index)[headerSize:]
-	for i, e := range entries[:min(len(entries), len(table)/8)] {
-		le.PutUint64(table[8*i:], le.Uint64(table[8*i:])^uint64(uint32(e.function))^uint64(e.frame)<<32)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"lodestar/internal/patch/elf64"
 	"lodestar/internal/patch/ordered"
-	"lodestar/internal/patch/tune"
 )
 
 // What follows each opcode, sixteen to a row:
@@ -164,7 +163,7 @@ func (x *X86) finish() {
 	x.Next, x.Left, x.immediate = Immediate, x.immediate, 0
 }
 
-// sweepX86 calls visit at each jump, call and data reference. What it visits
+// sweepX86 calls visit at each long jump, call and data reference. What it visits
 // does not depend on their values.
 func sweepX86(code []byte, visit func(at int, x X86)) {
 	var x X86
@@ -174,7 +173,7 @@ func sweepX86(code []byte, visit func(at int, x X86)) {
 			at++
 			continue
 		}
-		if x.Next >= ShortJump {
+		if x.Next >= LongJump {
 			visit(at, x)
 		}
 		at += int(x.Left)
@@ -185,20 +184,29 @@ func sweepX86(code []byte, visit func(at int, x X86)) {
 // sweepSize is how much code is decoded in one go. Each stretch starts afresh, so cores can share them.
 const sweepSize = 4 << 20
 
-func rebaseX86(code []byte, addr, sign int64) {
+const lea = 0x8d
+
+// rebaseX86 returns the aligned addresses that the code loads.
+func rebaseX86(code []byte, addr, sign int64) []int64 {
 	var wg sync.WaitGroup
+	loaded := make([][]int64, len(code)/sweepSize+1)
 	for start := 0; start < len(code); start += sweepSize {
 		stretch := code[start:min(start+sweepSize, len(code))]
 		wg.Go(func() {
 			sweepX86(stretch, func(at int, x X86) {
 				if x.Next >= Call {
 					end := addr + int64(start+at) + 4 + int64(x.immediate)
-					le.PutUint32(stretch[at:], le.Uint32(stretch[at:])+uint32(sign*end))
+					was := int64(int32(le.Uint32(stretch[at:])))
+					le.PutUint32(stretch[at:], uint32(was+sign*end))
+					if target := int64(int32(was + max(sign, 0)*end)); x.Op == lea && target%4 == 0 {
+						loaded[start/sweepSize] = append(loaded[start/sweepSize], target)
+					}
 				}
 			})
 		})
 	}
 	wg.Wait()
+	return slices.Concat(loaded...)
 }
 
 // A site is the place of a reference in a stretch of code, times 16, plus its Part, or siteLEA.
@@ -207,7 +215,6 @@ type site uint32
 const siteLEA = DataReference + 1
 
 func findSites(stretch []byte) []site {
-	const lea = 0x8d
 	sites := make([]site, 0, len(stretch)/16)
 	sweepX86(stretch, func(at int, x X86) {
 		if x.Next == DataReference && x.Op == lea {
@@ -238,17 +245,12 @@ func (s *scanner) scanSite(section *elf64.Section, offset int64, part Part) {
 	at, addr := section.Offset+offset, section.Addr+offset
 	value := s.i32(at)
 	switch part {
-	case ShortJump:
-		if tune.X&1 != 0 {
-			return
-		}
-		s.distance(at, signedByte, 0, section, addr+1+int64(int8(value)))
 	case LongJump:
 		s.distance(at, word, 0, section, addr+4+value)
 	default:
 		s.address(at, word, 0, value)
 		if part == siteLEA && value%4 == 0 {
-			s.tables = append(s.tables, value)
+			s.loadedAddresses = append(s.loadedAddresses, value)
 		}
 	}
 }

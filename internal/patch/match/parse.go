@@ -9,8 +9,8 @@ import (
 )
 
 var (
-	tSkip  = int32(tune.Int("SKIP", 24))
-	tFar   = int32(tune.Int("FAR", 4))
+	tSkip  = int32(tune.Int("SKIP", 48))
+	tFar   = int32(tune.Int("FAR", 6))
 	tKnown = int32(tune.Int("KNOWN", 12))
 	tOpen  = int32(tune.Int("OPEN", 24))
 	tLook  = int32(tune.Int("LOOK", 256))

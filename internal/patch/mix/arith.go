@@ -57,8 +57,9 @@ func (c *Coder) Overrun() bool { return c.next > len(c.data)+4 }
 // Len is the number of bytes that an encoder has written so far.
 func (c *Coder) Len() int { return len(c.data) }
 
-// Train runs f, during which the coding methods learn from their arguments
-// and neither write nor read.
+// Train runs f, during which the coding methods show their arguments to the
+// contexts, and neither write nor read. The blending learns nothing, since what
+// is coded is seldom like what is only shown.
 func (c *Coder) Train(f func()) {
 	c.training = true
 	f()
@@ -84,9 +85,6 @@ func (c *Coder) shiftIn() {
 
 // bit codes one bit that is 1 with probability p/65536.
 func (c *Coder) bit(bit uint32, p int32) uint32 {
-	if c.training {
-		return bit
-	}
 	middle := c.low + uint32(uint64(c.high-c.low)*uint64(p)>>16)
 	if c.decoding {
 		bit = 0

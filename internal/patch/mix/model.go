@@ -43,7 +43,7 @@ type Shape struct{ Contexts, Guesses, Coarse, Fine int }
 
 var (
 	tInit  = tune.Int("INIT", 80000)
-	tRate  = tune.Int("RATE", 6)
+	tRate  = tune.Int("RATE", 3)
 	tBoost = tune.Int("BOOST", 40)
 	tDecay = tune.Int("DECAY", 512)
 	tOut   = tune.Int("OUT", 7)
@@ -152,6 +152,12 @@ func (m *Model) findBuckets(found *[MaxInputs]*bucket, prefix uint32) {
 
 // code predicts a bit from m.slots, codes it, and learns from it.
 func (m *Model) code(bit uint32, coarseSet, fineSet int) uint32 {
+	if m.coder.training {
+		for _, s := range m.slots[:len(m.Contexts)] {
+			*s = learn(*s, bit)
+		}
+		return bit
+	}
 	n := len(m.Contexts) + len(m.Guesses)
 	coarse, fine := &m.coarse[coarseSet], &m.fine[fineSet]
 	var dot int32
@@ -171,8 +177,6 @@ func (m *Model) code(bit uint32, coarseSet, fineSet int) uint32 {
 	}
 	rate := int32(tRate) + int32(tBoost*tDecay)/(uses+int32(tDecay))
 	miss := (int32(bit<<16) - p) * rate >> 4
-	target := int32(bit)*65535 - 32768
-	next := &nextHistory[bit&1]
 	for i, s := range m.slots[:n] {
 		a, b := (m.inputs[i]*miss+1<<13)>>14, (m.inputs[MaxInputs+i]*miss+1<<13)>>14
 		coarse[i] += a
@@ -182,11 +186,15 @@ func (m *Model) code(bit uint32, coarseSet, fineSet int) uint32 {
 		v := *s
 		outlook := &m.outlooks[i][uint8(v)]
 		*outlook += (int32(bit)*(1<<22-1) - *outlook) >> tOut
-		q, count := int32(v)>>16, v>>8&255
-		q += (target - q) * rates[count] >> 15
-		*s = uint32(q)<<16 | min(count+1, uint32(tCount))<<8 | next[uint8(v)]
+		*s = learn(v, bit)
 	}
 	return bit
+}
+
+func learn(v slot, bit uint32) slot {
+	q, count := int32(v)>>16, v>>8&255
+	q += (int32(bit)*65535 - 32768 - q) * rates[count] >> 15
+	return uint32(q)<<16 | min(count+1, uint32(tCount))<<8 | nextHistory[bit&1][uint8(v)]
 }
 
 var confidence = func() (t [256]int32) {
