@@ -19,8 +19,10 @@ import (
 )
 
 func TestAgentsPassALargeReleaseOnToEachOther(t *testing.T) {
-	site, s := newSite(t, 6), newSample(t, noise(1, swarmFrom))
-	site[1].plant(t, s)
+	site, s := newSite(t, 8), newSample(t, noise(1, swarmFrom))
+	for _, controller := range site[:lan.Replicas] {
+		controller.plant(t, s)
+	}
 	var fetches sync.WaitGroup
 	for _, agent := range site[lan.Replicas:] {
 		fetches.Go(func() {
@@ -31,17 +33,17 @@ func TestAgentsPassALargeReleaseOnToEachOther(t *testing.T) {
 	}
 	fetches.Wait()
 	for i, m := range site {
-		if copies := m.sent.Load() / s.Size(); copies > max(swarmRoots, swarmFanout) {
+		if copies := m.sent.Load() / s.Size(); copies > 2 {
 			t.Errorf("member %d sent %d copies", i, copies)
 		}
 	}
 }
 
 func TestAnAgentWhoseElderIsGoneAsksTheControllers(t *testing.T) {
-	site, s := newSite(t, swarmRoots+1), newSample(t, noise(1, swarmFrom))
+	site, s := newSite(t, 7), newSample(t, noise(1, swarmFrom))
 	site[0].plant(t, s)
-	for machine := range swarmRoots {
-		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine)
+	for machine := range 6 {
+		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine, chainFrom)
 		site[lan.Replicas+machine].server.Close()
 	}
 	ok(t, site[len(site)-1].get(s.ID()))

@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -19,7 +20,7 @@ func (d *Depot) routes() *http.ServeMux {
 	mux.Handle("HEAD /content/v1/releases/{id}", withID(d.serveHas))
 	mux.Handle("GET /content/v1/manifests/{id}", withID(d.serveManifest))
 	mux.Handle("POST /content/v1/chunks/{id}", withID(d.serveChunks))
-	mux.Handle("POST /content/v1/swarms/{id}/{machine}", withID(d.serveJoin))
+	mux.Handle("POST /content/v1/swarms/{id}/{machine}/{lacking}", withID(d.serveJoin))
 	return mux
 }
 
@@ -93,10 +94,11 @@ func (d *Depot) awaitChunk(w http.ResponseWriter, r *http.Request, id digest.Sum
 }
 
 func (d *Depot) serveJoin(w http.ResponseWriter, r *http.Request, id digest.Sum) {
-	machine, err := strconv.Atoi(r.PathValue("machine"))
-	if err != nil {
+	machine, machineErr := strconv.Atoi(r.PathValue("machine"))
+	lacking, lackingErr := strconv.ParseInt(r.PathValue("lacking"), 10, 64)
+	if err := errors.Join(machineErr, lackingErr); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	_, _ = w.Write(wire.Encode(d.swarms.join(id, machine)))
+	_, _ = w.Write(wire.Encode(d.swarms.join(id, machine, lacking)))
 }

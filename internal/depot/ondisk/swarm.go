@@ -15,13 +15,15 @@ import (
 	"lodestar/internal/wire"
 )
 
-// Agents that fetch one large release form a tree, in the order in which they
-// ask a controller, and pass chunks down it as they arrive. The tree is only
-// advice: an agent that gets nothing from its elders goes to the controllers.
+// Agents that fetch one large release line up behind the controllers, in the
+// order in which they ask, and pass chunks on as they arrive. The line is only
+// advice: an agent that gets nothing from those ahead goes to the controllers.
+//
+// In a chain each uplink carries one copy, but every hop delays by a few
+// chunks. Below chainFrom those delays would cost more than a tree's second copy.
 const (
 	swarmFrom   = 16 << 20
-	swarmRoots  = 2
-	swarmFanout = 2
+	chainFrom   = 64 << 20
 	swarmLife   = 10 * time.Minute
 	joinTimeout = time.Second
 )
@@ -33,52 +35,52 @@ type swarms struct {
 }
 
 type swarm struct {
-	members  []int
+	// members starts with the controllers.
+	members  []lan.Peer
+	fanout   int
 	lastJoin time.Time
 }
 
-// join returns a machine's parent and grandparent, if it has them.
-func (s *swarms) join(id digest.Sum, machine int) (elders []int) {
+// join returns a machine's parent, and its grandparent if it has one.
+func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.Peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.all, func(_ digest.Sum, w *swarm) bool { return time.Since(w.lastJoin) > swarmLife })
 	if s.all == nil {
 		s.all = map[digest.Sum]*swarm{}
 	}
-	if s.all[id] == nil {
-		s.all[id] = &swarm{}
-	}
 	w := s.all[id]
-	w.lastJoin = time.Now()
-	if !slices.Contains(w.members, machine) {
-		w.members = append(w.members, machine)
+	if w == nil {
+		w = &swarm{members: []lan.Peer{lan.Replica(0), lan.Replica(1), lan.Replica(2)}, fanout: 2}
+		if s.all[id] = w; lacking >= chainFrom {
+			w.fanout = 1
+		}
 	}
-	for place := slices.Index(w.members, machine); place >= swarmRoots && len(elders) < 2; {
-		place = (place - swarmRoots) / swarmFanout
+	w.lastJoin = time.Now()
+	if !slices.Contains(w.members, lan.Machine(machine)) {
+		w.members = append(w.members, lan.Machine(machine))
+	}
+	for place := slices.Index(w.members, lan.Machine(machine)); place >= lan.Replicas && len(elders) < 2; {
+		place = (place - lan.Replicas) / w.fanout
 		elders = append(elders, w.members[place])
 	}
 	return elders
 }
 
-// joinSwarm returns the agents to try before the controllers.
-func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) (peers []lan.Peer) {
-	self, id := d.config.Self, m.ID()
-	if !self.Machine || m.SizeAt(d.store.Missing(m)) < swarmFrom {
+// joinSwarm returns the members to try before any other.
+func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) []lan.Peer {
+	self, id, lacking := d.config.Self, m.ID(), m.SizeAt(d.store.Missing(m))
+	if !self.Machine || lacking < swarmFrom {
 		return nil
 	}
 	for i := range lan.Replicas {
 		tracker := lan.Replica((int(id[0]) + i) % lan.Replicas)
-		answer, err := d.call(ctx, joinTimeout, tracker, http.MethodPost, fmt.Sprintf("swarms/%s/%d", id, self.Index), 1024)
+		answer, err := d.call(ctx, joinTimeout, tracker, http.MethodPost, fmt.Sprintf("swarms/%s/%d/%d", id, self.Index, lacking), 1024)
 		if err != nil {
 			continue
 		}
-		elders, _ := wire.Decode[[]int](answer)
-		for _, machine := range elders {
-			if machine >= 0 {
-				peers = append(peers, lan.Machine(machine))
-			}
-		}
-		break
+		elders, _ := wire.Decode[[]lan.Peer](answer)
+		return elders
 	}
-	return peers
+	return nil
 }
