@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -51,7 +52,7 @@ func start(t *testing.T, env []string, args ...string) command {
 	t.Helper()
 	output := must(os.Create(filepath.Join(t.TempDir(), "output")))
 	defer output.Close()
-	env = append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0"), env...)
+	env = (&exec.Cmd{Env: append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0"), env...)}).Environ()
 	child := must(processes.Start(family.Command{Argv: append([]string{must(os.Executable())}, args...), Env: env, Output: output}))
 	c := command{Child: child, t: t, args: args, output: output.Name()}
 	t.Cleanup(func() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"lodestar/internal/spec"
 )
 
 // Role is how much a grant allows. Each role includes those before it.
@@ -79,6 +81,9 @@ func GrantText(grants []Grant) string {
 }
 
 func (g Grant) covers(role Role, app, cluster string) bool {
+	if app == spec.SelfApp && role == Deployer {
+		role = Admin // It runs as the nodes themselves.
+	}
 	return slices.Index(roles, g.Role) >= slices.Index(roles, role) && matches(g.Apps, app) && matches(g.Clusters, cluster)
 }
 

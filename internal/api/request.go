@@ -20,7 +20,7 @@ type OneOff struct {
 	// App is for logs and restart.
 	App string `json:"app,omitempty" cbor:"3,keyasint,omitempty"`
 	// Machine is for drain, retire and enlist. It may narrow logs.
-	Machine *int `json:"machine,omitempty" cbor:"4,keyasint,omitempty"`
+	Machine *int `json:"machine,omitempty" cbor:"4,keyasint,omitzero"`
 	// Budget bounds each cluster's logs, in bytes. Hook asks for the latest hook's.
 	Budget    int    `json:"budget,omitempty" cbor:"5,keyasint,omitempty"`
 	Hook      bool   `json:"hook,omitempty" cbor:"6,keyasint,omitempty"`

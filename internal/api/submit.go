@@ -40,9 +40,9 @@ type Submission struct {
 	RequestID string `json:"requestId,omitempty" cbor:"4,keyasint,omitempty"`
 	// IfGeneration refuses the submission unless the app's newest generation
 	// is this one. Zero stands for an app that has none.
-	IfGeneration *uint64 `json:"ifGeneration,omitempty" cbor:"5,keyasint,omitempty"`
+	IfGeneration *uint64 `json:"ifGeneration,omitempty" cbor:"5,keyasint,omitzero"`
 	// Priority defaults to urgent for a rollback, and otherwise to routine.
-	Priority *message.Priority `json:"priority,omitempty" cbor:"6,keyasint,omitempty"`
+	Priority *message.Priority `json:"priority,omitempty" cbor:"6,keyasint,omitzero"`
 	Message  string            `json:"message,omitempty" cbor:"7,keyasint,omitempty"`
 	// Abandon waives the required generations that have not begun.
 	Abandon bool `json:"abandon,omitempty" cbor:"8,keyasint,omitempty"`
@@ -64,7 +64,7 @@ type Submission struct {
 
 	// NotBefore stages the generation: it travels now, and begins at this time.
 	NotBefore time.Time `json:"notBefore,omitzero" cbor:"15,keyasint,omitzero"`
-	Waves     *Waves    `json:"waves,omitempty" cbor:"16,keyasint,omitempty"`
+	Waves     *Waves    `json:"waves,omitempty" cbor:"16,keyasint,omitzero"`
 }
 
 // EffectivePriority is Priority, or its default.
@@ -108,7 +108,7 @@ type Steering struct {
 	// Generation defaults to the app's newest, and Targets to all of its own.
 	Generation uint64            `json:"generation,omitempty" cbor:"3,keyasint,omitempty"`
 	Targets    Targets           `json:"targets,omitzero" cbor:"4,keyasint,omitzero"`
-	Priority   *message.Priority `json:"priority,omitempty" cbor:"5,keyasint,omitempty"`
+	Priority   *message.Priority `json:"priority,omitempty" cbor:"5,keyasint,omitzero"`
 	RequestID  string            `json:"requestId,omitempty" cbor:"6,keyasint,omitempty"`
 }
 

@@ -53,11 +53,11 @@ func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, d
 			return
 		}
 		fleet, adopted := g.ledger.Fleet(), g.config.Node.Charter()
-		present := cmp.Or(fleet.Charter, &adopted)
+		present := fleet.Charter
 		// After a restore, nodes may hold charters that the ledger has forgotten.
 		version := max(present.Version, adopted.Version, g.ledger.Reformed()) + 1
 		var next amend.Draft
-		g.loop.Go(func() { next, err = draft(fleet.Spec, *present) }, func() {
+		g.loop.Go(func() { next, err = draft(fleet.Spec, present) }, func() {
 			if earlier, retry := g.ledger.Answered(request); retry && err == nil {
 				_, err = outcome(earlier)
 				next.Applied, dryRun = err == nil, true

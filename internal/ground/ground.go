@@ -181,7 +181,7 @@ func (g *Ground) lead(state replica.Status) bool {
 }
 
 func (g *Ground) found(done func(error)) {
-	founding := ledger.Founding{Fleet: g.config.Fleet, AdminToken: g.config.AdminToken}
+	founding := ledger.Founding{Fleet: g.config.Fleet, AdminToken: g.config.AdminToken, Charter: g.config.Node.Charter()}
 	g.propose(ledger.Command{Found: &founding}, func(_ uint64, err error) { done(err) })
 }
 

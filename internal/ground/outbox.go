@@ -53,8 +53,8 @@ func (o *outbox) update(change ledger.Change) {
 
 func (o *outbox) updateAll() {
 	var charters []notice
-	if charter := o.ledger.Fleet().Charter; charter != nil {
-		charters = append(charters, notice{slot{message.KindCharter, message.Everyone, ""}, charter})
+	if fleet := o.ledger.Fleet(); fleet.Chartered {
+		charters = append(charters, notice{slot{message.KindCharter, message.Everyone, ""}, fleet.Charter})
 	}
 	o.replace(ledger.Change{}, charters)
 	for _, owner := range slices.SortedFunc(maps.Keys(o.posted), compareChanges) {

@@ -33,6 +33,9 @@ func (g *Ground) Vouch(caller api.Caller) error {
 	if state.Phase != replica.Waiting {
 		return api.Errorf(api.Conflict, "ground replica %d is not waiting for anyone to vouch for it", g.config.Index)
 	}
+	if state.HighestEpoch == 0 && len(state.WaitingFor) > 0 {
+		return api.Errorf(api.Conflict, "the replicas in reach are empty; start one that has the ground's state, or restore a backup")
+	}
 	// A backup knows nothing of the epochs since, but the clock has passed them.
 	epoch := max(state.HighestEpoch+1, uint64(max(now, 0)))
 	if err := g.group.Reform(epoch, wire.Encode(ledger.Vouching{By: caller.Name, Time: now})); err != nil {

@@ -72,7 +72,7 @@ type Generation struct {
 	// or secrets of their own.
 	Spec  spec.App            `cbor:"10,keyasint,omitzero"`
 	Specs map[string]spec.App `cbor:"11,keyasint,omitempty"`
-	Waves *Waves              `cbor:"12,keyasint,omitempty"`
+	Waves *Waves              `cbor:"12,keyasint,omitzero"`
 }
 
 // SpecOn is how a deploy runs on one of its clusters.

@@ -18,25 +18,25 @@ type Command struct {
 
 	// An operator's command has a Caller, and is audited. One with a Request
 	// takes effect once, however often it is proposed.
-	Caller    *api.Caller   `cbor:"3,keyasint,omitempty"`
+	Caller    *api.Caller   `cbor:"3,keyasint,omitzero"`
 	Request   Request       `cbor:"4,keyasint,omitzero"`
-	Submit    *Submit       `cbor:"5,keyasint,omitempty"`
-	Steer     *api.Steering `cbor:"6,keyasint,omitempty"`
-	Carry     *Carry        `cbor:"7,keyasint,omitempty"`
-	Issue     *Token        `cbor:"8,keyasint,omitempty"`
-	Revoke    *string       `cbor:"9,keyasint,omitempty"`
-	Amend     *Amendment    `cbor:"10,keyasint,omitempty"`
-	Ask       *api.OneOff   `cbor:"11,keyasint,omitempty"`
-	Configure *api.SignOn   `cbor:"12,keyasint,omitempty"`
-	Open      *Session      `cbor:"13,keyasint,omitempty"`
+	Submit    *Submit       `cbor:"5,keyasint,omitzero"`
+	Steer     *api.Steering `cbor:"6,keyasint,omitzero"`
+	Carry     *Carry        `cbor:"7,keyasint,omitzero"`
+	Issue     *Token        `cbor:"8,keyasint,omitzero"`
+	Revoke    *string       `cbor:"9,keyasint,omitzero"`
+	Amend     *Amendment    `cbor:"10,keyasint,omitzero"`
+	Ask       *api.OneOff   `cbor:"11,keyasint,omitzero"`
+	Configure *api.SignOn   `cbor:"12,keyasint,omitzero"`
+	Open      *Session      `cbor:"13,keyasint,omitzero"`
 	// Backup only leaves its entry in the audit log.
 	Backup bool `cbor:"14,keyasint,omitempty"`
 
-	Found  *Founding              `cbor:"20,keyasint,omitempty"`
-	Report *Heard[message.Report] `cbor:"21,keyasint,omitempty"`
-	Log    *Heard[message.Log]    `cbor:"22,keyasint,omitempty"`
-	Plea   *Heard[message.Plea]   `cbor:"23,keyasint,omitempty"`
-	Answer *Heard[message.Answer] `cbor:"24,keyasint,omitempty"`
+	Found  *Founding              `cbor:"20,keyasint,omitzero"`
+	Report *Heard[message.Report] `cbor:"21,keyasint,omitzero"`
+	Log    *Heard[message.Log]    `cbor:"22,keyasint,omitzero"`
+	Plea   *Heard[message.Plea]   `cbor:"23,keyasint,omitzero"`
+	Answer *Heard[message.Answer] `cbor:"24,keyasint,omitzero"`
 }
 
 // Encode gives the command's form in the log.

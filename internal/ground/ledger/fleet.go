@@ -17,8 +17,9 @@ type Fleet struct {
 	Spec spec.Fleet `cbor:"1,keyasint"`
 	// Revision counts the amendments.
 	Revision uint64 `cbor:"2,keyasint,omitempty"`
-	// Charter is nil while the one from installation holds.
-	Charter *message.Charter `cbor:"3,keyasint,omitempty"`
+	Charter message.Charter `cbor:"3,keyasint"`
+	// Chartered is set once the charter is not the one from installation.
+	Chartered bool `cbor:"4,keyasint,omitempty"`
 
 	clusters map[string]spec.Cluster
 	names    map[contact.Node]string
@@ -85,6 +86,7 @@ func (f *Fleet) unknown(name string) *api.Error {
 type Founding struct {
 	Fleet      spec.Fleet `cbor:"1,keyasint"`
 	AdminToken digest.Sum `cbor:"2,keyasint"`
+	Charter message.Charter `cbor:"3,keyasint"`
 }
 
 func (u *update) found() {
@@ -92,7 +94,7 @@ func (u *update) found() {
 		return
 	}
 	u.saveMeta()
-	u.saveFleet(Fleet{Spec: u.Found.Fleet})
+	u.saveFleet(Fleet{Spec: u.Found.Fleet, Charter: u.Found.Charter})
 	u.saveToken(Token{Name: FirstAdmin, Hash: u.Found.AdminToken, Grants: []api.Grant{{Role: api.Admin}}})
 }
 
@@ -101,7 +103,7 @@ type Amendment struct {
 	// Revision is that of the fleet that the amendment was drawn up against.
 	Revision uint64           `cbor:"1,keyasint"`
 	Fleet    spec.Fleet       `cbor:"2,keyasint"`
-	Charter  *message.Charter `cbor:"3,keyasint,omitempty"`
+	Charter  *message.Charter `cbor:"3,keyasint,omitzero"`
 	Summary  string           `cbor:"4,keyasint,omitempty"`
 }
 
@@ -109,9 +111,9 @@ func (u *update) amend() *api.Error {
 	if u.Amend.Revision != u.fleet.Revision {
 		return api.Errorf(api.Conflict, "someone else changed the fleet meanwhile; look again, and repeat the change")
 	}
-	next := Fleet{Spec: u.Amend.Fleet, Revision: u.fleet.Revision + 1, Charter: u.fleet.Charter}
+	next := Fleet{Spec: u.Amend.Fleet, Revision: u.fleet.Revision + 1, Charter: u.fleet.Charter, Chartered: u.fleet.Chartered}
 	if u.Amend.Charter != nil {
-		next.Charter = u.Amend.Charter
+		next.Charter, next.Chartered = *u.Amend.Charter, true
 	}
 	u.saveFleet(next)
 	return nil

@@ -124,7 +124,7 @@ func (l *Ledger) Load(state disk.Reader) {
 type Result struct {
 	// Number is the generation or the request that the command made.
 	Number  uint64     `cbor:"1,keyasint,omitempty"`
-	Refusal *api.Error `cbor:"2,keyasint,omitempty"`
+	Refusal *api.Error `cbor:"2,keyasint,omitzero"`
 }
 
 // Apply implements replica.Machine. It returns a Result.

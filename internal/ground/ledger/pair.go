@@ -65,7 +65,7 @@ type Pair struct {
 	// Holdings are the releases that the cluster may hold, oldest first.
 	Holdings []Holding `cbor:"4,keyasint,omitempty"`
 	// Shown is what operators see. It is nil before the first report.
-	Shown *Sighting `cbor:"5,keyasint,omitempty"`
+	Shown *Sighting `cbor:"5,keyasint,omitzero"`
 	// Carried is the newest generation that was exported. Until CarriedUntil,
 	// a report that lacks it is taken to be from before the import.
 	Carried      uint64 `cbor:"6,keyasint,omitempty"`
@@ -80,7 +80,7 @@ type Sighting struct {
 	// Release is Status.Release in full, if the ground knows it.
 	Release digest.Sum `cbor:"2,keyasint,omitzero"`
 	// Moment is nil while the cluster's latest report still says so.
-	Moment *Moment `cbor:"3,keyasint,omitempty"`
+	Moment *Moment `cbor:"3,keyasint,omitzero"`
 }
 
 // Newest is the desired generation.

@@ -23,7 +23,7 @@ type Moment struct {
 type Site struct {
 	Name string `cbor:"1,keyasint"`
 	// Moment is nil before the first report.
-	Moment *Moment        `cbor:"2,keyasint,omitempty"`
+	Moment *Moment        `cbor:"2,keyasint,omitzero"`
 	Report message.Report `cbor:"3,keyasint,omitzero"`
 	Stamp  message.Stamp  `cbor:"4,keyasint,omitzero"`
 	// Logs are the IDs of the latest logs that have arrived.

@@ -58,6 +58,8 @@ func TestARetryGetsTheFirstAnswer(t *testing.T) {
 	saved(t, d.Submit(first), 1)
 	saved(t, d.Submit(lt.Deploy(2, "a")), 2)
 	saved(t, d.Submit(first), 1)
+	first.RequestID = "y"
+	refused(t, d.Submit(first), api.Conflict, "is 2, not 0")
 
 	other := lt.Deploy(3, "a")
 	other.RequestID = "x"

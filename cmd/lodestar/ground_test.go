@@ -1,0 +1,265 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/config"
+	"lodestar/internal/lab/family"
+	"lodestar/internal/release"
+	"lodestar/internal/spec"
+)
+
+// station is a fleet as init writes it, with no lab: the ground, a cluster moon
+// that is always in contact, and a cluster mars that never answers.
+type station struct {
+	t      *testing.T
+	dir    string
+	env    []string
+	ground [3]command
+	clock  config.Clock
+}
+
+func addresses() string { return fmt.Sprintf("[%s, %s, %s]", loopback(), loopback(), loopback()) }
+
+func newStation(t *testing.T) *station {
+	t.Helper()
+	home := t.TempDir()
+	var plan string
+	for _, link := range []string{"1 2", "2 1", "1 3", "3 1"} {
+		plan += fmt.Sprintf("a contact +0 +864000 %s 100000\na range +0 +864000 %s 0\n", link, link)
+	}
+	write(t, filepath.Join(home, "contacts.ionrc"), plan)
+	write(t, filepath.Join(home, "fleet.yaml"), fmt.Sprintf(`ground: {node: 1, addresses: %s}
+clusters:
+  - {name: moon, node: 2, machines: 1, quota: 1MB, labels: {ring: canary}, addresses: %s}
+  - {name: mars, node: 3, machines: 1, quota: 1MB, labels: {ring: main}, addresses: %s}
+`, addresses(), addresses(), addresses()))
+	// Reports are most of a minute apart in fleet time.
+	return install(t, home, 100)
+}
+
+// install runs init on the fleet.yaml in a directory, and starts the ground.
+func install(t *testing.T, home string, speed float64) *station {
+	t.Helper()
+	s := &station{t: t, dir: filepath.Join(home, "fleet")}
+	s.init()
+	s.clock = config.Clock{Epoch: time.Now(), Start: time.Now(), Speed: speed}
+	s.env = append(environment(s.dir), "XDG_CONFIG_HOME="+home)
+	for index := range s.ground {
+		s.startGround(index)
+	}
+	return s
+}
+
+func (s *station) init() {
+	start(s.t, nil, "init", "-f", filepath.Join(s.dir, "..", "fleet.yaml"), "--out", s.dir).exits(0)
+}
+
+// config gives a node the station's clock, and returns its file.
+func (s *station) config(target string) string {
+	node := must(config.Read(filepath.Join(s.dir, target, config.FileName)))
+	node.Clock = s.clock
+	if err := node.Write(); err != nil {
+		s.t.Fatal(err)
+	}
+	return node.Path()
+}
+
+func (s *station) startGround(index int) {
+	s.ground[index] = start(s.t, s.env, "ground", "--config", s.config(fmt.Sprint("ground/", index)))
+}
+
+func (s *station) killGround(index int) {
+	family.Signal(syscall.SIGKILL, s.ground[index].PID)
+	<-s.ground[index].Done
+}
+
+func (s *station) client() *api.Client {
+	variables := map[string]string{}
+	for _, variable := range s.env {
+		name, value, _ := strings.Cut(variable, "=")
+		variables[name] = value
+	}
+	client := must(api.NewClient(api.ClientConfig{
+		URLs: strings.Split(variables["LODESTAR_ADDR"], ","), Token: variables["LODESTAR_TOKEN"],
+		CACert: must(os.ReadFile(variables["LODESTAR_CACERT"])), Patience: patience,
+	}))
+	s.t.Cleanup(client.Close)
+	return client
+}
+
+// run runs a command line, and checks its exit code and some words of its output.
+func (s *station) run(line string, code int, words ...string) string {
+	s.t.Helper()
+	printed := start(s.t, s.env, strings.Fields(line)...).exits(code)
+	for _, word := range words {
+		if !strings.Contains(printed, word) {
+			s.t.Fatalf("%s printed no %q:\n%s", line, word, printed)
+		}
+	}
+	return printed
+}
+
+// with is the station as someone with another environment sees it.
+func (s *station) with(variables ...string) *station {
+	other := *s
+	other.env = slices.Concat(s.env, variables)
+	return &other
+}
+
+// tinyDeploy uploads a release, and returns a submission of it.
+func tinyDeploy(t *testing.T, client *api.Client, app, content string, clusters ...string) api.Submission {
+	t.Helper()
+	artifact := must(release.Open(t.Context(), filepath.Dir(write(t, filepath.Join(t.TempDir(), "file"), content))))
+	defer artifact.Close()
+	submission := api.Submission{Action: api.Deploy, App: app, Targets: api.Targets{Clusters: clusters}, Release: artifact.ID(), Spec: spec.DefaultApp()}
+	submission.Spec.Command = []string{"./file"}
+	must(client.Deploy(t.Context(), submission, artifact, nil))
+	return submission
+}
+
+func TestNoSubmissionIsLostDoubledOrSlowWhenTheLeaderFails(t *testing.T) {
+	const perSecond, count, apps = 100, 500, 20
+	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
+		t.Run(name, func(t *testing.T) {
+			s := newStation(t)
+			client := s.client()
+			first := tinyDeploy(t, client, "first", "one", "mars")
+			var leader int
+			eventually(t, "three healthy replicas", func() bool {
+				replicas := must(client.Replicas(t.Context()))
+				leader = replicas[0].Leader
+				return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return !r.Healthy })
+			})
+			// The clients begin on the leader, which is the worst case.
+			urls := strings.Split(strings.TrimPrefix(s.env[0], "LODESTAR_ADDR="), ",")
+			client = s.with("LODESTAR_ADDR=" + strings.Join(slices.Concat(urls[leader:], urls[:leader]), ",")).client()
+
+			waits, answers, errs := make([]time.Duration, count), make([]api.Saved, count), make([]error, count)
+			var operators sync.WaitGroup
+			pace := time.NewTicker(time.Second / perSecond)
+			defer pace.Stop()
+			for i := range count {
+				if <-pace.C; i == perSecond {
+					family.Signal(signal, s.ground[leader].PID)
+				}
+				operators.Go(func() {
+					submission, began := first, time.Now()
+					submission.App, submission.Message = fmt.Sprint("app", i%apps), fmt.Sprint(i)
+					answers[i], errs[i] = client.Submit(t.Context(), submission)
+					waits[i] = time.Since(began)
+				})
+			}
+			operators.Wait()
+
+			saved := 0
+			for app := range apps {
+				saved += len(must(client.History(t.Context(), fmt.Sprint("app", app), api.Page{})))
+			}
+			for i, answer := range answers {
+				if errs[i] != nil {
+					t.Fatal(errs[i])
+				}
+				if found := must(client.History(t.Context(), answer.App, api.Page{From: answer.Generation, Limit: 1})); found[0].Message != fmt.Sprint(i) {
+					t.Fatalf("submission %d was told generation %d, which is %+v", i, answer.Generation, found[0])
+				}
+			}
+			slices.Sort(waits)
+			t.Logf("%d saved; the median wait was %v and the longest %v", saved, waits[count/2], waits[count-1])
+			if saved != count || (waits[count-1] > 3*time.Second && !raceDetector()) {
+				t.Fail()
+			}
+		})
+	}
+}
+
+// raceDetector reports whether this binary runs many times slower than a release.
+func raceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func TestAWatchOutlivesItsReplica(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	submission := tinyDeploy(t, s.client(), "hello", "one", "mars")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	err := s.client().Watch(ctx, api.Query{App: "hello"}, func(update api.Update) error {
+		if len(update.Rows) == 0 {
+			return nil
+		}
+		if update.Rows[0].Desired.Generation == 2 {
+			return api.ErrStop
+		}
+		s.killGround(0)
+		submission.RequestID = "second"
+		_, err := s.client().Submit(ctx, submission)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAGroundRestoredFromAnOldBackupGoesOn(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	file := filepath.Join(t.TempDir(), "backup")
+	s.run("deploy --cluster moon -f "+writeApp(t, 1), 0)
+	s.run("wait hello", 0)
+	s.run("backup "+file, 0, "1 releases")
+	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0, "generation 2")
+	s.run("wait hello", 0)
+	s.run("replicas vouch", 3, "not waiting")
+
+	restore := " --config " + s.config("ground/0")
+	s.run("restore "+file+restore, 1, "another process")
+	for index := range s.ground {
+		s.killGround(index)
+	}
+	s.run("restore "+file+restore, 1, "already has state")
+	for index := range s.ground {
+		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("ground/", index), "data")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	whole := must(os.ReadFile(file))
+	s.run("restore "+write(t, file+".cut", string(whole[:len(whole)-9]))+restore, 1, "truncated")
+	s.run("restore "+file+restore, 0)
+	s.startGround(1)
+	s.startGround(2)
+	client := s.client()
+	eventually(t, "the refusal to go on from nothing", func() bool { return strings.Contains(fmt.Sprint(client.Vouch(t.Context())), "are empty") })
+	s.startGround(0)
+	eventually(t, "a vouching", func() bool { return client.Vouch(t.Context()) == nil })
+
+	// The cluster is ahead of the backup, and nothing older may show meanwhile.
+	eventually(t, "a fresh report", func() bool {
+		seen := must(client.Status(t.Context(), api.Query{}))[0].Observed
+		if seen != nil && seen.Generation != 2 {
+			t.Fatalf("generation %d is shown after 2", seen.Generation)
+		}
+		return seen != nil
+	})
+	saved := must(client.Submit(t.Context(), api.Submission{Action: api.Rollback, App: "hello", To: 1, Targets: api.Targets{Clusters: []string{"moon"}}}))
+	if saved.Generation < 1_000_000 {
+		t.Fatalf("generation %d may have been used", saved.Generation)
+	}
+	s.run("wait hello", 0, "running", saved.Release[:12])
+	s.run("deploy --cluster moon -f "+writeApp(t, 3), 0)
+	s.run("wait hello", 0, "running")
+	eventually(t, "every replica's copy of the releases", func() bool { return !strings.Contains(s.run("replicas", 0), "false") })
+}

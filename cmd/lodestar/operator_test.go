@@ -1,0 +1,205 @@
+package main
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+)
+
+func (s *station) startMoon() {
+	for index := range 3 {
+		start(s.t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/moon/controller/", index)))
+	}
+	// An agent that is root runs apps as a user who must be able to reach them.
+	for dir := s.dir; dir != filepath.Clean(os.TempDir()); dir = filepath.Dir(dir) {
+		if err := os.Chmod(dir, 0o755); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	start(s.t, nil, "agent", "--config", s.config("cluster/moon/machine/0"))
+}
+
+// script writes an app that runs a shell script, with more lines of spec.
+func script(t *testing.T, text, more string) string {
+	t.Helper()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "files", "run.sh"), text)
+	return write(t, filepath.Join(dir, "app.yaml"),
+		"metadata: {name: hello}\nspec:\n  artifact: files\n  command: [sh, run.sh]\n  rollout: {minHealthy: 200s, deadline: 10m}\n"+more)
+}
+
+func TestACanaryFailsAndIsRolledBack(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	secret := rand.Text()
+	good := script(t, `echo "at $PLACE, with a key of ${#KEY}"; exec sleep 600`,
+		"  secrets: {KEY: {env: MY_KEY}}\n  overrides: [{labels: {ring: canary}, env: {PLACE: tycho}}]\n")
+	s.run("deploy --cluster moon,mars -f "+good, 2, "MY_KEY")
+	s.with("MY_KEY="+secret).run("deploy --cluster moon,mars -f "+good, 0, "generation 1")
+	s.run("wait hello --cluster moon", 0, "running")
+	s.run("wait hello --timeout 100ms", 5)
+	s.run("logs hello --cluster moon --wait", 0, "at tycho, with a key of 26")
+	_ = filepath.WalkDir(filepath.Join(s.dir, "ground"), func(path string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(secret)) {
+			t.Errorf("%s holds the secret", path)
+		}
+		return nil
+	})
+
+	s.run("deploy --cluster moon,mars --wave ring=canary -f "+script(t, `printf 'boom \033[2J\n'; exit 1`, ""), 0, "after wave 1")
+	s.run("wait hello --generation 2", 4, "halted: it failed on moon")
+	eventually(t, "the failure's log", func() bool { return strings.Contains(s.run("explain hello --cluster moon", 0), `boom \x1b[2J`) })
+	s.run("rollback hello --cluster moon,mars -m \x1b[31mred", 0, "back to generation 1")
+	s.run("wait hello --cluster moon", 0, "running")
+	s.run("history hello", 0, "failed on moon", `\x1b[31mred`)
+	s.run("restart hello --cluster moon --wait", 0, "done")
+	s.run("remove hello -l ring=canary", 0)
+	s.run("wait hello --cluster moon", 0, "removed")
+}
+
+func TestRefusals(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	app := script(t, "exec sleep 600", "")
+	deploy := "deploy --cluster mars -f " + app
+	s.run(deploy+" --dry-run", 0, "would be generation 1")
+	s.run("status -o json", 0, "[]")
+	for range 2 {
+		s.run(deploy+" --if-generation 0 --request-id first -o json", 0, `"generation": 1`, `"eta": "`)
+	}
+	s.run(deploy+" --if-generation 0", 3, "is 1, not 0")
+	s.run("status hello -o json", 0, `"observed": null`)
+	s.run("rollback hello --cluster mars", 3, "no earlier release")
+	s.run("wait hello --generation 7", 2, "no generation 7")
+	s.run("deploy --cluster marz -f "+app, 2, `did you mean "mars"`)
+	s.run(deploy+" --artifact "+write(t, filepath.Join(t.TempDir(), "cut.tar.gz"), "\x1f\x8b\x08"), 2)
+
+	noise := make([]byte, 1_000_001)
+	rand.Read(noise)
+	s.run(deploy+" --artifact "+filepath.Dir(write(t, filepath.Join(t.TempDir(), "big"), string(noise))), 3, "over the quota of mars", "bytes")
+	_ = filepath.WalkDir(filepath.Join(s.dir, "ground"), func(path string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, noise[:64]) {
+			t.Errorf("the refused release was uploaded to %s", path)
+		}
+		return nil
+	})
+
+	token := s.run("token create bo --role deployer --app hel* --cluster mars", 0)
+	bo := s.with("LODESTAR_TOKEN=" + token)
+	bo.run(deploy, 0, "generation 2")
+	bo.run(deploy+" --priority urgent", 3, "urgent")
+	bo.run("deploy --cluster moon -f "+app, 3, "not a deployer")
+	bo.run("remove hello -l ring=main --priority urgent", 3)
+	bo.run("token create eve --role admin", 3, "not an admin")
+	bo.run("backup "+filepath.Join(t.TempDir(), "backup"), 3)
+	s.run("audit --by bo", 0, "REFUSED: bo may not send")
+	bo.run("login", 0, "Logged in as bo")
+	remembered := s.with("LODESTAR_ADDR=", "LODESTAR_TOKEN=", "LODESTAR_CACERT=")
+	remembered.run("status", 0, "hello")
+	remembered.run("__complete status h", 0, "hello")
+	s.run("token revoke bo", 0)
+	remembered.run("status", 3, "revoked")
+}
+
+func TestThePlanAndTheFleetChangeWhileRunning(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	var text string
+	for _, link := range []string{"1 2", "2 1"} {
+		text += fmt.Sprintf("a contact +0 +720000 %s 50000\na range +0 +720000 %s 0\n", link, link)
+	}
+	plan := write(t, filepath.Join(t.TempDir(), "plan.ionrc"), text+"a contact +3600 +4000 1 3 1000\na range +3600 +4000 1 3 60\n")
+	s.run("contacts apply --dry-run "+plan, 0, "ground to moon: 1 contacts added and 1 dropped", "mars gets this plan too late", "no planned contact leads back from mars", "Nothing was saved")
+	s.run("contacts apply "+write(t, plan+".bad", "a contact +0 soon 1 2 5\n"), 2, "plan.ionrc.bad:1")
+	s.run("contacts apply --epoch 2001-01-01T00:00:00Z "+plan, 2, "no contact from the ground")
+	s.run("contacts apply "+plan, 0, "Saved")
+	s.run("contacts --site moon", 0, "50 kB/s")
+
+	file := filepath.Join(s.dir, "..", "fleet.yaml")
+	edited := strings.NewReplacer("name: mars, node: 3", "name: titan, node: 4", "quota: 1MB", "quota: 2MB").Replace(string(must(os.ReadFile(file))))
+	write(t, file, edited)
+	write(t, filepath.Join(s.dir, "..", "contacts.ionrc"), text)
+	s.init()
+	s.run("fleet apply "+s.dir, 0, "add cluster titan", "retire cluster mars", "moon: quota 2 MB, from 1 MB", "no planned contact reaches titan")
+	s.run("fleet apply "+s.dir, 0, "Nothing changes")
+	s.run("clusters", 0, "titan")
+	s.run("deploy --cluster moon -f "+writeApp(t, 1), 0)
+	s.run("wait hello", 0, "running")
+
+	write(t, file, strings.Replace(edited, "{node: 1,", "{node: 1, keyVersion: 1,", 1))
+	s.init()
+	s.run("fleet apply "+s.dir, 3, "restart them first")
+	for index := range s.ground {
+		s.killGround(index)
+		s.startGround(index)
+	}
+	s.run("fleet apply "+s.dir, 0, "ground: key version 1")
+	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0)
+	s.run("wait hello", 0, "running")
+}
+
+// identityProvider approves every device at once, with the claims that it is given.
+func identityProvider(t *testing.T, claims *atomic.Value) (issuer, certificate string) {
+	key := must(rsa.GenerateKey(rand.Reader, 2048))
+	keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		self := "https://" + r.Host
+		signed := fmt.Sprintf(`{"iss": %q, "sub": "1", "exp": %d, "email": "ada@example.com", "email_verified": true, %s}`, self, time.Now().Add(time.Hour).Unix(), claims.Load())
+		answer, ok := map[string]map[string]any{
+			"/.well-known/openid-configuration": {"issuer": self, "jwks_uri": self + "/keys", "token_endpoint": self + "/token", "device_authorization_endpoint": self + "/device"},
+			"/device":                           {"device_code": "d", "user_code": "ABCD", "verification_uri": self, "interval": 1, "expires_in": 600},
+			"/token":                            {"access_token": "a", "id_token": oidctest.SignIDToken(key, "k", oidc.RS256, signed)},
+		}[r.URL.Path]
+		if !ok {
+			keys.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, write(t, filepath.Join(t.TempDir(), "idp.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+}
+
+func TestSingleSignOn(t *testing.T) {
+	t.Parallel()
+	var claims atomic.Value
+	claims.Store(`"aud": "lodestar", "groups": ["flight"]`)
+	issuer, certificate := identityProvider(t, &claims)
+	s := newStation(t).with("SSL_CERT_FILE=" + certificate)
+	for index := range s.ground {
+		s.killGround(index)
+		s.startGround(index)
+	}
+	ada := s.with("LODESTAR_TOKEN=")
+	ada.run("login --sso", 2, "no single sign-on")
+	s.run("sso enable --client-id lodestar --issuer "+issuer, 0)
+	ada.run("login --sso", 3, "in no group")
+	s.run("sso grant flight --role deployer --cluster mars", 0, "deployer on mars")
+	ada.run("login --sso", 0, "ABCD", "Logged in as sso:ada@example.com")
+	ada.run("deploy --cluster mars -f "+writeApp(t, 1), 0)
+	s.run("history hello", 0, "sso:ada@example.com")
+
+	claims.Store(`"aud": "another-client", "groups": ["flight"]`)
+	ada.run("login --sso", 3, "audience")
+	ada.run("status", 0, "hello")
+	s.run("sso revoke flight", 0)
+	ada.run("status", 3, "has ended")
+}
