@@ -34,7 +34,8 @@ type Intent struct {
 }
 
 // Hash tells apart two intents with one number, as a restored ground could
-// make. It covers only what never changes between postings of an intent.
+// make. It covers only what never changes between postings of an intent, and has
+// 28 bits, which every report repeats for every app.
 func (i Intent) Hash() digest.Short {
-	return digest.Of(wire.Encode([]any{i.App, i.Generation, i.Release, i.Remove, i.LastGood, i.Spec.Command, i.Spec.Env})).Short()
+	return digest.Of(wire.Encode([]any{i.App, i.Generation, i.Release, i.Remove, i.LastGood, i.Spec.Command, i.Spec.Env})).Short() >> 36
 }

@@ -17,9 +17,9 @@ type Report struct {
 	// Time is when it was observed, in Unix seconds. It orders nothing.
 	Time int64 `cbor:"3,keyasint,omitempty"`
 	// Apps are in order of name. A removed app stays listed.
-	Apps []AppStatus `cbor:"4,keyasint,omitempty"`
+	Apps []AppStatus `cbor:"-"`
 	// Held lists the releases that are whole on a controller and being kept.
-	Held []digest.Short `cbor:"5,keyasint,omitempty"`
+	Held []digest.Short `cbor:"-"`
 	// Damage is what the cluster could not repair from its own copies.
 	Damage []Damage `cbor:"6,keyasint,omitempty"`
 	// Machines counts the cluster's machines. Down lists those out of reach.
