@@ -87,7 +87,8 @@ type Controller struct {
 	role  order.Role
 	fence order.Fence
 	// reign changes with the role, which voids callbacks from before.
-	reign int
+	reign      int
+	reignBegan time.Duration
 	// mustered is true once every machine in reach has answered in this reign.
 	mustered bool
 	dirty    []*app
@@ -215,7 +216,7 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	if c.role == order.Leader {
 		c.node.Deactivate()
 	}
-	c.role, c.fence, c.mustered = role, fence, false
+	c.role, c.fence, c.mustered, c.reignBegan = role, fence, false, c.loop.Elapsed()
 	c.reign++
 	c.reporter.reset()
 	c.desk.errands = nil

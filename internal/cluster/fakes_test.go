@@ -87,7 +87,7 @@ type member struct {
 	*world.Host
 	site           *site
 	whole, damaged map[digest.Sum]bool
-	full           bool
+	full, hung     bool
 	watcher        func()
 }
 
@@ -132,6 +132,7 @@ func (m *member) Damaged() (damage []message.Damage) {
 func (m *member) Fetch(release digest.Sum, done func(error)) {
 	m.Process().After(200*time.Millisecond, func() {
 		switch {
+		case m.hung:
 		case m.full:
 			done(errors.New("no space left on device"))
 		case m.Reachable() && slices.ContainsFunc(m.site.members, func(o *member) bool { return o.Reachable() && o.whole[release] }):

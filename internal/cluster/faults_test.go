@@ -182,6 +182,24 @@ func TestMachineWithAFullDiskIsPassedOver(t *testing.T) {
 	s.expect(3, message.Running)
 }
 
+func TestMachineThatHangsIsPassedOver(t *testing.T) {
+	s := installed(t, 4)
+	s.host(0).hung = true
+	s.install(intent(2, "b"))
+	s.expectRunning("b b b")
+}
+
+func TestRevertToALostReleaseStillSettles(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b", "APP=sick"))
+	s.Run(time.Minute)
+	for _, m := range s.members {
+		m.damage(releaseOf("a"))
+	}
+	s.expect(2, message.Failed)
+	contains(t, s.status().Note, "cannot take the release")
+}
+
 func TestDamageIsRepairedNearbyBeforeItIsReported(t *testing.T) {
 	s := installed(t, 3)
 	for _, c := range s.controllers {

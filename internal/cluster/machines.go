@@ -18,6 +18,9 @@ const (
 	bootWait = 5 * time.Second
 	// shunFor is how long a machine that could not get a release is chosen last.
 	shunFor = 10 * time.Minute
+	// hungAfter is how long, in wall time, a machine may take to get a release
+	// before it is chosen last too.
+	hungAfter = 30 * time.Minute
 )
 
 // machine is what a controller knows of one agent.
@@ -47,7 +50,9 @@ type slot struct {
 	sent uint64
 	// permitted and hookPermitted are the last asks that were answered.
 	permitted, hookPermitted uint64
-	shunnedUntil             time.Duration
+	// ordered is when the slot was last given a release to get.
+	ordered      time.Duration
+	shunnedUntil time.Duration
 }
 
 // agents is the controller as the agents' channel sees it.
@@ -153,7 +158,7 @@ func (c *Controller) spellOut(a *app, id digest.Short) *order.Version {
 
 func (c *Controller) slot(a *app, index int) *slot {
 	if a.slots[index] == nil {
-		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index}
+		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index, ordered: c.loop.Elapsed()}
 		c.machines[index].slots = append(c.machines[index].slots, a.slots[index])
 	}
 	return a.slots[index]
@@ -175,7 +180,7 @@ func (c *Controller) ready() bool {
 	if c.mustered {
 		return true
 	}
-	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.up && !m.present }) {
+	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.up && !m.present }) && !c.passed(c.reignBegan, c.wall(doubt)) {
 		return false
 	}
 	if slices.ContainsFunc(c.machines, func(m machine) bool { return !m.up && m.since == 0 }) && !c.passed(0, c.wall(bootWait)) {
@@ -196,6 +201,9 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 			c.touchUsers(a)
 			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
 		}
+	}
+	if o.Run != nil || o.Fetch != nil {
+		s.ordered = c.loop.Elapsed()
 	}
 	if o.Run != nil {
 		s.Version, s.Detail = o.Run.ID, o.Run

@@ -42,7 +42,7 @@ func (c *Controller) suitability(s *slot, version *order.Version) int {
 		return provenThere
 	case s.Version == version.ID && s.Phase != order.Idle:
 		return startedThere
-	case s.shunnedUntil > c.loop.Elapsed() || s.Stuck != "" || s.FetchStuck != "":
+	case s.shunnedUntil > c.loop.Elapsed() || s.Stuck != "" || s.FetchStuck != "" || c.hung(s):
 		return shunned
 	case s.Version == version.ID:
 		return placedThere
@@ -52,6 +52,12 @@ func (c *Controller) suitability(s *slot, version *order.Version) int {
 		return otherVersionThere
 	}
 	return nothingThere
+}
+
+// hung reports whether a machine has neither got a release nor failed to, as
+// one with a dying disk may.
+func (c *Controller) hung(s *slot) bool {
+	return (s.Version != 0 && !s.Ran && s.Ask == 0 || s.Fetch != 0 && !s.Fetched) && c.passed(s.ordered, c.wall(hungAfter))
 }
 
 // choose picks the machines for a version.

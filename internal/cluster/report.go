@@ -157,6 +157,8 @@ func (c *Controller) status(a *app) message.AppStatus {
 	}
 	if r.Phase.inProgress() {
 		status.Note = cmp.Or(stuck(slots), r.Note)
+	} else if status.Healthy < status.Replicas {
+		status.Note = stuck(slots)
 	}
 	if r.Phase.inProgress() && r.target() != nil && !r.target().Spec.Stateful && len(c.best(a, r.target(), 1, nil)) == 0 {
 		status.Note = "no machine in reach has the spec's labels and port free, and is not drained"

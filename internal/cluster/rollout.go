@@ -104,7 +104,8 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.change(a, func(r *record) { c.fail(r, "the instance", slots[failing].machine, slots[failing].Failure) })
 		return
 	}
-	if failing >= 0 && r.Phase == reverting { // the last good one fails too, and nothing better is to be had
+	// If the last good one fails too, or is lost, nothing better is to be had.
+	if r.Phase == reverting && (failing >= 0 || stuck(slots) != "" && c.passed(a.progressed, c.grace())) {
 		c.finish(a)
 		return
 	}

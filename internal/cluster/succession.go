@@ -126,14 +126,14 @@ func highest(slots []*slot) (generation uint64) {
 }
 
 // relearn restores what the machines remember and the log has lost: the newest
-// settled generation, or at least a good version to turn back to. It reports
-// whether it committed.
+// settled generation, or at least a good version to turn back to. The machines'
+// word counts only up to the ground's floor. It reports whether it committed.
 func (c *Controller) relearn(a *app, slots []*slot) bool {
 	r := a.record
 	var witness *slot
 	newest := r.Settled
 	for _, s := range slots {
-		if s.Settled.Generation > newest && s.Detail != nil && s.Detail.ID == s.Settled.Good {
+		if s.Settled.Generation > newest && s.Settled.Generation <= r.Floor.Generation && s.Detail != nil && s.Detail.ID == s.Settled.Good {
 			witness, newest = s, s.Settled.Generation
 		}
 	}
