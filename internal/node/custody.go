@@ -47,12 +47,9 @@ func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Li
 	if err != nil {
 		return nil, err
 	}
-	links, err := udp.Open(p.loop,
+	links := udp.Open(p.loop,
 		link.Config{Self: p.secrets.Site.Node, Ground: charter.Ground().Node, Plan: plan},
 		udp.Config{Conn: conn, Addresses: book.addresses, Keys: p.ring.LinkKey})
-	if err != nil {
-		return nil, err
-	}
 	p.closeLater(links)
 	if len(p.Gateways) == 0 {
 		return links, nil

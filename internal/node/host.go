@@ -4,12 +4,14 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"lodestar/internal/dtn/udp"
 )
 
 // Host is the network and the clock that a node runs on.
 type Host interface {
 	Listen(address string) (net.Listener, error)
-	ListenPacket(address string) (net.PacketConn, error)
+	ListenPacket(address string) (udp.Conn, error)
 	Dial(ctx context.Context, network, address string) (net.Conn, error)
 	// ClockError is added to every reading of the clock.
 	ClockError() time.Duration
@@ -22,8 +24,8 @@ type RealHost struct{}
 func (RealHost) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 // ListenPacket listens on UDP.
-func (RealHost) ListenPacket(address string) (net.PacketConn, error) {
-	return net.ListenPacket("udp", address)
+func (RealHost) ListenPacket(address string) (udp.Conn, error) {
+	return udp.Listen(address)
 }
 
 // Dial connects to another member of the site.

@@ -34,6 +34,7 @@ func (p pipes) Dial(context.Context, string, string) (net.Conn, error) {
 type silentRadio struct{ runs int }
 
 func (r *silentRadio) Transmit(*link.Run) { r.runs++ }
+func (*silentRadio) Behind() bool         { return false }
 func (*silentRadio) Timing() link.Timing  { return link.Timing{Lead: time.Second} }
 
 type site struct {

@@ -90,7 +90,7 @@ func (b *block) setContent(bundles []Outgoing) {
 
 // unload lets go of the bytes, unless they are few.
 func (b *block) unload() {
-	if b.shape.sources*b.shape.symbolSize > keepSize {
+	if b.shape.size() > keepSize {
 		b.whole = nil
 	}
 }

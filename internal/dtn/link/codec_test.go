@@ -179,6 +179,7 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 type probe struct{ received, tags uint64 }
 
 func (*probe) Transmit(*Run)                        {}
+func (*probe) Behind() bool                         { return false }
 func (*probe) Timing() Timing                       { return Timing{Lead: time.Second} }
 func (p *probe) Receive(contact.Node, []byte)       { p.received++ }
 func (*probe) Sent(contact.Node, uint64, time.Time) {}

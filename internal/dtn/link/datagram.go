@@ -41,6 +41,7 @@ const (
 	optionPoll = 1 << iota
 	optionAck
 	optionFinal
+	optionSilent
 )
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
@@ -97,10 +98,10 @@ func (r *Run) appendBody(out []byte, i int) []byte {
 func (s *status) append(out []byte, floor uint64) []byte {
 	a := s.ack
 	out = appendVarints(out, s.top-floor)
-	out = append(out, bit(s.poll, optionPoll)|bit(a != nil, optionAck)|bit(a != nil && a.final, optionFinal))
 	if a == nil {
-		return out
+		return append(out, bit(s.poll, optionPoll))
 	}
+	out = append(out, bit(s.poll, optionPoll)|optionAck|bit(a.final, optionFinal)|bit(a.silent, optionSilent))
 	out = appendVarints(appendIncarnation(out, a.incarnation), a.heard)
 	out = appendVarints(append(out, a.channel.level, a.channel.burst), a.base, a.top-a.base)
 	next := a.base
@@ -188,7 +189,7 @@ func (r *Run) readBody(body []byte) bool {
 		options := c.fixed(1)
 		r.status = &status{top: number, poll: options&optionPoll != 0}
 		if options&optionAck != 0 {
-			r.status.ack = c.ack(options&optionFinal != 0)
+			r.status.ack = c.ack(options)
 		}
 		return !c.bad
 	}
@@ -197,8 +198,9 @@ func (r *Run) readBody(body []byte) bool {
 	return len(c.rest) > 0 && len(c.rest) <= maxSymbol
 }
 
-func (c *cursor) ack(final bool) *ack {
-	a := &ack{final: final, incarnation: c.fixed(incarnationSize), heard: c.varint(maxSequence)}
+func (c *cursor) ack(options uint64) *ack {
+	a := &ack{final: options&optionFinal != 0, silent: options&optionSilent != 0}
+	a.incarnation, a.heard = c.fixed(incarnationSize), c.varint(maxSequence)
 	a.channel = channel{level: uint8(c.fixed(1)), burst: uint8(c.fixed(1))}
 	c.require(a.channel.level > 0 && a.channel.burst > 0)
 	a.base = c.varint(maxSequence)
@@ -229,7 +231,7 @@ func chunkSize(length int) int { return varintSize(uint64(length)+1) + length }
 
 func (c *content) flatten(s shape) []byte {
 	if c.flat == nil {
-		flat := appendVarints(make([]byte, 0, s.sources*s.symbolSize), uint64(c.part), uint64(c.parts))
+		flat := appendVarints(make([]byte, 0, s.size()), uint64(c.part), uint64(c.parts))
 		for _, chunk := range c.chunks {
 			flat = append(appendVarints(flat, uint64(len(chunk))+1), chunk...)
 		}

@@ -23,6 +23,7 @@ type feedback struct {
 	awaited  mark
 	due      time.Duration // of the answer to awaited; 0 if none is expected
 	overdue  bool
+	progress uint64        // the most that an answer has heard
 	patience time.Duration // doubles with each unanswered probe
 	bareSent bool          // since the last tail
 	tailAt   time.Duration
@@ -121,7 +122,8 @@ func (s *sender) probeIfDue() {
 }
 
 // evidence says which datagrams an acknowledgement speaks for: those before the
-// last that was heard, and those that were due before it was written.
+// last that was heard and, if the receiver has fallen silent, those that were due
+// before it was written. While anything is arriving, the rest may just be late.
 type evidence struct {
 	heard   uint64
 	horizon time.Duration
@@ -132,9 +134,12 @@ func (e evidence) covers(m mark) bool { return m.sequence < e.heard || m.left < 
 func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 	defer s.notify()
 	if a.incarnation != s.incarnation {
-		a = &ack{final: a.final} // the peer has heard nothing of this stream
+		a = &ack{final: a.final, silent: a.silent} // the peer has heard nothing of this stream
 	}
-	e := evidence{heard: a.heard, horizon: arrived - s.roundTrip(arrived) - answerSlack - s.timing.Jitter}
+	e := evidence{heard: a.heard}
+	if a.silent {
+		e.horizon = arrived - s.roundTrip(arrived) - answerSlack - s.timing.Jitter
+	}
 	holes, end := a.holes, min(a.top, s.top())
 	if a.final {
 		end = s.top()
@@ -156,8 +161,8 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 
 	s.overdue, s.patience = s.overdue && a.heard == 0, 0
 	if s.sending() {
-		if e.covers(s.awaited) {
-			s.due = 0
+		if e.covers(s.awaited) || a.heard > s.progress {
+			s.due, s.progress = 0, a.heard
 		}
 		if len(s.blocks) > 0 {
 			s.expectAck(mark{s.sequence - 1, max(s.free, arrived)})

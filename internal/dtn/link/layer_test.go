@@ -229,3 +229,29 @@ func TestANodeWhosePlanRanOutBeaconsAndAnswers(t *testing.T) {
 		t.Errorf("the last beacon was %v ago", since)
 	}
 }
+
+func TestALinkSlowerThanPlannedDoesNotCollapse(t *testing.T) {
+	const pieces, actual = 4000, 400_000
+	r := newRig(t, 1, sixHourly(5*time.Hour, 1_250_000, near), emulator.Weather{})
+	slower, err := contact.NewPlan(sixHourly(5*time.Hour, actual, near))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.radio.SetPlan(slower) // it queues what it cannot send yet
+	a, b := r.pair()
+	a.send(relay, link.Routine, pieces, piece)
+	r.Run(time.Minute + pieces*piece*115/100/actual*time.Second)
+	b.expect(pieces)
+}
+
+func TestAFastShortLinkIsNotHeldBack(t *testing.T) {
+	const pieces, rate = 20_000, 125_000_000
+	plan := contact.Schedule{Contacts: []contact.Contact{
+		contact.Always(ground, relay, rate, 50*time.Millisecond), contact.Always(relay, ground, slowest, 50*time.Millisecond),
+	}}
+	r := newRig(t, 1, plan, lossy(0.0001, 1))
+	a, b := r.pair()
+	a.send(relay, link.Routine, pieces, piece)
+	r.Run((5 + pieces*piece*110/100/rate) * time.Second)
+	b.expect(pieces)
+}

@@ -172,6 +172,10 @@ func (p *peer) pump() {
 			p.pumpSoon()
 			return
 		}
+		if p.radio.Behind() {
+			p.pumping.Within(p.timing.Lead / 8)
+			return
+		}
 		if status := s.nextStatus(); status != nil {
 			p.transmit(s.statusRun(status), &p.stats.Acks)
 			continue

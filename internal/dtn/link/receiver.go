@@ -20,6 +20,8 @@ const (
 	promptAck = 20 * time.Second
 	// repeatAck is the wait before a last word on holes is said again.
 	repeatAck = 5 * time.Second
+	// ackBytes of a short link are acknowledged at once, to keep its sender going.
+	ackBytes = 16 << 20
 )
 
 // lazyAck is the wait when nothing is amiss, on a link with a delay.
@@ -38,10 +40,11 @@ type receiver struct {
 	resting bool          // the peer said that it had no more to send
 	stamp   uint32
 
-	alarm    *loop.Alarm
-	owed     bool
-	repeated bool          // the holes have been reported twice
-	silence  time.Duration // until the next report that nothing is heard
+	alarm      *loop.Alarm
+	owed       bool
+	unreported int           // datagrams since the last acknowledgement
+	repeated   bool          // the holes have been reported twice
+	silence    time.Duration // until the next report that nothing is heard
 }
 
 // hear reports whether the datagrams were new.
@@ -60,6 +63,7 @@ func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 		}
 		r.current, r.heard, r.resting, r.silence = s, arrived, run.idle && end == run.Count, 0
 	}
+	r.unreported += end - first
 	s.raise(run.floor)
 
 	var bundles [][]byte
@@ -106,6 +110,8 @@ func (r *receiver) stream(incarnation uint64) *stream {
 func (r *receiver) scheduleAck(run *Run, s *stream, skipped uint64) {
 	symbols := run.status == nil
 	switch {
+	case r.unreported > ackBytes/MTU && r.delay <= shortDelay:
+		r.ackWithin(0)
 	case !symbols && run.status.poll:
 		r.ackWithin(quickAck)
 	case (r.resting && (symbols || skipped > 0) || skipped > outageGap) && s.hasHoles():
@@ -125,7 +131,7 @@ func (r *receiver) ackWithin(d time.Duration) {
 	r.owed, r.repeated = true, false
 	if r.sending() {
 		last := r.closes - r.loop.Elapsed() - r.lead() - quickAck - r.slot()
-		r.alarm.Within(max(min(d, last), quickAck))
+		r.alarm.Within(min(d, max(last, quickAck)))
 	}
 }
 
@@ -158,8 +164,12 @@ func (r *receiver) acknowledge() {
 	if s == nil {
 		s = new(stream)
 	}
-	r.sender.report(s.acks(r.meter.estimate()))
-	r.owed = false
+	acks := s.acks(r.meter.estimate())
+	for _, a := range acks {
+		a.silent = r.loop.Elapsed()-r.heard >= answerSlack+r.timing.Jitter
+	}
+	r.sender.report(acks)
+	r.owed, r.unreported = false, 0
 	// While symbols flow, the next acknowledgement repeats this one.
 	flowing := !r.resting && r.loop.Elapsed()-r.heard < repeatAck
 	if !flowing && !r.repeated && s.hasHoles() {

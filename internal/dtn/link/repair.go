@@ -19,10 +19,12 @@ const (
 	copyPause = time.Second / 2
 
 	// Parity is left out only if the delay is this short, the windows have room
-	// for so many rounds of repair, and the receiver can hold what waits for it.
+	// for so many rounds of repair, and bareInFlight covers two round trips.
 	shortDelay   = 30 * time.Second
 	repairRounds = 3
-	bareInFlight = hoardLimit / 2
+	// bareInFlight is the most left unacknowledged on such a link. The receiver
+	// can hold all of it, so a link that is slower than planned does not collapse.
+	bareInFlight = hoardLimit * 3 / 4
 )
 
 // answersInTime reports whether selective repeat alone would do, for what
@@ -36,7 +38,7 @@ func (p *peer) answersInTime(c contact.Contact, t time.Time) bool {
 		return false
 	}
 	done := t.Add(repairRounds * (c.Delay + back.Delay + lazyAck(c.Delay) + p.timing.Jitter))
-	return c.Open(done) && back.Open(done) && c.TimeFor(bareInFlight) > c.Delay+back.Delay+promptAck
+	return c.Open(done) && back.Open(done) && c.TimeFor(bareInFlight-ackBytes) > 2*(c.Delay+back.Delay)
 }
 
 // goesBare decides whether a class's next block is sent without parity. Bare
@@ -46,6 +48,11 @@ func (s *sender) goesBare(class Class) bool {
 		return false
 	}
 	return s.answersInTime(s.window, s.timeAt(s.free))
+}
+
+// stalled reports whether new blocks, other than urgent ones, must wait for an answer.
+func (s *sender) stalled() bool {
+	return s.inFlight > bareInFlight && s.repair == Adaptive && s.goesBare(Routine)
 }
 
 // depth is how many of a class's blocks to interleave.

@@ -38,6 +38,8 @@ type shape struct {
 	sources, symbolSize int
 }
 
+func (s shape) size() int { return s.sources * s.symbolSize }
+
 // content is what a block carries: whole bundles, or one part of a large one.
 // The parts of a bundle are consecutive blocks.
 type content struct {
@@ -61,6 +63,7 @@ type ack struct {
 	channel     channel
 	base, top   uint64
 	final       bool // nothing was heard of any block from top on
+	silent      bool // nothing at all has been heard for a while
 	holes       []hole
 }
 
@@ -77,6 +80,8 @@ type Radio interface {
 	// Transmit queues a run behind earlier ones to the same node. Neither side
 	// changes the run afterwards.
 	Transmit(run *Run)
+	// Behind reports that the radio is not keeping up with the plan's rate.
+	Behind() bool
 	Timing() Timing
 }
 

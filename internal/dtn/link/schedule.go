@@ -55,7 +55,7 @@ func (s *sender) choose() (blocks []*block, wake time.Duration) {
 				wake = b.ready
 			}
 		}
-		if len(q.lanes) == 0 {
+		if len(q.lanes) == 0 || q == &s.extra && s.stalled() {
 			continue
 		}
 		// Near the window's end, interleave only as many as can all finish.

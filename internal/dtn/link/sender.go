@@ -15,6 +15,7 @@ type sender struct {
 	sequence    uint64 // of the next datagram
 	floor       uint64
 	blocks      []*block // from floor on; nil once finished with
+	inFlight    int      // their bytes
 	items       map[uint64]*item
 
 	queues [Spare + 1]queue
@@ -85,6 +86,8 @@ func (s *sender) vacancy() (Class, bool) {
 	for class := Control; class <= Spare; class++ {
 		q := &s.queues[class]
 		switch {
+		case class == Routine && s.stalled():
+			return Urgent, true
 		case class == Spare && (len(s.extra.lanes) > 0 || s.plan.Metered(s.self, s.node)):
 			return Bulk, true
 		case len(q.lanes) == 0 && (len(s.batch.bundles) == 0 || s.batch.bundles[0].Class != class):
@@ -146,7 +149,7 @@ func (s *sender) sealBatch() {
 			b.gap = s.gapFor(b.shape.sources)
 		}
 		s.queues[class].add(b)
-		s.blocks = append(s.blocks, b)
+		s.blocks, s.inFlight = append(s.blocks, b), s.inFlight+b.shape.size()
 	}
 	// With no acknowledgements, old blocks are forgotten. Custody has its own timers.
 	for len(s.blocks) > maxBlocks {
@@ -194,6 +197,7 @@ func (s *sender) drop(b *block) {
 	}
 	b.dequeue()
 	b.whole, s.blocks[b.number-s.floor] = nil, nil
+	s.inFlight -= b.shape.size()
 	for len(s.blocks) > 0 && s.blocks[0] == nil {
 		s.blocks, s.floor = s.blocks[1:], s.floor+1
 	}

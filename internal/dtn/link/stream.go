@@ -151,7 +151,7 @@ func (s *stream) add(l *lane, symbols symbolSet) [][]byte {
 		const bookkeeping = 256
 		number := l.block
 		p = &partial{shape: l.shape}
-		p.held = s.hoard.hold(l.shape.sources*l.shape.symbolSize+bookkeeping, func() { s.set(number, nil) })
+		p.held = s.hoard.hold(l.shape.size()+bookkeeping, func() { s.set(number, nil) })
 		s.set(number, p)
 	}
 	if p == complete || p.shape != l.shape {
@@ -181,7 +181,7 @@ func (s *stream) add(l *lane, symbols symbolSet) [][]byte {
 
 func (p *partial) store(index int, symbol []byte) {
 	if p.flat == nil {
-		p.flat = make([]byte, p.shape.sources*p.shape.symbolSize)
+		p.flat = make([]byte, p.shape.size())
 	}
 	if index < p.shape.sources {
 		copy(p.shape.symbol(p.flat, index), symbol)
@@ -197,7 +197,7 @@ func (s *stream) assemble(number uint64, whole *content, shape shape) [][]byte {
 		a = s.assemblies[i]
 	} else {
 		a = &assembly{first: first, chunks: make([][]byte, whole.parts), missing: whole.parts}
-		a.held = s.hoard.hold(whole.parts*shape.sources*shape.symbolSize, func() { s.disband(a) })
+		a.held = s.hoard.hold(whole.parts*shape.size(), func() { s.disband(a) })
 		s.assemblies = append(s.assemblies, a)
 	}
 	if whole.parts != len(a.chunks) {

@@ -1,123 +1,140 @@
 package udp
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
-
-	"lodestar/internal/dtn/link"
 )
 
 const (
 	// socketBuffer holds a quarter of a second of a gigabit link.
 	socketBuffer = 32 << 20
-	batchSize    = 64
+	// maxTrain is how many full datagrams the kernel takes, or gives, in one call.
+	maxTrain = 44
 )
 
-// Socket moves datagrams in batches. One goroutine may read while others write.
-type Socket struct {
-	conn     net.PacketConn
-	batched  *ipv4.PacketConn // nil unless conn is the kernel's own
-	messages []ipv4.Message
+// Conn is the part of a *net.UDPConn that a Socket uses.
+type Conn interface {
+	ReadMsgUDPAddrPort(data, control []byte) (size, controlSize, flags int, from netip.AddrPort, err error)
+	WriteMsgUDPAddrPort(data, control []byte, to netip.AddrPort) (size, controlSize int, err error)
+	LocalAddr() net.Addr
+	Close() error
 }
 
-// Datagram is one that has been received.
-type Datagram struct {
-	Data []byte
-	// Arrived is when the kernel got it, which may be long before it is read.
-	Arrived time.Time
-}
-
-// NewSocket takes over conn.
-func NewSocket(conn net.PacketConn) (*Socket, error) {
-	s := &Socket{conn: conn, messages: make([]ipv4.Message, batchSize)}
-	for i := range s.messages {
-		s.messages[i] = ipv4.Message{Buffers: [][]byte{make([]byte, link.MTU)}, OOB: make([]byte, 64)}
-	}
-	plain, ok := conn.(*net.UDPConn)
-	if !ok {
-		return s, nil
-	}
-	s.batched = ipv4.NewPacketConn(plain)
-	return s, Tune(plain)
-}
-
-// Tune gives a socket large buffers, as far as the system allows, and time stamps.
-func Tune(conn *net.UDPConn) error {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var stampErr error
-	controlErr := raw.Control(func(fd uintptr) { stampErr = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
-	return errors.Join(controlErr, stampErr, conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer))
-}
-
-// Read waits for datagrams. The caller owns them.
-func (s *Socket) Read() ([]Datagram, error) {
-	count, err := s.readMessages()
+// Listen opens a socket with large buffers, as far as the system allows, which
+// stamps what arrives and gathers trains of datagrams.
+func Listen(address string) (Conn, error) {
+	packets, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
-	size := 0
-	for _, m := range s.messages[:count] {
-		size += m.N
+	conn := packets.(*net.UDPConn)
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) {
+			// The socket works without either.
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
+		})
 	}
-	buffer, datagrams := make([]byte, 0, size), make([]Datagram, count)
-	for i, m := range s.messages[:count] {
-		buffer = append(buffer[len(buffer):], m.Buffers[0][:m.N]...)
-		datagrams[i] = Datagram{Data: buffer[:m.N:m.N], Arrived: arrival(m.OOB[:m.NN])}
+	if err = errors.Join(err, conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)); err != nil {
+		return nil, errors.Join(err, conn.Close())
 	}
-	return datagrams, nil
+	return conn, nil
 }
 
-func (s *Socket) readMessages() (count int, err error) {
-	if s.batched != nil {
-		return s.batched.ReadBatch(s.messages, 0)
-	}
-	s.messages[0].N, _, err = s.conn.ReadFrom(s.messages[0].Buffers[0])
-	return 1, err
+// Socket moves datagrams in trains. One goroutine may read while others write.
+type Socket struct {
+	Conn
+	data, control []byte
+	// singly is set once the network device has refused a train.
+	singly atomic.Bool
 }
 
-func arrival(control []byte) time.Time {
-	if len(control) >= unix.CmsgLen(int(unsafe.Sizeof(unix.Timespec{}))) {
-		header, data, _, err := unix.ParseOneSocketControlMessage(control)
-		if err == nil && header.Type == unix.SCM_TIMESTAMPNS {
-			return time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+// NewSocket takes over conn.
+func NewSocket(conn Conn) *Socket {
+	return &Socket{Conn: conn, data: make([]byte, 1<<16), control: make([]byte, 128)}
+}
+
+// Read waits for datagrams, which the caller owns. arrived is when the kernel
+// got them, which may be long before they are read.
+func (s *Socket) Read() (datagrams [][]byte, arrived time.Time, err error) {
+	size, controlSize, _, _, err := s.ReadMsgUDPAddrPort(s.data, s.control)
+	if err != nil {
+		return nil, arrived, err
+	}
+	each, arrived := size, time.Now()
+	messages, err := unix.ParseSocketControlMessage(s.control[:controlSize])
+	for _, m := range messages {
+		switch {
+		case m.Header.Level == unix.SOL_UDP && m.Header.Type == unix.UDP_GRO:
+			each = int(binary.NativeEndian.Uint32(m.Data))
+		case m.Header.Level == unix.SOL_SOCKET && m.Header.Type == unix.SCM_TIMESTAMPNS:
+			arrived = time.Unix((*unix.Timespec)(unsafe.Pointer(&m.Data[0])).Unix())
 		}
 	}
-	return time.Now()
+	return slices.Collect(slices.Chunk(bytes.Clone(s.data[:size]), max(each, 1))), arrived, err
 }
 
-// Write sends datagrams to an address. After an error, the rest are dropped.
-func (s *Socket) Write(datagrams [][]byte, to netip.AddrPort) error {
-	address := net.UDPAddrFromAddrPort(to)
-	if s.batched == nil {
-		for _, d := range datagrams {
-			if _, err := s.conn.WriteTo(d, address); err != nil {
-				return err
+// Write sends datagrams to each address. It goes on after an error.
+func (s *Socket) Write(datagrams [][]byte, addresses []netip.AddrPort) (failure error) {
+	var joined []byte
+	for len(datagrams) > 0 {
+		train := datagrams[:trainLength(datagrams)]
+		datagrams, joined = datagrams[len(train):], joined[:0]
+		for _, d := range train {
+			joined = append(joined, d...)
+		}
+		for _, to := range addresses {
+			if err := s.writeTrain(train, joined, to); err != nil {
+				failure = err
 			}
 		}
-		return nil
 	}
-	messages := make([]ipv4.Message, len(datagrams))
-	for i := range datagrams {
-		messages[i] = ipv4.Message{Buffers: datagrams[i : i+1], Addr: address}
+	return failure
+}
+
+// trainLength counts the datagrams of one size at the front.
+func trainLength(datagrams [][]byte) int {
+	n := 1
+	for n < min(len(datagrams), maxTrain) && len(datagrams[n]) == len(datagrams[0]) {
+		n++
 	}
-	for len(messages) > 0 {
-		sent, err := s.batched.WriteBatch(messages, 0)
-		if err != nil {
+	return n
+}
+
+func (s *Socket) writeTrain(train [][]byte, joined []byte, to netip.AddrPort) error {
+	tried := len(train) > 1 && !s.singly.Load()
+	if tried {
+		if _, _, err := s.WriteMsgUDPAddrPort(joined, segmentSize(len(train[0])), to); err == nil {
+			return nil
+		}
+	}
+	for _, d := range train {
+		if _, _, err := s.WriteMsgUDPAddrPort(d, nil, to); err != nil {
 			return err
 		}
-		messages = messages[sent:]
+	}
+	if tried {
+		s.singly.Store(true)
 	}
 	return nil
 }
 
-// Close ends a Read, with net.ErrClosed.
-func (s *Socket) Close() error { return s.conn.Close() }
+// segmentSize is the control message that has the kernel cut up a train.
+func segmentSize(size int) []byte {
+	message := make([]byte, unix.CmsgSpace(2))
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&message[0]))
+	header.Level, header.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	header.SetLen(unix.CmsgLen(2))
+	binary.NativeEndian.PutUint16(message[unix.CmsgLen(0):], uint16(size))
+	return message
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -21,15 +22,17 @@ const (
 	complaintEvery = time.Minute
 )
 
-// These bound the batches that wait between the socket and the loop.
 const (
-	inboundBatches  = 256
-	outboundBatches = 1024
+	// inboundTrains is how many may wait for the loop: 32 MB at most.
+	inboundTrains = 512
+	// The link layer holds back while this much waits for the socket.
+	outboundBytes = 4 << 20
+	outboundRuns  = 1024
 )
 
 // Config is a node's way to its radio.
 type Config struct {
-	Conn net.PacketConn
+	Conn Conn
 	// Addresses says where to send a peer's datagrams: to the radio, or to each
 	// of the peer's replicas.
 	Addresses func(peer contact.Node) []netip.AddrPort
@@ -44,6 +47,7 @@ type Links struct {
 	codec     *link.Codec
 	addresses func(contact.Node) []netip.AddrPort
 	outbound  chan batch
+	queued    atomic.Int64 // bytes in outbound
 	closed    chan struct{}
 
 	complained time.Time
@@ -52,23 +56,20 @@ type Links struct {
 type batch struct {
 	datagrams [][]byte
 	to        []netip.AddrPort
+	bytes     int64
 }
 
 // Open starts reading the socket, which it then owns. Call it on the loop, or
 // before the loop runs. Addresses and Keys are called on the loop.
-func Open(lp loop.Loop, node link.Config, config Config) (*Links, error) {
-	socket, err := NewSocket(config.Conn)
-	if err != nil {
-		return nil, err
-	}
+func Open(lp loop.Loop, node link.Config, config Config) *Links {
 	l := &Links{
-		loop: lp, socket: socket, codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
-		outbound: make(chan batch, outboundBatches), closed: make(chan struct{}),
+		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
+		outbound: make(chan batch, 2*outboundRuns), closed: make(chan struct{}),
 	}
 	l.Layer = link.New(lp, node, radio{l})
 	go l.read()
 	go l.write()
-	return l, nil
+	return l
 }
 
 // Close closes the socket. Call it once, from any goroutine.
@@ -83,9 +84,15 @@ func (r radio) Timing() link.Timing {
 	return link.Timing{Lead: loop.Wall(r.loop, lead), Guard: loop.Wall(r.loop, guard), Jitter: loop.Wall(r.loop, jitter)}
 }
 
+func (r radio) Behind() bool {
+	return r.queued.Load() > outboundBytes || len(r.outbound) > outboundRuns
+}
+
 func (r radio) Transmit(run *link.Run) {
+	b := batch{r.codec.Seal(run), r.addresses(run.To), run.Bytes(run.Count)}
 	select {
-	case r.outbound <- batch{r.codec.Seal(run), r.addresses(run.To)}:
+	case r.outbound <- b:
+		r.queued.Add(b.bytes)
 	default: // the loop must not block, and a lost datagram is repaired
 	}
 }
@@ -96,40 +103,39 @@ func (l *Links) write() {
 		case <-l.closed:
 			return
 		case b := <-l.outbound:
-			for _, address := range b.to {
-				if err := l.socket.Write(b.datagrams, address); err != nil && !errors.Is(err, net.ErrClosed) {
-					l.loop.Post(func() { l.complain(err) })
-				}
+			if err := l.socket.Write(b.datagrams, b.to); err != nil && !errors.Is(err, net.ErrClosed) {
+				l.loop.Post(func() { l.complain(err) })
 			}
+			l.queued.Add(-b.bytes)
 		}
 	}
 }
 
 func (l *Links) read() {
-	waiting := make(chan struct{}, inboundBatches)
+	waiting := make(chan struct{}, inboundTrains)
 	for {
-		datagrams, err := l.socket.Read()
+		datagrams, arrived, err := l.socket.Read()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
 		select {
 		case <-l.closed:
 			return
 		case waiting <- struct{}{}:
 		}
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
 		l.loop.Post(func() {
 			<-waiting
 			l.complain(err)
-			l.hear(datagrams)
+			l.hear(datagrams, arrived)
 		})
 	}
 }
 
-func (l *Links) hear(datagrams []Datagram) {
+func (l *Links) hear(datagrams [][]byte, arrived time.Time) {
 	for _, d := range datagrams {
-		run, err := l.codec.Open(d.Data)
+		run, err := l.codec.Open(d)
 		if err == nil {
-			l.Hear(run, 0, 1, loop.Wall(l.loop, max(time.Since(d.Arrived), 0)))
+			l.Hear(run, 0, 1, loop.Wall(l.loop, max(time.Since(arrived), 0)))
 		} else if !errors.Is(err, link.ErrForeign) {
 			l.complain(err)
 		}

@@ -74,10 +74,10 @@ func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
 	}}))
 	loopback := netip.MustParseAddrPort("127.0.0.1:0")
 	nodes := []contact.Node{1, 2, 2}
-	var conns []*net.UDPConn
+	var conns []udp.Conn
 	sites := map[contact.Node][]netip.AddrPort{}
 	for i, node := range nodes {
-		conns = append(conns, must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(loopback))))
+		conns = append(conns, must(udp.Listen(loopback.String())))
 		sites[node] = append(sites[node], conns[i].LocalAddr().(*net.UDPAddr).AddrPort())
 	}
 	radio := must(emulator.Start(emulator.Config{
@@ -94,11 +94,11 @@ func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
 	for i := len(nodes) - 1; i >= 0; i-- {
 		lp := realloop.New(realloop.Config{Now: now, Speed: n.speed, Log: slog.Default()})
 		c := &courier{received: make(chan []byte, 4*len(bundles))}
-		c.links = must(udp.Open(lp, link.Config{Self: nodes[i], Ground: 1, Plan: plan}, udp.Config{
+		c.links = udp.Open(lp, link.Config{Self: nodes[i], Ground: 1, Plan: plan}, udp.Config{
 			Conn:      conns[i],
 			Addresses: func(contact.Node) []netip.AddrPort { return []netip.AddrPort{radio.Address(nodes[i])} },
 			Keys:      func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
-		}))
+		})
 		defer c.links.Close()
 		if couriers[i] = c; i == 0 {
 			c.bundles = bundles

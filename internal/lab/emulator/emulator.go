@@ -56,14 +56,11 @@ func Start(config Config) (*Emulator, error) {
 	}
 	e.plan.Store(config.Plan)
 	for site, address := range config.Radios {
-		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-		if err == nil {
-			e.bound[site] = conn.LocalAddr().(*net.UDPAddr).AddrPort()
-			e.sockets[site], err = udp.NewSocket(conn)
-		}
+		conn, err := udp.Listen(address.String())
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("the radio of node %d: %w", site, err), e.Close())
 		}
+		e.sockets[site], e.bound[site] = udp.NewSocket(conn), conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	}
 	for site, socket := range e.sockets {
 		e.running.Go(func() { e.listen(site, socket) })
@@ -102,21 +99,21 @@ func (e *Emulator) Close() error {
 func (e *Emulator) listen(site contact.Node, socket *udp.Socket) {
 	flights := map[contact.Node]*flight{}
 	for {
-		datagrams, err := socket.Read()
+		datagrams, arrived, err := socket.Read()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		// The kernel's stamps count, so that this goroutine's lateness does not.
-		wall, now := time.Now(), e.config.Now()
+		offered := e.config.Now().Add(-e.fleetTime(time.Since(arrived)))
 		for _, d := range datagrams {
-			route, ok := link.Route(d.Data)
-			if !ok || route.From != site || e.config.Sites[route.To] == nil || len(d.Data)+link.Headers > link.MTU {
+			route, ok := link.Route(d)
+			if !ok || route.From != site || e.config.Sites[route.To] == nil || len(d)+link.Headers > link.MTU {
 				continue
 			}
 			if flights[route.To] == nil {
 				flights[route.To] = e.launch(route, socket)
 			}
-			flights[route.To].offer(e, d.Data, now.Add(e.fleetTime(d.Arrived.Sub(wall))))
+			flights[route.To].offer(e, d, offered)
 		}
 	}
 }
@@ -139,9 +136,7 @@ func (e *Emulator) deliver(f *flight, socket *udp.Socket) {
 	for {
 		now := e.config.Now()
 		due, next := f.land(now)
-		for _, address := range e.config.Sites[f.path.link.To] {
-			_ = socket.Write(due, address) // a radio cannot tell that nobody is listening
-		}
+		_ = socket.Write(due, e.config.Sites[f.path.link.To]) // a radio cannot tell that nobody is listening
 		if len(due) > 0 && !next.After(now) {
 			continue
 		}

@@ -66,6 +66,8 @@ type antenna struct {
 
 func (antenna) Timing() link.Timing { return link.Timing{Lead: simulatedLead} }
 
+func (antenna) Behind() bool { return false }
+
 func (a antenna) Transmit(run *link.Run) {
 	if !a.host.Partitioned() {
 		a.radio.carry(run)

@@ -3,6 +3,9 @@ package meddle
 import (
 	"io"
 	"net"
+	"net/netip"
+
+	"lodestar/internal/dtn/udp"
 )
 
 // cable passes a stream through the computer. During a partition nothing
@@ -52,22 +55,22 @@ func (l listener) Accept() (net.Conn, error) {
 
 // packetConn loses every datagram during a partition.
 type packetConn struct {
-	net.PacketConn
+	udp.Conn
 	computer *computer
 }
 
-func (p packetConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
+func (p packetConn) ReadMsgUDPAddrPort(data, control []byte) (size, controlSize, flags int, from netip.AddrPort, err error) {
 	for {
-		size, from, err := p.PacketConn.ReadFrom(buffer)
+		size, controlSize, flags, from, err = p.Conn.ReadMsgUDPAddrPort(data, control)
 		if err != nil || !p.computer.condition().Partitioned {
-			return size, from, err
+			return size, controlSize, flags, from, err
 		}
 	}
 }
 
-func (p packetConn) WriteTo(data []byte, to net.Addr) (int, error) {
+func (p packetConn) WriteMsgUDPAddrPort(data, control []byte, to netip.AddrPort) (size, controlSize int, err error) {
 	if p.computer.condition().Partitioned {
-		return len(data), nil
+		return len(data), len(control), nil
 	}
-	return p.PacketConn.WriteTo(data, to)
+	return p.Conn.WriteMsgUDPAddrPort(data, control, to)
 }

@@ -107,10 +107,7 @@ func (c *computer) Listen(address string) (net.Listener, error) {
 	return listener{inner, c}, err
 }
 
-func (c *computer) ListenPacket(address string) (net.PacketConn, error) {
+func (c *computer) ListenPacket(address string) (udp.Conn, error) {
 	inner, err := c.real.ListenPacket(address)
-	if err != nil {
-		return nil, err
-	}
-	return packetConn{inner, c}, udp.Tune(inner.(*net.UDPConn))
+	return packetConn{inner, c}, err
 }
