@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/message"
+)
+
+func (s *site) follower() *controllerHost {
+	return s.controllers[(s.leader().config.Index+1)%len(s.controllers)]
+}
+
+func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
+	s := installed(t, 3)
+	deposed, fence := s.follower(), s.leader().fence
+	fence.Term--
+	deposed.Controller.send(0, order.ToAgent{Hello: &order.Hello{Role: order.Leader, Fence: fence, Seq: 1}})
+	deposed.Controller.send(0, order.ToAgent{Order: &order.Order{App: web, Seq: 2, Generation: 1, Stop: true}})
+	s.Run(time.Hour)
+	equal(t, "fewest healthy", s.fewest, 3)
+}
+
+func TestDecisionFromAnOldRecordIsNotApplied(t *testing.T) {
+	s := installed(t, 3)
+	stale := s.follower().apps[web].record.clone()
+	s.install(intent(2, "b"))
+	stale.Revision++
+	s.follower().group.Propose(appsTag, order.Encode(stale), nil)
+	s.Run(time.Hour)
+	equal(t, "generation", s.leader().apps[web].record.Generation, 2)
+}
+
+func TestLeaderThatIsCutOffPermitsNothing(t *testing.T) {
+	s := installed(t, 3)
+	leader, host := s.leader(), s.host(0)
+	for _, c := range s.controllers {
+		if c != leader {
+			world.Cut(c.Host, leader.Host)
+			world.Cut(c.Host, host.Host)
+		}
+	}
+	host.Kill()
+	clear(host.programs)
+	host.Host.Start()
+	s.Run(time.Minute)
+	equal(t, "instances", len(host.programs), 0)
+}
+
+func TestReplayedIntentDoesNothing(t *testing.T) {
+	s := installed(t, 3)
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.deploy(intent(1, "a"))
+	s.Run(time.Hour)
+	s.expect(2, message.Removed)
+	equal(t, "waiting", len(s.status().Waiting), 0)
+}
