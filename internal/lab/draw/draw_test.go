@@ -52,7 +52,8 @@ func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 			seen[[2]string{string(f.Kind), string(f.Target.Role)}] = true
 		}
 	}
-	if want := 4 * len(scenario.FaultKinds); len(seen) != want {
+	// Only replicas can be split.
+	if want := 4*len(scenario.FaultKinds) - 2; len(seen) != want {
 		t.Errorf("%d pairs of fault and role, want %d: %v", len(seen), want, seen)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
+	"lodestar/internal/lab/world"
 	"lodestar/internal/lan"
 )
 
@@ -17,7 +18,7 @@ const (
 
 var (
 	// keepingDisk are the faults that lose nothing that was synced.
-	keepingDisk = []scenario.FaultKind{scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.FillDisk, scenario.SkewClock}
+	keepingDisk = []scenario.FaultKind{scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.Split, scenario.FillDisk, scenario.SkewClock}
 	losingDisk  = []scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}
 )
 
@@ -63,23 +64,32 @@ func (d *drawer) at(moment time.Duration, faults ...scenario.Fault) {
 }
 
 // strike plays faults together, at any moment or while a process is at work.
-func (d *drawer) strike(watched scenario.Target, writes int, faults ...scenario.Fault) {
+func (d *drawer) strike(watched scenario.Target, actions int, faults ...scenario.Fault) {
 	if d.chance(0.3) {
 		d.at(d.moment(), faults...)
 		return
 	}
-	delay := time.Duration(d.scale(float64(10*time.Microsecond), float64(3*time.Second)))
-	d.ambushes = append(d.ambushes, sim.Ambush{From: d.moment(), Watch: watched, Writes: int(d.scale(1, float64(writes))), Delay: delay, Faults: faults})
+	action := pick(d, world.Write, world.Send)
+	if watched.Role == scenario.Relay {
+		action = world.Write
+	}
+	d.ambush(d.moment(), watched, action, actions, 3*time.Second, faults...)
+}
+
+// ambush strikes within so many actions, and then within a delay.
+func (d *drawer) ambush(from time.Duration, watched scenario.Target, action world.Action, actions int, delay time.Duration, faults ...scenario.Fault) {
+	d.ambushes = append(d.ambushes, sim.Ambush{
+		From: from, Watch: watched, Action: action, Count: int(d.scale(1, float64(actions+1))),
+		Delay: time.Duration(d.scale(float64(10*time.Microsecond), float64(delay))), Faults: faults,
+	})
 }
 
 // hitSingle hits a relay or a machine, which may lose anything at any time.
-func (d *drawer) hitSingle(target scenario.Target, writes int) {
+func (d *drawer) hitSingle(target scenario.Target, actions int) {
 	for range d.few() {
-		f := d.fault(pick(d, scenario.FaultKinds...), target)
-		if f.Kind == scenario.Pause && d.chance(0.5) { // long enough to wake a generation later
-			f.For = d.span(30*time.Minute, 4*time.Hour)
+		if f := d.fault(pick(d, scenario.FaultKinds...), target); f.Kind != scenario.Split {
+			d.strike(target, actions, f)
 		}
-		d.strike(target, writes, f)
 	}
 }
 
@@ -123,6 +133,11 @@ func (d *drawer) loseDisksOneByOne(group scenario.Target) {
 			continue
 		}
 		free = op + recovery
+		if target := member(group, d.IntN(lan.Replicas)); group.Role == scenario.Ground && d.chance(0.4) {
+			// This op is about to make it write, and it may have the only copy.
+			d.ambush(op, target, world.Write, 4, 50*time.Millisecond, d.fault(scenario.Wipe, target))
+			continue
+		}
 		if d.chance(0.6) {
 			d.at(op+d.span(time.Second, 30*time.Minute), d.fault(pick(d, losingDisk...), d.anyMember(group)))
 			continue
@@ -140,22 +155,32 @@ func (d *drawer) loseDisksOneByOne(group scenario.Target) {
 func (d *drawer) hitCluster(c cluster) {
 	controllers := scenario.Target{Role: scenario.Controller, Site: c.name}
 	machines := scenario.Target{Role: scenario.Machine, Site: c.name}
-	busy := member(controllers, d.IntN(lan.Replicas))
+	busy, actions := member(controllers, d.IntN(lan.Replicas)), 60
+	if d.chance(0.5) { // a machine is busy only in a rollout
+		busy, actions = member(machines, d.IntN(c.machines)), 12
+	}
+	if d.chance(0.2) {
+		d.strike(busy, actions, d.fault(pick(d, scenario.Split, scenario.Pause, scenario.Kill), member(controllers, scenario.Leader)))
+	}
 	d.hitGroup(controllers)
 	for i := range c.machines {
 		if d.chance(0.6) {
 			d.hitSingle(member(machines, i), 8)
 		}
+		if d.chance(0.1) { // frozen between a question and its answer, to wake a generation later
+			d.ambush(d.moment()/2, member(machines, i), world.Send, 8, 100*time.Microsecond,
+				scenario.Fault{Kind: scenario.Pause, Target: member(machines, i), For: d.span(30*time.Minute, 6*time.Hour)})
+		}
 	}
 	powerCut := func() {
-		d.strike(busy, 60, append(d.onAll(scenario.PowerOff, controllers, lan.Replicas), d.onAll(scenario.PowerOff, machines, c.machines)...)...)
+		d.strike(busy, actions, append(d.onAll(scenario.PowerOff, controllers, lan.Replicas), d.onAll(scenario.PowerOff, machines, c.machines)...)...)
 	}
 	if d.chance(0.25) {
 		powerCut()
 	}
 	switch d.IntN(8) {
 	case 0:
-		d.strike(busy, 60, d.onAll(scenario.Wipe, controllers, pick(d, 2, 3, 3))...)
+		d.strike(busy, actions, d.onAll(scenario.Wipe, controllers, pick(d, 2, 3, 3))...)
 	case 1:
 		d.at(d.moment()/2, scenario.Fault{Kind: scenario.PowerOff, Target: d.anyMember(controllers), For: forGood})
 		powerCut()

@@ -30,6 +30,12 @@ type Victim interface {
 	Corrupt()
 }
 
+// Splitter is a Victim that can be cut off from its fellow replicas alone. Any
+// other is partitioned instead.
+type Splitter interface {
+	SetSplit(split bool)
+}
+
 // Faults plays a scenario's faults. They may overlap on one process, which then
 // recovers when the last of a kind ends.
 type Faults struct {
@@ -53,8 +59,8 @@ type Faults struct {
 type afflicted struct {
 	sync.Mutex
 	Victim
-	down, paused, partitioned, full int
-	skew                            time.Duration
+	down, paused, partitioned, split, full int
+	skew                                   time.Duration
 }
 
 type diskCopy struct{ putBack, discard func() }
@@ -155,8 +161,12 @@ func (v *afflicted) change(f scenario.Fault, step int) {
 		if crosses(&v.paused) && v.down == 0 {
 			v.SetPaused(begins)
 		}
-	case scenario.Partition:
-		if crosses(&v.partitioned) {
+	case scenario.Partition, scenario.Split:
+		if splitter, ok := v.Victim.(Splitter); ok && f.Kind == scenario.Split {
+			if crosses(&v.split) {
+				splitter.SetSplit(begins)
+			}
+		} else if crosses(&v.partitioned) {
 			v.SetPartitioned(begins)
 		}
 	case scenario.FillDisk:

@@ -23,13 +23,14 @@ const (
 	Wipe        FaultKind = "wipe"       // down, and back with an empty disk
 	StaleDisk   FaultKind = "stale-disk" // down, and back with an older disk
 	Partition   FaultKind = "partition"
+	Split       FaultKind = "split" // a replica cut off from the other two only
 	CorruptDisk FaultKind = "corrupt-disk"
 	FillDisk    FaultKind = "fill-disk"
 	SkewClock   FaultKind = "skew-clock"
 )
 
 // FaultKinds lists them all.
-var FaultKinds = []FaultKind{Kill, PowerOff, Pause, Wipe, StaleDisk, Partition, CorruptDisk, FillDisk, SkewClock}
+var FaultKinds = []FaultKind{Kill, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock}
 
 // Fault is one line of faults.jsonl.
 type Fault struct {

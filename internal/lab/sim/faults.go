@@ -6,16 +6,18 @@ import (
 
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/world"
 )
 
 // Ambush is faults that strike while a process is at work. A moment drawn
 // blindly would nearly always find it idle.
 type Ambush struct {
-	// From From on, the lab counts Watch's writes to disk. Delay after that
-	// many, the faults' own times begin.
+	// From From on, the lab counts how often Watch does Action. Delay after the
+	// Count-th time, the faults' own times begin.
 	From   time.Duration
 	Watch  scenario.Target
-	Writes int
+	Action world.Action
+	Count  int
 	Delay  time.Duration
 	Faults []scenario.Fault
 }
@@ -36,7 +38,7 @@ func (r *run) playFaults(ambushes []Ambush) {
 	r.inflict(r.scenario.Faults)
 	for _, ambush := range ambushes {
 		r.world.At(ambush.From, func() {
-			r.nodes[ambush.Watch].host.Disk().AfterWrites(ambush.Writes, func() { r.spring(ambush) })
+			r.nodes[ambush.Watch].host.Trap(ambush.Action, ambush.Count, func() { r.spring(ambush) })
 		})
 	}
 }
@@ -104,6 +106,7 @@ func (n *node) SetPartitioned(partitioned bool) {
 	}
 }
 
+func (n *node) SetSplit(split bool)      { n.host.SetSplit(split) }
 func (n *node) SetFull(full bool)        { n.host.Disk().SetFull(full) }
 func (n *node) SetSkew(by time.Duration) { n.host.Skew(by) }
 func (n *node) Wipe()                    { n.host.Disk().Wipe() }

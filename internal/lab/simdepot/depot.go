@@ -105,7 +105,7 @@ func (d *Depot) lacks(r *release) int64 {
 }
 
 func (d *Depot) reaches(other *Depot) bool {
-	return other != nil && other != d && !other.process.Dead() && other.process.Host().Reachable() && d.process.Host().Reachable()
+	return other != nil && other != d && !other.process.Dead() && world.Connected(d.process.Host(), other.process.Host())
 }
 
 // obtainable reports whether this depot and those in reach have every chunk.

@@ -21,12 +21,6 @@ type Disk struct {
 	host    *Host
 	volumes []*volume
 	full    bool
-	traps   []trap
-}
-
-type trap struct {
-	writes int
-	spring func()
 }
 
 // Snapshot is a copy of a disk. It is cheap to take, and can be restored often.
@@ -95,19 +89,6 @@ func (d *Disk) DamageBlobs(n int) {
 	}
 }
 
-// AfterWrites calls f, outside any process, once the disk has taken n more
-// batches or blobs. A fault begun from f strikes while the node is at work.
-func (d *Disk) AfterWrites(n int, f func()) { d.traps = append(d.traps, trap{n, f}) }
-
-func (d *Disk) written() {
-	for i := range d.traps {
-		if d.traps[i].writes--; d.traps[i].writes == 0 {
-			d.host.world.After(0, d.traps[i].spring)
-		}
-	}
-	d.traps = slices.DeleteFunc(d.traps, func(t trap) bool { return t.writes <= 0 })
-}
-
 // Full reports whether the disk has no free space.
 func (d *Disk) Full() bool { return d.full }
 
@@ -153,7 +134,7 @@ type kv struct {
 func (k kv) Write(b *disk.Batch) {
 	if !k.process.dead && len(b.Changes) > 0 {
 		k.apply(b.Changes)
-		k.process.host.disk.written()
+		k.process.host.did(Write)
 	}
 }
 

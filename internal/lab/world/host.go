@@ -17,12 +17,14 @@ type Host struct {
 
 	peer   lan.Peer
 	cables []*cable
+	traps  []trap
 
 	process     *Process // nil while down
 	starts      int
 	dark        bool // without power, so that peers hear nothing
 	paused      bool
 	partitioned bool
+	split       bool
 	skew        time.Duration
 }
 
@@ -124,6 +126,13 @@ func (h *Host) Partition() {
 // Heal ends a Partition.
 func (h *Host) Heal() {
 	h.partitioned = false
+	h.rewire()
+}
+
+// SetSplit cuts a replica off from the other replicas, or ends that. It still
+// reaches the machines and the radio.
+func (h *Host) SetSplit(split bool) {
+	h.split = split
 	h.rewire()
 }
 

@@ -69,6 +69,11 @@ func setCut(a, b *Host, cut bool) {
 	}
 }
 
+// Connected reports whether two hosts of a site can fetch from each other.
+func Connected(a, b *Host) bool {
+	return a.Reachable() && b.Reachable() && (a.peer.Machine || b.peer.Machine || !a.split && !b.split)
+}
+
 // cable joins two hosts that keep a session. It behaves as TCP with heartbeats
 // would, but has an event only when something changes.
 type cable struct {
@@ -87,11 +92,15 @@ type session struct {
 	held      []func() // sends that wait for a partition to heal
 }
 
-func (c *cable) open() bool { return !c.cut && !c.hosts[0].partitioned && !c.hosts[1].partitioned }
+func (c *cable) open() bool {
+	a, b := c.hosts[0], c.hosts[1]
+	split := (a.split || b.split) && !a.peer.Machine && !b.peer.Machine
+	return !c.cut && !split && !a.partitioned && !b.partitioned
+}
 
 // update reacts to a change in either host.
 func (c *cable) update() {
-	working := !c.cut && c.hosts[0].Reachable() && c.hosts[1].Reachable()
+	working := c.open() && c.hosts[0].Reachable() && c.hosts[1].Reachable()
 	if s := c.session; s != nil {
 		c.release(s)
 		for side, p := range s.processes {
@@ -201,7 +210,7 @@ func (e *endpoint) Send(to lan.Peer, channel lan.Channel, message []byte) {
 	if v == nil || e.process.dead || v.cable.session != v.session {
 		return
 	}
-	if !v.cable.open() {
+	if e.process.host.did(Send); !v.cable.open() {
 		v.session.held = append(v.session.held, func() { e.transmit(v, channel, message) })
 		return
 	}
