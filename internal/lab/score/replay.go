@@ -281,8 +281,14 @@ func (r *replayer) frozen(t float64) int {
 // yet to reach a generation that they might once have applied. Until then they
 // must not start an older one anywhere new.
 func (r *replayer) belowFloor(since, t float64) bool {
+	var reached uint64
+	for _, in := range r.intents {
+		if in.began <= since {
+			reached = in.generation
+		}
+	}
 	return slices.ContainsFunc(r.intents, func(in *intent) bool {
-		return (in.generation > r.current || in.generation == r.current && in.began > since) && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
+		return in.generation > reached && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
 	})
 }
 

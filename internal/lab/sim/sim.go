@@ -128,17 +128,29 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 			busy = r.now()
 		}
 	}
+	if r.scenario.Rough && r.check().Err() != nil {
+		// A cluster that lost its log may still be putting right what the ground
+		// showed as settled long ago.
+		r.world.Run(end - r.now())
+	}
 	return nil
 }
 
-func (r *run) finish() *Outcome {
-	r.log.Add(record.Event{Kind: record.Run, Mode: record.Simulated, Speed: 1, Seconds: record.Seconds(r.now())})
-	r.recordLinks()
+// check judges the run so far, with the ops and faults that were really played.
+func (r *run) check() *score.Result {
 	played := *r.scenario
-	played.Ops, played.Faults = slices.Concat(played.Ops, r.decider.ops), slices.Clone(r.played)
-	scenario.SortFaults(played.Faults)
-	outcome := &Outcome{Events: r.log.Events(), Faults: played.Faults, Callbacks: r.world.Events()}
-	outcome.Result = score.Check(&played, outcome.Events)
+	scenario.SortFaults(r.played)
+	played.Ops, played.Faults = slices.Concat(played.Ops, r.decider.ops), r.played
+	return score.Check(&played, r.events())
+}
+
+func (r *run) events() []record.Event {
+	run := record.Event{Kind: record.Run, Mode: record.Simulated, Speed: 1, Seconds: record.Seconds(r.now())}
+	return slices.Concat(r.log.Events(), []record.Event{run}, r.linkEvents())
+}
+
+func (r *run) finish() *Outcome {
+	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Callbacks: r.world.Events()}
 	outcome.Broken = append(outcome.Broken, r.history.check()...)
 	outcome.Delays, outcome.Traffic = r.delays(outcome.Result), r.traffic()
 	outcome.Forecasts = r.forecasts(outcome.Delays)

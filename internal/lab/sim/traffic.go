@@ -117,14 +117,15 @@ func (r *run) traffic() Traffic {
 	return total
 }
 
-func (r *run) recordLinks() {
+func (r *run) linkEvents() (events []record.Event) {
 	bytes := r.radio.Bytes()
 	for _, from := range r.scenario.Plan.Nodes() {
 		for _, to := range r.scenario.Plan.Neighbours(from) {
-			r.log.Add(record.Event{Kind: record.Link, From: uint64(from), To: uint64(to), Bytes: bytes[contact.Link{From: from, To: to}]})
+			events = append(events, record.Event{Kind: record.Link, From: uint64(from), To: uint64(to), Bytes: bytes[contact.Link{From: from, To: to}]})
 		}
 	}
 	for _, relay := range r.scenario.Fleet.Relays {
-		r.log.Add(record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.scales[relay.Name].peak})
+		events = append(events, record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.scales[relay.Name].peak})
 	}
+	return events
 }
