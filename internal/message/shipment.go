@@ -1,6 +1,10 @@
 package message
 
-import "lodestar/internal/digest"
+import (
+	"fmt"
+
+	"lodestar/internal/digest"
+)
 
 // Shipment lists every patch that one cluster still needs, for all its apps.
 // A newer shipment recalls whatever it leaves out.
@@ -17,6 +21,10 @@ type Job struct {
 	// Since is when the oldest intent that waits for the job was saved, in
 	// Unix seconds. It only ranks jobs, so that none starves.
 	Since int64
+	// Waiting counts the intents that it settles.
+	Waiting int
+	// Goal is set if its result must run, rather than just being a step.
+	Goal bool
 	// Patches are in the order in which they apply.
 	Patches []Patch
 }
@@ -31,4 +39,10 @@ type Patch struct {
 	// Bases must all be whole for the patch to apply. A patch that repairs
 	// its target has none.
 	Bases []digest.Short
+}
+
+func (j Job) String() string { return fmt.Sprint(j.Priority, j.Patches) }
+
+func (p Patch) String() string {
+	return fmt.Sprintf("%v(%d B, %v to %v)", p.ID.Short(), p.Size, p.Bases, p.Target)
 }

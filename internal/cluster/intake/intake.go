@@ -36,6 +36,8 @@ type Intake struct {
 	// resting patches failed, and are not tried again before the time given.
 	resting map[digest.Sum]rest
 	needed  []digest.Sum
+	// surveyed is nil when it is out of date.
+	surveyed *survey
 }
 
 type rest struct {
@@ -48,7 +50,10 @@ type rest struct {
 func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
 	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[digest.Sum]message.Patch{}, resting: map[digest.Sum]rest{}}
 	in.alarm = loop.NewAlarm(l, in.step)
-	soon := func() { in.alarm.Within(0) }
+	soon := func() {
+		in.surveyed = nil
+		in.alarm.Within(0)
+	}
 	node.OnPieces(soon)
 	store.Watch(soon)
 	soon()
@@ -56,92 +61,80 @@ func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *
 }
 
 // Needed lists the held releases that the controller must retain for the
-// shipment: where each app's patches start from, each job's result, and the
-// bases of patches that still wait. It leaves out the steps in between.
+// shipment: where each app's patches start from, their goals, and the bases of
+// patches that still wait. It leaves out the steps in between.
 func (in *Intake) Needed() []digest.Sum {
-	held := in.held()
-	keep := map[digest.Short]bool{}
-	for _, patches := range in.byApp() {
-		made := map[digest.Short]bool{}
-		waiting := waitingOf(patches, held)
-		for _, patch := range patches {
-			for _, base := range patch.Bases {
-				keep[base] = keep[base] || waiting[patch.ID] || !made[base]
+	keep := in.survey().keep
+	return slices.DeleteFunc(in.store.Releases(), func(release digest.Sum) bool {
+		for _, patch := range in.applying {
+			if slices.Contains(patch.Bases, release.Short()) {
+				return false
 			}
-			made[patch.Target] = true
 		}
-		for _, end := range ends(patches) {
-			keep[end] = true
-		}
-	}
-	for _, patch := range in.applying {
-		for _, base := range patch.Bases {
-			keep[base] = true
-		}
-	}
-	return slices.DeleteFunc(in.store.Releases(), func(release digest.Sum) bool { return !keep[release.Short()] })
+		return !keep[release.Short()]
+	})
 }
 
 // Progress is how many bytes of an app's patches have arrived, of how many.
 func (in *Intake) Progress(app string) (arrived, total int64) {
-	patches := in.byApp()[app]
-	waiting := waitingOf(patches, in.held())
-	for _, patch := range patches {
-		bytes := patch.Size
-		if waiting[patch.ID] {
-			bytes, _ = in.node.Received(patch.ID)
+	for _, job := range in.node.Shipment().Jobs {
+		if job.App != app {
+			continue
 		}
-		arrived, total = arrived+bytes, total+patch.Size
+		for _, patch := range job.Patches {
+			bytes := patch.Size
+			if in.survey().waiting[patch.ID] {
+				bytes, _ = in.node.Received(patch.ID)
+			}
+			arrived, total = arrived+bytes, total+patch.Size
+		}
 	}
 	return arrived, total
 }
 
-func (in *Intake) held() map[digest.Short]bool {
-	held := map[digest.Short]bool{}
-	for _, release := range in.store.Releases() {
-		held[release.Short()] = true
-	}
-	return held
+// survey compares the shipment with the releases that are here.
+type survey struct {
+	held, keep map[digest.Short]bool
+	// waiting patches still have work to do. A step whose target was built and
+	// then collected has none, if the goals beyond it are here.
+	waiting map[digest.Sum]bool
 }
 
-func (in *Intake) byApp() map[string][]message.Patch {
-	patches := map[string][]message.Patch{}
-	for _, job := range in.node.Shipment().Jobs {
-		patches[job.App] = append(patches[job.App], job.Patches...)
+func (in *Intake) survey() *survey {
+	if in.surveyed == nil {
+		in.surveyed = surveyOf(in.node.Shipment(), in.store.Releases())
 	}
-	return patches
+	return in.surveyed
 }
 
-// ends lists the targets of an app's patches that none of them goes on from.
-func ends(patches []message.Patch) (targets []digest.Short) {
-	for _, patch := range patches {
-		if !slices.ContainsFunc(patches, func(next message.Patch) bool { return slices.Contains(next.Bases, patch.Target) }) {
-			targets = append(targets, patch.Target)
+func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
+	s := &survey{held: map[digest.Short]bool{}, keep: map[digest.Short]bool{}, waiting: map[digest.Sum]bool{}}
+	for _, release := range releases {
+		s.held[release.Short()] = true
+	}
+	wanted, based, made := map[digest.Short]bool{}, map[digest.Short]bool{}, map[digest.Short]bool{}
+	for _, job := range slices.Backward(shipment.Jobs) {
+		for k, patch := range slices.Backward(job.Patches) {
+			if !based[patch.Target] || job.Goal && k == len(job.Patches)-1 {
+				wanted[patch.Target], s.keep[patch.Target] = true, true
+			}
+			s.waiting[patch.ID] = s.waiting[patch.ID] || wanted[patch.Target] && !s.held[patch.Target]
+			for _, base := range patch.Bases {
+				if based[base] = true; s.waiting[patch.ID] {
+					wanted[base], s.keep[base] = true, true
+				}
+			}
+			made[patch.Target] = true
 		}
 	}
-	return targets
-}
-
-// waitingOf picks the patches of an app that still have work to do. A step
-// whose target was built and then collected has none if its successors are done.
-func waitingOf(patches []message.Patch, held map[digest.Short]bool) map[digest.Sum]bool {
-	waiting, wanted := map[digest.Sum]bool{}, ends(patches)
-	for _, patch := range slices.Backward(patches) {
-		if !held[patch.Target] && slices.Contains(wanted, patch.Target) {
-			waiting[patch.ID] = true
-			wanted = append(wanted, patch.Bases...)
-		}
+	for base := range based {
+		s.keep[base] = s.keep[base] || !made[base]
 	}
-	return waiting
+	return s
 }
 
 func (in *Intake) step() {
-	held, waiting := in.held(), map[digest.Sum]bool{}
-	for _, patches := range in.byApp() {
-		for id := range waitingOf(patches, held) {
-			waiting[id] = true
-		}
-	}
+	held, waiting := in.survey().held, in.survey().waiting
 	jobs := slices.Clone(in.node.Shipment().Jobs)
 	slices.SortStableFunc(jobs, func(a, b message.Job) int { return int(a.Priority) - int(b.Priority) })
 	for _, job := range jobs {
@@ -181,6 +174,7 @@ func (in *Intake) apply(patch message.Patch) {
 	in.applying[patch.ID] = patch
 	in.store.Apply(patch, in.node.Reader(patch), func(err error) {
 		delete(in.applying, patch.ID)
+		in.surveyed = nil
 		in.alarm.Within(0)
 		resting := in.resting[patch.ID]
 		resting.until = in.loop.Elapsed() + loop.Wall(in.loop, retryGap)<<min(resting.failures, 6)

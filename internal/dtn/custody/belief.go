@@ -16,10 +16,12 @@ type belief struct {
 	// stockAt is when its latest stock was taken, and knownAt the latest
 	// moment at which has is known to have been true.
 	stockAt, knownAt time.Time
-	incarnation      uint32
-	seenCharter      uint64
-	seenShipment     message.Stamp
-	custody, cached  int64
+	// silent, once worked out, is when it will have missed two contacts.
+	silent          time.Time
+	incarnation     uint32
+	seenCharter     uint64
+	seenShipment    message.Stamp
+	custody, cached int64
 }
 
 // claims says which pieces of a patch a relay has custody of, for each cluster.
@@ -128,4 +130,20 @@ func (n *Node) lacks(cluster *site, p *patch) spans {
 		return nil
 	}
 	return whole(p.count).minus(has)
+}
+
+// silentFrom is when a relay counts as out of service if no stock has come.
+// One missed contact is only weather.
+func (n *Node) silentFrom(relay *site) time.Time {
+	if relay.silent.IsZero() {
+		relay.silent = later(relay.stockAt, n.Now().Add(-n.loop.Elapsed()))
+		for range 2 {
+			heard, ok := n.Arrival(relay.Node, n.self.Node, relay.silent.Add(2*refreshGap))
+			if relay.silent = heard.Add(landingTime); !ok {
+				relay.silent = contact.Forever
+				break
+			}
+		}
+	}
+	return relay.silent
 }

@@ -16,7 +16,9 @@ type booking struct {
 	node    *Node
 	made    time.Time
 	changes uint64
-	stops   map[*site]*stop
+	// jobs are in rank order.
+	jobs  []*job
+	stops map[*site]*stop
 	// senders are this node and the relays.
 	senders []*stop
 	lanes   []*lane
@@ -29,10 +31,11 @@ type booking struct {
 	stays   map[stayKey]stay
 	custody []custodyUntil
 
-	// parcels are for the open contacts, and bound says whom they are for.
-	parcels  map[*site][]parcel
-	bound    map[stayKey][]boundPieces
-	outcomes map[*job]*outcome
+	// parcels and then early ones are for the open contacts, and
+	// bound says whom they are for.
+	parcels, early map[*site][]parcel
+	bound          map[stayKey][]boundPieces
+	outcomes       map[*job]*outcome
 }
 
 type boundPieces struct {
@@ -68,7 +71,7 @@ func (n *Node) newBooking(r *region, hasJobs bool) *booking {
 	b := &booking{
 		node: n, made: n.Now(), changes: r.changes, stops: map[*site]*stop{},
 		copies: map[digest.Short][]copyAt{}, flying: map[digest.Short][]copyAt{}, stays: map[stayKey]stay{},
-		parcels: map[*site][]parcel{}, bound: map[stayKey][]boundPieces{}, outcomes: map[*job]*outcome{},
+		parcels: map[*site][]parcel{}, early: map[*site][]parcel{}, bound: map[stayKey][]boundPieces{}, outcomes: map[*job]*outcome{},
 	}
 	if !hasJobs {
 		return b
@@ -103,6 +106,7 @@ func (n *Node) newBooking(r *region, hasJobs bool) *booking {
 }
 
 func (b *booking) bookAll(jobs []*job) {
+	b.jobs = jobs
 	for _, j := range jobs {
 		result := &outcome{arrives: -never}
 		b.outcomes[j] = result
@@ -187,10 +191,9 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 	set := l.pieces
 	bytes := bytesOf(p.size, set)
 	first := b.firstHop(l, route[0])
-	if start := route[0]; start.lane.from == b.senders[0] && first.open && start.slot.contact.Start.Before(first.contact.End) {
-		for _, r := range set {
-			b.parcels[first] = append(b.parcels[first], parcel{p, r, classOf(j.priority)})
-		}
+	framed := float64(bytes) + pieceFraming*float64(set.count())
+	if postponed := b.postpone(j, route, framed); route[0].lane.from == b.senders[0] && first.open {
+		b.queue(j, p, set, route[0], postponed)
 	}
 	if first != nil {
 		key := stayKey{first, p.short}
@@ -200,7 +203,7 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 	arrives := -never
 	for k, hop := range route {
 		// A hop that is faster than the one before it still ends after it.
-		left := max(hop.take(float64(bytes)+pieceFraming*float64(set.count())), arrives)
+		left := max(hop.take(framed), arrives)
 		if k == 0 {
 			b.endCustody(j.cluster, p, l, left)
 		}
@@ -245,4 +248,37 @@ func (b *booking) clustersFor(peer *site, p *patch, index int) (clusters []*site
 		}
 	}
 	return clusters
+}
+
+// largeShare of a contact makes a bulk job wait for the next one, if that is in
+// time. It then takes neither this contact nor the relay's storage from others.
+const largeShare = 0.05
+
+// postpone moves a large bulk lot's first hop to a later contact, if that costs
+// it nothing.
+func (b *booking) postpone(j *job, route []leg, bytes float64) bool {
+	first, c := route[0], route[0].slot.contact
+	if len(route) < 2 || first.lane.from != b.senders[0] || j.priority != message.Bulk ||
+		float64(j.remaining) < largeShare*first.slot.rate*c.End.Sub(c.Start).Seconds() {
+		return false
+	}
+	hop, ok := first.lane.earliest(b.at(c.End), -never, bytes)
+	if ok = ok && hop.lands <= route[1].leaves; ok {
+		route[0], first.lane.to.at = hop, hop.lands
+	}
+	return ok
+}
+
+// queue notes pieces for an open contact. Postponed ones go too, after all the
+// others, unless relays are short of storage.
+func (b *booking) queue(j *job, p *patch, pieces spans, first leg, postponed bool) {
+	peer, into := first.lane.to.site, b.parcels
+	if postponed {
+		into = b.early
+	}
+	if postponed && !b.limited || !postponed && first.slot.contact.Start.Before(peer.contact.End) {
+		for _, r := range pieces {
+			into[peer] = append(into[peer], parcel{p, r, classOf(j.priority)})
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 )
 
@@ -86,7 +87,14 @@ const maxWordRoutes = 8192
 
 // wordReaches is when a relay can first have heard that a job needs its cache.
 func (b *booking) wordReaches(relay *stop, j *job) float64 {
-	n := b.node
+	if t, ok := b.node.wordRoute(j).Arrival(relay.Node); ok {
+		return b.at(t) + replanGap.Seconds()
+	}
+	return never
+}
+
+// wordRoute is the soonest that word of a job can reach each site.
+func (n *Node) wordRoute(j *job) contact.Routes {
 	routes, known := n.wordRoutes[j.since.Unix()]
 	if !known {
 		if len(n.wordRoutes) >= maxWordRoutes {
@@ -95,10 +103,7 @@ func (b *booking) wordReaches(relay *stop, j *job) float64 {
 		routes = n.routes(n.ground.Node, j.since)
 		n.wordRoutes[j.since.Unix()] = routes
 	}
-	if t, ok := routes.Arrival(relay.Node); ok {
-		return b.at(t) + replanGap.Seconds()
-	}
-	return never
+	return routes
 }
 
 // lot is the pieces of a patch that just the same copies hold, so that one

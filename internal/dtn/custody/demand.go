@@ -27,7 +27,11 @@ type job struct {
 	app      string
 	priority message.Priority
 	since    time.Time
+	waiting  int
 	patches  []*patch
+	// remaining and score are as of the latest ranking.
+	remaining int64
+	score     float64
 }
 
 // Ship says what a cluster needs. Every ground replica is told, and the active
@@ -72,7 +76,7 @@ func (n *Node) want(cluster *site, shipment message.Shipment) (grew bool) {
 	old := cluster.jobs
 	cluster.shipment, cluster.jobs = shipment, nil
 	for _, listed := range shipment.Jobs {
-		j := &job{cluster: cluster, app: listed.App, priority: min(listed.Priority, message.Bulk), since: time.Unix(listed.Since, 0)}
+		j := &job{cluster: cluster, app: listed.App, priority: min(listed.Priority, message.Bulk), since: time.Unix(listed.Since, 0), waiting: listed.Waiting}
 		for _, named := range listed.Patches {
 			p := n.patch(named.ID, named.Size)
 			if p == nil {
@@ -131,14 +135,7 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 	lacking := whole(message.PieceCount(named.Size)).minus(cluster.has[short])
 	unsent := lacking
 	for _, s := range append(slices.Clone(cluster.region.relays), cluster) {
-		unsent = unsent.minus(s.has[short])
-		var flying spans
-		for _, f := range s.underWay() {
-			if f.patch != nil && f.patch.short == short {
-				flying.add(f.index, f.index+1)
-			}
-		}
-		unsent = unsent.minus(flying)
+		unsent = unsent.minus(s.has[short]).minus(s.piecesUnderWay()[short])
 	}
 	return Progress{Lacking: bytesOf(named.Size, lacking), Unsent: bytesOf(named.Size, unsent)}
 }

@@ -64,6 +64,11 @@ func (n *Node) adopt(charter message.Charter) {
 	n.config.Trust.Adopt(charter)
 	n.listSites()
 	n.findRegions()
+	for _, s := range sortedValues(n.sites) {
+		if s.open && !slices.Contains(n.neighbours, s) {
+			n.closeContact(s)
+		}
+	}
 	for _, peer := range n.neighbours {
 		peer.reaches = n.reachableFrom(peer)
 	}
@@ -93,7 +98,7 @@ func (n *Node) listSites() {
 	n.self, n.ground = n.sites[n.config.Self], n.sites[n.charter.Ground().Node]
 	n.neighbours, n.clusters, n.relays = nil, nil, nil
 	for _, s := range sortedValues(n.sites) {
-		s.onward, s.region = nil, nil
+		s.onward, s.region, s.silent, s.reaches = nil, nil, time.Time{}, nil
 		for _, node := range n.plan.Neighbours(s.Node) {
 			if next := n.sites[node]; next != nil {
 				s.onward = append(s.onward, next)

@@ -50,7 +50,9 @@ type flight struct {
 // flights are one neighbour's bundles under way.
 type flights struct {
 	// flying is in order of number, and may hold some that are over.
-	flying     []*flight
+	flying []*flight
+	// pieces sums up flying, and is nil when that has changed.
+	pieces     map[digest.Short]spans
 	overCount  int
 	lastNumber uint64
 	// landed are pieces accepted since the neighbour's latest stock.
@@ -80,7 +82,7 @@ func (s *flights) underWay() []*flight {
 func (n *Node) launch(peer *site, f *flight) *flight {
 	peer.lastNumber++
 	f.number, f.created = peer.lastNumber, n.Now()
-	peer.flying = append(peer.flying, f)
+	peer.flying, peer.pieces = append(peer.flying, f), nil
 	return f
 }
 
@@ -88,7 +90,7 @@ func (n *Node) dropFlight(peer *site, f *flight) {
 	if f.over {
 		return
 	}
-	f.over = true
+	f.over, peer.pieces = true, nil
 	peer.overCount++
 	if !f.orphan {
 		n.links.Cancel(peer.Node, f.number)
@@ -218,8 +220,13 @@ func (n *Node) settleFlights(peer *site, taken time.Time) {
 
 func seconds(s float64) time.Duration { return time.Duration(min(s, 9e9) * float64(time.Second)) }
 
+// piecesUnderWay must not be changed by the caller.
 func (s *flights) piecesUnderWay() map[digest.Short]spans {
+	if s.pieces != nil {
+		return s.pieces
+	}
 	pieces := map[digest.Short]spans{}
+	s.pieces = pieces
 	for _, f := range s.underWay() {
 		if f.patch != nil {
 			set := pieces[f.patch.short]

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"lodestar/internal/digest"
 	"lodestar/internal/disk"
@@ -13,7 +14,11 @@ import (
 	"lodestar/internal/wire"
 )
 
-const claimPrefix = "custody/claims/"
+const (
+	claimPrefix = "custody/claims/"
+	// piecesGap is how soon part of a patch is passed on. A whole one goes at once.
+	piecesGap = 10 * time.Second
+)
 
 // hold is the pieces at this node, and its custody of them.
 type hold struct {
@@ -29,6 +34,9 @@ type hold struct {
 	// arrivals wait for the next fsync, and syncing is set during one.
 	arrivals []*arrival
 	syncing  bool
+
+	// news tells the queues of pieces that have arrived.
+	news *loop.Alarm
 
 	scrubber *loop.Alarm
 	scrubbed scrubPlace
@@ -258,9 +266,10 @@ func (n *Node) land(arrivals []*arrival, stored bool) {
 		a.done(p.built || p.held.has(a.index) && stored)
 	}
 	n.postStock(true)
-	n.changed(n.self)
 	n.scrubSoon()
+	n.hold.news.Within(piecesGap)
 	if completed {
+		n.changed(n.self)
 		n.onPieces()
 	}
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// closingTime is how long before a contact's end the last news is sent.
 	closingTime = 20 * time.Second
+	// refreshGap is how often news is sent in a contact that lasts longer.
+	refreshGap = time.Hour
 	// nearby is the longest delay at which it pays to wait for a neighbour's
 	// stock before sending pieces. It may have got them from another relay.
 	nearby = 30 * time.Second
@@ -38,7 +40,10 @@ type neighbour struct {
 
 func (n *Node) initNeighbour(peer *site) {
 	peer.closing = loop.NewAlarm(n.loop, func() {
-		peer.atEdge = true
+		left := peer.contact.End.Sub(n.Now())
+		if peer.atEdge = left < 2*closingTime; !peer.atEdge {
+			peer.closing.Within(min(left-closingTime, refreshGap))
+		}
 		n.sayEverything(peer)
 	})
 	peer.wake = loop.NewAlarm(n.loop, func() { n.links.Wake(peer.Node) })
@@ -59,7 +64,7 @@ func (n *Node) openContact(peer *site, c contact.Contact) {
 	// A report may follow its callback by a commit or two.
 	n.loop.After(closingTime/2, func() { peer.atEdge = peer.open && peer.contact.End.Sub(n.Now()) <= closingTime })
 	peer.closing.Stop()
-	peer.closing.Within(max(closingTime, c.End.Sub(now)-closingTime))
+	peer.closing.Within(min(max(closingTime, c.End.Sub(now)-closingTime), refreshGap))
 }
 
 // sayEverything sends the news that would otherwise wait for a later contact.

@@ -94,6 +94,7 @@ func New(config Config) *Node {
 	n.notices = newNoticeStore()
 	n.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(n.loop, n.flush), retry: loop.NewAlarm(n.loop, n.retry)}
 	n.hold = hold{patches: map[digest.Short]*patch{}, unsaved: map[digest.Short]*patch{}, scrubber: loop.NewAlarm(n.loop, n.scrub)}
+	n.hold.news = loop.NewAlarm(n.loop, func() { n.changed(n.self) })
 	n.links = config.Links
 	n.adopt(config.Charter)
 	n.loadPieces()

@@ -177,6 +177,8 @@ func (n *Node) checkAddress(slot message.Slot) error {
 	case slot.Kind.FromGround() != (from == n.ground), from.Role == message.Relay && slot.Kind != message.KindStock,
 		(slot.Kind == message.KindCharter) != (slot.To == message.Everyone):
 		return fmt.Errorf("%s may not send this notice of kind %d", from.Name, slot.Kind)
+	case slot.Kind == message.KindStock:
+		// Any site may need one, for its signals.
 	case n.self.Role != message.Relay && slot.To != n.self.Node && slot.To != message.Everyone:
 		return fmt.Errorf("the notice is for node %d, not for %s", slot.To, n.self.Name)
 	}

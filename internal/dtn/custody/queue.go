@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -83,6 +84,9 @@ func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
 func (n *Node) boundFor(peer *site, f *flight) (list []bound) {
 	clusters := []*site{peer}
 	if peer.Role == message.Relay {
+		if f.class == link.Spare {
+			return nil
+		}
 		clusters = peer.booked.clustersFor(peer, f.patch, f.index)
 	}
 	for _, cluster := range clusters {
@@ -112,11 +116,16 @@ func (n *Node) refresh(peer *site) {
 		n.setQueue(peer, n.lastHop(peer), nil)
 		return
 	}
+	if peer.region != nil {
+		b := n.rankedPush(peer)
+		n.setQueue(peer, b.parcels[peer], b)
+		return
+	}
 	// One booking serves every open contact, or they would each send the same.
 	b := n.book(peer.region, nil)
 	for _, other := range n.neighbours {
 		if other.open && other.region == peer.region && !n.isLastHop(other) {
-			n.setQueue(other, b.parcels[other], b)
+			n.setQueue(other, slices.Concat(b.parcels[other], b.early[other], b.spare(other)), b)
 		}
 	}
 }
@@ -152,7 +161,7 @@ func (n *Node) expedite(peer *site) {
 // lastHop lists all that this relay holds and a cluster lacks. Nothing can get
 // there sooner than by the contact that is open, so there is no route to weigh.
 func (n *Node) lastHop(cluster *site) (parcels []parcel) {
-	taken := cluster.piecesUnderWay()
+	taken := maps.Clone(cluster.piecesUnderWay())
 	for _, j := range n.rank([]*site{cluster}, nil) {
 		for _, p := range j.patches {
 			pieces := n.lacks(cluster, p).and(p.held).minus(taken[p.short])

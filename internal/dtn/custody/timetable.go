@@ -19,6 +19,9 @@ const (
 	// hopCost is how much sooner a route must arrive to be worth one more hop.
 	hopCost = 120.0
 
+	// silencePenalty is how long a silent relay is presumed to stay so.
+	silencePenalty = 12 * time.Hour
+
 	// Relay storage is booked in periods. The last stands for all later time.
 	period  = 600.0
 	periods = 1024
@@ -81,6 +84,9 @@ func (b *booking) addLane(from, to *stop) {
 	}
 	if since.After(b.made) {
 		since = b.made
+	}
+	if from.site != n.self && b.made.After(n.silentFrom(from.site)) {
+		since = b.made.Add(silencePenalty)
 	}
 	for c := range n.plan.Contacts(from.Node, to.Node, later(since, b.made.Add(-72*time.Hour))) {
 		l.slots = append(l.slots, newSlot(c, goodput, b.at(later(c.Start, since)), b.at(c.End)))

@@ -27,7 +27,7 @@ type build struct {
 // keyOf names what an order asks for. Orders that differ only in how soon they
 // are needed share a patch.
 func keyOf(order depot.Order) string {
-	return digest.Of(wire.Encode([]any{order.Target, order.Base, order.Others, order.Repair})).String()[:32]
+	return digest.Of(wire.Encode([]any{order.Target, order.Base, order.Others, order.Repair, order.Plain})).String()[:32]
 }
 
 // hopeless reports whether an order has failed too often to wait for.
@@ -36,7 +36,7 @@ func (p *Planner) hopeless(key string) bool {
 }
 
 // start has the leader build a patch, unless it is at work on it already.
-func (p *Planner) start(one *pair, order depot.Order, born time.Time) {
+func (p *Planner) start(one *pair, order depot.Order, born time.Time, merged bool) {
 	key := keyOf(order)
 	b := p.builds[key]
 	if !p.leading || b != nil && b.running {
@@ -73,7 +73,7 @@ func (p *Planner) start(one *pair, order depot.Order, born time.Time) {
 			finish(err)
 			return
 		}
-		e := &edge{Key: key, Patch: patch, Born: born.UnixMilli(), Repair: len(order.Repair) > 0}
+		e := &edge{Key: key, Patch: patch, Born: born.UnixMilli(), Repair: len(order.Repair) > 0, Merged: merged, Plain: order.Plain}
 		// A patch of a rewrite may have had no use for its base.
 		if !order.Base.IsZero() && slices.Contains(patch.Bases, order.Base.Short()) {
 			e.From = order.Base.Short()

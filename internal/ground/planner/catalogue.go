@@ -37,6 +37,10 @@ type edge struct {
 	Born int64 `cbor:"4,keyasint,omitempty"`
 	// Repair patches mend one cluster's damage, and serve no other.
 	Repair bool `cbor:"5,keyasint,omitempty"`
+	// Merged patches stand for a run of others, and skip the releases between.
+	Merged bool `cbor:"6,keyasint,omitempty"`
+	// Plain patches are whole chunks, which every version can apply.
+	Plain bool `cbor:"7,keyasint,omitempty"`
 
 	// used is when a shipment was last seen to list it.
 	used time.Duration

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/internal/digest"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/message"
 )
 
@@ -33,7 +34,7 @@ func (w *planning) cheapest(target digest.Short) []*edge {
 		}
 		done[at.release] = true
 		for _, e := range w.byTarget[at.release] {
-			if w.usable(e) && !done[e.From] {
+			if w.usable(e) && !done[e.From] && w.baseStays(e) {
 				open = append(open, reached{e.From, at.cost + w.cost(e), append([]*edge{e}, at.steps...)})
 			}
 		}
@@ -43,11 +44,21 @@ func (w *planning) cheapest(target digest.Short) []*edge {
 
 // cost is the bytes that a patch has yet to put on the trunk and the last hop.
 func (w *planning) cost(e *edge) float64 {
-	if !slices.Contains(w.pair.path, e) {
-		return 2 * float64(e.Patch.Size)
+	progress := w.progress(e)
+	cost := float64(progress.Lacking + progress.Unsent)
+	if e.Merged && !slices.Contains(w.pair.path, e) {
+		cost /= 1 - mergeGain
 	}
-	progress := w.node.Progress(w.pair.Cluster, e.Patch)
-	return float64(progress.Lacking + progress.Unsent)
+	return cost
+}
+
+func (w *planning) progress(e *edge) custody.Progress {
+	known, ok := w.progressOf[e]
+	if !ok {
+		known = w.node.Progress(w.pair.Cluster, e.Patch)
+		w.progressOf[e] = known
+	}
+	return known
 }
 
 // jobs cuts the path wherever an intent could run. Each job has the best
@@ -61,6 +72,7 @@ func (w *planning) jobs() (jobs []message.Job) {
 		if waiting[step] == nil {
 			waiting[step] = &message.Job{App: w.pair.App, Priority: priority, Since: since}
 		}
+		waiting[step].Waiting++
 		waiting[step].Priority, waiting[step].Since = min(waiting[step].Priority, priority), min(waiting[step].Since, since)
 	}
 	afterRequired := -1
@@ -69,8 +81,8 @@ func (w *planning) jobs() (jobs []message.Job) {
 		if step >= 0 && (intent.Open || intent.Needed) {
 			wait(step, intent.Priority, intent.Saved.Unix())
 		}
-		if intent.Needed {
-			afterRequired = step
+		if intent.Needed && step >= 0 {
+			waiting[step].Goal, afterRequired = true, step
 		}
 	}
 	if last := len(w.path) - 1; waiting[last] == nil {

@@ -2,11 +2,13 @@ package planner
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
 	"lodestar/internal/depot"
 	"lodestar/internal/digest"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/message"
 )
 
@@ -24,31 +26,48 @@ type planning struct {
 	// held holds every release that the cluster has, of any app.
 	held map[digest.Short]bool
 	// bases are the reported releases in have, and damaged ones that can be mended.
-	bases   []digest.Sum
-	repairs map[digest.Short]*edge
-	path    []*edge
+	bases      []digest.Sum
+	repairs    map[digest.Short]*edge
+	path       []*edge
+	progressOf map[*edge]custody.Progress
 }
 
 // plan works out a pair's jobs, and orders the patches that are missing.
 func (p *Planner) plan(c *cluster, one *pair) {
-	w := &planning{Planner: p, cluster: c, pair: one, have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{}}
+	w := &planning{Planner: p, cluster: c, pair: one, have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{}, progressOf: map[*edge]custody.Progress{}}
 	one.building = false
 	w.findBases()
+	from := 0
 	for k, intent := range one.Intents {
-		if !intent.Needed || w.reach(k) {
+		if !intent.Needed {
 			continue
 		}
 		// Until its patch is built, go on shipping what it supersedes.
-		for k--; k >= 0 && one.Intents[k].Open && !w.reach(k); k-- {
+		goal := k
+		for goal >= from && !w.prepare(goal) {
+			if goal--; goal >= from && !one.Intents[goal].Open {
+				goal = -1
+			}
 		}
-		break
+		for ; from <= goal; from++ {
+			if from == goal || w.worthADetour(from, goal) {
+				w.reach(from)
+			}
+		}
+		if goal != k {
+			break
+		}
 	}
 	for _, damage := range one.Damaged {
 		if short := damage.Release.Short(); w.repairs[short] != nil && !w.have[short] && slices.Contains(one.Keep, short) {
 			w.extend([]*edge{w.repairs[short]})
 		}
 	}
-	one.path, one.jobs = w.path, w.jobs()
+	if jobs := w.jobs(); !reflect.DeepEqual(jobs, one.jobs) {
+		one.jobs = jobs
+		p.loop.Log().Debug("shipping", "node", one.Cluster, "app", one.App, "jobs", jobs)
+	}
+	one.path = w.path
 }
 
 // findBases applies the cluster's rule for deleting releases, so that a base
@@ -110,19 +129,11 @@ func (w *planning) newest(releases []digest.Sum) (best digest.Sum) {
 	return best
 }
 
-// reach extends the path to one intent's release. It is false while a patch on
-// the way is being built.
-func (w *planning) reach(k int) bool {
-	target := w.pair.Intents[k].Release
-	if w.have[target.Short()] {
-		return true
-	}
-	if !w.prepare(k) {
-		return false
-	}
-	steps := w.cheapest(target.Short())
+// reach extends the path to one intent's release.
+func (w *planning) reach(k int) {
+	steps := w.cheapest(w.pair.Intents[k].Release.Short())
+	w.merge(k, steps)
 	w.extend(steps)
-	return len(steps) > 0
 }
 
 func (w *planning) extend(steps []*edge) {
@@ -148,7 +159,7 @@ func (w *planning) prepare(k int) (ready bool) {
 			candidates = append(candidates, earlier.Release)
 		}
 	}
-	order := depot.Order{Target: target, Base: w.newest(candidates), Priority: w.priorityFrom(k)}
+	order := depot.Order{Target: target, Base: w.newest(candidates), Priority: w.priorityFrom(k), Plain: w.plain(target)}
 	e := w.byKey[keyOf(order)]
 	if order.Base.IsZero() || w.hopeless(keyOf(order)) || e != nil && !w.usable(e) {
 		return w.prepareInstall(order, intents[k].Saved)
@@ -191,7 +202,7 @@ func (w *planning) prepareInstall(order depot.Order, saved time.Time) (ready boo
 
 func (w *planning) order(order depot.Order, born time.Time) {
 	w.pair.building = true
-	w.start(w.pair, order, born)
+	w.start(w.pair, order, born, false)
 }
 
 // priorityFrom is the best priority that may come to wait for an intent's release.
@@ -207,6 +218,11 @@ func (w *planning) priorityFrom(k int) message.Priority {
 
 // usable reports whether a patch can apply on the cluster, given its From.
 func (w *planning) usable(e *edge) bool {
-	return !w.cluster.rejected[e.Patch.ID.Short()] && (!e.Repair || w.repairs[e.Patch.Target] == e) &&
+	return !w.cluster.rejected[e.Patch.ID.Short()] && (e.Repair && w.repairs[e.Patch.Target] == e || !e.Repair && (e.Plain || !w.pair.Plain)) &&
 		!slices.ContainsFunc(e.Patch.Bases, func(base digest.Short) bool { return base != e.From && !w.held[base] })
+}
+
+// plain reports whether a release must go to the cluster as whole chunks.
+func (w *planning) plain(target digest.Sum) bool {
+	return w.pair.Plain || slices.ContainsFunc(w.byTarget[target.Short()], func(e *edge) bool { return w.cluster.rejected[e.Patch.ID.Short()] })
 }

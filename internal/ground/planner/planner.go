@@ -41,6 +41,8 @@ type Demand struct {
 	Held []digest.Sum
 	// Keep is the newest intent's.
 	Keep []digest.Short
+	// Plain is set if the cluster cannot read this version's byte-level patches.
+	Plain bool
 	// Damaged is from the latest report.
 	Damaged []message.Damage
 }
