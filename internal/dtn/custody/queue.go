@@ -116,11 +116,6 @@ func (n *Node) refresh(peer *site) {
 		n.setQueue(peer, n.lastHop(peer), nil)
 		return
 	}
-	if peer.region != nil {
-		b := n.rankedPush(peer)
-		n.setQueue(peer, b.parcels[peer], b)
-		return
-	}
 	// One booking serves every open contact, or they would each send the same.
 	b := n.book(peer.region, nil)
 	for _, other := range n.neighbours {
