@@ -338,3 +338,35 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestASmallJobOvertakesALargeOneOfItsPriority(t *testing.T) {
+	net := newNetwork(t, ample, chain())
+	large, small := net.patch(200*mb), net.patch(3*mb)
+	net.ship(10, net.job("a", message.Routine, large), net.job("b", message.Routine, small))
+	net.mustArrive(10, small, 61)
+}
+
+func TestASpareCopyCoversAMissedWindow(t *testing.T) {
+	net := newNetwork(t, ample, []window{
+		{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: 20, end: 30},
+		{a: 1, b: 3, start: 1, end: 11}, {a: 3, b: 10, start: 40, end: 50},
+	})
+	net.drop = func(from, to contact.Node, _ bundle.Bundle) bool { return from+to == 12 }
+	patch := net.patch(10 * mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.mustArrive(10, patch, 43)
+}
+
+func TestAHalfSentPatchFinishesOverAnotherRelay(t *testing.T) {
+	net := newNetwork(t, ample, repeated(360, 6,
+		window{a: 1, b: 2, start: 1, end: 31}, window{a: 2, b: 10, start: 40, end: 50},
+		window{a: 1, b: 3, start: 100, end: 110}, window{a: 3, b: 10, start: 120, end: 150}))
+	patch := net.patch(100 * mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.runUntil(44)
+	net.hosts[2].PowerOff()
+	net.mustArrive(10, patch, 900)
+	if again := net.count(10, sentAgain); again > 0 {
+		t.Fatalf("%d bytes reached the cluster twice", again)
+	}
+}

@@ -214,7 +214,7 @@ func (r *radio) Cancel(contact.Node, uint64)   {}
 func (r *radio) Now() time.Time                { return r.process.Now() }
 func (r *radio) Heard(contact.Node) time.Time  { return time.Time{} }
 func (r *radio) Goodput(contact.Node) float64  { return 1 }
-func (r *radio) Room(contact.Node) int64       { return 0 }
+func (r *radio) Room(peer contact.Node) int64  { return r.open[peer].Volume(r.Now()) }
 func (r *radio) Stats(contact.Node) link.Stats { return link.Stats{} }
 func (r *radio) Wake(peer contact.Node)        { r.process.Post(func() { r.send(peer) }) }
 

@@ -66,6 +66,10 @@ func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
 			peer.wake.Within(wait)
 			return nil
 		}
+		if !n.finishes(peer, next) {
+			peer.parcels = peer.parcels[1:]
+			continue
+		}
 		f := &flight{patch: next.patch, index: next.lo, class: next.class}
 		if next.lo++; next.lo == next.hi {
 			if peer.parcels = peer.parcels[1:]; len(peer.parcels) == 0 {
@@ -79,6 +83,21 @@ func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
 		}
 	}
 	return nil
+}
+
+// finishes reports whether a parcel's next piece can be sent before the contact
+// ends. If not, the time is better spent on a smaller patch.
+func (n *Node) finishes(peer *site, next *parcel) bool {
+	c, size := peer.contact, int64(message.PieceLen(next.patch.size, next.lo))
+	switch {
+	case c.Volume(c.Start) < 4*size:
+		// On so thin a link, pieces have to span contacts.
+		return true
+	case next.class == link.Spare:
+		return size <= n.links.Room(peer.Node)
+	default:
+		return size <= c.Volume(n.Now())
+	}
 }
 
 func (n *Node) boundFor(peer *site, f *flight) (list []bound) {
