@@ -85,7 +85,10 @@ func (s *station) killGround(index int) {
 	<-s.ground[index].Done
 }
 
-func (s *station) client() *api.Client {
+// client begins with the first replica.
+func (s *station) client() *api.Client { return s.dial(false) }
+
+func (s *station) dial(spread bool) *api.Client {
 	variables := map[string]string{}
 	for _, variable := range s.env {
 		name, value, _ := strings.Cut(variable, "=")
@@ -93,7 +96,7 @@ func (s *station) client() *api.Client {
 	}
 	client := must(api.NewClient(api.ClientConfig{
 		URLs: strings.Split(variables["LODESTAR_ADDR"], ","), Token: variables["LODESTAR_TOKEN"],
-		CACert: must(os.ReadFile(variables["LODESTAR_CACERT"])), Patience: patience,
+		CACert: must(os.ReadFile(variables["LODESTAR_CACERT"])), Patience: patience, Spread: spread,
 	}))
 	s.t.Cleanup(client.Close)
 	return client

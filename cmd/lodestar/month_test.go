@@ -158,7 +158,7 @@ func TestReadsWithAMonthOfHistory(t *testing.T) {
 	var working sync.WaitGroup
 	waits := map[string][]time.Duration{}
 	for i := range operators {
-		client := m.station.client()
+		client := m.dial(true) // as the command line does
 		working.Go(func() {
 			_ = client.Watch(ctx, api.Query{App: ops[i].App}, func(api.Update) error { return nil })
 		})

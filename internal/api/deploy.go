@@ -20,6 +20,10 @@ const uploadsPath = "/v1/uploads"
 // uploadRounds bounds how often a release is sent to replicas that then lose it.
 const uploadRounds = 3
 
+// slowestCopy, in bytes a second, allows for the copy to a second replica that
+// a submission waits for.
+const slowestCopy = 5_000_000
+
 // Deploy uploads what the ground lacks of an artifact, and saves a generation.
 // A deploy that would be refused is refused before any upload. progress may be nil.
 func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *release.Artifact, progress func(sent, total int64)) (Saved, error) {
@@ -28,11 +32,13 @@ func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *re
 	if _, err := c.TryDeploy(ctx, submission, artifact); err != nil {
 		return Saved{}, err
 	}
+	patient := *c
+	patient.patience += time.Duration(artifact.UniqueSize()/slowestCopy) * time.Second
 	for round := 1; ; round++ {
 		if err := c.upload(ctx, artifact, progress); err != nil {
 			return Saved{}, err
 		}
-		saved, err := c.Submit(ctx, submission)
+		saved, err := patient.Submit(ctx, submission)
 		if KindOf(err) != Incomplete || round == uploadRounds {
 			return saved, err
 		}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -31,6 +32,8 @@ const (
 type ClientConfig struct {
 	// URLs are the replicas'. One is enough.
 	URLs  []string
+	// Spread begins with any of them, and not the first, to share the load.
+	Spread bool
 	Token string
 	// CACert holds the fleet's certificate authority in PEM. Without it the
 	// system's authorities are used.
@@ -44,12 +47,12 @@ type Client struct {
 	urls      []string
 	http      *http.Client
 	patience  time.Duration
-	preferred atomic.Int32
+	preferred *atomic.Int32
 }
 
 // NewClient checks the configuration. It makes no connection.
 func NewClient(config ClientConfig) (*Client, error) {
-	client := &Client{patience: config.Patience}
+	client := &Client{patience: config.Patience, preferred: new(atomic.Int32)}
 	if client.patience == 0 {
 		client.patience = defaultPatience
 	}
@@ -68,6 +71,9 @@ func NewClient(config ClientConfig) (*Client, error) {
 	}
 	if len(client.urls) == 0 {
 		return nil, Errorf(Invalid, "the ground's address is not set: set LODESTAR_ADDR, or run `lodestar login`")
+	}
+	if config.Spread {
+		client.preferred.Store(rand.Int32N(int32(len(client.urls))))
 	}
 	secure := &tls.Config{MinVersion: tls.VersionTLS13}
 	if len(config.CACert) > 0 {

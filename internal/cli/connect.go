@@ -81,7 +81,7 @@ func resolveCredentials(cmd *cobra.Command) (credentials, error) {
 }
 
 func (c credentials) client() (*api.Client, error) {
-	return api.NewClient(api.ClientConfig{URLs: strings.Split(c.Addr, ","), Token: c.Token, CACert: []byte(c.CACert)})
+	return api.NewClient(api.ClientConfig{URLs: strings.Split(c.Addr, ","), Spread: true, Token: c.Token, CACert: []byte(c.CACert)})
 }
 
 func credentialsPath() (string, error) {

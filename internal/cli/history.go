@@ -27,7 +27,7 @@ func newHistory(term *terminal) *cobra.Command {
 				return err
 			}
 			history = append(history, found...)
-			if len(found) < api.MaxPage || len(history) == limit || found[len(found)-1].Generation == 1 {
+			if len(found) == 0 || len(history) == limit || found[len(found)-1].Generation == 1 {
 				return term.print(history, func(w io.Writer) { printHistory(w, history) })
 			}
 		}

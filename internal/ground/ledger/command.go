@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"iter"
+	"net/url"
 
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
@@ -163,10 +164,16 @@ func (u *update) audit(entry api.AuditEntry) {
 	u.meta.Audited++
 	u.saveMeta()
 	entry.Number, entry.Time = u.meta.Audited, api.Unix(u.Time)
-	u.put(auditPrefix+newestFirst(entry.Number), entry)
+	u.put(auditOf("")+newestFirst(entry.Number), entry)
+	if entry.App != "" {
+		u.put(auditOf(entry.App)+newestFirst(entry.Number), entry)
+	}
 }
 
-// Audit yields the audit log, newest first, from a number down.
-func (l *Ledger) Audit(from uint64) iter.Seq[api.AuditEntry] {
-	return scan[api.AuditEntry](l.state, auditPrefix, newestFirst(from))
+// auditOf escapes the name, since a refused request may hold any.
+func auditOf(app string) string { return auditPrefix + url.PathEscape(app) + "/" }
+
+// Audit yields the audit log, or one app's entries, newest first from a number down.
+func (l *Ledger) Audit(app string, from uint64) iter.Seq[api.AuditEntry] {
+	return scan[api.AuditEntry](l.state, auditOf(app), newestFirst(from))
 }

@@ -37,7 +37,7 @@ const (
 	sitePrefix       = "site/"    // CLUSTER
 	logPrefix        = "log/"     // APP/CLUSTER/NUMBER/ID
 	answerPrefix     = "request/" // hash of the caller and the request id
-	auditPrefix      = "audit/"   // NUMBER
+	auditPrefix      = "audit/"   // APP/NUMBER, and /NUMBER for the whole log
 	tokenPrefix      = "token/"   // NAME
 	sessionPrefix    = "session/" // HASH
 	errandPrefix     = "errand/"  // ID

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"maps"
+	"math"
 	"reflect"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/message"
+	"lodestar/internal/spec"
 	"lodestar/internal/wire"
 )
 
@@ -238,4 +240,28 @@ func checkPair(t *rapid.T, pair *ledger.Pair, shown *uint64) {
 			t.Fatalf("the release of generation %d is not kept", step.Generation)
 		}
 	}
+}
+
+// A cluster's key may be stolen, and a command that panics would stop all three
+// replicas at every start.
+func FuzzReport(f *testing.F) {
+	f.Add(wire.Encode(message.Report{Epoch: 1, Logs: []uint32{1}, Answers: []uint64{1}, Apps: []message.AppStatus{
+		{App: "z/", Generation: 1},
+		{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2}}, Outcomes: []message.Outcome{{Generation: 2, State: 9}}},
+	}}))
+	f.Add(wire.Encode(message.Report{Machines: 1 << 60, Apps: []message.AppStatus{{App: lt.App, Generation: math.MaxUint64}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		report, err := wire.Decode[message.Report](data)
+		if err != nil {
+			return
+		}
+		d := lt.New()
+		d.Submit(inWaves(api.Waves{}, "a"))
+		d.Submit(lt.Deploy(2, "a"))
+		d.Do(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}})
+		d.Load(d.State)
+		if result := d.Submit(lt.Act(api.Remove, "b")); result.Number <= 2 || d.Site("a").Report.Machines > spec.MaxMachines {
+			t.Fatalf("afterwards: %+v", result)
+		}
+	})
 }

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
 	"lodestar/internal/message"
+	"lodestar/internal/spec"
 	"lodestar/internal/wire"
 )
 
@@ -91,6 +93,7 @@ func (u *update) report() {
 	}
 	site, report := u.sites[u.Report.Cluster], u.Report.Body
 	slices.SortStableFunc(report.Apps, func(a, b message.AppStatus) int { return strings.Compare(a.App, b.App) })
+	report.Machines = min(report.Machines, spec.MaxMachines)
 	previous := site.Moment
 	if report.Epoch != site.Report.Epoch {
 		site.Logs = nil
@@ -122,6 +125,10 @@ func (u *update) outrun(status message.AppStatus) {
 	seen := status.Generation
 	for _, waiting := range status.Waiting {
 		seen = max(seen, waiting.Generation)
+	}
+	// Only a restore can explain it, and no honest count comes near wrapping.
+	if u.meta.Reformed == 0 || seen > math.MaxUint64>>11 || spec.CheckAppName(status.App) != nil {
+		return
 	}
 	app := u.apps[status.App]
 	if app == nil {

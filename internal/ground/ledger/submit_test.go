@@ -250,7 +250,7 @@ func TestRoles(t *testing.T) {
 	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new(ledger.FirstAdmin)}), api.Conflict, "last admin")
 
 	var refusals []bool
-	for entry := range d.Audit(6) {
+	for entry := range d.Audit(lt.App, 6) {
 		refusals = append(refusals, entry.Refused != "" && entry.By == "bo")
 	}
 	equal(t, "refusals audited", refusals, []bool{true, false, false, true, false, true})

@@ -40,18 +40,22 @@ func bounds(page api.Page) (from uint64, limit int) {
 	return cmp.Or(page.From, math.MaxUint64), min(cmp.Or(max(page.Limit, 0), api.MaxPage), api.MaxPage)
 }
 
+// mostOutcomes ends a page early, so that it cannot hold up the replica.
+const mostOutcomes = 400
+
 // History lists an app's generations, newest first.
 func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 	if err := v.checkApp(app); err != nil {
 		return nil, err
 	}
 	from, limit := bounds(page)
-	history := []api.Generation{}
+	history, read := []api.Generation{}, 0
 	for generation := range v.Ledger.History(app, from) {
 		entry := api.Generation{
 			Generation: generation.Number, Action: generation.Action, By: generation.By, Time: api.Unix(generation.Saved),
 			Message: generation.Message, Priority: generation.Priority.String(), Required: generation.Required, Abandon: generation.Abandon,
 		}
+		read += len(generation.Clusters)
 		for _, cluster := range generation.Clusters {
 			if v.sees(app, cluster) {
 				entry.Clusters = append(entry.Clusters, v.outcome(app, cluster, generation))
@@ -61,7 +65,7 @@ func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 			continue
 		}
 		entry.Release = common(entry.Clusters, func(o api.Outcome) string { return o.Release })
-		if history = append(history, entry); len(history) == limit {
+		if history = append(history, entry); len(history) == limit || read >= mostOutcomes {
 			break
 		}
 	}
@@ -135,21 +139,21 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 
 // mostSearched bounds the audit entries read for one answer, so that a rare
 // filter cannot hold up the replica.
-const mostSearched = 5000
+const mostSearched = 1000
 
 // Audit lists what operators did, newest first. Only an admin sees the entries
 // that concern no app.
 func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
 	from, limit := bounds(page)
 	found, searched := api.AuditPage{Entries: []api.AuditEntry{}}, 0
-	for entry := range v.Ledger.Audit(from) {
+	for entry := range v.Ledger.Audit(app, from) {
 		if searched++; searched > mostSearched || len(found.Entries) == limit {
 			found.Next = entry.Number
 			break
 		}
 		visible := v.caller.CheckAdmin() == nil ||
 			(entry.App != "" && v.sees(entry.App, "") && !slices.ContainsFunc(entry.Clusters, func(c string) bool { return !v.sees(entry.App, c) }))
-		if visible && (app == "" || entry.App == app) && (by == "" || entry.By == by) {
+		if visible && (by == "" || entry.By == by) {
 			entry.Time = entry.Time.UTC()
 			found.Entries = append(found.Entries, entry)
 		}

@@ -1,0 +1,90 @@
+package api_test
+
+import (
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/exit"
+)
+
+// dial serves one replica for each handler. They share a certificate.
+func dial(t *testing.T, patience time.Duration, handlers ...http.HandlerFunc) *api.Client {
+	t.Helper()
+	config := api.ClientConfig{Token: " secret\r\n", Patience: patience}
+	for _, handler := range handlers {
+		server := httptest.NewTLSServer(handler)
+		t.Cleanup(server.Close)
+		config.URLs = append(config.URLs, " "+strings.TrimPrefix(server.URL, "https://")+"/")
+		config.CACert = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	}
+	client, err := api.NewClient(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+func refusing(kind api.Kind) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		refusal := api.Errorf(kind, "no")
+		w.WriteHeader(refusal.GetStatus())
+		_ = json.NewEncoder(w).Encode(refusal)
+	}
+}
+
+func TestASubmissionPassesOverFailedReplicasUnderOneID(t *testing.T) {
+	ids := make(chan string, 2)
+	note := func(r *http.Request) {
+		var submission api.Submission
+		body, _ := io.ReadAll(r.Body)
+		_ = json.Unmarshal(body, &submission)
+		ids <- submission.RequestID + " " + r.Header.Get("Authorization")
+	}
+	client := dial(t, time.Minute,
+		func(_ http.ResponseWriter, r *http.Request) { note(r); <-r.Context().Done() },
+		refusing(api.Unavailable),
+		func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"generation": `) },
+		func(w http.ResponseWriter, r *http.Request) { note(r); fmt.Fprint(w, `{"generation": 7}`) },
+	)
+	saved, err := client.Submit(t.Context(), api.Submission{})
+	if err != nil || saved.Generation != 7 {
+		t.Fatal(saved, err)
+	}
+	if first, second := <-ids, <-ids; first != second || !strings.HasSuffix(first, " Bearer secret") || first[0] == ' ' {
+		t.Fatalf("the replicas were sent %q and %q", first, second)
+	}
+}
+
+func TestARefusalIsFinalAndHasItsExitCode(t *testing.T) {
+	for kind, code := range map[api.Kind]exit.Code{
+		api.Invalid: exit.BadInput, api.NotFound: exit.BadInput, api.Internal: exit.Error,
+		api.OverQuota: exit.Refused, api.Forbidden: exit.Refused, api.Conflict: exit.Refused, api.Unauthenticated: exit.Refused,
+	} {
+		_, err := dial(t, time.Minute, refusing(kind)).Status(t.Context(), api.Query{})
+		if api.KindOf(err) != kind || exit.CodeOf(err) != code {
+			t.Errorf("%s gave %v, with code %d", kind, err, exit.CodeOf(err))
+		}
+	}
+}
+
+func TestTheClientGivesUpOnAGroundThatStaysAway(t *testing.T) {
+	_, err := dial(t, 300*time.Millisecond, refusing(api.Unavailable)).Status(t.Context(), api.Query{})
+	if api.KindOf(err) != api.Unavailable || !strings.Contains(err.Error(), "did not answer within") {
+		t.Fatal(err)
+	}
+}
+
+func TestATokenIsNeverSentInTheClear(t *testing.T) {
+	if _, err := api.NewClient(api.ClientConfig{URLs: []string{"http://ground"}}); api.KindOf(err) != api.Invalid {
+		t.Fatal(err)
+	}
+}
