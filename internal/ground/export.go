@@ -15,8 +15,8 @@ import (
 type Cargo struct {
 	// Notices are its intents, sealed.
 	Notices [][]byte
-	// Releases are those that they need. Held are those it is known to have.
-	Releases, Held []digest.Sum
+	// Releases are those that they need.
+	Releases []digest.Sum
 }
 
 // Export lists what a cluster lacks. The links then leave those releases out,
@@ -37,21 +37,14 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 				}
 			}
 		}
-		for _, list := range []*[]digest.Sum{&cargo.Releases, &cargo.Held} {
-			slices.SortFunc(*list, digest.Sum.Compare)
-			*list = slices.Compact(*list)
-		}
+		slices.SortFunc(cargo.Releases, digest.Sum.Compare)
+		cargo.Releases = slices.Compact(cargo.Releases)
 		g.propose(ledger.Command{Caller: &caller, Carry: &carry}, func(_ uint64, err error) { done(cargo, err) })
 	})
 }
 
 func (g *Ground) load(cargo *Cargo, pair *ledger.Pair) {
 	fleet, state := g.ledger.Fleet(), g.group.Status()
-	for _, holding := range pair.Holdings {
-		if holding.Whole {
-			cargo.Held = append(cargo.Held, holding.Release)
-		}
-	}
 	for _, step := range pair.Needed() {
 		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && pair.Open(step) {
 			cargo.Releases = append(cargo.Releases, step.Release)
