@@ -45,6 +45,7 @@ removing one changes nothing.
   behind 11, and a machine with an old disk went back. Refusing would leave most replicas down for the hours that a new epoch takes.
   Now the machine that got furthest tries its version, and the others follow if it is proven.
 - *A hook leaves no mark that matters.* With all controllers wiped just after a hook, nothing knew that its generation had begun.
-  The hook now raises its machine's generation.
+  The hook now raises its machine's generation. That broke the rule that a machine at the settled number may restart what it has: one that
+  died under the hook came back with the number and the old release. So the version is compared too.
 - *Machines need remember only their version.* Wiped controllers then retried a broken release with nothing to turn back to, and stopped the
   healthy instances too. Machines now remember how each generation settled, and are believed up to the ground's floor.

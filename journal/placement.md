@@ -26,4 +26,4 @@ release for five minutes, because a second machine had rebooted during the trial
 and others come back with the last good one.
 
 That fix was wrong in turn. It judged "unproven" from the live instances, so after a power cut late in a rollout it sent upgraded machines back.
-A grace period after each change of leader only hid most cases. The first proof is now an entry in the log.
+The first proof is now an entry in the log.

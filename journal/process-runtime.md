@@ -7,7 +7,7 @@ An agent must be able to crash or be upgraded without touching its apps, keep th
 | Option | Why not, or why |
 |---|---|
 | A pipe to the agent | The app blocks, or dies of `SIGPIPE`, while the agent is away |
-| A small supervisor per instance | It would keep exit statuses too, but this program takes about 10 MB of private memory each time it starts |
+| A small supervisor per instance | It would keep exit statuses too, but this program takes about 7 MB of private memory each time it starts |
 | A file, copied and truncated | Loses the lines written between the copy and the truncation |
 | A file whose old end is freed by punching a hole | Chosen. The app needs no help, and lines are counted before they go, so a tail says how many were dropped |
 

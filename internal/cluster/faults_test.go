@@ -156,6 +156,21 @@ func TestGenerationDisplacedBeforeItStartedNeverStarts(t *testing.T) {
 	equal(t, "starts", len(s.starts), 6)
 }
 
+func TestMachineThatDiedUnderAHookDoesNotBringTheOldReleaseBack(t *testing.T) {
+	s := installed(t, 4)
+	next := intent(2, "b", "HOOK=slow")
+	next.Spec.Hooks.OnUnknown = spec.Continue
+	s.deploy(next)
+	s.Run(time.Minute)
+	host := s.machines[s.hooks[1].machine]
+	host.powerOff()
+	s.expect(2, message.Running)
+	s.deploy(intent(3, "c", "HOOK=slow"))
+	host.Host.Start()
+	s.Run(5 * time.Minute)
+	s.expectRunning("b b b")
+}
+
 func TestHookHasATimeLimit(t *testing.T) {
 	s := installed(t, 3)
 	slow := intent(2, "b", "HOOK=slow")

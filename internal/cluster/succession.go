@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -149,44 +148,4 @@ func (c *Controller) relearn(a *app, slots []*slot) bool {
 		c.change(a, func(r *record) { r.Good = slots[at].Detail })
 	}
 	return at >= 0
-}
-
-// permitRestarts lets machines restart what they last ran, unless a newer
-// generation is known. It serves whenever the app cannot be rolled: without a
-// leader, before the hook is over, and on hold. What a machine was given and
-// never ran may have been displaced since, so that is not its to start.
-func (c *Controller) permitRestarts(a *app, slots []*slot) {
-	r := a.record
-	settled, begun, pioneer := max(r.Settled, r.Floor.Settled), highest(slots), &slot{}
-	if r.Phase != hooking {
-		begun = max(begun, r.Generation)
-	}
-	for _, s := range slots {
-		settled = max(settled, s.Settled.Generation)
-		if s.Detail != nil && s.Ran && cmp.Or(cmp.Compare(s.Generation, pioneer.Generation), cmp.Compare(s.Phase, pioneer.Phase)) > 0 {
-			pioneer = s
-		}
-	}
-	// With no rollout to follow, the machine that got furthest tries the newest
-	// version for the others.
-	follow := (c.role == order.Caretaker || c.behind(r, slots)) && pioneer.Generation >= settled && pioneer.Failure == nil && pioneer.Stuck == ""
-	// A good version takes the newest number, which never goes back even on an old disk.
-	number := func(s *slot) uint64 {
-		if s.Version == s.Settled.Good {
-			return begun
-		}
-		return s.Generation
-	}
-	for _, s := range slots {
-		switch target := r.target(); {
-		case follow && (s.Generation < pioneer.Generation || s.Generation == pioneer.Generation && !s.Ran):
-			if pioneer.Phase == order.Proven || pioneer.Version == s.Version {
-				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, number(pioneer))
-			}
-		case target != nil && target.ID == s.Version && r.Generation >= settled:
-			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
-		case s.Ran && s.Generation >= settled && r.Phase != removing:
-			c.permit(a, s, s.Detail, s.Ask, &s.permitted, number(s))
-		}
-	}
 }

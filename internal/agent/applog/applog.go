@@ -21,7 +21,7 @@ import (
 const Keep = 4 << 20
 
 const (
-	quietPoll = time.Second
+	quietPoll = 4 * time.Second
 	busyPoll  = 20 * time.Millisecond
 )
 

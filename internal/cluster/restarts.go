@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"cmp"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/digest"
+)
+
+// past is what the log and the machines in reach know of an app's history.
+type past struct {
+	// begun is the newest generation that may have started anything.
+	begun, settled uint64
+	// good is the version that settled left running, or 0 if that is not known.
+	good digest.Short
+}
+
+func pastOf(r *record, slots []*slot) past {
+	p := past{settled: r.Settled}
+	if r.Good != nil && r.Phase != held {
+		p.good = r.Good.ID
+	}
+	for _, s := range slots {
+		if s.Settled.Generation > p.settled {
+			p.settled, p.good = s.Settled.Generation, s.Settled.Good
+		}
+	}
+	if r.Floor.Settled > p.settled {
+		p.settled, p.good = r.Floor.Settled, 0
+	}
+	if p.begun = max(p.settled, highest(slots)); r.Phase != hooking {
+		p.begun = max(p.begun, r.Generation)
+	}
+	return p
+}
+
+// allows reports whether a slot's version may start again, and under which
+// number. One that never ran there may have been displaced since. A good one
+// takes the newest number, which then never goes back even on an old disk.
+func (p past) allows(s *slot) (generation uint64, ok bool) {
+	wasGood := s.Version == s.Settled.Good
+	switch {
+	case !s.Ran:
+		return 0, false
+	case s.Version == p.good || wasGood && s.Settled.Generation == p.settled:
+		return p.begun, true
+	case p.good == 0:
+		return s.Generation, s.Generation >= p.settled
+	}
+	return s.Generation, s.Generation > p.settled && !wasGood
+}
+
+// pioneer is the slot that got furthest, or nil if that one is in trouble.
+func (p past) pioneer(slots []*slot) (best *slot) {
+	for _, s := range slots {
+		if _, ok := p.allows(s); ok && s.Detail != nil &&
+			(best == nil || cmp.Or(cmp.Compare(s.Generation, best.Generation), cmp.Compare(s.Phase, best.Phase)) > 0) {
+			best = s
+		}
+	}
+	if best != nil && (best.Failure != nil || best.Stuck != "") {
+		return nil
+	}
+	return best
+}
+
+// permitRestarts lets machines restart what they last ran, unless something
+// newer is known. It serves whenever the app cannot be rolled: without a
+// leader, before the hook is over, and on hold.
+func (c *Controller) permitRestarts(a *app, slots []*slot) {
+	r, p := a.record, pastOf(a.record, slots)
+	// With no rollout to come, one machine tries the newest version for the others.
+	var pioneer *slot
+	if c.role == order.Caretaker || c.behind(r, slots) {
+		pioneer = p.pioneer(slots)
+	}
+	for _, s := range slots {
+		generation, allowed := p.allows(s)
+		switch target := r.target(); {
+		case pioneer != nil && (s.Generation < pioneer.Generation || s.Generation == pioneer.Generation && !allowed):
+			if generation, _ = p.allows(pioneer); pioneer.Phase == order.Proven || pioneer.Version == s.Version {
+				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, generation)
+			}
+		case target != nil && target.ID == s.Version && r.Generation >= p.settled:
+			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
+		case allowed && (r.Version != nil || r.Generation < s.Generation):
+			c.permit(a, s, s.Detail, s.Ask, &s.permitted, generation)
+		}
+	}
+}
