@@ -54,7 +54,7 @@ var acts = []act{
 	{"Deploy an app. The command returns once the ground has saved it, long before Mars can know.", "Hello, Mars", deploy, exit.Done},
 	{"Upgrade it. The machines change over one at a time.", "Hello again, Mars", deploy, exit.Done},
 	{"Ship a release that lacks a file. The cluster tries it and turns back by itself, since asking would take 44 minutes.", "", deploy, exit.Failed},
-	{"Roll back to the first release. Mars still holds it, so only the order crosses the link.", "", "rollback hello --cluster mars --to 1", exit.Done},
+	{"Roll back to the first release. That is a new generation too, and it goes ahead of routine work.", "", "rollback hello --cluster mars --to 1", exit.Done},
 }
 
 // Tour deploys, upgrades, breaks and rolls back the example app, by the same
