@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lodestar/internal/config"
+	"lodestar/internal/lab/family"
+	"lodestar/internal/lab/stage"
+)
+
+// installation follows docs/install.md: no lab, and a directory for each computer.
+type installation struct {
+	t                   *testing.T
+	dir, out, computers string
+	running             map[string]command
+}
+
+func (in *installation) init(fleet string) {
+	in.t.Helper()
+	start(in.t, nil, "init", "-f", write(in.t, filepath.Join(in.dir, "fleet.yaml"), fleet), "--out", in.out).exits(0)
+}
+
+func (in *installation) operate(args ...string) string {
+	in.t.Helper()
+	return start(in.t, environment(in.out), args...).exits(0)
+}
+
+func (in *installation) node(target string) config.Node {
+	return must(config.Read(filepath.Join(in.computers, target, config.FileName)))
+}
+
+// install puts what init last wrote on some computers, keeping any data there,
+// and starts their nodes again.
+func (in *installation) install(targets ...string) {
+	in.t.Helper()
+	for _, target := range targets {
+		if old, ok := in.running[target]; ok && !old.Gone() {
+			old.interrupt().exits(0)
+		}
+		from, to := filepath.Join(in.out, target), filepath.Join(in.computers, target)
+		must(0, os.MkdirAll(to, 0o755))
+		for _, entry := range must(os.ReadDir(from)) {
+			if !entry.IsDir() || !exists(filepath.Join(to, entry.Name())) {
+				must(0, os.Rename(filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())))
+			}
+		}
+		node := in.node(target)
+		in.running[target] = start(in.t, nil, string(node.Role), "--config", node.Path())
+	}
+	for _, target := range targets {
+		eventually(in.t, target+" to be ready", func() bool { return stage.Health(in.node(target)).Ready })
+	}
+}
+
+func (in *installation) deploy(version int, clusters string, instances int) {
+	in.t.Helper()
+	in.operate("deploy", "-f", writeApp(in.t, version), "--cluster", clusters)
+	in.operate("wait", "hello", "--generation", strconv.Itoa(version), "--cluster", clusters)
+	eventually(in.t, "every instance", func() bool { return len(instancesOf(in.computers, version)) == instances })
+	in.t.Cleanup(func() {
+		family.Signal(syscall.SIGKILL, slices.DeleteFunc(instancesOf(in.computers, version), func(pid int) bool { return !alive(pid) })...)
+	})
+}
+
+func three(prefix string) []string { return []string{prefix + "/0", prefix + "/1", prefix + "/2"} }
+
+func loopbacks(count int) string {
+	hosts := make([]string, count)
+	for i := range hosts {
+		hosts[i] = loopback()
+	}
+	return "[" + strings.Join(hosts, ", ") + "]"
+}
+
+func alwaysOn(pairs ...[2]int) (plan string) {
+	for _, pair := range pairs {
+		plan += fmt.Sprintf("a contact +0 +86400 %[1]d %[2]d 1000000\na contact +0 +86400 %[2]d %[1]d 1000000\na range +0 +86400 %[1]d %[2]d 0\n", pair[0], pair[1])
+	}
+	return plan
+}
+
+func TestAFleetIsInstalledAndChangedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	in := &installation{t: t, dir: t.TempDir(), out: t.TempDir(), computers: t.TempDir(), running: map[string]command{}}
+	cluster := func(name string, node int) string {
+		return fmt.Sprintf("- {name: %s, node: %d, machines: 1, quota: 1GB, addresses: %s, machineAddresses: %s}\n", name, node, loopbacks(3), loopbacks(1))
+	}
+	fleet := fmt.Sprintf("ground: {node: 1, keyVersion: 0, addresses: %s}\nrelays: [{name: orbiter, node: 2, storage: 1GB, addresses: %s}]\nclusters:\n%s",
+		loopbacks(3), loopbacks(1), cluster("mars", 3))
+	plan := write(t, filepath.Join(in.dir, "contacts.ionrc"), alwaysOn([2]int{1, 2}, [2]int{2, 3}))
+	in.init(fleet)
+	in.install(append(append(three("ground"), three("cluster/mars/controller")...), "relay/orbiter", "cluster/mars/machine/0")...)
+	in.deploy(1, "mars", 1)
+
+	t.Log("A controller's computer is replaced, and the agent restarts under its app.")
+	in.running["cluster/mars/controller/1"].interrupt().exits(0)
+	must(0, os.RemoveAll(in.node("cluster/mars/controller/1").Dir))
+	in.init(fleet)
+	in.install("cluster/mars/controller/1", "cluster/mars/machine/0")
+	if !alive(instancesOf(in.computers, 1)[0]) {
+		t.Error("the app did not outlive its agent")
+	}
+
+	t.Log("A cluster is added, and the ground's key is replaced.")
+	write(t, plan, alwaysOn([2]int{1, 2}, [2]int{2, 3}, [2]int{2, 4}))
+	in.init(strings.Replace(fleet, "keyVersion: 0", "keyVersion: 1", 1) + cluster("phobos", 4))
+	for _, replica := range three("ground") {
+		in.install(replica)
+	}
+	in.operate("fleet", "apply", in.out)
+	in.operate("contacts", "apply", plan)
+	in.install(append(three("cluster/phobos/controller"), "cluster/phobos/machine/0")...)
+	in.deploy(2, "mars,phobos", 2)
+
+	response := must(http.Get("http://" + in.node("relay/orbiter").Listen.Plus(config.MetricsPort).String() + "/metrics"))
+	defer response.Body.Close()
+	if metrics := string(must(io.ReadAll(response.Body))); !strings.Contains(metrics, `lodestar_link_open{peer="phobos"} 1`) {
+		t.Errorf("the relay's metrics lack its new link:\n%s", metrics)
+	}
+}
