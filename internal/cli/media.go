@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"lodestar/internal/config"
 	"lodestar/internal/exit"
 	"lodestar/internal/media"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
 	"lodestar/internal/units"
 )
 
@@ -81,8 +84,10 @@ func (o mediaOptions) export(cmd *cobra.Command, site, path string) (media.Conte
 	return contents, nil
 }
 
-// exportReports asks this controller, or failing that another of its cluster.
 func exportReports(ctx context.Context, nodePath, site, path string) (media.Contents, error) {
+	if site != spec.GroundName {
+		return media.Contents{}, exit.BadInput.Errorf("with --config, a cluster exports its reports: lodestar export %s FILE --config NODE", spec.GroundName)
+	}
 	node, secrets, err := readController(nodePath)
 	if err != nil {
 		return media.Contents{}, err
@@ -91,24 +96,19 @@ func exportReports(ctx context.Context, nodePath, site, path string) (media.Cont
 	if err != nil {
 		return media.Contents{}, err
 	}
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}, Timeout: 10 * time.Second}
-	failure := errors.New("no controller of the cluster answered")
-	for i := range node.Replicas {
-		address := node.Replicas[(node.Index+i)%len(node.Replicas)].Plus(config.ContentPort)
-		response, err := client.Get("https://" + address.String() + media.ReportsPath)
-		if err != nil {
-			failure = errors.Join(failure, err)
-			continue
-		}
-		defer response.Body.Close()
-		return media.Copy(ctx, path, response.Body, func(label media.Label) error {
-			if label.Site != site {
-				return exit.BadInput.Errorf("a cluster exports only to %q", label.Site)
-			}
-			return nil
-		})
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
+	label, err := media.Gather(ctx, client, node.ReplicaURLs(), site)
+	if err != nil {
+		return media.Contents{}, err
 	}
-	return media.Contents{}, failure
+	if label.Keep(func(kind message.Kind) bool { return !kind.FromGround() }); len(label.Notices) == 0 {
+		return media.Contents{}, errors.New("the cluster has no report yet; its controllers may still be starting")
+	}
+	var file bytes.Buffer
+	if err := media.Write(ctx, &file, label, nil); err != nil {
+		return media.Contents{}, err
+	}
+	return media.Copy(ctx, path, &file, func(media.Label) error { return nil })
 }
 
 func readController(path string) (config.Node, config.Secrets, error) {

@@ -1,16 +1,23 @@
 package media
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"lodestar/internal/disk"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/loop"
 	"lodestar/internal/message"
+	"lodestar/internal/wire"
 )
 
 // Desk hands notices to and from a running node. Its methods block, and are
@@ -38,47 +45,103 @@ func (d Desk) Inject(ctx context.Context, notices [][]byte) error {
 	})
 }
 
-// Label addresses a file to a site, with the notices of some kinds that wait
-// for it. Charters come first, since they may name the keys that sign the rest.
-func (d Desk) Label(ctx context.Context, site string, kinds ...message.Kind) (Label, error) {
-	label := Label{Site: site}
-	err := d.onLoop(ctx, func(done func(error)) {
-		sites := d.Node.Charter().Members
-		i := slices.IndexFunc(sites, func(s message.Member) bool { return s.Name == site })
+// NoticesPath, followed by a site's name, is where a replica serves its Desk
+// to the site's other members.
+const NoticesPath = "/media/v1/notices/"
+
+// ServeHTTP answers with a Label of the notices that wait here for a site.
+func (d Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	label := Label{Site: strings.TrimPrefix(r.URL.Path, NoticesPath)}
+	err := d.onLoop(r.Context(), func(done func(error)) {
+		members := d.Node.Charter().Members
+		i := slices.IndexFunc(members, func(m message.Member) bool { return m.Name == label.Site })
 		if i < 0 {
-			done(fmt.Errorf("the fleet has no site named %q", site))
+			done(fmt.Errorf("the fleet has no site named %q", label.Site))
 			return
 		}
-		label.To, label.ForGround = sites[i].Node, sites[i].Role == message.Ground
-		for _, sealed := range d.Node.Carry(label.To) {
-			switch notice, _ := message.Reopen(sealed); {
-			case !slices.Contains(kinds, notice.Slot.Kind):
-			case notice.Slot.Kind == message.KindCharter:
-				label.Notices = slices.Insert(label.Notices, 0, sealed)
-			default:
-				label.Notices = append(label.Notices, sealed)
-			}
-		}
+		label.To, label.ForGround = members[i].Node, members[i].Role == message.Ground
+		label.Notices = d.Node.Carry(label.To)
 		done(nil)
 	})
 	if err != nil {
-		return Label{}, err
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
 	}
-	return label, nil
+	_, _ = w.Write(wire.Encode(label))
 }
 
-// ReportsPath is where a controller serves Reports to its site.
-const ReportsPath = "/media/v1/reports"
+const gatherTimeout = 3 * time.Second
 
-// Reports serves a file with all that a cluster has to tell the ground.
-func (d Desk) Reports(ground string) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		label, err := d.Label(r.Context(), ground, message.KindReport, message.KindStock, message.KindLog, message.KindPlea, message.KindAnswer)
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
+// Gather addresses a file to a site, with the newest notices that wait for it
+// on any of the replicas at urls. It asks them all, since the leader signs a
+// notice only when it can leave, and the others do not have it before.
+func Gather(ctx context.Context, client *http.Client, urls []string, site string) (Label, error) {
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
+	labels, failures := make([]Label, len(urls)), make([]error, len(urls))
+	var asking sync.WaitGroup
+	for i, base := range urls {
+		asking.Go(func() { labels[i], failures[i] = ask(ctx, client, base+NoticesPath+url.PathEscape(site)) })
+	}
+	asking.Wait()
+	answered := slices.Index(failures, nil)
+	if answered < 0 {
+		return Label{}, errors.Join(errors.New("no replica answered"), errors.Join(failures...))
+	}
+	var all [][]byte
+	for _, label := range labels {
+		all = append(all, label.Notices...)
+	}
+	labels[answered].Notices = newest(all)
+	return labels[answered], nil
+}
+
+func ask(ctx context.Context, client *http.Client, target string) (Label, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return Label{}, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return Label{}, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxLabel))
+	if err != nil {
+		return Label{}, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return Label{}, fmt.Errorf("%s: %.200s", request.URL.Host, bytes.TrimSpace(answer))
+	}
+	return wire.Decode[Label](answer)
+}
+
+// newest keeps one notice for each slot. The charter comes first, since it may
+// name the keys that sign the rest.
+func newest(all [][]byte) (kept [][]byte) {
+	var opened []message.Notice
+	places := map[message.Slot]int{}
+	for _, sealed := range all {
+		notice, err := message.Reopen(sealed)
+		switch at, seen := places[notice.Slot]; {
+		case err != nil:
+		case !seen:
+			places[notice.Slot], opened, kept = len(kept), append(opened, notice), append(kept, sealed)
+		case notice.Stamp.Compare(opened[at].Stamp) > 0:
+			opened[at], kept[at] = notice, sealed
 		}
-		_ = Write(r.Context(), w, label, nil)
+	}
+	if at := slices.IndexFunc(opened, func(n message.Notice) bool { return n.Slot.Kind == message.KindCharter }); at > 0 {
+		kept[0], kept[at] = kept[at], kept[0]
+	}
+	return kept
+}
+
+// Keep drops the notices whose kind keep refuses.
+func (l *Label) Keep(keep func(message.Kind) bool) {
+	l.Notices = slices.DeleteFunc(l.Notices, func(sealed []byte) bool {
+		notice, _ := message.Reopen(sealed)
+		return !keep(notice.Slot.Kind)
 	})
 }
 

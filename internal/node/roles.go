@@ -78,14 +78,20 @@ func (p *process) startGround(ctx context.Context) error {
 		r.addReplica(g.Replica())
 		r.addDepot(depot)
 	})
-	if err := p.serveContent(depot.Handler()); err != nil {
+	desk, routes := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}, http.NewServeMux()
+	routes.Handle("/content/", depot.Handler())
+	routes.Handle("GET "+media.NoticesPath, desk)
+	if err := p.serveContent(routes); err != nil {
 		return err
+	}
+	gather := func(ctx context.Context, site string) (media.Label, error) {
+		return media.Gather(ctx, p.siteClient(), p.ReplicaURLs(), site)
 	}
 	// Operators prove themselves by token, not by certificate.
 	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
 	return p.serve(p.Listen.Plus(config.APIPort), public, server.New(server.Config{
 		Loop: p.loop, Ground: g, Uploads: depot.Uploads(),
-		Media: server.Media{Desk: media.Desk{Loop: p.loop, Node: node, KV: parts.KV}, Load: depot.Load},
+		Media: server.Media{Gather: gather, Inject: desk.Inject, Load: depot.Load},
 	}))
 }
 
@@ -116,7 +122,7 @@ func (p *process) startController(ctx context.Context) error {
 	routes := http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.keeper)
 	routes.Handle("/content/", depot.Handler())
-	routes.Handle("GET "+media.ReportsPath, desk.Reports(spec.GroundName))
+	routes.Handle("GET "+media.NoticesPath, desk)
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }

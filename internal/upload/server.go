@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"sync"
 	"time"
@@ -115,6 +116,11 @@ func (s *Server) withSession(serve func(*session, io.Reader) error) http.Handler
 			http.Error(w, err.Error(), http.StatusConflict)
 		case errors.Is(err, errBadChunk):
 			http.Error(w, err.Error(), http.StatusBadRequest)
+		case errors.As(err, new(*fs.PathError)):
+			// On a full disk, the upload's pins must not stand in the way of collection.
+			s.end(upload)
+			s.abandoned()
+			fallthrough
 		case err != nil:
 			http.Error(w, "this replica cannot store the release: "+err.Error(), http.StatusServiceUnavailable)
 		}

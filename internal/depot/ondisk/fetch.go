@@ -69,8 +69,18 @@ func (d *Depot) commit(m *release.Manifest) error {
 
 // gather brings the manifest, if m is nil, and the chunks that are missing.
 func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) (*release.Manifest, error) {
-	var failure error
-	joined := false
+	failure, joined := depot.ErrAbsent, false
+	// pull reports whether there is no use in asking anyone else.
+	pull := func(peer lan.Peer) bool {
+		err := d.pullChunks(ctx, peer, m)
+		if len(d.store.Missing(m)) == 0 {
+			failure = nil
+		} else if err != nil {
+			failure = err
+		}
+		return failure == nil || errors.As(err, new(storeError))
+	}
+asking:
 	for peer := range d.sources(ctx, id) {
 		if m == nil {
 			var err error
@@ -81,25 +91,22 @@ func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) 
 				continue
 			}
 		}
-		var peers []lan.Peer
 		if !joined {
-			peers, joined = d.joinSwarm(ctx, m), true
-		}
-		for _, peer := range append(peers, peer) {
-			if err := d.pullChunks(ctx, peer, m); errors.As(err, new(storeError)) {
-				return m, err
-			} else if err != nil {
-				failure = err
-			}
-			if len(d.store.Missing(m)) == 0 {
-				return m, nil
+			joined = true
+			for elder := range d.joinSwarm(ctx, m) {
+				if pull(elder) {
+					break asking
+				}
 			}
 		}
+		if pull(peer) {
+			break
+		}
 	}
-	if failure == nil {
-		failure = depot.ErrAbsent
+	if failure != nil {
+		return m, fmt.Errorf("fetching release %s: %w", id.Short(), failure)
 	}
-	return m, fmt.Errorf("fetching release %s: %w", id.Short(), failure)
+	return m, nil
 }
 
 // storeError is a failure of this node's disk, which no other peer can help.

@@ -2,7 +2,9 @@ package ondisk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -25,7 +27,7 @@ const (
 	swarmFrom   = 16 << 20
 	chainFrom   = 64 << 20
 	swarmLife   = 10 * time.Minute
-	joinTimeout = time.Second
+	joinTimeout = 500 * time.Millisecond
 )
 
 // swarms is a controller's memory of who asked for what.
@@ -67,8 +69,19 @@ func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.P
 	return elders
 }
 
-// joinSwarm returns the members to try before any other.
-func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) []lan.Peer {
+// joinSwarm yields the members to try before any other, passing over frozen ones.
+func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) iter.Seq[lan.Peer] {
+	return func(yield func(lan.Peer) bool) {
+		for _, elder := range d.askElders(ctx, m) {
+			_, err := d.call(ctx, joinTimeout, elder, http.MethodHead, "releases/"+m.ID().String(), 0)
+			if (err == nil || errors.Is(err, errNotFound)) && !yield(elder) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Depot) askElders(ctx context.Context, m *release.Manifest) []lan.Peer {
 	self, id, lacking := d.config.Self, m.ID(), m.SizeAt(d.store.Missing(m))
 	if !self.Machine || lacking < swarmFrom {
 		return nil

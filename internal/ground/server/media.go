@@ -17,8 +17,9 @@ import (
 
 // Media is what carried media are loaded from, and their reports handed to.
 type Media struct {
-	media.Desk
-	Load func(ctx context.Context, w io.Writer, label media.Label) error
+	Gather func(ctx context.Context, site string) (media.Label, error)
+	Inject func(ctx context.Context, notices [][]byte) error
+	Load   func(ctx context.Context, w io.Writer, label media.Label) error
 }
 
 type export struct {
@@ -45,10 +46,14 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 	if err != nil {
 		return nil, err
 	}
-	label, err := s.config.Media.Label(ctx, in.Cluster, message.KindCharter, message.KindEpoch, message.KindReceipt)
+	label, err := s.config.Media.Gather(ctx, in.Cluster)
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
+	// The cargo has the intents that this caller may see.
+	label.Keep(func(kind message.Kind) bool {
+		return kind == message.KindCharter || kind == message.KindEpoch || kind == message.KindReceipt
+	})
 	label.Notices, label.Releases = append(label.Notices, cargo.Notices...), cargo.Releases
 	return &huma.StreamResponse{Body: func(response huma.Context) {
 		response.SetHeader("Content-Type", "application/octet-stream")
