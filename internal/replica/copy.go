@@ -171,12 +171,13 @@ func (g *Group) install(f *fetch) {
 	}
 	g.spendVote(theirs.Term)
 	if f.founding {
-		g.beginEpoch(&b)
+		g.beginEpoch(&b, theirs.Identity.rank(f.header.Last))
 	} else {
 		if !s.Identity.holds(f.lineage) {
-			s.Identity = identity{Lineage: f.lineage, Members: only(g.index)}
+			s.Identity = theirs.Identity
 		}
-		s.Identity.Members |= theirs.Identity.Members
+		s.Identity.Members |= theirs.Identity.Members | only(g.index)
+		s.Identity.Agreed = s.Identity.Agreed || theirs.Identity.Agreed
 		g.admitting = true
 		g.save(&b, func() { g.admitting = false })
 	}

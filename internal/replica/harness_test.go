@@ -115,7 +115,7 @@ func (s *site) boot(m *member, index int, p *world.Process) {
 	}
 	m.Group = group
 	m.registers = &registers{applied: func(at uint64, command []byte) {
-		place := [2]uint64{group.Status().Epoch, at}
+		place := [2]uint64{group.LogEpoch(), at}
 		if earlier, ok := s.log[place]; ok && earlier != string(command) {
 			s.t.Fatalf("%v applies %.20q at %v, where %.20q was applied", m.Host, command, place, earlier)
 		}

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 
 	"lodestar/internal/disk"
-	"lodestar/internal/lan"
 	"lodestar/internal/loop"
 )
 
@@ -20,7 +19,7 @@ type joining struct {
 	awaited   members
 	fetch     *fetch
 	reform    reform
-	// invited is the lineage whose founding this process has witnessed.
+	// invited is the lineage whose founding this replica is taking part in.
 	invited lineage
 	lapse   *loop.Alarm // of the reform
 }
@@ -46,11 +45,9 @@ func (g *Group) join() {
 	for _, p := range g.peers {
 		if p.heard != nil {
 			g.enrol(p)
-			if l := p.heard.Identity.Lineage; p.party && l.Epoch == g.reform.Epoch {
-				g.invited = l
-			}
 		}
 	}
+	g.witness()
 	if g.reform.Epoch <= g.store.Identity.Lineage.Epoch || g.countPeers(isParty) == 0 {
 		g.dropReform()
 	}
@@ -94,41 +91,37 @@ func (g *Group) save(b *disk.Batch, done func()) {
 	})
 }
 
-// chooseLineage returns the lineage that this replica belongs in, or zero.
+// chooseLineage returns the lineage that this replica belongs in, or zero. One
+// that is not agreed counts only for those who are founding it, and its other
+// holders count as empty.
 //
-// Two lineages can get one epoch if a founder is cut off at once. A replica
-// then leaves its own only if both peers hold the other, since in that case
-// its own has committed nothing.
+// Two lineages can get one epoch if a founding is cut off. A replica then leaves
+// its own only if both peers hold the other, since its own has committed nothing.
 func (g *Group) chooseLineage() lineage {
-	var best identity
+	counted := func(i identity) lineage {
+		if i.Agreed || i.holds(g.invited) {
+			return i.Lineage
+		}
+		return lineage{}
+	}
+	var best lineage
+	var longest uint64
 	for _, p := range g.peers {
-		if p.heard == nil || p.heard.Identity.Members == 0 {
+		if p.heard == nil {
 			continue
 		}
-		theirs := p.heard.Identity
-		if cmp.Or(
-			cmp.Compare(theirs.Lineage.Epoch, best.Lineage.Epoch),
-			cmp.Compare(theirs.standing(), best.standing()),
-			cmp.Compare(theirs.Lineage.ID, best.Lineage.ID),
-		) > 0 {
-			best = theirs
+		// Of two rivals, only one can have had a leader to lengthen its log.
+		l, grown := counted(p.heard.Identity), p.heard.Last.Index-p.heard.Identity.From.Last.Index
+		if cmp.Or(cmp.Compare(l.Epoch, best.Epoch), cmp.Compare(grown, longest), cmp.Compare(l.ID, best.ID)) > 0 {
+			best, longest = l, grown
 		}
 	}
-	mine := g.store.Identity
-	outvoted := g.countPeers(func(p *peer) bool { return p.holds(best.Lineage) }) == len(g.peers)
-	if mine.Members == 0 || best.Lineage.Epoch > mine.Lineage.Epoch ||
-		best.Lineage.Epoch == mine.Lineage.Epoch && outvoted {
-		return best.Lineage
+	mine := counted(g.store.Identity)
+	outvoted := g.countPeers(func(p *peer) bool { return p.holds(best) }) == len(g.peers)
+	if best.Epoch > mine.Epoch || best.Epoch == mine.Epoch && outvoted {
+		return best
 	}
-	return mine.Lineage
-}
-
-// standing ranks the lineages of one epoch by how far their founding came.
-func (i identity) standing() int {
-	if i.Agreed {
-		return lan.Replicas + 1
-	}
-	return i.Members.count()
+	return mine
 }
 
 func (m members) count() int { return bits.OnesCount8(uint8(m)) }
@@ -139,10 +132,8 @@ func (g *Group) catchUp(target lineage) {
 	var all, holders, silent, unaware members
 	var source *peer
 	var best position
-	agreed := false
 	if mine := g.store.Identity; mine.holds(target) {
 		all, holders, best = mine.Members, only(g.index), g.store.last()
-		agreed = mine.Agreed
 	}
 	for _, p := range g.peers {
 		if p.heard == nil {
@@ -153,7 +144,6 @@ func (g *Group) catchUp(target lineage) {
 		}
 		if p.holds(target) {
 			all, holders = all|p.heard.Identity.Members, holders|only(p.index)
-			agreed = agreed || p.heard.Identity.Agreed
 			if p.heard.Last.compare(best) > 0 {
 				source, best = p, p.heard.Last
 			}
@@ -161,7 +151,7 @@ func (g *Group) catchUp(target lineage) {
 	}
 	// A peer that a reform left out need not be read, unless this replica
 	// cannot know that the epoch was the last that it took part in.
-	sure := target == g.invited || agreed && g.store.Identity.holds(target)
+	sure := target == g.invited || g.store.Identity.holds(target)
 	switch {
 	case holders == 0, !sure && silent != 0:
 		g.awaited = silent
@@ -169,6 +159,8 @@ func (g *Group) catchUp(target lineage) {
 		g.awaited = all & silent
 	case (all &^ holders).count() > 1:
 		// Two lost disks may have held the only copies of a committed entry.
+	case !g.store.Identity.Agreed && g.store.Identity.From.above(rank{target.Epoch, best}):
+		// This replica's abandoned founding holds more than it would copy.
 	case source != nil:
 		g.beginFetch(source, target)
 	case all&unaware != 0:

@@ -24,7 +24,7 @@ func Init(kv disk.KV) {
 		return
 	}
 	m := emptyMeta()
-	m.Identity, m.AppliedEpoch = identity{lineage{Epoch: FirstEpoch}, everyone, true}, FirstEpoch
+	m.Identity, m.AppliedEpoch = identity{Lineage: lineage{Epoch: FirstEpoch}, Members: everyone, Agreed: true}, FirstEpoch
 	var b disk.Batch
 	b.Set(metaKey, wire.Encode(m))
 	kv.Write(&b)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -62,6 +61,21 @@ func (g *Group) dropReform() {
 	}
 }
 
+// witness keeps invited for as long as a peer takes part in that founding, and
+// never changes it for a rival founding of the same epoch.
+func (g *Group) witness() {
+	for _, p := range g.peers {
+		if p.party && p.heard != nil && p.heard.Identity.Lineage.Epoch == g.reform.Epoch && g.invited.Epoch != g.reform.Epoch {
+			g.invited = p.heard.Identity.Lineage
+		}
+	}
+	if g.countPeers(func(p *peer) bool {
+		return p.holds(g.invited) || p.heard != nil && p.heard.Reform.Epoch == g.invited.Epoch
+	}) == 0 {
+		g.invited = lineage{}
+	}
+}
+
 func (g *Group) reformLapsed() {
 	if g.fetch != nil || g.pinned() {
 		g.lapse.Within(g.wall(reformPatience))
@@ -82,37 +96,34 @@ func (g *Group) stoppedFor(p *peer) bool {
 // disk was lost.
 func (g *Group) found() {
 	var source *peer
-	best := g.report()
+	best := g.store.Identity.rank(g.store.last())
 	for _, p := range g.peers {
 		switch {
 		case !p.party:
 		case !g.stoppedFor(p), p.index < g.index && !p.heard.Stalled:
 			g.awaited |= only(p.index)
-		case cmp.Or(
-			cmp.Compare(p.heard.Identity.Lineage.Epoch, best.Identity.Lineage.Epoch),
-			p.heard.Last.compare(best.Last),
-		) > 0:
-			source, best = p, *p.heard
+		case p.heard.Identity.rank(p.heard.Last).above(best):
+			source, best = p, p.heard.Identity.rank(p.heard.Last)
 		}
 	}
 	switch {
 	case g.awaited != 0 || g.stalled:
 	case source != nil:
-		g.beginFetch(source, best.Identity.Lineage)
+		g.beginFetch(source, source.heard.Identity.Lineage)
 		g.fetch.founding = true
 	default:
-		g.beginEpoch(&disk.Batch{})
+		g.beginEpoch(&disk.Batch{}, best)
 	}
 }
 
 // beginEpoch writes b, and ends the log with the entry that tells the machines.
 // Every member copies that log before it votes, so the entry cannot be lost.
-func (g *Group) beginEpoch(b *disk.Batch) {
+func (g *Group) beginEpoch(b *disk.Batch, from rank) {
 	s := g.store
 	g.spendVote(0)
 	s.Term++
 	g.invited = lineage{g.reform.Epoch, g.loop.Rand().Uint64()}
-	s.Identity = identity{Lineage: g.invited, Members: only(g.index)}
+	s.Identity = identity{Lineage: g.invited, Members: only(g.index), From: from}
 	first := wire.Encode(command{Epoch: g.reform.Epoch, Body: []byte(g.reform.Note)})
 	s.append(b, []entry{{position{s.Term, s.last().Index + 1}, first}})
 	g.log.Warn("beginning a new epoch", "epoch", g.reform.Epoch)

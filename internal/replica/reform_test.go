@@ -229,3 +229,28 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+// A founder dies before anyone has joined it, and the others carry on.
+func TestAbandonedReformDiscardsNothing(t *testing.T) {
+	for _, reformAgain := range []bool{false, true} {
+		s := runningSite(t, 1)
+		founder, first, second := s.members[0], s.members[1], s.members[2]
+		s.reform(founder, 2, "abandoned")
+		s.await("founding", time.Second, func() bool { return founder.LogEpoch() == 2 })
+		founder.Partition()
+		s.Run(20 * time.Second)
+		s.put(first, "k=saved")
+		if reformAgain {
+			second.Kill()
+		}
+		founder.Heal()
+		s.Run(time.Second)
+		if reformAgain {
+			s.reform(founder, 3, "")
+			s.leader()
+			second.start()
+		}
+		s.converge()
+		s.expect(founder, "k", "saved")
+	}
+}

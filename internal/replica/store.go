@@ -47,8 +47,28 @@ type identity struct {
 	Lineage lineage `cbor:"1,keyasint,omitempty"`
 	Members members `cbor:"2,keyasint,omitempty"`
 	// Agreed is set once two members know of each other. Before that, the
-	// lineage may have been abandoned for another, which any peer may hold.
+	// lineage has committed nothing, and is abandoned if its founding fails.
 	Agreed bool `cbor:"3,keyasint,omitempty"`
+	// From is the log that the lineage was founded on.
+	From rank `cbor:"4,keyasint,omitempty"`
+}
+
+// rank orders logs across epochs.
+type rank struct {
+	Epoch uint64   `cbor:"1,keyasint,omitempty"`
+	Last  position `cbor:"2,keyasint,omitempty"`
+}
+
+func (r rank) above(other rank) bool {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), r.Last.compare(other.Last)) > 0
+}
+
+// rank gives a log no credit for a founding that came to nothing.
+func (i identity) rank(last position) rank {
+	if i.Members != 0 && !i.Agreed {
+		return i.From
+	}
+	return rank{i.Lineage.Epoch, last}
 }
 
 func (i identity) holds(l lineage) bool { return i.Members != 0 && i.Lineage == l }

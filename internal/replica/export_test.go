@@ -1,0 +1,5 @@
+package replica
+
+// LogEpoch is the epoch whose log the replica holds. The entries that the epoch
+// was founded on are applied before Status.Epoch reaches it.
+func (g *Group) LogEpoch() uint64 { return g.store.Identity.Lineage.Epoch }
