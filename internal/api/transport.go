@@ -31,10 +31,10 @@ const (
 // ClientConfig says how to reach the ground.
 type ClientConfig struct {
 	// URLs are the replicas'. One is enough.
-	URLs  []string
+	URLs []string
 	// Spread begins with any of them, and not the first, to share the load.
 	Spread bool
-	Token string
+	Token  string
 	// CACert holds the fleet's certificate authority in PEM. Without it the
 	// system's authorities are used.
 	CACert []byte

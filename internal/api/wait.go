@@ -29,7 +29,7 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 			}
 		}
 		failed := slices.ContainsFunc(rows, func(r Status) bool { return r.shows(wanted.Generation) && r.Observed.State == StateFailed })
-		if slices.ContainsFunc(rows, func(r Status) bool { return !r.shows(wanted.Generation) && !(failed && r.Halted) }) {
+		if slices.ContainsFunc(rows, func(r Status) bool { return !r.shows(wanted.Generation) && (!failed || !r.Halted) }) {
 			return nil
 		}
 		return ErrStop

@@ -21,6 +21,7 @@ type Cargo struct {
 
 // Export lists what a cluster lacks. The links then leave those releases out,
 // until a report that comes after the journey says that they have not arrived.
+// With no journey, they go on sending.
 func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration, done func(Cargo, error)) {
 	g.read(func(err error) {
 		if err != nil {
@@ -36,6 +37,9 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 					carry.Generations[pair.App] = pair.Newest().Generation
 				}
 			}
+		}
+		if journey <= 0 {
+			clear(carry.Generations)
 		}
 		slices.SortFunc(cargo.Releases, digest.Sum.Compare)
 		cargo.Releases = slices.Compact(cargo.Releases)

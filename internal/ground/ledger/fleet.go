@@ -16,8 +16,8 @@ import (
 type Fleet struct {
 	Spec spec.Fleet `cbor:"1,keyasint"`
 	// Revision counts the amendments.
-	Revision uint64 `cbor:"2,keyasint,omitempty"`
-	Charter message.Charter `cbor:"3,keyasint"`
+	Revision uint64          `cbor:"2,keyasint,omitempty"`
+	Charter  message.Charter `cbor:"3,keyasint"`
 	// Chartered is set once the charter is not the one from installation.
 	Chartered bool `cbor:"4,keyasint,omitempty"`
 
@@ -84,9 +84,9 @@ func (f *Fleet) unknown(name string) *api.Error {
 
 // Founding brings the installation's fleet and first token into the ledger.
 type Founding struct {
-	Fleet      spec.Fleet `cbor:"1,keyasint"`
-	AdminToken digest.Sum `cbor:"2,keyasint"`
-	Charter message.Charter `cbor:"3,keyasint"`
+	Fleet      spec.Fleet      `cbor:"1,keyasint"`
+	AdminToken digest.Sum      `cbor:"2,keyasint"`
+	Charter    message.Charter `cbor:"3,keyasint"`
 }
 
 func (u *update) found() {

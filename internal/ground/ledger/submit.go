@@ -121,8 +121,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 
 	// Anyone who may deploy may turn back at once to what the cluster keeps.
 	_, held := pair.Holding(step.Release)
-	kept := step.Action != api.Deploy && (held || step.Release.IsZero())
-	if step.Priority == message.Urgent && !(kept && step.Action == api.Rollback) {
+	retreat := step.Action == api.Rollback && (held || step.LastGood)
+	if step.Priority == message.Urgent && !retreat {
 		if refusal = caller.CheckUrgent(pair.App, cluster); refusal != nil {
 			return nil, 0, refusal
 		}
