@@ -22,11 +22,23 @@ func (f *fleet) groundReplica(index int) *node {
 	return f.nodes[scenario.Target{Role: scenario.Ground, Index: index}]
 }
 
+// anyReplica goes on to the next replica if one cannot be reached, as the real
+// client does. It is nil if none can.
+func (f *fleet) anyReplica() *node {
+	first := f.random.IntN(lan.Replicas)
+	for i := range lan.Replicas {
+		if n := f.groundReplica((first + i) % lan.Replicas); n.host.Reachable() {
+			return n
+		}
+	}
+	return nil
+}
+
 // submit is one attempt by an operator's client, on any replica in reach.
 func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 	r.history.submitted(op, r.now())
-	n := r.groundReplica(r.random.IntN(lan.Replicas))
-	if !n.host.Reachable() {
+	n := r.anyReplica()
+	if n == nil {
 		done(play.Answer{})
 		return
 	}
