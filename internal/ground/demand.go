@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
+	"lodestar/internal/patch"
 )
 
 // demands tells the planner of each change in what a pair needs or holds.
@@ -37,6 +38,9 @@ func (d *demands) update(change ledger.Change) {
 
 func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
+	if format := pair.Site().Report.PatchFormat; format != 0 {
+		demand.Plain = format < patch.Version
+	}
 	var removal uint64
 	for _, step := range pair.Steps {
 		if step.Removes() {

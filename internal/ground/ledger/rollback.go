@@ -22,8 +22,8 @@ func (l *Ledger) past(pair *Pair) iter.Seq[Step] {
 }
 
 // rollbackTarget is what was intended before the latest deploy or removal,
-// passing over whatever is known to have failed on the cluster, or was never
-// let begin.
+// passing over whatever is known to have failed on the cluster, or was held
+// back or staged and is not known to have run.
 func (l *Ledger) rollbackTarget(pair *Pair) (Step, bool) {
 	var failed []uint64
 	before := false
@@ -36,7 +36,7 @@ func (l *Ledger) rollbackTarget(pair *Pair) (Step, bool) {
 			before = step.Action == api.Deploy || step.Action == api.Remove
 		case step.Removes():
 			return Step{}, false
-		case !step.LastGood && !step.HeldBack() && !slices.Contains(failed, step.Origin):
+		case !step.LastGood && (!step.deferred() || step.Outcome.State == message.Running) && !slices.Contains(failed, step.Origin):
 			return step, true
 		}
 	}

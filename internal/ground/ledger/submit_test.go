@@ -255,3 +255,16 @@ func TestRoles(t *testing.T) {
 	}
 	equal(t, "refusals audited", refusals, []bool{true, false, false, true, false, true})
 }
+
+func TestARollbackDoesNotLetOutAStagedRelease(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	staged := lt.Deploy(2, "a")
+	staged.NotBefore = d.Now.AddDate(0, 0, 7)
+	d.Submit(staged)
+	equal(t, "its time", newest(d, "a").NotBefore, staged.NotBefore.Unix())
+	equal(t, "needed meanwhile", len(d.Pair("a", lt.App).Needed()), 2)
+	d.Submit(lt.Deploy(3, "a"))
+	d.Submit(lt.Act(api.Rollback, "a"))
+	equal(t, "release", newest(d, "a").Release, lt.Release(1))
+}
