@@ -23,8 +23,8 @@ type booking struct {
 	senders []*stop
 	lanes   []*lane
 	// copies is filled in for a patch when its first job is booked.
-	copies map[digest.Short][]copyAt
-	flying map[digest.Short][]copyAt
+	copies map[digest.Short][]*copyAt
+	flying map[digest.Short][]*copyAt
 
 	// limited is set if relays' storage restricts routes.
 	limited bool
@@ -70,7 +70,7 @@ func (n *Node) book(r *region, extra *job) *booking {
 func (n *Node) newBooking(r *region, hasJobs bool) *booking {
 	b := &booking{
 		node: n, made: n.Now(), changes: r.changes, stops: map[*site]*stop{},
-		copies: map[digest.Short][]copyAt{}, flying: map[digest.Short][]copyAt{}, stays: map[stayKey]stay{},
+		copies: map[digest.Short][]*copyAt{}, flying: map[digest.Short][]*copyAt{}, stays: map[stayKey]stay{},
 		parcels: map[*site][]parcel{}, early: map[*site][]parcel{}, bound: map[stayKey][]boundPieces{}, outcomes: map[*job]*outcome{},
 	}
 	if !hasJobs {
@@ -210,7 +210,7 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 		b.occupy(hop.lane.from, p, set, hop.lane.from.at, left)
 		arrives = left + hop.slot.delay
 		hop.slot.load(j, bytes)
-		b.copies[p.short] = append(b.copies[p.short], copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first})
+		b.copies[p.short] = append(b.copies[p.short], &copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first})
 		hops[k] = Hop{From: hop.lane.from.Node, To: hop.lane.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)}
 	}
 	if arrives > result.arrives {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 )
 
@@ -58,9 +57,9 @@ func (b *booking) addFlights(to *stop) {
 		}
 		list := b.flying[f.patch.short]
 		if k := len(list) - 1; k < 0 || list[k].stop != to || list[k].at != at {
-			list = append(list, copyAt{stop: to, at: at})
+			list = append(list, &copyAt{stop: to, at: at})
 		}
-		c := &list[len(list)-1]
+		c := list[len(list)-1]
 		c.pieces.add(f.index, f.index+1)
 		for _, bound := range f.bound {
 			c.claims = c.claims.with(bound, f.index)
@@ -73,49 +72,33 @@ func (b *booking) listCopies(p *patch) {
 	if _, listed := b.copies[p.short]; listed {
 		return
 	}
-	list := append([]copyAt{{stop: b.senders[0], pieces: p.held}}, b.flying[p.short]...)
+	list := append([]*copyAt{{stop: b.senders[0], pieces: p.held}}, b.flying[p.short]...)
 	for _, relay := range b.senders[1:] {
 		if has := relay.has[p.short]; len(has) > 0 {
-			list = append(list, copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short], settled: true})
+			list = append(list, &copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short], settled: true})
 		}
 	}
 	b.copies[p.short] = list
 }
 
-// maxWordRoutes bounds the searches that wordReaches remembers.
-const maxWordRoutes = 8192
-
 // wordReaches is when a relay can first have heard that a job needs its cache.
 func (b *booking) wordReaches(relay *stop, j *job) float64 {
-	if t, ok := b.node.wordRoute(j).Arrival(relay.Node); ok {
+	if t, ok := b.node.routes(b.node.ground.Node, j.since).Arrival(relay.Node); ok {
 		return b.at(t) + replanGap.Seconds()
 	}
 	return never
-}
-
-// wordRoute is the soonest that word of a job can reach each site.
-func (n *Node) wordRoute(j *job) contact.Routes {
-	routes, known := n.wordRoutes[j.since.Unix()]
-	if !known {
-		if len(n.wordRoutes) >= maxWordRoutes {
-			clear(n.wordRoutes)
-		}
-		routes = n.routes(n.ground.Node, j.since)
-		n.wordRoutes[j.since.Unix()] = routes
-	}
-	return routes
 }
 
 // lot is the pieces of a patch that just the same copies hold, so that one
 // search serves them all, however losses have scattered them.
 type lot struct {
 	pieces spans
-	copies []copyAt
+	copies []*copyAt
 }
 
 // lots divides some pieces of a patch that a cluster lacks.
 func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
-	var copies []copyAt
+	var copies []*copyAt
 	for _, c := range b.copies[p.short] {
 		if c.stop.Role != message.Cluster || c.stop.site == cluster {
 			copies = append(copies, c)
@@ -128,18 +111,18 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 		mark uint64
 	}
 	var flips []flip
-	mark := uint64(0)
+	mark, first, last := uint64(0), lacking[0].lo, lacking[len(lacking)-1].hi
 	add := func(set spans) {
 		mark = (mark^mark>>29)*0x9e3779b97f4a7c15 + 0x632be59bd9b4e019
 		for _, r := range set {
-			flips = append(flips, flip{r.lo, mark}, flip{r.hi, mark})
+			if r.hi > first && r.lo < last && (r.lo > first || r.hi < last) {
+				flips = append(flips, flip{r.lo, mark}, flip{r.hi, mark})
+			}
 		}
 	}
-	if p.count > 1 {
-		for _, c := range copies {
-			add(c.pieces)
-			add(c.claims.of(cluster.Node))
-		}
+	for _, c := range copies {
+		add(c.pieces)
+		add(c.claims.of(cluster.Node))
 	}
 	slices.SortFunc(flips, func(x, y flip) int { return cmp.Compare(x.at, y.at) })
 	var sums []uint64
@@ -168,6 +151,6 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 }
 
 // owedTo reports whether a copy is in custody for a cluster.
-func (l lot) owedTo(c copyAt, cluster *site) bool {
+func (l lot) owedTo(c *copyAt, cluster *site) bool {
 	return c.claims.of(cluster.Node).has(l.pieces[0].lo)
 }

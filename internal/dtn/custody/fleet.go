@@ -15,8 +15,8 @@ type fleet struct {
 	plan         *contact.Plan
 	sites        map[contact.Node]*site
 	self, ground *site
-	// wordRoutes remembers the routes from the ground, by Unix second of leaving.
-	wordRoutes map[int64]contact.Routes
+	// searches remembers routes, since jobs and forecasts ask for the same often.
+	searches map[search]contact.Routes
 	// These lists are in order of node number.
 	neighbours, clusters, relays []*site
 }
@@ -60,7 +60,7 @@ func (n *Node) adopt(charter message.Charter) {
 			plan = new(contact.Plan)
 		}
 	}
-	n.charter, n.plan, n.wordRoutes = charter, plan, map[int64]contact.Routes{}
+	n.charter, n.plan, n.searches = charter, plan, map[search]contact.Routes{}
 	n.config.Trust.Adopt(charter)
 	n.listSites()
 	n.findRegions()
@@ -170,9 +170,27 @@ func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, boo
 	return n.routes(from, leaving).Arrival(to)
 }
 
+type search struct {
+	from contact.Node
+	at   int64
+}
+
+// maxSearched bounds the sites in all remembered searches together.
+const maxSearched = 1 << 19
+
+// routes is exact to the second.
 func (n *Node) routes(from contact.Node, leaving time.Time) contact.Routes {
-	return n.plan.Earliest(contact.Query{From: from, At: leaving, Forwards: func(node contact.Node) bool {
-		s := n.sites[node]
-		return s != nil && s.Role == message.Relay
-	}})
+	key := search{from, leaving.Unix()}
+	routes, known := n.searches[key]
+	if !known {
+		if len(n.searches)*len(n.sites) >= maxSearched {
+			clear(n.searches)
+		}
+		routes = n.plan.Earliest(contact.Query{From: from, At: time.Unix(key.at, 0), Forwards: func(node contact.Node) bool {
+			s := n.sites[node]
+			return s != nil && s.Role == message.Relay
+		}})
+		n.searches[key] = routes
+	}
+	return routes
 }

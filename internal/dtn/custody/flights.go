@@ -20,7 +20,9 @@ const (
 	// repeatGap is the least time between copies of an unaccepted notice, and
 	// repeatShare the part of a contact that such copies may take.
 	repeatGap   = 90 * time.Second
-	repeatShare = 0.01
+	repeatShare = 0.005
+	// noticeCopies is about how often a link sends a notice, to outlast a fade.
+	noticeCopies = 5
 	// refusalPause is how long a neighbour that had no room is left alone.
 	refusalPause = 2 * time.Minute
 )
@@ -172,7 +174,8 @@ func (n *Node) repeatNotices(peer *site) {
 			waiting, bytes = append(waiting, f), bytes+len(f.notice.sealed)
 		}
 	}
-	gap := max(repeatGap, seconds(float64(bytes)/repeatShare/float64(peer.contact.Rate)))
+	c := peer.contact
+	gap := max(repeatGap, min(c.TimeFor(int64(float64(noticeCopies*bytes)/repeatShare)), c.End.Sub(c.Start)*2/3))
 	if n.self.Role == message.Cluster {
 		gap = max(gap, 2*repeatGap)
 	}
