@@ -4,7 +4,7 @@
 best log to its end, spend the vote) had passed a search of a small model. It needed real code, and a way out when a peer is gone for good.
 
 ## The checks can fail
-Each row is one deliberate break, run against the package's tests. "Random" is how many of 100 schedules of 40 overlapping faults failed.
+Each row is one deliberate break, run against the package's tests. "Random" is how many of 100 schedules of 40 overlapping faults failed (`-seeds 100`, at 7724284).
 
 | Break | Random | Also caught by |
 |---|---|---|

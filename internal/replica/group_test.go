@@ -15,6 +15,7 @@ import (
 )
 
 func TestAnyReplicaWritesAndReads(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	for i, m := range s.members {
 		s.put(m, fmt.Sprint("k=", i))
@@ -134,6 +135,7 @@ func TestFullFollowerStallsNobody(t *testing.T) {
 }
 
 func TestLogIsCompactedAndALaggardGetsACopy(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, laggard, _ := s.roles()
 	s.fill(leader, "k", 3000, 1000)

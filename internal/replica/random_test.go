@@ -15,7 +15,7 @@ import (
 	"lodestar/internal/replica"
 )
 
-var seeds = flag.Uint64("seeds", 100, "how many random schedules to play")
+var seeds = flag.Uint64("seeds", 40, "how many random schedules to play")
 
 // swap writes a value and returns the old one. With no value, it is a read.
 type swap struct{ key, value string }

@@ -98,6 +98,7 @@ func TestLoneSurvivorNeedsAnotherToReform(t *testing.T) {
 }
 
 func TestReformOfAWorkingGroupLosesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(50) {
 		s := runningSite(t, seed)
 		var saved []string
@@ -125,6 +126,7 @@ func TestReformOfAWorkingGroupLosesNothing(t *testing.T) {
 }
 
 func TestReformSurvivesACrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for step, ended := uint64(0), false; !ended; step++ {
 		for index := range 3 {
 			s := runningSite(t, step)
@@ -166,6 +168,7 @@ func backup(s *site, m *member) []byte {
 }
 
 func TestRestoredBackupRunsOnlyInANewEpoch(t *testing.T) {
+	t.Parallel()
 	for copies := 1; copies <= 3; copies++ {
 		s := runningSite(t, 1)
 		leader := s.leader()
