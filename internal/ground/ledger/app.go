@@ -22,8 +22,17 @@ type App struct {
 	Newest  uint64       `cbor:"2,keyasint"`
 	Seen    uint64       `cbor:"3,keyasint,omitempty"`
 	Offered []digest.Sum `cbor:"4,keyasint,omitempty"`
+	// Upgrades are the latest, from which the size of the next patch is guessed.
+	Upgrades []Upgrade `cbor:"5,keyasint,omitempty"`
 
 	pairs map[string]*Pair
+}
+
+// Upgrade is how many bytes of chunks a release added to another.
+type Upgrade struct {
+	Base   digest.Sum `cbor:"1,keyasint"`
+	Target digest.Sum `cbor:"2,keyasint"`
+	Added  int64      `cbor:"3,keyasint"`
 }
 
 // Pairs lists the app's clusters, in order of name.
@@ -41,9 +50,15 @@ func (a *App) Releases() []digest.Sum {
 	return slices.Compact(releases)
 }
 
-func (a *App) offer(release digest.Sum) {
+func (a *App) offer(release digest.Sum, measure Measure) {
 	a.Offered = append(slices.DeleteFunc(a.Offered, func(r digest.Sum) bool { return r == release }), release)
-	a.Offered = a.Offered[max(0, len(a.Offered)-offered):]
+	a.Offered = lastOf(a.Offered, offered)
+	if len(measure.Added) == 0 {
+		return
+	}
+	if least := slices.Min(measure.Added); least > 0 {
+		a.Upgrades = lastOf(append(a.Upgrades, Upgrade{measure.Bases[slices.Index(measure.Added, least)], release, least}), offered)
+	}
 }
 
 // App is nil for one that was never deployed.

@@ -169,7 +169,7 @@ func (u *update) submit() Result {
 	}
 	app.Newest = draft.Generation.Number
 	if submission.Action == api.Deploy {
-		app.offer(submission.Release)
+		app.offer(submission.Release, u.Submit.Measure)
 	}
 	u.saveApp(app)
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)

@@ -21,11 +21,15 @@ func (v View) forecast(pair *ledger.Pair) planner.Forecast {
 	return v.guess(pair)
 }
 
-// guess stands the new chunks of the newest release in for a patch that is not made yet.
+// guess forecasts a patch that is not made yet, from the chunks that its release adds.
 func (v View) guess(pair *ledger.Pair) planner.Forecast {
 	step := pair.Newest()
 	holding, _ := pair.Holding(step.Release)
-	forecast := v.Planner.Quote(v.Ledger.Fleet().Node(pair.Cluster), pair.App, step.Priority, holding.Added)
+	bytes := holding.Added
+	if len(pair.Holdings) > 1 {
+		bytes = int64(float64(bytes) * v.shrinkage(pair.App))
+	}
+	forecast := v.Planner.Quote(v.Ledger.Fleet().Node(pair.Cluster), pair.App, step.Priority, bytes)
 	forecast.Building = true
 	return forecast
 }
@@ -35,6 +39,18 @@ func needsBytes(pair *ledger.Pair) bool {
 		holding, ok := pair.Holding(step.Release)
 		return ok && !holding.Present() && !pair.Begun(step)
 	})
+}
+
+// shrinkage is the size of an app's latest patches over that of the chunks that
+// they stood for, and 1 if there were none.
+func (v View) shrinkage(app string) float64 {
+	patches, chunks := int64(1), int64(1)
+	for _, upgrade := range v.Ledger.App(app).Upgrades {
+		if size, known := v.Planner.PatchSize(upgrade.Base, upgrade.Target); known {
+			patches, chunks = patches+min(size, upgrade.Added), chunks+upgrade.Added
+		}
+	}
+	return float64(patches) / float64(chunks)
 }
 
 // intentArrival is when a step's intent should have reached, or should reach,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/api"
+	"lodestar/internal/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
@@ -33,8 +34,26 @@ func (s sky) Forecast(contact.Node, string) planner.Forecast {
 	return planner.Forecast{Bytes: 7, Arrives: arrives}
 }
 
-func (s sky) Quote(node contact.Node, app string, _ message.Priority, _ int64) planner.Forecast {
-	return s.Forecast(node, app)
+func (s sky) Quote(node contact.Node, app string, _ message.Priority, bytes int64) planner.Forecast {
+	forecast := s.Forecast(node, app)
+	forecast.Bytes = bytes
+	return forecast
+}
+
+func (s sky) PatchSize(base, target digest.Sum) (int64, bool) {
+	return 20, base == lt.Release(1) && target == lt.Release(2)
+}
+
+func TestAGuessFollowsTheAppsEarlierPatches(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 100, 80)
+	submit := ledger.Submit{Submission: lt.Deploy(3, "a", "b"), Measure: ledger.Measure{Size: 100, Bases: []digest.Sum{lt.Release(2)}, Added: []int64{40}}}
+	draft, _ := d.Draft(lt.Admin, submit, d.Now.Unix())
+	quote := view(d, lt.Admin).Quote(lt.App, draft).Clusters
+	if upgrade, install := quote[0].Forecast, quote[1].Forecast; upgrade.Bytes != 10 || install.Bytes != 100 || !upgrade.Estimated {
+		t.Fatalf("%+v", quote)
+	}
 }
 
 func view(d *lt.Desk, caller api.Caller) status.View {

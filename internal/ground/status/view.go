@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/api"
+	"lodestar/internal/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
@@ -17,6 +18,7 @@ import (
 type Planner interface {
 	Forecast(cluster contact.Node, app string) planner.Forecast
 	Quote(cluster contact.Node, app string, priority message.Priority, bytes int64) planner.Forecast
+	PatchSize(base, target digest.Sum) (size int64, known bool)
 }
 
 // Network is the part of the store-and-forward node that a view reads.
