@@ -42,29 +42,24 @@ func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
 	if refusal != nil {
 		return update, refusal
 	}
-	apps := []string{query.App}
-	if query.App == "" {
-		apps = nil
-		for _, app := range v.Ledger.Apps() {
-			apps = append(apps, app.Name)
+	var pairs []*ledger.Pair
+	for _, cluster := range clusters {
+		if update.Whole || touched[ledger.Change{Cluster: cluster}] {
+			pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: query.App})...)
 		}
 	}
-	if !update.Whole {
-		concerned := map[string]bool{}
-		for change := range touched {
-			concerned[change.Cluster] = true
+	for change := range touched {
+		_, picked := slices.BinarySearch(clusters, change.Cluster)
+		if picked && change.App != "" && (query.App == "" || query.App == change.App) {
+			pairs = append(pairs, v.Ledger.Touched(change)...)
 		}
-		clusters = slices.DeleteFunc(clusters, func(cluster string) bool { return !concerned[cluster] })
 	}
-	for _, app := range apps {
-		for _, cluster := range clusters {
-			pair := v.Ledger.Pair(cluster, app)
-			if pair == nil || !v.sees(app, cluster) {
-				continue
-			}
-			if update.Whole || touched[ledger.Change{Cluster: cluster}] || touched[ledger.Change{Cluster: cluster, App: app}] {
-				update.Rows = append(update.Rows, v.row(pair, !query.NoForecast))
-			}
+	slices.SortFunc(pairs, func(a, b *ledger.Pair) int {
+		return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster))
+	})
+	for _, pair := range slices.Compact(pairs) {
+		if v.sees(pair.App, pair.Cluster) {
+			update.Rows = append(update.Rows, v.row(pair, !query.NoForecast))
 		}
 	}
 	return update, nil
