@@ -117,7 +117,7 @@ func (n *Node) believe(from *site, s *stock) {
 		}
 	}
 	if from.open && from.quietUntil > 0 && taken.After(from.contact.Start.Add(-stockWait)) {
-		from.quietUntil, from.queue.fresh = 0, false
+		from.quietUntil, from.fresh = 0, false
 	}
 	n.changed(from)
 }

@@ -128,11 +128,12 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 	var sums []uint64
 	sum := uint64(0)
 	for _, r := range lacking {
-		for lo, hi := r.lo, 0; lo < r.hi; lo = hi {
+		for lo := r.lo; lo < r.hi; {
 			for ; len(flips) > 0 && flips[0].at <= lo; flips = flips[1:] {
 				sum ^= flips[0].mark
 			}
-			if hi = r.hi; len(flips) > 0 {
+			hi := r.hi
+			if len(flips) > 0 {
 				hi = min(hi, flips[0].at)
 			}
 			k := slices.Index(sums, sum)
@@ -145,6 +146,7 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 				}
 			}
 			lots[k].pieces.add(lo, hi)
+			lo = hi
 		}
 	}
 	return lots

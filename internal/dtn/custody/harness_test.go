@@ -19,10 +19,9 @@ import (
 )
 
 // In these tests the ground is node 1, relays are 2 to 9, and clusters 10 up.
-const (
-	ground   contact.Node = 1
-	testRate              = 100_000
-)
+const ground contact.Node = 1
+
+const testRate = 100_000
 
 // network is a fleet with one process a site, on links that repair nothing. So
 // whatever recovers here, custody recovered it.
@@ -203,7 +202,6 @@ type radio struct {
 	user    link.User
 	plan    *contact.Plan
 	active  bool
-	watched map[contact.Node]bool
 	open    map[contact.Node]*contact.Contact
 	busy    map[contact.Node]bool
 }

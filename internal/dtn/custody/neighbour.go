@@ -57,7 +57,7 @@ func (n *Node) openContact(peer *site, c contact.Contact) {
 	if back, ok := n.nextContact(peer, n.self, now); ok && back.Delay <= nearby && !back.Start.After(now.Add(stockWait)) {
 		peer.quietUntil = n.loop.Elapsed() + back.Delay + stockWait
 	}
-	peer.queue.fresh = false
+	peer.fresh = false
 	n.changed(peer)
 	n.repeatNotices(peer)
 	n.sayEverything(peer)

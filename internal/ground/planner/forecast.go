@@ -33,7 +33,7 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 	}
 	outlook, shipped := p.node.Outlook(cluster, app)
 	// The intent itself has to get there too.
-	if route := p.node.Route(cluster, leaving); len(route) > 0 && !(shipped && outlook.Arrives.IsZero()) {
+	if route := p.node.Route(cluster, leaving); len(route) > 0 && (!shipped || !outlook.Arrives.IsZero()) {
 		if arrives := route[len(route)-1].Arrives; arrives.After(outlook.Arrives) {
 			outlook.Arrives, outlook.Route = arrives, route
 		}

@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/depot"
 	"lodestar/internal/digest"
+	"lodestar/internal/disk"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/loop"
@@ -24,9 +25,15 @@ const Tag = "planner"
 // Config is what a planner is made of.
 type Config struct {
 	Loop  loop.Loop
-	Group *replica.Group
+	Group Group
 	Depot depot.Ground
 	Node  *custody.Node
+}
+
+// Group is the part of a replica.Group that the planner uses.
+type Group interface {
+	Register(tag replica.Tag, machine replica.Machine) disk.Reader
+	Propose(tag replica.Tag, command []byte, done func(result any, err error))
 }
 
 // Demand is what the ledger knows of one app on one cluster.
@@ -63,7 +70,7 @@ type Intent struct {
 // Planner runs on every ground replica, and acts on the leader.
 type Planner struct {
 	loop  loop.Loop
-	group *replica.Group
+	group Group
 	depot depot.Ground
 	node  *custody.Node
 

@@ -1,0 +1,222 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/depot"
+	"lodestar/internal/digest"
+	"lodestar/internal/disk"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/keys"
+	"lodestar/internal/lab/emulator"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/message"
+	"lodestar/internal/replica"
+	"lodestar/internal/spec"
+)
+
+const mb = 1_000_000
+
+// rig is one planner with no contacts. It stands in for the group and the
+// depot, in which releases are letters and a patch's size comes from a table.
+type rig struct {
+	depot.Ground
+	*world.World
+	process *world.Process
+	planner *Planner
+	machine replica.Machine
+	// sizes is keyed like "a>b", with ">b" for a first install.
+	sizes  map[string]int64
+	names  map[digest.Short]string
+	built  []string
+	failOn string
+}
+
+func newRig(t *testing.T, sizes map[string]int64) *rig {
+	r := &rig{World: world.New(1), sizes: sizes, names: map[digest.Short]string{}}
+	plan, err := contact.NewPlan(contact.Schedule{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet := spec.Fleet{Ground: spec.Site{Name: "ground", Node: 1}, Clusters: []spec.Cluster{{Site: spec.Site{Name: "x", Node: 10}}, {Site: spec.Site{Name: "y", Node: 11}}}}
+	authority := keys.SeededAuthority(1)
+	charter := authority.Charter(fleet, plan.Encode())
+	r.NewHost("ground", func(p *world.Process) {
+		r.process = p
+		links := emulator.NewRadio(r.World, plan, emulator.Weather{}).Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})
+		node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: keys.NewRing(authority.Private(fleet.Ground), charter), Loop: p, KV: p.KV(), Links: links})
+		r.planner = New(Config{Loop: p, Group: r, Depot: r, Node: node})
+		r.machine.Load(p.KV())
+		r.planner.Lead(true)
+	}).Start()
+	return r
+}
+
+func (r *rig) Register(_ replica.Tag, machine replica.Machine) disk.Reader {
+	r.machine = machine
+	return nil
+}
+
+type discard struct{ disk.Reader }
+
+func (discard) Set(string, []byte) {}
+func (discard) Delete(string)      {}
+
+func (r *rig) Propose(_ replica.Tag, command []byte, done func(any, error)) {
+	r.process.Post(func() { done(r.machine.Apply(discard{}, 0, command), nil) })
+}
+
+func (r *rig) HasPatch(digest.Sum) bool   { return true }
+func (r *rig) RetainPatches([]digest.Sum) {}
+
+func (r *rig) Build(order depot.Order, done func(message.Patch, error)) {
+	name := r.names[order.Base.Short()] + ">" + r.names[order.Target.Short()]
+	patch := message.Patch{Size: r.sizes[name], Target: order.Target.Short()}
+	if patch.Size == 0 {
+		patch.Size = 100 * mb
+	}
+	if !order.Base.IsZero() {
+		patch.Bases = []digest.Short{order.Base.Short()}
+	}
+	if len(order.Repair) > 0 {
+		name, patch.Size = "mend"+name, 1000
+	}
+	if order.Plain {
+		name = "plain:" + name
+	}
+	patch.ID = r.release(name)
+	r.process.After(time.Second, func() {
+		if name == r.failOn {
+			done(message.Patch{}, errors.New("the base is gone"))
+			return
+		}
+		r.built = append(r.built, name)
+		done(patch, nil)
+	})
+}
+
+func (r *rig) release(name string) digest.Sum {
+	id := digest.Of([]byte(name))
+	r.names[id.Short()] = name
+	return id
+}
+
+// demand reads intents such as "b:bulk c:urgent!", in which ! is required. The
+// cluster runs the last of the held releases.
+func (r *rig) demand(cluster contact.Node, held, intents string) Demand {
+	d := Demand{Cluster: cluster, App: "app"}
+	for _, name := range strings.Fields(held) {
+		d.Held, d.Keep = append(d.Held, r.release(name)), append(d.Keep, r.release(name).Short())
+		d.Intents = []Intent{{Release: r.release(name)}}
+	}
+	words := strings.Fields(intents)
+	for k, word := range words {
+		name, rest, _ := strings.Cut(word, ":")
+		rest, required := strings.CutSuffix(rest, "!")
+		intent := Intent{Release: r.release(name), Saved: world.Epoch.Add(time.Duration(name[0]) * time.Second), Open: true, Needed: required || k == len(words)-1}
+		if err := intent.Priority.UnmarshalText([]byte(rest)); err != nil {
+			panic(err)
+		}
+		d.Intents = append(d.Intents, intent)
+	}
+	return d
+}
+
+// ship returns the jobs that a demand leads to, such as "routine[a>b]".
+func (r *rig) ship(d Demand) string {
+	r.planner.Set(d)
+	r.Run(time.Hour)
+	var jobs []string
+	for _, job := range r.planner.cluster(d.Cluster).pairs["app"].jobs {
+		var patches []string
+		for _, patch := range job.Patches {
+			patches = append(patches, r.names[patch.ID.Short()])
+		}
+		jobs = append(jobs, fmt.Sprint(job.Priority, patches))
+	}
+	return strings.Join(jobs, " ")
+}
+
+func TestWhatIsShipped(t *testing.T) {
+	apart := map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb}
+	rewrite := map[string]int64{"a>b": 20 * mb, "b>c": 50 * mb, "a>c": 50 * mb}
+	for _, c := range []struct {
+		name, held, intents, want string
+		sizes                     map[string]int64
+	}{
+		{"a first install", "", "a:routine", "routine [>a]", nil},
+		{"an upgrade", "a", "b:routine", "routine [a>b]", apart},
+		{"a new configuration", "a", "a:urgent", "", apart},
+		{"a rollback recalls what it undoes", "a", "b:routine a:urgent", "", apart},
+		{"a run that merging would not shorten", "a", "b:routine c:routine", "routine [a>b] routine [b>c]", apart},
+		{"a step inherits what waits behind it", "a", "b:bulk c:urgent", "urgent [a>b] urgent [b>c]", apart},
+		{"a rewrite skips what it supersedes", "a", "b:routine c:routine", "routine [a>c]", rewrite},
+		{"a required release is never skipped", "a", "b:bulk! c:routine", "routine [a>b] routine [b>c]", rewrite},
+		{"a rollback waits for a required release", "a", "b:bulk! a:urgent", "urgent [a>b]", apart},
+		{"an urgent fix does not wait for a bulk rewrite", "a", "b:urgent c:bulk", "urgent [a>b] bulk [b>c]", rewrite},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newRig(t, c.sizes)
+			if got := r.ship(r.demand(10, c.held, c.intents)); got != c.want {
+				t.Fatalf("shipped %q, not %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestClustersSharePatchesEvenIfOneSkippedAVersion(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb})
+	r.ship(r.demand(10, "a", "b:routine c:routine"))
+	if got := r.ship(r.demand(11, "a", "c:routine")); got != "routine [a>b b>c]" {
+		t.Fatalf("shipped %q", got)
+	}
+	if slices.Sort(r.built); len(slices.Compact(slices.Clone(r.built))) != len(r.built) {
+		t.Fatalf("built %v", r.built)
+	}
+}
+
+func TestOnlyTheDamageOfABaseIsSentAgain(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb})
+	d := r.demand(10, "a", "b:routine")
+	d.Held, d.Damaged = nil, []message.Damage{{Release: r.release("a"), Chunks: []uint32{3}}}
+	if got := r.ship(d); got != "routine [mend>a a>b]" {
+		t.Fatalf("shipped %q", got)
+	}
+}
+
+func TestARejectedPatchIsReplacedByPlainChunks(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb})
+	d := r.demand(10, "a", "b:routine")
+	r.ship(d)
+	r.planner.reject(10, []digest.Short{r.release("a>b").Short()})
+	if got := r.ship(d); got != "routine [plain:a>b]" {
+		t.Fatalf("shipped %q", got)
+	}
+}
+
+func TestABaseThatTheGroundLacksIsDoneWithout(t *testing.T) {
+	r := newRig(t, nil)
+	r.failOn = "a>b"
+	if got := r.ship(r.demand(10, "a", "b:routine")); got != "routine [>b]" {
+		t.Fatalf("shipped %q", got)
+	}
+}
+
+func TestPatchesAreForgottenOnlyWhenLongUnused(t *testing.T) {
+	r := newRig(t, nil)
+	r.ship(r.demand(10, "a", "b:routine"))
+	r.Run(2 * patchLife)
+	waiting := len(r.planner.byKey)
+	r.ship(r.demand(10, "b", "b:routine"))
+	r.Run(2 * patchLife)
+	if waiting != 1 || len(r.planner.byKey) != 0 {
+		t.Fatalf("%d patches were kept while waiting, and %d after", waiting, len(r.planner.byKey))
+	}
+}
