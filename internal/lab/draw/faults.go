@@ -1,6 +1,7 @@
 package draw
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/lab/scenario"
@@ -152,6 +153,8 @@ func (d *drawer) loseDisksOneByOne(group scenario.Target) {
 	}
 }
 
+func (d *drawer) lastOp() time.Duration { return slices.Max(append(d.opTimes, 0)) }
+
 func (d *drawer) hitCluster(c cluster) {
 	controllers := scenario.Target{Role: scenario.Controller, Site: c.name}
 	machines := scenario.Target{Role: scenario.Machine, Site: c.name}
@@ -178,10 +181,12 @@ func (d *drawer) hitCluster(c cluster) {
 	if d.chance(0.25) {
 		powerCut()
 	}
-	switch d.IntN(8) {
+	switch d.IntN(9) {
 	case 0:
 		d.strike(busy, actions, d.onAll(scenario.Wipe, controllers, pick(d, 2, 3, 3))...)
-	case 1:
+	case 1: // in the last rollouts, so that no newer generation hides what is forgotten
+		d.ambush(d.lastOp(), member(machines, d.IntN(c.machines)), world.Write, 8, 10*time.Second, d.onAll(scenario.Wipe, controllers, lan.Replicas)...)
+	case 2:
 		d.at(d.moment()/2, scenario.Fault{Kind: scenario.PowerOff, Target: d.anyMember(controllers), For: forGood})
 		powerCut()
 	default:

@@ -65,6 +65,8 @@ func (h *history) replay(end float64) {
 		} else if r.installed {
 			r.checkStop(e, before)
 			r.checkAvailable(min(next, removal))
+			// A removal leaves no trace if only frozen machines had the app.
+			r.installed = next < removal || !h.site.rough || len(r.live) > h.site.down(removal, next)
 		}
 	}
 	r.checkEnd(end)
@@ -109,6 +111,9 @@ func (r *replayer) checkOrder(e record.Event) {
 	}
 	if opens {
 		own.began = e.T
+		if r.site.rough && own.outcome == record.Running && r.running[own.version] > 0 {
+			r.good[own.version] = never // left running by a frozen machine, and wanted again
+		}
 		for version := range r.good {
 			// The release that only just took over may not have proved itself.
 			if own.op.Broken && r.stillGood(version, e.T) {
