@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/internal/config"
 	"lodestar/internal/lab/family"
@@ -22,6 +23,8 @@ type installation struct {
 	t                   *testing.T
 	dir, out, computers string
 	running             map[string]command
+	// clock is fast, since a cluster reports at most once in 45 seconds.
+	clock config.Clock
 }
 
 func (in *installation) init(fleet string) {
@@ -54,6 +57,8 @@ func (in *installation) install(targets ...string) {
 			}
 		}
 		node := in.node(target)
+		node.Clock = in.clock
+		must(0, node.Write())
 		in.running[target] = start(in.t, nil, string(node.Role), "--config", node.Path())
 	}
 	for _, target := range targets {
@@ -91,6 +96,8 @@ func alwaysOn(pairs ...[2]int) (plan string) {
 func TestAFleetIsInstalledAndChangedWhileItRuns(t *testing.T) {
 	t.Parallel()
 	in := &installation{t: t, dir: t.TempDir(), out: t.TempDir(), computers: t.TempDir(), running: map[string]command{}}
+	now := time.Now().Round(0)
+	in.clock = config.Clock{Epoch: now, Start: now, Speed: 30}
 	cluster := func(name string, node int) string {
 		return fmt.Sprintf("- {name: %s, node: %d, machines: 1, quota: 1GB, addresses: %s, machineAddresses: %s}\n", name, node, loopbacks(3), loopbacks(1))
 	}
