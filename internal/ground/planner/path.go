@@ -34,7 +34,7 @@ func (w *planning) cheapest(target digest.Short) []*edge {
 		}
 		done[at.release] = true
 		for _, e := range w.byTarget[at.release] {
-			if w.usable(e) && !done[e.From] && w.baseStays(e) {
+			if w.usable(e) && !done[e.From] {
 				open = append(open, reached{e.From, at.cost + w.cost(e), append([]*edge{e}, at.steps...)})
 			}
 		}
@@ -48,6 +48,10 @@ func (w *planning) cost(e *edge) float64 {
 	cost := float64(progress.Lacking + progress.Unsent)
 	if e.Merged && !slices.Contains(w.pair.path, e) {
 		cost /= 1 - mergeGain
+	}
+	if !w.baseStays(e) {
+		// The cluster might have to be sent the base again, a contact later.
+		cost += message.MaxPatchSize
 	}
 	return cost
 }

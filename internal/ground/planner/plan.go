@@ -132,6 +132,9 @@ func (w *planning) newest(releases []digest.Sum) (best digest.Sum) {
 // reach extends the path to one intent's release.
 func (w *planning) reach(k int) {
 	steps := w.cheapest(w.pair.Intents[k].Release.Short())
+	if intent := w.pair.Intents[k]; len(steps) == 0 && !w.have[intent.Release.Short()] {
+		w.prepareInstall(depot.Order{Target: intent.Release, Priority: w.priorityFrom(k), Plain: w.plain(intent.Release)}, intent.Saved)
+	}
 	w.merge(k, steps)
 	w.extend(steps)
 }
