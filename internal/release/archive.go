@@ -90,11 +90,13 @@ func inputError(err error) error {
 type countingReader struct {
 	reader io.Reader
 	count  int64
+	// ended is set at a clean end, which a decompressor that is cut short does not give.
+	ended bool
 }
 
 func (c *countingReader) Read(p []byte) (int, error) {
 	n, err := c.reader.Read(p)
-	c.count += int64(n)
+	c.count, c.ended = c.count+int64(n), errors.Is(err, io.EOF)
 	return n, err
 }
 
@@ -108,7 +110,7 @@ func readTar(ctx context.Context, stream io.Reader, inPlace string, files *tree,
 		next := (counted.count + tarBlock - 1) / tarBlock * tarBlock
 		header, err := archive.Next()
 		switch {
-		case err != nil && next == 0 && (errors.Is(err, tar.ErrHeader) || inPlace != "" && counted.count < tarBlock):
+		case err != nil && next == 0 && (errors.Is(err, tar.ErrHeader) || counted.ended && counted.count < tarBlock):
 			return invalid("not a directory, tar or zip; put a lone file in a directory")
 		case errors.Is(err, io.EOF) && counted.count < next+tarBlock:
 			// The tar package takes a cut between two entries for the end.

@@ -196,6 +196,7 @@ func TestBadArtifactsAreRefused(t *testing.T) {
 		"no entries":     {tarOf(), "no files"},
 		"empty file":     {nil, "not a directory, tar or zip"},
 		"lone file":      {noise(1, 4000), "not a directory, tar or zip"},
+		"lone zstd":      {must(zstd.NewWriter(nil)).EncodeAll([]byte("text"), nil), "not a directory, tar or zip"},
 		"flipped bit":    {flipped, "damaged"},
 	} {
 		refused(t, name, saved(t, c.archive), c.reason)
