@@ -1,0 +1,73 @@
+# Drawing faults that find something
+
+## The problem
+
+The standard scenarios never overlap two faults in a group, and strike at whole seconds. A node works for a few milliseconds an
+hour, so nearly every such fault finds it idle. `smoke` and `chaos` passed the first time that the simulator played them.
+Of the first 200 drawn seeds, 56 failed.
+
+## Ambushes
+
+Two ways to strike a node at work were considered. One plays the seed calmly, notes when things happen, and puts a fault there.
+But the first fault moves everything after it, so each further fault costs another run. The other, which was built, arms a trap:
+after a drawn moment, count the node's writes or messages, and strike 10 µs to 3 s after the Nth. The checker is then given the
+faults as they fell.
+
+## Can the checks fail?
+
+Each row is one deliberate edit, built with `go build -overlay` and played on drawn seeds. The first round had 400 seeds, which
+the unedited code passed.
+
+| Promise | Breakage | Seeds that failed | Caught as |
+|---|---|---|---|
+| Saved | Raft does not wait for its sync | 74 of 400 | A generation given twice; not linearizable; a hook run twice |
+| Saved | A restarted replica trusts its own disk | 8 of 400 | A generation given twice; Raft's "tocommit out of range" |
+| Saved | Request ids are ignored | 10 of 400 | Not linearizable |
+| Saved | The release is on one replica when the intent is saved | 0 of 400, then 4 of 600 | Never delivered |
+| Ordered | An older intent is accepted | 321 of 400 | A hook run twice |
+| Ordered | Required generations are skipped | 141 of 400 | A required generation passed |
+| Ordered | A hook is ordered again after its machine restarts | 12 of 400 | A hook run twice |
+| Ordered | A permit to start never expires | 0 of 400, then 11 of 600 | An older generation after a newer |
+| Ordered | Hooks run under an epoch's floor (both guards removed) | 34 of 500 | A hook run twice |
+| Ordered | Agents drop the fence on the leader's term | **0 of 1,000** | Only by `TestAgentIgnoresADeposedLeadersOrders` |
+| Whole | Files are not checked before a start | 39 of 400 | Started with damaged files |
+| Honest | Status is read without a barrier | 376 of 400 | Not linearizable; the generation shown went back |
+| Honest | A report of a lower generation is shown | 1 of 400 | The generation shown went back |
+| Honest | Signatures are not checked | 11 of 400 | A false state shown; never delivered |
+| Never dropped | The quota is not checked | 67 of 400 | Saved although over the quota |
+| Never dropped | The ground never sends an intent again | 1 of 400 | Never delivered |
+| Never dropped | A relay accepts custody before its sync | **0 of 600** | Only by `TestAcceptedCustodySurvivesPowerLoss` and two others |
+
+What the survivors taught:
+
+- Two showed that the faults were too blunt. Traps counted only writes, and an agent writes nothing between asking for a permit
+  and using it, so they now count messages too. A ground replica is now also wiped in the middle of a save.
+- The floor's first edit survived 1,500 seeds. The guess was that a newer generation always hid the forgotten one, and a story was
+  added that wipes the controllers in the last rollout. It still survived: the code has a second guard, and the edit had removed one.
+- The fence survives because a deposed leader can start nothing without a permit, which needs a quorum, and it steps down as soon as
+  it loses its peers. Adding `split` faults did not change that. The fence is a second line, and has its own test.
+- A relay that loses what it accepted costs only time, since the ground sends whatever is wanted and not held. That is the design.
+
+## What the seeds found in the system
+
+| Where | Fault |
+|---|---|
+| Link | On a lossy one-way link, a piece was sent whole again and again, and never completed |
+| Custody | Over a one-way link, a cluster refused the stock that carried its signals, so it was repeated for ever |
+| Intake | A required release was built, taken for a step on the way to a later one, collected, and never asked for again |
+| Planner | A rollback to a release that the cluster never got was not shipped |
+| Ground | Status did not say "halted" when the generation that needed a decision was not the newest |
+| Recovery | A new epoch that was interrupted within 10 ms of its start left the cluster waiting for ever |
+| Recovery | After all three controllers were wiped during a broken release's trial, the last good release was forgotten and stopped |
+| Rollout | A machine that rebooted during a broken release's trial was given that release, so most replicas were broken for five minutes |
+| Rollout | The first fix for that sent machines back to the old release after the new one was proven |
+| Rollout | A generation that had been displaced before it ever started was started after its successor's hook |
+| Rollout | A machine with a stale or full disk restarted under an older number than it had already run |
+| Rollout | A permit whose barrier failed at once was asked for again without time passing |
+
+## Where the checker had to learn
+
+Its first version took a generation for settled once it ran on as many machines as no fault had touched. With three machines and a
+power cut that is one, so an honest restart of the old release looked like disorder. Rather than drop the check, rough scenarios
+wait for all the replicas. Availability is excused only while overlapping faults may have left the controllers without a group, and
+until the generation at their floor begins. None of this applies to the standard scenarios.

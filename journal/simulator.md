@@ -1,0 +1,42 @@
+# A simulator that runs the real code
+
+## The problem
+
+A day of `deep-ops` has 5,900 processes, 2,065 ops and about 500,000 piece transfers, and needs 5 TB on real disks. Scheduling
+cannot be tuned on that, and a fault that needs a 5 ms window cannot be found on it. The simulator had to play that day in
+minutes, play thousands of small days, and replay any of them exactly.
+
+## Choices
+
+**Callbacks on one goroutine, not goroutines under a fake clock.** `testing/synctest` gives virtual time but not a repeatable
+order, so a failing seed would not replay. Every role was therefore written against `loop.Loop`, and the world is one heap of
+timers. Posts for the present instant skip the heap. The world itself (queue, LAN and disks) took 8 s of a 165 s `deep-ops` run;
+the scheduler under test took 93 s.
+
+**No heartbeats.** 5,704 agents with three sessions each, at one heartbeat a second for 45 hours, would be 2.8 billion events.
+The LAN seam gives only Up and Down, and a simulated cable has an event only when a host changes. The same run had 11 million
+callbacks. The price is that the real heartbeats are tested only on real processes.
+
+**Twelve real bytes a piece.** With no bytes at all, hashes would not be checked, and a lying relay could not be tested. With all of
+them, a day is 125 GB of hashing. A piece carries its index and a tag under a real Merkle proof, and declares the rest as phantom
+bytes that links and relays count.
+
+**Remembering signatures.** Ed25519 checks were 21% of the CPU of drawn seeds, since every hop and all three replicas check each
+notice. The simulator now recognises a signature that a site really made, and checks any other for real. With that and a laxer
+garbage collector, 1,500 seeds went from 490 to 259 CPU seconds. (Single runs on a shared machine, and other code changed between them.)
+
+**A crash loses everything unsynced half the time**, and a drawn prefix otherwise. A uniform prefix would seldom drop the
+oldest of many unsynced writes, which is the one that a missing sync leaves exposed.
+
+**Lateness by stage.** The first idea was the time spent at each node, but nearly all of that is waiting for a window that the
+floor waits for too. The report instead charges a stage with how far it put back the earliest possible arrival, so the stages
+add up to the lateness. With selective repeat alone it showed 47 minutes of `day-small`'s mean under "repair"; with erasure coding, 0.1.
+
+## Mistakes in the simulator that looked like faults of the system
+
+| Seen | Cause | Now |
+|---|---|---|
+| A start with damaged files | Damage fell in the 140 ms between the check and the start | Files are spared for 2 s after a check. No check can cover that gap, and the promises say so |
+| An old generation started after a removal | The machine froze in a modelled 50 ms launch delay | A start is witnessed when the agent asks for it |
+| A submission waited 3.07 s after a leader's death | The simulated client drew the dead replica three times running | It moves on to the next, as the real client does. The test's limit, load and seed are unchanged |
+| An app never settled after a new epoch | It rightly waited for an operator, and the lab had none | The lab decides, and the checker objects if that is needed on a cluster that lost nothing |
