@@ -44,7 +44,7 @@ func (o OneOff) Message() (message.Request, *Error) {
 	}
 	switch {
 	case o.Targets.IsZero():
-		return request, Errorf(Invalid, "name the targets with --cluster a,b or -l key=value")
+		return request, ErrNoTargets
 	case (o.App != "") != (logs || restart):
 		return request, Errorf(Invalid, "logs and restart name an app, and no other action does")
 	case !logs && (o.Machine == nil) != restart, o.Machine != nil && *o.Machine < 0:

@@ -15,6 +15,9 @@ const (
 	MaxRequestID = 256
 )
 
+// ErrNoTargets refuses a change that would otherwise go to every cluster.
+var ErrNoTargets = Errorf(Invalid, "name the targets with --cluster a,b or -l key=value")
+
 // Validate returns a submission's first mistake, as an Invalid error.
 func (s Submission) Validate() error {
 	if err := spec.CheckAppName(s.App); err != nil {
@@ -25,7 +28,7 @@ func (s Submission) Validate() error {
 		cause  string
 	}{
 		{!slices.Contains([]Action{Deploy, Rollback, Remove, Cancel}, s.Action), "the action must be deploy, rollback, remove or cancel"},
-		{s.Targets.IsZero() && s.Action != Cancel, "name the targets with --cluster a,b or -l key=value"},
+		{s.Targets.IsZero() && s.Action != Cancel, ErrNoTargets.Message},
 		{len(s.Message) > MaxMessage || !utf8.ValidString(s.Message), "the message must be at most 4096 bytes of UTF-8"},
 		{len(s.RequestID) > MaxRequestID, "the request id must be at most 256 bytes"},
 		{s.EffectivePriority() > message.Bulk, "the priority must be urgent, routine or bulk"},

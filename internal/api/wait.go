@@ -73,6 +73,7 @@ func awaited(rows []Status, query Query, wanted Generation) ([]Status, error) {
 		return row.Desired.Generation < wanted.Generation || (query.Targets.IsZero() && !targeted)
 	})
 	for _, cluster := range query.Targets.Clusters {
+		cluster = strings.TrimSpace(cluster)
 		if !slices.ContainsFunc(rows, func(r Status) bool { return r.Cluster == cluster }) {
 			return nil, Errorf(NotFound, "neither generation %d of %s nor a newer one was sent to %s", wanted.Generation, query.App, cluster)
 		}

@@ -31,7 +31,7 @@ var ErrStop = errors.New("stop watching")
 func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error) error {
 	for {
 		// A linearizable read finds a replica that works, and any lasting error.
-		if _, err := c.Status(ctx, query); err != nil {
+		if _, err := c.Clusters(ctx, query.Targets); err != nil {
 			return err
 		}
 		err := c.stream(ctx, c.urls[c.preferred.Load()]+"/v1/watch?"+query.values().Encode(), each)
@@ -61,6 +61,9 @@ func (c *Client) stream(ctx context.Context, target string, each func(Update) er
 		line, err := events.ReadBytes('\n')
 		if err != nil {
 			return Errorf(Unavailable, "the watch ended: %v", err)
+		}
+		if bytes.HasPrefix(line, []byte("event: error")) {
+			return Errorf(Unavailable, "the replica ended the watch")
 		}
 		data, ok := bytes.CutPrefix(line, []byte("data:"))
 		if !ok {

@@ -39,13 +39,15 @@ func newDeploy(term *terminal) *cobra.Command {
 	command.Flags().StringVar(&options.artifact, "artifact", "", "a directory or archive, in place of the spec's")
 	command.Flags().BoolVar(&options.submission.Required, "required", false, "this generation may not be skipped")
 	_ = command.MarkFlagRequired("file")
-	command.MarkFlagsOneRequired("cluster", "selector")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		return options.deploy(cmd, term, client)
 	})
 }
 
 func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.Client) error {
+	if o.submission.Targets.IsZero() {
+		return api.ErrNoTargets
+	}
 	file, err := spec.ReadApp(o.file)
 	if err != nil {
 		return err

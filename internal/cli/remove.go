@@ -13,7 +13,6 @@ func newRemove(term *terminal) *cobra.Command {
 	command := appCommand("remove APP (--cluster a,b | -l key=value)", "Stop an app")
 	options.bind(command, api.Remove)
 	command.Flags().BoolVar(&options.submission.Purge, "purge", false, "delete its data directory too")
-	command.MarkFlagsOneRequired("cluster", "selector")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		return options.run(cmd, term, client, args[0])
 	})

@@ -19,7 +19,6 @@ func newRollback(term *terminal) *cobra.Command {
 passing over any that are known to have failed on that cluster. It is a new, urgent generation.`
 	options.bind(command, api.Rollback)
 	command.Flags().StringVar(&to, "to", "", "a generation, or last-good, which the cluster resolves and which needs no bytes")
-	command.MarkFlagsOneRequired("cluster", "selector")
 	completeWords(command, "to", "last-good")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if options.submission.LastGood = to == "last-good"; to != "" && to != "last-good" {

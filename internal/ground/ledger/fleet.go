@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
@@ -60,6 +61,7 @@ func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) {
 	}
 	var picked []string
 	for _, name := range names {
+		name = strings.TrimSpace(name)
 		cluster, ok := f.clusters[name]
 		if !ok {
 			return nil, f.unknown(name)

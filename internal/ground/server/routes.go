@@ -22,7 +22,7 @@ const (
 
 type body[T any] struct{ Body T }
 
-type nothing = struct{}
+type nothing struct{}
 
 // route registers an operation that runs on the loop.
 func route[In, Out any](s *Server, method, path, id, summary string, run func(api.Caller, In, func(Out, error))) {
@@ -57,6 +57,9 @@ type selection struct {
 
 func (s selection) query() api.Query {
 	query := api.Query{App: s.App, NoForecast: s.NoForecast, Targets: api.Targets{Clusters: s.Clusters, Labels: map[string]string{}}}
+	for i, cluster := range s.Clusters {
+		s.Clusters[i] = strings.TrimSpace(cluster)
+	}
 	for _, label := range s.Labels {
 		key, value, _ := strings.Cut(label, "=")
 		query.Targets.Labels[key] = value

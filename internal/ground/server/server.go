@@ -40,8 +40,13 @@ type Server struct {
 func init() {
 	// This is how huma takes an error type, for its own refusals and for OpenAPI.
 	huma.NewError = func(status int, message string, details ...error) huma.StatusError {
-		if detail := errors.Join(details...); detail != nil {
-			message += ": " + strings.ReplaceAll(detail.Error(), "\n", "; ")
+		for _, detail := range details {
+			// The value that huma would quote may be a whole body, with its secrets.
+			if located, ok := errors.AsType[*huma.ErrorDetail](detail); ok {
+				message += "; " + located.Location + ": " + located.Message
+			} else if detail != nil {
+				message += "; " + detail.Error()
+			}
 		}
 		if status >= http.StatusInternalServerError {
 			return api.Errorf(api.Internal, "%s", message)

@@ -24,14 +24,16 @@ const (
 
 func (s *Server) addWatch() {
 	operation := huma.Operation{OperationID: "watch", Method: http.MethodGet, Path: "/v1/watch", Summary: "The status, and then each change"}
-	sse.Register(s.api, operation, map[string]any{"message": api.Update{}}, func(ctx context.Context, in *selection, send sse.Sender) {
-		s.watch(ctx, in.query(), send)
+	sse.Register(s.api, operation, map[string]any{"message": api.Update{}, "error": api.Error{}}, func(ctx context.Context, in *selection, send sse.Sender) {
+		if err := s.watch(ctx, in.query(), send); err != nil {
+			_ = send.Data(api.Errorf(api.KindOf(err), "%v", err))
+		}
 	})
 }
 
 // watch ends when the client goes, its token is revoked, or this replica can
 // no longer prove itself current. The client then finds another.
-func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) {
+func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) error {
 	// These belong to the loop.
 	var stop func()
 	touched := status.Touched{}
@@ -56,7 +58,7 @@ func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) {
 	for {
 		caller, err := s.authenticate(ctx, ctx.Value(credentialKey{}).(credential).token)
 		if err != nil {
-			return
+			return err
 		}
 		whole := time.Since(lastWhole) > wholeEvery
 		update, err := onLoop(ctx, s, func(done func(api.Update, error)) {
@@ -69,7 +71,7 @@ func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) {
 			}, done)
 		})
 		if err != nil || send.Data(update) != nil {
-			return
+			return err
 		}
 		if update.Whole {
 			lastWhole = time.Now()
@@ -79,7 +81,7 @@ func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) {
 			time.Sleep(updateEvery)
 		case <-time.After(api.WatchPulse):
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
 }
