@@ -50,8 +50,10 @@ Five reforms at drawn moments among 40 faults, checking that no epoch ever has t
 
 Stopping at 20,000 clean seeds would have left a loss of saved commands in place. Without reforms, 10,000 schedules are linearizable.
 
-The hole of two epochs in a row is narrowed, not removed. If the common member's disk goes back to within the first pair's epoch, nothing
-on either disk shows that there was a second. Always reading both peers would remove it, at the price above. It needs two new epochs, a
-rolled-back disk, the return of the replica that was given up, and its replacement being down, all at once. The manual states it as a limit.
+That version still had a hole. If A and B ran one epoch, B and C a later one, and B's disk went back to within the first, nothing on A's or
+B's disk showed that there had been a second. They resumed the first, and what they saved was discarded when C returned. We first wrote this
+down as a limit, since it needs five things at once. That was wrong: it loses saved intents, and closing it costs only time. Now every start
+reads both peers, whatever its epoch's list says, and `TestAnOldDiskCannotReviveAnEarlierEpoch` holds it there. The price is the one above:
+with one replica dead for good, each restart needs a new epoch. On 400 drawn fleets it changed no verdict.
 
 An interrupted founding uses up its epoch number, and the caller must ask for another. Two drawn fleets in the simulator met this.

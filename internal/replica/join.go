@@ -149,9 +149,9 @@ func (g *Group) catchUp(target lineage) {
 			}
 		}
 	}
-	// A peer that a reform left out need not be read, unless this replica
-	// cannot know that the epoch was the last that it took part in.
-	sure := target == g.invited || g.store.Identity.holds(target)
+	// Only a founding that this process witnesses excuses it from reading a
+	// peer. No disk can know that its epoch was the last that it took part in.
+	sure := target == g.invited
 	switch {
 	case holders == 0, !sure && silent != 0:
 		g.awaited = silent

@@ -38,13 +38,15 @@ func TestReformOutlivesADeadMember(t *testing.T) {
 		s.expect(s.leader(), "k", "saved")
 		s.expect(behind, "epoch2", "vouched")
 
-		// The two need only each other from now on, even if one has an old disk.
+		// A restart needs a further epoch, which keeps what was saved even if one has an old disk.
 		old := behind.Disk().Snapshot()
 		s.put(ahead, "k=later")
 		ahead.PowerOff()
 		behind.Disk().Restore(old)
 		ahead.start()
 		behind.start()
+		s.expectWaiting(behind, dead)
+		s.reform(behind, 3, "vouched")
 		s.expect(s.leader(), "k", "later")
 
 		// An empty disk may have been in a later epoch, with the third.
@@ -60,6 +62,29 @@ func TestReformOutlivesADeadMember(t *testing.T) {
 		ahead.start()
 		s.expectWaiting(ahead, dead)
 	}
+}
+
+func TestAnOldDiskCannotReviveAnEarlierEpoch(t *testing.T) {
+	s := runningSite(t, 1)
+	c, a, b := s.roles()
+	c.Kill()
+	s.reform(b, 2, "a and b")
+	s.put(s.leader(), "k=second")
+	old := b.Disk().Snapshot()
+
+	a.Kill()
+	c.start()
+	s.expectWaiting(c, a)
+	s.reform(b, 3, "b and c")
+	s.put(s.leader(), "k=third")
+
+	c.Kill()
+	b.Disk().Restore(old)
+	a.start()
+	b.start()
+	s.expectWaiting(b, c)
+	c.start()
+	s.expect(s.leader(), "k", "third")
 }
 
 func TestOldEpochMemberDiscardsItsState(t *testing.T) {

@@ -60,6 +60,7 @@ func (n *Node) adopt(charter message.Charter) {
 			plan = new(contact.Plan)
 		}
 	}
+	was, _ := n.charter.Member(n.config.Self)
 	n.charter, n.plan, n.searches = charter, plan, map[search]contact.Routes{}
 	n.config.Trust.Adopt(charter)
 	n.listSites()
@@ -73,6 +74,12 @@ func (n *Node) adopt(charter message.Charter) {
 		peer.reaches = n.reachableFrom(peer)
 	}
 	n.links.SetPlan(plan)
+	if was.Keys.Version != n.self.Keys.Version {
+		// Nodes that have this charter no longer take what the old key signed.
+		for _, slot := range sortedSlots(n.outbox.posted) {
+			n.queuePosting(n.outbox.posted[slot], false)
+		}
+	}
 }
 
 func (n *Node) listSites() {

@@ -102,9 +102,6 @@ func (n *Node) postCharter(slot message.Slot, body []byte) {
 	n.saveNotice(held)
 	n.keep(held)
 	n.siblings.share(held)
-	for _, slot := range sortedSlots(n.outbox.posted) {
-		n.queuePosting(n.outbox.posted[slot], false)
-	}
 }
 
 func (n *Node) posting(slot message.Slot) (p *posting, isNew bool) {
