@@ -35,6 +35,9 @@ const (
 	FirstPrivate      BlockType = 192
 )
 
+// PayloadNumber is the payload's block number.
+const PayloadNumber = 1
+
 // Forever is the lifetime of a bundle that never expires. It is finite, about
 // 35 years, because other implementations add it to a time.
 const Forever uint64 = 1 << 40
@@ -68,9 +71,8 @@ type Block struct {
 }
 
 const (
-	version       = 7
-	payloadNumber = 1
-	epochMillis   = 946684800_000
+	version     = 7
+	epochMillis = 946684800_000
 )
 
 // Time converts to milliseconds since 2000. Earlier times give 0: no clock.
@@ -104,7 +106,7 @@ func (b *Bundle) RemoveBlock(kind BlockType) {
 }
 
 func (b *Bundle) freeNumber() uint64 {
-	number := uint64(payloadNumber + 1)
+	number := uint64(PayloadNumber + 1)
 	for slices.ContainsFunc(b.Blocks, func(block Block) bool { return block.Number == number }) {
 		number++
 	}
@@ -112,7 +114,7 @@ func (b *Bundle) freeNumber() uint64 {
 }
 
 func (b *Bundle) payloadBlock() Block {
-	return Block{Type: PayloadBlock, Number: payloadNumber, Flags: b.PayloadFlags, CRC: b.PayloadCRC, Data: b.Payload}
+	return Block{Type: PayloadBlock, Number: PayloadNumber, Flags: b.PayloadFlags, CRC: b.PayloadCRC, Data: b.Payload}
 }
 
 // Encode returns the bundle's bytes. Equal bundles give equal bytes.

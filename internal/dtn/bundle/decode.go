@@ -29,7 +29,7 @@ func parse(data []byte) (Bundle, error) {
 	for r.err == nil {
 		block := readBlock(&r)
 		if block.Type == PayloadBlock {
-			r.require(block.Number == payloadNumber, "the payload is not block 1")
+			r.require(block.Number == PayloadNumber, "the payload is not block 1")
 			b.Payload, b.PayloadFlags, b.PayloadCRC = block.Data, block.Flags, block.CRC
 			break
 		}
@@ -72,7 +72,7 @@ func readBlock(r *reader) Block {
 
 func (b *Bundle) validate() error {
 	for i, block := range b.Blocks {
-		if block.Number <= payloadNumber {
+		if block.Number <= PayloadNumber {
 			return errors.New("an extension block has a reserved number")
 		}
 		for _, earlier := range b.Blocks[:i] {

@@ -55,15 +55,6 @@ type Integrity struct {
 	Scope   Scope
 }
 
-// Numbers lists the payload and every extension block, as Targets.
-func (b *Bundle) Numbers() []uint64 {
-	numbers := []uint64{payloadNumber}
-	for _, block := range b.Blocks {
-		numbers = append(numbers, block.Number)
-	}
-	return numbers
-}
-
 // Sign adds an integrity block, which takes the place of its targets' CRCs. It
 // panics if a target is absent.
 func (b *Bundle) Sign(in Integrity, key []byte) {
@@ -73,7 +64,7 @@ func (b *Bundle) Sign(in Integrity, key []byte) {
 			b.Blocks[i].CRC = NoCRC
 		}
 	}
-	if slices.Contains(in.Targets, payloadNumber) {
+	if slices.Contains(in.Targets, PayloadNumber) {
 		b.PayloadCRC = NoCRC
 	}
 	if slices.Contains(in.Targets, primaryNumber) {
@@ -123,7 +114,7 @@ func (b *Bundle) hmac(in Integrity, security Block, target uint64, key []byte) (
 		block.Data = b.appendPrimary(nil)
 	} else if i := slices.IndexFunc(b.Blocks, func(block Block) bool { return block.Number == target }); i >= 0 {
 		block = b.Blocks[i]
-	} else if target != payloadNumber {
+	} else if target != PayloadNumber {
 		return nil, false
 	}
 

@@ -77,7 +77,7 @@ func TestRFC9173Vectors(t *testing.T) {
 
 func signed() Bundle {
 	b := sample(CRC32)
-	b.Sign(Integrity{b.Source, b.Numbers(), SHA256, ScopeAll}, rfcKey)
+	b.Sign(Integrity{b.Source, []uint64{1, 2, 3, 4, 5, 6}, SHA256, ScopeAll}, rfcKey)
 	return b
 }
 

@@ -2,7 +2,7 @@
 //
 // Such a relay needs to know only BPv7. To the contact plan and to custody it is
 // part of the link between two sites, and it is not trusted: each bundle crosses
-// it under a BPSec integrity block, keyed by the two sites' own secret.
+// it inside another, under a BPSec integrity block that only the sites can make.
 package gateway
 
 import (
@@ -52,6 +52,8 @@ type Links struct {
 	trunks []*trunk
 	peers  map[contact.Node]*peer
 	active bool
+	// sequence starts at random, so that no restart repeats a bundle's identity.
+	sequence uint32
 
 	ctx    context.Context // until Close
 	cancel context.CancelFunc
@@ -61,7 +63,7 @@ type Links struct {
 // New puts gateways in front of the direct links. Call it on the loop, or before
 // the loop runs.
 func New(lp loop.Loop, direct link.Links, config Config) *Links {
-	l := &Links{Links: direct, loop: lp, config: config, peers: map[contact.Node]*peer{}}
+	l := &Links{Links: direct, loop: lp, config: config, peers: map[contact.Node]*peer{}, sequence: lp.Rand().Uint32()}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	for _, g := range config.Gateways {
 		t := &trunk{Links: l, Gateway: g}

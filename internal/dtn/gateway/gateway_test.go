@@ -102,7 +102,7 @@ func TestARelayCanAddBlocksButForgeNothing(t *testing.T) {
 	a, b := start(t, lp, 1), start(t, lp, 2)
 	alterations := []func(*bundle.Bundle){
 		func(b *bundle.Bundle) { b.Payload[0]++ },
-		func(b *bundle.Bundle) { b.SetBlock(bundle.FirstPrivate, []byte("theirs")) },
+		func(b *bundle.Bundle) { b.Lifetime-- },
 		func(b *bundle.Bundle) { b.RemoveBlock(bundle.IntegrityBlock) },
 		func(b *bundle.Bundle) { b.Source, b.Destination = b.Destination, b.Source },
 		func(b *bundle.Bundle) { b.Flags |= bundle.AdminRecord },
@@ -113,7 +113,7 @@ func TestARelayCanAddBlocksButForgeNothing(t *testing.T) {
 		},
 	}
 	a.queue(len(alterations), 100)
-	go relay(a, b, func(b *bundle.Bundle) { alterations[b.Sequence](b) })
+	go relay(a, b, func(b *bundle.Bundle) { alterations[must(bundle.Decode(b.Payload)).Sequence](b) })
 	lp.Await(func() bool { return len(b.received) > 0 })
 	if got := b.received[0]; got.Sequence != 5 || len(got.Blocks) != 1 || string(got.Blocks[0].Data) != "ours" {
 		t.Errorf("received %+v", got)

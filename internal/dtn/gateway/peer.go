@@ -14,6 +14,9 @@ import (
 	"lodestar/internal/loop"
 )
 
+// Service is the ipn service number between which wrapped bundles travel.
+const Service = 64
+
 const (
 	// lead is how far ahead of the contact's rate, in wall time, bundles may go.
 	// Beyond that they would queue in the gateway, which knows no priorities.
@@ -114,7 +117,7 @@ func (p *peer) hand(l *line, out link.Outgoing) {
 		p.tracked[out.Tag] = l
 		p.user.Sent(p.node, out.Tag, p.freeAt().Add(p.window.Delay))
 	}
-	data, err := p.sign(out.Bytes)
+	data, err := p.wrap(out.Bytes)
 	if err != nil {
 		p.complain(err)
 		return
@@ -146,43 +149,45 @@ func (p *peer) key() ([]byte, error) {
 	return hkdf.Key(sha256.New, secret[:], nil, "lodestar bundle integrity", sha256.Size)
 }
 
-func (p *peer) sign(data []byte) ([]byte, error) {
-	b, err := bundle.Decode(data)
-	if err != nil {
-		return nil, err
-	}
+// wrap puts a bundle inside the plainest one that there is. Relays in use refuse
+// administrative records that they do not know, or give block type 13 a meaning
+// of their own.
+func (p *peer) wrap(inner []byte) ([]byte, error) {
 	key, err := p.key()
 	if err != nil {
 		return nil, err
 	}
-	// A relay rewrites the age, so that is left unsigned.
-	targets := slices.DeleteFunc(b.Numbers(), func(number uint64) bool {
-		return slices.ContainsFunc(b.Blocks, func(block bundle.Block) bool { return block.Number == number && block.Type == bundle.AgeBlock })
-	})
-	b.Sign(bundle.Integrity{Source: bundle.IPN(p.config.Self, 0), Targets: targets, Digest: bundle.SHA256, Scope: bundle.ScopeAll}, key)
+	p.sequence++
+	b := bundle.Bundle{
+		Flags: bundle.NoFragment, Destination: bundle.IPN(p.node, Service), Source: bundle.IPN(p.config.Self, Service),
+		Created: bundle.Time(p.Now()), Sequence: uint64(p.sequence), Lifetime: bundle.Forever, Payload: inner,
+	}
+	if b.Created == 0 {
+		b.SetAge(0)
+	}
+	b.Sign(protection(p.config.Self), key)
 	return b.Encode(), nil
 }
 
-// receive passes on only what the peer signed, and the age.
-func (p *peer) receive(b bundle.Bundle) error {
+func protection(signer contact.Node) bundle.Integrity {
+	return bundle.Integrity{Source: bundle.IPN(signer, 0), Targets: []uint64{bundle.PayloadNumber}, Digest: bundle.SHA256, Scope: bundle.ScopeAll}
+}
+
+func (p *peer) unwrap(b bundle.Bundle) error {
 	key, err := p.key()
 	if err != nil {
 		return err
 	}
-	signed, err := b.Verify(bundle.IPN(p.node, 0), key)
-	if err == nil && (signed.Scope != bundle.ScopeAll || !slices.Contains(signed.Targets, b.Numbers()[0])) {
-		err = errUncovered
+	want := protection(p.node)
+	got, err := b.Verify(want.Source, key)
+	if err == nil && (got.Scope != want.Scope || !slices.Equal(got.Targets, want.Targets)) {
+		err = errors.New("the integrity block does not cover the payload and the addresses")
 	}
 	if err != nil {
 		return fmt.Errorf("it delivered a bundle that node %d did not sign: %w", p.node, err)
 	}
-	b.Blocks = slices.DeleteFunc(b.Blocks, func(block bundle.Block) bool {
-		return block.Type != bundle.AgeBlock && !slices.Contains(signed.Targets, block.Number)
-	})
 	if p.heard = p.Now(); p.user != nil {
-		p.user.Receive(p.node, b.Encode())
+		p.user.Receive(p.node, b.Payload)
 	}
 	return nil
 }
-
-var errUncovered = errors.New("the integrity block leaves out the payload or a header")

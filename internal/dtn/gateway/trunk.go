@@ -188,7 +188,7 @@ func (t *trunk) receive(data []byte) error {
 	}
 	for _, node := range t.Peers {
 		if uint64(node) == b.Source.Node && b.Destination.Node == uint64(t.config.Self) {
-			return t.peers[node].receive(b)
+			return t.peers[node].unwrap(b)
 		}
 	}
 	return fmt.Errorf("it delivered a bundle from %v to %v, which is not from one of its peers to this site", b.Source, b.Destination)

@@ -23,10 +23,11 @@ type Codec struct {
 	keys    Keys
 	elapsed func() time.Duration
 	pairs   map[contact.Node]*pairKeys
+	latest  map[contact.Node]Run // what brief datagrams leave out
 
-	run   Run
-	nonce [12]byte
-	plain []byte
+	run           Run
+	nonce         [12]byte
+	plain, opened []byte
 }
 
 type pairKeys struct {
@@ -38,12 +39,12 @@ type pairKeys struct {
 // peer may have left the fleet.
 const keyRefresh = time.Minute
 
-// ErrForeign is what Open returns for noise, which every radio link has.
+// ErrForeign is what Hear returns for noise, which every radio link has.
 var ErrForeign = errors.New("the datagram is damaged, or not from a known node to this one")
 
 // NewCodec returns a codec for one node. elapsed is its steady clock.
 func NewCodec(self contact.Node, keys Keys, elapsed func() time.Duration) *Codec {
-	return &Codec{self: self, keys: keys, elapsed: elapsed, pairs: map[contact.Node]*pairKeys{}}
+	return &Codec{self: self, keys: keys, elapsed: elapsed, pairs: map[contact.Node]*pairKeys{}, latest: map[contact.Node]Run{}}
 }
 
 func (c *Codec) pair(peer contact.Node) *pairKeys {
@@ -94,28 +95,50 @@ func (c *Codec) Seal(run *Run) [][]byte {
 	return datagrams
 }
 
-// Open authenticates a datagram. The run is valid until the codec's next use.
-func (c *Codec) Open(datagram []byte) (*Run, error) {
+// Hear opens a datagram, which has waited since it arrived, and hands it to a layer.
+func (c *Codec) Hear(l *Layer, datagram []byte, waited time.Duration) error {
+	run, brief, err := c.open(datagram)
+	if err != nil {
+		return err
+	}
+	// A replay must not become what later brief datagrams are read by.
+	if heard := *run; l.Hear(run, 0, 1, waited) && !brief {
+		c.latest[heard.From] = heard
+	}
+	return nil
+}
+
+// open returns a run that is valid until it is next called.
+func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	in := cursor{rest: datagram}
 	version, route := in.fixed(1), in.route()
+	version, brief = version&^briefMark, version&briefMark != 0
 	c.run = Run{From: route.From, To: route.To, Count: 1, lanes: c.run.lanes[:0]}
-	c.run.incarnation, c.run.sequence = in.fixed(incarnationSize), in.varint(maxSequence-1)
-	if in.bad || route.To != c.self || route.From == c.self {
-		return nil, ErrForeign
+	run, read := &c.run, c.run.readBody
+	if brief {
+		full := c.latest[route.From]
+		run.incarnation, run.stamp, run.floor, run.train = full.incarnation, full.stamp, full.floor, denseTrain
+		run.sequence = full.sequence + uint64(int16(in.fixed(2)-full.sequence))
+		read = run.readSymbol
+	} else {
+		run.incarnation, run.sequence = in.fixed(incarnationSize), in.varint(maxSequence-1)
+	}
+	if in.bad || route.To != c.self || route.From == c.self || run.sequence >= maxSequence {
+		return nil, brief, ErrForeign
 	}
 	keys := c.pair(route.From)
 	if keys == nil {
-		return nil, ErrForeign
+		return nil, brief, ErrForeign
 	}
 	if version != datagramVersion {
-		return nil, fmt.Errorf("node %d seems to send link format %d, and this node reads only format %d",
+		return nil, brief, fmt.Errorf("node %d seems to send link format %d, and this node reads only format %d",
 			route.From, version, datagramVersion)
 	}
-	header, nonce := datagram[:len(datagram)-len(in.rest)], c.nonceFor(c.run.incarnation, c.run.sequence)
-	body, err := keys.in.Open(c.plain[:0], nonce, in.rest, header)
-	if err != nil || !c.run.readBody(body) {
-		return nil, ErrForeign
+	header := datagram[:len(datagram)-len(in.rest)]
+	body, err := keys.in.Open(c.opened[:0], c.nonceFor(run.incarnation, run.sequence), in.rest, header)
+	if err != nil || !read(body) {
+		return nil, brief, ErrForeign
 	}
-	c.plain = body
-	return &c.run, nil
+	c.opened = body
+	return run, brief, nil
 }

@@ -46,9 +46,10 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 		bundle := randomBytes(random, 1+random.IntN(partSize>>random.IntN(12)))
 		sent := wholeCode(bundle)
 		datagrams, s := sealer.Seal(sent), stream{hoard: new(hoard)}
+		opener.latest[1] = *sent
 		var got [][]byte
 		for _, i := range random.Perm(codeLength)[:sent.lanes[0].shape.sources] {
-			run, err := opener.Open(datagrams[i])
+			run, _, err := opener.open(datagrams[i])
 			if err != nil || len(got) > 0 {
 				t.Fatalf("seed %d: %v, or complete too soon", seed, err)
 			}
@@ -65,14 +66,13 @@ func TestDatagramsFitTheMTUAndTheirCharge(t *testing.T) {
 	run.From, run.To, run.sequence, run.floor = math.MaxUint32, math.MaxUint32-1, maxSequence/2, maxSequence/2
 	run.lanes[0].block = run.floor + maxBlocks - 1
 	sealer, _ := codecs(run.From, run.To)
-	var total int64
+	run.idle = true
+	total, largest := int64(0), 0
 	for _, d := range sealer.Seal(run) {
-		if total += int64(len(d) + Headers); len(d)+Headers != MTU {
-			t.Fatalf("the largest datagram has %d bytes", len(d))
-		}
+		total, largest = total+int64(len(d)+Headers), max(largest, len(d)+Headers)
 	}
-	if total != run.Bytes(run.Count) {
-		t.Errorf("%d bytes were charged as %d", total, run.Bytes(run.Count))
+	if total != run.Bytes(run.Count) || largest != MTU {
+		t.Errorf("%d bytes were charged as %d; the largest datagram has %d", total, run.Bytes(run.Count), largest)
 	}
 }
 
@@ -86,18 +86,18 @@ func TestOnlyThePeersOwnDatagramsOpen(t *testing.T) {
 	for i := range datagram {
 		damaged := slices.Clone(datagram)
 		damaged[i] ^= 4
-		_, flipped := opener.Open(damaged)
-		if _, cut := opener.Open(datagram[:i]); flipped == nil || cut == nil {
+		_, _, flipped := opener.open(damaged)
+		if _, _, cut := opener.open(datagram[:i]); flipped == nil || cut == nil {
 			t.Fatalf("damage at byte %d passed", i)
 		}
 	}
 	reflected := slices.Clone(datagram)
 	reflected[1], reflected[2] = 2, 1
-	if _, err := sealer.Open(reflected); !errors.Is(err, ErrForeign) {
+	if _, _, err := sealer.open(reflected); !errors.Is(err, ErrForeign) {
 		t.Errorf("a reflected datagram gives %v", err)
 	}
 	datagram[0]++
-	if _, err := opener.Open(datagram); err == nil || !strings.Contains(err.Error(), "link format 2") {
+	if _, _, err := opener.open(datagram); err == nil || !strings.Contains(err.Error(), "link format 2") {
 		t.Errorf("a newer format gives %v", err)
 	}
 }
@@ -107,9 +107,9 @@ func TestARetiredPeerIsSoonShutOut(t *testing.T) {
 	sealer, _ := codecs(1, 2)
 	opener := NewCodec(2, func(contact.Node) ([32]byte, bool) { return [32]byte{1}, now == 0 }, func() time.Duration { return now })
 	datagram := sealer.Seal(wholeCode([]byte("x")))[0]
-	_, before := opener.Open(datagram)
+	_, _, before := opener.open(datagram)
 	now = keyRefresh
-	if _, after := opener.Open(datagram); before != nil || after == nil {
+	if _, _, after := opener.open(datagram); before != nil || after == nil {
 		t.Errorf("before: %v; after: %v", before, after)
 	}
 }
@@ -126,7 +126,7 @@ func TestLongAcknowledgementsAreSplitAndSurviveTheWire(t *testing.T) {
 	next := s.floor
 	for _, a := range s.acks(channel{20, 3}) {
 		datagram := sealer.Seal(&Run{From: 1, To: 2, Count: 1, status: &status{ack: a}})[0]
-		run, err := opener.Open(datagram)
+		run, _, err := opener.open(datagram)
 		if err != nil || !reflect.DeepEqual(run.status.ack, a) || len(datagram)+Headers > MTU || a.base != next || a.final != (a.top == s.top()) {
 			t.Fatalf("the acknowledgement from block %d, of %d bytes: %v", a.base, len(datagram), err)
 		}
@@ -158,7 +158,7 @@ func TestTheMeterErrsOnTheBadSideAndIgnoresReordering(t *testing.T) {
 }
 
 func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
-	c := channel{level: 20, burst: 4}
+	c := channel{level: 40, burst: 4}
 	fails := func(n, parity int) float64 {
 		chance, term := 1.0, math.Pow(1-c.loss(), float64(n))
 		for lost := range parity + 1 {
@@ -218,8 +218,9 @@ func TestReplaysDoNothing(t *testing.T) {
 	var heard time.Time
 	for round := range 2 {
 		for _, d := range recorded {
-			run, _ := opener.Open(d)
-			l.Hear(run, 0, 1, 0)
+			if err := opener.Hear(l, d, 0); err != nil {
+				t.Fatal(err)
+			}
 		}
 		if round == 0 {
 			heard = l.Heard(1)

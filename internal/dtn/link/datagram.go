@@ -14,21 +14,30 @@ import (
 //	sealed:  flags 1 | stamp 4 | floor n | symbol or status
 //	tag:     12
 //
-//	symbol:  block-floor n | sources-1 1 | index 1 | bytes
+//	symbol:  block n | sources-1 1 | index 1 | bytes
 //	status:  top-floor n | options 1 | ack, if any
 //	ack:     incarnation 7 | heard n | loss 1 | burst 1 | base n | top-base n | holes
 //	hole:    blocks skipped n | 2*absent n
 //	    or:  blocks skipped n | 2*spans+1 n | each span's first 1 and count-1 1
+//
+// On a busy link most datagrams are brief, and the receiver takes the rest from
+// the last full one:
+//
+//	clear:   version+128 1 | from n | to n | the sequence's low bytes 2
+//	sealed:  block n | sources-1 1 | index 1 | bytes
+//	tag:     12
 const (
 	// MTU bounds a datagram with its Headers: those of IPv4 and UDP.
 	MTU     = 1500
 	Headers = 28
 
 	datagramVersion = 1
+	briefMark       = 0x80
+	fullEvery       = 16 // on a busy link
 	incarnationSize = 7
 	tagSize         = 12
 	maxSequence     = 1 << 40 // the nonce has five bytes for it
-	maxSymbol       = 1420    // what the longest headers leave
+	maxSymbol       = 1417    // what the longest headers leave
 )
 
 const (
@@ -46,16 +55,35 @@ const (
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 
-// overhead is the most that any of the run's datagrams has besides its symbol
-// or status.
-func (r *Run) overhead() int {
-	const fixed = Headers + 1 + incarnationSize + 1 + 4 + tagSize
+// brief says whether a run's datagram has the short header.
+func (r *Run) brief(i int) bool {
+	return r.status == nil && r.dense(i) && (r.sequence+uint64(i))%fullEvery != 0 && (!r.idle || i < r.Count-1)
+}
+
+// fullCount is how many of the run's first n datagrams are not brief.
+func (r *Run) fullCount(n int) int {
+	sparse := min(max(denseTrain-r.train, 0), n)
+	before := func(i int) int { return int((r.sequence + uint64(i) + fullEvery - 1) / fullEvery) }
+	full := sparse + before(n) - before(sparse)
+	if last := n - 1; r.idle && n == r.Count && r.dense(last) && (r.sequence+uint64(last))%fullEvery != 0 {
+		full++
+	}
+	return full
+}
+
+// briefOverhead is what a brief datagram has besides its symbol.
+func (r *Run) briefOverhead() int {
+	return Headers + 1 + varintSize(uint64(r.From)) + varintSize(uint64(r.To)) + 2 + tagSize
+}
+
+// fullExtra is the most that a full header of the run adds to that.
+func (r *Run) fullExtra() int {
 	last := r.sequence + uint64(max(r.Count, 1)) - 1
-	return fixed + varintSize(uint64(r.From)) + varintSize(uint64(r.To)) + varintSize(last) + varintSize(r.floor)
+	return incarnationSize + varintSize(last) - 2 + 1 + 4 + varintSize(r.floor)
 }
 
 func (r *Run) laneSize(i int) int {
-	return varintSize(r.lanes[i].block-r.floor) + 2 + r.lanes[i].shape.symbolSize
+	return varintSize(r.lanes[i].block) + 2 + r.lanes[i].shape.symbolSize
 }
 
 func appendVarints(out []byte, values ...uint64) []byte {
@@ -79,19 +107,24 @@ func bit(set bool, flag byte) byte {
 }
 
 func (r *Run) appendClear(out []byte, i int) []byte {
-	out = appendVarints(append(out, datagramVersion), uint64(r.From), uint64(r.To))
+	out = appendVarints(append(out, datagramVersion|bit(r.brief(i), briefMark)), uint64(r.From), uint64(r.To))
+	if r.brief(i) {
+		return binary.BigEndian.AppendUint16(out, uint16(r.sequence+uint64(i)))
+	}
 	return appendVarints(appendIncarnation(out, r.incarnation), r.sequence+uint64(i))
 }
 
 func (r *Run) appendBody(out []byte, i int) []byte {
-	out = append(out, bit(r.status != nil, flagStatus)|bit(r.idle && i == r.Count-1, flagIdle)|bit(r.dense(i), flagDense))
-	out = appendVarints(binary.BigEndian.AppendUint32(out, r.stamp), r.floor)
+	if !r.brief(i) {
+		out = append(out, bit(r.status != nil, flagStatus)|bit(r.idle && i == r.Count-1, flagIdle)|bit(r.dense(i), flagDense))
+		out = appendVarints(binary.BigEndian.AppendUint32(out, r.stamp), r.floor)
+	}
 	if r.status != nil {
 		return r.status.append(out, r.floor)
 	}
 	l := r.lanes[i%len(r.lanes)]
 	index := l.first + i/len(r.lanes)
-	out = append(appendVarints(out, l.block-r.floor), byte(l.shape.sources-1), byte(index))
+	out = append(appendVarints(out, l.block), byte(l.shape.sources-1), byte(index))
 	return appendSymbol(out, l.whole.flatten(l.shape), l.shape, index)
 }
 
@@ -184,16 +217,21 @@ func (r *Run) readBody(body []byte) bool {
 	if flags&flagDense != 0 {
 		r.train = denseTrain
 	}
-	number := r.floor + c.varint(maxBlocks)
-	if flags&flagStatus != 0 {
-		options := c.fixed(1)
-		r.status = &status{top: number, poll: options&optionPoll != 0}
-		if options&optionAck != 0 {
-			r.status.ack = c.ack(options)
-		}
-		return !c.bad
+	if flags&flagStatus == 0 {
+		return r.readSymbol(c.rest)
 	}
-	sources, index := int(c.fixed(1))+1, int(c.fixed(1))
+	r.status = &status{top: r.floor + c.varint(maxBlocks)}
+	options := c.fixed(1)
+	r.status.poll = options&optionPoll != 0
+	if options&optionAck != 0 {
+		r.status.ack = c.ack(options)
+	}
+	return !c.bad
+}
+
+func (r *Run) readSymbol(body []byte) bool {
+	c := cursor{rest: body}
+	number, sources, index := c.varint(r.floor+maxBlocks), int(c.fixed(1))+1, int(c.fixed(1))
 	r.lanes = append(r.lanes, lane{block: number, shape: shape{sources, len(c.rest)}, first: index, symbol: c.rest})
 	return len(c.rest) > 0 && len(c.rest) <= maxSymbol
 }

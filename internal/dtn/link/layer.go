@@ -121,11 +121,10 @@ func (l *Layer) nearest(from, to contact.Node, t time.Time) (contact.Contact, bo
 func (l *Layer) timeAt(steady time.Duration) time.Time { return l.Now().Add(steady - l.loop.Elapsed()) }
 
 // Hear takes a run's datagrams from first until end, which arrived intact and
-// have waited for the loop since. It keeps nothing that the codec owns.
-func (l *Layer) Hear(run *Run, first, end int, waited time.Duration) {
-	if l.user != nil && first < end {
-		l.peer(run.From).hear(run, first, end, l.loop.Elapsed()-waited)
-	}
+// have waited for the loop since. It keeps nothing that the codec owns, and
+// reports whether they were new.
+func (l *Layer) Hear(run *Run, first, end int, waited time.Duration) bool {
+	return l.user != nil && l.peer(run.From).hear(run, first, end, l.loop.Elapsed()-waited)
 }
 
 // Start implements Links.

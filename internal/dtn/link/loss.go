@@ -38,27 +38,27 @@ func (m *meter) count(lost, gaps float64, dense bool) {
 }
 
 // estimate errs on the bad side, by less as the evidence grows. With none, it
-// is 4% loss in bursts of 10.
+// is 3% loss in bursts of 10.
 func (m *meter) estimate() channel {
-	loss := (m.lost + 10) / (m.datagrams + 600) * (1 + 2/math.Sqrt(m.gaps+2))
+	loss := (m.lost + 9) / (m.datagrams + 600) * (1 + 1.4/math.Sqrt(m.gaps+2))
 	burst := (m.denseLost + 26) / (m.denseGaps + 4) * (1 + 0.8/math.Sqrt(m.denseGaps+4))
 	return channelOf(loss, burst)
 }
 
 // channel is a Gilbert model of a link, rounded up to fit two bytes.
 type channel struct {
-	level uint8 // the loss is 2^(-level/4)
+	level uint8 // the loss is 2^(-level/8)
 	burst uint8 // the mean length of a fade, in full datagrams
 }
 
 func channelOf(loss, burst float64) channel {
 	return channel{
-		level: uint8(min(max(-4*math.Log2(loss), 2), 60)),
+		level: uint8(min(max(-8*math.Log2(loss), 4), 120)),
 		burst: uint8(min(max(math.Ceil(burst), 1), 64)),
 	}
 }
 
-func (c channel) loss() float64 { return math.Exp2(-float64(c.level) / 4) }
+func (c channel) loss() float64 { return math.Exp2(-float64(c.level) / 8) }
 
 // worse is the weather that idle repair prepares for.
 func (c channel) worse() channel { return channelOf(2*c.loss()+0.01, 1.5*float64(c.burst)) }

@@ -13,21 +13,28 @@ import (
 
 var repairs = []string{link.Adaptive: "Adaptive", link.AlwaysCoded: "AlwaysCoded", link.SizedOnly: "SizedOnly", link.RepeatOnly: "RepeatOnly"}
 
-// hop is one link with a 30-minute window every six hours.
+// hop is one link with a window every six hours.
 type hop struct {
-	delay       time.Duration
-	rate        int64
-	loss, burst float64
+	delay, window time.Duration
+	rate          int64
+	loss, burst   float64
 }
 
 func (h hop) String() string {
-	return fmt.Sprintf("%v,%dkBps,%v%%x%v", h.delay, h.rate/1000, 100*h.loss, h.burst)
+	return fmt.Sprintf("%v,%dkBps,%v%%x%v", h.delay, h.rate/1000, float32(100*h.loss), h.burst)
 }
 
-var hops = []hop{{far, 250_000, 0.005, 3}, {far, 250_000, 0.03, 8}, {far, slowest, 0.03, 8}, {near, 100_000, 0.005, 3}, {near, 100_000, 0.03, 8}}
+var hops = []hop{
+	{far, 30 * time.Minute, 250_000, 0.005, 3},
+	{far, 30 * time.Minute, 250_000, 0.03, 8},
+	{far, 30 * time.Minute, slowest, 0.007, 5},
+	{far, 30 * time.Minute, slowest, 0.03, 8},
+	{near, 10 * time.Minute, slowest, 0.002, 3},
+	{near, 30 * time.Minute, 100_000, 0.03, 8},
+}
 
 func (h hop) rig(t testing.TB, seed uint64, repair link.Repair) (*rig, *station, *station) {
-	r := newRig(t, seed, sixHourly(30*time.Minute, h.rate, h.delay), lossy(h.loss, h.burst))
+	r := newRig(t, seed, sixHourly(h.window, h.rate, h.delay), lossy(h.loss, h.burst))
 	r.repair = repair
 	a, b := r.pair()
 	return r, a, b
@@ -60,10 +67,11 @@ func (h hop) release(t testing.TB, repair link.Repair, size, trials int) (late [
 // pieces, and the share of pieces that missed the window that sent them.
 func (h hop) saturate(t testing.TB, repair link.Repair, seeds, windows int) (goodput, missed float64) {
 	var pieces, misses int
+	volume := int(h.rate) * int(h.window.Seconds())
 	for seed := range uint64(seeds) {
 		r, a, b := h.rig(t, seed, repair)
 		for range windows {
-			a.send(relay, link.Routine, int(h.rate*1800/piece), piece)
+			a.send(relay, link.Routine, volume/piece+1, piece)
 			r.Run(6 * time.Hour)
 			for tag := range a.sent {
 				if _, ok := b.received[tag]; !ok {
@@ -75,7 +83,7 @@ func (h hop) saturate(t testing.TB, repair link.Repair, seeds, windows int) (goo
 			clear(b.received)
 		}
 	}
-	return float64(pieces*piece) / float64(int64(seeds*windows)*h.rate*1800), float64(misses) / float64(pieces)
+	return float64(pieces*piece) / float64(seeds*windows*volume), float64(misses) / float64(pieces)
 }
 
 func eachOption(b *testing.B, measure func(*testing.B, hop, link.Repair)) {
@@ -107,7 +115,7 @@ func BenchmarkRelease(b *testing.B) {
 
 func BenchmarkSaturated(b *testing.B) {
 	eachOption(b, func(b *testing.B, h hop, repair link.Repair) {
-		goodput, missed := h.saturate(b, repair, 40, 10)
+		goodput, missed := h.saturate(b, repair, 1e6*piece/10/int(h.rate)/int(h.window.Seconds()), 10) // a million pieces
 		b.ReportMetric(goodput, "goodput")
 		b.ReportMetric(missed*1e6, "missed/million")
 	})

@@ -193,7 +193,6 @@ func (p *peer) pump() {
 
 // transmit charges a run to the link, and to an account unless that is nil.
 func (p *peer) transmit(run *Run, account *int64) {
-	run.train = p.train
 	bytes := run.Bytes(run.Count)
 	if account != nil {
 		*account += bytes
@@ -203,9 +202,10 @@ func (p *peer) transmit(run *Run, account *int64) {
 	p.radio.Transmit(run)
 }
 
-func (p *peer) hear(run *Run, first, end int, arrived time.Duration) {
+func (p *peer) hear(run *Run, first, end int, arrived time.Duration) bool {
 	fresh := p.receiver.hear(run, first, end, arrived)
 	if fresh && p.active && !p.open {
 		p.improvise()
 	}
+	return fresh
 }

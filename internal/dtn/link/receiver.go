@@ -18,6 +18,9 @@ const (
 	quickAck = time.Second
 	// promptAck is the wait after a loss on a short link that is still busy.
 	promptAck = 20 * time.Second
+	// closingAck is the wait in the last closingTime of a short link's window,
+	// which lets the sender do without parity almost to the end.
+	closingAck, closingTime = 5 * time.Second, 90 * time.Second
 	// repeatAck is the wait before a last word on holes is said again.
 	repeatAck = 5 * time.Second
 	// ackBytes of a short link are acknowledged at once, to keep its sender going.
@@ -118,6 +121,8 @@ func (r *receiver) scheduleAck(run *Run, s *stream, skipped uint64) {
 		r.ackWithin(quickAck)
 	case !symbols && (skipped == 0 || r.resting):
 		// An acknowledgement is not acknowledged.
+	case r.delay <= shortDelay && r.closes-r.loop.Elapsed() < closingTime:
+		r.ackWithin(closingAck)
 	case skipped > 0 && r.delay <= shortDelay:
 		r.ackWithin(promptAck)
 	case !r.owed:

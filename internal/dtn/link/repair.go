@@ -9,7 +9,7 @@ import (
 // This file decides how much repair a block gets, and how it is spread out.
 const (
 	// Interleaving saves parity, but holds back every block in it.
-	minDepth, maxDepth = 4, 16
+	minDepth, maxDepth = 4, 32
 	interleaveTime     = 2 * time.Minute
 
 	// spacedSources is the largest block whose symbols leave one at a time, with
@@ -18,18 +18,18 @@ const (
 	// copyPause is the least time between the copies of a one-datagram block.
 	copyPause = time.Second / 2
 
-	// Parity is left out only if the delay is this short, the windows have room
-	// for so many rounds of repair, and bareInFlight covers two round trips.
-	shortDelay   = 30 * time.Second
-	repairRounds = 3
+	// Parity is left out only if the delay is this short, and bareInFlight covers
+	// two round trips.
+	shortDelay = 30 * time.Second
 	// bareInFlight is the most left unacknowledged on such a link. The receiver
 	// can hold all of it, so a link that is slower than planned does not collapse.
 	bareInFlight = hoardLimit * 3 / 4
 )
 
 // answersInTime reports whether selective repeat alone would do, for what
-// leaves at t in a contact.
-func (p *peer) answersInTime(c contact.Contact, t time.Time) bool {
+// leaves at t in a contact. The windows must have room to notice that no answer
+// has come or, if the peer is being heard, just for an answer and a repeat.
+func (p *peer) answersInTime(c contact.Contact, t time.Time, hearing bool) bool {
 	if p.repair != Adaptive {
 		return p.repair == RepeatOnly
 	}
@@ -37,22 +37,26 @@ func (p *peer) answersInTime(c contact.Contact, t time.Time) bool {
 	if !ok || !back.Open(t.Add(c.Delay)) || max(c.Delay, back.Delay) > shortDelay {
 		return false
 	}
-	done := t.Add(repairRounds * (c.Delay + back.Delay + lazyAck(c.Delay) + p.timing.Jitter))
-	return c.Open(done) && back.Open(done) && c.TimeFor(bareInFlight-ackBytes) > 2*(c.Delay+back.Delay)
+	roundTrip := c.Delay + back.Delay
+	needs := roundTrip + 3*closingAck + p.timing.Lead + c.TimeFor(codeLength*MTU)
+	if !hearing {
+		needs += 2 * (lazyAck(c.Delay) + p.timing.Jitter)
+	}
+	return c.Open(t.Add(needs)) && back.Open(t.Add(needs)) && c.TimeFor(bareInFlight-ackBytes) > 2*roundTrip
 }
 
-// goesBare decides whether a class's next block is sent without parity. Bare
-// blocks cost a round trip when they lose a symbol, which urgent ones should not.
-func (s *sender) goesBare(class Class) bool {
-	if s.repair == Adaptive && (class == Urgent || s.overdue) {
+// goesBare decides whether the next block is sent without parity.
+func (s *sender) goesBare() bool {
+	if s.repair == Adaptive && s.overdue {
 		return false
 	}
-	return s.answersInTime(s.window, s.timeAt(s.free))
+	hearing := s.receiver.current != nil && s.free-s.receiver.heard < lazyAck(s.window.Delay)+answerSlack
+	return s.answersInTime(s.window, s.timeAt(s.free), hearing)
 }
 
 // stalled reports whether new blocks, other than urgent ones, must wait for an answer.
 func (s *sender) stalled() bool {
-	return s.inFlight > bareInFlight && s.repair == Adaptive && s.goesBare(Routine)
+	return s.inFlight > bareInFlight && s.repair == Adaptive && s.goesBare()
 }
 
 // depth is how many of a class's blocks to interleave.
@@ -65,8 +69,8 @@ func (s *sender) depth(class Class) int {
 }
 
 func (p *peer) codedDepth(c contact.Contact) int {
-	inTime := int(min(interleaveTime/max(c.TimeFor(maxSources*MTU), 1), maxDepth))
-	return max(min(2*int(p.channel.burst), inTime), minDepth)
+	inTime := int(min(max(interleaveTime, c.Delay/4)/max(c.TimeFor(maxSources*MTU), 1), maxDepth))
+	return max(min(4*int(p.channel.burst), inTime), minDepth)
 }
 
 // gapFor is the spacing of a coded pass of so many symbols, or 0 to interleave it.
@@ -94,7 +98,7 @@ func (s *sender) pause(b *block) time.Duration {
 // to interleave with is halved, if the code is too short to protect it alone.
 func (s *sender) partsFor(class Class, size int) int {
 	parts := (size + partSize - 1) / partSize
-	if parts != 1 || size < packSize || s.goesBare(class) || len(s.queues[class].lanes) > 0 {
+	if parts != 1 || size < packSize || s.goesBare() || len(s.queues[class].lanes) > 0 {
 		return max(parts, 1)
 	}
 	if sources := shapeFor(size).sources; sources+s.parity.need(s.channel, sources, 1) > codeLength {
@@ -129,7 +133,7 @@ func (s *sender) queueIdleRepair(b *block) {
 func (s *sender) requeue(b *block, missing symbolSet) {
 	b.dequeue()
 	b.pass, b.pending, b.gap, b.idleSent = repeatPass, missing, 0, 0
-	if b.bare = s.repair == RepeatOnly || s.sending() && s.goesBare(b.class); !b.bare {
+	if b.bare = s.repair == RepeatOnly || s.sending() && s.goesBare(); !b.bare {
 		b.gap = s.gapFor(missing.count())
 		b.addParity(s.parity.need(s.channel, min(missing.count(), maxSources), b.gap))
 	}
@@ -161,8 +165,8 @@ func (s *sender) protect() {
 }
 
 func (p *peer) goodput(c contact.Contact) float64 {
-	const framing = 0.96 // a full datagram's share of symbol
-	if p.answersInTime(c, c.Start) {
+	const framing = 0.968 // a full datagram's share of symbol
+	if p.answersInTime(c, c.Start, true) {
 		return framing * (1 - p.channel.loss())
 	}
 	parity := min(p.parity.need(p.channel, maxSources, p.codedDepth(c)), codeLength-maxSources)

@@ -101,9 +101,9 @@ func (r *Run) share(lane, n int) int { return (n + len(r.lanes) - 1 - lane) / le
 // Bytes is the size of the run's first n datagrams, with IP and UDP headers.
 func (r *Run) Bytes(n int) int64 {
 	if r.status != nil {
-		return int64(n * (r.overhead() + len(r.status.append(nil, r.floor))))
+		return int64(n * (r.briefOverhead() + r.fullExtra() + len(r.status.append(nil, r.floor))))
 	}
-	total := n * r.overhead()
+	total := n*r.briefOverhead() + r.fullCount(n)*r.fullExtra()
 	for i := range r.lanes {
 		total += r.share(i, n) * r.laneSize(i)
 	}

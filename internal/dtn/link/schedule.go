@@ -24,8 +24,10 @@ func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 		}
 	}
 	s.fill()
+	charged := run.Bytes(run.Count)
 	if run.idle = s.idle(); run.idle {
 		s.wentIdle()
+		s.stats.Acks += run.Bytes(run.Count) - charged // saying so takes a full header
 	}
 	return run, 0
 }
@@ -109,10 +111,11 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 	}
 	s.sequence += uint64(run.Count)
 
+	*s.account(blocks[0]) += int64(run.fullCount(run.Count) * run.fullExtra())
 	last := mark{s.sequence - 1, s.free + s.window.TimeFor(run.Bytes(run.Count))}
 	for i, b := range blocks[:min(len(blocks), run.Count)] {
 		n := run.share(i, run.Count)
-		*s.account(b) += int64(n * (run.overhead() + run.laneSize(i)))
+		*s.account(b) += int64(n * (run.briefOverhead() + run.laneSize(i)))
 		b.pending = b.pending.without(span(run.lanes[i].first, n))
 		s.advance(b, n, len(blocks), last)
 	}
@@ -123,7 +126,7 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 func (s *sender) newRun() *Run {
 	return &Run{
 		From: s.self, To: s.node, Count: 1,
-		incarnation: s.incarnation, sequence: s.sequence, stamp: s.clock.stamp(s.free), floor: s.floor,
+		incarnation: s.incarnation, sequence: s.sequence, stamp: s.clock.stamp(s.free), floor: s.floor, train: s.train,
 	}
 }
 

@@ -133,7 +133,7 @@ func (s *sender) sealBatch() {
 		return
 	}
 	class := bundles[0].Class
-	bare, parts := s.goesBare(class), s.partsFor(class, items[0].size)
+	bare, parts := s.goesBare(), s.partsFor(class, items[0].size)
 	for part := range parts {
 		b := &block{number: s.top(), class: class, items: items, wanted: len(items), part: part, parts: parts, bare: bare}
 		size := contentOverhead(part, parts)

@@ -133,10 +133,8 @@ func (l *Links) read() {
 
 func (l *Links) hear(datagrams [][]byte, arrived time.Time) {
 	for _, d := range datagrams {
-		run, err := l.codec.Open(d)
-		if err == nil {
-			l.Hear(run, 0, 1, loop.Wall(l.loop, max(time.Since(arrived), 0)))
-		} else if !errors.Is(err, link.ErrForeign) {
+		err := l.codec.Hear(l.Layer, d, loop.Wall(l.loop, max(time.Since(arrived), 0)))
+		if !errors.Is(err, link.ErrForeign) {
 			l.complain(err)
 		}
 	}
