@@ -40,7 +40,8 @@ func (r *plainRelay) take(session tcpcl.Session) {
 		r.payload.Add(int64(len(b.Payload)))
 		b.SetPreviousNode(bundle.IPN(uint32(99), 0))
 		b.SetHops(bundle.Hops{Limit: 20, Count: 1})
-		r.store[b.Destination.Node] <- b.Encode()
+		// The plan gives this hop 60 s, and the run is at speed 100.
+		time.AfterFunc(600*time.Millisecond, func() { r.store[b.Destination.Node] <- b.Encode() })
 	}
 }
 

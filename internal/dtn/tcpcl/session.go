@@ -248,8 +248,12 @@ func (s *session) Send(bundle []byte, retry func()) error {
 			flags |= segmentEnd
 		}
 		header := message(xferSegment, flags, id)
-		if flags&segmentStart != 0 {
+		switch flags {
+		case segmentStart | segmentEnd:
 			header = binary.BigEndian.AppendUint32(header, 0)
+		case segmentStart:
+			length := message(0, uint16(transferLengthItem), uint16(8), uint64(len(bundle)))
+			header = append(binary.BigEndian.AppendUint32(header, uint32(len(length))), length...)
 		}
 		if err := s.write(binary.BigEndian.AppendUint64(header, size), bundle[:size]); err != nil {
 			return errors.Join(err, s.Close())
