@@ -1,0 +1,25 @@
+# Forecasting a patch that does not exist yet
+
+`deploy` answers as soon as the intent is saved, which is before its patch is built. The first version asked the planner, which
+had no bytes for it, and printed "~0 B" for a first install. We saw that on the first real deploy.
+
+Share of pairs whose forecast at the save named the right window, in `lab sim`:
+
+| Bytes assumed | day-small | chaos | ack-loss |
+|---|---|---|---|
+| None, at 7255b07 | 92.5% | 87.6% | 97.2% |
+| The new chunks, at 7255b07 | 92.3% | 90.3% | 97.6% |
+| The new chunks, just before 68e1d95 | 92.5% | 89.2% | 97.6% |
+| The new chunks, scaled by the app's earlier patches, at the same commit | 92.9% | 89.2% | 98.0% |
+
+We expected size to matter far more. The contact plan decides most forecasts, and most misses are late deliveries, which no size
+explains. Assuming no bytes errs only towards hope (6.9% later, 0.6% earlier on day-small); whole chunks err both ways (4.6%, 3.0%).
+
+The last row is kept. Its gain here is within what other commits moved, but the bytes are printed too, and on real releases a patch
+is a small fraction of its new chunks. An app's first upgrade has no earlier patch, and is overstated.
+
+Waiting for the patch before answering would be exact, and would make a save take as long as a build. Not tried.
+
+The intent's own arrival is computed from the time of the save, not from now. Otherwise the ETA would jump to the next window as
+soon as one closed, although the intent had crossed and only its report was outstanding. It starts again only when a report made
+after that arrival lacks the intent.
