@@ -44,6 +44,9 @@ removing one changes nothing.
 - *Without a leader, old machines may restart the old release while a rollout is under way.* After a power cut that started generation 10
   behind 11, and a machine with an old disk went back. Refusing would leave most replicas down for the hours that a new epoch takes.
   Now the machine that got furthest tries its version, and the others follow if it is proven.
+- *After a new epoch, lost replicas may be replaced if every machine is in reach and none knows a newer generation.* It passed thousands of
+  seeds. Then the one machine that had run the newer generation was wiped, and was given the older one. The rule was taken out: an app behind
+  its floor only restarts what it has.
 - *A hook leaves no mark that matters.* With all controllers wiped just after a hook, nothing knew that its generation had begun.
   The hook now raises its machine's generation. That broke the rule that a machine at the settled number may restart what it has: one that
   died under the hook came back with the number and the old release. So the version is compared too.

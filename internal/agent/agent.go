@@ -220,7 +220,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 			s.ack = hello.Seq
 		}
 		status := s.status()
-		status.Detail = s.Version
+		status.Detail, status.Good = s.Version, s.Good
 		answer.Slots = append(answer.Slots, status)
 	}
 	a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(answer))

@@ -22,7 +22,7 @@ type stored struct {
 	Generation uint64         `cbor:"1,keyasint,omitempty"`
 	Settled    order.Settled  `cbor:"2,keyasint,omitzero"`
 	Version    *order.Version `cbor:"3,keyasint,omitempty"`
-	// Previous is kept on the machine, so that a revert needs no fetch.
+	// Previous was good before Good. It is kept, so that a rollback needs no fetch.
 	Previous  digest.Sum       `cbor:"4,keyasint,omitzero"`
 	Hook      order.HookStatus `cbor:"5,keyasint,omitzero"`
 	DataSince uint64           `cbor:"6,keyasint,omitempty"`
@@ -30,6 +30,8 @@ type stored struct {
 	// Runtime made the last start, and so has the logs.
 	Runtime spec.Runtime `cbor:"8,keyasint,omitempty"`
 	Ran     bool         `cbor:"9,keyasint,omitempty"`
+	// Good is the version that Settled left running. Its release is kept too.
+	Good *order.Version `cbor:"10,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -132,6 +134,9 @@ func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	if s.Version != nil {
 		releases = append(releases, s.Version.Release, s.Previous)
 	}
+	if s.Version != nil && s.Good != nil {
+		releases = append(releases, s.Good.Release)
+	}
 	if s.instance != nil {
 		releases = append(releases, s.instance.version.Release)
 	}
@@ -152,7 +157,10 @@ func (s *slot) obey(o order.Order) {
 		s.Purge = s.Purge || o.Purge
 		s.setVersion(o.Run)
 		if o.Settled != nil {
-			s.Settled = *o.Settled
+			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
+				s.Previous = s.Good.Release
+			}
+			s.Settled, s.Good = *o.Settled, o.Run
 		}
 		if o.Stop || o.Settled != nil {
 			s.fetch.cancel()
@@ -176,9 +184,6 @@ func (s *slot) setVersion(version *order.Version) {
 	s.Version = version
 	if old != nil && version != nil && old.ID == version.ID {
 		return
-	}
-	if old != nil && version != nil && old.Release != version.Release {
-		s.Previous = old.Release
 	}
 	s.launch.cancel()
 	s.trial.end()

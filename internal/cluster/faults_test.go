@@ -318,6 +318,40 @@ func TestRolloutThatFailsAfterTheLogWasLostStillTurnsBack(t *testing.T) {
 	s.expectRunning("a a a")
 }
 
+func TestOnlyReplicaRemembersWhatToTurnBackTo(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(intent(1, "a"))
+	broken := intent(3, "c", "APP=sick")
+	broken.Spec.Hooks.OnUnknown = spec.Continue
+	s.deploy(intent(2, "b"))
+	s.Run(5 * time.Second)
+	s.deploy(broken)
+	s.await("the trial", func() bool { return s.running() == "c" })
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.answer(message.Floor{Generation: 3, Settled: 1})
+	s.deploy(broken)
+	s.expect(3, message.Failed)
+	s.expectRunning("b")
+}
+
+func TestRemovalOutlivesTheLog(t *testing.T) {
+	s := installed(t, 4)
+	for _, m := range s.machines[:3] {
+		m.powerOff()
+	}
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.Run(time.Hour)
+	s.expectRunning("")
+}
+
 func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
 	s := installed(t, 3)
 	for _, c := range s.controllers {
@@ -328,10 +362,6 @@ func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
 	required := intent(2, "b")
 	required.Required = true
 	s.deploy(required)
-	lost := s.host(0)
-	lost.powerOff()
-	lost.wipe()
-	lost.Host.Start()
 	s.expectWaiting(2, message.ForDecision)
 	s.expectRunning("a a a")
 	s.install(intent(3, "c"))

@@ -130,6 +130,9 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	} else if status.Detail == nil && status.Version != 0 {
 		status.Detail = c.spellOut(a, status.Version)
 	}
+	if status.Good == nil && status.Settled.Good == s.Settled.Good {
+		status.Good = s.Good
+	}
 	if status.Phase == order.Proven && s.Phase != order.Proven {
 		a.progressed = c.loop.Elapsed()
 	}
@@ -209,7 +212,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		s.Version, s.Detail = o.Run.ID, o.Run
 	}
 	if o.Settled != nil {
-		s.Settled = *o.Settled
+		s.Settled, s.Good = *o.Settled, o.Run
 	}
 	if o.Stop || o.Settled != nil || o.Fetch != nil {
 		s.Fetch, s.Fetched, s.FetchStuck = 0, false, ""

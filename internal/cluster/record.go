@@ -293,10 +293,15 @@ func (r *record) adopt(settled order.Settled, good *order.Version, now int64) {
 	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool { return w.Generation == settled.Generation })
 	r.Generation, r.Intent, r.Version, r.Good = settled.Generation, settled.Intent, good, good
 	r.Required, r.Protected, r.Note = false, false, ""
-	r.Restart, r.Homes = good.Restart, settled.Homes
-	if settled.State == message.Running {
+	if r.Homes = settled.Homes; good != nil {
+		r.Restart = good.Restart
+	}
+	switch {
+	case settled.State == message.Removed:
+		r.settle(removed, now)
+	case settled.State == message.Running && good != nil:
 		r.settle(running, now)
-	} else {
+	default:
 		r.settle(failed, now)
 	}
 }

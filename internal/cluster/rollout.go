@@ -2,16 +2,25 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/message"
 	"lodestar/internal/spec"
 )
+
+// secondChance is how long a surplus instance of an unproven version, as a power
+// cut can leave, has to prove it.
+const secondChance = 30 * time.Second
 
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
 func (c *Controller) step(a *app) {
 	if c.role == order.Follower || c.broken != nil || a.committing {
 		return
+	}
+	if c.role == order.Leader && c.mustered {
+		c.mark(a)
 	}
 	if len(a.requests) > 0 && c.serve(a) || !c.ready() {
 		return
@@ -32,7 +41,7 @@ func (c *Controller) step(a *app) {
 		c.change(a, func(r *record) { r.begin(intent, c.now()) })
 		return
 	}
-	if r.Phase == unborn || c.behind(r, slots) && !c.unmoved(r, slots) {
+	if r.Phase == unborn || c.behind(r, slots) {
 		c.permitRestarts(a, slots)
 		return
 	}
@@ -79,14 +88,23 @@ func (c *Controller) hold(a *app, slots []*slot) {
 	c.permitRestarts(a, slots)
 }
 
-// empty stops every instance.
+// empty stops every instance. At least one machine must be in reach, to
+// remember that it was done.
 func (c *Controller) empty(a *app, slots []*slot) {
+	r := a.record
+	if first := slices.IndexFunc(c.machines, func(m machine) bool { return m.present }); len(slots) == 0 && first >= 0 && r.Phase.inProgress() {
+		slots = append(slots, c.slot(a, first))
+	}
+	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: message.Failed, Homes: r.Homes}
+	if r.Phase == removing || r.Phase == removed {
+		settled.State = message.Removed
+	}
 	for _, s := range slots {
-		if s.Version != 0 || s.Fetch != 0 {
-			c.order(a, s, order.Order{Stop: true})
+		if s.Version != 0 || s.Fetch != 0 || s.Settled.Generation < r.Generation {
+			c.order(a, s, order.Order{Stop: true, Settled: &settled})
 		}
 	}
-	if a.record.Phase.inProgress() && !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) {
+	if r.Phase.inProgress() && len(slots) > 0 && !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) {
 		c.finish(a)
 	}
 }
@@ -136,12 +154,13 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		if s.Version == target.ID {
 			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
 		}
+		// An instance that can stay counts only once its machine has answered.
+		if s.Version == target.ID && s.Generation < r.Generation {
+			c.order(a, s, order.Order{Run: target})
+		}
 	}
-	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy })
-	switch {
-	case !r.Phase.inProgress():
-		c.mark(a, target, slots)
-	case proven && !lingering && (!p.short || c.absencesCertain()):
+	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy || s.Version != 0 && !s.acknowledged() })
+	if r.Phase.inProgress() && proven && !lingering && (!p.short || c.absencesCertain()) {
 		c.finish(a)
 	}
 }
@@ -161,7 +180,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 	}
 	for _, s := range chosen {
 		switch {
-		case s.Version == target.ID && most > 0:
+		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(s.ordered, secondChance)):
 			most--
 		case s.Version == good.ID:
 			c.permit(a, s, good, s.Ask, &s.permitted, a.record.Generation)
@@ -213,8 +232,12 @@ func (c *Controller) prefetch(a *app, s *slot, version *order.Version) {
 }
 
 // mark tells the machines how the generation settled, and ends needless fetches.
-func (c *Controller) mark(a *app, target *order.Version, slots []*slot) {
-	r := a.record
+// It comes before the next generation can begin.
+func (c *Controller) mark(a *app) {
+	r, target, slots := a.record, a.record.target(), c.present(a)
+	if r.Phase != running && r.Phase != failed || target == nil || c.behind(r, slots) {
+		return
+	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID, Homes: r.Homes}
 	for _, s := range slots {
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)

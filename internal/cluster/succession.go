@@ -104,19 +104,6 @@ func (c *Controller) behind(r *record, slots []*slot) bool {
 	return r.Generation < max(r.Floor.Generation, highest(slots))
 }
 
-// unmoved reports whether the machines show that no forgotten generation took
-// effect: all are in reach, none has heard of one, and the settled version
-// still runs. Its lost replicas may then be replaced.
-func (c *Controller) unmoved(r *record, slots []*slot) bool {
-	for index, m := range c.machines {
-		if !m.present && !c.desk.retired(index) {
-			return false
-		}
-	}
-	return !r.Phase.inProgress() && r.target() != nil && r.Generation >= max(highest(slots), r.Floor.Reported, r.Floor.Settled) &&
-		slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == r.target().ID && s.Phase == order.Proven })
-}
-
 func highest(slots []*slot) (generation uint64) {
 	for _, s := range slots {
 		generation = max(generation, s.Generation)
@@ -132,12 +119,12 @@ func (c *Controller) relearn(a *app, slots []*slot) bool {
 	var witness *slot
 	newest := r.Settled
 	for _, s := range slots {
-		if s.Settled.Generation > newest && s.Settled.Generation <= r.Floor.Generation && s.Detail != nil && s.Detail.ID == s.Settled.Good {
+		if s.Settled.Generation > newest && s.Settled.Generation <= r.Floor.Generation && (s.Good != nil || s.Settled.Good == 0) {
 			witness, newest = s, s.Settled.Generation
 		}
 	}
 	if witness != nil {
-		c.change(a, func(r *record) { r.adopt(witness.Settled, witness.Detail, c.now()) })
+		c.change(a, func(r *record) { r.adopt(witness.Settled, witness.Good, c.now()) })
 		return true
 	}
 	if r.Good != nil || r.Version == nil || r.Generation > r.Floor.Generation || !r.Phase.inProgress() {

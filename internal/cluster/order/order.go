@@ -121,7 +121,7 @@ type Order struct {
 	Seq uint64 `cbor:"2,keyasint"`
 	// Generation is the app's, for Run and Stop.
 	Generation uint64 `cbor:"3,keyasint,omitempty"`
-	// Run is what the slot should run. Settled may come with it.
+	// Run is what the slot should run. Settled may come with it, or with Stop.
 	Run     *Version `cbor:"4,keyasint,omitempty"`
 	Settled *Settled `cbor:"5,keyasint,omitempty"`
 	// Stop empties the slot and ends its fetch. Purge deletes the app's data too.
@@ -140,7 +140,7 @@ type Settled struct {
 	Generation uint64        `cbor:"1,keyasint"`
 	Intent     digest.Short  `cbor:"2,keyasint"`
 	State      message.State `cbor:"3,keyasint"`
-	// Good is the ID of the version that it left running.
+	// Good is the ID of the version that it left running, or 0.
 	Good digest.Short `cbor:"4,keyasint"`
 	// Homes are the machines of a stateful app's replicas.
 	Homes []int `cbor:"5,keyasint,omitempty"`
@@ -232,6 +232,8 @@ type Slot struct {
 	DataSince uint64 `cbor:"17,keyasint,omitempty"`
 	// Ran is true if the version has started here since it was ordered.
 	Ran bool `cbor:"18,keyasint,omitempty"`
+	// Good spells out Settled.Good, in the answer to a Hello.
+	Good *Version `cbor:"19,keyasint,omitempty"`
 }
 
 // Failure is why an instance or a hook failed, and its last words.
