@@ -128,7 +128,10 @@ func TestAFleetIsInstalledAndChangedWhileItRuns(t *testing.T) {
 	in.install(append(three("cluster/phobos/controller"), "cluster/phobos/machine/0")...)
 	in.deploy(2, "mars,phobos", 2)
 
-	response := must(http.Get("http://" + in.node("relay/orbiter").Listen.Plus(config.MetricsPort).String() + "/metrics"))
+	response, err := http.Get("http://" + in.node("relay/orbiter").Listen.Plus(config.MetricsPort).String() + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	if metrics := string(must(io.ReadAll(response.Body))); !strings.Contains(metrics, `lodestar_link_open{peer="phobos"} 1`) {
 		t.Errorf("the relay's metrics lack its new link:\n%s", metrics)

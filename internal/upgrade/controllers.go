@@ -76,7 +76,7 @@ func (c Controllers) allow(ctx context.Context, index int, want Want) bool {
 
 // progress says what the controllers have yet to do before they all run a
 // program, or why they never will. One that is out of reach may be excused.
-func (c Controllers) progress(ctx context.Context, want Want, excused int) (waiting error, failure *Failure) {
+func (c Controllers) progress(ctx context.Context, want Want, excused int) (failure *Failure, waiting error) {
 	for index := range lan.Replicas {
 		status, err := c.ask(ctx, index)
 		switch {
@@ -87,10 +87,10 @@ func (c Controllers) progress(ctx context.Context, want Want, excused int) (wait
 		case status.Settled && status.Release == want.Release:
 		case status.Failure.bars(want.Release, want.Generation):
 			status.Failure.Problem = fmt.Sprintf("controller %d went back: %s", index, status.Failure.Problem)
-			return nil, status.Failure
+			return status.Failure, nil
 		case waiting == nil:
 			waiting = fmt.Errorf("controller %d has not yet proved the new program", index)
 		}
 	}
-	return waiting, nil
+	return nil, waiting
 }

@@ -133,7 +133,7 @@ func (r *Runtime) step(ctx context.Context, want Want, waited time.Duration) (ev
 	if waited > excuseAfter {
 		excused = 1
 	}
-	waiting, failure := r.controllers.progress(ctx, want, excused)
+	failure, waiting := r.controllers.progress(ctx, want, excused)
 	if waiting == nil && failure == nil && ctx.Err() == nil {
 		waiting = r.keeper.begin(want)
 	}
