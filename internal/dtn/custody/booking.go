@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 )
 
@@ -25,6 +26,12 @@ type booking struct {
 	// copies is filled in for a patch when its first job is booked.
 	copies map[digest.Short][]*copyAt
 	flying map[digest.Short][]*copyAt
+
+	// word is the routes from the ground as of the job being booked.
+	word struct {
+		job    *job
+		routes contact.Routes
+	}
 
 	// limited is set if relays' storage restricts routes.
 	limited bool
@@ -142,7 +149,7 @@ func (b *booking) bookLot(j *job, p *patch, l lot, result *outcome) {
 			}
 			return
 		}
-		if some := l.pieces.first(b.fit(j, route, size)); len(some) > 0 {
+		if some := l.pieces.first(b.fit(j, route, size, l.pieces.count())); len(some) > 0 {
 			b.take(j, p, lot{some, l.copies}, route, result)
 			l.pieces = l.pieces.minus(some)
 		}
@@ -170,12 +177,14 @@ func (b *booking) seed(j *job, l lot) {
 
 // fit is how many pieces a route has room for. If a relay has none, the next
 // search will not land there until it has.
-func (b *booking) fit(j *job, route []leg, size float64) int {
+func (b *booking) fit(j *job, route []leg, size float64, pieces int) int {
 	count := max(1, int(min(volume(route, size)/size, math.MaxInt32)))
 	for k := 0; k+1 < len(route) && b.limited; k++ {
 		relay, piece := route[k].lane.to, int64(size)+pieceOverhead
-		room, retry := b.room(relay, j.priority, route[k].lands, route[k+1].leaves, piece)
-		if room < piece {
+		// Filling every sliver of storage would cost far more time than it gains.
+		least := max(piece, min(piece*int64(pieces), relay.Storage/50))
+		room, retry := b.room(relay, j.priority, route[k].lands, route[k+1].leaves, least)
+		if room < least {
 			if relay.notBefore = retry; retry <= route[k].lands {
 				relay.notBefore = never
 			}
@@ -210,7 +219,7 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 		b.occupy(hop.lane.from, p, set, hop.lane.from.at, left)
 		arrives = left + hop.slot.delay
 		hop.slot.load(j, bytes)
-		b.copies[p.short] = append(b.copies[p.short], &copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first})
+		b.addCopy(p, copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first, booked: true})
 		hops[k] = Hop{From: hop.lane.from.Node, To: hop.lane.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)}
 	}
 	if arrives > result.arrives {

@@ -16,8 +16,10 @@ type copyAt struct {
 	claims claims
 	// settled is set if the site had them before this booking.
 	settled bool
-	// first is the neighbour by which this booking sends them there, if any.
-	first *site
+	// booked is set if this booking sends them there, and first is the
+	// neighbour by which they go, unless they have left this node already.
+	booked bool
+	first  *site
 }
 
 // addFlights counts the pieces under way to a neighbour as copies there. Those
@@ -81,9 +83,24 @@ func (b *booking) listCopies(p *patch) {
 	b.copies[p.short] = list
 }
 
+// addCopy joins a booked copy to one that arrives at about the same time. Each
+// copy divides the next cluster's lots, so many small ones are costly.
+func (b *booking) addCopy(p *patch, fresh copyAt) {
+	for _, c := range slices.Backward(b.copies[p.short]) {
+		if c.booked && c.stop == fresh.stop && c.first == fresh.first && (c.stop.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
+			c.pieces, c.at = c.pieces.or(fresh.pieces), max(c.at, fresh.at)
+			return
+		}
+	}
+	b.copies[p.short] = append(b.copies[p.short], &fresh)
+}
+
 // wordReaches is when a relay can first have heard that a job needs its cache.
 func (b *booking) wordReaches(relay *stop, j *job) float64 {
-	if t, ok := b.node.routes(b.node.ground.Node, j.since).Arrival(relay.Node); ok {
+	if b.word.job != j {
+		b.word.job, b.word.routes = j, b.node.routes(b.node.ground.Node, j.since)
+	}
+	if t, ok := b.word.routes.Arrival(relay.Node); ok {
 		return b.at(t) + replanGap.Seconds()
 	}
 	return never

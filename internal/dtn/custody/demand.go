@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"bytes"
+	"reflect"
 	"slices"
 	"time"
 
@@ -38,7 +38,7 @@ type job struct {
 // one sends it.
 func (n *Node) Ship(to contact.Node, shipment message.Shipment) {
 	cluster := n.sites[to]
-	if cluster == nil || bytes.Equal(wire.Encode(shipment), wire.Encode(cluster.shipment)) {
+	if cluster == nil || reflect.DeepEqual(shipment, cluster.shipment) {
 		return
 	}
 	grew := n.want(cluster, shipment)

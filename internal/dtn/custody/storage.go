@@ -49,15 +49,15 @@ func (b *booking) occupy(relay *stop, p *patch, pieces spans, from, until float6
 	book()
 }
 
-// room is the most that a relay can take for a stay. If that is too little for
-// one piece, it also returns the time from which to try again.
-func (b *booking) room(relay *stop, priority message.Priority, from, until float64, piece int64) (bytes int64, retry float64) {
+// room is the most that a relay can take for a stay. If that is under
+// least, it also returns the time from which to try again.
+func (b *booking) room(relay *stop, priority message.Priority, from, until float64, least int64) (bytes int64, retry float64) {
 	// The margin covers what the relay takes from others meanwhile.
 	limit := relay.limit(priority) - relay.Storage/100
 	bytes = limit
 	for k := periodOf(from); k <= periodOf(until) && relay.used != nil; k++ {
-		if bytes = min(bytes, limit-relay.used[k]); bytes < piece {
-			for k < periods && limit-relay.used[k] < piece {
+		if bytes = min(bytes, limit-relay.used[k]); bytes < least {
+			for k < periods && limit-relay.used[k] < least {
 				k++
 			}
 			if k == periods {

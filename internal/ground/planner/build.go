@@ -60,7 +60,7 @@ func (p *Planner) start(one *pair, order depot.Order, born time.Time, merged boo
 		b.failures++
 		p.loop.After(retryGap<<min(b.failures-1, 5)/16, func() {
 			b.running = false
-			p.replan(func(other *pair) bool { return other.building })
+			p.replanFor(order.Target.Short())
 		})
 		p.loop.After(patchLife, func() {
 			if p.builds[key] == b && !b.running {

@@ -85,9 +85,7 @@ func (m machine) Apply(tx replica.Tx, _ uint64, data []byte) any {
 		tx.Set(e.Key, wire.Encode(e))
 		m.add(e)
 		m.loop.Post(func() { m.fetch(e.Patch.ID) })
-		m.replan(func(one *pair) bool {
-			return one.building || slices.ContainsFunc(one.path, func(on *edge) bool { return on.Patch.Target == e.Patch.Target })
-		})
+		m.replanFor(e.Patch.Target)
 	}
 	return nil
 }
@@ -107,7 +105,7 @@ func (p *Planner) forget(e *edge) {
 	if p.byTarget[target] = slices.DeleteFunc(p.byTarget[target], func(other *edge) bool { return other == e }); len(p.byTarget[target]) == 0 {
 		delete(p.byTarget, target)
 	}
-	p.replan(func(one *pair) bool { return slices.Contains(one.path, e) })
+	p.replanFor(target)
 }
 
 // fetch copies a patch from another replica. If the leader cannot, it forgets

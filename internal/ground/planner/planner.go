@@ -79,6 +79,8 @@ type Planner struct {
 	// stale holds the clusters that have a pair to plan again.
 	stale map[contact.Node]bool
 	alarm *loop.Alarm
+	// watchers are the unfinished pairs that a patch to each release bears on.
+	watchers map[digest.Short]map[*pair]bool
 
 	catalogue
 	builds map[string]*build
@@ -99,7 +101,8 @@ type pair struct {
 	stale bool
 	jobs  []message.Job
 	// path is the patches of jobs.
-	path []*edge
+	path     []*edge
+	watching []digest.Short
 	// building is set while a patch that it needs is being made.
 	building bool
 }
@@ -108,7 +111,8 @@ type pair struct {
 func New(config Config) *Planner {
 	p := &Planner{
 		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node,
-		clusters: map[contact.Node]*cluster{}, stale: map[contact.Node]bool{}, builds: map[string]*build{}, fetching: map[digest.Sum]bool{},
+		clusters: map[contact.Node]*cluster{}, stale: map[contact.Node]bool{}, watchers: map[digest.Short]map[*pair]bool{},
+		builds: map[string]*build{}, fetching: map[digest.Sum]bool{},
 	}
 	p.alarm, p.sweeper = loop.NewAlarm(p.loop, p.planStale), loop.NewAlarm(p.loop, p.sweep)
 	p.group.Register(Tag, machine{p})
@@ -178,6 +182,39 @@ func (p *Planner) replan(chosen func(*pair) bool) {
 	}
 }
 
+func (p *Planner) replanFor(release digest.Short) {
+	for one := range p.watchers[release] {
+		p.markStale(one)
+	}
+}
+
+// watch has a pair planned again when a patch that it might use comes or goes.
+func (p *Planner) watch(one *pair) {
+	for _, release := range one.watching {
+		if delete(p.watchers[release], one); len(p.watchers[release]) == 0 {
+			delete(p.watchers, release)
+		}
+	}
+	if one.watching = nil; !one.building && len(one.path) == 0 {
+		return
+	}
+	for _, intent := range one.Intents {
+		one.watching = append(one.watching, intent.Release.Short())
+	}
+	for _, damage := range one.Damaged {
+		one.watching = append(one.watching, damage.Release.Short())
+	}
+	for _, e := range one.path {
+		one.watching = append(one.watching, e.Patch.Target)
+	}
+	for _, release := range one.watching {
+		if p.watchers[release] == nil {
+			p.watchers[release] = map[*pair]bool{}
+		}
+		p.watchers[release][one] = true
+	}
+}
+
 func (p *Planner) markStale(one *pair) {
 	one.stale, p.stale[one.Cluster] = true, true
 	p.alarm.Within(0)
@@ -194,6 +231,7 @@ func (p *Planner) planStale() {
 			if one.stale {
 				one.stale = false
 				p.plan(c, one)
+				p.watch(one)
 			}
 			if len(one.Intents)+len(one.Held) == 0 {
 				delete(c.pairs, app)
