@@ -112,6 +112,9 @@ type app struct {
 	dirty, committing bool
 	// progressed is when the generation began or last proved an instance.
 	progressed time.Duration
+	// witnessed is the highest generation that any machine has told of, which
+	// outlasts that machine's disk.
+	witnessed uint64
 }
 
 // New starts a controller, with its replica group and its intake. Call it on

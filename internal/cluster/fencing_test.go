@@ -17,8 +17,8 @@ func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
 	s := installed(t, 3)
 	deposed, fence := s.follower(), s.leader().fence
 	fence.Term--
-	deposed.Controller.send(0, order.ToAgent{Hello: &order.Hello{Role: order.Leader, Fence: fence, Seq: 1}})
-	deposed.Controller.send(0, order.ToAgent{Order: &order.Order{App: web, Seq: 2, Generation: 1, Stop: true}})
+	deposed.send(0, order.ToAgent{Hello: &order.Hello{Role: order.Leader, Fence: fence, Seq: 1}})
+	deposed.send(0, order.ToAgent{Order: &order.Order{App: web, Seq: 2, Generation: 1, Stop: true}})
 	s.Run(time.Hour)
 	equal(t, "fewest healthy", s.fewest, 3)
 }

@@ -145,7 +145,7 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}
-	s.Slot = status
+	s.Slot, a.witnessed = status, max(a.witnessed, status.Generation)
 	c.touch(a)
 }
 

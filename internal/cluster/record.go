@@ -83,8 +83,9 @@ type record struct {
 	SettledState  message.State `cbor:"27,keyasint,omitempty"`
 	// Hook is set from before a hook may start until it is known to be over.
 	Hook *openHook `cbor:"13,keyasint,omitempty"`
-	// Purged is the last removal that deleted the app's data.
-	Purged uint64 `cbor:"14,keyasint,omitempty"`
+	// Removed is the last removal, and Purged the last that deleted the app's data.
+	Removed uint64 `cbor:"29,keyasint,omitempty"`
+	Purged  uint64 `cbor:"14,keyasint,omitempty"`
 
 	// Waiting holds the newer intents, oldest first.
 	Waiting []message.Intent `cbor:"15,keyasint,omitempty"`
@@ -257,6 +258,9 @@ func (r *record) fail(note string, now int64) {
 
 func (r *record) settle(p phase, now int64) {
 	r.Phase, r.Settled, r.SettledIntent, r.SettledState = p, r.Generation, r.Intent, p.state()
+	if p == removed {
+		r.Removed = r.Generation
+	}
 	if p == running {
 		if r.Good != nil && r.Good.ID != r.Version.ID {
 			r.Prior, r.PriorProven = r.Good, r.Proven

@@ -15,7 +15,8 @@ type past struct {
 	good digest.Short
 }
 
-func pastOf(r *record, slots []*slot) past {
+func pastOf(a *app, slots []*slot) past {
+	r := a.record
 	p := past{settled: r.Settled}
 	if r.Good != nil && r.Phase != held {
 		p.good = r.Good.ID
@@ -28,7 +29,7 @@ func pastOf(r *record, slots []*slot) past {
 	if r.Floor.Settled > p.settled {
 		p.settled, p.good = r.Floor.Settled, 0
 	}
-	if p.begun = max(p.settled, highest(slots)); r.Phase != hooking {
+	if p.begun = max(p.settled, highest(slots), a.witnessed); r.Phase != hooking {
 		p.begun = max(p.begun, r.Generation)
 	}
 	return p
@@ -68,7 +69,7 @@ func (p past) pioneer(slots []*slot) (best *slot) {
 // newer is known. It serves whenever the app cannot be rolled: without a
 // leader, before the hook is over, and on hold.
 func (c *Controller) permitRestarts(a *app, slots []*slot) {
-	r, p := a.record, pastOf(a.record, slots)
+	r, p := a.record, pastOf(a, slots)
 	// With no rollout to come, one machine tries the newest version for the others.
 	var pioneer *slot
 	if c.role == order.Caretaker || c.behind(r, slots) {

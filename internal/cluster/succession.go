@@ -127,10 +127,12 @@ func (c *Controller) relearn(a *app, slots []*slot) bool {
 		c.change(a, func(r *record) { r.adopt(witness.Settled, witness.Good, c.now()) })
 		return true
 	}
-	if r.Good != nil || r.Version == nil || r.Generation > r.Floor.Generation || !r.Phase.inProgress() {
+	if r.Good != nil || r.Version == nil || r.Generation > r.Floor.Generation || r.Phase == held {
 		return false
 	}
-	at := slices.IndexFunc(slots, func(s *slot) bool { return s.Phase == order.Proven && s.Detail != nil && s.Version != r.Version.ID })
+	at := slices.IndexFunc(slots, func(s *slot) bool {
+		return s.Phase == order.Proven && s.Detail != nil && s.Version != r.Version.ID && s.Generation > r.Removed
+	})
 	if at >= 0 {
 		c.change(a, func(r *record) { r.Good = slots[at].Detail })
 	}
