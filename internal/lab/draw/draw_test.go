@@ -52,8 +52,8 @@ func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 			seen[[2]string{string(f.Kind), string(f.Target.Role)}] = true
 		}
 	}
-	// Only replicas can be split.
-	if want := 4*len(scenario.FaultKinds) - 2; len(seen) != want {
+	// Only replicas can be split, and only a machine has an agent.
+	if want := 4*len(scenario.FaultKinds) - 5; len(seen) != want {
 		t.Errorf("%d pairs of fault and role, want %d: %v", len(seen), want, seen)
 	}
 }

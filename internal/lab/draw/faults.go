@@ -88,7 +88,7 @@ func (d *drawer) ambush(from time.Duration, watched scenario.Target, action worl
 // hitSingle hits a relay or a machine, which may lose anything at any time.
 func (d *drawer) hitSingle(target scenario.Target, actions int) {
 	for range d.few() {
-		if f := d.fault(pick(d, scenario.FaultKinds...), target); f.Kind != scenario.Split {
+		if f := d.fault(pick(d, scenario.FaultKinds...), target); f.Kind != scenario.Split && (f.Kind != scenario.KillAgent || target.Role == scenario.Machine) {
 			d.strike(target, actions, f)
 		}
 	}

@@ -36,6 +36,12 @@ type Splitter interface {
 	SetSplit(split bool)
 }
 
+// AloneKiller is a Victim that can be killed without its apps. Any other is
+// killed with them.
+type AloneKiller interface {
+	KillAlone()
+}
+
 // Faults plays a scenario's faults. They may overlap on one process, which then
 // recovers when the last of a kind ends.
 type Faults struct {
@@ -59,8 +65,9 @@ type Faults struct {
 type afflicted struct {
 	sync.Mutex
 	Victim
-	down, paused, partitioned, split, full int
-	skew                                   time.Duration
+	// down counts those that keep the process down, and dead those that took its apps too.
+	down, dead, paused, partitioned, split, full int
+	skew                                         time.Duration
 }
 
 type diskCopy struct{ putBack, discard func() }
@@ -147,12 +154,15 @@ func (v *afflicted) change(f scenario.Fault, step int) {
 	}
 	begins := step > 0
 	switch f.Kind {
-	case scenario.Kill, scenario.PowerOff, scenario.Wipe, scenario.StaleDisk:
-		switch {
-		case !crosses(&v.down):
-		case begins:
+	case scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.Wipe, scenario.StaleDisk:
+		if killer, ok := v.Victim.(AloneKiller); ok && f.Kind == scenario.KillAgent {
+			if begins && v.down == 0 {
+				killer.KillAlone()
+			}
+		} else if crosses(&v.dead) && begins {
 			v.Kill(f.Kind == scenario.PowerOff)
-		default:
+		}
+		if crosses(&v.down) && !begins {
 			if v.Start(); v.paused > 0 {
 				v.SetPaused(true)
 			}

@@ -18,7 +18,8 @@ type FaultKind string
 // The kinds of fault.
 const (
 	Kill        FaultKind = "kill"
-	PowerOff    FaultKind = "power-off" // as Kill, but its peers hear only silence
+	KillAgent   FaultKind = "kill-agent" // as Kill, but a machine's apps run on
+	PowerOff    FaultKind = "power-off"  // as Kill, but its peers hear only silence
 	Pause       FaultKind = "pause"
 	Wipe        FaultKind = "wipe"       // down, and back with an empty disk
 	StaleDisk   FaultKind = "stale-disk" // down, and back with an older disk
@@ -30,7 +31,7 @@ const (
 )
 
 // FaultKinds lists them all.
-var FaultKinds = []FaultKind{Kill, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock}
+var FaultKinds = []FaultKind{Kill, KillAgent, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock}
 
 // Fault is one line of faults.jsonl.
 type Fault struct {

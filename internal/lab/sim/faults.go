@@ -88,7 +88,8 @@ func (n *node) Kill(silently bool) {
 	}
 }
 
-func (n *node) Start() { n.host.Start() }
+func (n *node) KillAlone() { n.host.Kill() }
+func (n *node) Start()     { n.host.Start() }
 
 func (n *node) SetPaused(paused bool) {
 	if paused {

@@ -122,8 +122,10 @@ func (r *run) addCluster(c spec.Cluster) {
 		})
 	}
 	for index := range c.Machines {
+		apps := &runtime{run: r, cluster: c.Name, machine: index}
 		r.add(site, depots, scenario.Target{Role: scenario.Machine, Site: c.Name, Index: index}, func(n *node, p *world.Process) error {
-			n.runtime = &runtime{run: r, process: p, depot: n.depot, cluster: c.Name, machine: index}
+			n.runtime = apps
+			apps.attach(p, n.depot)
 			_, err := agent.New(agent.Config{
 				Loop: p, KV: p.KV(), Net: p.Net(), Depot: n.depot, Cluster: c.Name, Machine: index,
 				Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: n.runtime},

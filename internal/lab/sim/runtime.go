@@ -36,13 +36,22 @@ type instance struct {
 	agent.Instance
 	next      loop.Timer
 	stopping  bool
+	adopted   bool   // by an agent that did not start it, and cannot learn its exit status
 	witnessed string // its id in the record; a hook has none
 }
 
 func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
 	r.events = events
-	return nil // a fault on a machine hits its apps too
+	var survivors []agent.Instance
+	for _, in := range r.instances {
+		survivors, in.adopted = append(survivors, in.Instance), true
+		r.follow(in)
+	}
+	return survivors
 }
+
+// attach hands the machine's apps to a new agent.
+func (r *runtime) attach(p *world.Process, depot *simdepot.Depot) { r.process, r.depot = p, depot }
 
 func (r *runtime) Prepare(release digest.Sum, done func(error)) { r.depot.Install(release, done) }
 
@@ -50,6 +59,12 @@ func (r *runtime) Start(wanted agent.Instance) {
 	in := &instance{Instance: wanted}
 	r.instances = append(r.instances, in)
 	r.witness(in)
+	r.follow(in)
+}
+
+// follow tells the agent how an instance turns out.
+func (r *runtime) follow(in *instance) {
+	in.stopping = false
 	in.next = r.process.After(readyTime, func() {
 		switch {
 		case in.Hook:
@@ -87,7 +102,7 @@ func (r *runtime) Stop(id string) {
 func (r *runtime) exit(in *instance, problem string) {
 	r.instances = slices.DeleteFunc(r.instances, func(other *instance) bool { return other == in })
 	r.witnessStop(in)
-	r.events(agent.Event{ID: in.ID, Exited: true, Problem: problem})
+	r.events(agent.Event{ID: in.ID, Exited: true, Problem: problem, Lost: in.adopted})
 }
 
 // die ends every app with the machine.
