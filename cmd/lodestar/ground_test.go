@@ -266,3 +266,21 @@ func TestAGroundRestoredFromAnOldBackupGoesOn(t *testing.T) {
 	s.run("wait hello", 0, "running")
 	eventually(t, "every replica's copy of the releases", func() bool { return !strings.Contains(s.run("replicas", 0), "false") })
 }
+
+func TestSurvivorsWaitUntilSomeoneVouchesForThem(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	client := s.client()
+	tinyDeploy(t, client, "hello", "one", "mars")
+	eventually(t, "every replica's copy", func() bool { return !strings.Contains(s.run("replicas", 0), "false") })
+	s.killGround(2)
+	s.killGround(1)
+	s.startGround(1)
+	eventually(t, "the wait", func() bool { return strings.Contains(s.run("replicas", 0), "waits for [2]") })
+	eventually(t, "a vouching", func() bool { return client.Vouch(t.Context()) == nil })
+	s.run("audit", 0, "vouch")
+	tinyDeploy(t, client, "hello", "two", "mars")
+	if history := must(client.History(t.Context(), "hello", api.Page{})); len(history) != 2 || history[0].Generation < 1_000_000 {
+		t.Fatalf("%+v", history)
+	}
+}

@@ -108,7 +108,7 @@ func TestRefusals(t *testing.T) {
 	bo.run("remove hello -l ring=main --priority urgent", 3)
 	bo.run("token create eve --role admin", 3, "not an admin")
 	bo.run("backup "+filepath.Join(t.TempDir(), "backup"), 3)
-	s.run("audit --by bo", 0, "REFUSED: bo may not send")
+	s.run("audit --by bo", 0, "REFUSED: bo may not send", "REFUSED: bo is not a deployer of hello on moon")
 	bo.run("login", 0, "Logged in as bo")
 	remembered := s.with("LODESTAR_ADDR=", "LODESTAR_TOKEN=", "LODESTAR_CACERT=")
 	remembered.run("status", 0, "hello")

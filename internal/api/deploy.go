@@ -29,7 +29,7 @@ const slowestCopy = 5_000_000
 func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *release.Artifact, progress func(sent, total int64)) (Saved, error) {
 	submission.Action, submission.Release = Deploy, artifact.ID()
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
-	if _, err := c.TryDeploy(ctx, submission, artifact); err != nil {
+	if _, err := c.tryDeploy(ctx, submission, artifact, true); err != nil {
 		return Saved{}, err
 	}
 	patient := *c
@@ -47,6 +47,10 @@ func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *re
 
 // TryDeploy answers as Deploy would, and neither uploads nor saves anything.
 func (c *Client) TryDeploy(ctx context.Context, submission Submission, artifact *release.Artifact) (Saved, error) {
+	return c.tryDeploy(ctx, submission, artifact, false)
+}
+
+func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifact *release.Artifact, earnest bool) (Saved, error) {
 	submission.Action, submission.Release = Deploy, artifact.ID()
 	if err := submission.Validate(); err != nil {
 		return Saved{}, err
@@ -58,7 +62,7 @@ func (c *Client) TryDeploy(ctx context.Context, submission Submission, artifact 
 	if err != nil {
 		return Saved{}, err
 	}
-	return c.Try(ctx, Trial{Submission: submission, Size: artifact.UniqueSize(), Missing: missing})
+	return c.Try(ctx, Trial{Submission: submission, Size: artifact.UniqueSize(), Missing: missing, Earnest: earnest})
 }
 
 // upload goes to one replica at a time, for as long as any makes progress.

@@ -119,6 +119,8 @@ type Trial struct {
 	// of its chunks, and of those that the ground lacks.
 	Size    int64 `json:"size,omitempty"`
 	Missing int64 `json:"missing,omitempty"`
+	// Earnest marks the check before an upload, whose refusal is audited.
+	Earnest bool `json:"earnest,omitempty"`
 }
 
 // Saved is the answer to a submission, or to a trial.

@@ -26,18 +26,23 @@ func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(
 // Try answers as Submit would, and saves nothing. The release need not be here.
 func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, error)) {
 	submission := trial.Submission
-	g.consider(caller, submission, ledger.NewRequest(caller, submission.RequestID, submission), done, func(submit ledger.Submit) {
+	request := ledger.NewRequest(caller, submission.RequestID, submission)
+	g.consider(caller, submission, request, done, func(submit ledger.Submit) {
 		quote := func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
 			draft, refusal := g.ledger.Draft(caller, submit, g.config.Node.Now().Unix())
-			if refusal != nil {
+			switch {
+			case refusal == nil:
+				done(g.view.For(caller).Quote(submission.App, draft), nil)
+			case trial.Earnest:
+				submit.Refused = refusal
+				g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
+			default:
 				done(api.Saved{}, refusal)
-				return
 			}
-			done(g.view.For(caller).Quote(submission.App, draft), nil)
 		}
 		if submission.Action == api.Deploy && g.config.Depot.Has(submission.Release) {
 			g.measure(submit, quote)

@@ -23,16 +23,36 @@ const (
 	offerLife = 7 * 24 * 3600
 )
 
-// Recovering reports whether the cluster has asked for a new epoch, and has not
-// reported since.
-func (s *Site) Recovering() bool {
-	return len(s.Offers) > 0 && (s.Moment == nil || s.Moment.Received < s.Offers[len(s.Offers)-1].Made)
+// Adrift is what a controller sees while its group cannot run. It is fresh on
+// machines and health, but its generations may be old, so it settles nothing.
+type Adrift struct {
+	Report message.Report `cbor:"1,keyasint"`
+	Moment Moment         `cbor:"2,keyasint"`
+}
+
+// StatusOf is empty for an app that the controller does not know.
+func (a *Adrift) StatusOf(app string) message.AppStatus { return statusOf(a.Report, app) }
+
+// Latest is the cluster's last word on its machines. The moment is nil if there is none.
+func (s *Site) Latest() (message.Report, *Moment) {
+	if s.Adrift != nil {
+		return s.Adrift.Report, &s.Adrift.Moment
+	}
+	return s.Report, s.Moment
 }
 
 // plea answers a cluster that cannot trust its own log with a new epoch.
 func (u *update) plea() {
 	site, plea := u.sites[u.Plea.Cluster], u.Plea.Body
-	if site == nil || slices.Contains(site.Pleas, plea.Nonce) {
+	if site == nil {
+		return
+	}
+	// A plea has no place in any log, so only its clock can say that it is news.
+	if _, last := site.Latest(); last == nil || plea.Report.Time > last.Observed {
+		site.Adrift = &Adrift{Report: tidied(plea.Report), Moment: Moment{Observed: plea.Report.Time, Received: u.Time}}
+		u.saveSite(site)
+	}
+	if slices.Contains(site.Pleas, plea.Nonce) {
 		return
 	}
 	site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
@@ -76,7 +96,7 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.meta.Reformed, u.meta.Floor = epoch, max(highest+generationJump, epoch)
 	for _, site := range u.Sites() {
-		site.Moment, site.Report, site.Stamp, site.Offers = nil, message.Report{}, message.Stamp{}, nil
+		site.Moment, site.Report, site.Stamp, site.Offers, site.Adrift = nil, message.Report{}, message.Stamp{}, nil, nil
 		u.saveSite(site)
 		for _, pair := range site.Pairs() {
 			pair.Shown = nil

@@ -91,7 +91,7 @@ func (p *Pair) Site() *Site { return p.site }
 
 // Reported is what the cluster's latest report says of the app. After a loss
 // of state there, it can be behind Shown, or empty.
-func (p *Pair) Reported() message.AppStatus { return p.site.statusOf(p.App) }
+func (p *Pair) Reported() message.AppStatus { return statusOf(p.site.Report, p.App) }
 
 // Open reports whether the cluster has yet to report the step, or a newer
 // one, settled.

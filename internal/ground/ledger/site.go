@@ -37,6 +37,8 @@ type Site struct {
 	Pleas  []uint64 `cbor:"8,keyasint,omitempty"`
 	// Errands are the one-offs that it has yet to answer.
 	Errands []message.Request `cbor:"9,keyasint,omitempty"`
+	// Adrift is from its latest plea, until it reports again.
+	Adrift *Adrift `cbor:"10,keyasint,omitzero"`
 
 	pairs map[string]*Pair
 }
@@ -56,12 +58,19 @@ func (l *Ledger) Sites() []*Site { return sorted(l.sites) }
 // Pairs lists the cluster's apps, in order of name.
 func (s *Site) Pairs() []*Pair { return sorted(s.pairs) }
 
-func (s *Site) statusOf(app string) message.AppStatus {
-	at, found := slices.BinarySearchFunc(s.Report.Apps, app, func(status message.AppStatus, app string) int { return strings.Compare(status.App, app) })
+// tidied makes a report safe to search and to count from.
+func tidied(report message.Report) message.Report {
+	slices.SortStableFunc(report.Apps, func(a, b message.AppStatus) int { return strings.Compare(a.App, b.App) })
+	report.Machines = min(report.Machines, spec.MaxMachines)
+	return report
+}
+
+func statusOf(report message.Report, app string) message.AppStatus {
+	at, found := slices.BinarySearchFunc(report.Apps, app, func(status message.AppStatus, app string) int { return strings.Compare(status.App, app) })
 	if !found {
 		return message.AppStatus{}
 	}
-	return s.Report.Apps[at]
+	return report.Apps[at]
 }
 
 func (u *update) saveSite(site *Site) {
@@ -91,9 +100,10 @@ func (u *update) report() {
 	if !u.IsNews(*u.Report) {
 		return
 	}
-	site, report := u.sites[u.Report.Cluster], u.Report.Body
-	slices.SortStableFunc(report.Apps, func(a, b message.AppStatus) int { return strings.Compare(a.App, b.App) })
-	report.Machines = min(report.Machines, spec.MaxMachines)
+	site, report := u.sites[u.Report.Cluster], tidied(u.Report.Body)
+	if site.Adrift != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Adrift.Moment.Observed) {
+		site.Adrift = nil
+	}
 	previous := site.Moment
 	if report.Epoch != site.Report.Epoch {
 		site.Logs = nil

@@ -14,6 +14,8 @@ type Submit struct {
 	Measure    Measure        `cbor:"2,keyasint,omitzero"`
 	// Specs becomes Generation.Specs.
 	Specs map[string]spec.App `cbor:"3,keyasint,omitempty"`
+	// Refused only puts on record a refusal from before the upload.
+	Refused *api.Error `cbor:"4,keyasint,omitzero"`
 }
 
 // Draft is the effect that a submission would have.
@@ -158,6 +160,9 @@ func (p *Pair) append(step Step, submission api.Submission) *api.Error {
 }
 
 func (u *update) submit() Result {
+	if u.Submit.Refused != nil {
+		return Result{Refusal: u.Submit.Refused}
+	}
 	draft, refusal := u.Draft(*u.Caller, *u.Submit, u.Time)
 	if refusal != nil {
 		return Result{Refusal: refusal}

@@ -28,13 +28,14 @@ func (v View) Clusters(targets api.Targets) ([]api.Cluster, error) {
 
 func (v View) cluster(site *ledger.Site) api.Cluster {
 	limits, _ := v.Ledger.Fleet().Cluster(site.Name)
+	report, _ := site.Latest()
 	cluster := api.Cluster{
 		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
-		Machines: cmp.Or(site.Report.Machines, limits.Machines), Observed: v.sighting(site),
-		Hold: site.Report.Hold, Recovering: site.Recovering(), Reach: optional(v.outbound(site.Name, v.now)),
+		Machines: cmp.Or(report.Machines, limits.Machines), Observed: v.sighting(site),
+		Hold: report.Hold, Recovering: site.Adrift != nil, Reach: optional(v.outbound(site.Name, v.now)),
 	}
 	maps.Copy(cluster.Labels, limits.Labels)
-	cluster.MachinesDown, cluster.ControllersDown = count(site.Report.Down, cluster.Machines), count(site.Report.ControllersDown, lan.Replicas)
+	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, lan.Replicas)
 	for _, pair := range site.Pairs() {
 		if !pair.Newest().Removes() {
 			cluster.Apps++
@@ -56,10 +57,11 @@ func count(set message.Bitmap, below int) (members int) {
 }
 
 func (v View) sighting(site *ledger.Site) *api.Sighting {
-	if site.Moment == nil {
+	_, moment := site.Latest()
+	if moment == nil {
 		return nil
 	}
-	return &api.Sighting{Time: api.Unix(site.Moment.Observed), AgeSeconds: v.age(*site.Moment), Overdue: v.isOverdue(site.Name, *site.Moment)}
+	return &api.Sighting{Time: api.Unix(moment.Observed), AgeSeconds: v.age(*moment), Overdue: v.isOverdue(site.Name, *moment)}
 }
 
 // Machines lists a cluster's controllers, and then its workers.
@@ -72,6 +74,7 @@ func (v View) Machines(name string) ([]api.Machine, error) {
 	}
 	site := v.Ledger.Site(name)
 	limits, _ := v.Ledger.Fleet().Cluster(name)
+	report, _ := site.Latest()
 	observed := v.sighting(site)
 	var machines []api.Machine
 	add := func(role string, total, reported int, down message.Bitmap) {
@@ -85,12 +88,12 @@ func (v View) Machines(name string) ([]api.Machine, error) {
 			machines = append(machines, machine)
 		}
 	}
-	add("controller", lan.Replicas, lan.Replicas, site.Report.ControllersDown)
-	add("worker", max(limits.Machines, site.Report.Machines), site.Report.Machines, site.Report.Down)
+	add("controller", lan.Replicas, lan.Replicas, report.ControllersDown)
+	add("worker", max(limits.Machines, report.Machines), report.Machines, report.Down)
 	for index := range machines[lan.Replicas:] {
-		if worker := &machines[lan.Replicas+index]; site.Report.Retired.Has(index) {
+		if worker := &machines[lan.Replicas+index]; report.Retired.Has(index) {
 			worker.Duty = "retired"
-		} else if site.Report.Drained.Has(index) {
+		} else if report.Drained.Has(index) {
 			worker.Duty = "drained"
 		}
 	}

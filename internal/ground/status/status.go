@@ -102,6 +102,12 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	} else {
 		observed.Reason = "the cluster has since lost its record of this generation"
 	}
+	if adrift := pair.Site().Adrift; adrift != nil {
+		if seen := adrift.StatusOf(pair.App); seen.Generation == shown.Status.Generation && seen.State == shown.Status.State {
+			observed.Healthy, moment = seen.Healthy, &adrift.Moment
+		}
+		observed.Reason = cmp.Or(observed.Reason, "the cluster's controllers have asked for a new epoch")
+	}
 	observed.Time, observed.AgeSeconds, observed.Overdue = api.Unix(moment.Observed), v.age(*moment), v.isOverdue(pair.Cluster, *moment)
 	return observed
 }

@@ -210,3 +210,29 @@ func TestAnUpdateHoldsEachTouchedRowOnce(t *testing.T) {
 		t.Fatal(got)
 	}
 }
+
+func TestAClusterAdriftStillShowsItsHealthButNoOlderGeneration(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.Running, 2)
+	plead := func(generation uint64) *api.Observed {
+		d.Now = d.Now.Add(time.Hour)
+		report := message.Report{Time: d.Now.Unix(), Machines: 3, Down: message.Bitmap{1}, Apps: []message.AppStatus{{App: lt.App, Generation: generation, State: message.Running}}}
+		d.Do(ledger.Command{Plea: &ledger.Heard[message.Plea]{Cluster: "a", Body: message.Plea{Nonce: 1, Report: report}}})
+		return row(t, d, "a").Observed
+	}
+	if seen := plead(1); seen.Generation != 2 || seen.AgeSeconds != 3600 {
+		t.Fatalf("%+v", seen)
+	}
+	if seen := plead(2); seen.Healthy != 0 || seen.AgeSeconds != 0 {
+		t.Fatalf("%+v", seen)
+	}
+	if clusters, _ := view(d, lt.Admin).Clusters(lt.On("a")); !clusters[0].Recovering || clusters[0].MachinesDown != 1 {
+		t.Fatalf("%+v", clusters[0])
+	}
+	d.Report("a", 2, message.Running, 2)
+	if seen := row(t, d, "a").Observed; seen.Healthy != 1 || seen.Reason != "" {
+		t.Fatalf("%+v", seen)
+	}
+}
