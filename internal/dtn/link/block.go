@@ -10,7 +10,9 @@ const (
 	maxSources = 190
 	// partSize is the most of one bundle that one block takes.
 	partSize = maxSources*maxSymbol - 16
-	maxParts = 2 * (MaxBundle/partSize + 1)
+	// maxCuts is how many times more parts the weather may call for.
+	maxCuts  = 4
+	maxParts = maxCuts * (MaxBundle/partSize + 1)
 	// packSize is how far small bundles are gathered into one block.
 	packSize = 64 << 10
 	// keepSize is the largest block whose bytes are kept until it is acknowledged.
@@ -58,6 +60,8 @@ type block struct {
 	queue   *queue // nil while nothing is pending
 	pass    pass
 	pending symbolSet
+	missing symbolSet // pending again, copies more times
+	copies  int
 	gap     int           // if not 0, its symbols leave alone, this many slots apart
 	ready   time.Duration // and the next no sooner than this
 

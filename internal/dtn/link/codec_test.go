@@ -232,6 +232,42 @@ func TestReplaysDoNothing(t *testing.T) {
 	}
 }
 
+func TestOldIncarnationsCannotSilenceALiveOne(t *testing.T) {
+	_, l, p := probed()
+	for i, incarnation := range []uint64{9, 1, 2, 3, 9} {
+		run := wholeCode([]byte("intent"))
+		run.incarnation, run.sequence, run.lanes[0].block = incarnation, uint64(i), uint64(i)
+		l.Hear(run, 0, 1, 0)
+	}
+	if p.received != 5 {
+		t.Errorf("%d of 5 bundles were received", p.received)
+	}
+}
+
+func TestAnIncarnationEndsBeforeItsNoncesDo(t *testing.T) {
+	w, l, _ := probed()
+	old := l.peer(1).sender
+	old.sequence = maxSequence / 2
+	w.Run(time.Minute)
+	if s := l.peer(1).sender; s.incarnation == old.incarnation || s.sequence == 0 || s.sequence > 10_000 {
+		t.Errorf("the link is at datagram %d", s.sequence)
+	}
+}
+
+func TestASenderKeepsFewBytesOfWhatIsInFlight(t *testing.T) {
+	w, l, _ := probed()
+	w.Run(24 * time.Hour)
+	s, held := l.peer(1).sender, 0
+	for _, b := range s.blocks {
+		if b != nil && b.whole != nil {
+			held += b.shape.size()
+		}
+	}
+	if s.inFlight < 1600<<20 || held > 8<<20 {
+		t.Errorf("%d bytes are held, of %d in flight", held, s.inFlight)
+	}
+}
+
 // FuzzDatagrams plays a peer that has the key, and sends anything at all.
 func FuzzDatagrams(f *testing.F) {
 	_, l, _ := probed()

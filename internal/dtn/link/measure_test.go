@@ -135,6 +135,17 @@ func TestABusyLongLinkLosesAlmostNothing(t *testing.T) {
 	}
 }
 
+func TestAThirdOfALongLinkCanBeLost(t *testing.T) {
+	foul := hop{far, 30 * time.Minute, 100_000, 0.33, 4}
+	r, a, b := foul.rig(t, 1, link.Adaptive)
+	a.send(relay, link.Routine, 50, piece)
+	r.Run(18 * time.Hour) // the link is measured by now
+	b.expect(50)
+	a.send(relay, link.Routine, 200, piece)
+	r.Run(time.Hour)
+	b.expect(250)
+}
+
 func TestAMeteredLinkLeavesIdleTimeIdle(t *testing.T) {
 	for _, metered := range []bool{false, true} {
 		s := sixHourly(time.Hour, slowest, far)

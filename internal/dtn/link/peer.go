@@ -121,7 +121,7 @@ func (p *peer) improvise() {
 }
 
 func (p *peer) ensureSender() {
-	if p.sender == nil || p.sender.sequence > maxSequence/2 {
+	if p.sender == nil {
 		p.sender = newSender(p)
 	}
 }
@@ -163,6 +163,11 @@ func (p *peer) pump() {
 		return
 	}
 	s, now := p.sender, p.loop.Elapsed()
+	if s.sequence > maxSequence/2 { // a new incarnation has nonces to spare
+		p.forget()
+		p.replanSoon()
+		return
+	}
 	defer s.notify()
 	if p.free < now {
 		p.free, p.train = now, 0

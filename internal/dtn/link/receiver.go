@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -102,7 +101,7 @@ func (r *receiver) stream(incarnation uint64) *stream {
 	// The incarnation before may have datagrams on the way, but no earlier one.
 	for _, s := range r.streams {
 		if s != r.current {
-			s.raise(math.MaxUint64)
+			s.forget()
 		}
 	}
 	s := &stream{hoard: &r.hoard, incarnation: incarnation}

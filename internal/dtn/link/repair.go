@@ -94,17 +94,24 @@ func (s *sender) pause(b *block) time.Duration {
 	return min(pause, (s.closes-s.free)/time.Duration(s.slotsFor([]*block{b})+2))
 }
 
-// partsFor says how many blocks a bundle is cut into. One that may have no other
-// to interleave with is halved, if the code is too short to protect it alone.
+// partsFor says how many blocks a bundle is cut into: enough for the code to hold
+// each one's parity. In foul weather, or with no other block to interleave with,
+// that is more than its size alone needs.
 func (s *sender) partsFor(class Class, size int) int {
-	parts := (size + partSize - 1) / partSize
-	if parts != 1 || size < packSize || s.goesBare() || len(s.queues[class].lanes) > 0 {
-		return max(parts, 1)
+	parts := max((size+partSize-1)/partSize, 1)
+	if size < packSize || s.goesBare() {
+		return parts
 	}
-	if sources := shapeFor(size).sources; sources+s.parity.need(s.channel, sources, 1) > codeLength {
-		return 2
+	for most := parts * maxCuts; parts < most; parts *= 2 {
+		spacing := s.codedDepth(s.window)
+		if len(s.queues[class].lanes) == 0 {
+			spacing = min(spacing, parts)
+		}
+		if sources := shapeFor(size / parts).sources; sources+s.parity.need(s.channel, sources, spacing) <= codeLength {
+			break
+		}
 	}
-	return 1
+	return parts
 }
 
 // queueIdleRepair offers a block parity for worse weather, should the link have
@@ -129,13 +136,18 @@ func (s *sender) queueIdleRepair(b *block) {
 }
 
 // requeue sends a block's missing symbols again, with parity of their own if
-// there will be no time to ask once more.
+// there will be no time to ask once more. If too little is left, it sends copies.
 func (s *sender) requeue(b *block, missing symbolSet) {
 	b.dequeue()
-	b.pass, b.pending, b.gap, b.idleSent = repeatPass, missing, 0, 0
+	b.pass, b.pending, b.gap, b.idleSent, b.copies = repeatPass, missing, 0, 0, 0
 	if b.bare = s.repair == RepeatOnly || s.sending() && s.goesBare(); !b.bare {
 		b.gap = s.gapFor(missing.count())
-		b.addParity(s.parity.need(s.channel, min(missing.count(), maxSources), b.gap))
+		need := s.parity.need(s.channel, min(missing.count(), maxSources), b.gap)
+		if b.shape.sources+b.parity+need <= codeLength {
+			b.addParity(need)
+		} else {
+			b.missing, b.copies = missing, s.parity.need(s.channel, 1, max(b.gap, missing.count()))
+		}
 	}
 	s.queues[b.class].addRepair(b)
 }

@@ -149,6 +149,9 @@ func (s *sender) advance(b *block, n, lanes int, last mark) {
 	} else if b.pass == firstPass {
 		b.rounds += float64(n) / float64(lanes)
 	}
+	if b.pending == (symbolSet{}) && b.copies > 0 {
+		b.pending, b.copies = b.missing, b.copies-1
+	}
 	if b.pending != (symbolSet{}) {
 		return
 	}

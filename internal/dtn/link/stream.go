@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"container/list"
+	"math"
 	"slices"
 )
 
@@ -119,6 +120,14 @@ func (s *stream) raise(floor uint64) {
 			s.disband(a)
 		}
 	}
+}
+
+// forget lets go of the blocks, but still recognises replays. If the stream
+// turns out to be alive, its sender learns that they are absent.
+func (s *stream) forget() {
+	floor := s.floor
+	s.raise(math.MaxUint64)
+	s.floor, s.blocks = floor, nil
 }
 
 func (s *stream) top() uint64 { return s.floor + uint64(len(s.blocks)) }

@@ -157,16 +157,16 @@ func TestRealBytesCrossAFoulLinkAtItsRate(t *testing.T) {
 	}
 }
 
-// BenchmarkLink reports how much of a fast link's rate real sockets fill.
+// BenchmarkLink sends 400 MiB over a link that is ten gigabits by the plan, so
+// that the sockets and the processor set the pace.
 func BenchmarkLink(b *testing.B) {
 	for name, size := range map[string]int{"pieces": 256 << 10, "1kB": 1000} {
 		b.Run(name, func(b *testing.B) {
 			bundles, total := randomBundles(400<<20/size, func(int) int { return size })
-			n := network{speed: 100, rate: 1_250_000, delay: 40 * time.Second, weather: emulator.LinkWeather{Loss: 0.01, Burst: 3}}
 			for b.Loop() {
-				sent, took := n.carry(b, bundles)
+				sent, took := network{speed: 100, rate: 12_500_000}.carry(b, bundles)
 				b.ReportMetric(float64(sent)/float64(total), "bytes/byte")
-				b.ReportMetric(float64(total)/(took-n.delay).Seconds()/float64(n.rate), "goodput")
+				b.ReportMetric(float64(total)/1e4/took.Seconds(), "MB/s")
 			}
 		})
 	}
