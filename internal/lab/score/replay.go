@@ -58,7 +58,7 @@ func (h *history) replay(end float64) {
 		before := r.healthy(e.T)
 		r.apply(e)
 		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
-		r.noteTakeover(e.T, need)
+		r.noteTakeover(e, need)
 		removal := r.noteOutcomes(e.T, next, need)
 		if e.T >= removal {
 			r.installed = r.installed && len(r.live) > r.frozen(e.T)
@@ -128,7 +128,10 @@ func (r *replayer) checkOrder(e record.Event) {
 // in a cluster whose controllers cannot tell it of anything newer.
 func (r *replayer) resumes(e record.Event) bool {
 	last, ok := r.onMachine[e.Machine]
-	return ok && e.Kind == record.Start && e.Generation >= last.Generation && e.Version == last.Version && r.site.wasHeadless(e.T, e.T)
+	if !ok || e.Kind != record.Start || !r.site.wasHeadless(e.T, e.T) {
+		return false
+	}
+	return e.Generation >= last.Generation && e.Version == last.Version || r.site.forgot(e.Machine, e.T)
 }
 
 func (r *replayer) stillGood(version int, t float64) bool {
@@ -154,10 +157,10 @@ func (r *replayer) start(e record.Event) {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
 	case r.resumes(e):
-	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && own.settled < e.T && (!r.site.rough || r.fence >= own.generation):
+	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && r.proven(own, e.T):
 		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
 	}
-	if before := r.onMachine[e.Machine].Generation; e.Generation < before {
+	if before := r.onMachine[e.Machine].Generation; e.Generation < before && !r.resumes(e) {
 		r.broke(Ordered, e.T, "machine %d started generation %d after %d", e.Machine, e.Generation, before)
 	} else {
 		r.onMachine[e.Machine] = e
@@ -167,6 +170,16 @@ func (r *replayer) start(e record.Event) {
 	if _, ok := r.good[e.Version]; ok {
 		r.progress = e.T
 	}
+}
+
+// proven reports whether the cluster must know that an intent has settled, and
+// so has no more use for the release before.
+func (r *replayer) proven(in *intent, t float64) bool {
+	if !r.site.rough {
+		return in.settled < t
+	}
+	sure := in.settled + r.site.notice
+	return sure < t && r.fence >= in.generation && !r.site.wasHeadless(in.settled, sure)
 }
 
 // try notes a start of an intent's own version.
@@ -187,11 +200,12 @@ func (r *replayer) try(in *intent, e record.Event) {
 }
 
 // noteTakeover ends the other versions' time once one has all its replicas.
-func (r *replayer) noteTakeover(t float64, need int) {
+func (r *replayer) noteTakeover(e record.Event, need int) {
+	t := e.T
 	for _, version := range slices.Sorted(maps.Keys(r.good)) {
 		was := r.complete[version]
 		r.complete[version] = r.running[version] >= need
-		if was || !r.complete[version] {
+		if was || !r.complete[version] || r.site.rough && (e.Kind != record.Start || e.Version != version) {
 			continue
 		}
 		// Controllers that lose their group just then may never see it proved.
@@ -248,53 +262,6 @@ func (r *replayer) beyondDoubt(in *intent, t float64) bool {
 		return r.running[in.version] >= r.replicas
 	}
 	return r.site.down(t, t) == 0
-}
-
-// checkStop checks that a stop leaves enough good replicas. One that takes no
-// good replica away is harmless where a headless time may have left too few.
-func (r *replayer) checkStop(e record.Event, before int) {
-	left := r.healthy(e.T)
-	if e.Kind != record.Stop || r.site.wasHeadless(e.T, e.T) || left == before && r.site.wasHeadless(0, e.T) {
-		return
-	}
-	if r.replicas-left > max(1, r.replicas/2)+r.site.down(e.T, e.T) {
-		r.broke(Available, e.T, "only %d of %d replicas were left running a good release", left, r.replicas)
-	}
-}
-
-func (r *replayer) checkAvailable(next float64) {
-	site := r.site
-	wrong := max(r.replicas-r.healthy(next), len(r.live)-r.replicas)
-	switch since := next - site.patience; {
-	case wrong <= r.frozen(next):
-		r.progress = next
-	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next) && !r.belowFloor(since, next):
-		r.broke(Available, next, "has been left running versions %v, not %d of a good one", r.versions(), r.replicas)
-	}
-}
-
-// frozen is how many replicas a rough scenario's faults may hold beyond the
-// controllers' reach, where there may be no spare machine to stand in.
-func (r *replayer) frozen(t float64) int {
-	if !r.site.rough {
-		return 0
-	}
-	return r.site.down(t, t)
-}
-
-// belowFloor reports whether the controllers may have lost their log, and have
-// yet to reach a generation that they might once have applied. Until then they
-// must not start an older one anywhere new.
-func (r *replayer) belowFloor(since, t float64) bool {
-	var reached uint64
-	for _, in := range r.intents {
-		if in.began <= since {
-			reached = in.generation
-		}
-	}
-	return slices.ContainsFunc(r.intents, func(in *intent) bool {
-		return in.generation > reached && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
-	})
 }
 
 func (r *replayer) versions() []int { return slices.Sorted(maps.Values(r.live)) }

@@ -24,7 +24,9 @@ type site struct {
 	begins, ends []float64
 	// headless are the stretches in which the controllers may be unable to act.
 	headless []stretch
-	returns  map[float64]float64
+	// wiped is when each controller first lost its disk, and stale when each machine first got an old one.
+	wiped, stale map[int]float64
+	returns      map[float64]float64
 }
 
 type stretch struct{ from, to float64 }
@@ -32,6 +34,7 @@ type stretch struct{ from, to float64 }
 func (c *checker) newSite(index int) *site {
 	cluster := c.scenario.Fleet.Clusters[index]
 	s := &site{network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, rough: c.scenario.Rough, notice: noticing, returns: map[float64]float64{}}
+	s.wiped, s.stale = map[int]float64{}, map[int]float64{}
 	if c.Run.Mode == record.Processes {
 		s.notice += wallNotice * c.Run.Speed
 	}
@@ -44,6 +47,7 @@ func (c *checker) newSite(index int) *site {
 		s.faults++
 		s.skew = max(s.skew, f.By.Abs().Seconds())
 		during := stretch{f.At.Seconds(), (f.At + f.For).Seconds()}
+		s.noteLoss(f)
 		if f.Target.Role == scenario.Machine {
 			s.begins, s.ends = append(s.begins, during.from), append(s.ends, during.to)
 		} else {
@@ -54,6 +58,26 @@ func (c *checker) newSite(index int) *site {
 	slices.Sort(s.ends)
 	s.findHeadless(onControllers)
 	return s
+}
+
+func (s *site) noteLoss(f scenario.Fault) {
+	losses, kind := s.wiped, scenario.Wipe
+	if f.Target.Role == scenario.Machine {
+		losses, kind = s.stale, scenario.StaleDisk
+	}
+	if _, before := losses[f.Target.Index]; !before && f.Kind == kind {
+		losses[f.Target.Index] = f.At.Seconds()
+	}
+}
+
+// forgot reports whether every controller has been wiped and a machine given an
+// old disk, so that nothing may be left to say what that machine last ran.
+func (s *site) forgot(machine int, t float64) bool {
+	by := func(losses map[int]float64, index int) bool {
+		at, ok := losses[index]
+		return ok && at <= t
+	}
+	return by(s.stale, machine) && by(s.wiped, 0) && by(s.wiped, 1) && by(s.wiped, 2)
 }
 
 // findHeadless finds where faults on controllers overlap, which no standard
