@@ -4,7 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"net/http"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
 
 	"lodestar/internal/digest"
 )
@@ -39,6 +44,41 @@ type NewSession struct {
 	IDToken string `json:"idToken"`
 	// Hash is the new token's SHA-256, in hex.
 	Hash string `json:"hash"`
+}
+
+// NewDeviceSession has the ground run the device flow, for a caller that cannot
+// reach the provider itself.
+type NewDeviceSession struct {
+	// Hash is the new token's SHA-256, in hex.
+	Hash string `json:"hash"`
+}
+
+// SignOnStep is one event of a device flow: what to ask of the person, and then how it ended.
+type SignOnStep struct {
+	URL   string `json:"url,omitempty"`
+	Code  string `json:"code,omitempty"`
+	Done  bool   `json:"done,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// DeviceFlow waits for a person to sign on at the provider (RFC 8628).
+func (p Provider) DeviceFlow(ctx context.Context, found *oidc.Provider, prompt func(SignOnStep)) (idToken string, err error) {
+	flow := oauth2.Config{ClientID: p.ClientID, Endpoint: found.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID, "email"}, p.Scopes...)}
+	flow.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	device, err := flow.DeviceAuth(ctx)
+	if err != nil {
+		return "", fmt.Errorf("starting the sign-on: %w", err)
+	}
+	prompt(SignOnStep{URL: device.VerificationURI, Code: device.UserCode})
+	granted, err := flow.DeviceAccessToken(ctx, device)
+	if err != nil {
+		return "", Errorf(Unauthenticated, "signing on: %v", err)
+	}
+	idToken, ok := granted.Extra("id_token").(string)
+	if !ok {
+		return "", errors.New("the identity provider gave no ID token")
+	}
+	return idToken, nil
 }
 
 // Provider needs no token.

@@ -127,6 +127,8 @@ type Trial struct {
 type Saved struct {
 	App        string `json:"app"`
 	Generation uint64 `json:"generation"`
+	// Follows is a trial's: the IfGeneration under which its answer holds.
+	Follows *uint64 `json:"follows,omitempty"`
 	// Release is empty for a removal, or if it differs between the clusters.
 	Release  string   `json:"release"`
 	Clusters []Target `json:"clusters"`

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/spf13/cobra"
-	"golang.org/x/oauth2"
 
 	"lodestar/internal/api"
 	"lodestar/internal/exit"
@@ -104,20 +102,11 @@ func signOn(ctx context.Context, term *terminal, client *api.Client) (token stri
 	if err != nil {
 		return "", fmt.Errorf("reaching the identity provider: %w", err)
 	}
-	flow := oauth2.Config{ClientID: settings.ClientID, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID, "email"}, settings.Scopes...)}
-	flow.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	device, err := flow.DeviceAuth(ctx)
+	idToken, err := settings.DeviceFlow(ctx, provider, func(prompt api.SignOnStep) {
+		fmt.Fprintf(term.err, "Open %s and enter the code %s\n", plain(prompt.URL), plain(prompt.Code))
+	})
 	if err != nil {
-		return "", fmt.Errorf("starting the sign-on: %w", err)
-	}
-	fmt.Fprintf(term.err, "Open %s and enter the code %s\n", plain(device.VerificationURI), plain(device.UserCode))
-	granted, err := flow.DeviceAccessToken(ctx, device)
-	if err != nil {
-		return "", exit.Refused.Errorf("signing on: %w", err)
-	}
-	idToken, ok := granted.Extra("id_token").(string)
-	if !ok {
-		return "", errors.New("the identity provider gave no ID token")
+		return "", err
 	}
 	return client.OpenSession(ctx, idToken)
 }

@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/crew"
 	"lodestar/internal/config"
+	"lodestar/internal/console"
 	"lodestar/internal/depot/ondisk"
 	"lodestar/internal/disk/filekv"
 	"lodestar/internal/dtn/custody"
@@ -89,10 +90,10 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	// Operators prove themselves by token, not by certificate.
 	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
-	return p.serve(p.Listen.Plus(config.APIPort), public, server.New(server.Config{
-		Loop: p.loop, Ground: g, Uploads: depot.Uploads(),
+	return p.serve(p.Listen.Plus(config.APIPort), public, console.Handler(server.New(server.Config{
+		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,
 		Media: server.Media{Gather: gather, Inject: desk.Inject, Load: depot.Load},
-	}))
+	})))
 }
 
 func (p *process) startController(ctx context.Context) error {

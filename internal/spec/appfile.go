@@ -50,8 +50,7 @@ type AppFile struct {
 // ReadApp reads and checks an app file. Its artifact may be empty, since the
 // command line can give one.
 func ReadApp(path string) (AppFile, error) {
-	file := AppFile{APIVersion: appVersion, Kind: appKind}
-	file.Spec.App = DefaultApp()
+	file := defaultAppFile()
 	source, err := yamlfile.Read(path, &file)
 	if err != nil {
 		return AppFile{}, err
@@ -61,6 +60,20 @@ func ReadApp(path string) (AppFile, error) {
 		err = file.Secrets.Validate(file.Spec.App)
 	}
 	return file, source.Locate(err)
+}
+
+// ParseApp checks an app file's text. It reads no file or variable that the
+// text names, so it is safe on behalf of someone else.
+func ParseApp(name string, text []byte) (AppFile, error) {
+	file := defaultAppFile()
+	_, err := yamlfile.Parse(name, text, &file)
+	return file, err
+}
+
+func defaultAppFile() AppFile {
+	file := AppFile{APIVersion: appVersion, Kind: appKind}
+	file.Spec.App = DefaultApp()
+	return file
 }
 
 // beside resolves a path that is written in a file.

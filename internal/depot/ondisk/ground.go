@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -32,6 +33,9 @@ var (
 
 // OpenGround loads or creates a ground replica's depot.
 func OpenGround(config Config) (*Ground, error) {
+	if err := os.RemoveAll(filepath.Join(config.Dir, incomingDir)); err != nil {
+		return nil, err
+	}
 	d, err := Open(config)
 	if err != nil {
 		return nil, err

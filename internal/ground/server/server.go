@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"reflect"
 	"strings"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -15,6 +17,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/ground"
 	"lodestar/internal/loop"
+	"lodestar/internal/release"
 	"lodestar/internal/spec"
 	"lodestar/internal/units"
 )
@@ -25,6 +28,8 @@ type Config struct {
 	Ground *ground.Ground
 	// Uploads is the depot's handler.
 	Uploads http.Handler
+	// Receive stores the release in a whole archive.
+	Receive func(ctx context.Context, archive io.Reader) (*release.Manifest, error)
 	Media   Media
 }
 
@@ -35,6 +40,8 @@ type Server struct {
 	ground    *ground.Ground
 	api       huma.API
 	providers providers
+	// signingOn counts the device flows under way.
+	signingOn atomic.Int32
 }
 
 func init() {
@@ -67,6 +74,7 @@ func New(config Config) *Server {
 	s.addBackup()
 	s.addSignOn()
 	s.addMedia()
+	s.addFiles()
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", config.Uploads)))
 
 	outer := http.NewServeMux()
@@ -74,7 +82,7 @@ func New(config Config) *Server {
 	outer.Handle("/v1/replica", s.guard(routes, s.recognise))
 	outer.Handle("/v1/vouch", s.guard(routes, s.recognise))
 	outer.Handle("/v1/sessions", routes)
-	outer.Handle("/v1/sessions/provider", routes)
+	outer.Handle("/v1/sessions/", routes)
 	outer.Handle("/", routes)
 	s.Handler = outer
 	return s
@@ -142,12 +150,19 @@ func (s *Server) recognise(ctx context.Context, token string) (api.Caller, error
 
 func (s *Server) forDeployers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if caller := callerOf(r.Context()); !caller.May(api.Deployer, "", "") {
-			refuse(w, api.Errorf(api.Forbidden, "%s is not a deployer of any app", caller.Name))
+		if err := checkDeployer(r.Context()); err != nil {
+			refuse(w, err)
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func checkDeployer(ctx context.Context) error {
+	if caller := callerOf(ctx); !caller.May(api.Deployer, "", "") {
+		return api.Errorf(api.Forbidden, "%s is not a deployer of any app", caller.Name)
+	}
+	return nil
 }
 
 func refuse(w http.ResponseWriter, err error) {

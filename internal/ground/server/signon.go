@@ -8,6 +8,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/sse"
 
 	"lodestar/internal/api"
 	"lodestar/internal/ground"
@@ -15,7 +16,12 @@ import (
 	"lodestar/internal/ground/status"
 )
 
-const providerTimeout = 10 * time.Second
+const (
+	providerTimeout = 10 * time.Second
+	// Anyone may begin a device flow, and each polls the provider, so they are bounded.
+	mostDeviceFlows   = 300
+	longestDeviceFlow = 10 * time.Minute
+)
 
 func (s *Server) addSignOn() {
 	read(s, "/v1/sign-on", "sign-on", "The settings of single sign-on", func(view status.View, _ nothing) (api.SignOn, error) { return view.SignOn() })
@@ -34,6 +40,38 @@ func (s *Server) addSignOn() {
 		func(ctx context.Context, in *body[api.NewSession]) (*body[nothing], error) {
 			return &body[nothing]{}, s.openSession(ctx, in.Body)
 		})
+	sse.Register(s.api, huma.Operation{OperationID: "device-session", Method: http.MethodPost, Path: "/v1/sessions/device", Summary: "Sign on with a code, through the ground", Security: public},
+		map[string]any{"message": api.SignOnStep{}}, func(ctx context.Context, in *body[api.NewDeviceSession], send sse.Sender) {
+			// A caller that has gone ends the context.
+			tell := func(step api.SignOnStep) { _ = send.Data(step) }
+			if err := s.openDeviceSession(ctx, in.Body.Hash, tell); err != nil {
+				tell(api.SignOnStep{Error: err.Error()})
+			} else {
+				tell(api.SignOnStep{Done: true})
+			}
+		})
+}
+
+func (s *Server) openDeviceSession(ctx context.Context, hash string, prompt func(api.SignOnStep)) error {
+	defer s.signingOn.Add(-1)
+	if s.signingOn.Add(1) > mostDeviceFlows {
+		return api.Errorf(api.Unavailable, "too many people are signing on; try again, or on another replica")
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestDeviceFlow)
+	defer cancel()
+	settings, err := s.signOn(ctx)
+	if err != nil {
+		return err
+	}
+	provider, err := s.providers.find(ctx, settings.Provider.Issuer)
+	if err != nil {
+		return api.Errorf(api.Internal, "reaching the identity provider: %v", err)
+	}
+	idToken, err := settings.Provider.DeviceFlow(ctx, provider, prompt)
+	if err != nil {
+		return err
+	}
+	return s.openSession(ctx, api.NewSession{IDToken: idToken, Hash: hash})
 }
 
 func (s *Server) signOn(ctx context.Context) (api.SignOn, error) {

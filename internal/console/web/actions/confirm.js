@@ -1,0 +1,27 @@
+// The dialog behind every action but a deploy.
+
+import {post} from '../api.js';
+import {closeDialog, openDialog} from '../dialog.js';
+import {h} from '../dom.js';
+import {button, problem} from '../parts.js';
+import {Forecaster} from './forecast.js';
+import {Change, form} from './form.js';
+
+// confirm posts what request() returns to path; null means that the form is
+// incomplete. A new generation is forecast first.
+export function confirm({title, note, fields, label, path, request, done}) {
+  const change = new Change(), forecaster = path === 'generations' ? new Forecaster() : null;
+  async function commit() {
+    const answer = await change.send(forecaster?.pinned(request()) ?? request(), body => post(path, body));
+    if (!answer) return forecaster?.renew();
+    closeDialog();
+    done?.(answer);
+  }
+  openDialog(title, () => {
+    if (!change.locked) forecaster?.follow(request() && {submission: request()});
+    return form(commit, h('p', note), h('fieldset.fields', {disabled: change.locked}, fields?.()), forecaster?.describe(), problem(change.error),
+      h('footer', button('Close', closeDialog), change.button(label, Boolean(forecaster ? forecaster.answer : request()))));
+  });
+}
+
+export const targeting = (chosen, request) => chosen.size > 0 ? {...request, targets: {clusters: [...chosen].sort()}} : null;

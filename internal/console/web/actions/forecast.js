@@ -1,0 +1,60 @@
+// What a submission would cost and when it would land, before it is saved.
+
+import {post} from '../api.js';
+import {h, redraw} from '../dom.js';
+import {count, size, span, sum} from '../format.js';
+import {fold, muted, problem, table, toSend, when} from '../parts.js';
+
+const typingPause = 150, refreshEvery = 10_000;
+
+// Forecaster keeps a trial's answer in step with a form.
+export class Forecaster {
+  question = '';
+  asked = 0;
+  answer = null;
+  error = null;
+
+  // follow is called at each drawing, with null while the form is incomplete.
+  follow(trial) {
+    const question = trial ? JSON.stringify(trial) : '';
+    if (question !== this.question) Object.assign(this, {question, asked: 0, answer: null, error: null});
+    if (!trial || Date.now() - this.asked < refreshEvery) return;
+    this.asked = Date.now();
+    setTimeout(async () => {
+      if (question !== this.question) return;
+      const outcome = await post('trials', trial).then(answer => ({answer, error: null}), error => ({answer: null, error}));
+      if (question === this.question) Object.assign(this, outcome);
+      redraw();
+    }, typingPause);
+  }
+
+  renew() { this.question = ''; }
+
+  // pinned is refused if someone else has saved a generation since the forecast.
+  pinned(submission) { return {...submission, ifGeneration: this.answer?.follows}; }
+
+  describe() {
+    return h('div.forecast', problem(this.error), this.answer ? forecast(this.answer) : this.question && !this.error && muted('Forecasting…'));
+  }
+}
+
+function forecast({app, generation, clusters}) {
+  const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
+  const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
+  return [
+    h('p', {role: 'status'}, 'Nothing is saved yet. This would be ', h('b', `generation ${generation} of ${app}`), ` on ${count(clusters.length, 'cluster')}, with ${toSend(total)} to deliver.`),
+    h('div.tall', table(clusters.toSorted((a, b) => (a.wave ?? 0) - (b.wave ?? 0)), target => target.name, {
+      'Cluster': target => [h('span.nowrap', target.name), h('small.nowrap', (target.forecast.route ?? []).slice(0, -1).map((hop, i) => `${i ? ' →' : 'by'} ${hop.to}`))],
+      'Wave#': clusters.some(target => target.wave) && (target => target.wave),
+      'Changes': target => target.restores ? `back to generation ${target.restores}` : target.changes?.join(', ') ?? 'none',
+      'To send#': target => toSend(target.forecast), 'Quota left#': target => size(target.quotaLeft),
+      'Should run': target => target.eta ? when(target.eta) : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : 'no contact is planned'),
+      'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
+    })),
+    clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),
+    delays.length === 0 ? h('p.muted', 'It delays no other release that you may see.') : [
+      h('h3', `It delays ${count(delays.length, 'other release')}`),
+      fold('delays', delays, 4, shown => h('ul', shown.map(delay => h('li', `${delay.app} on ${delay.cluster}, by ${span(delay.seconds * 1000)}`)))),
+    ],
+  ];
+}

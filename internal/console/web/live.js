@@ -1,0 +1,123 @@
+// What the console knows of the fleet, and how old that knowledge is.
+
+import {events, get, token} from './api.js';
+import {redraw} from './dom.js';
+
+// A healthy watch speaks every two seconds.
+const silenceLimit = 6000;
+const retryAfter = 1000;
+
+export const live = {
+  caller: null,
+  // apps maps an app to its status on each cluster. It is null until the first update.
+  apps: null,
+  // heard is the browser's time of the latest update, and groundTime the ground's.
+  heard: 0,
+  groundTime: 0,
+  // changes counts the updates that had news.
+  changes: 0,
+};
+
+export const connected = () => Date.now() - live.heard < silenceLimit;
+
+// now is the ground's time. It runs on when the ground is silent, so ages keep growing.
+export const now = () => live.groundTime + (connected() ? 0 : Date.now() - live.heard);
+
+export const rows = () => [...live.apps.values()].flatMap(clusters => [...clusters.values()]);
+export const hasRole = (...roles) => live.caller.grants.some(grant => roles.includes(grant.role));
+export const deploys = () => hasRole('deployer', 'admin');
+
+export async function signIn(secret) {
+  live.caller = await get('caller', secret);
+  token.set(secret);
+  watch();
+}
+
+export function signOut(because = '') {
+  token.forget();
+  sessionStorage.setItem('signedOutBecause', because);
+  location.reload();
+}
+
+function absorb(update) {
+  live.heard = Date.now();
+  live.groundTime = Date.parse(update.now);
+  if (update.whole) live.apps = new Map();
+  for (const row of update.rows) {
+    if (row.observed) row.observed.taken = live.groundTime - row.observed.ageSeconds * 1000;
+    if (!live.apps.has(row.app)) live.apps.set(row.app, new Map());
+    live.apps.get(row.app).set(row.cluster, row);
+  }
+  if (update.rows.length > 0) live.changes++;
+  redraw();
+}
+
+const pause = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));
+const visible = () => document.hidden && new Promise(resolve => document.addEventListener('visibilitychange', resolve, {once: true}));
+
+// watch follows the status for as long as the tab is in view.
+async function watch() {
+  setInterval(redraw, 1000);
+  document.addEventListener('visibilitychange', redraw);
+  for (;;) {
+    await visible();
+    const stop = new AbortController();
+    let timer = setTimeout(() => stop.abort(), 3 * silenceLimit);
+    try {
+      for await (const update of events('watch', {signal: stop.signal})) {
+        absorb(update);
+        clearTimeout(timer);
+        timer = setTimeout(() => stop.abort(), silenceLimit);
+        if (document.hidden) break;
+      }
+    } catch (error) {
+      if (error.kind === 'unauthenticated') return signOut(error.message);
+    }
+    stop.abort();
+    clearTimeout(timer);
+    await pause(document.hidden ? 0 : retryAfter);
+  }
+}
+
+// An answer is asked for again this often, and sooner after news.
+const refreshEvery = 10_000, refreshAfterNews = 2000;
+let answers = new Map(), wanted = new Map();
+
+// read returns the latest answer to a GET, or undefined before the first. It
+// keeps the answer fresh for as long as each drawing asks for it.
+export function read(path) {
+  const entry = wanted.get(path) ?? answers.get(path) ?? {asked: 0};
+  wanted.set(path, entry);
+  const waited = Date.now() - entry.asked;
+  if (!entry.busy && waited > (entry.error || entry.changes !== live.changes ? refreshAfterNews : refreshEvery)) refresh(path, entry);
+  return entry.value;
+}
+
+async function refresh(path, entry) {
+  Object.assign(entry, {busy: true, asked: Date.now(), changes: live.changes});
+  try {
+    Object.assign(entry, {value: await get(path), answered: Date.now(), error: null});
+  } catch (error) {
+    entry.error = error;
+    if (error.kind !== 'unavailable') entry.value = undefined;
+  }
+  entry.busy = false;
+  redraw();
+}
+
+// settle ends a drawing, and says how the answers that it used are doing.
+export function settle() {
+  [answers, wanted] = [wanted, new Map()];
+  const entries = [...answers.values()];
+  return {
+    loading: entries.some(entry => entry.value === undefined && !entry.error),
+    errors: [...new Set(entries.map(entry => entry.error?.message).filter(Boolean))],
+    stale: entries.some(entry => entry.value !== undefined && Date.now() - entry.answered > refreshEvery + silenceLimit),
+  };
+}
+
+// reread asks for every answer again, after the operator has changed something.
+export function reread() {
+  for (const entry of answers.values()) entry.asked = 0;
+  redraw();
+}

@@ -1,0 +1,58 @@
+// Every app on every cluster, in one grid.
+
+import {h} from '../dom.js';
+import {ageOf, brief, byName, count, labelsOf, span} from '../format.js';
+import {live, read} from '../live.js';
+import {badge, choice, empty, filter, heading, muted, warning} from '../parts.js';
+import {href, matcher} from '../route.js';
+import {failsMeanwhile, needsAttention, observedState, reasonOf, stateOf, states, underWay, waits} from '../state.js';
+
+const kinds = {all: () => true, attention: needsAttention, moving: underWay};
+
+export function appsPage(query) {
+  const clusters = read('clusters');
+  return [
+    heading('Apps', filter('apps', 'Filter apps'), filter('clusters', 'Clusters or labels'),
+      choice('show', 'Show', [['all', 'All'], ['attention', 'Need attention'], ['moving', 'Under way']])),
+    clusters && grid(query, clusters),
+  ];
+}
+
+function grid(query, clusters) {
+  if (live.apps.size === 0) return empty(['No app is deployed yet. ', h('a', {href: href('deploy')}, 'Deploy one.')]);
+  const wantedApp = matcher(query.apps), wantedCluster = matcher(query.clusters), kind = Object.hasOwn(kinds, query.show) ? kinds[query.show] : kinds.all;
+  const picked = new Set(clusters.filter(cluster => wantedCluster(cluster.name, ...labelsOf(cluster))).map(cluster => cluster.name));
+  const lines = [...live.apps].filter(([app]) => wantedApp(app))
+    .map(([app, rows]) => ({app, rows: [...rows.values()].filter(row => picked.has(row.cluster))}))
+    .filter(line => line.rows.some(kind)).sort((a, b) => byName(a.app, b.app));
+  if (lines.length === 0) return empty('No app matches.');
+  const used = new Set(lines.flatMap(line => line.rows.map(row => row.cluster)));
+  const columns = clusters.filter(cluster => used.has(cluster.name)), place = new Map(columns.map((cluster, i) => [cluster.name, i + 2]));
+  return h('section.card',
+    h('header', h('h2', `${count(lines.length, 'app')} on ${count(columns.length, 'cluster')}`), h('div.aside.legend',
+      ['running', 'rolling-out', 'pending', 'halted', 'degraded', 'failed'].map(state => badge(state)), warning('report overdue'),
+      muted('Each cell: generation, and the age of its report'))),
+    h('div.grid', {role: 'grid', 'aria-label': 'Apps by clusters', 'aria-colcount': columns.length + 1, 'data-chart': true, tabindex: 0, style: {'--columns': columns.length}},
+      h('div.line.head', {role: 'row'}, h('span.name', {role: 'columnheader'}, 'App'), columns.map(columnHead)),
+      lines.map(line => h('div.line', {key: line.app, role: 'row', 'data-line': true},
+        h('a.name', {role: 'rowheader', href: href('app', {name: line.app}), title: line.app, tabindex: -1, 'data-stop': true}, line.app),
+        line.rows.sort((a, b) => place.get(a.cluster) - place.get(b.cluster)).map(row => cell(row, place.get(row.cluster)))))));
+}
+
+const reportAge = seen => seen ? `${seen.overdue ? '! ' : ''}${brief(ageOf(seen))}` : 'none';
+
+const columnHead = cluster => h('a', {
+  key: cluster.name, role: 'columnheader', href: href('cluster', {name: cluster.name}), title: cluster.name, tabindex: -1, class: cluster.observed?.overdue && 'overdue',
+}, h('span', cluster.name), h('small', reportAge(cluster.observed)));
+
+function cell(row, column) {
+  const state = stateOf(row), seen = row.observed, generation = waits(row) ? row.desired.generation : seen.generation;
+  const summary = [
+    `${row.app} on ${row.cluster}: generation ${generation} ${states[state].word.toLowerCase()}`, reasonOf(row),
+    seen ? `generation ${seen.generation} was ${observedState(seen)} ${span(ageOf(seen))} ago` : 'no report yet', seen?.overdue && 'a newer report is overdue',
+  ].filter(Boolean).join('; ');
+  return h('a.cell', {
+    key: row.cluster, role: 'gridcell', 'aria-colindex': column, href: href('app', {name: row.app, cluster: row.cluster}), title: summary, 'aria-label': summary,
+    tabindex: -1, 'data-stop': true, class: `${state}${seen?.overdue ? ' overdue' : ''}`, style: {'grid-column': column},
+  }, `${failsMeanwhile(row) ? states[observedState(seen)].sign : ''}${states[state].sign}${generation}`, h('small', reportAge(seen)));
+}

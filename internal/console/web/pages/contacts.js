@@ -1,0 +1,19 @@
+import {read} from '../live.js';
+import {card, choice, filter, heading} from '../parts.js';
+import {matcher} from '../route.js';
+import {lanes, legend, readContacts, timeline} from '../timeline.js';
+
+const spans = [['24', '24 h'], ['6', '6 h'], ['72', '3 days']];
+const kinds = {outbound: lane => lane.outbound, booked: lane => lane.booked > 0, return: lane => !lane.outbound};
+
+export function contactsPage(query) {
+  const hours = Number((spans.find(([value]) => value === query.hours) ?? spans[0])[0]);
+  const contacts = readContacts(hours), clusters = read('clusters');
+  const wanted = matcher(query.sites), kind = Object.hasOwn(kinds, query.links) ? kinds[query.links] : kinds.outbound;
+  return [
+    heading('Contacts', filter('sites', 'Filter sites'),
+      choice('links', 'Links', [['outbound', 'Outbound'], ['booked', 'With cargo'], ['return', 'Return']]), choice('hours', 'Time ahead', spans)),
+    contacts && clusters && card('What each contact will carry', legend(),
+      timeline(lanes(contacts, clusters).filter(lane => kind(lane) && wanted(lane.from, lane.to)), hours)),
+  ];
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/internal/api"
+	"lodestar/internal/release"
+	"lodestar/internal/spec"
+	"lodestar/internal/yamlfile"
+)
+
+// file is a request whose body is a file, to be read as it comes.
+type file struct {
+	Name    string `query:"name" maxLength:"255" doc:"The file's name, for messages"`
+	content io.Reader
+}
+
+// Resolve implements huma.Resolver.
+func (f *file) Resolve(ctx huma.Context) []error {
+	f.Name, f.content = cmp.Or(f.Name, "the file"), ctx.BodyReader()
+	return nil
+}
+
+// addFiles does for a browser what the command line does on the operator's machine.
+func (s *Server) addFiles() {
+	takeFile(s, "/v1/specs", "read-spec", "Read an app's YAML file", readSpec)
+	takeFile(s, "/v1/archives", "store-archive", "Store the release in a whole archive", s.storeArchive)
+}
+
+func takeFile[Out any](s *Server, path, id, summary string, take func(context.Context, *file) (Out, error)) {
+	operation := huma.Operation{OperationID: id, Method: http.MethodPost, Path: path, Summary: summary, RequestBody: &huma.RequestBody{
+		Content: map[string]*huma.MediaType{"application/octet-stream": {}},
+	}}
+	huma.Register(s.api, operation, func(ctx context.Context, in *file) (*body[Out], error) {
+		if err := checkDeployer(ctx); err != nil {
+			return nil, err
+		}
+		out, err := take(ctx, in)
+		return &body[Out]{out}, err
+	})
+}
+
+func readSpec(_ context.Context, in *file) (api.AppFile, error) {
+	text, err := io.ReadAll(io.LimitReader(in.content, yamlfile.MaxSize+1))
+	if err != nil {
+		return api.AppFile{}, api.Errorf(api.Unavailable, "receiving %s: %v", in.Name, err)
+	}
+	parsed, err := spec.ParseApp(in.Name, text)
+	if err != nil {
+		return api.AppFile{}, api.Errorf(api.Invalid, "%v", err)
+	}
+	return api.AppFile{
+		App: parsed.Metadata.Name, Spec: parsed.Spec.App, Required: parsed.Spec.Required, Secrets: slices.Sorted(maps.Keys(parsed.Spec.Secrets)),
+	}, nil
+}
+
+func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error) {
+	manifest, err := s.config.Receive(ctx, in.content)
+	if errors.Is(err, release.ErrInvalid) {
+		return api.Archive{}, api.Errorf(api.Invalid, "%s: %v", in.Name, err)
+	} else if err != nil {
+		return api.Archive{}, api.Errorf(api.Unavailable, "this replica cannot store %s: %v", in.Name, err)
+	}
+	return api.Archive{Release: manifest.ID(), Size: manifest.UniqueSize()}, nil
+}
