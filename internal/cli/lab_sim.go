@@ -122,8 +122,7 @@ func (o *labSimOptions) play(ctx context.Context, term *terminal, args []string)
 	if err != nil || o.out == "" {
 		return outcome, err
 	}
-	drawn.Files.SetFaults(outcome.Faults)
-	return outcome, drawn.Files.Write(o.out)
+	return outcome, drawn.Write(o.out, outcome)
 }
 
 func (o *labSimOptions) sweep(ctx context.Context, term *terminal) error {

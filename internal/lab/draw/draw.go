@@ -3,6 +3,7 @@ package draw
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -51,6 +52,18 @@ func New(seed uint64) (*Case, error) {
 	d.drawFaults()
 	s, err := d.files.Parse(name)
 	return &Case{Files: d.files, Scenario: s, Ambushes: d.ambushes, Lies: d.lies}, err
+}
+
+// Write saves the scenario with the faults and decisions that a run played, so
+// that the run's record can be checked against it.
+func (c *Case) Write(dir string, played *sim.Outcome) error {
+	d := &drawer{files: maps.Clone(c.Files)}
+	d.files.SetFaults(played.Faults)
+	for _, op := range played.Decisions {
+		d.line(scenario.OpsFile, `{"at":"%v","operator":%q,"op":%q,"app":%q,"clusters":%s,"priority":"%v","abandon":true}`,
+			op.At, op.Operator, op.Kind, op.App, list(op.Clusters), op.Priority)
+	}
+	return d.files.Write(dir)
 }
 
 func (d *drawer) line(file, format string, args ...any) {

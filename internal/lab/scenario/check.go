@@ -99,7 +99,7 @@ func (o *opOrder) check(op *Op) error {
 	if err := o.scenario.checkClusters("clusters", op.Clusters); err != nil {
 		return err
 	}
-	if op.Kind == Deploy {
+	if op.Kind == Deploy && !op.Abandon {
 		if o.versions[op.App]++; op.Version != o.versions[op.App] {
 			return yamlfile.Field("version", "the next version of %s is %d", op.App, o.versions[op.App])
 		}

@@ -150,6 +150,7 @@ func (r *reader) faults(path string, data []byte) error {
 // eachLine visits the lines that hold something, and locates visit's error.
 func eachLine(path string, data []byte, visit func(line []byte) error) error {
 	number := 0
+	data = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)))
 	for line := range bytes.Lines(data) {
 		number++
 		if text := bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(text) == 0 || text[0] == '#' {

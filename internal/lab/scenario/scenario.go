@@ -102,8 +102,8 @@ type Op struct {
 	Change   float64 `yaml:"change"`
 	Broken   bool    `yaml:"broken"` // it fails its health check
 	Required bool    `yaml:"required"`
-	// Abandon is on the deploys that the simulator adds for a halted app.
-	Abandon bool `yaml:"-"`
+	// Abandon deploys version 0 again, to free an app that waits for a decision.
+	Abandon bool `yaml:"abandon"`
 }
 
 // Validate checks what an op can get wrong by itself.
@@ -119,8 +119,10 @@ func (op *Op) Validate() error {
 		return yamlfile.Field("change", "%v is not a fraction from 0 to 1", op.Change)
 	case op.Broken && op.Required:
 		return yamlfile.Field("broken", "a deploy cannot be both broken and required")
-	case op.Kind != Deploy && (op.Version != 0 || op.Change != 0 || op.Broken || op.Required):
-		return yamlfile.Field("op", "only a deploy has version, change, broken or required")
+	case op.Kind != Deploy && (op.Version != 0 || op.Change != 0 || op.Broken || op.Required || op.Abandon):
+		return yamlfile.Field("op", "only a deploy has version, change, broken, required or abandon")
+	case op.Abandon && (op.Version != 0 || op.Change != 0):
+		return yamlfile.Field("abandon", "it deploys version 0, so it takes no version or change")
 	}
 	return nil
 }
@@ -145,7 +147,7 @@ func (s *Scenario) OverQuota(op *Op) bool {
 func (s *Scenario) Deploys() map[string][]*Op {
 	deploys := map[string][]*Op{}
 	for i := range s.Ops {
-		if op := &s.Ops[i]; op.Kind == Deploy {
+		if op := &s.Ops[i]; op.Kind == Deploy && !op.Abandon {
 			deploys[op.App] = append(deploys[op.App], op)
 		}
 	}

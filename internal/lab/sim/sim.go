@@ -44,7 +44,9 @@ type Outcome struct {
 	*score.Result
 	Events []record.Event
 	// Faults are those played, ambushes included.
-	Faults    []scenario.Fault
+	Faults []scenario.Fault
+	// Decisions are the ops added for halted apps.
+	Decisions []scenario.Op
 	Delays    []Delay
 	Traffic   Traffic
 	Forecasts Forecasts
@@ -150,7 +152,7 @@ func (r *run) events() []record.Event {
 }
 
 func (r *run) finish() *Outcome {
-	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Callbacks: r.world.Events()}
+	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	outcome.Broken = append(outcome.Broken, r.history.check()...)
 	outcome.Delays, outcome.Traffic = r.delays(outcome.Result), r.traffic()
 	outcome.Forecasts = r.forecasts(outcome.Delays)
