@@ -71,6 +71,20 @@ func TestAnUrgentBundleOvertakesOneThatHasStarted(t *testing.T) {
 	}
 }
 
+func TestRepeatsDoNotStarveBehindABetterClass(t *testing.T) {
+	r := newRig(t, 1, sixHourly(time.Hour, 250_000, near), lossy(0.02, 3))
+	a, b := r.pair()
+	a.send(relay, link.Bulk, 10, piece)
+	r.RunUntil(time.Hour, func() bool { return len(a.sent) == 10 })
+	a.send(relay, link.Urgent, 10_000, piece)
+	r.Run(3 * time.Minute)
+	for tag := range uint64(10) {
+		if _, ok := b.received[tag+1]; !ok {
+			t.Errorf("piece %d has not arrived", tag+1)
+		}
+	}
+}
+
 func TestAWindowIsFilledAndStrandsOneBundleAtMost(t *testing.T) {
 	for _, delay := range []time.Duration{near, far} {
 		r := newRig(t, 1, sixHourly(20*time.Minute, 100_000, delay), emulator.Weather{})

@@ -59,10 +59,9 @@ func (s *sender) stalled() bool {
 	return s.inFlight > bareInFlight && s.repair == Adaptive && s.goesBare()
 }
 
-// depth is how many of a class's blocks to interleave.
-func (s *sender) depth(class Class) int {
-	lanes := s.queues[class].lanes
-	if s.repair == RepeatOnly || len(lanes) > 0 && lanes[0].bare {
+// depth is how many of a queue's lanes to interleave.
+func (s *sender) depth(q *queue) int {
+	if q.lanes[0].bare && q != &s.extra {
 		return 1
 	}
 	return s.codedDepth(s.window)
@@ -149,7 +148,12 @@ func (s *sender) requeue(b *block, missing symbolSet) {
 			b.missing, b.copies = missing, s.parity.need(s.channel, 1, max(b.gap, missing.count()))
 		}
 	}
-	s.queues[b.class].addRepair(b)
+	// A few symbols that complete a bundle must not starve until the window closes.
+	class := b.class
+	if class < Spare && b.pending.count() <= maxSources/4 {
+		class = min(class, Urgent)
+	}
+	s.queues[class].addRepair(b)
 }
 
 // protect gives sized parity to the blocks that went bare, once the answers

@@ -61,7 +61,7 @@ func (s *sender) choose() (blocks []*block, wake time.Duration) {
 			continue
 		}
 		// Near the window's end, interleave only as many as can all finish.
-		lanes := q.lanes[:min(len(q.lanes), s.depth(q.lanes[0].class))]
+		lanes := q.lanes[:min(len(q.lanes), s.depth(q))]
 		if left := s.slotsLeft(); left < float64(len(lanes)*codeLength) {
 			for len(lanes) > 1 && float64(s.slotsFor(lanes)) > left {
 				lanes = lanes[:len(lanes)-1]

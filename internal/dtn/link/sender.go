@@ -94,7 +94,7 @@ func (s *sender) vacancy() (Class, bool) {
 			continue
 		case len(q.lanes) == 0:
 			return class, true
-		case len(q.lanes) < s.depth(class) && float64(s.backlog(class)+codeLength) <= s.slotsLeft():
+		case len(q.lanes) < s.depth(q) && float64(s.backlog(class)+codeLength) <= s.slotsLeft():
 			return class, true
 		}
 		return class - 1, class > Control
