@@ -2,6 +2,7 @@ package release
 
 import (
 	"context"
+	"errors"
 	"io"
 	"runtime"
 	"sync"
@@ -95,7 +96,7 @@ func (c *cutter) cut(ctx context.Context, file *node, reader io.Reader, at origi
 			c.slab = next
 		}
 		n, err := fill(reader, c.slab.data[c.used+len(carried):])
-		if ended = err == io.EOF; err != nil && !ended {
+		if ended = errors.Is(err, io.EOF); err != nil && !ended {
 			return err
 		}
 		data := c.slab.data[c.used:][:len(carried)+n]
