@@ -191,9 +191,22 @@ func (h *holdings) review() {
 			held = append(held, release.Short())
 		}
 	}
-	h.publish(held, slices.DeleteFunc(slices.Clone(damaged), func(d message.Damage) bool {
+	h.publish(held, slices.DeleteFunc(h.withLosses(damaged), func(d message.Damage) bool {
 		return elsewhere[d.Release] || h.copies[d.Release] == nil || h.copies[d.Release].failures == 0
 	}))
+}
+
+// withLosses adds the releases that failed generations return to, as wholly
+// lost. No intent asks for those, so the ground must be told.
+func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
+	damaged = slices.Clone(damaged)
+	for _, a := range h.c.sorted {
+		if good := a.record.Good; good != nil && (a.record.Phase == failed || a.record.Phase == reverting) &&
+			!slices.ContainsFunc(damaged, func(d message.Damage) bool { return d.Release == good.Release }) {
+			damaged = append(damaged, message.Damage{Release: good.Release})
+		}
+	}
+	return damaged
 }
 
 // wanted maps each release that this controller must keep to whether the site

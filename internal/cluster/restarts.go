@@ -45,6 +45,8 @@ func (p past) allows(s *slot) (generation uint64, ok bool) {
 		return 0, false
 	case s.Version == p.good || wasGood && s.Settled.Generation == p.settled:
 		return p.begun, true
+	case p.good == 0 && s.Settled.Generation == 0:
+		return p.begun, s.Generation >= p.settled
 	case p.good == 0:
 		return s.Generation, s.Generation >= p.settled
 	}

@@ -94,7 +94,7 @@ func (c *Controller) yields(a *app, r *record, intent message.Intent, slots []*s
 // nearlyDone reports whether no instance is left of any other version, and at
 // least one of this version is healthy.
 func nearlyDone(version *order.Version, slots []*slot) bool {
-	return !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 && s.Version != version.ID }) &&
+	return !slices.ContainsFunc(slots, func(s *slot) bool { return s.Phase != order.Idle && s.Version != version.ID }) &&
 		slices.ContainsFunc(slots, func(s *slot) bool { return s.Phase >= order.Healthy })
 }
 
@@ -109,32 +109,4 @@ func highest(slots []*slot) (generation uint64) {
 		generation = max(generation, s.Generation)
 	}
 	return generation
-}
-
-// relearn restores what the machines remember and the log has lost: the newest
-// settled generation, or at least a good version to turn back to. The machines'
-// word counts only up to the ground's floor. It reports whether it committed.
-func (c *Controller) relearn(a *app, slots []*slot) bool {
-	r := a.record
-	var witness *slot
-	newest := r.Settled
-	for _, s := range slots {
-		if s.Settled.Generation > newest && s.Settled.Generation <= r.Floor.Generation && (s.Good != nil || s.Settled.Good == 0) {
-			witness, newest = s, s.Settled.Generation
-		}
-	}
-	if witness != nil {
-		c.change(a, func(r *record) { r.adopt(witness.Settled, witness.Good, c.now()) })
-		return true
-	}
-	if r.Good != nil || r.Version == nil || r.Generation > r.Floor.Generation || r.Phase == held {
-		return false
-	}
-	at := slices.IndexFunc(slots, func(s *slot) bool {
-		return s.Phase == order.Proven && s.Detail != nil && s.Version != r.Version.ID && s.Generation > r.Removed
-	})
-	if at >= 0 {
-		c.change(a, func(r *record) { r.Good = slots[at].Detail })
-	}
-	return at >= 0
 }

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
+	"lodestar/internal/message"
 	"lodestar/internal/patch"
 )
 
@@ -64,10 +65,17 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		if holding.Carried || (holding.Whole && !doomed) {
 			demand.Held = append(demand.Held, holding.Release)
 		}
-		for _, damage := range pair.Site().Report.Damage {
-			if damage.Release == holding.Release {
-				demand.Damaged = append(demand.Damaged, damage)
-			}
+	}
+	for _, damage := range pair.Site().Report.Damage {
+		current := damage.Release.Short() == pair.Reported().Release
+		if current || slices.ContainsFunc(pair.Holdings, func(h ledger.Holding) bool { return h.Release == damage.Release }) {
+			demand.Damaged = append(demand.Damaged, damage)
+		}
+		// No intent asks for the release that a failed generation returns to.
+		if current && pair.Reported().State == message.Failed && !pair.Newest().Removes() {
+			demand.Intents = append(demand.Intents, planner.Intent{
+				Release: damage.Release, Priority: message.Urgent, Saved: api.Unix(pair.Newest().Saved), Needed: true, Open: true,
+			})
 		}
 	}
 	return demand

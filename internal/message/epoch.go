@@ -39,4 +39,7 @@ type Floor struct {
 	// Settled is the newest whose outcome it knows.
 	Reported uint64 `cbor:"3,keyasint,omitempty"`
 	Settled  uint64 `cbor:"4,keyasint,omitempty"`
+	// Good is the last intent that the ground saw running there, for a cluster
+	// whose machines have forgotten it too. Large ones may be left out.
+	Good *Intent `cbor:"5,keyasint,omitempty"`
 }

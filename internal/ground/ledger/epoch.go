@@ -58,6 +58,7 @@ func (u *update) plea() {
 	site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
 	site.Issued = max(site.Issued, plea.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
 	epoch := message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued, Request: max(u.meta.Errands, u.meta.Floor)}
+	room := roomForGood
 	for _, pair := range site.Pairs() {
 		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
 		if pair.Shown != nil {
@@ -68,11 +69,33 @@ func (u *update) plea() {
 				floor.Settled = step.Generation
 			}
 		}
+		if good := u.lastGood(pair); good != nil {
+			if size := len(wire.Encode(good)); size <= room {
+				floor.Good, room = good, room-size
+			}
+		}
 		epoch.Floors = append(epoch.Floors, floor)
 	}
 	site.Offers = lastOf(append(site.Offers, Offer{epoch, u.Time}), mostOffers)
 	u.saveSite(site)
 	u.audit(api.AuditEntry{By: site.Name, Action: "new-epoch", Clusters: []string{site.Name}, Detail: "its controllers could not trust their log"})
+}
+
+// roomForGood bounds the bytes of last good intents in one answer to a plea.
+const roomForGood = 32 << 10
+
+// lastGood is the newest intent that was reported running, and not removed since.
+func (l *Ledger) lastGood(pair *Pair) *message.Intent {
+	for _, step := range slices.Backward(pair.Steps) {
+		if step.Outcome.State == message.Removed {
+			break
+		}
+		if step.Outcome.State == message.Running && !step.Release.IsZero() {
+			intent := l.Intent(pair, step)
+			return &message.Intent{Generation: intent.Generation, Release: intent.Release, Spec: intent.Spec}
+		}
+	}
+	return nil
 }
 
 // generationJump is more generations than any app makes between two backups.
