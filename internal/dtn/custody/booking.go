@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lodestar/internal/digest"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 )
 
@@ -26,12 +25,6 @@ type booking struct {
 	// copies is filled in for a patch when its first job is booked.
 	copies map[digest.Short][]*copyAt
 	flying map[digest.Short][]*copyAt
-
-	// word is the routes from the ground as of the job being booked.
-	word struct {
-		job    *job
-		routes contact.Routes
-	}
 
 	// limited is set if relays' storage restricts routes.
 	limited bool
@@ -167,11 +160,7 @@ func (b *booking) seed(j *job, l lot) {
 	cluster := b.stops[j.cluster]
 	cluster.at, cluster.holder = never, false
 	for _, c := range l.copies {
-		at := c.at
-		if c.settled && !l.owedTo(c, j.cluster) {
-			at = max(at, b.wordReaches(c.stop, j))
-		}
-		c.stop.holder, c.stop.at = true, min(c.stop.at, at)
+		c.stop.holder, c.stop.at = true, min(c.stop.at, c.at)
 	}
 }
 

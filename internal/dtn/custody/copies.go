@@ -14,8 +14,6 @@ type copyAt struct {
 	pieces spans
 	at     float64
 	claims claims
-	// settled is set if the site had them before this booking.
-	settled bool
 	// booked is set if this booking sends them there, and first is the
 	// neighbour by which they go, unless they have left this node already.
 	booked bool
@@ -77,7 +75,7 @@ func (b *booking) listCopies(p *patch) {
 	list := append([]*copyAt{{stop: b.senders[0], pieces: p.held}}, b.flying[p.short]...)
 	for _, relay := range b.senders[1:] {
 		if has := relay.has[p.short]; len(has) > 0 {
-			list = append(list, &copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short], settled: true})
+			list = append(list, &copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short]})
 		}
 	}
 	b.copies[p.short] = list
@@ -93,17 +91,6 @@ func (b *booking) addCopy(p *patch, fresh copyAt) {
 		}
 	}
 	b.copies[p.short] = append(b.copies[p.short], &fresh)
-}
-
-// wordReaches is when a relay can first have heard that a job needs its cache.
-func (b *booking) wordReaches(relay *stop, j *job) float64 {
-	if b.word.job != j {
-		b.word.job, b.word.routes = j, b.node.routes(b.node.ground.Node, j.since)
-	}
-	if t, ok := b.word.routes.Arrival(relay.Node); ok {
-		return b.at(t) + replanGap.Seconds()
-	}
-	return never
 }
 
 // lot is the pieces of a patch that just the same copies hold, so that one

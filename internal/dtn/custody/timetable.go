@@ -15,7 +15,7 @@ const (
 	// slotsPerLane bounds how far ahead a link is booked.
 	slotsPerLane = 32
 	// usualGoodput stands in for links that this node cannot measure.
-	usualGoodput = 0.92
+	usualGoodput = 0.93
 	// hopCost is how much sooner a route must arrive to be worth one more hop.
 	hopCost = 120.0
 

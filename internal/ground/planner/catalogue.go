@@ -16,7 +16,9 @@ const (
 	// patchLife is how long a patch that no shipment lists is kept, in case
 	// another cluster comes to need it.
 	patchLife = 3 * 24 * time.Hour
-	sweepGap  = 6 * time.Hour
+	// mergedLife is shorter, since each new version orders another.
+	mergedLife = 20 * time.Minute
+	sweepGap   = 6 * time.Hour
 )
 
 // catalogue is the patches that have been built, as edges between releases.
@@ -96,7 +98,14 @@ func (p *Planner) add(e *edge) {
 	e.used = p.loop.Elapsed()
 	p.byKey[e.Key] = e
 	p.byTarget[e.Patch.Target] = append(p.byTarget[e.Patch.Target], e)
-	p.sweeper.Within(sweepGap)
+	p.sweeper.Within(min(e.life(), sweepGap))
+}
+
+func (e *edge) life() time.Duration {
+	if e.Merged {
+		return mergedLife
+	}
+	return patchLife
 }
 
 func (p *Planner) forget(e *edge) {
@@ -106,6 +115,7 @@ func (p *Planner) forget(e *edge) {
 		delete(p.byTarget, target)
 	}
 	p.replanFor(target)
+	p.sweeper.Within(mergedLife)
 }
 
 // fetch copies a patch from another replica. If the leader cannot, it forgets
@@ -146,17 +156,17 @@ func (p *Planner) propose(c command, done func(error)) {
 	})
 }
 
-// sweep forgets the patches that nobody has needed for some days.
+// sweep forgets the patches that nobody has needed for a while.
 func (p *Planner) sweep() {
 	now := p.loop.Elapsed()
 	for _, c := range p.clusters {
 		for _, one := range c.pairs {
-			for _, e := range one.path {
+			for _, e := range slices.Concat(one.path, one.weighed) {
 				e.used = now
 			}
 		}
 	}
-	if old := p.keys(func(e *edge) bool { return now-e.used > patchLife }); p.leading && len(old) > 0 {
+	if old := p.keys(func(e *edge) bool { return now-e.used >= e.life() }); p.leading && len(old) > 0 {
 		p.propose(command{Forget: old}, nil)
 	}
 	var kept []digest.Sum

@@ -27,17 +27,19 @@ func (w *planning) merge(k int, steps []*edge) {
 	if len(steps) < 2 || steps[0].Repair {
 		return
 	}
-	var total int64
+	var total, largest int64
 	for _, e := range steps {
-		total += e.Patch.Size
+		total, largest = total+e.Patch.Size, max(largest, e.Patch.Size)
 	}
-	// The last step's bytes are new, so at most the others' can be saved.
-	if saving := total - steps[len(steps)-1].Patch.Size; saving < minMergeSaving || float64(saving) < mergeGain*float64(total) {
+	// A merged patch is hardly ever smaller than the largest that it stands for.
+	if saving := total - largest; saving < minMergeSaving || float64(saving) < mergeGain*float64(total) {
 		return
 	}
 	intent := w.pair.Intents[k]
 	order := depot.Order{Target: intent.Release, Base: w.release(steps[0].From), Priority: w.priorityFrom(k), Plain: w.plain(intent.Release)}
-	if key := keyOf(order); order.Base.Short() == steps[0].From && w.byKey[key] == nil && !w.hopeless(key) {
+	if key := keyOf(order); w.byKey[key] != nil {
+		w.pair.weighed = append(w.pair.weighed, w.byKey[key])
+	} else if order.Base.Short() == steps[0].From && !w.hopeless(key) {
 		w.start(w.pair, order, time.UnixMilli(w.born(intent.Release)), true)
 	}
 }

@@ -35,7 +35,7 @@ type planning struct {
 // plan works out a pair's jobs, and orders the patches that are missing.
 func (p *Planner) plan(c *cluster, one *pair) {
 	w := &planning{Planner: p, cluster: c, pair: one, have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{}, progressOf: map[*edge]custody.Progress{}}
-	one.building = false
+	one.building, one.weighed = false, nil
 	w.findBases()
 	from := 0
 	for k, intent := range one.Intents {

@@ -101,7 +101,9 @@ type pair struct {
 	stale bool
 	jobs  []message.Job
 	// path is the patches of jobs.
-	path     []*edge
+	path []*edge
+	// weighed are the merged patches that it would order again if they went.
+	weighed  []*edge
 	watching []digest.Short
 	// building is set while a patch that it needs is being made.
 	building bool

@@ -220,3 +220,20 @@ func TestPatchesAreForgottenOnlyWhenLongUnused(t *testing.T) {
 		t.Fatalf("%d patches were kept while waiting, and %d after", waiting, len(r.planner.byKey))
 	}
 }
+
+func TestAWaitingInstallIsNotBuiltAgainForEveryVersion(t *testing.T) {
+	sizes, intents := map[string]int64{}, "a:routine"
+	r := newRig(t, sizes)
+	for name := 'b'; name <= 'u'; name++ {
+		sizes[fmt.Sprintf("%c>%c", name-1, name)] = mb
+		intents += fmt.Sprintf(" %c:routine", name)
+		r.ship(r.demand(10, "", intents))
+	}
+	var kept int64
+	for _, e := range r.planner.byKey {
+		kept += e.Patch.Size
+	}
+	if kept > 330*mb || len(r.built) > 26 {
+		t.Fatalf("an install of 100 MB and 20 changes of 1 MB keep %d MB, after building %v", kept/mb, r.built)
+	}
+}
