@@ -1,26 +1,24 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/agent"
 	"lodestar/internal/agent/applog"
+	"lodestar/internal/agent/health"
 )
 
 // stopGrace is the wall time between SIGTERM and SIGKILL.
@@ -54,53 +52,58 @@ func (in *instance) run() {
 		}
 		exit.Lost, exit.Problem = in.reap()
 	}
-	_ = os.Remove(in.runtime.path("instances", in.Instance.ID)) // one that is left is dropped at the next start
+	in.runtime.Warn("cannot clean up after an instance", in.runtime.launcher.Clean(in.Instance.ID))
+	_ = os.Remove(in.runtime.Own("instances", in.Instance.ID)) // one that is left is dropped at the next start
 	exit.Problem = strings.ToValidUTF8(exit.Problem, "?")
 	in.runtime.emit(exit)
 }
 
 // start starts the process, or says whether the machine is to blame and why not.
 func (in *instance) start() (refused bool, problem string) {
-	output, err := in.provide()
+	if in.Port = in.Instance.Spec.Port; in.Port == 0 || in.Instance.Hook {
+		var err error
+		if in.Port, err = freePort(); err != nil {
+			return true, err.Error()
+		}
+	}
+	plan, err := in.runtime.launcher.Plan(in.job())
+	if err != nil {
+		return false, err.Error()
+	}
+	in.StopSignal = plan.StopSignal
+	output, err := in.provide(plan)
 	if err != nil {
 		return true, err.Error()
 	}
 	defer output.Close()
-	argv := in.Instance.Spec.Command
-	if in.Instance.Hook {
-		argv = in.Instance.Spec.Hooks.BeforeRollout
-	}
-	if in.child, err = in.spawn(argv, output); err != nil {
-		exhausted := slices.ContainsFunc([]error{unix.EAGAIN, unix.ENOMEM, unix.EMFILE, unix.ENFILE}, func(e error) bool { return errors.Is(err, e) })
-		return exhausted, err.Error()
+	if in.child, err = plan.Start(output); err != nil {
+		return Exhausted(err), err.Error()
 	}
 	if in.PID = in.child.Process.Pid; in.open() != nil {
 		in.signal(unix.SIGKILL)
 		return false, fmt.Sprintf("it could not be watched, and was ended: %v", in.child.Wait())
 	}
 	in.Birth = birth(in.PID)
-	in.runtime.warn("cannot record an instance's process", in.save())
+	in.runtime.Warn("cannot record an instance's process", in.save())
 	return false, ""
 }
 
-// provide sets up all that the process needs of the machine.
-func (in *instance) provide() (output *os.File, err error) {
+func (in *instance) job() Job {
 	r := in.runtime
-	if in.Port = in.Instance.Spec.Port; in.Port == 0 || in.Instance.Hook {
-		if in.Port, err = freePort(); err != nil {
-			return nil, err
-		}
-	}
-	data, log := r.path("data", in.Instance.App), r.logPath(in.Instance.App, in.Instance.Hook)
-	err = errors.Join(os.MkdirAll(data, 0o700), os.Lchown(data, r.account.uid, r.account.gid), os.MkdirAll(filepath.Dir(log), 0o700), in.save())
-	if err != nil {
+	return Job{Instance: in.Instance, Port: in.Port, Files: r.Release(in.Instance.Release), Data: r.Path("data", in.Instance.App), Services: r.Path("services")}
+}
+
+// provide sets up all that the process needs of the machine.
+func (in *instance) provide(plan Plan) (output *os.File, err error) {
+	r := in.runtime
+	if err := errors.Join(provideData(in.job().Data, plan.UID, plan.GID), in.save()); err != nil {
 		return nil, err
 	}
-	if output, err = applog.Create(log); err != nil {
+	if output, err = r.CreateLog(in.Instance.App, in.Instance.Hook); err != nil {
 		return nil, err
 	}
 	// Its owner can open it again, as /dev/stdout.
-	return output, output.Chown(r.account.uid, r.account.gid)
+	return output, output.Chown(plan.UID, plan.GID)
 }
 
 func freePort() (int, error) {
@@ -117,53 +120,6 @@ func freePort() (int, error) {
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
-
-// spawn starts a command in the release's directory, as the apps' user.
-func (in *instance) spawn(argv []string, output *os.File) (*exec.Cmd, error) {
-	r := in.runtime
-	dir, data := r.path("releases", in.Instance.Release.String()), r.path("data", in.Instance.App)
-	env := map[string]string{"PATH": r.account.path, "HOME": data}
-	maps.Copy(env, in.Instance.Env)
-	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(in.Port), data, r.path("services")
-	program, err := lookPath(argv[0], env["PATH"], dir)
-	if err != nil {
-		return nil, err
-	}
-	limits := in.Instance.Spec.Resources
-	program, argv = limitMemory(limits.Memory, program, argv)
-	// Another goroutine's fork can briefly hold a new file open for writing.
-	for attempt := 0; ; attempt++ {
-		cmd := &exec.Cmd{Path: program, Args: argv, Dir: dir, SysProcAttr: &syscall.SysProcAttr{Setsid: true}}
-		for _, name := range slices.Sorted(maps.Keys(env)) {
-			cmd.Env = append(cmd.Env, name+"="+env[name])
-		}
-		if output != nil {
-			cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(cmd.Env, marker(in.Instance.ID))
-		}
-		const mostAttempts = 8
-		cmd.SysProcAttr.Credential = r.account.credential
-		if err = r.account.within(func() error { return startOnCores(limits.CPU, cmd) }); !errors.Is(err, unix.ETXTBSY) || attempt == mostAttempts {
-			return cmd, err
-		}
-		time.Sleep(time.Millisecond << attempt)
-	}
-}
-
-// lookPath is exec.LookPath for the instance's own PATH and directory.
-func lookPath(name, path, dir string) (string, error) {
-	if strings.Contains(name, "/") {
-		return name, nil
-	}
-	for _, folder := range filepath.SplitList(path) {
-		if !filepath.IsAbs(folder) {
-			folder = filepath.Join(dir, folder)
-		}
-		if found, err := exec.LookPath(filepath.Join(folder, name)); err == nil {
-			return found, nil
-		}
-	}
-	return "", fmt.Errorf("%s is not on the machine's PATH; write ./%[1]s for a file of the release", name)
-}
 
 func (in *instance) open() error {
 	fd, err := unix.PidfdOpen(in.PID, unix.PIDFD_NONBLOCK)
@@ -182,7 +138,7 @@ func (in *instance) attend() (exited bool) {
 	defer helpers.Wait()
 	defer ended()
 	helpers.Go(func() {
-		applog.Bound(alive, r.logPath(in.Instance.App, in.Instance.Hook), func(err error) { r.warn("cannot bound a log", err) })
+		applog.Bound(alive, r.LogPath(in.Instance.App, in.Instance.Hook), func(err error) { r.Warn("cannot bound a log", err) })
 	})
 	if !in.Instance.Hook {
 		helpers.Go(func() { in.watchHealth(alive) })
@@ -192,7 +148,7 @@ func (in *instance) attend() (exited bool) {
 		select {
 		case <-alive.Done():
 		case <-in.stopped.Done():
-			if in.signal(unix.SIGTERM); sleep(alive, stopGrace) {
+			if in.signal(cmp.Or(in.StopSignal, unix.SIGTERM)); health.Sleep(alive, stopGrace) {
 				in.signal(unix.SIGKILL)
 			}
 			<-alive.Done()
@@ -219,14 +175,4 @@ func (in *instance) reap() (lost bool, problem string) {
 
 func (in *instance) signal(signal unix.Signal) {
 	_ = unix.Kill(-in.PID, signal) // the group may be gone already
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

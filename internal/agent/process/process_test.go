@@ -157,7 +157,7 @@ func TestProgramThatCannotStartSaysWhy(t *testing.T) {
 
 func TestMachineThatCannotRecordAnInstanceRefusesIt(t *testing.T) {
 	r := newRig(t)
-	if err := os.Remove(r.path("instances")); err != nil {
+	if err := os.Remove(r.Own("instances")); err != nil {
 		t.Fatal(err)
 	}
 	r.Start(script("a", "sleep 100"))
@@ -184,7 +184,7 @@ func TestHealthChecks(t *testing.T) {
 	checked.Spec.Health.Exec = []string{"./run", `test -e "$LODESTAR_DATA/ready"`}
 	r.Start(checked)
 	r.awaitHealth("exec", false)
-	if err := os.WriteFile(r.path("data", "web", "ready"), nil, 0o644); err != nil {
+	if err := os.WriteFile(r.Path("data", "web", "ready"), nil, 0o644); err != nil {
 		t.Fatal(err)
 	}
 	r.awaitHealth("exec", true)
@@ -237,7 +237,7 @@ func TestRetainAndPurgeFreeTheDisk(t *testing.T) {
 	r.Retain([]digest.Sum{kept})
 	r.Purge("web", func(error) {})
 	r.loop.Await(func() bool {
-		left, _ := filepath.Glob(r.path("*", "*"))
+		left, _ := filepath.Glob(r.Path("*", "*"))
 		return len(left) == 1 && filepath.Base(left[0]) == kept.String()
 	})
 }

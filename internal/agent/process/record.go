@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/agent"
-	"lodestar/internal/release"
 	"lodestar/internal/wire"
 )
 
@@ -27,11 +26,13 @@ type record struct {
 	// PID is 0 in the record that is written before the process starts.
 	PID   int    `cbor:"4,keyasint,omitempty"`
 	Birth string `cbor:"5,keyasint,omitempty"`
+	// StopSignal is 0 for SIGTERM.
+	StopSignal unix.Signal `cbor:"6,keyasint,omitempty"`
 }
 
 func (in *instance) save() error {
 	in.Format = recordFormat
-	return in.runtime.replace(in.runtime.path("instances", in.Instance.ID), wire.Encode(in.record), 0o600)
+	return in.runtime.Replace(in.runtime.Own("instances", in.Instance.ID), wire.Encode(in.record), 0o600)
 }
 
 // birth tells a process from any other that has had, or will have, its number.
@@ -46,7 +47,8 @@ func birth(pid int) string {
 	return fmt.Sprintf("%s %s", bytes.TrimSpace(boot), fields[startTime])
 }
 
-func marker(id string) string { return "LODESTAR_INSTANCE=" + id }
+// Marker is the variable by which an instance's first process can be found.
+func Marker(id string) string { return "LODESTAR_INSTANCE=" + id }
 
 // findMarked finds the process of an agent that died before it could record it.
 func findMarked(id string) (pid int) {
@@ -54,7 +56,7 @@ func findMarked(id string) (pid int) {
 	for _, path := range environments {
 		environment, _ := os.ReadFile(path) // others' processes are not ours to read
 		pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-		if session, _ := unix.Getsid(pid); session == pid && slices.Contains(strings.Split(string(environment), "\x00"), marker(id)) {
+		if session, _ := unix.Getsid(pid); session == pid && slices.Contains(strings.Split(string(environment), "\x00"), Marker(id)) {
 			return pid
 		}
 	}
@@ -63,17 +65,13 @@ func findMarked(id string) (pid int) {
 
 // findSurvivors opens the recorded instances that still run, and drops the rest.
 func (r *Runtime) findSurvivors() ([]*instance, error) {
-	trash, _ := os.ReadDir(r.path("trash")) // it only costs space
-	for _, entry := range trash {
-		r.warn("cannot empty the trash", release.Remove(r.path("trash", entry.Name())))
-	}
-	entries, err := os.ReadDir(r.path("instances"))
+	entries, err := os.ReadDir(r.Own("instances"))
 	if err != nil {
 		return nil, err
 	}
 	var survivors []*instance
 	for _, entry := range entries {
-		path := r.path("instances", entry.Name())
+		path := r.Own("instances", entry.Name())
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
@@ -95,7 +93,8 @@ func (r *Runtime) findSurvivors() ([]*instance, error) {
 			survivors = append(survivors, in)
 			continue
 		}
-		r.warn("cannot drop a record", os.Remove(path))
+		r.Warn("cannot clean up after an instance", r.launcher.Clean(entry.Name()))
+		r.Warn("cannot drop a record", os.Remove(path))
 	}
 	return survivors, nil
 }

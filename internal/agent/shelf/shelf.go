@@ -1,0 +1,169 @@
+// Package shelf keeps a runtime's files. It gives the runtime that embeds it
+// Prepare, Retain, Tail and Purge.
+//
+//	DIR/data/APP        LODESTAR_DATA
+//	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
+//	DIR/logs/APP/       instance.log and hook.log
+//	OWN/releases/ID     what the runtime made of a release
+//	OWN/instances/ID    a live instance's record
+//
+// All runtimes share DIR, so an app keeps its data when it changes runtime.
+// OWN is DIR or a directory in it.
+package shelf
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lodestar/internal/agent/applog"
+	"lodestar/internal/digest"
+	"lodestar/internal/loop"
+	"lodestar/internal/release"
+)
+
+// Install readies a release in dir, and checks it. It is called off the loop.
+type Install func(release digest.Sum, dir string) error
+
+// Shelf is one runtime's view of the directory.
+type Shelf struct {
+	loop     loop.Loop
+	dir, own string
+	install  Install
+	// preparing holds those who wait for each install under way.
+	preparing map[digest.Sum][]func(error)
+}
+
+// Open makes the directories, and empties the trash. own is relative to dir.
+func Open(l loop.Loop, dir, own string, install Install) (*Shelf, error) {
+	s := &Shelf{loop: l, dir: dir, own: own, install: install, preparing: map[digest.Sum][]func(error){}}
+	modes := map[string]os.FileMode{
+		s.Path(): 0o711, s.Path("data"): 0o711, s.Path("services"): 0o755, s.Path("logs"): 0o700,
+		s.Own("releases"): 0o711, s.Own("instances"): 0o700, s.Own("trash"): 0o700,
+	}
+	if own != "" {
+		modes[s.Own()] = 0o700
+	}
+	for path, mode := range modes {
+		if err := errors.Join(os.MkdirAll(path, 0o711), os.Chmod(path, mode)); err != nil {
+			return nil, err
+		}
+	}
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		s.dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	trash, _ := os.ReadDir(s.Own("trash")) // it only costs space
+	for _, entry := range trash {
+		s.Warn("cannot empty the trash", release.Remove(s.Own("trash", entry.Name())))
+	}
+	return s, nil
+}
+
+// Path names a file under DIR.
+func (s *Shelf) Path(parts ...string) string {
+	return filepath.Join(append([]string{s.dir}, parts...)...)
+}
+
+// Own names a file under OWN.
+func (s *Shelf) Own(parts ...string) string { return s.Path(append([]string{s.own}, parts...)...) }
+
+// Release is where a release is installed.
+func (s *Shelf) Release(id digest.Sum) string { return s.Own("releases", id.String()) }
+
+// Releases lists those that are installed.
+func (s *Shelf) Releases() (ids []digest.Sum) {
+	entries, err := os.ReadDir(s.Own("releases"))
+	s.Warn("cannot list the releases", err)
+	for _, entry := range entries {
+		var id digest.Sum
+		if id.UnmarshalText([]byte(entry.Name())) == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// LogPath names the log of an app's latest instance, or latest hook.
+func (s *Shelf) LogPath(app string, hook bool) string {
+	if hook {
+		return s.Path("logs", app, "hook.log")
+	}
+	return s.Path("logs", app, "instance.log")
+}
+
+// CreateLog starts that log afresh.
+func (s *Shelf) CreateLog(app string, hook bool) (*os.File, error) {
+	if err := os.MkdirAll(s.Path("logs", app), 0o700); err != nil {
+		return nil, err
+	}
+	return applog.Create(s.LogPath(app, hook))
+}
+
+// Prepare implements agent.Runtime.
+func (s *Shelf) Prepare(id digest.Sum, done func(error)) {
+	if s.preparing[id] = append(s.preparing[id], done); len(s.preparing[id]) > 1 {
+		return
+	}
+	var err error
+	s.loop.Go(func() { err = s.install(id, s.Release(id)) }, func() {
+		waiting := s.preparing[id]
+		delete(s.preparing, id)
+		for _, done := range waiting {
+			done(err)
+		}
+	})
+}
+
+// Tail implements agent.Runtime.
+func (s *Shelf) Tail(app string, hook bool, limit int, done func(tail []byte, dropped int64)) {
+	var tail []byte
+	var dropped int64
+	s.loop.Go(func() {
+		var err error
+		tail, dropped, err = applog.Tail(s.LogPath(app, hook), limit)
+		s.Warn("cannot read a log", err)
+	}, func() { done(tail, dropped) })
+}
+
+// Purge implements agent.Runtime.
+func (s *Shelf) Purge(app string, done func(error)) {
+	var err error
+	s.loop.Go(func() {
+		err = errors.Join(os.RemoveAll(s.Path("data", app)), os.RemoveAll(s.Path("logs", app)))
+	}, func() { done(err) })
+}
+
+// Retain implements agent.Runtime. A release moves to the trash on the loop,
+// so that no install can race with its deletion.
+func (s *Shelf) Retain(releases []digest.Sum) {
+	for _, id := range s.Releases() {
+		if slices.Contains(releases, id) || s.preparing[id] != nil {
+			continue
+		}
+		trash := s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
+		s.Warn("cannot discard a release", os.Rename(s.Release(id), trash))
+		s.loop.Go(func() { s.Warn("cannot delete a release", release.Remove(trash)) }, func() {})
+	}
+}
+
+// Replace writes a file that readers see whole or not at all.
+func (s *Shelf) Replace(path string, data []byte, mode os.FileMode) error {
+	draft := s.Own("trash", filepath.Base(path))
+	if err := errors.Join(os.WriteFile(draft, data, mode), os.Chmod(draft, mode)); err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	return os.Rename(draft, path)
+}
+
+// Warn logs err, if there is one.
+func (s *Shelf) Warn(what string, err error) {
+	if err != nil {
+		s.loop.Log().Warn(what, "error", err)
+	}
+}
