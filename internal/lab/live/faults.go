@@ -24,7 +24,7 @@ func (r *run) localFaults() (faults []scenario.Fault) {
 		for _, target := range fault.Target.Candidates() {
 			if p := r.stage.Find(target.String()); p != nil {
 				local = true
-				p.Meddled = p.Meddled || fault.Kind == scenario.Partition || fault.Kind == scenario.SkewClock
+				p.Meddled = p.Meddled || fault.Kind == scenario.Partition || fault.Kind == scenario.Split || fault.Kind == scenario.SkewClock
 			}
 		}
 		if local {
@@ -34,7 +34,9 @@ func (r *run) localFaults() (faults []scenario.Fault) {
 	return faults
 }
 
-func (r *run) playFaults(ctx context.Context, faults []scenario.Fault) *play.Faults {
+func (r *run) shortestFault() time.Duration { return time.Duration(float64(shortestFault) * r.Speed) }
+
+func (r *run) playFaults(ctx context.Context, faults []scenario.Fault) {
 	player := &play.Faults{
 		Clock: r.clock,
 		Find: func(target scenario.Target) play.Victim {
@@ -44,14 +46,13 @@ func (r *run) playFaults(ctx context.Context, faults []scenario.Fault) *play.Fau
 			return elsewhere{}
 		},
 		Leader:   func(target scenario.Target) int { return r.leader(ctx, target) },
-		Shortest: time.Duration(float64(shortestFault) * r.Speed),
+		Shortest: r.shortestFault(),
 		Age:      func(fault scenario.Fault) time.Duration { return min(fault.At, staleAge) },
 	}
 	for _, fault := range faults {
 		r.clock.At(fault.At, func() { r.say("%s %s for %v", fault.Kind, fault.Target, fault.For) })
 	}
 	player.Play(faults)
-	return player
 }
 
 // leader asks this host's replicas of a group whether they lead. If the others

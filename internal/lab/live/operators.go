@@ -29,12 +29,7 @@ type operators struct {
 	// preinstalls and ops are those of this host's apps.
 	preinstalls []*scenario.Op
 	ops         []scenario.Op
-	builds      map[version]*build
-}
-
-type version struct {
-	app    string
-	number int
+	builds      map[string]*build
 }
 
 // build is a version's files, which are on disk from shortly before they are
@@ -46,8 +41,8 @@ type build struct {
 }
 
 func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators, err error) {
-	o := &operators{run: r, ctx: ctx, fail: fail, builds: map[version]*build{}}
-	deploys, mine := r.Scenario.Deploys(), map[string]bool{}
+	o := &operators{run: r, ctx: ctx, fail: fail, builds: map[string]*build{}}
+	mine := map[string]bool{}
 	for i := range r.Scenario.Apps {
 		app := &r.Scenario.Apps[i]
 		if mine[app.Name] = r.Hosts.Owns(i); !mine[app.Name] {
@@ -56,28 +51,37 @@ func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators,
 		if len(app.Preinstalled) > 0 {
 			o.preinstalls = append(o.preinstalls, play.Preinstall(app))
 		}
-		var changes []float64
-		o.addBuild(app, nil)
-		for _, op := range deploys[app.Name] {
-			changes = append(changes, op.Change)
-			o.addBuild(app, changes)
-		}
 	}
 	o.ops = slices.DeleteFunc(slices.Clone(r.Scenario.Ops), func(op scenario.Op) bool { return !mine[op.App] })
+	deploys := r.Scenario.Deploys()
+	for _, op := range o.preinstalls {
+		o.addBuild(op, nil)
+	}
+	for _, op := range o.ops {
+		if op.Kind == scenario.Deploy {
+			o.addBuild(&op, deploys[op.App][:op.Version])
+		}
+	}
 	o.client, err = r.stage.Client()
 	return o, err
 }
 
-func (o *operators) addBuild(app *scenario.App, changes []float64) {
-	series := artifact.App{Seed: o.Scenario.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}
-	dir := o.stage.Scratch(fmt.Sprintf("%s.%d", app.Name, len(changes)))
-	o.builds[version{app.Name, len(changes)}] = &build{dir: dir, write: sync.OnceValues(func() (string, error) {
-		if err := series.Version(changes...).Write(dir); err != nil {
+// addBuild prepares a deploy, whose version is the outcome of some deploys.
+func (o *operators) addBuild(op *scenario.Op, history []*scenario.Op) {
+	app, dir := o.Scenario.App(op.App), o.stage.Scratch(buildName(op))
+	o.builds[buildName(op)] = &build{dir: dir, write: sync.OnceValues(func() (string, error) {
+		version := artifact.App{Seed: o.Scenario.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}.Version()
+		for _, deploy := range history {
+			version = version.Next(deploy.Change)
+		}
+		if err := version.Write(dir); err != nil {
 			return "", err
 		}
 		return witness.HashFiles(dir)
 	})}
 }
+
+func buildName(op *scenario.Op) string { return fmt.Sprintf("%s.%d", op.App, op.Line) }
 
 // preinstall saves version 0 of the apps that start out installed.
 func (o *operators) preinstall(ctx context.Context) error {
@@ -106,7 +110,7 @@ func (o *operators) buildAhead() {
 		if op.Kind == scenario.Deploy {
 			seconds := 2 + float64(o.Scenario.App(op.App).Size)/slowestBytesPerSecond
 			o.clock.At(op.At-time.Duration(seconds*o.Speed*float64(time.Second)), func() {
-				_, _ = o.builds[version{op.App, op.Version}].write() // the attempt gets the error
+				_, _ = o.builds[buildName(&op)].write() // the attempt gets the error
 			})
 		}
 	}
@@ -124,7 +128,7 @@ func (o *operators) attempt(op *scenario.Op) play.Answer {
 		saved, err := o.client.Submit(o.ctx, submission)
 		return o.answer(op, saved, err)
 	}
-	build := o.builds[version{op.App, op.Version}]
+	build := o.builds[buildName(op)]
 	files, err := build.write()
 	if err != nil {
 		o.fail(fmt.Errorf("making version %d of %s: %w", op.Version, op.App, err))

@@ -159,15 +159,16 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 	ops := &play.Operators{Clock: r.clock, Log: &r.log, Board: r.board, Submit: o.submit}
 	o.buildAhead()
 	ops.Play(o.ops)
-	injuries := r.playFaults(ctx, faults)
+	r.playFaults(ctx, faults)
 	r.tellTime(r.Scenario.End() / 12)
 
-	settled := r.board.Settled
+	quiet, settled := r.quiet(), r.board.Settled
 	if r.shared() {
 		settled = r.settledEverywhere(watching, o.client)
 	}
 	err := stage.Await(ctx, func() bool {
-		return r.clock.Now() >= r.Scenario.End() || (ops.Done() && injuries.Done() && settled())
+		now := r.clock.Now()
+		return now >= r.Scenario.End() || (now >= quiet && ops.Done() && settled())
 	})
 	if r.shared() && err == nil {
 		// Let the host that watches the ground see what this one has seen.
@@ -187,6 +188,20 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 		sleep(ctx, 3*r.pollInterval())
 	}
 	return err
+}
+
+// quiet is when the last op is due and the last fault that ever ends has ended,
+// with a moment for its victim to come back.
+func (r *run) quiet() (t time.Duration) {
+	for _, op := range r.Scenario.Ops {
+		t = max(t, op.At)
+	}
+	for _, fault := range r.Scenario.Faults {
+		if t = max(t, fault.At); fault.At+fault.For < r.Scenario.End() {
+			t = max(t, fault.At+fault.For+2*r.shortestFault())
+		}
+	}
+	return t
 }
 
 // tellTime reports progress at every step of fleet time.

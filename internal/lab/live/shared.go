@@ -20,22 +20,18 @@ func (r *run) pollInterval() time.Duration {
 // settledEverywhere returns a test of whether a shared run is over. No host
 // hears from another, so each asks the ground.
 func (r *run) settledEverywhere(ctx context.Context, client *api.Client) func() bool {
-	var quiet time.Duration // when the last op is due and the last fault over
 	generations := map[string]uint64{}
 	for _, app := range r.Scenario.Apps {
 		generations[app.Name] = uint64(min(1, len(app.Preinstalled)))
 	}
 	for i, op := range r.Scenario.Ops {
-		if quiet = max(quiet, op.At); !r.Scenario.OverQuota(&r.Scenario.Ops[i]) {
+		if !r.Scenario.OverQuota(&r.Scenario.Ops[i]) {
 			generations[op.App]++
 		}
 	}
-	for _, fault := range r.Scenario.Faults {
-		quiet = max(quiet, fault.At+fault.For)
-	}
 	var asked time.Time
 	return func() bool {
-		if r.clock.Now() < quiet || time.Since(asked) < r.pollInterval() {
+		if time.Since(asked) < r.pollInterval() {
 			return false
 		}
 		asked = time.Now()

@@ -134,8 +134,8 @@ func (p *Process) Kill(bool) {
 	p.mu.frozen = nil
 }
 
-// killAlone ends the node and leaves its apps running.
-func (p *Process) killAlone() {
+// KillAlone ends the node and leaves its apps running.
+func (p *Process) KillAlone() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.killLocked(p.pidLocked())

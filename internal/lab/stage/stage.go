@@ -178,7 +178,7 @@ func (s *Stage) SetClock(clock config.Clock) error {
 
 // Stop kills every node and leaves their apps running.
 func (s *Stage) Stop() {
-	_ = each(s.Processes, func(p *Process) error { p.killAlone(); return nil })
+	_ = each(s.Processes, func(p *Process) error { p.KillAlone(); return nil })
 }
 
 // OpenLinks starts the radios of this host's sites.
