@@ -1,0 +1,48 @@
+# What to send when
+
+**Problem.** With patches and erasure coding in place, first come first served still left a mean lateness of 67 minutes on `deep-ops`.
+The lab's report put nearly all of it in queues for the trunk and the last hop.
+
+All figures are simulated, in minutes. Each row changes one thing. A p99 moves in jumps of a whole gap between windows, so four seeds
+misled us more than once; the later rounds use 13.
+
+## Booking against ranked push
+Ranked push, with custody kept, is commit 152842e. It weighs a job by its size and by how soon the neighbour can deliver it. Booking
+(021729f) gives each job the soonest room on contacts and relays. Cells are urgent p99 / routine p99 / mean of all, averaged over seeds.
+
+| | `day-small`, 13 seeds | `ack-loss`, 13 seeds | `deep-ops`, 2 seeds | `relay-full`, 1 seed |
+|---|---|---|---|---|
+| Booking with spare copies | 169 / 403 / 30.2 | 193 / 378 / 42.6 | 148 / 523 / 28.6 | 12 / 345 / 39.4 |
+| Ranked push | 189 / 437 / 34.9 | 253 / 473 / 60.5 | 269 / 533 / 37.6 | 12 / 357 / 51.9 |
+| Booking, no spare copies | 199 / 414 / 33.5 | 233 / 379 / 44.6 | 174 / 524 / 29.1 | 12 / 234 / 37.7 |
+| Booking, bytes not divided by waiting intents | 205 / 373 / 31.9 | 193 / 379 / 44.8 | 171 / 450 / 30.7 | 12 / 235 / 36.6 |
+| Booking, first come first served (4, 4, 2 and 1 seeds) | 158 / 439 / 49.2 | 142 / 362 / 66.6 | 383 / 574 / 67.3 | 14 / 348 / 52.1 |
+
+We expected the two to be within 2%, as in the model. Push lost by 16 to 42%. Our guess at the cause is that a relay which may not evict
+makes every early push permanent, and that push ignores how much a window holds. It was also tuned less than booking. Booking gives the
+forecasts as well, so it stays.
+
+## What else was kept
+- **Large bulk waits for the last trunk contact that is still in time.** On `relay-full` the routine p99 went from 345 to 17, and the mean from 39.4 to 30.4. Elsewhere it changed nothing. Doing the same for routine work took `ack-loss` from 45.5 to 50.7.
+- **No spare copy from relay to relay when the receiver is far from the ground.** The ground, 22 minutes away, sent the same pieces again. Duplicates fell from 0.40% to 0.10% over four seeds, with the same lateness.
+- **Ageing**, at 12 hours to a factor of e. It gains nothing (30.2 against 30.5 with none), and is there so that nothing starves.
+
+## What was tried and dropped
+Means on `day-small` and `ack-loss`, 13 seeds each, before and after.
+
+| Idea | `day-small` | `ack-loss` |
+|---|---|---|
+| Order a trunk contact by deadline, so that cut-through traffic goes first | 30.1, 30.2 | 42.7, 42.6 |
+| On the last hop, first the jobs that this relay can finish | 30.2, 30.2 | 42.7, 42.6 |
+| The same, counting what fits in the window | 24.2, 23.9 | 40.6, 40.5 |
+| Book again with the jobs that span two windows last, and keep the better | 24.2, 24.7 | 40.6, 42.2 |
+| Age from the floor, at 2 hours | 30.2, 31.7 | 42.6, 43.1 |
+| Repeat pieces as a guess within the same contact (4 seeds) | 29.4, 31.9 | 45.5, 45.5, and 28% more bytes |
+
+The first looked certain from one trace, and did nothing. The rows from 24.2 came after the link's goodput rose by two points, which
+gained more than any of them.
+
+## What limits it now
+Capacity. In `day-small`, one 58 MB Mars trunk contact has about 53 MB of routine work waiting, and whatever misses it is seven hours late.
+Raising every rate by 8% took the routine p99 from 455 to 265, and the mean from 30.4 to 19.9; by 15%, the mean to 15.1. The reference
+counts every rollback as on time. Ours must carry the bytes of a version that never arrived, which is where most late urgent pairs that we traced come from.
