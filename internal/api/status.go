@@ -39,6 +39,9 @@ type Status struct {
 	Hold string `json:"hold,omitempty"`
 	// Halted is set if it will not begin until someone acts.
 	Halted bool `json:"halted,omitempty"`
+	// Paused is set by an operator, and Queued while its wave has not opened.
+	Paused bool `json:"paused,omitempty"`
+	Queued bool `json:"queued,omitempty"`
 }
 
 // Desired is the newest generation saved for a cluster.

@@ -51,13 +51,18 @@ export async function post(path, body) {
 // events yields the values of a stream of server-sent events.
 export async function* events(path, options) {
   const reader = (await open(path, options)).body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = ''; ;) {
+  for (let rest = '', failed = false; ;) {
     const {value, done} = await reader.read().catch(() => { throw silence(); });
     if (done) return;
     const lines = value.split('\n');
     lines[0] = rest + lines[0];
     rest = lines.pop();
-    for (const line of lines) if (line.startsWith('data:')) yield JSON.parse(line.slice('data:'.length));
+    for (const line of lines) {
+      failed ||= line === 'event: error';
+      if (!line.startsWith('data:')) continue;
+      if (failed) throw refusal(200, line.slice('data:'.length));
+      yield JSON.parse(line.slice('data:'.length));
+    }
   }
 }
 

@@ -9,7 +9,7 @@ import {reasonOf, states} from './state.js';
 // step's kind is a state, or "forecast".
 const step = (kind, title, time, ...detail) => h('li', {key: title, class: kind},
   h('span.dot', {'aria-hidden': 'true'}, states[kind]?.sign),
-  h('div', h('div.title', h('b', title), time && h('span.nowrap', kind === 'forecast' && muted('forecast '), when(time))), h('div.detail', detail)));
+  h('div', h('div.title', h('b', title), time && h('span.nowrap', kind === 'forecast' && muted(Date.parse(time) > now() ? 'forecast ' : 'was due '), when(time))), h('div.detail', detail)));
 
 export function journey({status, saved, by, intentArrived, intentDue, after, forecast, places = [], outcome}) {
   const {desired, observed, cluster} = status, pending = outcome.state === 'pending';
@@ -18,7 +18,7 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
       outcome.restores && `, back to generation ${outcome.restores}`),
     pending && [
       intentArrived ? step('running', `${cluster} has confirmed the intent`)
-        : step('forecast', `The intent reaches ${cluster}`, intentDue, intentDue ? 'No report has confirmed it yet.' : 'No contact is planned.'),
+        : step('forecast', `The intent reaches ${cluster}`, intentDue, 'No report has confirmed it yet.'),
       hops(forecast, places),
       after && step('pending', `Waits for required generation ${after}`),
       step(status.halted ? 'halted' : 'forecast', status.halted ? 'Halted' : `Runs on ${cluster}`, status.eta,

@@ -48,6 +48,15 @@ export function timeline(lines, hours) {
   for (let time = Math.ceil(from / step) * step; time < from + length; time += step) ticks.push(time);
   const percent = value => `${(100 * value).toFixed(2)}%`;
 
+  // A contact's cargo is named in the gap before the next one.
+  function label(contact, next) {
+    if (!contact.cargo) return null;
+    const apps = [...new Set(contact.cargo.toSorted((a, b) => b.bytes - a.bytes).map(item => item.app))];
+    const left = share(end(contact)), right = next ? share(start(next)) : 1;
+    return right - left > 0.04 && h('span.cargo', {key: contact.start, 'aria-hidden': 'true', style: {left: percent(left), 'max-width': percent(right - left)}},
+      apps.slice(0, 2).join(', '), apps.length > 2 && ` +${apps.length - 2}`);
+  }
+
   function bar(contact) {
     const summary = `${linkName(contact)}, ${clock(contact.start)} to ${clock(contact.end)}: ` +
       `${size(contact.booked)} of ${size(capacity(contact))} booked, ${count(contact.cargo?.length ?? 0, 'release')}`;
@@ -63,7 +72,8 @@ export function timeline(lines, hours) {
       h('span', {key: time, style: {left: percent(share(time))}}, time % day === 0 ? h('b', date(time)) : timeOfDay(time)))), h('span.total', 'Booked')),
     h('div.lanes', {style: {'--step': step / length, '--first': share(ticks[0])}}, lines.map(line => h('div.lane', {key: line.name, 'data-line': true},
       h('span.name', {title: line.name}, h('span.muted', `${line.from} → `), line.to),
-      h('div.track', line.contacts.filter(contact => end(contact) > from && start(contact) < from + length).map(bar)),
+      h('div.track', line.contacts.filter(contact => end(contact) > from && start(contact) < from + length)
+        .map((contact, i, list) => [bar(contact), label(contact, list[i + 1])])),
       h('span.total', line.booked > 0 && size(line.booked))))));
 }
 

@@ -103,12 +103,14 @@ func (p *Pair) Open(step Step) bool {
 // Begun reports whether the cluster has reported the step, or a newer one, begun.
 func (p *Pair) Begun(step Step) bool { return p.Reported().Generation >= step.Generation }
 
-// Arrived reports whether the cluster is known to have the step's intent.
+// Arrived reports whether the cluster has the step's intent, or gets it on carried media.
 func (p *Pair) Arrived(step Step) bool {
-	if p.Begun(step) || (step.Generation <= p.Carried && step.Revision == 0) {
-		return true
-	}
-	return slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
+	return (step.Generation <= p.Carried && step.Revision == 0) || p.Confirmed(step)
+}
+
+// Confirmed reports whether a report has shown that the cluster has the step's intent.
+func (p *Pair) Confirmed(step Step) bool {
+	return p.Begun(step) || slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
 		return w.Generation == step.Generation && w.Revision >= step.Revision
 	})
 }

@@ -116,10 +116,10 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 		step := pair.Newest()
 		generation, _ := v.Ledger.Generation(row.App, step.Generation)
 		journey := api.Journey{
-			Status: row, Saved: api.Unix(step.Saved), By: generation.By, IntentArrived: pair.Arrived(step),
+			Status: row, Saved: api.Unix(step.Saved), By: generation.By, IntentArrived: pair.Confirmed(step),
 			Outcome: v.outcome(row.App, row.Cluster, generation),
 		}
-		if !journey.IntentArrived {
+		if !pair.Arrived(step) {
 			journey.IntentDue = optional(v.intentArrival(pair, step))
 		}
 		if required, ok := v.Ledger.Step(row.Cluster, row.App, step.After); ok && !required.Settled() {

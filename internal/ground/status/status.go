@@ -77,6 +77,7 @@ func (v View) row(pair *ledger.Pair, forecast bool) api.Status {
 	}
 	if !pair.Begun(step) {
 		row.Pending, row.Halted = v.pending(pair, step)
+		row.Paused, row.Queued = step.Paused, step.Queued
 	}
 	if forecast && pair.Open(step) && !row.Halted {
 		row.ETA = v.eta(pair, step, v.forecast(pair))

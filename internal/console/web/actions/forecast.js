@@ -3,7 +3,7 @@
 import {post} from '../api.js';
 import {h, redraw} from '../dom.js';
 import {count, size, span, sum} from '../format.js';
-import {fold, muted, problem, table, toSend, when} from '../parts.js';
+import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
 
 const typingPause = 150, refreshEvery = 10_000;
 
@@ -13,6 +13,8 @@ export class Forecaster {
   asked = 0;
   answer = null;
   error = null;
+  // first is the earliest answer for this app.
+  first = null;
 
   // follow is called at each drawing, with null while the form is incomplete.
   follow(trial) {
@@ -24,6 +26,7 @@ export class Forecaster {
       if (question !== this.question) return;
       const outcome = await post('trials', trial).then(answer => ({answer, error: null}), error => ({answer: null, error}));
       if (question === this.question) Object.assign(this, outcome);
+      if (this.answer && this.answer.app !== this.first?.app) this.first = this.answer;
       redraw();
     }, typingPause);
   }
@@ -34,7 +37,10 @@ export class Forecaster {
   pinned(submission) { return {...submission, ifGeneration: this.answer?.follows}; }
 
   describe() {
-    return h('div.forecast', problem(this.error), this.answer ? forecast(this.answer) : this.question && !this.error && muted('Forecasting…'));
+    const overtaken = this.answer && this.answer.follows !== this.first.follows;
+    return h('div.forecast', problem(this.error),
+      overtaken && h('p', {role: 'alert'}, warning(`Generation ${this.answer.follows} was saved since your first forecast. This would come after it.`)),
+      this.answer ? forecast(this.answer) : this.question && !this.error && muted('Forecasting…'));
   }
 }
 

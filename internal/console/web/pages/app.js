@@ -32,9 +32,9 @@ export function appPage(query) {
 function actions(app, rows, chosen, journeyOf) {
   const newest = Math.max(...rows.map(row => row.desired.generation));
   const waiting = rows.filter(row => waits(row) && row.desired.generation === newest);
-  const paused = waiting.filter(row => row.pending === 'paused'), unpaused = waiting.filter(row => !paused.includes(row));
+  const paused = waiting.filter(row => row.paused), unpaused = waiting.filter(row => !row.paused);
   const waveOf = row => journeyOf(row)?.outcome.wave;
-  const queued = waiting.filter(row => waveOf(row) > 1 && /^(halted|wave \d|an earlier wave)/.test(row.pending));
+  const queued = waiting.filter(row => row.queued);
   const nextWave = queued.filter(row => waveOf(row) === Math.min(...queued.map(waveOf)));
   return [
     nextWave.length > 0 && button('Promote next wave', () => promoteWave(nextWave)),

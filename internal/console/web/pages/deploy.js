@@ -3,7 +3,7 @@
 import {Forecaster} from '../actions/forecast.js';
 import {Change, checkbox, form, input, messageField, picker, priorityField} from '../actions/form.js';
 import {post, upload} from '../api.js';
-import {h, redraw} from '../dom.js';
+import {draw, h, redraw} from '../dom.js';
 import {size} from '../format.js';
 import {deploys, live, read} from '../live.js';
 import {button, card, empty, heading, muted, problem, releaseName} from '../parts.js';
@@ -101,18 +101,27 @@ export function deployPage() {
         fileField('archive', 'Archive', file => send('archive', 'archives', file), 'A tar, a zip or an image archive. It replaces spec.artifact.',
           archive => [`${size(archive.size)}, release `, releaseName(archive.release)]),
         draft.spec?.answer?.secrets?.map(name => input(draft.secrets, name, `Secret ${name}`, {type: 'password', autocomplete: 'off'})))),
-      card('2. Where', draft.targets.size > 1 && button(draft.waves.length > 0 ? 'Add a wave' : 'Add a canary', () => { draft.waves.push(new Set()); redraw(); }, {key: 'wave'}),
-        h('div.fields', picker('Clusters', clusters, draft.targets), waveFields(clusters))),
+      card('2. Where', null, h('div.fields', picker('Clusters', clusters, draft.targets), waveFields(clusters))),
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
         checkbox(values, 'required', 'Required: no later generation may skip it'), checkbox(values, 'abandon', 'Waive required generations that have not begun')))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
       h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', Boolean(forecaster.answer))))))];
 }
 
-const waveFields = clusters => draft.waves.length > 0 && [
+function addWave() {
+  draft.waves.push(new Set());
+  draw();
+  [...document.querySelectorAll('.picker')].at(-1).querySelector('button, input')?.focus();
+}
+
+const waveFields = clusters => [
   waves().map(({chosen, offered}, i) => picker(i === 0 ? 'Wave 1, the canary' : `Wave ${i + 1}`, clusters.filter(({name}) => offered.has(name)), chosen)),
-  h('p.muted', 'The other clusters come last. A wave opens when the earlier ones have reported success, and a failure halts it. ',
-    button('Drop the last wave', () => { draft.waves.pop(); redraw(); })),
-  checkbox(draft.values, 'manual', 'Open each later wave by hand'),
-  input(draft.values, 'tolerate', 'Silent clusters to tolerate', {type: 'number', min: 0, placeholder: '0'}),
+  h('p.actions',
+    button(draft.waves.length > 0 ? 'Add a wave' : 'Add a canary', addWave, {key: 'add', disabled: draft.targets.size < draft.waves.length + 2}),
+    draft.waves.length > 0 && button('Drop the last wave', () => { draft.waves.pop(); redraw(); }),
+    muted('The other clusters wait for its success. A failure halts them.')),
+  draft.waves.length > 0 && [
+    checkbox(draft.values, 'manual', 'Open each later wave by hand'),
+    input(draft.values, 'tolerate', 'Silent clusters to tolerate', {type: 'number', min: 0, placeholder: '0'}),
+  ],
 ];

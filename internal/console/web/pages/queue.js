@@ -1,4 +1,4 @@
-// What is booked on each link, in the order of sending.
+// What is booked on each link, in the order of sending. The link that opens first comes first.
 
 import {reprioritise} from '../actions/steer.js';
 import {cancel} from '../actions/submit.js';
@@ -8,23 +8,24 @@ import {deploys, live, read} from '../live.js';
 import {appLink, button, card, clusterLink, empty, filter, fold, heading, meter, muted, priority, table, when} from '../parts.js';
 import {matcher} from '../route.js';
 import {waits} from '../state.js';
-import {legend, linkName, loadOf} from '../timeline.js';
+import {linkName, loadOf} from '../timeline.js';
 
 export function queuePage(query) {
   const wanted = matcher(query.find), queue = read('queue');
   const links = queue?.map(link => ({link, cargo: link.cargo.filter(item => wanted(item.app, item.cluster, link.from, link.to))}))
-    .filter(({cargo}) => cargo.length > 0 || !query.find);
+    .filter(({cargo}) => cargo.length > 0 || !query.find).sort((a, b) => Date.parse(a.link.next) - Date.parse(b.link.next));
+  const largest = Math.max(...links?.map(({link}) => link.bytes) ?? []);
   return [
-    heading('Queue', legend(), filter('find', 'Filter apps or sites')),
+    heading('Queue', filter('find', 'Filter apps or sites')),
     links?.length === 0 && empty(query.find ? 'Nothing that matches is waiting.' : 'No link has a backlog.'),
-    h('div.columns', links?.map(backlog)),
+    h('div.columns', links?.map(({link, cargo}) => backlog(link, cargo, largest))),
   ];
 }
 
-function backlog({link, cargo}) {
+function backlog(link, cargo, largest) {
   const rowOf = item => live.apps.get(item.app)?.get(item.cluster);
   return card(linkName(link), `${size(link.bytes)} in ${count(link.cargo.length, 'release')}`,
-    meter(link.bytes, loadOf(link.bytes, link.cargo)),
+    meter(largest, loadOf(link.bytes, link.cargo)),
     h('p', muted('Starts '), when(link.next), muted(' · clear by '), when(link.clear)),
     fold(linkName(link), cargo, 5, shown => table(shown, item => `${item.app} ${item.cluster}`, {
       'App': item => appLink(item.app, item.cluster), 'For': item => clusterLink(item.cluster),

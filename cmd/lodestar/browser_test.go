@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+)
+
+// browser is an operator at the console, who has a keyboard and no mouse.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func findChromium(t *testing.T) string {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+	return path
+}
+
+// variable is the value that the station's commands see.
+func (s *station) variable(name string) (value string) {
+	for _, variable := range s.env {
+		if text, ok := strings.CutPrefix(variable, name+"="); ok {
+			value = text
+		}
+	}
+	return value
+}
+
+// browse opens the first replica's console. A script's error, or anything that
+// the content security policy refuses, fails the test.
+func (s *station) browse(chromium string) browser {
+	t := s.t
+	options := []chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(chromium), chromedp.Headless, chromedp.DisableGPU, chromedp.NoFirstRun, chromedp.IgnoreCertErrors,
+		chromedp.WindowSize(1500, 950), chromedp.WSURLReadTimeout(patience),
+	}
+	for _, flag := range []string{"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync"} {
+		options = append(options, chromedp.Flag(flag, true))
+	}
+	options = append(options, chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stop)
+	ctx, _ = chromedp.NewContext(ctx, chromedp.WithListener(func(event any) {
+		switch event := event.(type) {
+		case *runtime.EventExceptionThrown:
+			t.Errorf("a script failed: %+v", event.ExceptionDetails.Exception)
+		case *log.EventEntryAdded:
+			if event.Entry.Source == "security" {
+				t.Errorf("the browser refused something: %s", event.Entry.Text)
+			}
+		}
+	}))
+	b := browser{t, ctx}
+	b.do(chromedp.Navigate(strings.Split(s.variable("LODESTAR_ADDR"), ",")[0]))
+	return b
+}
+
+func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, steps...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func evaluate[T any](b browser, expression string) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return value
+}
+
+// until waits for an expression to be true, across reloads too.
+func (b browser) until(expression string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !b.t.Failed(); time.Sleep(50 * time.Millisecond) {
+		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); holds {
+			return
+		}
+	}
+	b.t.Fatalf("gave up waiting for %s; the page says:\n%s", expression, evaluate[string](b, "document.body.innerText"))
+}
+
+func (b browser) sees(texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.until(fmt.Sprintf(`document.body.innerText.replace(/\s+/g, ' ').includes(%q)`, text))
+	}
+}
+
+func (b browser) keys(keys string) {
+	b.t.Helper()
+	b.do(chromedp.KeyEvent(keys))
+}
+
+// tabTo presses Tab until it reaches an enabled control whose name begins with label.
+func (b browser) tabTo(label string) {
+	b.t.Helper()
+	named := fmt.Sprintf(`(e => e.matches('a, button, input, select, summary') && !e.matches(':disabled') &&
+		(e.ariaLabel ?? (e.labels?.[0] ?? e).innerText).trim().startsWith(%q))`, label)
+	b.until(`[...(document.querySelector('dialog[open]') ?? document).querySelectorAll('*')].some(` + named + `)`)
+	for range 200 {
+		if b.keys(kb.Tab); evaluate[bool](b, named+"(document.activeElement)") {
+			return
+		}
+	}
+	b.t.Fatalf("Tab does not reach %q", label)
+}
+
+func (b browser) press(label string) {
+	b.t.Helper()
+	b.tabTo(label)
+	b.keys(kb.Enter)
+}
+
+// confirm presses the button that ends a dialog.
+func (b browser) confirm(label string) {
+	b.t.Helper()
+	b.press(label)
+	b.until(`!document.querySelector('dialog[open]')`)
+}
+
+func (b browser) fill(label, text string) {
+	b.t.Helper()
+	b.tabTo(label)
+	b.keys(text)
+}
+
+// choose stands in for the system's file dialog.
+func (b browser) choose(name, path string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf(`document.querySelector('input[name=%s]')`, name))
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("input[name="+name+"]"), []string{path}))
+}
+
+func (b browser) signIn(token string) {
+	b.t.Helper()
+	b.fill("Your token", strings.TrimSpace(token)+kb.Enter)
+	b.sees("● Live")
+}
+
+// goTo uses a page's shortcut, from outside any field.
+func (b browser) goTo(key, title string) {
+	b.t.Helper()
+	b.tabTo("Keys")
+	b.keys("g" + key)
+	b.until(fmt.Sprintf(`document.querySelector('main[aria-busy=false] h1')?.innerText === %q`, title))
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// timePage gives the medians of five visits, in milliseconds: from following a
+// link until the whole page is painted, and for drawing it again a minute later.
+const timePage = `(async page => {
+	const {draw} = await import('/web/dom.js'), {live} = await import('/web/live.js');
+	const painted = () => new Promise(resolve => requestAnimationFrame(() => setTimeout(resolve)));
+	const visit = async address => {
+		await new Promise(resolve => { addEventListener('hashchange', resolve, {once: true}); location.hash = address; });
+		do await painted(); while (document.querySelector('main').ariaBusy === 'true');
+	};
+	const opening = [], updating = [];
+	for (let i = 0; i < 5; i++) {
+		await visit('#/nowhere');
+		let began = performance.now();
+		await visit('#/' + page);
+		opening.push(performance.now() - began);
+		began = performance.now();
+		live.groundTime += 60000;
+		draw();
+		document.body.offsetHeight;
+		updating.push(performance.now() - began);
+	}
+	return [opening, updating].map(times => times.sort((a, b) => a - b)[2]);
+})(%q)`
+
+func timePages(s *station, chromium, fleet, app, cluster string) {
+	b := s.browse(chromium)
+	b.signIn(s.variable("LODESTAR_TOKEN"))
+	began := time.Now()
+	b.do(chromedp.Reload())
+	b.until(`document.querySelector('main[aria-busy=false]')`)
+	s.t.Logf("%s: a reload takes %v", fleet, time.Since(began).Round(time.Millisecond))
+	for _, page := range []string{"", "apps", "app?name=" + app, "contacts", "contacts?hours=72", "queue", "fleet", "cluster?name=" + cluster, "audit", "deploy"} {
+		times := evaluate[[2]float64](b, fmt.Sprintf(timePage, page))
+		s.t.Logf("%-24s opens in %4.0f ms, updates in %4.0f ms", "/"+page, times[0], times[1])
+	}
+	_ = chromedp.Cancel(b.ctx)
+}
+
+func TestConsoleSpeed(t *testing.T) {
+	if os.Getenv("LODESTAR_MEASURE") == "" {
+		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
+	}
+	chromium, small := findChromium(t), newStation(t)
+	tinyDeploy(t, small.client(), "hello", "one", "moon", "mars")
+	timePages(small, chromium, "2 clusters, 1 app", "hello", "moon")
+
+	const waiting = 400
+	m := newMonth(t)
+	m.day(m.scenario.Ops, false)
+	m.settle()
+	m.day(m.scenario.Ops[:waiting], true)
+	timePages(m.station, chromium, "deep-ops", "platform-0", "moon-10")
+
+	var everywhere []string
+	for _, cluster := range m.scenario.Fleet.Clusters {
+		everywhere = append(everywhere, cluster.Name)
+	}
+	for _, app := range m.scenario.Apps {
+		m.deploys[app.Name] = tinyDeploy(t, m.client, app.Name, app.Name, everywhere...)
+	}
+	m.settle()
+	m.day(m.scenario.Ops[:waiting], true)
+	timePages(m.station, chromium, fmt.Sprint(len(m.deploys), " apps, each on every cluster"), "platform-0", "moon-10")
+}
