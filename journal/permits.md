@@ -51,4 +51,5 @@ removing one changes nothing.
   The hook now raises its machine's generation. That broke the rule that a machine at the settled number may restart what it has: one that
   died under the hook came back with the number and the old release. So the version is compared too.
 - *Machines need remember only their version.* Wiped controllers then retried a broken release with nothing to turn back to, and stopped the
-  healthy instances too. Machines now remember how each generation settled, and are believed up to the ground's floor.
+  healthy instances too. Machines now remember how each generation settled and what it left running, and are believed up to the
+  ground's floor. When the only replica's machine was wiped as well, nobody knew, so the floor also names what the ground last saw running.

@@ -87,7 +87,9 @@ func TestEachPleaGetsOneEpoch(t *testing.T) {
 	}
 	offers := d.Site("a").Offers
 	equal(t, "offers", len(offers), 2)
-	equal(t, "the second", offers[1].Epoch, message.Epoch{Nonce: 6, Epoch: 3, Floors: []message.Floor{{App: lt.App, Generation: 2, Reported: 1, Settled: 1}}})
+	good := offers[1].Epoch.Floors[0].Good
+	equal(t, "the last good generation", good.Generation, 1)
+	equal(t, "the second", offers[1].Epoch, message.Epoch{Nonce: 6, Epoch: 3, Floors: []message.Floor{{App: lt.App, Generation: 2, Reported: 1, Settled: 1, Good: good}}})
 	d.Hear("a", message.Report{Epoch: 3})
 	equal(t, "offers left", len(d.Site("a").Offers), 0)
 }
