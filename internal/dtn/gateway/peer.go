@@ -149,9 +149,8 @@ func (p *peer) key() ([]byte, error) {
 	return hkdf.Key(sha256.New, secret[:], nil, "lodestar bundle integrity", sha256.Size)
 }
 
-// wrap puts a bundle inside the plainest one that there is. Relays in use refuse
-// administrative records that they do not know, or give block type 13 a meaning
-// of their own.
+// wrap puts a bundle inside the plainest one that there is. HDTN refuses ours
+// as they are, in part because it gives the custody block's type another meaning.
 func (p *peer) wrap(inner []byte) ([]byte, error) {
 	key, err := p.key()
 	if err != nil {
