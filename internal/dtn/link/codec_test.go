@@ -277,6 +277,9 @@ func FuzzDatagrams(f *testing.F) {
 	f.Add(symbols.appendBody(nil, 0), symbols.appendBody(nil, 9), (&Run{Count: 1, status: &status{top: 4, ack: a}}).appendBody(nil, 0))
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		w, l, _ := probed()
+		if _, opener := codecs(1, 2); opener.Hear(l, first, 0) == nil {
+			t.Error("an unsealed datagram was accepted")
+		}
 		for i, body := range [][]byte{first, second, third} {
 			if run := (&Run{From: 1, To: 2, Count: 1, incarnation: 1, sequence: uint64(i)}); run.readBody(body) {
 				l.Hear(run, 0, 1, 0)
