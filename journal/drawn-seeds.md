@@ -54,6 +54,7 @@ What the survivors taught:
 |---|---|
 | Link | On a lossy one-way link, a piece was sent whole again and again, and never completed |
 | Custody | Over a one-way link, a cluster refused the stock that carried its signals, so it was repeated for ever |
+| Custody | After a key rotation, a wiped site signed with its retired key, so nobody believed that it lacked the charter. Once rotations were drawn, 81 of 1,500 seeds never recovered |
 | Intake | A required release was built, taken for a step on the way to a later one, collected, and never asked for again |
 | Planner | A rollback to a release that the cluster never got was not shipped |
 | Ground | Status did not say "halted" when the generation that needed a decision was not the newest |

@@ -17,9 +17,11 @@ type belief struct {
 	// moment at which has is known to have been true.
 	stockAt, knownAt time.Time
 	// silent, once worked out, is when it will have missed two contacts.
-	silent          time.Time
-	incarnation     uint32
-	seenCharter     uint64
+	silent      time.Time
+	incarnation uint32
+	seenCharter uint64
+	// spoke is set by each stock, and cleared as a contact to the site opens.
+	spoke           bool
 	seenShipment    message.Stamp
 	custody, cached int64
 }
@@ -85,7 +87,7 @@ func (n *Node) believe(from *site, s *stock) {
 	restarted, charterLost := from.incarnation != s.Incarnation, s.Charter < from.seenCharter
 	from.belief = belief{
 		has: make(map[digest.Short]spans, len(s.Holdings)), owes: map[digest.Short]claims{},
-		stockAt: taken, knownAt: taken, incarnation: s.Incarnation,
+		stockAt: taken, knownAt: taken, spoke: true, incarnation: s.Incarnation,
 		seenCharter: s.Charter, seenShipment: s.Shipment, custody: s.Custody, cached: s.Cached,
 	}
 	for _, h := range s.Holdings {

@@ -3,6 +3,7 @@ package custody
 import (
 	"slices"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 )
 
@@ -81,6 +82,19 @@ func (n *Node) offerAgain(peer *site) {
 			held.passed = slices.Delete(held.passed, k, k+1)
 			n.offer(held, peer)
 		}
+	}
+}
+
+// repeatCharter offers it again unless a stock since the last contact has shown
+// it. A neighbour that lost it may sign with a retired key, and so cannot ask.
+func (n *Node) repeatCharter(peer *site) {
+	shown := peer.spoke && peer.seenCharter >= n.charter.Version
+	peer.spoke = false
+	slot := message.Slot{Kind: message.KindCharter, From: n.ground.Node, To: message.Everyone}
+	if held := n.notices.route(slot).slots[slot]; held != nil && !shown {
+		peer.seenCharter = 0
+		held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
+		n.offer(held, peer)
 	}
 }
 

@@ -59,6 +59,7 @@ func (n *Node) openContact(peer *site, c contact.Contact) {
 	}
 	peer.fresh = false
 	n.changed(peer)
+	n.repeatCharter(peer)
 	n.repeatNotices(peer)
 	n.sayEverything(peer)
 	// A report may follow its callback by a commit or two.

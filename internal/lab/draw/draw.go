@@ -10,6 +10,7 @@ import (
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
+	"lodestar/internal/spec"
 )
 
 // drain is long, since a run ends as soon as everything has settled.
@@ -17,10 +18,11 @@ const drain = 72 * time.Hour
 
 // Case is one drawn run.
 type Case struct {
-	Files    scenario.Files
-	Scenario *scenario.Scenario
-	Ambushes []sim.Ambush
-	Lies     []sim.Lie
+	Files     scenario.Files
+	Scenario  *scenario.Scenario
+	Ambushes  []sim.Ambush
+	Lies      []sim.Lie
+	Rotations []sim.Rotation
 }
 
 // drawer writes a scenario as text, which then gets a user's checks.
@@ -51,7 +53,7 @@ func New(seed uint64) (*Case, error) {
 	d.drawOps(d.drawApps())
 	d.drawFaults()
 	s, err := d.files.Parse(name)
-	return &Case{Files: d.files, Scenario: s, Ambushes: d.ambushes, Lies: d.lies}, err
+	return &Case{Files: d.files, Scenario: s, Ambushes: d.ambushes, Lies: d.lies, Rotations: d.drawRotations()}, err
 }
 
 // Write saves the scenario with the faults and decisions that a run played, so
@@ -64,6 +66,15 @@ func (c *Case) Write(dir string, played *sim.Outcome) error {
 			op.At, op.Operator, op.Kind, op.App, list(op.Clusters), op.Priority)
 	}
 	return d.files.Write(dir)
+}
+
+func (d *drawer) drawRotations() (rotations []sim.Rotation) {
+	var at time.Duration
+	for range pick(d, 0, 0, 0, 0, 0, 1, 1, 3) {
+		at += d.moment() / 3
+		rotations = append(rotations, sim.Rotation{At: at, Sites: append(d.someClusters(0.5), pick(d, spec.GroundName, pick(d, d.relays...)))})
+	}
+	return rotations
 }
 
 func (d *drawer) line(file, format string, args ...any) {

@@ -24,8 +24,15 @@ var (
 )
 
 func (d *drawer) drawFaults() {
-	d.hitGroup(scenario.Target{Role: scenario.Ground})
-	d.loseDisksOneByOne(scenario.Target{Role: scenario.Ground})
+	ground := scenario.Target{Role: scenario.Ground}
+	d.hitGroup(ground)
+	if d.chance(0.1) { // someone will have to vouch for the survivors
+		gone := d.moment() / 2
+		d.at(gone, scenario.Fault{Kind: scenario.PowerOff, Target: d.anyMember(ground), For: forGood})
+		d.at(gone+d.moment()/2, d.onAll(scenario.PowerOff, ground, lan.Replicas)...)
+	} else {
+		d.loseDisksOneByOne(ground)
+	}
 	for _, name := range d.relays {
 		d.hitSingle(scenario.Target{Role: scenario.Relay, Site: name}, 40)
 		if from := d.moment(); d.chance(0.15) {

@@ -13,7 +13,7 @@ func Play(ctx context.Context, seed uint64, options sim.Options) (*Case, *sim.Ou
 	if err != nil {
 		return nil, nil, err
 	}
-	options.Seed, options.Ambushes, options.Lies = seed, drawn.Ambushes, drawn.Lies
+	options.Seed, options.Ambushes, options.Lies, options.Rotations = seed, drawn.Ambushes, drawn.Lies, drawn.Rotations
 	outcome, err := sim.Run(ctx, drawn.Scenario, options)
 	return drawn, outcome, err
 }

@@ -58,7 +58,6 @@ type Faults struct {
 
 	mu      sync.Mutex
 	victims map[scenario.Target]*afflicted
-	open    int
 }
 
 // afflicted counts the faults that hold on a process.
@@ -74,7 +73,6 @@ type diskCopy struct{ putBack, discard func() }
 
 // Play schedules the faults.
 func (p *Faults) Play(faults []scenario.Fault) {
-	p.count(len(faults))
 	for _, f := range faults {
 		if f.Kind != scenario.StaleDisk {
 			p.Clock.At(f.At, func() { p.begin(f, nil) })
@@ -91,16 +89,6 @@ func (p *Faults) Play(faults []scenario.Fault) {
 			p.Clock.At(f.At, func() { p.begin(f, copies) })
 		})
 	}
-}
-
-// Done reports whether every fault has ended.
-func (p *Faults) Done() bool { return p.count(0) == 0 }
-
-func (p *Faults) count(more int) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.open += more
-	return p.open
 }
 
 func (p *Faults) with(target scenario.Target, act func(*afflicted)) {
@@ -142,7 +130,6 @@ func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 	})
 	p.Clock.At(max(f.At+f.For, p.Clock.Now()+p.Shortest), func() {
 		p.with(target, func(v *afflicted) { v.change(f, -1) })
-		p.count(-1)
 	})
 }
 

@@ -90,7 +90,7 @@ func TestOverlappingFaultsEndWithTheLast(t *testing.T) {
 		return scenario.Fault{At: time.Duration(at) * time.Minute, For: time.Duration(length) * time.Minute, Kind: kind, Target: scenario.Target{Role: scenario.Ground, Index: scenario.Leader}}
 	}
 	faults.Play([]scenario.Fault{on(scenario.Pause, 1, 9), on(scenario.Kill, 3, 3), on(scenario.StaleDisk, 4, 3)})
-	w.RunUntil(time.Hour, faults.Done)
+	w.Run(time.Hour)
 	want := []string{"1 [paused true]", "2 [copy]", "3 [kill]", "4 [put back]", "7 [start]", "7 [paused true]", "10 [paused false]"}
 	if !slices.Equal(victims[1].calls, want) || !slices.Equal(victims[0].calls, []string{"2 [copy]", "4 [discard]"}) {
 		t.Fatalf("the leader got %q, and a follower %q", victims[1].calls, victims[0].calls)

@@ -41,6 +41,9 @@ func (c *checker) newSite(index int) *site {
 	s.patience = replacing + s.notice
 	var onControllers []stretch
 	for _, f := range c.scenario.Faults {
+		if s.rough && f.Target.Role == scenario.Ground { // clusters set their clocks by it
+			s.skew = max(s.skew, f.By.Abs().Seconds())
+		}
 		if f.Target.Role != scenario.Controller && f.Target.Role != scenario.Machine || f.Target.Site != cluster.Name {
 			continue
 		}

@@ -32,6 +32,7 @@ type fleet struct {
 	authority  keys.Authority
 	charter    message.Charter
 	signatures signatures
+	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
 	random     *rand.Rand // the operators'
 }
@@ -136,9 +137,14 @@ func (r *run) addCluster(c spec.Cluster) {
 }
 
 // openCustody starts a store-and-forward node. config has what its role adds.
-func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ring {
+func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ground.Keys {
 	config.Self, config.Charter, config.Loop, config.KV = site.Node, r.charter, p, p.KV()
-	trust := ring{keys.NewRing(r.authority.Private(site), r.charter), site.Node, &r.signatures}
+	site.KeyVersion += r.spareKeys
+	own := keys.NewRing(r.authority.Private(site), r.charter)
+	var trust ground.Keys = own
+	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
+		trust = ring{own, site.Node, &r.signatures}
+	}
 	config.Trust = trust
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.scenario.Plan})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))

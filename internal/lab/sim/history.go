@@ -37,6 +37,9 @@ type (
 	read  string   // the cluster
 )
 
+// vouchJump is the least by which generations jump after a vouch.
+const vouchJump = 1_000_000
+
 // unanswered is the output of a write that may or may not have happened.
 const unanswered = uint64(math.MaxUint64)
 
@@ -57,7 +60,7 @@ var ledgerModel = porcupine.Model{
 		for _, cluster := range clusters {
 			next.desired[cluster] = generation
 		}
-		return generation == s.newest+1, next
+		return generation == s.newest+1 || generation > s.newest+vouchJump, next
 	},
 	Equal: func(a, b any) bool {
 		x, y := a.(ledgerState), b.(ledgerState)

@@ -147,7 +147,9 @@ func (rd *reader) note(status api.Status, asked time.Duration) {
 	}
 	reading := play.ReadingOf(status)
 	reading.Replica, reading.Asked, reading.Answered = rd.index, asked, rd.run.now()
-	rd.run.board.Show(reading)
+	if status.Observed != nil || !rd.run.vouched { // after a vouch, status is rightly unknown
+		rd.run.board.Show(reading)
+	}
 	rd.run.decider.note(status)
 	rd.run.history.read(status, asked, reading.Answered)
 }

@@ -34,6 +34,8 @@ type Options struct {
 	Seed     uint64
 	Ambushes []Ambush
 	Lies     []Lie
+	// Rotations are in order of time.
+	Rotations []Rotation
 	// Log gets the logs of the hosts that Logged accepts, or of all if that is nil.
 	Log    io.Writer
 	Logged func(host string) bool
@@ -63,6 +65,7 @@ type run struct {
 	started int // app processes so far
 	history history
 	decider decider
+	vouched bool
 	etas    map[target]float64
 	watch   watch
 	scales  map[string]*scale // by relay
@@ -85,6 +88,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 	if err := r.preinstall(); err != nil {
 		return nil, err
 	}
+	r.rotate(s.Fleet, options.Rotations)
 	if err := r.play(ctx, options.Ambushes); err != nil {
 		return nil, err
 	}
@@ -100,6 +104,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}},
 		history: newHistory(), etas: map[target]float64{},
 	}
+	r.spareKeys = uint32(len(options.Rotations))
 	r.board = play.NewBoard(&r.log)
 	return r
 }
@@ -123,6 +128,7 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 			return err
 		}
 		r.world.Run(min(stride, end-r.now()))
+		r.vouch()
 		if operators.Done() {
 			r.decide(operators)
 		}

@@ -24,7 +24,7 @@ func (s *signatures) key(by contact.Node, data, signature []byte) signed {
 	return signed{by, maphash.Bytes(s.seed, data), maphash.Bytes(s.seed, signature)}
 }
 
-// ring is a site's keys, which never change in a simulation.
+// ring is a site's keys, in a run in which they never change.
 type ring struct {
 	*keys.Ring
 	self       contact.Node

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lan"
+	"lodestar/internal/replica"
+	"lodestar/internal/spec"
+	"lodestar/internal/wire"
+)
+
+// Rotation gives some sites new signing keys, which were installed beforehand.
+type Rotation struct {
+	At    time.Duration
+	Sites []string
+}
+
+var administrator = api.Administrator("administrator")
+
+// rotate plays the rotations in order, each retried until it is saved.
+func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
+	if len(rotations) == 0 {
+		return
+	}
+	fleet.Relays, fleet.Clusters = slices.Clone(fleet.Relays), slices.Clone(fleet.Clusters)
+	renew := func(site *spec.Site) {
+		if slices.Contains(rotations[0].Sites, site.Name) {
+			site.KeyVersion++
+		}
+	}
+	renew(&fleet.Ground)
+	for i := range fleet.Relays {
+		renew(&fleet.Relays[i].Site)
+	}
+	for i := range fleet.Clusters {
+		renew(&fleet.Clusters[i].Site)
+	}
+	wish := api.NewFleet{Fleet: fleet, Members: wire.Encode(r.authority.Members(fleet)), RequestID: fmt.Sprint("rotation-", len(rotations))}
+	saved := false
+	var attempt func()
+	attempt = func() {
+		if saved {
+			r.rotate(fleet, rotations[1:])
+			return
+		}
+		r.world.After(stride, attempt)
+		if n := r.anyReplica(); n != nil {
+			n.ground.ApplyFleet(administrator, wish, func(_ api.Amendment, err error) {
+				r.world.Logger("lab").Info("rotating keys", "sites", rotations[0].Sites, "error", err)
+				if saved = saved || err == nil; err != nil && api.KindOf(err) != api.Unavailable {
+					panic(fmt.Sprintf("a rotation was refused: %v", err))
+				}
+			})
+		}
+	}
+	r.world.At(rotations[0].At, attempt)
+}
+
+// vouch does what an administrator would for a ground that waits for a replica
+// which is gone for good. The other two have lost nothing.
+func (r *run) vouch() {
+	if !slices.ContainsFunc(r.played, func(f scenario.Fault) bool {
+		return f.Target.Role == scenario.Ground && f.At < r.now() && f.At+f.For > r.scenario.End()
+	}) {
+		return
+	}
+	for index := range lan.Replicas {
+		n := r.groundReplica(index)
+		if n.host.Reachable() && n.ground.Replica().Phase == replica.Waiting && n.ground.Vouch(administrator) == nil {
+			r.world.Logger("lab").Info("vouched", "replica", index)
+			r.vouched = true
+			return
+		}
+	}
+}
