@@ -29,8 +29,8 @@ type ApplyOptions struct {
 	TempDir string
 }
 
-// applyMemory is what the units being decoded may take together.
-const applyMemory = 96 << 20
+// applyMemory is what the units being decoded may take together. Slow ones may take slowShare times that.
+const applyMemory, slowShare = 96 << 20, 3
 
 // Apply reads a patch and returns its target. held must include every release
 // that the patch's Header names, and source must serve their chunks. The
@@ -44,7 +44,7 @@ func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, sourc
 	if err != nil {
 		return nil, err
 	}
-	limit := cmp.Or(o.MaxSize, release.MaxSize)
+	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
 	a := &applier{forest: forest{ctx: ctx, roots: []*node{nil}, source: source}, sink: sink, limit: limit}
 	var first *release.Manifest
 	space := limit
@@ -56,12 +56,13 @@ func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, sourc
 		first, space = cmp.Or(first, held[i]), space+held[i].Size()
 		a.roots = append(a.roots, newRoot(len(a.roots), held[i].Entries()))
 	}
-	entries, err := readListing(r, first, max(limit, 16<<20))
+	entries, err := readListing(ctx, r, first, max(limit, 16<<20))
 	if err != nil {
 		return nil, err
 	}
 	a.roots[0] = newRoot(0, entries)
-	a.store = scratch.New(o.TempDir, min(space*maxExpansion*maxDepth, maxScratch))
+	a.innerLimit = min(space*maxExpansion*maxDepth+1<<20, maxScratch)
+	a.store = scratch.New(o.TempDir, a.innerLimit)
 	err = errors.Join(a.apply(r), a.store.Close())
 	if errors.Is(err, scratch.ErrFull) || errors.Is(err, container.ErrUnsuitable) && !errors.Is(err, release.ErrMissing) {
 		return nil, malformed("%w", err)
@@ -86,10 +87,10 @@ func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, sourc
 
 type applier struct {
 	forest
-	sink  release.Sink
-	limit int64
-	// size counts the bytes of the target's files so far.
-	size atomic.Int64
+	sink release.Sink
+	// size counts the bytes of the target's files so far, and innerSize those of their parts.
+	size, innerSize   atomic.Int64
+	limit, innerLimit int64
 }
 
 func (a *applier) grow(n int64) error {
@@ -186,7 +187,11 @@ func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 		if err != nil {
 			return err
 		}
-		giveBack, err := memory.take(ctx, int64(u.size()+len(encoded)+delta.Overhead(encoded, u.sourceSize)))
+		need, slow := delta.Demand(encoded, u.sourceSize, u.targetSize)
+		if slow && need < applyMemory {
+			need /= slowShare
+		}
+		giveBack, err := memory.take(ctx, int64(need))
 		if err != nil {
 			return err
 		}
@@ -206,8 +211,8 @@ func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 
 // decode makes a unit's runs, and puts each where its node will need it.
 func (a *applier) decode(u *unit, encoded []byte) error {
-	if err := delta.Decode(u.Unit, encoded); err != nil {
-		return malformed("%w", err)
+	if err := delta.Decode(a.ctx, u.Unit, encoded); err != nil {
+		return cmp.Or(a.ctx.Err(), malformed("%w", err))
 	}
 	type output struct {
 		freshRun
@@ -266,7 +271,9 @@ func (a *applier) build(n *node) (err error) {
 		return err
 	}
 	if n.size = sizeOf(n.chunks); !n.isFile() {
-		n.size = n.blob.Size()
+		if n.size = n.blob.Size(); a.innerSize.Add(n.size) > a.innerLimit {
+			return scratch.ErrFull
+		}
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package patch
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -63,7 +65,7 @@ func decodeListing(listing []byte) (entries []release.Entry, err error) {
 
 var errListing = malformed("its list of files is invalid")
 
-func writeListing(w io.Writer, target, base *release.Manifest, o delta.Options) error {
+func writeListing(ctx context.Context, w io.Writer, target, base *release.Manifest, o delta.Options) error {
 	old, listing := encodeListing(base), encodeListing(target)
 	if bytes.Equal(old, listing) {
 		_, err := w.Write([]byte{0})
@@ -73,7 +75,7 @@ func writeListing(w io.Writer, target, base *release.Manifest, o delta.Options) 
 		return fmt.Errorf("the lists of files take more than the limit of %d MiB", maxUnit>>20)
 	}
 	o.Hints = []match.Hint{{At: int32(len(old))}}[:min(len(old), 1)]
-	encoded, err := delta.Encode(delta.Unit{Data: slices.Concat(old, listing), Sources: []int{len(old)}, Targets: []int{len(listing)}}, o)
+	encoded, err := delta.Encode(ctx, delta.Unit{Data: slices.Concat(old, listing), Sources: []int{len(old)}, Targets: []int{len(listing)}}, o)
 	if err != nil {
 		return err
 	}
@@ -84,7 +86,7 @@ func writeListing(w io.Writer, target, base *release.Manifest, o delta.Options) 
 }
 
 // readListing refuses a listing longer than most.
-func readListing(r *bufio.Reader, base *release.Manifest, most int64) ([]release.Entry, error) {
+func readListing(ctx context.Context, r *bufio.Reader, base *release.Manifest, most int64) ([]release.Entry, error) {
 	old := encodeListing(base)
 	size, err := readLength(r, int(max(min(int64(maxUnit-len(old)), most), 0))+1)
 	if err != nil {
@@ -97,8 +99,8 @@ func readListing(r *bufio.Reader, base *release.Manifest, most int64) ([]release
 		return nil, err
 	}
 	unit := delta.Unit{Data: slices.Grow(old, size)[:len(old)+size], Sources: []int{len(old)}, Targets: []int{size}}
-	if err := delta.Decode(unit, encoded); err != nil {
-		return nil, malformed("its list of files: %w", err)
+	if err := delta.Decode(ctx, unit, encoded); err != nil {
+		return nil, cmp.Or(ctx.Err(), malformed("its list of files: %w", err))
 	}
 	return decodeListing(unit.Data[len(old):])
 }

@@ -54,7 +54,7 @@ func Make(ctx context.Context, w io.Writer, target *release.Manifest, source rel
 	if _, err := w.Write(header.encode()); err != nil {
 		return nil, err
 	}
-	if err := writeListing(w, target, first, m.deltaOptions(1, 8)); err != nil {
+	if err := writeListing(ctx, w, target, first, m.deltaOptions(1, 8)); err != nil {
 		return nil, err
 	}
 	m.store = scratch.New(o.TempDir, maxScratch)
@@ -110,17 +110,15 @@ type maker struct {
 
 // deltaOptions gives a unit its share, part over whole, of the slow coder's time.
 func (m *maker) deltaOptions(part, whole int64) delta.Options {
-	const (
-		// The slow coder takes about a second of one core for each MiB, at both ends.
-		bestTotal, bestUnit = 64 << 20, 12 << 20
-		fastTotal, fastUnit = 2 << 20, 256 << 10
-		least               = 32 << 10
-	)
-	total, unit := int64(bestTotal), int64(bestUnit)
+	// The slow coder takes about two seconds of one core for each MiB, at both ends.
+	const least, quickAbove = 32 << 10, 1 << 30
+	total := int64(32 << 20)
 	if m.effort == Fast {
-		total, unit = fastTotal, fastUnit
+		total = 512 << 10
+	} else if whole > 64<<20 {
+		total = 12 << 20
 	}
-	return delta.Options{Thorough: m.effort == Best, Modelled: int(min(max(total*part/max(whole, 1), least), unit))}
+	return delta.Options{Thorough: m.effort == Best && whole <= quickAbove, Modelled: int(max(total*part/max(whole, 1), least))}
 }
 
 func (m *maker) write(w io.Writer) error {
@@ -148,7 +146,6 @@ func (m *maker) write(w io.Writer) error {
 		}
 		total += int64(units[i].targetSize)
 	}
-	debugPlan(coder.Len(), units)
 
 	queue := ordered.New(2*workers(), func(encoded []byte) error { return writeSection(w, encoded) })
 	memory := newBudget(makeMemory)
@@ -157,7 +154,10 @@ func (m *maker) write(w io.Writer) error {
 		if err == nil {
 			err = queue.Go(func() ([]byte, error) {
 				defer giveBack()
-				return m.encode(u, m.deltaOptions(int64(u.targetSize), total))
+				o := m.deltaOptions(int64(u.targetSize), total)
+				// A unit has the cores to itself so far as it has the work, or the memory.
+				o.Cores = max(int(8*int64(u.targetSize)/max(total, 1)), 8*u.size()/applyMemory)
+				return m.encode(u, o)
 			})
 		}
 		if err != nil {
@@ -174,7 +174,7 @@ func (m *maker) encode(u *unit, o delta.Options) (encoded []byte, err error) {
 	}
 	o.Hints = u.hints
 	err = m.withUnit(u, extents, func() error {
-		encoded, err = delta.Encode(u.Unit, o)
+		encoded, err = delta.Encode(m.ctx, u.Unit, o)
 		return err
 	})
 	return encoded, err

@@ -44,7 +44,8 @@ type node struct {
 
 	// mentioned holds the parts of a base's node that a plan names, until it is opened.
 	mentioned map[int]*node
-	needsCuts bool
+	needsCuts bool // the plan names some of its chunks
+	counted   bool // among the plan's steps
 	planned   bool // the plan is done with this node of the target, so others may name it
 }
 

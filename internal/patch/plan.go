@@ -128,7 +128,9 @@ func (p *planCoder) parts(parent *node) {
 			unchanged = len(rest)
 		}
 		for i, n := range rest[:unchanged] {
-			n.method, n.same, n.planned = copied, p.resolve(n, expected.next(i)), true
+			if n.method, n.same, n.planned = copied, p.resolve(n, expected.next(i)), true; p.err != nil {
+				return
+			}
 		}
 		if rest, expected = rest[unchanged:], expected.next(unchanged); len(rest) == 0 {
 			break
@@ -329,6 +331,11 @@ func (p *planCoder) resolve(n *node, at path) *node {
 				found.mentioned[index] = found.newPart(index)
 			}
 			found = found.mentioned[index]
+		}
+		if found.depth > 1 && at[0] > 0 && !found.counted {
+			if found.counted = true; !p.spend(1) {
+				return nil
+			}
 		}
 	}
 	if at[0] == 0 && found != n {

@@ -1,13 +1,13 @@
 package patch
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/internal/digest"
 	"lodestar/internal/patch/container"
 	"lodestar/internal/patch/delta"
 	"lodestar/internal/patch/elf64"
-	"lodestar/internal/patch/tune"
 	"lodestar/internal/release"
 )
 
@@ -28,7 +28,7 @@ type planner struct {
 	built  [2]map[digest.Sum]*node
 	leaves []*node
 	// unfamiliar are the containers of the bases whose recipes are worth having.
-	unfamiliar []*node
+	unfamiliar map[*node]bool
 
 	filling [textures][2]openUnit // without a source, and with
 	units   int
@@ -40,9 +40,9 @@ type openUnit struct {
 }
 
 func (m *maker) plan(v *inventory) error {
-	p := &planner{pairing: m.newPairing(v), built: [2]map[digest.Sum]*node{{}, {}}}
+	p := &planner{pairing: m.newPairing(v), unfamiliar: map[*node]bool{}, built: [2]map[digest.Sum]*node{{}, {}}}
 	p.walk(m.roots[0])
-	if err := each(m.ctx, p.unfamiliar, p.addRecipe); err != nil {
+	if err := each(m.ctx, slices.Collect(maps.Keys(p.unfamiliar)), p.addRecipe); err != nil {
 		return err
 	}
 	partners, err := p.pair(p.leaves)
@@ -95,9 +95,7 @@ func (p *planner) walk(parent *node) {
 		}
 		if n.hasHeavyRecipe() {
 			if partner, _ := p.byName(n); partner != nil && partner.format == n.format {
-				if !partner.planned {
-					partner.planned, p.unfamiliar = true, append(p.unfamiliar, partner)
-				}
+				p.unfamiliar[partner] = true
 			} else {
 				n.parts = nil
 			}
@@ -182,15 +180,11 @@ func (p *planner) feel(n *node) (texture, error) {
 	return ordinary, nil
 }
 
-// Sizes of the targets in a unit. Larger ones find more in common, and smaller ones share out better.
-var (
-	unitTarget = [textures]int64{ordinary: int64(tune.Int("UNIT", 32)) << 20, executable: int64(tune.Int("EXEUNIT", 24)) << 20, random: 4 << 20}
-)
+// unitTarget bounds the targets in a unit. Larger ones find more in common, and smaller ones share out better.
+var unitTarget = [textures]int64{ordinary: 32 << 20, executable: 24 << 20, random: 4 << 20}
 
-const (
-	// pieceSize bounds a fresh run of a file that is too large to take whole, and the units that have no source.
-	pieceSize = 8 << 20
-)
+// pieceSize bounds a fresh run of a file that is too large to take whole.
+const pieceSize = 8 << 20
 
 // takesWhole decides between one fresh run for all of a leaf, which gives the
 // coder most to work with, and runs for just the chunks that changed.
@@ -198,7 +192,10 @@ func (p *planner) takesWhole(n, partner *node, t texture, changed int64) bool {
 	const plentyOfTime = 256 << 20
 	missing := p.missing(n.chunks)
 	if partner == nil {
-		return missing == n.size && n.size <= pieceSize && !repeatsItself(n.chunks)
+		if t == executable {
+			return missing > n.size-n.size/8 && n.size <= maxUnit/4
+		}
+		return missing == n.size && n.size <= unitTarget[t] && !repeatsItself(n.chunks)
 	}
 	limit := int64(maxUnit)
 	if t != executable {
@@ -332,7 +329,7 @@ func (p *planner) assign(r *run, t texture) {
 	limit, u := unitTarget[t], &p.filling[t][1]
 	// Small new files do well beside changed ones. Many of them need units of their own, to share out the cores.
 	if source == 0 && u.novel+size > pieceSize/4 {
-		limit, u = min(limit, pieceSize), &p.filling[t][0]
+		u = &p.filling[t][0]
 	}
 	if u.target == 0 || u.target+size > limit || u.together+size+source > 3*limit {
 		*u = openUnit{index: p.units, target: 1}

@@ -91,8 +91,8 @@ func (m *maker) survey() (*inventory, error) {
 		}
 		targets, bases = nil, nil
 		for _, n := range changed {
-			// Each part may take a step of the plan, and its run another.
-			if parts += len(n.parts); parts > maxSteps/3 {
+			// A part takes a step of the plan; its run and the nodes that it names take more.
+			if parts += len(n.parts); parts > maxSteps/5 {
 				parts -= len(n.parts)
 				n.parts, n.format = nil, container.None
 			}

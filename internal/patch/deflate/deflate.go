@@ -13,12 +13,15 @@ package deflate
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"lodestar/internal/patch/ordered"
 )
@@ -32,13 +35,22 @@ var (
 
 // A segment ends with the first block that reaches either limit.
 const (
-	segmentSize   = 2 << 20
+	segmentSize   = 1 << 20
 	segmentBlocks = 1 << 12
-	maxSegment    = segmentSize + maxBlock
+	maxSegment    = segmentSize + maxBlock + maxMatch
 )
 
 // width is how many segments of one stream are worked on at once.
 func width() int { return min(runtime.GOMAXPROCS(0), 8) }
+
+// inHand bounds the text, over all streams, that is being described or rebuilt.
+// Each byte of it takes about five of memory.
+var inHand = semaphore.NewWeighted(maxSegment)
+
+func reserve(size int) (release func()) {
+	_ = inHand.Acquire(context.Background(), int64(size)) // it fails only when cancelled
+	return func() { inHand.Release(int64(size)) }
+}
 
 var inflaters = sync.Pool{New: func() any { return &inflater{bitReader: bitReader{buffer: make([]byte, 32<<10)}} }}
 
@@ -53,7 +65,7 @@ func Unpack(plain, recipe io.Writer, r io.Reader, limit int64) (int64, error) {
 		return err
 	})
 	err := f.unpack(plain, limit, recipe != nil, queue)
-	if f.err != nil && f.err != io.EOF {
+	if f.err != nil && !errors.Is(f.err, io.EOF) {
 		err = f.err
 	}
 	return f.position() / 8, errors.Join(err, queue.Wait())
@@ -61,9 +73,10 @@ func Unpack(plain, recipe io.Writer, r io.Reader, limit int64) (int64, error) {
 
 func (f *inflater) unpack(plain io.Writer, limit int64, describe bool, queue *ordered.Queue[[]byte]) error {
 	var skip int64
+	var recent func() []token
 	var speed *speedTable
 	for final := false; !final; {
-		s := segment{text: text{start: len(f.text), skip: skip}, phase: uint(f.position() % 8)}
+		s := segment{text: text{start: len(f.text), skip: skip, recent: recent}, phase: uint(f.position() % 8)}
 		if describe {
 			f.tokens = []token{}
 		}
@@ -78,6 +91,7 @@ func (f *inflater) unpack(plain io.Writer, limit int64, describe bool, queue *or
 			return err
 		}
 		if describe {
+			release := reserve(len(f.text) - s.start)
 			s.data = slices.Clone(f.text)
 			size := 2 * (len(s.data) - s.start + 1)
 			if final {
@@ -90,14 +104,17 @@ func (f *inflater) unpack(plain io.Writer, limit int64, describe bool, queue *or
 				}
 				speed.follow(&s.text)
 			}
+			last := s.lastTokens()
+			recent = func() []token { return last }
 			if err := queue.Go(func() ([]byte, error) {
+				defer release()
 				description := s.describe()
 				return append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(size)), uint64(len(description))), description...), nil
 			}); err != nil {
 				return err
 			}
 		}
-		drop := max(len(f.text)-historySize, 0)
+		drop := max(len(f.text)-windowSize, 0)
 		f.text, skip = f.text[:copy(f.text, f.text[drop:])], skip+int64(drop)
 	}
 	return nil
@@ -130,6 +147,7 @@ func Pack(w io.Writer, plain io.Reader, size int64, recipe *bufio.Reader) error 
 
 func readSegments(plain io.Reader, left int64, recipe *bufio.Reader, queue *ordered.Queue[packed]) error {
 	var previous text
+	var recent func() []token
 	var speed *speedTable
 	for final := false; !final; {
 		n, err1 := binary.ReadUvarint(recipe)
@@ -145,11 +163,13 @@ func readSegments(plain io.Reader, left int64, recipe *bufio.Reader, queue *orde
 		if _, err := io.ReadFull(recipe, description); err != nil {
 			return errors.Join(ErrRecipe, err)
 		}
-		drop := max(len(previous.data)-historySize, 0)
-		t := text{start: len(previous.data) - drop, skip: previous.skip + int64(drop)}
+		release := reserve(int(size))
+		drop := max(len(previous.data)-windowSize, 0)
+		t := text{start: len(previous.data) - drop, skip: previous.skip + int64(drop), recent: recent}
 		t.data = make([]byte, t.start+int(size))
 		copy(t.data, previous.data[drop:])
 		if _, err := io.ReadFull(plain, t.data[t.start:]); err != nil {
+			release()
 			return err
 		}
 		if n%2 != 0 {
@@ -158,7 +178,12 @@ func readSegments(plain io.Reader, left int64, recipe *bufio.Reader, queue *orde
 			}
 			speed.follow(&t)
 		}
-		if err := queue.Go(func() (packed, error) { return rebuild(t, description) }); err != nil {
+		last := make(chan []token, 1)
+		recent = func() []token { return <-last }
+		if err := queue.Go(func() (packed, error) {
+			defer release()
+			return rebuild(t, description, last)
+		}); err != nil {
 			return err
 		}
 		previous, left = t, left-int64(size)

@@ -161,6 +161,17 @@ type block struct {
 	header header  // of a dynamic block
 }
 
+// appendRecent appends the block's tokens if it ends within a window of the end of its segment.
+func (b *block) appendRecent(recent []token, toEnd int) []token {
+	switch {
+	case toEnd >= windowSize:
+		return recent
+	case b.kind == storedBlock:
+		return append(recent, slices.Repeat([]token{literal}, b.size)...)
+	}
+	return append(recent, b.tokens[max(len(b.tokens)-windowSize, 0):]...)
+}
+
 // write writes the block, whose plain text is plain.
 func (b *block) write(w *bitWriter, plain []byte) bool {
 	start := uint32(b.kind) << 1

@@ -102,6 +102,15 @@ func (s *segment) identify() (best int, corrections []byte) {
 	return best, corrections
 }
 
+func (s *segment) lastTokens() (recent []token) {
+	toEnd := len(s.data) - s.start
+	for i := range s.blocks {
+		toEnd -= s.blocks[i].size
+		recent = s.blocks[i].appendRecent(recent, toEnd)
+	}
+	return recent
+}
+
 func (s *segment) describe() []byte {
 	index, corrections := s.identify()
 	styles := [2]style{zlibStyle, goStyle}
@@ -152,8 +161,10 @@ type packed struct {
 	phase uint
 }
 
-// rebuild follows a segment's recipe.
-func rebuild(t text, recipe []byte) (packed, error) {
+// rebuild follows a segment's recipe. It sends its last tokens to the next segment, come what may.
+func rebuild(t text, recipe []byte, next chan<- []token) (packed, error) {
+	var recent []token
+	defer func() { next <- recent }()
 	in := &fields{rest: recipe}
 	first := in.bytes(1)[0]
 	list := &fields{rest: in.bytes(in.number(len(recipe)))}
@@ -167,7 +178,7 @@ func rebuild(t text, recipe []byte) (packed, error) {
 	f, c := forecast{*forecasts, t.start}, corrector{text: t, last: t.start}
 	correctAt := c.nextAt(in)
 	w := bitWriter{count: uint(first >> 5), out: make([]byte, 0, (len(t.data)-t.start)/3)}
-	for at := t.start; len(list.rest) > 0; {
+	for at, blocks := t.start, 0; len(list.rest) > 0; blocks++ {
 		description := list.bytes(1)[0]
 		b := block{kind: description & 3, final: description&isFinal != 0, tokens: (*chosen)[:0]}
 		start, end, tokens := at, len(t.data), len(t.data)
@@ -180,20 +191,21 @@ func rebuild(t text, recipe []byte) (packed, error) {
 			at = end
 		}
 		for at < end && len(b.tokens) < tokens {
-			next := literal
+			choice := literal
 			if at == correctAt {
-				next = c.read(in, at)
+				choice = c.read(in, at)
 				correctAt = c.nextAt(in)
 			} else if description&onlyLiterals == 0 {
-				next = f.next(at)
+				choice = f.next(at)
 			}
-			b.tokens, at = append(b.tokens, next), at+next.length()
+			b.tokens, at = append(b.tokens, choice), at+choice.length()
 		}
-		*chosen = b.tokens
-		ok := b.kind <= dynamicBlock
+		*chosen, b.size = b.tokens, at-start
+		recent = b.appendRecent(recent, len(t.data)-at)
+		ok := b.kind <= dynamicBlock && blocks < segmentBlocks
 		if st := style(description >> styleShift & 3); b.kind == dynamicBlock && st != spelledOut {
 			b.header = st.header(b.tokens, t.data[start:])
-		} else if b.kind == dynamicBlock {
+		} else if b.kind == dynamicBlock && ok {
 			b.header, ok = readSpelledHeader(list)
 		}
 		if !ok || !b.write(&w, t.data[start:at]) {

@@ -54,16 +54,15 @@ var writers = [...]writer{
 	{zlibWide, false, 32, 258, 258, 4096}, // 9
 }
 
-// historySize is how much earlier text a writer replays to get into its stride.
-const historySize = 4 * windowSize
-
-// text is a stretch of plain text with what precedes it.
+// text is a stretch of plain text with the window that precedes it.
 type text struct {
 	data  []byte
 	start int   // where the stretch begins in data
 	skip  int64 // the offset of data in the stream
 	// speed is goSpeed's parse, if that had to be made in turn with the stretches before.
 	speed []token
+	// recent returns the last tokens before the stretch, once they are known. It may be nil.
+	recent func() []token
 }
 
 // parse appends the tokens that the writer would choose for t.data[t.start:end].
@@ -82,9 +81,10 @@ func (w *writer) parse(tokens []token, t text, end int) []token {
 		s.least = 4
 	}
 	if w.greedy {
-		return s.parseGreedy(s.parseGreedy(tokens, 0, t.start)[:len(tokens)], t.start, end)
+		s.recall()
+		return s.parseGreedy(tokens, t.start, end)
 	}
-	s.insertAll(max(t.start-windowSize, 0), t.start)
+	s.insertAll(0, t.start)
 	return s.parseLazy(tokens, t.start, end)
 }
 
@@ -169,6 +169,27 @@ func (s *searcher) search(at, end, candidate, beat int) token {
 	return best
 }
 
+// recall indexes what a greedy writer had by the start of the stretch, which depends on its earlier choices.
+func (s *searcher) recall() {
+	var recent []token
+	if s.recent != nil {
+		recent = s.recent()
+	}
+	at := s.start
+	for _, t := range recent {
+		at -= t.length()
+	}
+	s.insertAll(0, at)
+	for _, t := range recent {
+		indexed := t.length()
+		if indexed > s.patience {
+			indexed = 1
+		}
+		s.insertAll(max(at, 0), at+indexed)
+		at += t.length()
+	}
+}
+
 func (s *searcher) parseGreedy(tokens []token, at, end int) []token {
 	for at < end {
 		t := s.search(at, end, s.insert(at), 0)
@@ -207,7 +228,7 @@ type speedTable struct {
 }
 
 func (table *speedTable) parse(tokens []token, t text, end int) []token {
-	if moved := int32(min(t.skip-table.skip, maxSegment+historySize)); moved > 0 {
+	if moved := int32(min(t.skip-table.skip, maxSegment+windowSize)); moved > 0 {
 		for i, position := range table.positions {
 			table.positions[i] = max(position-moved, 0)
 		}

@@ -9,7 +9,6 @@ import (
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/offheap"
-	"lodestar/internal/patch/tune"
 )
 
 // alignment is all that an encoder decides before it codes.
@@ -19,15 +18,20 @@ type alignment struct {
 	references  *exe.References
 	corrections exe.Corrections
 	work        workload
+	modelled    int // how many literals may be
+	// Edits and segments take time at both ends, so there is a limit on each.
+	maxEdits, maxSegments int
 }
 
 func align(arena *offheap.Arena, u Unit, executables bool, o Options) (a alignment) {
 	targetAt := u.targetAt()
-	a.lanes = []match.Range{{Start: targetAt, End: len(u.Data)}}
+	a.lanes, a.modelled = []match.Range{{Start: targetAt, End: len(u.Data)}}, o.Modelled
+	a.maxEdits = max(o.Modelled/8, (len(u.Data)-targetAt)/96, 1<<14)
+	a.maxSegments = min(a.maxEdits/3, maxSegments)
 	options := searchOptions(u.Data[targetAt:], len(u.Data), o)
-	if targetAt == 0 && len(u.Data) > o.Modelled && options.Stride != randomStride {
-		a.work = measure(u.Data, targetAt, nil)
-		return a // zstd will find what repeats
+	if targetAt == 0 && len(u.Data) > 2*o.Modelled && options.Stride != randomStride {
+		a.modelled = 0
+		return a // it all goes through zstd, which finds what repeats
 	}
 	var temporary offheap.Arena
 	defer temporary.Free()
@@ -59,52 +63,72 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 		return false
 	}
 	rough := options
-	rough.SourceOnly, rough.Tries, rough.Stride = true, min(options.Tries, tune.Int("TRIES1", 8)), max(options.Stride, 4)
+	rough.SourceOnly, rough.Tries, rough.Stride = true, min(options.Tries, 8), max(options.Stride, 4)
 	a.find(match.NewFinder(&pass, view, targetAt, rough), view)
 	a.divide(view, o)
-	for passes := tune.Int("PASSES", 1); ; passes-- {
-		pass.Free()
-		moves := a.references.Follow(&pass, a.segments)
-		if a.corrections = moves.Learn(u.Data, a.segments); passes == 0 {
-			return true
-		}
-		copy(view, u.Data)
-		moves.Rewrite(view, a.segments)
-		a.find(match.NewFinder(&pass, view, targetAt, options), view)
-	}
+	pass.Free()
+	moves := a.references.Follow(&pass, a.segments)
+	moves.Learn(u.Data, a.segments)
+	copy(view, u.Data)
+	moves.Rewrite(view, a.segments)
+	pass.Free()
+	a.find(match.NewFinder(&pass, view, targetAt, options), view)
+	a.corrections = a.references.Follow(&pass, a.segments).Learn(u.Data, a.segments)
+	return true
 }
 
-// find keeps the longest segments, if there are too many.
+// find parses data, within the limits on edits and on segments.
 func (a *alignment) find(finder *match.Finder, data []byte) {
-	if a.segments = finder.Find(a.lanes); len(a.segments) > maxSegments {
-		slices.SortStableFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(y.Len, x.Len) })
-		a.segments = a.segments[:maxSegments]
-		slices.SortFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(x.At, y.At) })
+	start := a.lanes[0].Start
+	a.segments = finder.Find(a.lanes)
+	if a.work = measure(data, start, len(data), a.segments); a.work.edits <= a.maxEdits && len(a.segments) <= a.maxSegments {
+		return
 	}
-	a.work = measure(data, a.lanes[0].Start, a.segments)
+	a.shedEdits(data)
+	slices.SortStableFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(y.Len, x.Len) })
+	a.segments = a.segments[:min(len(a.segments), a.maxSegments)]
+	slices.SortFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(x.At, y.At) })
+	a.work = measure(data, start, len(data), a.segments)
 }
 
-// divide makes lanes of equal work, if there is enough of it. A small unit
-// gets one lane, because others will be keeping the cores busy.
+// shedEdits cuts the most heavily edited segments down to their exact
+// stretches. Data that changed all over, such as retrained weights, would
+// otherwise keep the slow coder busy for every byte.
+func (a *alignment) shedEdits(data []byte) {
+	type scored struct {
+		match.Segment
+		edits int
+	}
+	all := make([]scored, len(a.segments))
+	for i, s := range a.segments {
+		all[i] = scored{s, measure(data, int(s.At), int(s.End()), a.segments[i:i+1]).edits}
+	}
+	slices.SortStableFunc(all, func(x, y scored) int { return cmp.Compare(y.edits*int(x.Len), x.edits*int(y.Len)) })
+	a.segments = a.segments[:0]
+	for _, s := range all {
+		if a.work.edits <= a.maxEdits {
+			a.segments = append(a.segments, s.Segment)
+			continue
+		}
+		a.segments, a.work.edits = s.AppendExact(a.segments, data), a.work.edits-s.edits
+	}
+}
+
+// divide makes lanes of equal work, if there is enough of it.
 func (a *alignment) divide(data []byte, o Options) {
-	const laneSize = 6 << 20
-	laneWork := tune.Int("LANEWORK", 1<<20)
+	const laneWork = 1 << 20
 	whole := a.lanes[0]
 	total := a.work
-	cost := func(w workload) int {
-		if total.literals > o.Modelled {
-			w.literals /= 8
-		}
-		return w.literals + 3*w.edits
-	}
-	count := min(1+cost(total)/laneWork, 1+len(data)/laneSize/2, maxLanes)
-	if count == 1 {
+	modelled := min(total.literals, o.Modelled) + 1
+	cost := func(w workload) int { return w.literals*modelled/(total.literals+1) + 3*w.edits + 8*w.segments }
+	count := min(1+cost(total)/laneWork, o.Cores, maxLanes)
+	if count <= 1 {
 		return
 	}
 	starts := []int{whole.Start}
 	var done workload
-	eachStretch(data, whole.Start, a.segments, func(end int, w workload) {
-		done.literals, done.edits = done.literals+w.literals, done.edits+w.edits
+	eachStretch(data, whole.Start, whole.End, a.segments, func(end int, w workload) {
+		done.add(w)
 		if len(starts) < count && cost(done) >= len(starts)*cost(total)/count && end-starts[len(starts)-1] > guardSize {
 			starts = append(starts, end)
 		}
@@ -116,21 +140,27 @@ func (a *alignment) divide(data []byte, o Options) {
 type workload struct {
 	literals int // those that are worth modelling
 	edits    int
+	segments int
+	bursts   int // groups of edits with only short gaps
 }
 
-// eachStretch visits the target from at on, in short stretches. It counts an edit wherever a segment differs from its source.
-func eachStretch(data []byte, at int, segments []match.Segment, visit func(end int, w workload)) {
-	for _, s := range append(slices.Clip(segments), match.Segment{At: int32(len(data))}) {
+func (w *workload) add(more workload) {
+	*w = workload{w.literals + more.literals, w.edits + more.edits, w.segments + more.segments, w.bursts + more.bursts}
+}
+
+// eachStretch visits data[at:end] in short stretches. It counts an edit wherever a segment differs from its source.
+func eachStretch(data []byte, at, end int, segments []match.Segment, visit func(end int, w workload)) {
+	for _, s := range append(slices.Clip(segments), match.Segment{At: int32(end)}) {
 		for block := range slices.Chunk(data[at:s.At], literalBlock) {
 			if at += len(block); !LooksRandom(block) {
 				visit(at, workload{literals: len(block)})
 			}
 		}
-		for offset := int(s.From - s.At); at < int(s.End()); {
-			var w workload
+		for offset, w := int(s.From-s.At), (workload{segments: 1}); at < int(s.End()); w = (workload{}) {
 			for end := min(at+literalBlock, int(s.End())); at < end; {
-				if at += match.CommonPrefix(data[at+offset:], data[at:end]); at < end {
-					at, w.edits = at+1, w.edits+1
+				same := match.CommonPrefix(data[at+offset:], data[at:end])
+				if at += same; at < end {
+					at, w.edits, w.bursts = at+1, w.edits+1, w.bursts+min(same/32, 1)
 				}
 			}
 			visit(at, w)
@@ -138,9 +168,9 @@ func eachStretch(data []byte, at int, segments []match.Segment, visit func(end i
 	}
 }
 
-func measure(data []byte, at int, segments []match.Segment) (total workload) {
-	eachStretch(data, at, segments, func(_ int, w workload) {
-		total.literals, total.edits = total.literals+w.literals, total.edits+w.edits
+func measure(data []byte, at, end int, segments []match.Segment) (total workload) {
+	eachStretch(data, at, end, segments, func(_ int, w workload) {
+		total.add(w)
 	})
 	return total
 }
@@ -158,19 +188,18 @@ func searchOptions(target []byte, total int, o Options) match.Options {
 			text++
 		}
 	}
-	t := func(name string, def int) int32 { return int32(tune.Int(name, def)) }
 	options := match.Options{
-		Stride: min(1+total/tune.Int("STRIDE", 24<<20), 4), Tries: tune.Int("TRIES", 16), Hints: o.Hints,
-		Literal: t("LIT", 16), Miss: t("MISS", 36), MissAgain: t("AGAIN", 22), Switch: t("SWITCH", 64),
+		Stride: min(1+total/(24<<20), 4), Tries: 16, Leap: 128, Hints: o.Hints,
+		Literal: 16, Miss: 28, MissAgain: 22, Switch: 150,
 	}
 	switch {
 	case random*16 >= taken*15:
-		options.Stride, options.Literal, options.Miss, options.MissAgain = randomStride, 32, 100, 48
+		options.Stride, options.Literal, options.Miss, options.MissAgain, options.Switch = randomStride, 32, 100, 48, 64
 	case text*4 >= taken*3:
-		options.Literal, options.Miss, options.MissAgain, options.Switch = t("TLIT", 8), t("TMISS", 46), t("TAGAIN", 20), t("TSWITCH", 64)
+		options.Literal, options.Miss, options.MissAgain, options.Switch = 8, 35, 20, 220
 	}
 	if !o.Thorough {
-		options.Stride, options.Tries = max(options.Stride, 4), 4
+		options.Stride, options.Tries, options.Leap = max(options.Stride, 4), 4, 24
 	}
 	return options
 }

@@ -2,12 +2,14 @@ package delta
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math/bits"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -20,23 +22,23 @@ import (
 
 // job is the coding of one unit, in either direction.
 type job struct {
-	arena         *offheap.Arena
-	data          []byte
-	targetAt      int
-	flags         byte
-	tableBits     int
-	lanes         []*lane
-	moves         *exe.Moves // nil without executables in the source
-	sourceRegions regionList
-	fileEnds      []int // of the targets
+	ctx             context.Context
+	arena           *offheap.Arena
+	data            []byte
+	targetAt        int
+	flags           byte
+	tableBits       int
+	lanes           []*lane
+	moves           *exe.Moves // nil without executables in the source
+	decodedSegments atomic.Int32
+	sourceRegions   regionList
+	fileEnds        []int // of the targets
 
-	// Only an encoder uses these.
-	targetRegions regionList
-	storeAll      bool
+	targetRegions regionList // only an encoder knows them
 }
 
-func newJob(arena *offheap.Arena, u Unit, flags byte, tableBits int) *job {
-	j := &job{arena: arena, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits, sourceRegions: u.regions(0, u.Sources)}
+func newJob(ctx context.Context, arena *offheap.Arena, u Unit, flags byte, tableBits int) *job {
+	j := &job{ctx: ctx, arena: arena, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits}
 	for at, file := range u.files(j.targetAt, u.Targets) {
 		j.fileEnds = append(j.fileEnds, at+len(file))
 	}
@@ -65,8 +67,9 @@ func laneRanges(starts []int, end int) []match.Range {
 type lane struct {
 	*job
 	match.Range
-	coder   *mix.Coder
-	numbers *mix.Numbers
+	coder    *mix.Coder
+	numbers  *mix.Numbers
+	segments []match.Segment
 
 	kind     exe.Kind // of the bytes being coded
 	file     int      // the index of the target that holds them
@@ -78,13 +81,16 @@ type lane struct {
 	// stored is the literals that bypass the models. A decoder reads them through storedReader.
 	stored       []byte
 	storedReader io.Reader
-	expected     []byte // an encoder's scratch space
-	debug
+
+	// Only an encoder uses these.
+	expected  []byte
+	allowance int  // how many more literals it may model
+	overspent bool // it has stored literals that could be compressed
 }
 
 func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {
 	l := &lane{job: j, Range: r, coder: coder, numbers: coder.NewNumbers(numberKinds)}
-	for i, order := range [...]int{tOrder1, tOrder2} {
+	for i, order := range [...]int{5, 12} {
 		l.repeats[i].repeatTable = newRepeatTable(j.arena, order, j.tableBits-5)
 	}
 	j.lanes = append(j.lanes, l)
@@ -93,33 +99,39 @@ func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {
 
 // code writes, or reads, every lane. A decoder passes no segments or corrections.
 func (j *job) code(segments []match.Segment, references *exe.References, corrections exe.Corrections) error {
-	var group errgroup.Group
-	first := j.lanes[0]
-	segments, err := codeSegments(first.coder, first.numbers, segments, j.targetAt, len(j.data))
-	first.count("segments", len(segments))
-	first.mark("segments", -1)
-	if err == nil && references != nil {
-		j.moves = references.Follow(j.arena, segments)
-		err = codeCorrections(first.coder, first.numbers, j.moves, corrections)
-		first.count("overrides", len(corrections.Overrides))
-		first.mark("overrides", -1)
-	}
-	if err != nil {
-		return err
-	}
 	for _, l := range j.lanes {
 		n := sort.Search(len(segments), func(i int) bool { return int(segments[i].At) >= l.End })
-		own := segments[:n]
-		segments = segments[n:]
-		group.Go(func() error { return l.code(own) })
+		l.segments, segments = segments[:n:n], segments[n:]
+	}
+	if err := j.eachLane((*lane).codeSegments); err != nil {
+		return err
+	}
+	if references != nil {
+		var all []match.Segment
+		for _, l := range j.lanes {
+			all = append(all, l.segments...)
+		}
+		j.moves = references.Follow(j.arena, all)
+		if err := codeCorrections(j.lanes[0].coder, j.lanes[0].numbers, j.moves, corrections); err != nil {
+			return err
+		}
+	}
+	return j.eachLane((*lane).codeBytes)
+}
+
+func (j *job) eachLane(work func(*lane) error) error {
+	var group errgroup.Group
+	for _, l := range j.lanes {
+		group.Go(func() error { return work(l) })
 	}
 	return group.Wait()
 }
 
-func (b *lane) code(segments []match.Segment) error {
+func (b *lane) codeBytes() error {
 	b.storedReader = bytes.NewReader(b.stored)
 	if b.coder.Decoding() && b.flags&flagZstd != 0 {
-		z, err := zstd.NewReader(b.storedReader, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindow))
+		z, err := zstd.NewReader(b.storedReader, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
+			zstd.WithDecoderMaxWindow(uint64(min(2*(b.End-b.Start)+zstd.MinWindowSize, zstdWindow))))
 		if err != nil {
 			return err
 		}
@@ -127,14 +139,10 @@ func (b *lane) code(segments []match.Segment) error {
 		b.storedReader = z
 	}
 	at, alignment := b.Start, -b.targetAt
-	for _, s := range segments {
-		if int(s.At) < at || int(s.End()) > b.End || int(s.From) >= b.targetAt && int(s.From) < b.Start {
-			return errRange
-		}
+	for _, s := range b.segments {
 		if err := b.codeLiterals(at, int(s.At), alignment); err != nil {
 			return err
 		}
-		b.dumpSegment(s, alignment)
 		if err := b.codeSegment(s); err != nil {
 			return err
 		}
@@ -143,10 +151,15 @@ func (b *lane) code(segments []match.Segment) error {
 	if err := b.codeLiterals(at, b.End, alignment); err != nil {
 		return err
 	}
+	return b.check()
+}
+
+// check reports why coding must stop, if it must.
+func (b *lane) check() error {
 	if b.coder.Overrun() {
 		return errTruncated
 	}
-	return nil
+	return b.ctx.Err()
 }
 
 // sees reports whether the lane may read an earlier position, and the half of a guard before it.
@@ -217,8 +230,6 @@ func (t *x86Tracker) role() int {
 	}
 	return int(t.Next)
 }
-
-const roles = 24
 
 // instruction is all that is known of the current instruction.
 func (t *x86Tracker) instruction() uint64 {

@@ -7,11 +7,14 @@
 //	for each lane                          its stored bytes (if flagged), and its arithmetic code
 //
 // Each of those but the very last has its length in front. Stored bytes are
-// literals that bypass the models, perhaps as a zstd frame. The first lane's
-// code starts with all the segments, and corrections to the moves that they imply.
+// literals that bypass the models, perhaps as a zstd frame. A lane's code
+// has its segments, then (in the first) corrections to the moves that all
+// segments imply, then its bytes.
 package delta
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -40,7 +43,8 @@ const (
 	flagExecutables = 1 << iota // both sides were normalized, and addresses are predicted
 	flagStored
 	flagZstd
-	primingShift = iota
+	primingShift  = iota // three bits
+	patienceShift = primingShift + 3
 )
 
 func (u Unit) targetAt() (at int) {
@@ -88,24 +92,29 @@ func (u Unit) regions(start int, sizes []int) (regions regionList) {
 	return regions
 }
 
-// Overhead estimates the memory that Decode needs beside the unit and the delta.
-func Overhead(delta []byte, sourceSize int) int {
-	if len(delta) < 2 {
-		return 0
+// Demand estimates the memory that Decode needs, the unit's and the delta's
+// included, and says whether it has much to model and so will be slow.
+func Demand(delta []byte, sourceSize, targetSize int) (memory int, slow bool) {
+	if memory = len(delta) + sourceSize + targetSize; len(delta) < 2 {
+		return memory, false
 	}
-	size := (1 + int(delta[1]>>5)) * 3 << min(delta[1]&31, mix.MaxTableBits) / 2
+	lanes, tableBits := 1+int(delta[1]>>5), min(int(delta[1]&31), mix.MaxTableBits)
+	memory += lanes * 3 << tableBits / 2
 	if delta[0]&flagExecutables != 0 {
-		size += sourceSize
+		memory += sourceSize
 	}
-	return size
+	if delta[0]&flagZstd != 0 {
+		memory += min(targetSize, lanes*zstdWindow)
+	}
+	return memory, tableBits == maxTableBits(lanes)
 }
 
 // Decode fills in u's targets. It may change the sources. Its memory and time
 // are bounded by the size of u, whatever the delta.
-func Decode(u Unit, delta []byte) error {
+func Decode(ctx context.Context, u Unit, delta []byte) error {
 	var arena offheap.Arena
 	defer arena.Free()
-	job, err := parse(&arena, u, delta)
+	job, err := parse(ctx, &arena, u, delta)
 	if err != nil {
 		return err
 	}
@@ -114,8 +123,9 @@ func Decode(u Unit, delta []byte) error {
 		u.eachFile(0, u.Sources, exe.Normalize)
 		references = exe.Scan(&arena, u.Data[:job.targetAt], u.Sources)
 	}
+	job.sourceRegions = u.regions(0, u.Sources)
 	if err := job.code(nil, references, exe.Corrections{}); err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrMalformed, err))
 	}
 	if job.flags&flagExecutables != 0 {
 		u.eachFile(job.targetAt, u.Targets, exe.Restore)
@@ -124,7 +134,7 @@ func Decode(u Unit, delta []byte) error {
 }
 
 // parse reads a delta's framing, and readies its lanes.
-func parse(arena *offheap.Arena, u Unit, delta []byte) (*job, error) {
+func parse(ctx context.Context, arena *offheap.Arena, u Unit, delta []byte) (*job, error) {
 	if len(delta) < 2 {
 		return nil, ErrMalformed
 	}
@@ -132,7 +142,7 @@ func parse(arena *offheap.Arena, u Unit, delta []byte) (*job, error) {
 	if tableBits < mix.MinTableBits || tableBits > maxTableBits(lanes) {
 		return nil, ErrMalformed
 	}
-	j, rest, ok := newJob(arena, u, delta[0], tableBits), delta[2:], true
+	j, rest, ok := newJob(ctx, arena, u, delta[0], tableBits), delta[2:], true
 	number := func(most int) int {
 		v, n := binary.Uvarint(rest)
 		if ok = ok && n > 0 && v <= uint64(most); !ok {

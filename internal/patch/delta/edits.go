@@ -7,7 +7,6 @@ import (
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/mix"
-	"lodestar/internal/patch/tune"
 )
 
 // editModel codes where and how a segment differs from what is expected of it.
@@ -47,7 +46,16 @@ const (
 	eventField           // it is in an address, a given number of them on
 )
 
-const maxAlarms = 48
+// A suspect gains editScore with an edit, and loses 1 with a false alarm. An event may pass maxAlarms of those.
+const editScore, leastScore, mostScore, maxAlarms = 2, -8, 100, 48
+
+// patiences are the choices for how many unedited bytes get a flag before an event takes over.
+var patiences = [4]int{12, 32, 80, 240}
+
+func (j *job) patience() int { return patiences[j.flags>>patienceShift] }
+
+// These values of editModel.quiet, beyond any patience, stand for no distance at all.
+const afterLeap, atSuspect = 254, 255
 
 // span is a segment being coded.
 type span struct {
@@ -78,18 +86,20 @@ func (b *lane) codeSegment(s match.Segment) error {
 		sp.field = 0
 	}
 	e := &b.edits
-	e.quiet = 1 << 10
+	e.quiet = atSuspect
 	for i := 0; i < n; {
 		edited := false
-		if e.quiet >= tQuiet {
+		if e.quiet >= b.patience() {
 			var err error
 			if i, edited, err = b.leap(&sp, i); err != nil || i == n {
-				b.mark("edit", at+n-1)
 				b.followKind(&sp, n-1)
 				return err
 			}
 		}
 		b.codeByte(&sp, i, edited)
+		if err := b.check(); err != nil {
+			return err
+		}
 		i++
 	}
 	return nil
@@ -189,7 +199,7 @@ func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 		at, _, _ := b.moves.Field(first + int32(min(e.fields, 1<<30)))
 		next = int(at - sp.From)
 	}
-	if event > eventField || next >= n || b.coder.Overrun() {
+	if event > eventField || next >= n {
 		return 0, false, errRange
 	}
 	if event == eventDistance {
@@ -198,23 +208,16 @@ func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 		}
 	}
 	for _, key := range e.alarms {
-		e.suspects[key] = max(e.suspects[key]-1, -tBan)
+		e.suspects[key] = max(e.suspects[key]-1, leastScore)
 	}
-	b.count([]string{"", "distance", "suspect", "field"}[event], 1)
-	b.mark("leap", int(sp.At)+next)
-	e.changed, e.quiet = 0, tQuiet-4
+	e.changed, e.quiet = 0, b.patience()-4
 	return next, edited, nil
 }
-
-var (
-	tBan = int8(tune.Int("BAN", 8))
-	tArm = int8(tune.Int("ARM", 6))
-)
 
 // passSuspects flags each suspect from i on, up to the edited one, and returns its position.
 func (b *lane) passSuspects(sp *span, i, edit int) int {
 	e, n := &b.edits, len(sp.expected)
-	e.changed, e.quiet = 0, 255
+	e.changed, e.quiet = 0, atSuspect
 	for i = e.nextSuspect(sp.expected, i, n); i < n && len(e.alarms) < maxAlarms; i = e.nextSuspect(sp.expected, i+1, n) {
 		if b.prepare(sp, i); e.flag.Flag(i == edit) {
 			return i
@@ -229,7 +232,7 @@ func (b *lane) codeByte(sp *span, i int, edited bool) {
 	e, at := &b.edits, int(sp.At)+i
 	expected := sp.expected[i]
 	if edited {
-		e.quiet = 254
+		e.quiet = afterLeap
 	}
 	b.prepare(sp, i)
 	if !edited && !e.flag.Flag(b.data[at] != expected) {
@@ -239,18 +242,14 @@ func (b *lane) codeByte(sp *span, i int, edited bool) {
 	}
 	if i >= 2 && e.changed&3 == 0 {
 		score := &e.suspects[suspectKey(sp.expected, i)]
-		*score = min(*score+tArm, 100)
+		*score = min(*score+editScore, mostScore)
 	}
-	b.mark("flag", at)
 	b.prepareValue(sp, i)
 	change := byte(e.value.Symbol(uint32(b.data[at]-expected), 8))
 	b.data[at] = expected + change
 	if e.changed&1 == 0 {
 		e.gaps = e.gaps<<8 | uint64(min(e.quiet, 255))
-		b.dump("EDIT", at, sp.expected[max(i-8, 0):min(i+12, len(sp.expected))], b.data[at-min(i, 8):min(at+12, len(b.data))])
 	}
-	b.count("edits", 1)
-	b.mark("value", at)
 	e.lastByRole[e.role] = uint64(change)
 	e.carry = (int(expected) + int(int8(change))) >> 8 & 3
 	e.changed, e.changes, e.quiet, e.replaced = e.changed<<1|1, e.changes<<8|uint64(change), 0, e.replaced<<8|uint64(expected)
@@ -308,7 +307,7 @@ func (b *lane) prepare(sp *span, i int) {
 	}
 	m.Guesses[0] = e.repeat
 	state := int(e.changed & 1)
-	if e.quiet == 255 {
+	if e.quiet == atSuspect {
 		state = 2
 	}
 	m.Coarse, m.Fine = int(b.kind)*4+state, e.role+32*min(e.place, 1)

@@ -2,24 +2,26 @@ package delta
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/mix"
 	"lodestar/internal/patch/offheap"
-	"lodestar/internal/patch/tune"
 )
 
 const (
-	zstdWindow   = 8 << 20
-	randomStride = 16
+	zstdWindow = 16 << 20
+	// Bytes learnt from, and flags coded in each lane, that each take about half a second.
+	primingWork, flagWork = 1 << 20, 3 << 20
+	randomStride          = 16
 )
 
 // Options steer Encode. The decoder needs none of them.
@@ -28,12 +30,14 @@ type Options struct {
 	Hints []match.Hint
 	// Thorough spends more time on the search.
 	Thorough bool
-	// Modelled is how many new bytes may go through the slow, strong coder. With more, they go through zstd.
+	// Modelled is how many new bytes may go through the slow, strong coder. The rest go through zstd.
 	Modelled int
+	// Cores is how many the decoder can be expected to give this unit.
+	Cores int
 }
 
 // Encode returns the delta from u's sources to its targets. It may change both.
-func Encode(u Unit, o Options) ([]byte, error) {
+func Encode(ctx context.Context, u Unit, o Options) ([]byte, error) {
 	var arena offheap.Arena
 	defer arena.Free()
 	var flags byte
@@ -43,20 +47,23 @@ func Encode(u Unit, o Options) ([]byte, error) {
 	a := align(&arena, u, flags != 0, o)
 
 	targetAt, work := u.targetAt(), a.work
-	modelled := work.literals <= o.Modelled
-	size := 32*len(a.segments) + 4*work.edits
-	if modelled {
-		// Learning from the source takes time that only a small delta can spare.
-		priming := min(bits.Len(uint(min(o.Modelled, tune.Int("PRIME", 1<<20))/(work.literals+work.edits+1))), maxPriming)
-		flags |= byte(priming) << primingShift
-		size += work.literals + min(work.literals<<priming, targetAt)
+	// Learning from the source takes time that only a small delta can spare.
+	modelled := min(work.literals, a.modelled)
+	priming := min(bits.Len(uint(min(a.modelled, primingWork)/(work.literals+work.edits+1))), maxPriming)
+	flags |= byte(priming) << primingShift
+	size := 32*len(a.segments) + 4*work.edits + modelled + min(modelled<<priming, targetAt)
+	// So does a flag for each of many bytes after an edit.
+	patience := len(patiences) - 1
+	for patience > 0 && min(work.bursts*patiences[patience], len(u.Data)-targetAt) > min(o.Modelled*2, flagWork)*len(a.lanes) {
+		patience--
 	}
-	tableBits := min(max(bits.Len(uint(size))+tune.Int("TABLE", 7), mix.MinTableBits), maxTableBits(len(a.lanes)))
+	flags |= byte(patience) << patienceShift
+	tableBits := min(max(bits.Len(uint(size))+4, mix.MinTableBits), maxTableBits(len(a.lanes)))
 
-	j := newJob(&arena, u, flags, tableBits)
-	j.targetRegions, j.storeAll = u.regions(targetAt, u.Targets), !modelled
+	j := newJob(ctx, &arena, u, flags, tableBits)
+	j.sourceRegions, j.targetRegions = u.regions(0, u.Sources), u.regions(targetAt, u.Targets)
 	for _, r := range a.lanes {
-		j.addLane(r, mix.NewEncoder(&arena, tableBits))
+		j.addLane(r, mix.NewEncoder(&arena, tableBits)).allowance = a.modelled / len(a.lanes)
 	}
 	if err := j.code(a.segments, a.references, a.corrections); err != nil {
 		return nil, err
@@ -66,22 +73,21 @@ func Encode(u Unit, o Options) ([]byte, error) {
 
 // frame puts together what the lanes wrote.
 func (j *job) frame(thorough bool) ([]byte, error) {
-	var group errgroup.Group
 	for _, l := range j.lanes {
-		l.report()
-		if len(l.stored) == 0 {
-			continue
+		if len(l.stored) > 0 {
+			j.flags |= flagStored
 		}
-		if j.flags |= flagStored; j.storeAll {
+		if l.overspent {
 			j.flags |= flagZstd
-			group.Go(func() (err error) {
-				l.stored, err = compress(l.stored, thorough)
-				return err
-			})
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	if j.flags&flagZstd != 0 {
+		if err := j.eachLane(func(l *lane) (err error) {
+			l.stored, err = compress(l.stored, thorough)
+			return err
+		}); err != nil {
+			return nil, err
+		}
 	}
 	out := []byte{j.flags, byte(j.tableBits | (len(j.lanes)-1)<<5)}
 	for i, l := range j.lanes[1:] {
@@ -100,16 +106,28 @@ func (j *job) frame(thorough bool) ([]byte, error) {
 	return out, nil
 }
 
-func compress(data []byte, thorough bool) ([]byte, error) {
-	level := zstd.SpeedDefault
-	if thorough {
-		level = zstd.SpeedBestCompression
+// A zstd encoder takes up to 50 MB, so the whole process shares a few.
+var (
+	compressing = make(chan struct{}, 4)
+	compressors = map[bool]*sync.Pool{false: {}, true: {}}
+)
+
+func compress(data []byte, thorough bool) (_ []byte, err error) {
+	compressing <- struct{}{}
+	defer func() { <-compressing }()
+	z, ok := compressors[thorough].Get().(*zstd.Encoder)
+	if !ok {
+		level := zstd.SpeedDefault
+		if thorough {
+			level = zstd.SpeedBestCompression
+		}
+		z, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(zstdWindow),
+			zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false))
+		if err != nil {
+			return nil, err
+		}
 	}
-	z, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(zstdWindow),
-		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false))
-	if err != nil {
-		return nil, err
-	}
+	defer compressors[thorough].Put(z)
 	return z.EncodeAll(data, nil), nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/match"
 	"lodestar/internal/patch/mix"
-	"lodestar/internal/patch/tune"
 )
 
 // The kinds of number in a delta.
@@ -41,14 +40,13 @@ type recents[T any] struct{ entries [32]T }
 
 // promote moves an entry to the front with a new value. A value that has little to do with it leaves it in place.
 func (r *recents[T]) promote(i int, value T, distance int) {
-	if max(distance, -distance) > tNear {
+	const near = 256
+	if max(distance, -distance) > near {
 		i = len(r.entries) - 1
 	}
 	copy(r.entries[1:i+1], r.entries[:i])
 	r.entries[0] = value
 }
-
-var tNear = tune.Int("NEAR", 256)
 
 // nearest picks the entry that is cheapest to name and to correct.
 func (r *recents[T]) nearest(distance func(T) int) (best int) {
@@ -61,19 +59,20 @@ func (r *recents[T]) nearest(distance func(T) int) (best int) {
 	return best
 }
 
-// codeSegments codes the segments that cover data[start:end]. Each is the gap
+// codeSegments codes the lane's segments. Each is the gap
 // before it, its source as a distance from where a recent segment would have
 // gone on, and its length.
-func codeSegments(c *mix.Coder, n *mix.Numbers, segments []match.Segment, start, end int) ([]match.Segment, error) {
+func (b *lane) codeSegments() error {
+	c, n, start, end := b.coder, b.numbers, b.Start, b.End
 	var recent recents[match.Segment]
 	for i := range recent.entries {
-		recent.entries[i].At = int32(start)
+		recent.entries[i].At = int32(b.targetAt)
 	}
 	var gap, index, distance, length int
 	for i, at := 0, start; at < end; i++ {
 		s := match.Segment{At: int32(end)}
-		if i < len(segments) {
-			s = segments[i]
+		if i < len(b.segments) {
+			s = b.segments[i]
 		}
 		lastGap := gap
 		gap = n.Uint(numberGap, int(s.At)-at, gap, magnitude(length)<<8|min(index, 2))
@@ -97,20 +96,20 @@ func codeSegments(c *mix.Coder, n *mix.Numbers, segments []match.Segment, start,
 		distance = n.Int(numberOffset+min(index, 1), int(s.From)-from, distance, gap<<2|mode<<1|min(lastGap, 1))
 		from += distance
 		length = 1 + n.Uint(numberLength, int(s.Len)-1, length, min(index, 3)<<8|magnitude(distance))
-		if from < 0 || from >= at || from < start && from+length > start || at+length > end || c.Overrun() {
-			return nil, errRange
+		if from < 0 || from >= at || from < start && from+length > b.targetAt || at+length > end || c.Overrun() {
+			return errRange
 		}
 		s = match.Segment{At: int32(at), From: int32(from), Len: int32(length)}
 		if c.Decoding() {
-			if len(segments) >= maxSegments {
-				return nil, errors.New("too many segments")
+			if b.decodedSegments.Add(1) > maxSegments {
+				return errors.New("too many segments")
 			}
-			segments = append(segments, s)
+			b.segments = append(b.segments, s)
 		}
 		recent.promote(index, s, distance)
 		at += length
 	}
-	return segments, nil
+	return nil
 }
 
 // maxSegments bounds a decoder's memory.

@@ -42,8 +42,7 @@ func (b *lane) codeLiterals(at, end, alignment int) error {
 		}
 		switch {
 		case kind != storedKind:
-			b.kind = kind
-			b.count("literals", n)
+			b.kind, b.allowance = kind, b.allowance-n
 			if err := b.modelLiterals(at, at+n, alignment); err != nil {
 				return err
 			}
@@ -54,8 +53,6 @@ func (b *lane) codeLiterals(at, end, alignment int) error {
 		default:
 			b.stored = append(b.stored, b.data[at:at+n]...)
 		}
-		b.dump("LIT", at, b.data[max(at-30, 0):at], b.data[at:at+n])
-		b.mark("lit", at)
 		at += n
 	}
 	return nil
@@ -63,10 +60,11 @@ func (b *lane) codeLiterals(at, end, alignment int) error {
 
 // classify picks the kind of the literals from at on, and tells how many share it.
 func (b *lane) classify(at, end int) (kind exe.Kind, n int) {
-	if b.storeAll {
+	if b.allowance <= 0 {
+		b.overspent = true
 		return storedKind, end - at
 	}
-	for at+n < end {
+	for at+n < end && (kind == storedKind || n < b.allowance) {
 		next, stop := b.targetRegions.kindAt(at + n)
 		stop = min(max(stop, at+n+minKindRun), at+n+literalBlock, end)
 		if end-stop < minKindRun {
@@ -107,8 +105,8 @@ func (b *lane) modelLiterals(at, end, alignment int) error {
 		if matched <<= 1; b.data[p] == old.Value {
 			matched |= 1
 		}
-		if b.coder.Overrun() {
-			return errTruncated
+		if err := b.check(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -123,7 +121,7 @@ func (b *lane) literal(at int, old mix.Guess) byte {
 	c := (*[13]uint64)(m.Contexts)
 	c[0], c[1], c[2], c[3], c[4] = past&0xff, past&0xffff, past&0xffffff, past&0xffffffff, past&(1<<48-1)
 	c[5] = uint64(short.Value) | uint64(min(short.Trust, 1))<<8 | past&0xff<<16
-	role := 0
+	var role int
 	switch b.kind {
 	case exe.X86Code:
 		t := &b.x86

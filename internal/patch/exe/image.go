@@ -185,7 +185,6 @@ const (
 type Region struct {
 	Start, End int
 	Kind       Kind
-	Name       string
 }
 
 // Regions lists an executable's sections in file order. Only its headers need be right.
@@ -197,7 +196,7 @@ func Regions(data []byte) []Region {
 	var regions []Region
 	for i := range im.Sections {
 		s := &im.Sections[i]
-		r := Region{int(s.Offset), int(s.Offset + s.Size), Table, s.Name}
+		r := Region{int(s.Offset), int(s.Offset + s.Size), Table}
 		switch {
 		case !s.InFile():
 			continue

@@ -4,12 +4,6 @@ import (
 	"slices"
 
 	"lodestar/internal/patch/match"
-	"lodestar/internal/patch/tune"
-)
-
-var (
-	tOverride = int32(tune.Int("OVERRIDE", 17))
-	tReturn   = int32(tune.Int("RETURN", 4))
 )
 
 // eachChange visits the fields that segments copy to data, the source and
@@ -64,7 +58,7 @@ func (m *Moves) learnDrifts(data []byte, segments []match.Segment) []int32 {
 // learnOverrides picks the runs of targets for which one shift predicts more
 // fields than Follow does, by the Viterbi algorithm. Its states are the shifts.
 func (m *Moves) learnOverrides(data []byte, segments []match.Segment) []Override {
-	const gain = 10 // of a field predicted, on the scale of the costs of overrides
+	const gain, cost = 10, 15 // of a field predicted, and of an override
 	agreeing := make([]int32, m.count)
 	var dissent []uint64
 	m.eachChange(data, segments, func(f *field, shift int32) {
@@ -106,7 +100,7 @@ func (m *Moves) learnOverrides(data []byte, segments []match.Segment) []Override
 			}
 			dissent = dissent[votes:]
 			s, ok := open[shift]
-			if fresh := before.score - tOverride + harm; !ok || s.score < fresh {
+			if fresh := before.score - cost + harm; !ok || s.score < fresh {
 				s = state{fresh, target, before.past}
 			}
 			s.score += gain * int32(votes)
@@ -117,7 +111,7 @@ func (m *Moves) learnOverrides(data []byte, segments []match.Segment) []Override
 		}
 		if len(open) > 1<<10 {
 			for shift, s := range open {
-				if s.score < best.score-tOverride+harm {
+				if s.score < best.score-cost+harm {
 					delete(open, shift)
 				}
 			}

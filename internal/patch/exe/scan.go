@@ -66,7 +66,7 @@ func (r *References) scan(file []byte, start int) {
 			s.scanFrames(section)
 		case section.Type == elf.SHT_SYMTAB || section.Type == elf.SHT_DYNSYM:
 			s.scanSymbols(section)
-		case section.Type == elf.SHT_RELA:
+		case section.Type == relocations:
 			for at := section.Offset; at+24 <= section.Offset+section.Size; at += 24 {
 				s.pointer(at) // unless it is chained
 				s.pointer(at + 16)

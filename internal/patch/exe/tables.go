@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"lodestar/internal/patch/elf64"
-	"lodestar/internal/patch/tune"
 )
 
 // Many tables list addresses that lie just past their neighbours'. Counting
@@ -66,9 +65,6 @@ func (im *image) eachCase(loaded []int64, visit func(section *elf64.Section, sta
 
 // swapCases makes each switch table count from its first entry. It is its own inverse.
 func (im *image) swapCases(loaded []int64) {
-	if tune.X&1 != 0 {
-		return
-	}
 	im.eachCase(loaded, func(section *elf64.Section, start, at int64, first int32) {
 		if at != section.Offset+start-section.Addr {
 			im.put32(at, nearCase.swap(int32(im.i32(at)), first))
@@ -82,10 +78,12 @@ func (s *scanner) scanCases() {
 	})
 }
 
+const relocations = elf.SHT_RELA //nolint:misspell // It is ELF's name.
+
 // chainRelocations makes each relocation's place count from the previous one's, or undoes that.
 func (im *image) chainRelocations(undo bool) {
 	for _, s := range im.loaded {
-		if s.Type != elf.SHT_RELA || tune.X&2 != 0 {
+		if s.Type != relocations {
 			continue
 		}
 		var previous int32

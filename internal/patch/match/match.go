@@ -31,6 +31,8 @@ type Options struct {
 	Stride int
 	// Tries is how many positions to try on each side of the expected one.
 	Tries int
+	// Leap is the length from which an exact match is taken without looking for a better one.
+	Leap int32
 	// Literal is the cost of a byte outside any segment.
 	Literal int32
 	// Miss and MissAgain are the costs of the first and the later bytes of a run of mismatches.
@@ -77,7 +79,7 @@ func (f *Finder) Find(ranges []Range) (segments []Segment) {
 		parts[i] = make([][]Segment, (r.End-r.Start+sliceSize-1)/sliceSize)
 		for j := range parts[i] {
 			group.Go(func() error {
-				p, start := parser{Finder: f, floor: int32(r.Start)}, r.Start+j*sliceSize
+				p, start := parser{Finder: f, Options: f.Options, floor: int32(r.Start)}, r.Start+j*sliceSize
 				parts[i][j] = p.parse(int32(start), int32(min(start+sliceSize, r.End)))
 				return nil
 			})
@@ -133,24 +135,32 @@ func (f *Finder) appendLegal(segments []Segment, s Segment, floor int32) []Segme
 	if s.Len <= 0 {
 		return segments
 	}
-	data := f.data
-	if !s.Overlaps() {
-		return append(segments, s)
-	}
-	const (
-		minExact    = 32
-		minDistance = 256
-	)
+	// A far copy can be taken one period at a time. A near one has to be exact.
+	const far = 256
 	distance := s.At - s.From
-	for at := s.At; at < s.End(); {
-		n := int32(CommonPrefix(data[at-distance:], data[at:s.End()]))
-		if distance >= minDistance {
-			n = max(n, min(distance, s.End()-at))
+	for s.Overlaps() && distance >= far {
+		n := max(int32(CommonPrefix(f.data[s.From:], f.data[s.At:s.End()])), distance)
+		if n == s.Len {
+			break
 		}
-		if n >= minExact {
+		segments = append(segments, Segment{s.At, s.From, n})
+		s = Segment{s.At + n, s.From + n, s.Len - n}
+	}
+	if s.Overlaps() {
+		return s.AppendExact(segments, f.data)
+	}
+	return append(segments, s)
+}
+
+// AppendExact appends the longer stretches of s that match exactly.
+func (s Segment) AppendExact(segments []Segment, data []byte) []Segment {
+	const least = 32
+	for at, distance := s.At, s.At-s.From; at < s.End(); at++ {
+		n := int32(CommonPrefix(data[at-distance:], data[at:s.End()]))
+		if n >= least {
 			segments = append(segments, Segment{at, at - distance, n})
 		}
-		at += max(n, 1)
+		at += n
 	}
 	return segments
 }

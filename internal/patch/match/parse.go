@@ -4,16 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"lodestar/internal/patch/tune"
-)
-
-var (
-	tSkip  = int32(tune.Int("SKIP", 48))
-	tFar   = int32(tune.Int("FAR", 6))
-	tKnown = int32(tune.Int("KNOWN", 12))
-	tOpen  = int32(tune.Int("OPEN", 24))
-	tLook  = int32(tune.Int("LOOK", 256))
 )
 
 const (
@@ -21,6 +11,12 @@ const (
 	// memory is how far back a newly found alignment may start.
 	memory = 256
 	never  = 1 << 29
+	// compared is how many bytes of each candidate a search looks at.
+	compared = 256
+
+	// Costs, in quarters of a bit: of going back to a recent alignment, of each
+	// bit in the distance to a new one, and of starting literals.
+	returnCost, distanceBitCost, literalRunCost = 12, 6, 20
 )
 
 // A path is the cheapest known way to code the target up to the current
@@ -51,6 +47,7 @@ type closedSegment struct {
 // leaps over the stretches where the cheapest of them matches exactly.
 type parser struct {
 	*Finder
+	Options       // its own copy
 	floor   int32 // the target before this cannot be copied
 	touched byte  // keeps the compiler from dropping a prefetching load
 
@@ -70,7 +67,7 @@ func (p *parser) parse(start, end int32) []Segment {
 	p.lastOffset = -p.targetAt
 	hint, _ := slices.BinarySearchFunc(p.Hints, start+1, func(h Hint, at int32) int { return int(h.At - at) })
 	hint = max(hint-1, 0)
-	looked := start
+	looked, steps := start, 0
 	for at := start; at < end; {
 		p.history[at%memory] = p.best
 		for ; hint < len(p.Hints) && p.Hints[hint].At <= at; hint++ {
@@ -78,7 +75,7 @@ func (p *parser) parse(start, end int32) []Segment {
 			p.admit(p.lastOffset, at, at)
 		}
 		if p.best.offset != 0 {
-			if run := int32(CommonPrefix(p.data[at+p.best.offset:], p.data[at:end])); run >= tSkip {
+			if run := int32(CommonPrefix(p.data[at+p.best.offset:], p.data[at:end])); run >= p.Leap {
 				p.leap(at, run)
 				at += run
 				continue
@@ -93,6 +90,10 @@ func (p *parser) parse(start, end int32) []Segment {
 		} else if upTo := at + int32(p.Stride); looked < upTo {
 			p.search(max(looked, at), upTo, at)
 			looked = upTo
+		}
+		if steps++; steps == sliceSize/3 {
+			// So much is new here that a careful search would take too long.
+			p.Leap, p.Tries = min(p.Leap, 16), min(p.Tries, 4)
 		}
 		p.step(at)
 		at++
@@ -120,21 +121,21 @@ func (p *parser) close(from path, at int32) int32 {
 // switchCost estimates what it costs to start a segment in a lane.
 func (p *parser) switchCost(l *lane) int32 {
 	if l.led {
-		return p.Switch + tKnown
+		return p.Switch + returnCost
 	}
 	return p.Switch + p.distanceCost(l.offset)
 }
 
 func (p *parser) distanceCost(offset int32) int32 {
 	d := offset - p.lastOffset
-	return tFar * int32(bits.Len32(uint32(max(d, -d))))
+	return distanceBitCost * int32(bits.Len32(uint32(max(d, -d))))
 }
 
 // step advances every path over the byte at at.
 func (p *parser) step(at int32) {
 	from := p.best
-	if from.offset != 0 && from.cost+tOpen < p.literal.cost {
-		p.literal = path{cost: from.cost + tOpen, closed: p.close(from, at)}
+	if from.offset != 0 && from.cost+literalRunCost < p.literal.cost {
+		p.literal = path{cost: from.cost + literalRunCost, closed: p.close(from, at)}
 	}
 	p.literal.cost += p.Literal
 	best, leader := &p.literal, -1
@@ -201,7 +202,7 @@ func (p *parser) search(from, upTo, at int32) bool {
 	var bestOffset, bestAt int32
 	bestGain := p.Switch / 2
 	for q := from; q < min(upTo, int32(len(p.data)-longKey)); q++ {
-		ahead := p.data[q:min(int(q+tLook), len(p.data))]
+		ahead := p.data[q:min(int(q+compared), len(p.data))]
 		key := binary.LittleEndian.Uint64(ahead)
 		try := func(source int32) {
 			if binary.LittleEndian.Uint64(p.data[source:]) != key || source >= q || at+source-q < 0 || source >= p.targetAt && source < p.floor {

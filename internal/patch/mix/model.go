@@ -1,7 +1,5 @@
 package mix
 
-import "lodestar/internal/patch/tune"
-
 // MaxInputs bounds a model's contexts and guesses together.
 const MaxInputs = 16
 
@@ -41,13 +39,13 @@ type Model struct {
 // Shape says how many contexts, guesses and sets of weights a model has.
 type Shape struct{ Contexts, Guesses, Coarse, Fine int }
 
-var (
-	tInit  = tune.Int("INIT", 80000)
-	tRate  = tune.Int("RATE", 3)
-	tBoost = tune.Int("BOOST", 40)
-	tDecay = tune.Int("DECAY", 512)
-	tOut   = tune.Int("OUT", 7)
-	tCount = tune.Int("COUNT", 255)
+const (
+	// Each half of a set of weights starts with about this sum.
+	firstWeight = 80000
+	// A set of weights learns at leastRate+firstBoost, and half of the boost is gone after halfLife uses.
+	leastRate, firstBoost, halfLife = 3, 12, 512
+	// An outlook corrects 1/2^outlookShift of its error.
+	outlookShift = 7
 )
 
 // NewModel returns a model whose contexts are apart from those of c's other
@@ -70,8 +68,8 @@ func (c *Coder) NewModel(s Shape) *Model {
 	for i := range n {
 		m.outlooks[i] = firstOutlook
 		for set := range m.coarse {
-			m.coarse[set][i] = int32(tInit / (n + 1))
-			m.coarse[set][MaxInputs+i] = int32(tInit / (n + 1))
+			m.coarse[set][i] = int32(firstWeight / (n + 1))
+			m.coarse[set][MaxInputs+i] = int32(firstWeight / (n + 1))
 		}
 	}
 	return m
@@ -175,7 +173,7 @@ func (m *Model) code(bit uint32, coarseSet, fineSet int) uint32 {
 	if uses < 1<<20 {
 		m.uses[coarseSet]++
 	}
-	rate := int32(tRate) + int32(tBoost*tDecay)/(uses+int32(tDecay))
+	rate := leastRate + firstBoost*halfLife/(uses+halfLife)
 	miss := (int32(bit<<16) - p) * rate >> 4
 	for i, s := range m.slots[:n] {
 		a, b := (m.inputs[i]*miss+1<<13)>>14, (m.inputs[MaxInputs+i]*miss+1<<13)>>14
@@ -185,7 +183,7 @@ func (m *Model) code(bit uint32, coarseSet, fineSet int) uint32 {
 		fine[MaxInputs+i] += b
 		v := *s
 		outlook := &m.outlooks[i][uint8(v)]
-		*outlook += (int32(bit)*(1<<22-1) - *outlook) >> tOut
+		*outlook += (int32(bit)*(1<<22-1) - *outlook) >> outlookShift
 		*s = learn(v, bit)
 	}
 	return bit
@@ -194,12 +192,13 @@ func (m *Model) code(bit uint32, coarseSet, fineSet int) uint32 {
 func learn(v slot, bit uint32) slot {
 	q, count := int32(v)>>16, v>>8&255
 	q += (int32(bit)*65535 - 32768 - q) * rates[count] >> 15
-	return uint32(q)<<16 | min(count+1, uint32(tCount))<<8 | nextHistory[bit&1][uint8(v)]
+	return uint32(q)<<16 | min(count+1, maxCount)<<8 | nextHistory[bit&1][uint8(v)]
 }
 
+// confidence scales, in sixteenths, the opinion of a slot that has seen few bits.
 var confidence = func() (t [256]int32) {
 	for n := range t {
-		t[n] = int32(16 * n * 4 / (n*4 + tune.Int("CONF", 6)))
+		t[n] = int32(32 * n / (2*n + 1))
 	}
 	return t
 }()

@@ -19,13 +19,11 @@ func New[T any](width int, take func(T) error) *Queue[T] {
 	return &Queue[T]{width: width, take: take}
 }
 
-// Go starts a job once there is room. After an error it starts nothing, and returns that error.
+// Go starts a job once there is room. It returns the first error so far, but
+// starts the job even so, since that may have something to release.
 func (q *Queue[T]) Go(job func() (T, error)) error {
 	if len(q.pending) >= q.width {
 		q.takeFirst()
-	}
-	if q.err != nil {
-		return q.err
 	}
 	done := make(chan result[T], 1)
 	q.pending = append(q.pending, done)
@@ -33,7 +31,7 @@ func (q *Queue[T]) Go(job func() (T, error)) error {
 		value, err := job()
 		done <- result[T]{value, err}
 	}()
-	return nil
+	return q.err
 }
 
 // Wait ends all jobs and returns the first error.
