@@ -370,3 +370,17 @@ func TestAHalfSentPatchFinishesOverAnotherRelay(t *testing.T) {
 		t.Fatalf("%d bytes reached the cluster twice", again)
 	}
 }
+
+func TestAnAppliedPatchCostsItsWholeSizeAgain(t *testing.T) {
+	net := newNetwork(t, ample, []window{{a: 1, b: 10, start: 1, end: 11}})
+	patch := net.patch(5 * mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.mustArrive(10, patch, 10)
+	net.nodes[10].SetBuilt(patch.ID, true)
+	net.runUntil(20)
+	listed := net.nodes[ground].Progress(10, patch)
+	net.ship(10)
+	if dropped := net.nodes[ground].Progress(10, patch); listed.Lacking != 0 || dropped.Unsent != patch.Size {
+		t.Fatalf("its progress was %+v while it was listed, and %+v after", listed, dropped)
+	}
+}

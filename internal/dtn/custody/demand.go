@@ -132,12 +132,23 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 	if cluster == nil {
 		return Progress{Lacking: named.Size, Unsent: named.Size}
 	}
-	lacking := whole(message.PieceCount(named.Size)).minus(cluster.has[short])
-	unsent := lacking
-	for _, s := range append(slices.Clone(cluster.region.relays), cluster) {
-		unsent = unsent.minus(s.has[short]).minus(s.piecesUnderWay()[short])
+	all := whole(message.PieceCount(named.Size))
+	lacking := all.minus(cluster.has[short])
+	if len(lacking) == 0 && !cluster.lists(short) {
+		// The cluster applied it, and deleted its pieces.
+		lacking = all
+	}
+	unsent := lacking.minus(cluster.piecesUnderWay()[short])
+	for _, relay := range cluster.region.relays {
+		unsent = unsent.minus(relay.has[short]).minus(relay.piecesUnderWay()[short])
 	}
 	return Progress{Lacking: bytesOf(named.Size, lacking), Unsent: bytesOf(named.Size, unsent)}
+}
+
+func (d *demand) lists(short digest.Short) bool {
+	return slices.ContainsFunc(d.jobs, func(j *job) bool {
+		return slices.ContainsFunc(j.patches, func(p *patch) bool { return p.short == short })
+	})
 }
 
 // OnRejected registers the ground's callback for patches that a cluster says
