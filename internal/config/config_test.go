@@ -76,6 +76,20 @@ func TestASecondInitKeepsKeysAndFoundsOnlyNewSites(t *testing.T) {
 	}
 }
 
+func TestASecondInitKeepsWhatWasEdited(t *testing.T) {
+	dir := t.TempDir()
+	nodes := must(install(dir, oneCluster))
+	agent := nodes[len(nodes)-1]
+	agent.Labels, agent.Listen.Host = map[string]string{"gpu": "yes"}, "0.0.0.0"
+	if err := agent.Write(); err != nil {
+		t.Fatal(err)
+	}
+	must(install(dir, strings.Replace(oneCluster, "machines: 2", "machines: 3", 1)))
+	if got := must(config.Read(agent.Path())); got.Labels["gpu"] != "yes" || got.Listen != agent.Listen || len(got.Machines) != 3 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestInitRefusesToMixUpKeys(t *testing.T) {
 	dir := t.TempDir()
 	must(install(dir, oneCluster))

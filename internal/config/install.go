@@ -1,11 +1,14 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -160,7 +163,27 @@ func (in *Installation) writeNode(node Node, site spec.Site, founding bool) erro
 			return err
 		}
 	}
-	return errors.Join(secretsFile.write(node.Dir, secrets), node.Write())
+	return errors.Join(secretsFile.write(node.Dir, secrets), node.update())
+}
+
+// update writes what follows from the fleet file into the node's node.yaml, and
+// keeps whatever else someone has set there.
+func (n Node) update() error {
+	edited, err := Read(n.Path())
+	if errors.Is(err, fs.ErrNotExist) {
+		return n.Write()
+	} else if err != nil {
+		return err
+	}
+	next := edited
+	next.Replicas, next.Machines, next.MachineCount, next.Radio, next.Gateways = n.Replicas, n.Machines, n.MachineCount, n.Radio, n.Gateways
+	if next.Listen = n.Listen; net.ParseIP(edited.Listen.Host).IsUnspecified() {
+		next.Listen = spec.Address{Host: edited.Listen.Host, Port: cmp.Or(n.Listen.Port, edited.Listen.Port)}
+	}
+	if reflect.DeepEqual(next, edited) {
+		return nil
+	}
+	return next.Write()
 }
 
 // Write writes the node's node.yaml.

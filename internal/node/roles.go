@@ -161,6 +161,7 @@ func (p *process) startAgent(ctx context.Context) error {
 		return err
 	}
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
+	p.shrinkWhenIdle(depot)
 	return p.serveContent(depot.Handler())
 }
 

@@ -43,7 +43,8 @@ func Found() (*Family, error) {
 	}
 	f := &Family{exits: make(chan os.Signal, 1)}
 	f.mu.children = map[int]*Child{}
-	signal.Notify(f.exits, unix.SIGCHLD)
+	// Taking SIGPIPE too keeps a closed output from ending this process before End.
+	signal.Notify(f.exits, unix.SIGCHLD, unix.SIGPIPE)
 	go func() {
 		for range f.exits {
 			f.reap()

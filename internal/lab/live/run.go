@@ -185,7 +185,7 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 	r.log.Add(record.Event{Kind: record.Run, Mode: record.Processes, Speed: r.Speed, Seconds: record.Seconds(covered)})
 	if r.shared() && err == nil {
 		// Keep the nodes up until every other host has ended its record too.
-		sleep(ctx, 3*r.pollInterval())
+		sleep(ctx, time.Second+3*r.pollInterval())
 	}
 	return err
 }

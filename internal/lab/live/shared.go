@@ -14,7 +14,7 @@ import (
 
 // pollInterval keeps the hosts' questions to about twenty a second in all.
 func (r *run) pollInterval() time.Duration {
-	return max(3*time.Second, time.Duration(len(r.Hosts.Names))*50*time.Millisecond)
+	return max(time.Second, time.Duration(len(r.Hosts.Names))*50*time.Millisecond)
 }
 
 // settledEverywhere returns a test of whether a shared run is over. No host
