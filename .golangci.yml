@@ -16,9 +16,6 @@ linters:
     - unconvert
     - usestdlibvars
     - wastedassign
-  settings:
-    misspell:
-      ignore-rules: [rela] # an ELF section type
   exclusions:
     presets:
       # Closing a file that was only read, and printing to a terminal.
