@@ -1,12 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"lodestar/internal/api"
 )
 
 // timePage gives the medians of five visits, in milliseconds: from following a
@@ -72,4 +77,43 @@ func TestConsoleSpeed(t *testing.T) {
 	m.settle()
 	m.day(m.scenario.Ops[:waiting], true)
 	timePages(m.station, chromium, fmt.Sprint(len(m.deploys), " apps, each on every cluster"), "platform-0", "moon-10")
+}
+
+// Each of 300 operators keeps Today open, and a deploy is saved every 4 s: ten
+// times a day's rate. The requests are those that the page makes.
+func TestReadsWithEveryConsoleOpen(t *testing.T) {
+	if os.Getenv("LODESTAR_MEASURE") == "" {
+		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
+	}
+	const operators, waiting, round = 300, 400, 4 * time.Second
+	m := newMonth(t)
+	m.day(m.scenario.Ops, false)
+	m.settle()
+	m.day(m.scenario.Ops[:waiting], true)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	waits := make([][]time.Duration, operators)
+	var working sync.WaitGroup
+	for i := range operators {
+		client := m.dial(true)
+		working.Go(func() { _ = client.Watch(ctx, api.Query{}, func(api.Update) error { return nil }) })
+		working.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(round) {
+				asked := time.Now()
+				must(client.Clusters(t.Context(), api.Targets{}))
+				between := time.Now()
+				must(client.Contacts(t.Context(), "", 12*time.Hour))
+				waits[i] = append(waits[i], between.Sub(asked), time.Since(between))
+			}
+		})
+		time.Sleep(30 * time.Second / operators)
+	}
+	for i := waiting; ctx.Err() == nil; i++ {
+		m.day(m.scenario.Ops[i:i+1], true)
+		time.Sleep(round)
+	}
+	working.Wait()
+	all := slices.Sorted(slices.Values(slices.Concat(waits...)))
+	t.Logf("%d reads, p50 %v, p99 %v", len(all), all[len(all)/2], all[len(all)*99/100])
 }

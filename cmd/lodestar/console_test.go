@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 
 	"lodestar/internal/api"
+	"lodestar/internal/config"
 	"lodestar/internal/lab/family"
 )
 
@@ -57,6 +59,7 @@ func TestConsoleTakesACanaryThroughFailureLogsAndRollback(t *testing.T) {
 	b.fill("Secret KEY", "sesame")
 	b.press("all")
 	b.sees("This would be generation 1 of hello on 2 clusters")
+	b.fill("Message", kb.Enter)
 	s.run("status -o json", 0, "[]")
 	b.press("Deploy generation 1")
 	b.sees("Running 1 1/1 healthy")
@@ -76,11 +79,11 @@ func TestConsoleTakesACanaryThroughFailureLogsAndRollback(t *testing.T) {
 	b.seesMarkupAsText()
 
 	b.goTo("t", "Today")
-	b.sees("1 halted", "1 failed")
+	b.sees("1 halted", "1 failed", "exit status 1")
 	b.goTo("a", "Apps")
 	b.tabTo("Under way")
 	b.keys(kb.Tab + kb.ArrowDown + kb.End)
-	b.until(`document.activeElement.ariaLabel.startsWith('hello on moon: generation 2 failed')`)
+	b.until(`document.activeElement.title.startsWith('hello on moon: generation 2 failed')`)
 	b.keys(kb.Enter)
 	b.press("Roll back")
 	b.sees("back to generation 1")
@@ -177,6 +180,24 @@ func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 	b.sees("● Live")
 	s.run("token revoke vi", 0)
 	b.sees("You were signed out")
+}
+
+func TestConsoleMarksOverdueReports(t *testing.T) {
+	t.Parallel()
+	chromium, s := findChromium(t), newStation(t)
+	clusters := month{station: s, client: s.client(), fleet: must(config.Open(s.dir, must(config.ReadRoster(s.dir)).Fleet, nil))}
+	clusters.deploys = map[string]api.Submission{"hello": tinyDeploy(t, clusters.client, "hello", "one", "moon", "mars")}
+	clusters.settle()
+	b := s.browse(chromium)
+	b.signIn(s.variable("LODESTAR_TOKEN"))
+	b.sees("of 2 installations")
+
+	s.killGround(0)
+	s.clock.Epoch = s.clock.Epoch.Add(3 * 24 * time.Hour)
+	s.startGround(0)
+	b.sees("Clusters reporting on time 0 of 2", "its report is overdue")
+	b.goTo("a", "Apps")
+	b.until(`document.querySelector('.cell.overdue')?.innerText.includes('3d!')`)
 }
 
 func TestConsoleSingleSignOn(t *testing.T) {

@@ -17,14 +17,15 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
     step('running', `Generation ${desired.generation} saved`, saved, `${sentence(desired.action)} by ${by} `, releaseName(desired.release), ' ', priority(desired.priority),
       outcome.restores && `, back to generation ${outcome.restores}`),
     pending && [
+      hops(forecast, places),
       intentArrived ? step('running', `${cluster} has confirmed the intent`)
         : step('forecast', `The intent reaches ${cluster}`, intentDue, 'No report has confirmed it yet.'),
-      hops(forecast, places),
       after && step('pending', `Waits for required generation ${after}`),
       step(status.halted ? 'halted' : 'forecast', status.halted ? 'Halted' : `Runs on ${cluster}`, status.eta,
         sentence(reasonOf(status)), Date.parse(status.eta) <= now() && '. By the plan it should be running by now'),
     ],
-    !pending && step(outcome.state, `${states[outcome.state].word} on ${cluster}`, outcome.time, h('span.text', sentence(outcome.reason ?? reasonOf(status))), logs(outcome.logs)),
+    !pending && step(outcome.state, `${outcome.state === 'running' ? 'Succeeded' : states[outcome.state].word} on ${cluster}`, outcome.time, h('span.text', sentence(outcome.reason ?? reasonOf(status))), logs(outcome.logs)),
+    outcome.state === 'failed' && observed?.release && observed.release !== outcome.release && step('superseded', 'Turned back to the last good release', null, releaseName(observed.release)),
     forecast.confirmed && step('forecast', 'Its report is back on the ground', forecast.confirmed)),
     h('p.last', 'Last report: ', lastSeen(observed), observed && [' ', releaseName(observed.release), ' ', age(observed)]));
 }

@@ -27,7 +27,7 @@ export function age(sighting) {
 }
 
 export const lastSeen = seen => seen
-  ? [badge(observedState(seen), `${states[observedState(seen)].word} ${seen.generation}`), ' ', seen.state !== 'removed' && muted(`${seen.healthy}/${seen.replicas} healthy`)]
+  ? [badge(observedState(seen), `${states[observedState(seen)].word} ${seen.generation}`), ' ', seen.replicas > 0 && muted(`${seen.healthy}/${seen.replicas} healthy`)]
   : muted('nothing yet');
 
 export const toSend = forecast => `${forecast.estimated ? '~' : ''}${size(forecast.bytes)}`;
@@ -49,7 +49,7 @@ export function table(items, keyOf, columns, rowProperties) {
   const entries = Object.entries(columns).filter(([, cell]) => cell);
   const kind = title => title.endsWith('#') ? 'number' : undefined;
   return h('div.scroll', h('table',
-    h('thead', h('tr', entries.map(([title]) => h('th', {scope: 'col', class: kind(title)}, title.replace(/#$/, ''))))),
+    h('thead', h('tr', entries.map(([title]) => title ? h('th', {scope: 'col', class: kind(title)}, title.replace(/#$/, '')) : h('td')))),
     h('tbody', items.map(item => h('tr', {key: keyOf(item), ...rowProperties?.(item)},
       entries.map(([title, cell]) => h('td', {class: kind(title)}, cell(item))))))));
 }

@@ -97,6 +97,11 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	if shown.Release.IsZero() && shown.Status.Release != 0 {
 		observed.Release = shown.Status.Release.String()
 	}
+	if shown.Status.State == message.Failed && observed.Reason == "" {
+		// The cause travels once, with the generation's outcome.
+		step, _ := v.Ledger.Step(pair.Cluster, pair.App, observed.Generation)
+		observed.Reason = step.Outcome.Note
+	}
 	moment := shown.Moment
 	if moment == nil {
 		moment = pair.Site().Moment

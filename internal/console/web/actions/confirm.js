@@ -19,8 +19,8 @@ export function confirm({title, note, fields, label, path, request, done}) {
   }
   openDialog(title, () => {
     if (!change.locked) forecaster?.follow(request() && {submission: request()});
-    return form(commit, h('p', note), h('fieldset.fields', {disabled: change.locked}, fields?.()), forecaster?.describe(), problem(change.error),
-      h('footer', button('Close', closeDialog), change.button(label, Boolean(forecaster ? forecaster.answer : request()))));
+    return form(h('p', note), h('fieldset.fields', {disabled: change.locked}, fields?.()), forecaster?.describe(), problem(change.error),
+      h('footer', button('Close', closeDialog), change.button(label, forecaster ? forecaster.answer : request(), commit)));
   });
 }
 

@@ -65,9 +65,12 @@ export class Change {
   get locked() { return this.busy || Boolean(this.unanswered); }
 
   // The button stays enabled while it is busy, to keep the focus.
-  button(label, ready = true) {
-    return h('button.primary', {disabled: !ready && !this.locked, 'aria-disabled': this.busy && 'true'}, this.busy ? 'Saving…' : this.unanswered ? 'Ask again' : label);
+  button(label, ready, commit) {
+    return button(this.busy ? 'Saving…' : this.unanswered ? 'Ask again' : label, ({target}) => target.form.reportValidity() && commit(), {
+      key: 'commit', class: 'primary', disabled: !ready && !this.locked, 'aria-disabled': this.busy && 'true',
+    });
   }
 }
 
-export const form = (onsubmit, ...content) => h('form', {onsubmit: event => { event.preventDefault(); onsubmit(); }}, content);
+// A form is never submitted, so that a stray Enter in a field changes nothing.
+export const form = (...content) => h('form', {onsubmit: event => event.preventDefault()}, content);

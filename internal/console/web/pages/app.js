@@ -74,7 +74,7 @@ function historyCard(app, rows, history) {
 function outcomes(app, entry) {
   const groups = [...Map.groupBy(entry.clusters, outcome => outcome.state)].map(([state, group]) => {
     const all = group.map(outcome => outcome.name);
-    return h('div', {key: state, title: all.join(', ')}, badge(state), ' ', names(all));
+    return h('div', {key: state, title: all.join(', ')}, badge(state, state === 'running' ? 'Succeeded' : undefined), ' ', names(all));
   });
   const failures = entry.clusters.filter(outcome => outcome.state === 'failed');
   return [groups, fold(`${app} ${entry.generation}`, failures, 2, shown => shown.map(outcome =>

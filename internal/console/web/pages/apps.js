@@ -1,6 +1,6 @@
 // Every app on every cluster, in one grid.
 
-import {h} from '../dom.js';
+import {draw, h} from '../dom.js';
 import {ageOf, brief, byName, count, labelsOf, span} from '../format.js';
 import {live, read} from '../live.js';
 import {badge, choice, empty, filter, heading, muted, warning} from '../parts.js';
@@ -8,6 +8,16 @@ import {href, matcher} from '../route.js';
 import {failsMeanwhile, needsAttention, observedState, reasonOf, stateOf, states, underWay, waits} from '../state.js';
 
 const kinds = {all: () => true, attention: needsAttention, moving: underWay};
+
+// Only the lines in view are drawn, and some to spare for the arrow keys.
+const lineHeight = 34, spare = 6;
+
+function inView(total) {
+  const fitting = Math.ceil(window.innerHeight / lineHeight) + 2 * spare;
+  const above = Math.floor((document.querySelector('.grid')?.scrollTop ?? 0) / lineHeight) - spare;
+  const first = Math.max(0, Math.min(above, total - fitting));
+  return [first, first + fitting];
+}
 
 export function appsPage(query) {
   const clusters = read('clusters');
@@ -28,22 +38,26 @@ function grid(query, clusters) {
   if (lines.length === 0) return empty('No app matches.');
   const used = new Set(lines.flatMap(line => line.rows.map(row => row.cluster)));
   const columns = clusters.filter(cluster => used.has(cluster.name)), place = new Map(columns.map((cluster, i) => [cluster.name, i + 2]));
+  const [first, last] = inView(lines.length);
   return h('section.card',
     h('header', h('h2', `${count(lines.length, 'app')} on ${count(columns.length, 'cluster')}`), h('div.aside.legend',
       ['running', 'rolling-out', 'pending', 'halted', 'degraded', 'failed'].map(state => badge(state)), warning('report overdue'),
-      muted('Each cell: generation, and the age of its report'))),
-    h('div.grid', {role: 'grid', 'aria-label': 'Apps by clusters', 'aria-colcount': columns.length + 1, 'data-chart': true, tabindex: 0, style: {'--columns': columns.length}},
-      h('div.line.head', {role: 'row'}, h('span.name', {role: 'columnheader'}, 'App'), columns.map(columnHead)),
-      lines.map(line => h('div.line', {key: line.app, role: 'row', 'data-line': true},
-        h('a.name', {role: 'rowheader', href: href('app', {name: line.app}), title: line.app, tabindex: -1, 'data-stop': true}, line.app),
-        line.rows.sort((a, b) => place.get(a.cluster) - place.get(b.cluster)).map(row => cell(row, place.get(row.cluster)))))));
+      muted('Above: the generation. Below: the last report and its age'))),
+    h('div.grid', {
+      role: 'grid', 'aria-label': 'Apps by clusters', 'aria-colcount': columns.length + 1, 'aria-rowcount': lines.length + 1, 'data-chart': true, tabindex: 0, onscroll: draw,
+      style: {'--columns': columns.length, '--lines': lines.length, '--line-height': `${lineHeight}px`},
+    },
+    h('div.line.head', {role: 'row', 'aria-rowindex': 1}, h('span.name', {role: 'columnheader'}, 'App'), columns.map(columnHead)),
+    h('div.lines', {role: 'rowgroup', style: {'padding-top': `${first * lineHeight}px`}}, lines.slice(first, last).map((line, i) =>
+      h('div.line', {key: line.app, role: 'row', 'aria-rowindex': first + i + 2, 'data-line': true},
+        h('div.name', {role: 'rowheader'}, h('a', {href: href('app', {name: line.app}), title: line.app, tabindex: -1, 'data-stop': true}, line.app)),
+        line.rows.sort((a, b) => place.get(a.cluster) - place.get(b.cluster)).map(row => cell(row, place.get(row.cluster))))))));
 }
 
-const reportAge = seen => seen ? `${seen.overdue ? '! ' : ''}${brief(ageOf(seen))}` : 'none';
+const reportAge = seen => seen ? `${brief(ageOf(seen))}${seen.overdue ? '!' : ''}` : 'no report';
 
-const columnHead = cluster => h('a', {
-  key: cluster.name, role: 'columnheader', href: href('cluster', {name: cluster.name}), title: cluster.name, tabindex: -1, class: cluster.observed?.overdue && 'overdue',
-}, h('span', cluster.name), h('small', reportAge(cluster.observed)));
+const columnHead = cluster => h('div', {key: cluster.name, role: 'columnheader', class: cluster.observed?.overdue && 'overdue'},
+  h('a', {href: href('cluster', {name: cluster.name}), tabindex: -1}, cluster.name), h('small', reportAge(cluster.observed)));
 
 function cell(row, column) {
   const state = stateOf(row), seen = row.observed, generation = waits(row) ? row.desired.generation : seen.generation;
@@ -51,8 +65,9 @@ function cell(row, column) {
     `${row.app} on ${row.cluster}: generation ${generation} ${states[state].word.toLowerCase()}`, reasonOf(row),
     seen ? `generation ${seen.generation} was ${observedState(seen)} ${span(ageOf(seen))} ago` : 'no report yet', seen?.overdue && 'a newer report is overdue',
   ].filter(Boolean).join('; ');
-  return h('a.cell', {
-    key: row.cluster, role: 'gridcell', 'aria-colindex': column, href: href('app', {name: row.app, cluster: row.cluster}), title: summary, 'aria-label': summary,
-    tabindex: -1, 'data-stop': true, class: `${state}${seen?.overdue ? ' overdue' : ''}`, style: {'grid-column': column},
-  }, `${failsMeanwhile(row) ? states[observedState(seen)].sign : ''}${states[state].sign}${generation}`, h('small', reportAge(seen)));
+  const earlier = seen && waits(row) && `${states[observedState(seen)].sign}${seen.generation} · `;
+  return h('div', {key: row.cluster, role: 'gridcell', 'aria-colindex': column, style: {'grid-column': column}},
+    h('a.cell', {
+      href: href('app', {name: row.app, cluster: row.cluster}), title: summary, tabindex: -1, 'data-stop': true, class: `${state}${seen?.overdue ? ' overdue' : ''}`,
+    }, `${states[state].sign}${generation}`, h('small', {class: failsMeanwhile(row) && 'alert'}, earlier, reportAge(seen))));
 }

@@ -94,7 +94,7 @@ export function deployPage() {
   if (!deploys()) return [heading('Deploy'), empty('Your role lets you look, but not deploy.')];
   const clusters = read('clusters') ?? [], {change, forecaster, values} = draft, needed = missing(), bytes = draft.archive?.answer?.size;
   if (!change.locked) forecaster.follow(needed.length === 0 && {submission: submission(), size: bytes, missing: bytes});
-  return [heading('Deploy'), form(commit, h('div.columns.deploy',
+  return [heading('Deploy'), form(h('div.columns.deploy',
     h('fieldset', {disabled: change.locked},
       card('1. What', null, h('div.fields',
         fileField('spec', 'App file', chooseSpec, 'The YAML file that lodestar deploy -f reads.', file => `the app ${file.app}`),
@@ -105,7 +105,7 @@ export function deployPage() {
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
         checkbox(values, 'required', 'Required: no later generation may skip it'), checkbox(values, 'abandon', 'Waive required generations that have not begun')))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
-      h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', Boolean(forecaster.answer))))))];
+      h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.answer, commit)))))];
 }
 
 function addWave() {

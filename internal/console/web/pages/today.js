@@ -1,7 +1,7 @@
 // What needs a person, what lands next, and the contacts that will carry it.
 
 import {h} from '../dom.js';
-import {byName, clock, count, names, relative, size, sum} from '../format.js';
+import {byName, clock, count, names, relative, size} from '../format.js';
 import {now, read, rows} from '../live.js';
 import {age, appLink, badge, card, clusterLink, empty, filter, fold, heading, muted, priority, table, warning, when} from '../parts.js';
 import {href, matcher} from '../route.js';
@@ -34,11 +34,11 @@ function tiles(query, all, attention, coming, clusters, contacts) {
   return h('div.tiles',
     tile(apps('attention'), attention.length, 'Need attention', tally(attention) || 'nothing reported', attention.length > 0 && 'failed'),
     tile(apps('moving'), coming.length, 'Under way', `${coming.filter(row => row.desired.priority === 'urgent').length} urgent`, 'pending'),
-    tile(apps(), all.filter(row => stateOf(row) === 'running').length, 'Last reported running', `of ${count(all.filter(row => stateOf(row) !== 'removed').length, 'installation')}`, 'running'),
+    tile(apps(), all.filter(row => row.observed && observedState(row.observed) === 'running').length, 'Last reported healthy', `of ${count(all.filter(row => stateOf(row) !== 'removed').length, 'installation')}`, 'running'),
     clusters && tile(href('fleet'), `${clusters.length - silent.length} of ${clusters.length}`, 'Clusters reporting on time',
       silent.length > 0 ? `not ${names(silent.map(cluster => cluster.name), 2)}` : 'none is overdue', silent.length > 0 && 'halted'),
     contacts && tile(href('queue'), uplink ? (open ? 'Open now' : relative(uplink.start)) : 'None', 'Next uplink',
-      uplink ? `to ${uplink.to} until ${clock(uplink.end)}, ${size(sum(uplink.cargo ?? [], item => item.bytes))} booked` : `in the next ${hoursAhead} hours`));
+      uplink ? `to ${uplink.to} until ${clock(uplink.end)}, ${size(uplink.booked)} booked` : `in the next ${hoursAhead} hours`));
 }
 
 const alarmOf = row => failsMeanwhile(row) && !row.halted ? observedState(row.observed) : stateOf(row);
