@@ -171,6 +171,23 @@ func TestMachineThatDiedUnderAHookDoesNotBringTheOldReleaseBack(t *testing.T) {
 	s.expectRunning("b b b")
 }
 
+func TestMachineThatMissedARemovalDoesNotBringTheAppBack(t *testing.T) {
+	s := installed(t, 4)
+	s.machines[0].powerOff()
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	for _, m := range s.machines[1:] {
+		m.powerOff()
+	}
+	s.Run(time.Minute)
+	s.deploy(intent(3, "c", "HOOK=slow"))
+	s.Run(time.Minute)
+	s.machines[0].Host.Start()
+	s.await("the hook", func() bool { return len(s.hooks) == 2 })
+	s.Run(time.Minute)
+	s.expectRunning("")
+}
+
 func TestHookHasATimeLimit(t *testing.T) {
 	s := installed(t, 3)
 	slow := intent(2, "b", "HOOK=slow")

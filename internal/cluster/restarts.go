@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/digest"
+	"lodestar/internal/message"
 )
 
 // past is what the log and the machines in reach know of an app's history.
@@ -13,15 +14,20 @@ type past struct {
 	begun, settled uint64
 	// good is the version that settled left running, or 0 if that is not known.
 	good digest.Short
+	// removed is the last removal.
+	removed uint64
 }
 
 func pastOf(a *app, slots []*slot) past {
 	r := a.record
-	p := past{settled: r.Settled}
+	p := past{settled: r.Settled, removed: r.Removed}
 	if r.Good != nil && r.Phase != held {
 		p.good = r.Good.ID
 	}
 	for _, s := range slots {
+		if s.Settled.State == message.Removed {
+			p.removed = max(p.removed, s.Settled.Generation)
+		}
 		if s.Settled.Generation > p.settled {
 			p.settled, p.good = s.Settled.Generation, s.Settled.Good
 		}
@@ -42,6 +48,8 @@ func (p past) allows(s *slot) (generation uint64, ok bool) {
 	wasGood := s.Version == s.Settled.Good
 	switch {
 	case !s.Ran:
+		return 0, false
+	case p.removed == p.settled && s.DataSince < p.removed && s.Settled.Generation < p.removed: // it missed the removal
 		return 0, false
 	case s.Version == p.good || wasGood && s.Settled.Generation == p.settled:
 		return p.begun, true
