@@ -22,25 +22,54 @@ type booking struct {
 	// senders are this node and the relays.
 	senders []*stop
 	lanes   []*lane
-	// copies is filled in for a patch when its first job is booked.
-	copies map[digest.Short][]*copyAt
-	flying map[digest.Short][]*copyAt
+	flying  map[digest.Short][]*copyAt
+	// accounts has one for each patch so far, and latest the one last asked for.
+	accounts map[*patch]*account
+	latest   *account
+	scratch  scratch
 
 	// limited is set if relays' storage restricts routes.
 	limited bool
-	stays   map[stayKey]stay
 	custody []custodyUntil
 
-	// parcels and then early ones are for the open contacts, and
-	// bound says whom they are for.
+	// parcels and then early ones are for the open contacts.
 	parcels, early map[*site][]parcel
-	bound          map[stayKey][]boundPieces
 	outcomes       map[*job]*outcome
 }
 
+// account is what a booking knows of one patch.
+type account struct {
+	patch *patch
+	// copies is filled in when the patch's first job is booked.
+	copies []*copyAt
+	// stays is by the relay's place among the senders.
+	stays []stay
+	// bound says whom the pieces that this node sends are for.
+	bound []boundPieces
+}
+
+func (b *booking) account(p *patch) *account {
+	if b.latest == nil || b.latest.patch != p {
+		if b.latest = b.accounts[p]; b.latest == nil {
+			b.latest = &account{patch: p}
+			b.accounts[p] = b.latest
+		}
+	}
+	return b.latest
+}
+
+// scratch is memory that each search and each division into lots uses again.
+type scratch struct {
+	route  []leg
+	copies []*copyAt
+	flips  []flip
+	sums   []uint64
+	lots   []lot
+}
+
 type boundPieces struct {
-	cluster *site
-	pieces  spans
+	via, cluster *site
+	pieces       spans
 }
 
 // outcome is what a booking foresees for a job.
@@ -53,10 +82,10 @@ type outcome struct {
 // book plans a region, with one more job if extra is not nil.
 func (n *Node) book(r *region, extra *job) *booking {
 	jobs := n.rank(r.clusters, extra)
-	b := n.newBooking(r, len(jobs) > 0)
+	b := n.newBooking(r, len(jobs))
 	b.bookAll(jobs)
 	if trial := b; trial.overfull() {
-		b = n.newBooking(r, true)
+		b = n.newBooking(r, len(jobs))
 		b.limited = true
 		b.occupyAsIn(trial)
 		b.bookAll(jobs)
@@ -67,19 +96,19 @@ func (n *Node) book(r *region, extra *job) *booking {
 	return b
 }
 
-func (n *Node) newBooking(r *region, hasJobs bool) *booking {
+func (n *Node) newBooking(r *region, jobs int) *booking {
 	b := &booking{
 		node: n, made: n.Now(), changes: r.changes, stops: map[*site]*stop{},
-		copies: map[digest.Short][]*copyAt{}, flying: map[digest.Short][]*copyAt{}, stays: map[stayKey]stay{},
-		parcels: map[*site][]parcel{}, early: map[*site][]parcel{}, bound: map[stayKey][]boundPieces{}, outcomes: map[*job]*outcome{},
+		flying: map[digest.Short][]*copyAt{}, accounts: make(map[*patch]*account, jobs),
+		parcels: map[*site][]parcel{}, early: map[*site][]parcel{}, outcomes: make(map[*job]*outcome, jobs),
 	}
-	if !hasJobs {
+	if jobs == 0 {
 		return b
 	}
 	b.senders = []*stop{{site: n.self}}
 	for _, relay := range r.relays {
 		if relay != n.self {
-			b.senders = append(b.senders, &stop{site: relay, used: make([]int64, periods)})
+			b.senders = append(b.senders, &stop{site: relay, place: len(b.senders), used: make([]int64, periods)})
 		}
 	}
 	for _, s := range b.senders {
@@ -107,11 +136,12 @@ func (n *Node) newBooking(r *region, hasJobs bool) *booking {
 
 func (b *booking) bookAll(jobs []*job) {
 	b.jobs = jobs
-	for _, j := range jobs {
-		result := &outcome{arrives: -never}
-		b.outcomes[j] = result
-		for _, p := range j.patches {
-			if lacking := b.node.lacks(j.cluster, p); len(lacking) > 0 {
+	outcomes := make([]outcome, len(jobs))
+	for k, j := range jobs {
+		result := &outcomes[k]
+		result.arrives, b.outcomes[j] = -never, result
+		for i, p := range j.patches {
+			if lacking := j.lacking[i]; len(lacking) > 0 {
 				b.listCopies(p)
 				for _, l := range b.lots(j.cluster, p, lacking) {
 					b.bookLot(j, p, l, result)
@@ -194,10 +224,11 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 		b.queue(j, p, set, route[0], postponed)
 	}
 	if first != nil {
-		key := stayKey{first, p.short}
-		b.bound[key] = append(b.bound[key], boundPieces{j.cluster, set})
+		a := b.account(p)
+		a.bound = append(a.bound, boundPieces{first, j.cluster, set})
 	}
-	hops := make([]Hop, len(route))
+	// Only the ground is asked for routes and loads.
+	var hops []Hop
 	arrives := -never
 	for k, hop := range route {
 		// A hop that is faster than the one before it still ends after it.
@@ -207,9 +238,11 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 		}
 		b.occupy(hop.lane.from, p, set, hop.lane.from.at, left)
 		arrives = left + hop.slot.delay
-		hop.slot.load(j, bytes)
 		b.addCopy(p, copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first, booked: true})
-		hops[k] = Hop{From: hop.lane.from.Node, To: hop.lane.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)}
+		if b.node.self == b.node.ground {
+			hop.slot.load(j, bytes)
+			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.lane.from.Node, To: hop.lane.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
+		}
 	}
 	if arrives > result.arrives {
 		result.arrives, result.route = arrives, hops
@@ -240,8 +273,8 @@ func (s *slot) load(j *job, bytes int64) {
 
 // clustersFor lists those that a piece goes on to from a neighbour.
 func (b *booking) clustersFor(peer *site, p *patch, index int) (clusters []*site) {
-	for _, one := range b.bound[stayKey{peer, p.short}] {
-		if one.pieces.has(index) && !slices.Contains(clusters, one.cluster) {
+	for _, one := range b.account(p).bound {
+		if one.via == peer && one.pieces.has(index) && !slices.Contains(clusters, one.cluster) {
 			clusters = append(clusters, one.cluster)
 		}
 	}

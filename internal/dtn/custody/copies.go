@@ -69,28 +69,31 @@ func (b *booking) addFlights(to *stop) {
 }
 
 func (b *booking) listCopies(p *patch) {
-	if _, listed := b.copies[p.short]; listed {
+	a := b.account(p)
+	if a.copies != nil {
 		return
 	}
-	list := append([]*copyAt{{stop: b.senders[0], pieces: p.held}}, b.flying[p.short]...)
+	const usual = 8
+	list := append(append(make([]*copyAt, 0, usual), &copyAt{stop: b.senders[0], pieces: p.held}), b.flying[p.short]...)
 	for _, relay := range b.senders[1:] {
 		if has := relay.has[p.short]; len(has) > 0 {
 			list = append(list, &copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short]})
 		}
 	}
-	b.copies[p.short] = list
+	a.copies = list
 }
 
 // addCopy joins a booked copy to one that arrives at about the same time. Each
 // copy divides the next cluster's lots, so many small ones are costly.
 func (b *booking) addCopy(p *patch, fresh copyAt) {
-	for _, c := range slices.Backward(b.copies[p.short]) {
+	a := b.account(p)
+	for _, c := range slices.Backward(a.copies) {
 		if c.booked && c.stop == fresh.stop && c.first == fresh.first && (c.stop.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
 			c.pieces, c.at = c.pieces.or(fresh.pieces), max(c.at, fresh.at)
 			return
 		}
 	}
-	b.copies[p.short] = append(b.copies[p.short], &fresh)
+	a.copies = append(a.copies, new(fresh))
 }
 
 // lot is the pieces of a patch that just the same copies hold, so that one
@@ -100,21 +103,22 @@ type lot struct {
 	copies []*copyAt
 }
 
-// lots divides some pieces of a patch that a cluster lacks.
-func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
-	var copies []*copyAt
-	for _, c := range b.copies[p.short] {
+// flip is where a set of pieces turns its own random mark on or off. Equal sums
+// of marks mean the same sets.
+type flip struct {
+	at   int
+	mark uint64
+}
+
+// lots divides some pieces of a patch that a cluster lacks. The result is valid
+// until the next call.
+func (b *booking) lots(cluster *site, p *patch, lacking spans) []lot {
+	copies, flips, sums, lots := b.scratch.copies[:0], b.scratch.flips[:0], b.scratch.sums[:0], b.scratch.lots[:0]
+	for _, c := range b.account(p).copies {
 		if c.stop.Role != message.Cluster || c.stop.site == cluster {
 			copies = append(copies, c)
 		}
 	}
-	// Each set flips its own random mark on and off, so equal sums of marks
-	// mean the same sets.
-	type flip struct {
-		at   int
-		mark uint64
-	}
-	var flips []flip
 	mark, first, last := uint64(0), lacking[0].lo, lacking[len(lacking)-1].hi
 	add := func(set spans) {
 		mark = (mark^mark>>29)*0x9e3779b97f4a7c15 + 0x632be59bd9b4e019
@@ -129,7 +133,7 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 		add(c.claims.of(cluster.Node))
 	}
 	slices.SortFunc(flips, func(x, y flip) int { return cmp.Compare(x.at, y.at) })
-	var sums []uint64
+	b.scratch.copies, b.scratch.flips = copies, flips
 	sum := uint64(0)
 	for _, r := range lacking {
 		for lo := r.lo; lo < r.hi; {
@@ -142,7 +146,8 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 			}
 			k := slices.Index(sums, sum)
 			if k < 0 {
-				k, sums, lots = len(lots), append(sums, sum), append(lots, lot{})
+				k, sums, lots = len(lots), append(sums, sum), slices.Grow(lots, 1)[:len(lots)+1]
+				lots[k] = lot{copies: lots[k].copies[:0]}
 				for _, c := range copies {
 					if c.pieces.has(lo) {
 						lots[k].copies = append(lots[k].copies, c)
@@ -153,6 +158,7 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) (lots []lot) {
 			lo = hi
 		}
 	}
+	b.scratch.sums, b.scratch.lots = sums, lots
 	return lots
 }
 

@@ -29,7 +29,8 @@ type job struct {
 	since    time.Time
 	waiting  int
 	patches  []*patch
-	// remaining and score are as of the latest ranking.
+	// lacking, for each patch, remaining and score are as of the latest ranking.
+	lacking   []spans
 	remaining int64
 	score     float64
 }

@@ -28,8 +28,10 @@ func (n *Node) rank(clusters []*site, extra *job) []*job {
 			if k > 0 && list[k-1].app != j.app {
 				bytes, worth = 0, 0
 			}
-			for _, p := range j.patches {
-				bytes += bytesOf(p.size, n.lacks(cluster, p))
+			j.lacking = j.lacking[:0]
+			for i, p := range j.patches {
+				j.lacking = append(j.lacking, n.lacks(cluster, p))
+				bytes += bytesOf(p.size, j.lacking[i])
 			}
 			age := min(max(0, now.Sub(j.since).Seconds()/agingTime.Seconds()), 100)
 			worth += math.Exp(age) * float64(max(1, j.waiting))
@@ -42,6 +44,11 @@ func (n *Node) rank(clusters []*site, extra *job) []*job {
 		}
 		jobs = append(jobs, list...)
 	}
-	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.score, b.score)) })
+	slices.SortStableFunc(jobs, func(a, b *job) int {
+		if a.priority != b.priority {
+			return cmp.Compare(a.priority, b.priority)
+		}
+		return cmp.Compare(a.score, b.score)
+	})
 	return jobs
 }

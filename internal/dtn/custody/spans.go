@@ -74,7 +74,19 @@ func (s spans) minus(other spans) (rest spans) {
 }
 
 // and returns a new set.
-func (s spans) and(other spans) spans { return s.minus(s.minus(other)) }
+func (s spans) and(other spans) (both spans) {
+	for len(s) > 0 && len(other) > 0 {
+		if lo, hi := max(s[0].lo, other[0].lo), min(s[0].hi, other[0].hi); lo < hi {
+			both = append(both, span{lo, hi})
+		}
+		if s[0].hi < other[0].hi {
+			s = s[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return both
+}
 
 // or returns a new set.
 func (s spans) or(other spans) spans {

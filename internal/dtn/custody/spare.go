@@ -22,12 +22,17 @@ func (b *booking) spare(peer *site) (parcels []parcel) {
 	copying := n.self == n.ground || !n.farFromGround(peer)
 	for _, j := range b.jobs {
 		serves := j.cluster == peer || slices.Contains(peer.onward, j.cluster)
-		for _, p := range j.patches {
-			wanted := n.lacks(j.cluster, p).and(p.held).minus(peer.has[p.short])
+		for i, p := range j.patches {
+			wanted := j.lacking[i].and(p.held).minus(peer.has[p.short])
+			if len(wanted) == 0 {
+				continue
+			}
 			guesses := wanted.and(guessable[p.short])
-			guessable[p.short] = guessable[p.short].minus(guesses)
+			if len(guesses) > 0 {
+				guessable[p.short] = guessable[p.short].minus(guesses)
+			}
 			var copies spans
-			if serves && copying {
+			if serves && copying && room > 0 {
 				copies = wanted.minus(taken[p.short]).first(int(max(0, room) / p.space(whole(1))))
 				taken[p.short], room = taken[p.short].or(copies), room-p.space(copies)
 			}
@@ -46,8 +51,10 @@ func (b *booking) spareRoom(peer *site, taken map[digest.Short]spans) int64 {
 	}
 	wanted := map[*patch]spans{}
 	for _, j := range b.jobs {
-		for _, p := range j.patches {
-			wanted[p] = wanted[p].or(b.node.lacks(j.cluster, p))
+		for i, p := range j.patches {
+			if len(j.lacking[i]) > 0 && len(peer.has[p.short])+len(taken[p.short]) > 0 {
+				wanted[p] = wanted[p].or(j.lacking[i])
+			}
 		}
 	}
 	room := peer.capacity() - peer.Storage/50

@@ -1,18 +1,11 @@
 package custody
 
 import (
-	"lodestar/internal/digest"
 	"lodestar/internal/message"
 )
 
 // A relay may not evict what it has custody of, so senders book its storage as
 // they book contacts. This file keeps that account within a booking.
-
-// stayKey names a patch's pieces at one relay.
-type stayKey struct {
-	relay *site
-	patch digest.Short
-}
 
 // stay holds, for each piece, the period after the last in which the relay has
 // custody of it. It is zero if the relay has none now.
@@ -23,12 +16,14 @@ func (b *booking) occupy(relay *stop, p *patch, pieces spans, from, until float6
 	if relay.used == nil || until <= 0 {
 		return
 	}
-	key := stayKey{relay.site, p.short}
-	ends := b.stays[key]
-	if ends == nil {
-		ends = make(stay, p.count)
-		b.stays[key] = ends
+	a := b.account(p)
+	if a.stays == nil {
+		a.stays = make([]stay, len(b.senders))
 	}
+	if a.stays[relay.place] == nil {
+		a.stays[relay.place] = make(stay, p.count)
+	}
+	ends := a.stays[relay.place]
 	end := int16(periodOf(until) + 1)
 	was, space := end, int64(0)
 	book := func() {
@@ -37,13 +32,15 @@ func (b *booking) occupy(relay *stop, p *patch, pieces spans, from, until float6
 		}
 	}
 	for _, r := range pieces {
-		for index := r.lo; index < r.hi; index++ {
-			if ends[index] != was {
+		for lo, hi := r.lo, r.lo; lo < r.hi; lo = hi {
+			if ends[lo] != was {
 				book()
-				was, space = ends[index], 0
+				was, space = ends[lo], 0
 			}
-			ends[index] = max(was, end)
-			space += int64(message.PieceLen(p.size, index)) + pieceOverhead
+			for ; hi < r.hi && ends[hi] == was; hi++ {
+				ends[hi] = max(was, end)
+			}
+			space += bytesOf(p.size, spans{{lo, hi}}) + pieceOverhead*int64(hi-lo)
 		}
 	}
 	book()

@@ -32,6 +32,8 @@ type stop struct {
 	*site
 	// toRelays and fromSenders are its lanes.
 	toRelays, fromSenders []*lane
+	// place is its index among the senders.
+	place int
 	// used is a relay's booked custody in each period.
 	used []int64
 
@@ -128,7 +130,7 @@ func (l *lane) earliest(ready, notBefore, size float64) (leg, bool) {
 func (l leg) take(bytes float64) float64 {
 	free := l.slot.free[l.gap]
 	end := l.leaves + bytes/l.slot.rate
-	var rest []gap
+	rest := make([]gap, 0, 2)
 	for _, part := range [2]gap{{free.from, l.leaves}, {end, free.to}} {
 		if part.to-part.from > 0.5 {
 			rest = append(rest, part)
@@ -171,10 +173,12 @@ func (b *booking) search(cluster *stop, size float64) (route []leg, ok bool) {
 			last, best = hop, hop.lands+hopCost*float64(l.from.hops+1)
 		}
 	}
+	route = b.scratch.route[:0]
 	for hop := last; hop.lane != nil; hop = hop.lane.from.via {
 		route = append(route, hop)
 	}
 	slices.Reverse(route)
+	b.scratch.route = route
 	return route, best < never
 }
 
