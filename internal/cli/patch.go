@@ -45,8 +45,7 @@ func newPatchMake(term *terminal) *cobra.Command {
 		Use:   "make OLD NEW FILE",
 		Short: "Write the patch that turns artifact OLD into artifact NEW",
 		Long: `Write the patch that turns artifact OLD into artifact NEW. FILE is all that a link
-would carry for the artifact. It is applied, as a check, before it is kept.
-For a first install, give an empty directory as OLD.`,
+would carry for the artifact. It is applied, as a check, before it is kept.`,
 		Example: "  lodestar patch make app-1.0.tar.gz app-1.1.tar.gz app.patch",
 		Args:    cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {

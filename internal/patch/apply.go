@@ -30,7 +30,7 @@ type ApplyOptions struct {
 }
 
 // applyMemory is what the units being decoded may take together. Slow ones may take slowShare times that.
-const applyMemory, slowShare = 96 << 20, 3
+const applyMemory, slowShare = 72 << 20, 4
 
 // Apply reads a patch and returns its target. held must include every release
 // that the patch's Header names, and source must serve their chunks. The
@@ -70,10 +70,11 @@ func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, sourc
 		return nil, err
 	}
 
-	files := a.roots[0].parts
-	for i := range entries {
-		if entries[i].Kind == release.File {
-			entries[i].Chunks, files = files[0].chunks, files[1:]
+	for i, file := range a.roots[0].parts {
+		if entry := a.roots[0].files.entry(i); file != nil {
+			entry.Chunks = file.chunks
+		} else if err := a.grow(entry.Size()); err != nil {
+			return nil, err
 		}
 	}
 	target, err := release.New(entries)
@@ -140,7 +141,7 @@ func (a *applier) openBases() error {
 		nodes = append(nodes, root.parts...)
 	}
 	for len(nodes) > 0 {
-		nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.mentioned == nil && (n.isFile() || !n.needsCuts) })
+		nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == nil || n.mentioned == nil && (n.isFile() || !n.needsCuts) })
 		if err := each(a.ctx, nodes, a.prepare); err != nil {
 			return err
 		}
@@ -239,6 +240,9 @@ func (a *applier) buildAll() error {
 	var collect func(parent *node)
 	collect = func(parent *node) {
 		for _, n := range parent.parts {
+			if n == nil {
+				continue
+			}
 			for len(levels) <= n.level {
 				levels = append(levels, nil)
 			}

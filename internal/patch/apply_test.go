@@ -132,7 +132,7 @@ func TestHugeDeclaredSizesAreRefusedInBoundedMemory(t *testing.T) {
 	huge := binary.AppendUvarint(nil, 1<<50)
 	// withPlan keeps the base's list of files, and gives the first of them these runs.
 	withPlan := func(runs func(base *node) []run) []byte {
-		roots := []*node{newRoot(0, f.base.Entries()), newRoot(1, f.base.Entries())}
+		roots := []*node{newRoot(0, f.base.Entries()).filled(), newRoot(1, f.base.Entries()).filled()}
 		for i, file := range roots[0].parts {
 			file.same = roots[1].parts[i]
 		}

@@ -45,11 +45,11 @@ const makeMemory = 640 << 20
 func Make(ctx context.Context, w io.Writer, target *release.Manifest, source release.Source, o MakeOptions) ([]*release.Manifest, error) {
 	bases := chooseBases(target, o.Base, o.Others)
 	header := Header{Target: target.ID().Short()}
-	m := &maker{forest: forest{ctx: ctx, source: source, roots: []*node{newRoot(0, target.Entries())}}, effort: o.Effort, hasBase: o.Base != nil}
+	m := &maker{forest: forest{ctx: ctx, source: source, roots: []*node{newRoot(0, target.Entries()).filled()}}, effort: o.Effort, hasBase: o.Base != nil}
 	var first *release.Manifest
 	for _, base := range bases {
 		first, header.Bases = cmp.Or(first, base), append(header.Bases, base.ID().Short())
-		m.roots = append(m.roots, newRoot(len(m.roots), base.Entries()))
+		m.roots = append(m.roots, newRoot(len(m.roots), base.Entries()).filled())
 	}
 	if _, err := w.Write(header.encode()); err != nil {
 		return nil, err

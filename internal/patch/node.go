@@ -22,7 +22,9 @@ type node struct {
 	index  int // among its parent's parts; for a release, 0 is the target and 1 the first base
 	depth  int // 0 for a release, 1 for a file
 	name   string
+	// parts has gaps in a release until they are filled: see part.
 	parts  []*node
+	files  *fileList        // of a release
 	format container.Format // of an opened node
 
 	size int64
@@ -114,17 +116,40 @@ func (n *node) inTarget() bool { return n.root().index == 0 }
 
 func (n *node) newPart(index int) *node { return &node{parent: n, index: index, depth: n.depth + 1} }
 
-// newRoot lists the regular files among entries.
+// fileList is the regular files among a release's entries.
+type fileList struct {
+	entries []release.Entry
+	places  []int32
+}
+
+func (l *fileList) entry(i int) *release.Entry { return &l.entries[l.places[i]] }
+
 func newRoot(index int, entries []release.Entry) *node {
-	root := &node{index: index}
-	for _, entry := range entries {
-		if entry.Kind == release.File {
-			file := root.newPart(len(root.parts))
-			file.name, file.chunks, file.size, file.expansion = entry.Path, entry.Chunks, entry.Size(), maxExpansion
-			root.parts = append(root.parts, file)
+	files := &fileList{entries: entries}
+	for i := range entries {
+		if entries[i].Kind == release.File {
+			files.places = append(files.places, int32(i))
 		}
 	}
-	return root
+	return &node{index: index, files: files, parts: make([]*node, len(files.places))}
+}
+
+// part makes a file's node when it is first needed. Apply needs none for the files that did not change.
+func (n *node) part(i int) *node {
+	if n.parts[i] == nil {
+		file, entry := n.newPart(i), n.files.entry(i)
+		file.name, file.chunks, file.size, file.expansion = entry.Path, entry.Chunks, entry.Size(), maxExpansion
+		n.parts[i] = file
+	}
+	return n.parts[i]
+}
+
+// filled makes the nodes of all a release's files.
+func (n *node) filled() *node {
+	for i := range n.parts {
+		n.part(i)
+	}
+	return n
 }
 
 // forest is the releases of one job, and where their bytes are.

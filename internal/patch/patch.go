@@ -83,7 +83,7 @@ func ReadHeader(r io.Reader) (h Header, err error) {
 		return h, cutShort(err)
 	}
 	if fixed[0] != Version {
-		return h, fmt.Errorf("%w: it has format %d, and this version of Lodestar reads %d", ErrVersion, fixed[0], Version)
+		return h, fmt.Errorf("%w: it is not a patch, or has format %d where this version of Lodestar reads %d", ErrVersion, fixed[0], Version)
 	}
 	if fixed[9] > maxBases {
 		return h, malformed("it names %d bases", fixed[9])

@@ -116,34 +116,41 @@ func (p *planCoder) signed(kind int, n *node, v, context int) int {
 func (p *planCoder) parts(parent *node) {
 	outer := p.cursor
 	expected := append(slices.Clip(outer), 0)
-	for rest := parent.parts; len(rest) > 0 && p.err == nil; {
+	for at, end := 0, len(parent.parts); at < end && p.err == nil; at++ {
 		unchanged := 0
-		for !p.coder.Decoding() && unchanged < len(rest) && rest[unchanged].method == copied &&
-			slices.Equal(pathOf(rest[unchanged].same), expected.next(unchanged)) {
+		for rest := parent.parts[at:]; !p.coder.Decoding() && unchanged < len(rest) && rest[unchanged].method == copied &&
+			slices.Equal(pathOf(rest[unchanged].same), expected.next(unchanged)); {
 			unchanged++
 		}
 		// All of the rest is 0, whatever their number.
-		unchanged = p.number(numberUnchanged, rest[0], (unchanged+1)%(len(rest)+1), 0) - 1
-		if unchanged < 0 || unchanged > len(rest) {
-			unchanged = len(rest)
+		unchanged = p.number(numberUnchanged, parent.newPart(at), (unchanged+1)%(end-at+1), 0) - 1
+		if unchanged < 0 || unchanged > end-at {
+			unchanged = end - at
 		}
-		for i, n := range rest[:unchanged] {
-			if n.method, n.same, n.planned = copied, p.resolve(n, expected.next(i)), true; p.err != nil {
-				return
-			}
+		for i := 0; i < unchanged && p.err == nil; i++ {
+			p.unchanged(parent, at+i, expected.next(i))
 		}
-		if rest, expected = rest[unchanged:], expected.next(unchanged); len(rest) == 0 {
+		if at, expected = at+unchanged, expected.next(unchanged); at == end || p.err != nil {
 			break
 		}
 		p.cursor = expected
-		p.node(rest[0])
-		if rest = rest[1:]; p.cursor != nil {
+		if p.node(parent.part(at)); p.cursor != nil {
 			expected = p.cursor.next(1)
 		}
 	}
 	if p.cursor = outer; len(expected) > 2 {
 		p.cursor = expected[:len(expected)-1]
 	}
+}
+
+// unchanged makes a part the same as a node of a base.
+func (p *planCoder) unchanged(parent *node, index int, from path) {
+	if parent.parts[index] == nil && len(from) == 2 && from[0] < len(p.roots) && from[1] < len(p.roots[from[0]].parts) {
+		parent.files.entry(index).Chunks = p.roots[from[0]].files.entry(from[1]).Chunks
+		return
+	}
+	n := parent.part(index)
+	n.method, n.same, n.planned = copied, p.resolve(n, from), true
 }
 
 // node codes one node. It leaves the cursor at the node of a base that it came from, or nil.
@@ -319,7 +326,7 @@ func (p *planCoder) resolve(n *node, at path) *node {
 	for _, index := range at[1:] {
 		switch {
 		case index >= 0 && index < len(found.parts):
-			found = found.parts[index]
+			found = found.part(index)
 		case index < 0 || at[0] == 0 || found.depth == 0:
 			p.fail("names an unknown file")
 			return nil

@@ -59,6 +59,9 @@ func Encode(ctx context.Context, u Unit, o Options) ([]byte, error) {
 	}
 	flags |= byte(patience) << patienceShift
 	tableBits := min(max(bits.Len(uint(size))+4, mix.MinTableBits), maxTableBits(len(a.lanes)))
+	if tableBits == mix.MaxTableBits && work.literals+work.edits < 1<<18 {
+		tableBits-- // it would gain under 1% for 20 MB
+	}
 
 	j := newJob(ctx, &arena, u, flags, tableBits)
 	j.sourceRegions, j.targetRegions = u.regions(0, u.Sources), u.regions(targetAt, u.Targets)
