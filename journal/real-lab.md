@@ -1,0 +1,66 @@
+# A lab of real processes
+
+## The problem
+The simulator cannot show a wrong fsync, a leaked process or a slow hash. A second lab has to play the same scenarios on
+real processes, without the system knowing that it is tested and without asking the system what happened.
+
+## Witnessing apps
+| Option | Verdict |
+|---|---|
+| Apps append to a file that the lab reads | The app may be another user, a full disk would lose its lines, and it cannot report its own death |
+| Poll `/proc` | Misses short-lived instances, and is costly with hundreds of agents |
+| Each instance holds a socket to the lab | Chosen. The close is the `stop`, exact even under SIGKILL, and an app whose lab has died ends by itself |
+
+The socket is abstract and named for the run, cluster and machine, so the same spec works on every host of a shared run.
+The expected hash of the files travels in the spec, so no host needs to know what another submitted.
+Its hashing shares no code with releases.
+
+## Time zero
+Preinstalled apps must be running at time zero, yet nodes take their clock from their configuration before anyone knows
+how long the loading will take. A guessed margin would be either slow or flaky. Stepping the clock of running nodes would
+leave their timers set for the wrong moment. So the fleet is loaded under an early clock, and then every node is killed
+and started under the true one, with its apps still running. That costs a few seconds, and makes every run begin with a
+test of restarts. Shared runs cannot agree on a new time without talking, so they are given one.
+
+## Partitions and wrong clocks
+| Option | Verdict |
+|---|---|
+| Network namespaces or firewall rules | Need root |
+| Proxies in the lab | A proxy cannot tell who dialled, so it needs a port for each pair of members, and all chunk traffic crosses the lab |
+| A fault switch in the node's configuration | Test code in the product |
+| The node takes a `Host` (listen, dial, clock), and the lab wraps it | Chosen, and only for nodes that such a fault will strike |
+
+The wrapper stalls streams and holds back even their close, so peers must notice by silence, as with a pulled cable.
+Its state first came down standard input. That was wrong: a node that finds its disk damaged starts itself again, and
+would then have waited for a line that it had already read. It is now a file.
+
+A full disk is a file size limit of zero. It is harsher than the real thing, since overwrites and the log fail too,
+and it needs no mount.
+
+## Many labs on one machine
+Finding free ports races with every other lab, and with the kernel's own choice of ports. Each lab takes a random address in
+127/8 instead, holds one port on it as a lock, and counts ports upwards from there. The same counting gives all hosts of
+a shared run the same placement with no exchange.
+
+## What it found
+Runs were on a machine shared with other work, with a load of about 33 on 32 cores.
+
+- Tests of a real installation found two faults that no simulation could. `fleet apply` was refused by the API's own schema.
+  And after a ground replica had been given a newer charter file, `fleet apply` said "Nothing changes" and never added the cluster.
+- `chaos` on the first delivery broke no safety promise, but left three apps on one cluster undelivered when it was stopped after 57 hours of its 72.
+- Sixteen of the simulator's drawn scenarios were played on real processes. Twelve were clean. The other four stopped where the
+  design says that they must, on a required generation whose outcome was lost, and real runs have no operator to decide.
+  One of the twelve never ended early, because the lab waited for a fault that lasts for ever.
+
+## Against the simulator
+Three clusters of `deep-ops` with 200 machines each, and all 11 relays, made 623 node processes. Archives were at full size,
+so disk allowed only 2 of the 24 apps that were deployed there in the first six hours (1.2 GB and 50 MB): 9 ops and 2 faults.
+Data was on a RAM disk, at speed 100.
+
+| Minutes past the floor | Real | Simulated |
+|---|---|---|
+| Mean | 2.8 | 1.0 |
+| Worst | 10.1 | 2.1 |
+
+Link bytes agreed, at 16 MB. A difference of 8 minutes is 5 seconds of wall time. The likely cause is hashing, building and
+verifying 1.2 GB, which the speed multiplies; it was not profiled.
