@@ -58,12 +58,20 @@ func (s *stock) update(change ledger.Change) {
 	}
 	for _, pair := range s.ledger.Touched(change) {
 		for _, holding := range pair.Holdings {
-			if !s.missing[holding.Release] && !s.depot.Has(holding.Release) {
-				s.missing[holding.Release] = false
-			}
+			s.want(holding.Release)
+		}
+		// A replica that catches up can miss all the time that a cluster held one.
+		for _, release := range s.ledger.App(pair.App).Offered {
+			s.want(release)
 		}
 	}
 	s.fetch()
+}
+
+func (s *stock) want(release digest.Sum) {
+	if !s.missing[release] && !s.depot.Has(release) {
+		s.missing[release] = false
+	}
 }
 
 // wanted lists the releases that this replica should have, in order.

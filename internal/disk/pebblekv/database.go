@@ -32,7 +32,7 @@ const (
 	ballastFile  = "ballast"
 )
 
-// Pebble's keys are the user's, and the count of syncs.
+// Pebble's keys are the user's, the count of syncs, and the trail.
 const (
 	userPrefix = "k"
 	syncsKey   = "syncs"
@@ -63,6 +63,7 @@ type database struct {
 
 	witness  *os.File
 	syncs    uint64
+	commits  uint64
 	unsynced bool
 }
 
@@ -143,7 +144,10 @@ func (d *database) open() (err error) {
 	if d.db, err = pebble.Open(dir, d.options); err != nil {
 		return err
 	}
-	if err = d.checkWitness(filepath.Join(dir, witnessFile)); err != nil {
+	if err = d.checkTrail(); err == nil {
+		err = d.checkWitness(filepath.Join(dir, witnessFile))
+	}
+	if err != nil {
 		return errors.Join(err, d.db.Close())
 	}
 	return nil
@@ -188,6 +192,7 @@ func (d *database) commit(changes []change, durable bool) {
 			d.must(b.Set([]byte(userPrefix+c.Key), c.Value, nil))
 		}
 	}
+	d.extendTrail(b)
 	count := binary.BigEndian.AppendUint64(nil, d.syncs+1)
 	if durable {
 		d.must(b.Set([]byte(syncsKey), count, nil))

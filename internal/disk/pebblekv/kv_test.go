@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -171,13 +172,21 @@ func TestDamageWhileOpen(t *testing.T) {
 }
 
 func TestFullDiskHoldsUpOnlySync(t *testing.T) {
+	// The limit on file sizes would also hit the log that `go test` has this process write.
+	const inChild = "PEBBLEKV_TEST_CHILD"
+	if os.Getenv(inChild) == "" {
+		t.Setenv(inChild, "1")
+		if out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
 	f := newFixture(t, 1)
 	kv := f.open()
 	f.loop.Await(write(kv, 0, 500))
 
 	var limit syscall.Rlimit
 	f.must(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
-	// The limit is above the size of the testing package's own log.
 	f.must(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 200_000, Max: limit.Max}))
 	synced := write(kv, 500, 3000)
 	f.loop.Await(func() bool { return kv.files.waiting.Load() > 0 })
@@ -259,5 +268,34 @@ func BenchmarkSyncedWrites(b *testing.B) {
 	l.Await(func() bool { return written >= b.N })
 	if err := kv.Close(); err != nil {
 		b.Fatal(err)
+	}
+}
+
+// Pebble takes damage in its manifest for the manifest's end. It then forgets
+// the newer tables, and replays its newest log on top of the older ones.
+func TestDamagedManifestLeavesNoGap(t *testing.T) {
+	original := newFixture(t, 1)
+	written := 0
+	for _, flushes := range []int{3, 0, 1, 0} {
+		kv := original.open()
+		for i := range flushes + 1 {
+			original.loop.Await(write(kv, written, written+10))
+			if written += 10; i < flushes {
+				original.must(kv.db.Flush())
+			}
+		}
+		original.must(kv.Close())
+
+		manifests := original.files("MANIFEST-*")
+		for place := 0.05; place < 1; place += 0.1 {
+			f := newFixture(t, 1)
+			f.must(os.CopyFS(f.dir, os.DirFS(original.dir)))
+			f.flip(filepath.Join(f.dir, formatDir, filepath.Base(manifests[len(manifests)-1])), place)
+			kv := f.open()
+			if n := count(kv); n != 0 && n != written {
+				t.Errorf("damage at %.2f left %d of %d keys", place, n, written)
+			}
+			f.must(kv.Close())
+		}
 	}
 }
