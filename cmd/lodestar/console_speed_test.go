@@ -85,7 +85,7 @@ func TestReadsWithEveryConsoleOpen(t *testing.T) {
 	if os.Getenv("LODESTAR_MEASURE") == "" {
 		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
 	}
-	const operators, waiting, round = 300, 400, 4 * time.Second
+	const operators, waiting, refresh, deployEvery = 300, 400, 10 * time.Second, 4 * time.Second
 	m := newMonth(t)
 	m.day(m.scenario.Ops, false)
 	m.settle()
@@ -99,7 +99,7 @@ func TestReadsWithEveryConsoleOpen(t *testing.T) {
 		client := m.dial(true)
 		working.Go(func() { _ = client.Watch(ctx, api.Query{}, func(api.Update) error { return nil }) })
 		working.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(round) {
+			for ; ctx.Err() == nil; time.Sleep(refresh) {
 				asked := time.Now()
 				must(client.Clusters(t.Context(), api.Targets{}))
 				between := time.Now()
@@ -111,9 +111,12 @@ func TestReadsWithEveryConsoleOpen(t *testing.T) {
 	}
 	for i := waiting; ctx.Err() == nil; i++ {
 		m.day(m.scenario.Ops[i:i+1], true)
-		time.Sleep(round)
+		time.Sleep(deployEvery)
 	}
 	working.Wait()
 	all := slices.Sorted(slices.Values(slices.Concat(waits...)))
-	t.Logf("%d reads, p50 %v, p99 %v", len(all), all[len(all)/2], all[len(all)*99/100])
+	p99 := all[len(all)*99/100]
+	if t.Logf("%d reads, p50 %v, p99 %v", len(all), all[len(all)/2], p99); p99 > 100*time.Millisecond {
+		t.Fail()
+	}
 }

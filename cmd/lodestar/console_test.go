@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -180,6 +181,29 @@ func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 	b.sees("● Live")
 	s.run("token revoke vi", 0)
 	b.sees("You were signed out")
+}
+
+func TestConsoleArrowsReachEveryLineOfALongGrid(t *testing.T) {
+	t.Parallel()
+	const apps = 80
+	chromium, s := findChromium(t), newStation(t)
+	client := s.client()
+	submission := tinyDeploy(t, client, "app-1", "one", "mars")
+	for number := 2; number <= apps; number++ {
+		submission.App = fmt.Sprint("app-", number)
+		must(client.Submit(t.Context(), submission))
+	}
+	b := s.browse(chromium)
+	b.signIn(s.variable("LODESTAR_TOKEN"))
+	b.goTo("a", "Apps")
+	b.tabTo("Under way")
+	b.keys(kb.Tab)
+	for number := 1; number <= apps; number++ {
+		b.keys(kb.ArrowDown)
+		b.until(fmt.Sprintf(`document.activeElement.innerText === 'app-%d'`, number))
+	}
+	b.fill("Filter apps", "app-7")
+	b.sees("11 apps on 1 cluster", "app-79")
 }
 
 func TestConsoleMarksOverdueReports(t *testing.T) {

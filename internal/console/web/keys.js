@@ -1,7 +1,7 @@
 // Keys that work on every page, and arrows inside the charts.
 
 import {closeDialog, openDialog} from './dialog.js';
-import {h} from './dom.js';
+import {draw, h} from './dom.js';
 import {button, table} from './parts.js';
 import {href} from './route.js';
 
@@ -46,5 +46,7 @@ function move({key, target}) {
   const step = {ArrowUp: -1, ArrowDown: 1}[key];
   const next = step ? nearest(lines[lines.indexOf(line) + step]) : {ArrowLeft: stops[at - 1], ArrowRight: stops[at + 1], Home: stops[0], End: stops.at(-1)}[key];
   next?.focus();
+  // Keys can come faster than scroll events, which draw the lines that come into view.
+  draw();
   return true;
 }

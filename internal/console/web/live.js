@@ -14,8 +14,8 @@ export const live = {
   // heard is the browser's time of the latest update, and groundTime the ground's.
   heard: 0,
   groundTime: 0,
-  // changes counts the updates that had news.
-  changes: 0,
+  // news is when each app was last heard of, by the browser's clock.
+  news: new Map(),
 };
 
 export const connected = () => Date.now() - live.heard < silenceLimit;
@@ -47,8 +47,8 @@ function absorb(update) {
     if (row.observed) row.observed.taken = live.groundTime - row.observed.ageSeconds * 1000;
     if (!live.apps.has(row.app)) live.apps.set(row.app, new Map());
     live.apps.get(row.app).set(row.cluster, row);
+    live.news.set(row.app, live.heard);
   }
-  if (update.rows.length > 0) live.changes++;
   redraw();
 }
 
@@ -61,10 +61,11 @@ async function watch() {
   document.addEventListener('visibilitychange', redraw);
   for (;;) {
     await visible();
-    const stop = new AbortController();
+    const stop = new AbortController(), before = live.heard;
     let timer = setTimeout(() => stop.abort(), 3 * silenceLimit);
     try {
       for await (const update of events('watch', {signal: stop.signal})) {
+        if (before > 0 && live.heard === before) reread();
         absorb(update);
         clearTimeout(timer);
         timer = setTimeout(() => stop.abort(), silenceLimit);
@@ -79,22 +80,23 @@ async function watch() {
   }
 }
 
-// An answer is asked for again this often, and sooner after news.
-const refreshEvery = 10_000, refreshAfterNews = 2000;
+// An answer is asked for again this often, and soon after an error or news.
+const refreshEvery = 10_000, refreshSoon = 1000;
 let answers = new Map(), wanted = new Map();
 
 // read returns the latest answer to a GET, or undefined before the first. It
-// keeps the answer fresh for as long as each drawing asks for it.
-export function read(path) {
+// keeps the answer fresh for as long as each drawing asks for it. News of
+// the app that it is about, if any, brings that forward.
+export function read(path, app) {
   const entry = wanted.get(path) ?? answers.get(path) ?? {asked: 0};
   wanted.set(path, entry);
-  const waited = Date.now() - entry.asked;
-  if (!entry.busy && waited > (entry.error || entry.changes !== live.changes ? refreshAfterNews : refreshEvery)) refresh(path, entry);
+  const overtaken = entry.error || live.news.get(app) >= entry.asked;
+  if (!entry.busy && Date.now() - entry.asked > (overtaken ? refreshSoon : refreshEvery)) refresh(path, entry);
   return entry.value;
 }
 
 async function refresh(path, entry) {
-  Object.assign(entry, {busy: true, asked: Date.now(), changes: live.changes});
+  Object.assign(entry, {busy: true, asked: Date.now()});
   try {
     Object.assign(entry, {value: await get(path), answered: Date.now(), error: null});
   } catch (error) {
@@ -116,7 +118,7 @@ export function settle() {
   };
 }
 
-// reread asks for every answer again, after the operator has changed something.
+// reread asks for every answer again, after a change or a break in the watch.
 export function reread() {
   for (const entry of answers.values()) entry.asked = 0;
   redraw();

@@ -22,7 +22,7 @@ export const releaseName = release => release && h('code', {title: release}, rel
 export const when = time => h('time', {datetime: iso(time), title: iso(time)}, clock(time), ' ', muted(relative(time)));
 
 export function age(sighting) {
-  if (!sighting) return muted('no report yet');
+  if (!sighting) return h('span.age.muted', 'no report yet');
   return h('span.age', {title: `observed ${iso(sighting.time)}`}, `${span(ageOf(sighting))} ago`, sighting.overdue && [' ', warning('overdue')]);
 }
 

@@ -11,9 +11,9 @@ const describe = request => `${sentence(request.action)}${request.app ? ` of ${r
 
 // requestsCard lists the latest for an app or for a cluster, and opens the one in the address.
 export function requestsCard({app, cluster}) {
-  const list = read(withQuery('requests', {app, limit: app ? 5 : 50}))?.filter(request => !cluster || request.clusters.some(answer => answer.name === cluster)).slice(0, 5);
+  const list = read(withQuery('requests', {app, limit: app ? 5 : 50}), app)?.filter(request => !cluster || request.clusters.some(answer => answer.name === cluster)).slice(0, 5);
   if (!list?.length) return null;
-  const id = Number(route().query.request), opened = id > 0 && read(withQuery('requests', {from: id, limit: 1}))?.find(request => request.id === id);
+  const id = Number(route().query.request), opened = id > 0 && read(withQuery('requests', {from: id, limit: 1}), app)?.find(request => request.id === id);
   return card('Logs and other requests', null,
     table(list, request => request.id, {
       'Request': describe, 'Saved': request => [when(request.time), muted(` by ${request.by}`)],

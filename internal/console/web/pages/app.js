@@ -18,7 +18,7 @@ const historyPage = 10;
 export function appPage(query) {
   const app = query.name ?? '', rows = [...live.apps.get(app)?.values() ?? []].sort((a, b) => byName(a.cluster, b.cluster));
   if (rows.length === 0) return [heading(app), empty('There is no such app, or you may not see it.')];
-  const journeys = read(withQuery('journeys', {app})), history = read(withQuery('history', {app, from: query.from, limit: historyPage}));
+  const journeys = read(withQuery('journeys', {app}), app), history = read(withQuery('history', {app, from: query.from, limit: historyPage}), app);
   const chosen = rows.find(row => row.cluster === query.cluster) ?? rows.find(row => stateOf(row) === 'failed') ?? rows.find(needsAttention) ?? rows.find(underWay) ?? rows[0];
   const journeyOf = row => journeys?.find(({status}) => status.cluster === row.cluster && status.desired.generation === row.desired.generation);
   return [

@@ -46,7 +46,8 @@ const alarmOf = row => failsMeanwhile(row) && !row.halted ? observedState(row.ob
 function attentionCard(attention, clusters) {
   const order = Object.keys(states);
   const reason = row => row.halted ? reasonOf(row) : [
-    row.observed.reason || `${row.observed.healthy} of ${row.observed.replicas} healthy`, failsMeanwhile(row) && `generation ${row.desired.generation} is pending`,
+    row.observed.reason || (row.observed.state === 'failed' ? 'its cause has not come yet' : `${row.observed.healthy} of ${row.observed.replicas} healthy`),
+    failsMeanwhile(row) && `generation ${row.desired.generation} is pending`,
   ].filter(Boolean).join('; ');
   const apps = [...Map.groupBy(attention, row => `${row.app} ${alarmOf(row)} ${reason(row)}`)]
     .sort(([a, [x]], [b, [y]]) => order.indexOf(alarmOf(x)) - order.indexOf(alarmOf(y)) || byName(a, b))
