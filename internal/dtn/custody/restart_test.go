@@ -1,0 +1,87 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/message"
+)
+
+func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
+	for _, hop := range []contact.Node{2, 10} {
+		for _, signalLeft := range []bool{false, true} {
+			t.Run(fmt.Sprint(hop, signalLeft), func(t *testing.T) {
+				net := newNetwork(t, ample, repeated(120, 6, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 60, end: 70}))
+				cuts := 0
+				net.drop = func(from, _ contact.Node, b bundle.Bundle) bool {
+					if from != hop || b.Flags&bundle.AdminRecord == 0 || cuts == 5 {
+						return false
+					}
+					cuts++
+					net.After(0, func() { net.hosts[hop].PowerOff(); net.hosts[hop].Start() })
+					return !signalLeft
+				}
+				patch := net.patch(20 * mb)
+				net.ship(10, net.job("a", message.Routine, patch))
+				net.nodes[ground].Post(message.KindIntent, 10, "a", []byte("intent"))
+				net.mustArrive(10, patch, 320)
+				net.runUntil(700)
+				if pinned := net.nodes[2].hold.pinned; cuts != 5 || pinned != 0 || len(net.delivered[10]) == 0 {
+					t.Fatalf("after %d cuts, %d bytes are still in custody and the cluster got %q", cuts, pinned, net.got(10))
+				}
+			})
+		}
+	}
+}
+
+// The network fails the test on any bundle id that it sees twice.
+func TestAnOldDiskAndASteppedClockReuseNoBundleID(t *testing.T) {
+	net := newNetwork(t, ample, repeated(20, 6, window{a: 1, b: 2, start: 1, end: 19}, window{a: 2, b: 10, start: 1, end: 19}))
+	net.runUntil(2)
+	relay := net.hosts[2]
+	old := relay.Disk().Snapshot()
+	for round := range int64(4) {
+		began := net.Now()
+		patch := net.patch(mb + round)
+		net.ship(10, net.job("a", message.Routine, patch))
+		net.mustArrive(10, patch, began.Minutes()+10)
+		relay.PowerOff()
+		relay.Disk().Restore(old)
+		relay.Skew(2*time.Minute - net.Now())
+		relay.Start()
+	}
+}
+
+func TestNothingExpiresIn400DaysOfSilence(t *testing.T) {
+	const later = 400 * 24 * 60
+	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: later, end: later + 10}})
+	patch := net.patch(mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.nodes[ground].Post(message.KindIntent, 10, "a", []byte("intent"))
+	net.mustArrive(10, patch, later+10)
+	if net.got(10) != "intent" {
+		t.Fatalf("the cluster got %q", net.got(10))
+	}
+}
+
+func TestNullAddressesHarmNothing(t *testing.T) {
+	for name, spoil := range map[string]func(*bundle.Bundle){
+		"source":      func(b *bundle.Bundle) { b.Source = bundle.EID{} },
+		"destination": func(b *bundle.Bundle) { b.Destination = bundle.EID{} },
+		"report-to":   func(b *bundle.Bundle) { b.ReportTo = bundle.EID{} },
+		"custodian":   func(b *bundle.Bundle) { b.SetCustody(bundle.Custody{Number: 1 << 40, Series: 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := newNetwork(t, ample, chain())
+			net.alter = func(_ contact.Node, b *bundle.Bundle) { spoil(b) }
+			patch := net.patch(mb)
+			net.ship(10, net.job("a", message.Routine, patch))
+			net.runUntil(100)
+			net.alter = nil
+			net.mustArrive(10, patch, 560)
+		})
+	}
+}
