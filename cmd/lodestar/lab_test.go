@@ -32,7 +32,8 @@ func checkWitnessed(t *testing.T, dir string) {
 func TestLabRunKeepsThePromisesUnderEveryFault(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
-	start(t, nil, "lab", "run", faults, "--speed", "100", "--out", out).exits(0)
+	usersOwn := []string{"LODESTAR_TOKEN=another fleet's", "LODESTAR_CACERT=" + filepath.Join(out, "absent.pem")}
+	start(t, usersOwn, "lab", "run", faults, "--speed", "100", "--out", out).exits(0)
 	checkWitnessed(t, out)
 	if exists(filepath.Join(out, "nodes")) {
 		t.Error("the nodes' data is left after a clean run")

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -221,7 +222,9 @@ func (s *Stage) Lodestar(ctx context.Context, dir string, args ...string) (outpu
 		return "", err
 	}
 	defer reader.Close()
-	env := append(os.Environ(), s.Installation.Env()...)
+	// The user's own settings may point at a real fleet.
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "LODESTAR_") })
+	env = append(env, s.Installation.Env()...)
 	child, err := s.family.Start(family.Command{Argv: append([]string{s.Program}, args...), Env: env, Dir: dir, Output: writer})
 	writer.Close()
 	if err != nil {
