@@ -58,12 +58,14 @@ What the survivors taught:
 | Intake | A required release was built, taken for a step on the way to a later one, collected, and never asked for again |
 | Planner | A rollback to a release that the cluster never got was not shipped |
 | Ground | Status did not say "halted" when the generation that needed a decision was not the newest |
+| Ground | A vouch dropped the answer to a cluster's plea but remembered the plea, so it was never answered again |
 | Recovery | A new epoch that was interrupted within 10 ms of its start left the cluster waiting for ever |
 | Recovery | After all three controllers were wiped during a broken release's trial, the last good release was forgotten and stopped |
 | Rollout | A machine that rebooted during a broken release's trial was given that release, so most replicas were broken for five minutes |
 | Rollout | The first fix for that sent machines back to the old release after the new one was proven |
 | Rollout | A generation that had been displaced before it ever started was started after its successor's hook |
 | Rollout | A machine with a stale or full disk restarted under an older number than it had already run |
+| Rollout | A machine that was off during a removal restarted the removed release |
 | Rollout | A permit whose barrier failed at once was asked for again without time passing |
 
 ## Where the checker had to learn

@@ -120,6 +120,7 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	u.meta.Reformed, u.meta.Floor = epoch, max(highest+generationJump, epoch)
 	for _, site := range u.Sites() {
 		site.Moment, site.Report, site.Stamp, site.Offers, site.Adrift = nil, message.Report{}, message.Stamp{}, nil, nil
+		site.Pleas = nil // their answers are gone, so they must be answered again
 		u.saveSite(site)
 		for _, pair := range site.Pairs() {
 			pair.Shown = nil

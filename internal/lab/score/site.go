@@ -83,9 +83,13 @@ func (s *site) forgot(machine int, t float64) bool {
 	return by(s.stale, machine) && by(s.wiped, 0) && by(s.wiped, 1) && by(s.wiped, 2)
 }
 
+// recoveryTrips is for a lost charter, a new epoch, a lost release, and one
+// message that goes astray.
+const recoveryTrips = 4
+
 // findHeadless finds where faults on controllers overlap, which no standard
 // scenario has. The group may then need a new epoch, so it has until the ground
-// can have heard and answered. That must work twice, since a report may be lost.
+// can have heard and answered recoveryTrips times.
 func (s *site) findHeadless(faults []stretch) {
 	for i, later := range faults {
 		for _, earlier := range faults[:i] {
@@ -93,7 +97,7 @@ func (s *site) findHeadless(faults []stretch) {
 				continue
 			}
 			back := max(min(earlier.to, later.to), later.from)
-			for range 2 {
+			for range recoveryTrips {
 				back = s.network.arrival(s.network.reach(s.network.ground, s.earliestReturn(back+s.patience)+s.patience), s.node)
 			}
 			s.headless = append(s.headless, stretch{later.from, back})

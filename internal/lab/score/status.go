@@ -49,7 +49,7 @@ func (h *history) trueSince(e record.Event) float64 {
 		return own.possible
 	case e.State != record.RollingOut:
 		return never
-	case h.site.wasHeadless(0, e.T):
+	case h.site.wasHeadless(0, e.T+h.site.patience):
 		return own.floor // it may have begun in the log, and then had to wait
 	}
 	firstSign := never
