@@ -37,7 +37,7 @@ func (r absent) Tail(_ string, _ bool, _ int, done func([]byte, int64)) {
 
 func (r absent) Start(instance Instance) {
 	r.agent.loop.Post(func() {
-		r.agent.hear(Event{ID: instance.ID, Exited: true, Problem: fmt.Sprintf("this machine has no %s runtime", r.name)})
+		r.agent.hear(Event{ID: instance.ID, Exited: true, Problem: fmt.Sprintf("this machine has no %s runtime; set it up in the agent's node.yaml", r.name)})
 	})
 }
 

@@ -32,6 +32,9 @@ type stored struct {
 	Ran     bool         `cbor:"9,keyasint,omitempty"`
 	// Good is the version that Settled left running. Its release is kept too.
 	Good *order.Version `cbor:"10,keyasint,omitempty"`
+	// Outside is the Withdrawer that has run the app, if one has.
+	Outside    spec.Runtime `cbor:"11,keyasint,omitempty"`
+	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -52,6 +55,9 @@ type slot struct {
 	fetch   *preparation
 	hook    *hook
 	purging bool
+	// withdrawing is set during a try, and the rest after a failed one.
+	withdrawing     bool
+	withdrawalStuck string
 
 	stepping bool
 	// edited is set when stored may have changed. told is the last status sent.
@@ -79,6 +85,7 @@ func (s *slot) changed() {
 		s.stepInstance()
 		s.stepHook()
 		s.stepPurge()
+		s.stepWithdrawal()
 		s.agent.retain()
 		s.publish()
 	})
@@ -101,7 +108,7 @@ func (s *slot) publish() {
 
 func (s *slot) status() order.Slot {
 	status := order.Slot{
-		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil,
+		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil,
 		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran,
 	}
 	if !s.Purge {
@@ -113,7 +120,7 @@ func (s *slot) status() order.Slot {
 	if s.current() {
 		status.Phase, status.Port = s.instance.phase, s.instance.port
 	}
-	if status.Stuck = s.trial.refusal; s.launch != nil {
+	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
 		status.Stuck = s.launch.files.stuck
 	}
 	if s.fetch != nil {
@@ -155,6 +162,7 @@ func (s *slot) obey(o order.Order) {
 	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
 		s.Generation, s.edited = o.Generation, true
 		s.Purge = s.Purge || o.Purge
+		s.noteWithdrawal(o)
 		s.setVersion(o.Run)
 		if o.Settled != nil {
 			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
@@ -208,7 +216,7 @@ func (s *slot) stepInstance() {
 		s.stopInstance()
 		return
 	}
-	if s.current() || s.rest != nil || s.Purge {
+	if s.current() || s.rest != nil || s.Purge || s.Withdrawal != nil && s.Version.Spec.Runtime == s.Outside {
 		return
 	}
 	if s.launch == nil {
@@ -258,6 +266,9 @@ func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
+	if _, ok := runtime.(Withdrawer); ok {
+		s.Outside = s.Version.Spec.Runtime
+	}
 	s.follow(runtime, started.ID, s.Version)
 	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
 	runtime.Start(started)

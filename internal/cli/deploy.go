@@ -74,6 +74,9 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return err
 	}
 	defer artifact.Close()
+	if err := inspect(term, submission.Spec, artifact); err != nil {
+		return exit.BadInput.Errorf("%s: %w", path, err)
+	}
 	return o.report(cmd.Context(), term, submission, func(submission api.Submission) (api.Saved, error) {
 		if o.dryRun {
 			return client.TryDeploy(cmd.Context(), submission, artifact)

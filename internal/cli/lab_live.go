@@ -70,6 +70,7 @@ func newLabUpCommand(term *terminal) *cobra.Command {
 	liveFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "where the nodes' data, their logs, env and nodes.json go")
 	cmd.Flags().StringVar(&address, "address", "", "this computer's name or address, to listen on in place of a loopback one")
+	cmd.Flags().StringVar(&options.Kubeconfig, "kubeconfig", "", "a Kubernetes cluster, for the first cluster's kubernetes apps")
 	requireFlags(cmd, "dir")
 	return cmd
 }

@@ -102,11 +102,13 @@ func (c *Controller) eligible(a *app, version *order.Version, index int) bool {
 // best lists up to count machines in reach, best first. Instances stay where
 // they are, and new ones go where the app's data is, or to the emptiest machines.
 func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
-	type candidate struct{ machine, suitability, empty, fresh, load int }
+	type candidate struct{ machine, unequipped, suitability, empty, fresh, load int }
 	var candidates []candidate
 	consider := func(index int, s *slot) {
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
-			candidates = append(candidates, candidate{index, c.suitability(s, version), rank(s.Version == 0), rank(s.DataSince == 0), c.machines[index].load()})
+			// Only if no machine has the runtime is one tried that lacks it, and it says so.
+			unequipped := rank(c.machines[index].labels[version.Spec.Runtime.Label()] == "")
+			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), rank(s.Version == 0), rank(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
 	for _, s := range c.present(a) {
@@ -114,14 +116,15 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 			consider(s.machine, s)
 		}
 	}
-	if len(candidates) < count {
+	optional := version.Spec.Runtime == spec.Container || version.Spec.Runtime == spec.Kubernetes
+	if len(candidates) < count || optional && slices.ContainsFunc(candidates, func(m candidate) bool { return m.unequipped > 0 }) {
 		candidates = nil
 		for index := range c.machines {
 			consider(index, cmp.Or(a.slots[index], &slot{}))
 		}
 	}
 	slices.SortStableFunc(candidates, func(x, y candidate) int {
-		return cmp.Or(x.suitability-y.suitability, x.empty-y.empty, x.fresh-y.fresh, x.load-y.load)
+		return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.fresh-y.fresh, x.load-y.load)
 	})
 	var machines []int
 	for _, m := range candidates[:min(count, len(candidates))] {

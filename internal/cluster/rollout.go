@@ -47,7 +47,7 @@ func (c *Controller) step(a *app) {
 	}
 	for _, s := range slots {
 		if s.DataSince != 0 && s.DataSince < r.Purged {
-			c.order(a, s, order.Order{Stop: true, Purge: true})
+			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}
 	}
 	switch target := r.target(); {

@@ -55,8 +55,10 @@ type Node struct {
 	// Labels describe an agent's machine, for the specs that choose machines.
 	Labels map[string]string `yaml:"labels,omitempty"`
 	// AppUser is who an agent that is root runs apps as.
-	AppUser  string     `yaml:"appUser,omitempty"`
-	LogLevel slog.Level `yaml:"logLevel,omitempty"`
+	AppUser string `yaml:"appUser,omitempty"`
+	// Kubernetes lets an agent run kubernetes apps.
+	Kubernetes spec.KubernetesAccess `yaml:"kubernetes,omitempty"`
+	LogLevel   slog.Level            `yaml:"logLevel,omitempty"`
 
 	// Dir holds the file.
 	Dir string `yaml:"-"`
@@ -126,7 +128,7 @@ func (n Node) Validate() error {
 	case !n.Clock.IsZero() && (n.Clock.Speed <= 0 || n.Clock.Epoch.IsZero() || n.Clock.Start.IsZero()):
 		return yamlfile.Field("clock", "it needs an epoch, a start and a speed above 0")
 	}
-	return nil
+	return n.Kubernetes.Check()
 }
 
 // Peer is the node's name inside its site.

@@ -9,7 +9,6 @@ import (
 	"runtime"
 
 	"lodestar/internal/agent"
-	agentprocess "lodestar/internal/agent/process"
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/crew"
 	"lodestar/internal/config"
@@ -139,11 +138,6 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	processes, err := agentprocess.New(agentprocess.Config{Loop: p.loop, Dir: p.dataPath("apps"), Install: depot.Install, User: p.AppUser})
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, processes.Close)
 	self, err := upgrade.NewRuntime(ctx, p.loop, p.keeper, p.allowUpgrades(ctx, depot))
 	if err != nil {
 		return err
@@ -152,11 +146,14 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a, err := agent.New(agent.Config{
+	parts := agent.Config{
 		Loop: p.loop, KV: kv, Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
-		Host: p.reachedAt(), Labels: p.Labels, Publish: processes.Publish,
-		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: processes, spec.Self: self},
-	})
+		Host: p.reachedAt(), Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self},
+	}
+	if err := p.addRuntimes(ctx, &parts, depot); err != nil {
+		return err
+	}
+	a, err := agent.New(parts)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type App struct {
 	Overrides []Override `cbor:"14,keyasint,omitempty" yaml:"overrides" json:"overrides,omitempty"`
 	// Sealed maps variables to secrets that only one cluster can read.
 	Sealed map[string][]byte `cbor:"15,keyasint,omitempty" yaml:"-" json:"-"`
+	// User is who a container runs as, in place of its image's user.
+	User string `cbor:"20,keyasint,omitempty" yaml:"user" json:"user,omitempty"`
 }
 
 // DefaultApp is an app whose file sets nothing.

@@ -119,7 +119,7 @@ func (a App) Validate() error {
 	if size := len(wire.Encode(a)); size > MaxAppSize {
 		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
 	}
-	for _, check := range []func() error{a.checkCommands, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkOverrides} {
+	for _, check := range []func() error{a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err
 		}

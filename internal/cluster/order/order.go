@@ -132,6 +132,8 @@ type Order struct {
 	Hook  *Hook  `cbor:"9,keyasint,omitempty"`
 	// CancelHook calls off a hook that has not started.
 	CancelHook bool `cbor:"10,keyasint,omitempty"`
+	// PurgedBy is the removal that Purge carries out. It may be long past.
+	PurgedBy uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Settled is the outcome of a generation. Machines remember it, so that

@@ -31,6 +31,8 @@ type Options struct {
 	// time at which the scenario begins, and what the fleet's keys come from.
 	Start  time.Time
 	Secret string
+	// Kubeconfig is given to the first cluster's agents, by Up.
+	Kubeconfig string
 	// Progress gets a line now and then.
 	Progress io.Writer
 }

@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/config"
 	"lodestar/internal/keys"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/spec"
 )
 
 // NodesFile lists a fleet's processes, in the directory of Up.
@@ -38,7 +39,7 @@ func Up(ctx context.Context, options Options, use func(context.Context, Fleet) e
 		return err
 	}
 	fleet := Fleet{Stage: s, Clock: new(clock).set(time.Now(), options.Speed)}
-	if err = fleet.retract(); err == nil {
+	if err = errors.Join(fleet.retract(), fleet.giveKubernetes(options.Kubeconfig)); err == nil {
 		err = fleet.start(ctx)
 	}
 	if err == nil {
@@ -59,6 +60,20 @@ func (f Fleet) start(ctx context.Context) error {
 		return err
 	}
 	return f.announce()
+}
+
+// giveKubernetes lets the first cluster's agents reach a Kubernetes cluster.
+func (f Fleet) giveKubernetes(kubeconfig string) error {
+	if kubeconfig == "" {
+		return nil
+	}
+	path, err := filepath.Abs(kubeconfig)
+	for _, p := range f.Processes {
+		if p.Role == config.Agent && p.Site == f.Scenario.Fleet.Clusters[0].Name {
+			p.Kubernetes = spec.KubernetesAccess{Kubeconfig: path, Registry: p.Listen.Plus(config.APIPort)}
+		}
+	}
+	return err
 }
 
 // announce writes the list of nodes and then the client's environment, so that

@@ -1,0 +1,124 @@
+package kubernetes
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/kube"
+	"lodestar/internal/wire"
+)
+
+const restartAnnotation = "lodestar/restart"
+
+// render returns the release's objects as this cluster runs them.
+func (in *instance) render() ([]kube.Object, error) {
+	opened, err := in.runtime.open(in.Release)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := opened.Objects()
+	for _, object := range objects {
+		// What kubectl get writes would pin an object to one that is long gone.
+		for _, field := range []string{"uid", "resourceVersion", "managedFields"} {
+			delete(object.Map("metadata"), field)
+		}
+		kube.EachImage(object, func(holder kube.Object) {
+			found, findErr := opened.Find(holder.Text("image"), runtime.GOARCH)
+			if err = cmp.Or(err, findErr); found != nil {
+				holder["image"] = fmt.Sprintf("%v/%s@%s", in.runtime.config.Registry, in.App, found.Digests[0])
+			}
+		})
+		if pod := podOf(object); pod != nil {
+			in.adapt(object.Ref().Type(), pod)
+		}
+	}
+	return objects, err
+}
+
+// podOf returns a built-in workload's pod template, or nil.
+func podOf(object kube.Object) kube.Object {
+	switch object.Ref().Type() {
+	case "Pod":
+		return object
+	case "apps/Deployment", "apps/ReplicaSet", "apps/DaemonSet", kube.StatefulSet, kube.Job:
+		return object.Map("spec", "template")
+	case "batch/CronJob":
+		return object.Map("spec", "jobTemplate", "spec", "template")
+	}
+	return nil
+}
+
+// adapt adds nothing that differs between generations or machines, since any
+// change to a template restarts its pods.
+func (in *instance) adapt(kind string, pod kube.Object) {
+	pod.Set(in.App, "metadata", "labels", ownerLabel)
+	if in.Restart != 0 && strings.HasPrefix(kind, "apps/") {
+		pod.Set(strconv.FormatUint(in.Restart, 10), "metadata", "annotations", restartAnnotation)
+	}
+	for _, container := range slices.Concat(pod.List("spec", "initContainers"), pod.List("spec", "containers")) {
+		if container["terminationMessagePolicy"] == nil { // it puts a failure's last lines in the pod's status
+			container["terminationMessagePolicy"] = "FallbackToLogsOnError"
+		}
+		if name := in.environmentName(); name != "" {
+			sources, _ := container["envFrom"].([]any)
+			container["envFrom"] = append(sources, map[string]any{"secretRef": map[string]any{"name": name}})
+		}
+	}
+}
+
+// environmentName names the Secret with the app's variables, if it has any. The
+// name changes with them, so pods restart, and old pods keep the old values. It
+// comes from the sealed secrets, so it gives none away.
+func (in *instance) environmentName() string {
+	if len(in.Spec.Env)+len(in.Spec.Sealed) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("lodestar.%s.%.12s", in.App, digest.Of(wire.Encode([]any{in.Spec.Env, in.Spec.Sealed})).String())
+}
+
+// environments returns that Secret for each namespace in which placed objects have pods.
+func (in *instance) environments(objects []kube.Object) (secrets []kube.Object) {
+	name, namespaces, data := in.environmentName(), map[string]bool{}, map[string]any{}
+	for _, object := range objects {
+		if name != "" && podOf(object) != nil {
+			namespaces[object.Ref().Namespace] = true
+		}
+	}
+	for key, value := range in.Env {
+		if key != "LODESTAR_GENERATION" && key != "LODESTAR_MACHINE" {
+			data[key] = []byte(value)
+		}
+	}
+	for _, namespace := range slices.Sorted(maps.Keys(namespaces)) {
+		secrets = append(secrets, kube.Object{
+			"apiVersion": "v1", "kind": "Secret", "metadata": map[string]any{"name": name, "namespace": namespace}, "data": data,
+		})
+	}
+	return secrets
+}
+
+// rank orders objects so that each comes after what it may need.
+func rank(object kube.Object) int {
+	switch ref := object.Ref(); {
+	case strings.HasPrefix(ref.Type(), "admissionregistration.k8s.io/"): // a webhook could refuse its own server
+		return 4
+	case podOf(object) != nil:
+		return 2
+	case isCustom(ref):
+		return 3
+	case strings.HasSuffix(ref.Kind, "RoleBinding"):
+		return 1
+	}
+	return 0
+}
+
+func isCustom(ref kube.Ref) bool {
+	group, _, _ := strings.Cut(ref.APIVersion, "/")
+	return strings.Contains(group, ".") && !strings.HasSuffix(group, ".k8s.io")
+}
