@@ -84,10 +84,11 @@ func (u *update) plea() {
 // roomForGood bounds the bytes of last good intents in one answer to a plea.
 const roomForGood = 32 << 10
 
-// lastGood is the newest intent that was reported running, and not removed since.
+// lastGood is the newest intent that was reported running, unless a removal may
+// have followed it.
 func (l *Ledger) lastGood(pair *Pair) *message.Intent {
 	for _, step := range slices.Backward(pair.Steps) {
-		if step.Outcome.State == message.Removed {
+		if step.Removes() {
 			break
 		}
 		if step.Outcome.State == message.Running && !step.Release.IsZero() {
