@@ -147,6 +147,26 @@ func TestConsoleSteersWhatWaits(t *testing.T) {
 	}
 }
 
+func TestConsolePromotesAWaveByHand(t *testing.T) {
+	t.Parallel()
+	chromium, s := findChromium(t), newStation(t)
+	deploy := "deploy --cluster moon,mars --wave moon --manual -f " + writeApp(t, 1)
+	s.run(deploy, 0)
+	b := s.browse(chromium)
+	b.signIn(s.variable("LODESTAR_TOKEN"))
+	evaluate[string](b, `location.hash = '#/app?name=hello'`)
+	b.press("Promote next wave")
+	b.sees("This lets it begin on mars")
+	s.run("rollout promote hello", 0)
+	b.sees("That wave has opened meanwhile")
+	b.confirm("Close")
+
+	s.run(deploy, 0)
+	b.press("Promote next wave")
+	b.confirm("Open the wave")
+	s.run("rollout promote hello", 3, "generation 2 of hello has no wave waiting")
+}
+
 func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 	t.Parallel()
 	chromium, s := findChromium(t), newStation(t)

@@ -1,6 +1,8 @@
 // The actions that change a saved generation. rows are those of one generation.
 
 import {names, sentence} from '../format.js';
+import {live} from '../live.js';
+import {warning} from '../parts.js';
 import {confirm, targeting} from './confirm.js';
 import {clustersOf, picker, priorityField} from './form.js';
 
@@ -22,8 +24,13 @@ export const resume = rows => steer(rows, 'resume', 'Resume', 'The generation be
 export const reprioritise = rows => steer(rows, 'reprioritise', 'Change priority',
   'It goes ahead of every release of a lower priority on its links, and may delay them.', {priority: rows[0].desired.priority === 'urgent' ? 'routine' : 'urgent'});
 
-export const promoteWave = rows => confirm({
-  title: titled('Promote', rows), label: 'Open the wave', path: 'steerings',
-  note: `This lets it begin on ${names(rows.map(row => row.cluster), 12)}, whatever the earlier waves have reported. ${sentence(rows[0].pending)}.`,
-  request: () => ({verb: 'next-wave', ...subject(rows)}),
-});
+export function promoteWave(rows) {
+  // Once this wave has opened by itself, the same request would open the one after it.
+  const stillNext = () => rows.every(row => live.apps.get(row.app)?.get(row.cluster)?.queued);
+  confirm({
+    title: titled('Promote', rows), label: 'Open the wave', path: 'steerings',
+    note: `This lets it begin on ${names(rows.map(row => row.cluster), 12)}, whatever the earlier waves have reported. ${sentence(rows[0].pending)}.`,
+    fields: () => !stillNext() && warning('That wave has opened meanwhile.'),
+    request: () => stillNext() ? {verb: 'next-wave', ...subject(rows)} : null,
+  });
+}
