@@ -6,6 +6,7 @@
 //	DIR/logs/APP/       instance.log and hook.log
 //	OWN/releases/ID     what the runtime made of a release
 //	OWN/instances/ID    a live instance's record
+//	OWN/ballast         room for records, so that a rollback starts on a full disk
 //
 // All runtimes share DIR, so an app keeps its data when it changes runtime.
 // OWN is DIR or a directory in it.
@@ -16,12 +17,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"lodestar/internal/agent/applog"
 	"lodestar/internal/digest"
+	"lodestar/internal/disk/ballast"
 	"lodestar/internal/loop"
 	"lodestar/internal/release"
 )
+
+const ballastSize = 1 << 20
 
 // Install readies a release in dir, and checks it. It is called off the loop.
 type Install func(release digest.Sum, dir string) error
@@ -31,6 +36,7 @@ type Shelf struct {
 	loop     loop.Loop
 	dir, own string
 	install  Install
+	ballast  *ballast.File
 	// preparing holds those who wait for each install under way.
 	preparing map[digest.Sum][]func(error)
 }
@@ -57,6 +63,7 @@ func Open(l loop.Loop, dir, own string, install Install) (*Shelf, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.ballast = ballast.At(s.Own("ballast"), ballastSize)
 	trash, _ := os.ReadDir(s.Own("trash")) // it only costs space
 	for _, entry := range trash {
 		s.Warn("cannot empty the trash", release.Remove(s.Own("trash", entry.Name())))
@@ -110,7 +117,10 @@ func (s *Shelf) Prepare(id digest.Sum, done func(error)) {
 		return
 	}
 	var err error
-	s.loop.Go(func() { err = s.install(id, s.Release(id)) }, func() {
+	s.loop.Go(func() {
+		s.ballast.Restore()
+		err = s.install(id, s.Release(id))
+	}, func() {
 		waiting := s.preparing[id]
 		delete(s.preparing, id)
 		for _, done := range waiting {
@@ -154,7 +164,11 @@ func (s *Shelf) Retain(releases []digest.Sum) {
 // Replace writes a file that readers see whole or not at all.
 func (s *Shelf) Replace(path string, data []byte, mode os.FileMode) error {
 	draft := s.Own("trash", filepath.Base(path))
-	if err := errors.Join(os.WriteFile(draft, data, mode), os.Chmod(draft, mode)); err != nil {
+	err := os.WriteFile(draft, data, mode)
+	for (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && s.ballast.Shed() {
+		err = os.WriteFile(draft, data, mode)
+	}
+	if err := errors.Join(err, os.Chmod(draft, mode)); err != nil {
 		_ = os.Remove(draft)
 		return err
 	}

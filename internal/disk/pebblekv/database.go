@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestar/internal/disk/ballast"
 )
 
 // The directory holds:
@@ -68,12 +70,12 @@ type database struct {
 }
 
 func openDatabase(dir string, options Options, log *slog.Logger) (*database, error) {
-	memtable, cache, ballast := 8<<20, 32<<20, 16<<20
+	memtable, cache, reserve := 8<<20, 32<<20, 16<<20
 	if options.Small {
-		memtable, cache, ballast = 256<<10, 2<<20, 1<<20
+		memtable, cache, reserve = 256<<10, 2<<20, 1<<20
 	}
 	d := &database{dir: dir, log: log, onDamage: options.OnDamage}
-	d.files = &patientFS{FS: vfs.Default, log: log, ballast: ballastOf(filepath.Join(dir, ballastFile), ballast)}
+	d.files = &patientFS{FS: vfs.Default, log: log, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
 	d.options = &pebble.Options{
 		FS: d.files, Logger: logger{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: uint64(memtable), CacheSize: int64(cache), LBaseMaxBytes: int64(8 * memtable),
@@ -107,7 +109,7 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
-	d.files.ballast.restore()
+	d.files.ballast.Restore()
 	return d, nil
 }
 
@@ -203,7 +205,7 @@ func (d *database) commit(changes []change, durable bool) {
 		d.syncs, d.unsynced = d.syncs+1, false
 		// A witness that falls behind is weaker, not wrong.
 		_, _ = d.witness.WriteAt(binary.BigEndian.AppendUint32(count, crc32.ChecksumIEEE(count)), 0)
-		d.files.ballast.restore()
+		d.files.ballast.Restore()
 	}
 }
 

@@ -1,18 +1,16 @@
 package pebblekv
 
 import (
-	"crypto/rand"
 	"errors"
-	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestar/internal/disk/ballast"
 )
 
 // retryAfter is the time between attempts to write to a full disk.
@@ -22,7 +20,7 @@ const retryAfter = 100 * time.Millisecond
 type patientFS struct {
 	vfs.FS
 	log     *slog.Logger
-	ballast *ballast
+	ballast *ballast.File
 	waiting atomic.Int32
 }
 
@@ -40,7 +38,7 @@ func (p *patientFS) retry(operation func() error) error {
 	}
 	defer p.waiting.Add(-1)
 	for ; isFull(err); err = operation() {
-		if errors.Is(err, syscall.EFBIG) || !p.ballast.shed() {
+		if errors.Is(err, syscall.EFBIG) || !p.ballast.Shed() {
 			time.Sleep(retryAfter)
 		}
 	}
@@ -94,62 +92,3 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 
 // Preallocate does nothing, so that the log takes only the room that it uses.
 func (patientFile) Preallocate(int64, int64) error { return nil }
-
-// ballast is a file that shrinks when the disk is full. It goes a slice at a
-// time, because the node's bulk writes would take whatever was left over.
-type ballast struct {
-	path string
-	size int64
-	mu   struct {
-		sync.Mutex
-		held  int64
-		tried time.Time
-	}
-}
-
-const (
-	ballastSlices = 32
-	// ballastRetry is the least time between attempts to grow it back.
-	ballastRetry = 10 * time.Second
-)
-
-func ballastOf(path string, size int) *ballast {
-	b := &ballast{path: path, size: int64(size)}
-	if info, err := os.Stat(path); err == nil {
-		b.mu.held = info.Size()
-	}
-	return b
-}
-
-// shed frees some room, if it has any left.
-func (b *ballast) shed() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.mu.held == 0 {
-		return false
-	}
-	b.mu.held, b.mu.tried = max(0, b.mu.held-b.size/ballastSlices), time.Now()
-	return os.Truncate(b.path, b.mu.held) == nil
-}
-
-// restore grows it back, if that leaves as much again free.
-func (b *ballast) restore() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.mu.held >= b.size || time.Since(b.mu.tried) < ballastRetry {
-		return
-	}
-	b.mu.tried = time.Now()
-	if usage, err := vfs.Default.GetDiskUsage(filepath.Dir(b.path)); err != nil || usage.AvailBytes < uint64(2*b.size) {
-		return
-	}
-	file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return
-	}
-	// Zeros would take no room on a file system that compresses. A failure
-	// leaves the ballast short until the next attempt.
-	n, _ := io.CopyN(file, rand.Reader, b.size-b.mu.held)
-	b.mu.held += n
-	_ = file.Close()
-}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lodestar/internal/disk"
+	"lodestar/internal/disk/ballast"
 	"lodestar/internal/disk/disktest"
 	"lodestar/internal/loop/looptest"
 )
@@ -208,9 +209,16 @@ func TestFullDiskHoldsUpOnlySync(t *testing.T) {
 }
 
 func TestBallastMakesRoomAndGrowsBack(t *testing.T) {
-	b := ballastOf(filepath.Join(t.TempDir(), ballastFile), 1<<20)
-	size := func() int64 { return ballastOf(b.path, 0).mu.held }
-	b.restore()
+	path := filepath.Join(t.TempDir(), ballastFile)
+	b := ballast.At(path, 1<<20)
+	size := func() int64 {
+		info, err := os.Stat(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return info.Size()
+	}
+	b.Restore()
 	files := &patientFS{log: slog.New(slog.DiscardHandler), ballast: b}
 	err := files.retry(func() error {
 		if size() > 1<<20-50_000 {
@@ -221,8 +229,7 @@ func TestBallastMakesRoomAndGrowsBack(t *testing.T) {
 	if err != nil || size() != 1<<20-65536 {
 		t.Fatalf("a write of 50 kB left %d bytes of ballast (%v)", size(), err)
 	}
-	b.mu.tried = time.Time{}
-	if b.restore(); size() != 1<<20 {
+	if ballast.At(path, 1<<20).Restore(); size() != 1<<20 {
 		t.Fatalf("it grew back to %d", size())
 	}
 }
