@@ -205,7 +205,7 @@ func TestAKubernetesAppsWholeLife(t *testing.T) {
 		}
 		return pods[0].Ref().Name
 	}
-	o.says(2, "a.yaml: line 1: a Kubernetes object needs", "deploy", "--cluster", "mars", "-f", o.file(imagetest.Files{"k/a.yaml": []byte("a: b")}, "runtime: kubernetes, artifact: k"))
+	o.says(2, "a.yaml: document 1: a Kubernetes object needs", "deploy", "--cluster", "mars", "-f", o.file(imagetest.Files{"k/a.yaml": []byte("a: b")}, "runtime: kubernetes, artifact: k"))
 	o.settles(1, 0, "deploy", "-f", version("1", "5h"))
 	first := runs("1")
 

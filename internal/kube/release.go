@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	stream "go.yaml.in/yaml/v2"
 	"sigs.k8s.io/yaml"
 
 	"lodestar/internal/filetree"
@@ -154,30 +154,51 @@ func (r Release) Objects() (objects []Object, err error) {
 	return objects, nil
 }
 
-var separator = regexp.MustCompile(`(?m)^---[ \t]*(#.*)?\r?$`)
-
 // appendObjects reads a file with kubectl's parser, so that it means the same here.
-func appendObjects(objects []Object, text []byte) (_ []Object, err error) {
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
-		return nil, err
+func appendObjects(objects []Object, text []byte) ([]Object, error) {
+	decoder := stream.NewDecoder(bytes.NewReader(text))
+	for number := 1; ; number++ {
+		var next document
+		err := decoder.Decode(&next)
+		if errors.Is(err, io.EOF) {
+			return objects, nil
+		} else if err == nil {
+			objects, err = appendObject(objects, next.Object)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("document %d: %w", number, err)
+		}
 	}
-	line := 1
-	for _, document := range separator.Split(string(text), -1) {
-		data, err := yaml.YAMLToJSONStrict([]byte(document))
-		if err != nil { // again, after as many lines as the file has before it
-			_, err = yaml.YAMLToJSONStrict([]byte(strings.Repeat("\n", line-1) + document))
-			return nil, err
-		}
-		var object Object
-		if decode(data, &object) != nil {
-			return nil, fmt.Errorf("line %d: %w", line, errNoObject)
-		}
-		if objects, err = appendObject(objects, object); err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		line += strings.Count(document, "\n")
+}
+
+type document struct{ Object }
+
+func (d *document) UnmarshalYAML(unmarshal func(any) error) error {
+	var value any
+	var fields stream.MapSlice
+	if err := unmarshal(&value); err != nil {
+		return err
 	}
-	return objects, nil
+	if _, ok := value.(map[any]any); !ok || unmarshal(&fields) != nil {
+		return errNoObject
+	}
+	// Two objects run together would be read as the second, and the first be pruned.
+	seen := map[string]bool{}
+	for _, field := range fields {
+		key := fmt.Sprint(field.Key)
+		if seen[key] {
+			return fmt.Errorf("it has %s twice; is a --- missing?", key)
+		}
+		seen[key] = true
+	}
+	data, err := stream.Marshal(value)
+	if err == nil {
+		data, err = yaml.YAMLToJSON(data)
+	}
+	if err != nil {
+		return err
+	}
+	return decode(data, &d.Object)
 }
 
 var (

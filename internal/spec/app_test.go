@@ -100,6 +100,7 @@ func TestAppMistakesNameTheirLineAndCause(t *testing.T) {
 		"rollout: {deadline: 300}":                       "not a duration",
 		"rollout: {maxUnavailable: 0}":                   "at least 1",
 		"hooks: {beforeRollout: ./migrate}":              "a list such as",
+		"user: root":                                     "only a container",
 		"port: 70000":                                    "1 to 65535",
 		"resources: {memory: 512}":                       "such as 512MiB",
 		"needs: {web: 1}":                                "cannot wait for itself",
@@ -120,6 +121,18 @@ func TestAppMistakesNameTheirLineAndCause(t *testing.T) {
 	}
 	if _, err := readApp(t, leastApp+"  env: {A: "+strings.Repeat("x", spec.MaxAppSize)+"}\n"); err == nil {
 		t.Error("a spec over the limit was read")
+	}
+}
+
+func TestAKubernetesAppSaysTheRestInItsManifests(t *testing.T) {
+	const least = "metadata: {name: web}\nspec:\n  runtime: kubernetes\n"
+	if _, err := readApp(t, least); err != nil {
+		t.Error(err)
+	}
+	for _, line := range []string{"command: [a]", "replicas: all", "health: {http: /}", "hooks: {beforeRollout: [a]}", "resources: {cpu: 1}", "overrides: [{clusters: [a], replicas: 2}]"} {
+		if _, err := readApp(t, least+"  "+line+"\n"); err == nil || !strings.Contains(err.Error(), "app.yaml:4:") || !strings.Contains(err.Error(), "in its manifests") {
+			t.Errorf("%s: got %v", line, err)
+		}
 	}
 }
 
