@@ -32,12 +32,12 @@ type MakeOptions struct {
 	// Others are further releases that the receiver holds. Only those that save bytes are used.
 	Others []*release.Manifest
 	Effort Effort
+	// Memory is what the units being encoded may take together, in bytes, though
+	// one alone may take more. Zero means 640 MiB. It does not affect the patch.
+	Memory int64
 	// TempDir holds what is inflated. "" means the system's.
 	TempDir string
 }
-
-// makeMemory is what the units being encoded may take together.
-const makeMemory = 640 << 20
 
 // Make writes the patch that leads to target, and returns the releases that it
 // needs, Base first. source must serve the chunks of all of them. The bytes
@@ -58,7 +58,7 @@ func Make(ctx context.Context, w io.Writer, target *release.Manifest, source rel
 		return nil, err
 	}
 	m.store = scratch.New(o.TempDir, maxScratch)
-	return bases, errors.Join(m.write(w), m.store.Close())
+	return bases, errors.Join(m.write(w, cmp.Or(o.Memory, 640<<20)), m.store.Close())
 }
 
 // chooseBases adds to base, most useful first, the others that hold enough of what is still missing.
@@ -116,12 +116,12 @@ func (m *maker) deltaOptions(part, whole int64) delta.Options {
 	if m.effort == Fast {
 		total = 512 << 10
 	} else if whole > 64<<20 {
-		total = 12 << 20
+		total = 20 << 20
 	}
 	return delta.Options{Thorough: m.effort == Best && whole <= quickAbove, Modelled: int(max(total*part/max(whole, 1), least))}
 }
 
-func (m *maker) write(w io.Writer) error {
+func (m *maker) write(w io.Writer, allowed int64) error {
 	known, err := m.survey()
 	if err != nil {
 		return err
@@ -147,10 +147,10 @@ func (m *maker) write(w io.Writer) error {
 		total += int64(units[i].targetSize)
 	}
 
-	queue := ordered.New(2*workers(), func(encoded []byte) error { return writeSection(w, encoded) })
-	memory := newBudget(makeMemory)
+	queue := ordered.New(workers()+2, func(encoded []byte) error { return writeSection(w, encoded) })
+	memory := newBudget(allowed)
 	for _, u := range units {
-		giveBack, err := memory.take(m.ctx, max(int64(5*u.size()), makeMemory/int64(workers())))
+		giveBack, err := memory.take(m.ctx, max(int64(5*u.size()), allowed/int64(workers())))
 		if err == nil {
 			err = queue.Go(func() ([]byte, error) {
 				defer giveBack()

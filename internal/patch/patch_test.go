@@ -239,3 +239,16 @@ func TestAnyTwoReleasesRoundTrip(t *testing.T) {
 		s.ship(t, s.add(t, drawFiles(t, r, 2)), o)
 	})
 }
+
+func TestWeightsThatChangedAllOverKeepWhatDidNot(t *testing.T) {
+	old := patchtest.Random(1, 10<<20)
+	next := slices.Clone(old)
+	for i, noise := range patchtest.Random(2, len(next)/8) {
+		next[8*i] = noise
+	}
+	var s store
+	patch, _ := s.ship(t, s.add(t, Files{"w": next}), MakeOptions{Base: s.add(t, Files{"w": old}), Effort: Fast})
+	if len(patch) > len(next)/3 {
+		t.Fatalf("changing an eighth of %d bytes took %d", len(next), len(patch))
+	}
+}

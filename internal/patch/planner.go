@@ -183,8 +183,13 @@ func (p *planner) feel(n *node) (texture, error) {
 // unitTarget bounds the targets in a unit. Larger ones find more in common, and smaller ones share out better.
 var unitTarget = [textures]int64{ordinary: 32 << 20, executable: 24 << 20, random: 4 << 20}
 
-// pieceSize bounds a fresh run of a file that is too large to take whole.
-const pieceSize = 8 << 20
+const (
+	// A file that is too large to take whole goes in fresh runs of pieceChunks,
+	// each with pieceMargin more on either side in its source.
+	pieceChunks, pieceMargin = 128, 16
+	// mostNovel bounds the new files in a unit of changed ones.
+	mostNovel = 2 << 20
+)
 
 // takesWhole decides between one fresh run for all of a leaf, which gives the
 // coder most to work with, and runs for just the chunks that changed.
@@ -302,7 +307,7 @@ func (p *planner) splice(n, partner *node) {
 // pieces divides a fresh stretch to fit units. Each piece takes the part of
 // source that lies about where it does; a deletion needs only the two ends.
 func pieces(own, source extent) (runs []run) {
-	const pieceChunks, margin = pieceSize / (64 << 10), 16
+	const margin = pieceMargin
 	if source.count > 2*own.count+4*margin && own.count > 1 {
 		half := own.count / 2
 		reach := min(own.count+margin, source.count/2)
@@ -328,7 +333,7 @@ func (p *planner) assign(r *run, t texture) {
 	size, source := r.own.size(), r.source().size()
 	limit, u := unitTarget[t], &p.filling[t][1]
 	// Small new files do well beside changed ones. Many of them need units of their own, to share out the cores.
-	if source == 0 && u.novel+size > pieceSize/4 {
+	if source == 0 && u.novel+size > mostNovel {
 		u = &p.filling[t][0]
 	}
 	if u.target == 0 || u.target+size > limit || u.together+size+source > 3*limit {

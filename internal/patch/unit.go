@@ -40,7 +40,7 @@ func layOut(runs []freshRun) (*unit, error) {
 				u.sources, u.Sources = append(u.sources, source), append(u.Sources, int(sourceSize))
 				u.sourceSize += int(sourceSize)
 			}
-			u.hints = append(u.hints, match.Hint{At: int32(u.targetSize), From: int32(placed[source])})
+			u.hints = append(u.hints, match.Hint{At: int32(u.targetSize), From: int32(placed[source] + r.lead())})
 		}
 		u.Targets = append(u.Targets, int(size))
 		if u.targetSize += int(size); u.size() > maxUnit {
@@ -51,6 +51,19 @@ func layOut(runs []freshRun) (*unit, error) {
 		u.hints[i].At += int32(u.sourceSize)
 	}
 	return u, nil
+}
+
+// lead is how far into its source a piece of a long fresh stretch would start
+// if nothing had moved. Data that changed all over has no exact match to say so.
+func (r *run) lead() int {
+	if r.own.count <= pieceMargin || r.count == 0 {
+		return 0
+	}
+	lead := sizeOf(r.own.node.chunks[:r.own.first]) - sizeOf(r.from.chunks[:r.first])
+	if lead < 0 || lead >= r.source().size() {
+		return 0
+	}
+	return int(lead)
 }
 
 var errLargeUnit = malformed("a unit is past the limit of %d MiB", maxUnit>>20)

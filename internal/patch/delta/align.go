@@ -15,6 +15,8 @@ import (
 type alignment struct {
 	lanes       []match.Range
 	segments    []match.Segment
+	bulk        map[int32]bool // the segments, by At, whose edits bypass the models
+	bulkSize    int
 	references  *exe.References
 	corrections exe.Corrections
 	work        workload
@@ -77,46 +79,41 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	return true
 }
 
-// find parses data, within the limits on edits and on segments.
+// find parses data, within the limits on segments and on edits.
 func (a *alignment) find(finder *match.Finder, data []byte) {
-	start := a.lanes[0].Start
-	a.segments = finder.Find(a.lanes)
-	if a.work = measure(data, start, len(data), a.segments); a.work.edits <= a.maxEdits && len(a.segments) <= a.maxSegments {
-		return
+	if a.segments = finder.Find(a.lanes); len(a.segments) > a.maxSegments {
+		slices.SortStableFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(y.Len, x.Len) })
+		a.segments = a.segments[:a.maxSegments]
+		slices.SortFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(x.At, y.At) })
 	}
-	a.shedEdits(data)
-	slices.SortStableFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(y.Len, x.Len) })
-	a.segments = a.segments[:min(len(a.segments), a.maxSegments)]
-	slices.SortFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(x.At, y.At) })
-	a.work = measure(data, start, len(data), a.segments)
+	a.work, a.bulk, a.bulkSize = measure(data, a.lanes[0].Start, len(data), a.segments), map[int32]bool{}, 0
+	if a.work.edits > a.maxEdits {
+		a.chooseBulk(data)
+	}
 }
 
-// shedEdits cuts the most heavily edited segments down to their exact
-// stretches. Data that changed all over, such as retrained weights, would
-// otherwise keep the slow coder busy for every byte.
-func (a *alignment) shedEdits(data []byte) {
+// chooseBulk spares the models the most heavily edited segments. Data that
+// changed all over, such as retrained weights, would keep them busy for every byte.
+func (a *alignment) chooseBulk(data []byte) {
 	type scored struct {
 		match.Segment
-		edits int
+		workload
 	}
 	all := make([]scored, len(a.segments))
 	for i, s := range a.segments {
-		all[i] = scored{s, measure(data, int(s.At), int(s.End()), a.segments[i:i+1]).edits}
+		all[i] = scored{s, measure(data, int(s.At), int(s.End()), a.segments[i:i+1])}
 	}
 	slices.SortStableFunc(all, func(x, y scored) int { return cmp.Compare(y.edits*int(x.Len), x.edits*int(y.Len)) })
-	a.segments = a.segments[:0]
-	for _, s := range all {
-		if a.work.edits <= a.maxEdits {
-			a.segments = append(a.segments, s.Segment)
-			continue
-		}
-		a.segments, a.work.edits = s.AppendExact(a.segments, data), a.work.edits-s.edits
+	for ; a.work.edits > a.maxEdits; all = all[1:] {
+		a.bulk[all[0].At], a.bulkSize = true, a.bulkSize+int(all[0].Len)
+		a.work.add(workload{edits: -all[0].edits, bursts: -all[0].bursts})
 	}
 }
 
 // divide makes lanes of equal work, if there is enough of it.
 func (a *alignment) divide(data []byte, o Options) {
-	const laneWork = 1 << 20
+	// Each further lane costs about 1%, so a unit that has time to spare takes fewer.
+	laneWork := min(max(o.Modelled/12, 1<<18), 1<<20)
 	whole := a.lanes[0]
 	total := a.work
 	modelled := min(total.literals, o.Modelled) + 1
@@ -127,7 +124,10 @@ func (a *alignment) divide(data []byte, o Options) {
 	}
 	starts := []int{whole.Start}
 	var done workload
-	eachStretch(data, whole.Start, whole.End, a.segments, func(end int, w workload) {
+	eachStretch(data, whole.Start, whole.End, a.segments, func(s match.Segment, end int, w workload) {
+		if a.bulk[s.At] {
+			w.edits = 0
+		}
 		done.add(w)
 		if len(starts) < count && cost(done) >= len(starts)*cost(total)/count && end-starts[len(starts)-1] > guardSize {
 			starts = append(starts, end)
@@ -149,11 +149,11 @@ func (w *workload) add(more workload) {
 }
 
 // eachStretch visits data[at:end] in short stretches. It counts an edit wherever a segment differs from its source.
-func eachStretch(data []byte, at, end int, segments []match.Segment, visit func(end int, w workload)) {
+func eachStretch(data []byte, at, end int, segments []match.Segment, visit func(s match.Segment, end int, w workload)) {
 	for _, s := range append(slices.Clip(segments), match.Segment{At: int32(end)}) {
 		for block := range slices.Chunk(data[at:s.At], literalBlock) {
 			if at += len(block); !LooksRandom(block) {
-				visit(at, workload{literals: len(block)})
+				visit(s, at, workload{literals: len(block)})
 			}
 		}
 		for offset, w := int(s.From-s.At), (workload{segments: 1}); at < int(s.End()); w = (workload{}) {
@@ -163,13 +163,13 @@ func eachStretch(data []byte, at, end int, segments []match.Segment, visit func(
 					at, w.edits, w.bursts = at+1, w.edits+1, w.bursts+min(same/32, 1)
 				}
 			}
-			visit(at, w)
+			visit(s, at, w)
 		}
 	}
 }
 
 func measure(data []byte, at, end int, segments []match.Segment) (total workload) {
-	eachStretch(data, at, end, segments, func(_ int, w workload) {
+	eachStretch(data, at, end, segments, func(_ match.Segment, _ int, w workload) {
 		total.add(w)
 	})
 	return total

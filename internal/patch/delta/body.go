@@ -34,7 +34,9 @@ type job struct {
 	sourceRegions   regionList
 	fileEnds        []int // of the targets
 
-	targetRegions regionList // only an encoder knows them
+	// Only an encoder uses these.
+	targetRegions regionList
+	bulk          map[int32]bool
 }
 
 func newJob(ctx context.Context, arena *offheap.Arena, u Unit, flags byte, tableBits int) *job {
@@ -85,7 +87,7 @@ type lane struct {
 	// Only an encoder uses these.
 	expected  []byte
 	allowance int  // how many more literals it may model
-	overspent bool // it has stored literals that could be compressed
+	overspent bool // it has stored bytes that could be compressed
 }
 
 func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {

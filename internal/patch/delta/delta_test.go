@@ -63,16 +63,16 @@ func TestSizes(t *testing.T) {
 func TestDataThatChangedAllOverBypassesTheSlowCoder(t *testing.T) {
 	old := patchtest.Random(1, 400_000)
 	next := slices.Clone(old)
-	for at := 0; at < len(next)/2; at += 12 {
-		next[at]++
+	for i, noise := range patchtest.Random(2, len(next)/8) {
+		next[8*i] = noise
 	}
 	var arena offheap.Arena
 	defer arena.Free()
 	if a := align(&arena, unitOf(old, next), false, Options{Modelled: 1000}); a.work.edits > a.maxEdits || a.work.literals > 0 {
 		t.Fatalf("%+v is left to model", a.work)
 	}
-	if size := len(roundTrip(t, old, next, Options{Modelled: 1000})); size > len(next)/2+100 {
-		t.Fatalf("the unchanged half was lost: %d bytes", size)
+	if size := len(roundTrip(t, old, next, Options{Modelled: 1000})); size > len(next)/3 {
+		t.Fatalf("changing an eighth took %d bytes", size)
 	}
 }
 

@@ -2,6 +2,7 @@ package delta
 
 import (
 	"encoding/binary"
+	"io"
 	"slices"
 
 	"lodestar/internal/patch/exe"
@@ -44,6 +45,7 @@ const (
 	eventDistance        // the edit is a given number of bytes on
 	eventSuspect         // it is at a suspect pattern; each on the way gets a flag
 	eventField           // it is in an address, a given number of them on
+	eventBulk            // the differences of all the rest are among the stored bytes
 )
 
 // A suspect gains editScore with an edit, and loses 1 with a false alarm. An event may pass maxAlarms of those.
@@ -149,6 +151,9 @@ func (b *lane) chooseEvent(sp *span, i, next int) int {
 	if next == len(sp.expected) {
 		return eventEnd
 	}
+	if b.bulk[sp.At] {
+		return eventBulk
+	}
 	if next >= 2 && e.suspects[suspectKey(sp.expected, next)] > 0 && next-i != e.distance[0] {
 		alarms := 0
 		for p := e.nextSuspect(sp.expected, i, next); p < next && alarms < maxAlarms; p = e.nextSuspect(sp.expected, p+1, next) {
@@ -183,6 +188,8 @@ func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 	switch event {
 	case eventEnd:
 		return n, false, nil
+	case eventBulk:
+		return n, false, b.storeDifferences(sp, i)
 	case eventDistance:
 		distance := b.numbers.Uint(numberDistance, next-i, e.distance[0]<<8|int(e.changes&0xff), e.distance[1]<<8|magnitude(n-i))
 		e.distance = [2]int{distance, e.distance[0]}
@@ -199,7 +206,7 @@ func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 		at, _, _ := b.moves.Field(first + int32(min(e.fields, 1<<30)))
 		next = int(at - sp.From)
 	}
-	if event > eventField || next >= n {
+	if event > eventBulk || next >= n {
 		return 0, false, errRange
 	}
 	if event == eventDistance {
@@ -212,6 +219,28 @@ func (b *lane) leap(sp *span, i int) (next int, edited bool, err error) {
 	}
 	e.changed, e.quiet = 0, b.patience()-4
 	return next, edited, nil
+}
+
+// storeDifferences takes the span from i on past the models, as bsdiff would.
+func (b *lane) storeDifferences(sp *span, i int) error {
+	target := b.data[int(sp.At)+i : sp.End()]
+	if !b.coder.Decoding() {
+		for k, v := range target {
+			b.stored = append(b.stored, v-sp.expected[i+k])
+		}
+		b.overspent = true
+		return nil
+	}
+	differences := make([]byte, min(len(target), literalBlock))
+	for block := range slices.Chunk(target, literalBlock) {
+		if _, err := io.ReadFull(b.storedReader, differences[:len(block)]); err != nil {
+			return err
+		}
+		for k := range block {
+			block[k] += differences[k]
+		}
+	}
+	return nil
 }
 
 // passSuspects flags each suspect from i on, up to the edited one, and returns its position.

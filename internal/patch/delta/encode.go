@@ -65,13 +65,16 @@ func Encode(ctx context.Context, u Unit, o Options) ([]byte, error) {
 
 	j := newJob(ctx, &arena, u, flags, tableBits)
 	j.sourceRegions, j.targetRegions = u.regions(0, u.Sources), u.regions(targetAt, u.Targets)
+	j.bulk = a.bulk
 	for _, r := range a.lanes {
-		j.addLane(r, mix.NewEncoder(&arena, tableBits)).allowance = a.modelled / len(a.lanes)
+		l := j.addLane(r, mix.NewEncoder(&arena, tableBits))
+		l.allowance, l.stored = a.modelled/len(a.lanes), offheap.Make[byte](&arena, r.End-r.Start)[:0]
 	}
 	if err := j.code(a.segments, a.references, a.corrections); err != nil {
 		return nil, err
 	}
-	return j.frame(o.Thorough)
+	// Differences hold few long matches, and zstd's best search is slow to find that out.
+	return j.frame(o.Thorough && a.bulkSize < 4<<20)
 }
 
 // frame puts together what the lanes wrote.

@@ -147,13 +147,13 @@ func (f *Finder) appendLegal(segments []Segment, s Segment, floor int32) []Segme
 		s = Segment{s.At + n, s.From + n, s.Len - n}
 	}
 	if s.Overlaps() {
-		return s.AppendExact(segments, f.data)
+		return s.appendExact(segments, f.data)
 	}
 	return append(segments, s)
 }
 
-// AppendExact appends the longer stretches of s that match exactly.
-func (s Segment) AppendExact(segments []Segment, data []byte) []Segment {
+// appendExact appends the longer stretches of s that match exactly.
+func (s Segment) appendExact(segments []Segment, data []byte) []Segment {
 	const least = 32
 	for at, distance := s.At, s.At-s.From; at < s.End(); at++ {
 		n := int32(CommonPrefix(data[at-distance:], data[at:s.End()]))

@@ -11,6 +11,8 @@ const (
 	// memory is how far back a newly found alignment may start.
 	memory = 256
 	never  = 1 << 29
+	// After hurryAfter steps, so much of a slice is new that a careful search would take too long.
+	hurryAfter = sliceSize / 3
 	// compared is how many bytes of each candidate a search looks at.
 	compared = 256
 
@@ -89,10 +91,12 @@ func (p *parser) parse(start, end int32) []Segment {
 			}
 		} else if upTo := at + int32(p.Stride); looked < upTo {
 			p.search(max(looked, at), upTo, at)
-			looked = upTo
+			// In a hurry, an alignment that holds is questioned only now and then.
+			if looked = upTo; steps > hurryAfter && p.best.offset != 0 && at%64 >= 8 {
+				looked = (at | 63) + 1
+			}
 		}
-		if steps++; steps == sliceSize/3 {
-			// So much is new here that a careful search would take too long.
+		if steps++; steps == hurryAfter {
 			p.Leap, p.Tries = min(p.Leap, 16), min(p.Tries, 4)
 		}
 		p.step(at)
