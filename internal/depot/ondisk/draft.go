@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -73,11 +74,48 @@ func (j job) writeDifference(w io.Writer, order depot.Order) error {
 	if !order.Base.IsZero() {
 		options.Base, options.Others = j.bases[0], j.bases[1:]
 	}
-	if order.Within < loop.Wall(j.config.Loop, bestTakes(j.target.UniqueSize(j.bases...))) {
+	changed := j.target.UniqueSize(j.bases...)
+	if order.Within < loop.Wall(j.config.Loop, bestTakes(changed)) {
 		options.Effort = patch.Fast
+	}
+	if changed > largeBuild {
+		options.Memory = largeBuildMemory
+		defer frugality.begin()()
 	}
 	_, err := patch.Make(j.ctx, w, j.target, j.store, options)
 	return err
+}
+
+// A large build keeps every worker's buffers full for minutes, and the collector
+// would let as much garbage again pile up beside them.
+const (
+	largeBuild          = 512 << 20
+	largeBuildMemory    = 256 << 20
+	largeBuildGCPercent = 25
+)
+
+// frugality is shared by all depots, as the collector is.
+var frugality gcTightener
+
+type gcTightener struct {
+	mu            sync.Mutex
+	builds, usual int
+}
+
+// begin makes the collector run more often until end is called.
+func (t *gcTightener) begin() (end func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.builds++; t.builds == 1 {
+		t.usual = debug.SetGCPercent(largeBuildGCPercent)
+	}
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.builds--; t.builds == 0 {
+			debug.SetGCPercent(t.usual)
+		}
+	}
 }
 
 // bestTakes is about the longest, by the wall clock, that making and checking a
