@@ -81,6 +81,7 @@ func keepUp(ctx context.Context, term *terminal, fleet live.Fleet) error {
 	err := term.print(map[string]string{"env": env, "nodes": nodes}, func(w io.Writer) {
 		fmt.Fprintf(w, "%d nodes are up at speed %v, until you press Ctrl-C. In another terminal:\n  source %s\n  lodestar clusters\n",
 			len(fleet.Processes), fleet.Clock.Speed, env)
+		fmt.Fprintf(w, "The console is at %s; sign in with $LODESTAR_TOKEN.\n", fleet.Installation.URLs()[0])
 	})
 	<-ctx.Done()
 	return err

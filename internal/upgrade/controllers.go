@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestar/internal/lan"
+	"lodestar/internal/wait"
 )
 
 // StatusPath is where a controller serves its Status to its site.
@@ -48,7 +49,7 @@ func (c Controllers) ask(ctx context.Context, index int) (status Status, err err
 // ctx ends. wanted is false while the log says nothing.
 func (k *Keeper) Follow(ctx context.Context, index int, others Controllers, wanted func() (Want, bool)) {
 	k.sweep()
-	for sleep(ctx, pollGap) {
+	for wait.For(ctx, pollGap) {
 		want, ok := wanted()
 		status := k.running()
 		if !ok || want.Release == status.Release || status.Failure.bars(want.Release, want.Generation) {

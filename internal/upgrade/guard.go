@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"lodestar/internal/wait"
 )
 
 // What a candidate says to its guard, a line each.
@@ -114,7 +116,7 @@ func (k *Keeper) Prove(ctx context.Context, inTouch func() bool) {
 	k.mu.Unlock()
 	goingBack := t.Program.Release.IsZero() || t.Program.Release == known
 	var since time.Time
-	for sleep(ctx, 200*time.Millisecond) {
+	for wait.For(ctx, 200*time.Millisecond) {
 		switch {
 		case !k.Ready():
 			since = time.Time{}
@@ -125,14 +127,5 @@ func (k *Keeper) Prove(ctx context.Context, inTouch func() bool) {
 			fmt.Fprintln(k.guard, saidProven)
 			return
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/loop"
 	"lodestar/internal/spec"
+	"lodestar/internal/wait"
 )
 
 const (
@@ -115,7 +116,7 @@ func (r *Runtime) pursue() {
 	go func() {
 		for began := time.Now(); ; {
 			event, failure, again := r.step(ctx, want, time.Since(began))
-			if tell(event, failure); !again || !sleep(ctx, pollGap) {
+			if tell(event, failure); !again || !wait.For(ctx, pollGap) {
 				return
 			}
 		}

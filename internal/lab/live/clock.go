@@ -36,13 +36,3 @@ func (c *clock) At(t time.Duration, f func()) loop.Timer {
 type timer struct{ inner *time.Timer }
 
 func (t timer) Stop() { t.inner.Stop() }
-
-// sleep waits on the wall clock, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

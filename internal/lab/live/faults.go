@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/wait"
 )
 
 const (
@@ -71,7 +72,7 @@ func (r *run) leader(ctx context.Context, group scenario.Target) int {
 	ctx, cancel := context.WithTimeout(ctx, shortestFault)
 	defer cancel()
 	found := -1
-	_ = stage.Await(ctx, func() bool { // with no leader in time, any replica will do
+	_ = wait.Until(ctx, func() bool { // with no leader in time, any replica will do
 		found = slices.IndexFunc(local, func(p *stage.Process) bool { return stage.Health(p.Node).Leading })
 		return found >= 0 || remote >= 0
 	})

@@ -18,6 +18,7 @@ import (
 	"lodestar/internal/lab/witness"
 	"lodestar/internal/release"
 	"lodestar/internal/spec"
+	"lodestar/internal/wait"
 )
 
 // operators submit this host's share of the apps, through the public API.
@@ -30,6 +31,8 @@ type operators struct {
 	preinstalls []*scenario.Op
 	ops         []scenario.Op
 	builds      map[string]*build
+	// unanswered holds the ops whose first failure has been reported.
+	unanswered sync.Map
 }
 
 // build is a version's files, which are on disk from shortly before they are
@@ -157,8 +160,10 @@ func (o *operators) deploy(submission api.Submission, dir string) (api.Saved, er
 func (o *operators) answer(op *scenario.Op, saved api.Saved, err error) play.Answer {
 	answer := play.AnswerOf(saved, err)
 	if answer == (play.Answer{}) && o.ctx.Err() == nil {
-		o.say("op %d got no answer, and will be tried again: %v", op.Line, err)
-		sleep(o.ctx, 100*time.Millisecond)
+		if _, said := o.unanswered.LoadOrStore(buildName(op), true); !said {
+			o.say("op %d got no answer, and is tried until it does: %v", op.Line, err)
+		}
+		wait.For(o.ctx, 100*time.Millisecond)
 	}
 	return answer
 }

@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/lab/witness"
+	"lodestar/internal/wait"
 )
 
 // Options say what to play, where and how fast.
@@ -106,7 +107,7 @@ func (r *run) died(p *stage.Process, how string) {
 	if r.firstDeath.CompareAndSwap(nil, &err) {
 		r.say("%v", err)
 	}
-	if sleep(r.clock.ctx, shortestFault) {
+	if wait.For(r.clock.ctx, shortestFault) {
 		p.Revive()
 	}
 }
@@ -168,13 +169,13 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 	if r.shared() {
 		settled = r.settledEverywhere(watching, o.client)
 	}
-	err := stage.Await(ctx, func() bool {
+	err := wait.Until(ctx, func() bool {
 		now := r.clock.Now()
 		return now >= r.Scenario.End() || (now >= quiet && ops.Done() && settled())
 	})
 	if r.shared() && err == nil {
 		// Let the host that watches the ground see what this one has seen.
-		sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 	}
 
 	r.deafen()
@@ -187,7 +188,7 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 	r.log.Add(record.Event{Kind: record.Run, Mode: record.Processes, Speed: r.Speed, Seconds: record.Seconds(covered)})
 	if r.shared() && err == nil {
 		// Keep the nodes up until every other host has ended its record too.
-		sleep(ctx, time.Second+3*r.pollInterval())
+		wait.For(ctx, time.Second+3*r.pollInterval())
 	}
 	return err
 }

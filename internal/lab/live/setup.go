@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/config"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/wait"
 )
 
 // longestSetUp bounds a run's preparation when no start time does.
@@ -71,7 +72,7 @@ func (r *run) preinstall(ctx context.Context, o *operators) error {
 	if err := stage.Start(ctx, r.withRole(config.Controller, config.Agent)); err != nil || r.shared() {
 		return err
 	}
-	if err := stage.Await(ctx, r.preinstalledRun); err != nil {
+	if err := wait.Until(ctx, r.preinstalledRun); err != nil {
 		return fmt.Errorf("waiting for the preinstalled apps: %w", err)
 	}
 	return nil
@@ -89,7 +90,7 @@ func (r *run) load(ctx context.Context, client *api.Client, controller *stage.Pr
 		return nil
 	}
 	// In a shared run, other hosts submit some of them.
-	for pause := time.Duration(0); sleep(ctx, pause); pause = time.Second {
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = time.Second {
 		if rows, err := client.Status(ctx, api.Query{Targets: api.Targets{Clusters: []string{cluster}}}); err == nil && len(rows) >= apps {
 			break
 		}

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/wait"
 )
 
 // watchReplica reads one ground replica's status onto the board: an app's rows
@@ -34,13 +35,13 @@ func (r *run) watchReplica(ctx context.Context, replica int, client *api.Client)
 		}
 	}
 	go func() {
-		for pause := time.Duration(0); sleep(ctx, pause); {
+		for pause := time.Duration(0); wait.For(ctx, pause); {
 			began := time.Now()
 			read("")
 			pause = min(max(time.Second, 20*time.Since(began)), 5*time.Second)
 		}
 	}()
-	for pause := time.Duration(0); sleep(ctx, pause); pause = 100 * time.Millisecond {
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = 100 * time.Millisecond {
 		// A watch ends when its replica is down, which faults call for.
 		_ = client.Watch(ctx, api.Query{}, func(update api.Update) error {
 			if update.Whole {
@@ -60,7 +61,7 @@ func (r *run) watchReplica(ctx context.Context, replica int, client *api.Client)
 // weighRelay samples a relay's disk until ctx ends, and records the most.
 func (r *run) weighRelay(ctx context.Context, relay *stage.Process) {
 	var peak int64
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.For(ctx, pause); {
 		began := time.Now()
 		peak = max(peak, relay.DiskUse())
 		pause = max(100*time.Millisecond, 20*time.Since(began))

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/config"
 	"lodestar/internal/node"
+	"lodestar/internal/wait"
 )
 
 var healthClient = &http.Client{Timeout: 500 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
@@ -37,23 +38,11 @@ func Start(ctx context.Context, processes []*Process) error {
 	}
 	return each(processes, func(p *Process) error {
 		var health node.Health
-		if err := Await(ctx, func() bool { health = Health(p.Node); return health.Ready || p.PID() == 0 }); err != nil || !health.Ready {
+		if err := wait.Until(ctx, func() bool { health = Health(p.Node); return health.Ready || p.PID() == 0 }); err != nil || !health.Ready {
 			return fmt.Errorf("%s did not become ready (%s); see %s: %w", p.Target(), health.Problem, p.LogPath(), cmp.Or(err, errors.New("it ended")))
 		}
 		return nil
 	})
-}
-
-// Await polls until done is true or ctx ends.
-func Await(ctx context.Context, done func() bool) error {
-	for !done() {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(50 * time.Millisecond):
-		}
-	}
-	return nil
 }
 
 // each calls f for a few processes at a time, and returns the first error.
