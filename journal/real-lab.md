@@ -48,9 +48,11 @@ Runs were on a machine shared with other work, with a load of about 33 on 32 cor
 - Tests of a real installation found two faults that no simulation could. `fleet apply` was refused by the API's own schema.
   And after a ground replica had been given a newer charter file, `fleet apply` said "Nothing changes" and never added the cluster.
 - `chaos` on the first delivery broke no safety promise, but left three apps on one cluster undelivered when it was stopped after 57 hours of its 72.
-- Sixteen of the simulator's drawn scenarios were played on real processes. Twelve were clean. The other four stopped where the
-  design says that they must, on a required generation whose outcome was lost, and real runs have no operator to decide.
-  One of the twelve never ended early, because the lab waited for a fault that lasts for ever.
+- 28 of the simulator's drawn scenarios (seeds 1 to 16 and 101 to 112) were played on real processes at speed 200, and 23 were clean.
+  The other five stopped where the design says that a person must decide, which real runs do not play: four on a required generation
+  whose outcome was lost, and one on a ground with a replica dead for good. They looked like lost deliveries until `explain` was asked.
+- One of those runs never ended early, because the lab waited for a fault that lasts for ever.
+- The demo's commands used the shell's own `LODESTAR_ADDR` if it was exported: of two entries in an environment, the first wins.
 
 ## Against the simulator
 Three clusters of `deep-ops` with 200 machines each, and all 11 relays, made 623 node processes. Archives were at full size,

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/release"
 	"lodestar/internal/upload"
+	"lodestar/internal/wait"
 )
 
 const uploadsPath = "/v1/uploads"
@@ -81,7 +82,7 @@ func (c *Client) upload(ctx context.Context, artifact *release.Artifact, progres
 			return err
 		}
 		c.preferred.Store((c.preferred.Load() + 1) % int32(len(c.urls)))
-		if !sleep(ctx, retryAfter) {
+		if !wait.For(ctx, retryAfter) {
 			return ctx.Err()
 		}
 		if _, err := c.Caller(ctx); err != nil {

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"lodestar/internal/wait"
 )
 
 const (
@@ -147,7 +149,7 @@ func hedge[T any](ctx context.Context, c *Client, attempt func(ctx context.Conte
 	outcomes := make(chan outcome, len(c.urls))
 	start := func(replica int, delay time.Duration) {
 		go func() {
-			if sleep(ctx, delay) {
+			if wait.For(ctx, delay) {
 				value, err := attempt(ctx, c.urls[replica])
 				outcomes <- outcome{replica, value, err}
 			}
@@ -225,14 +227,4 @@ func (c *Client) do(request *http.Request) (*http.Response, error) {
 		kind = Internal
 	}
 	return nil, Errorf(kind, "%s answered %s: %.200s", request.URL.Host, response.Status, bytes.TrimSpace(text))
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"lodestar/internal/wait"
 )
 
 // WatchPulse is the longest that a healthy watch stays silent.
@@ -40,7 +42,7 @@ func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error
 			return nil
 		case KindOf(err) != Unavailable:
 			return err
-		case !sleep(ctx, retryAfter):
+		case !wait.For(ctx, retryAfter):
 			return ctx.Err()
 		}
 	}
