@@ -32,3 +32,27 @@ written to disk as it is counted, which briefly takes the patch's size again.
 ## The check
 The check applies the patch against a stand-in store that serves only the bases' chunks and those that the patch has
 given. Applying it against the ground's own store would pass a patch that reads a chunk no cluster has.
+
+## Memory of a large build
+A 4 GB first install must not take any process above 512 MB. The ground's leader peaked at 720 MB.
+
+The first guess was the codec's budget for units, 640 MB. Halving it changed nothing (703 MB), and a heap profile showed
+why: eight zstd encoders, 384 MB together, each made afresh. After those were pooled the peak was 881 MB, now in the
+units' buffers and their garbage. On 1.75 GB, of which 1 GB was random, in single runs:
+
+| Units' budget | GOGC | Peak, fast / best effort |
+|---|---|---|
+| 640 MB | 100 | 880 / 1,026 MB |
+| 640 MB | 25 | 621 / 700 MB |
+| 256 MB | 100 | 615 / 712 MB |
+| 256 MB | 25 | 399 / 442 MB |
+
+All took 71 to 98 s on a busy machine. Both changes are needed, and are made only while a build has over 512 MiB of
+changed chunks. Sending such installs as whole chunks would have taken 120 MB, but cost 19% more bytes on the corpus's
+trees (264 against 221 MB). Two large builds at once can still pass the limit.
+
+## What real processes showed that unit tests did not
+- One damaged chunk in a base made the leader send the whole 6.8 MB release again, although the 42 kB repair was built.
+  Its planner chose the old install patch where the followers chose the repair. Once mended, repair and upgrade together took 94 kB.
+- While a first install waited for its contact, every new version got a whole-size patch as well as its small one:
+  21 versions of 10 MB left 203 MB of patches on each replica. At 250 MB a version, that filled the machine's disk.
