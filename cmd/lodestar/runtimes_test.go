@@ -222,7 +222,9 @@ func TestAKubernetesAppsWholeLife(t *testing.T) {
 		t.Error("the good pods did not live through the failure")
 	}
 	o.settles(4, 0, "rollback", "shop", "--to", "1")
-	runs("1")
+	rolledBack := runs("1")
+	o.run(0, "restart", "shop", "--cluster", "mars", "--wait")
+	k.Await("new pods", func() bool { return k.Get(core+"pods/"+rolledBack) == nil })
 	o.settles(5, 0, "remove", "shop")
 	if k.Get(deployment) != nil || len(k.Get(core+"secrets").List("items")) > 0 || k.Get(core+"persistentvolumeclaims/data") == nil {
 		t.Error("a removal must take all but the data")

@@ -31,6 +31,8 @@ type site struct {
 	machines    []*fakeRuntime
 	members     []*member
 
+	outside outside
+
 	inbox []*inbound
 	// What the ground has heard.
 	report     message.Report
@@ -97,13 +99,14 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 }
 
 func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
-	_, err := agent.New(agent.Config{
+	config := agent.Config{
 		Loop: p, KV: p.KV(), Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
 		Host: fmt.Sprint("m", m.index), Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m},
-	})
-	if err != nil {
+	}
+	m.equip(&config)
+	if _, err := agent.New(config); err != nil {
 		s.t.Fatal(err)
 	}
 }

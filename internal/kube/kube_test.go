@@ -1,8 +1,14 @@
 package kube
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -152,8 +158,24 @@ func TestReadiness(t *testing.T) {
 	}
 }
 
+const frame = "{current-context: c, contexts: [{name: c, context: {cluster: k, user: u}}], clusters: [{name: k, cluster: {%s}}], users: [{name: u, user: {%s}}]}"
+
+func TestAClientCertificateIsPresented(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") }))
+	server.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert}
+	server.StartTLS()
+	defer server.Close()
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey))})
+	data := base64.StdEncoding.EncodeToString(certificate)
+	config := fmt.Appendf(nil, frame, "server: '"+server.URL+"', certificate-authority-data: "+data, "client-key: key, client-certificate-data: "+data)
+	client := NewClient(filepath.Join(it.Files{"config": config, "key": key}.Write(t.TempDir()), "config"))
+	if _, err := client.Get(t.Context(), Ref{APIVersion: "v1", Kind: "Pod"}); !errors.Is(err, ErrUnknownKind) {
+		t.Errorf("the server's empty answer gave %v", err)
+	}
+}
+
 func TestAnUnfitKubeconfigSaysWhy(t *testing.T) {
-	const frame = "{current-context: c, contexts: [{name: c, context: {cluster: k, user: u}}], clusters: [{name: k, cluster: {%s}}], users: [{name: u, user: {%s}}]}"
 	const server = "server: 'https://127.0.0.1:1'"
 	for want, text := range map[string]string{
 		`no context named ""`:       "",

@@ -32,6 +32,9 @@ func (o Object) condition(kind string) Object {
 	return nil
 }
 
+// Is reports whether one of the object's conditions is true.
+func (o Object) Is(condition string) bool { return o.condition(condition).Text("status") == "True" }
+
 func explain(condition Object) string {
 	return strings.Trim(condition.Text("reason")+": "+condition.Text("message"), ": ")
 }
@@ -55,16 +58,16 @@ func Unready(o Object) error {
 		return nil
 	}
 	is := func(condition, otherwise string) error {
-		if c := o.condition(condition); c.Text("status") != "True" {
-			return errors.New(cmp.Or(explain(c), otherwise))
+		if !o.Is(condition) {
+			return errors.New(cmp.Or(explain(o.condition(condition)), otherwise))
 		}
 		return nil
 	}
 	rolls := o.Text("spec", "updateStrategy", "type") != "OnDelete"
 	switch kind {
 	case "apps/Deployment":
-		if c := o.condition("ReplicaFailure"); c.Text("status") == "True" {
-			return errors.New(explain(c))
+		if o.Is("ReplicaFailure") {
+			return errors.New(explain(o.condition("ReplicaFailure")))
 		}
 		if old := status.number("replicas") - status.number("updatedReplicas"); old > 0 {
 			return fmt.Errorf("%d of its pods are still of the version before", old)
@@ -84,8 +87,8 @@ func Unready(o Object) error {
 		}
 		return atLeast(wanted, "numberAvailable", "available")
 	case Job:
-		if c := o.condition("Failed"); c.Text("status") == "True" {
-			return errors.New("it failed: " + explain(c))
+		if o.Is("Failed") {
+			return errors.New("it failed: " + explain(o.condition("Failed")))
 		} else if o.Get("spec", "suspend") == true {
 			return nil
 		}
@@ -109,7 +112,7 @@ func Unready(o Object) error {
 func HoldsUp(set, pod Object) bool {
 	owned := slices.ContainsFunc(pod.List("metadata", "ownerReferences"), func(owner Object) bool { return owner.Text("uid") == set.Text("metadata", "uid") })
 	revision := pod.Text("metadata", "labels", "controller-revision-hash")
-	return set.Ref().Type() == StatefulSet && owned && pod.condition("Ready").Text("status") != "True" && pod.Get("metadata", "deletionTimestamp") == nil &&
+	return set.Ref().Type() == StatefulSet && owned && !pod.Is("Ready") && pod.Get("metadata", "deletionTimestamp") == nil &&
 		set.Text("spec", "updateStrategy", "type") != "OnDelete" && set.number("spec", "updateStrategy", "rollingUpdate", "partition") == 0 &&
 		set.number("status", "observedGeneration") >= set.number("metadata", "generation") &&
 		revision != set.Text("status", "updateRevision") && revision != set.Text("status", "currentRevision")

@@ -2,6 +2,8 @@ package container
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -136,6 +138,11 @@ func TestLimitsHold(t *testing.T) {
 	if exit := r.Exit(r.start(image, limited, "exec dd if=/dev/zero of=/dev/null bs=256M count=1")); exit.Problem != "exit status 137" {
 		t.Errorf("got %+v", exit)
 	}
+}
+
+func TestAnyUserMayBindALowPort(t *testing.T) {
+	r := newRig(t)
+	r.prints(r.image(oci.ImageConfig{}), spec.App{Port: 81}, fmt.Sprintf("httpd -p 127.81.%d.%d:$PORT && id -u", rand.N(256), 1+rand.N(254)), "65534")
 }
 
 const untilStopped = "trap 'echo stopped; exit' TERM; trap 'echo quit; exit' QUIT; echo up; sleep 600 & wait"

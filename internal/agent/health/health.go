@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/agent"
+	"lodestar/internal/wait"
 )
 
 // The pace of health checks, in wall time.
@@ -40,7 +41,7 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 	}
 	trial := time.Duration(float64(instance.Spec.Rollout.MinHealthy) / speed)
 	changed, misses := time.Now(), 0
-	for wait := quickestCheck; Sleep(ctx, wait); {
+	for gap := quickestCheck; wait.For(ctx, gap); {
 		limited, cancel := context.WithTimeout(ctx, checkTimeout)
 		err := check(limited)
 		cancel()
@@ -56,23 +57,13 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 		}
 		switch {
 		case proven && err == nil:
-			wait = steadyCheck
+			gap = steadyCheck
 		case proven:
-			wait = retryCheck
+			gap = retryCheck
 		case last.Healthy:
-			wait = min(max(trial/4, quickestCheck), retryCheck)
+			gap = min(max(trial/4, quickestCheck), retryCheck)
 		default:
-			wait = min(max(time.Since(changed)/8, quickestCheck), retryCheck)
+			gap = min(max(time.Since(changed)/8, quickestCheck), retryCheck)
 		}
-	}
-}
-
-// Sleep reports whether d passed before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/agent/applog"
 	"lodestar/internal/agent/health"
 	"lodestar/internal/kube"
+	"lodestar/internal/wait"
 )
 
 const (
@@ -105,7 +106,7 @@ func (in *instance) applyAll(ctx context.Context, v *inventory, objects []kube.O
 	began := time.Now()
 	for _, object := range objects {
 		err := in.client.Place(ctx, object)
-		for errors.Is(err, kube.ErrUnknownKind) && time.Since(began) < patience && health.Sleep(ctx, kindPoll) {
+		for errors.Is(err, kube.ErrUnknownKind) && time.Since(began) < patience && wait.For(ctx, kindPoll) {
 			err = in.client.Place(ctx, object)
 		}
 		if err != nil {
@@ -124,8 +125,11 @@ func (in *instance) applyAll(ctx context.Context, v *inventory, objects []kube.O
 		return err
 	}
 	for _, object := range objects {
-		ref := object.Ref()
-		live, err := in.client.Apply(ctx, object)
+		ref, apply := object.Ref(), in.client.Apply
+		if ref.Type() == kube.Job {
+			apply = in.applyJob
+		}
+		live, err := apply(ctx, object)
 		if err != nil {
 			return fmt.Errorf("%v: %w", ref, err)
 		}

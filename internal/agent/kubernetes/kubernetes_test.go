@@ -89,7 +89,8 @@ func TestAgainstARealControlPlane(t *testing.T) {
 	k := kubetest.Start(t, kubetest.Exec)
 	for app, test := range map[string]func(*machine){
 		"owner": touchesOnlyItsOwn, "fenced": olderWorkUndoesNothing, "custom": definesKindsAndKeepsTheirData,
-		"mistaken": mistakesFailTheRelease, "stateful": aStatefulSetIsTurnedBack, "outage": anOutageIsNotTheReleasesFault,
+		"mistaken": mistakesFailTheRelease, "stateful": aStatefulSetIsTurnedBack, "jobs": aJobRunsAgainOnlyForOtherWork,
+		"outage": anOutageIsNotTheReleasesFault,
 	} {
 		t.Run(app, func(t *testing.T) {
 			t.Parallel()
@@ -172,19 +173,37 @@ func mistakesFailTheRelease(m *machine) {
 }
 
 func aStatefulSetIsTurnedBack(m *machine) {
-	const job = "{apiVersion: batch/v1, kind: Job, metadata: {name: migrate}, spec: {template: {spec: {restartPolicy: Never, containers: [{name: a, image: web}]}}}}"
 	set := func(argument string) string {
 		return `{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: db}, spec: {replicas: 2, selector: {matchLabels: {app: db}},
   template: {metadata: {labels: {app: db}}, spec: {containers: [{name: a, image: web, args: [` + argument + `]}]}}}}`
 	}
-	m.settle(1, job, set("good"))
-	broken := m.start(2, job, set(kubetest.Broken))
+	m.settle(1, set("good"))
+	broken := m.start(2, set(kubetest.Broken))
 	m.Loop.Await(func() bool { return strings.Contains(m.Log(m.app), "db-1, container a: exit status 2") })
 	if m.Last[broken].Healthy {
 		m.t.Error("a broken set is healthy")
 	}
 	m.Rig.Stop(broken)
-	m.settle(2, job, set("good"))
+	m.settle(2, set("good"))
+}
+
+func aJobRunsAgainOnlyForOtherWork(m *machine) {
+	run := func(on *machine, generation uint64, argument string) (uid string) {
+		on.settle(generation, `{apiVersion: batch/v1, kind: Job, metadata: {name: migrate},
+  spec: {template: {spec: {restartPolicy: Never, containers: [{name: a, image: web, args: [`+argument+`]}]}}}}`)
+		job := m.k.Get("/apis/batch/v1/namespaces/default/jobs/migrate")
+		if !job.Is("Complete") {
+			m.t.Errorf("the app was healthy beside %v", job)
+		}
+		return job.Text("metadata", "uid")
+	}
+	first := run(m, 1, "one")
+	if run(newMachine(m.t, m.k, m.k.Kubeconfig), 2, "one") != first {
+		m.t.Error("it ran again on a move to another machine")
+	}
+	if run(m, 3, "two") == first {
+		m.t.Error("it did not run again")
+	}
 }
 
 func anOutageIsNotTheReleasesFault(m *machine) {

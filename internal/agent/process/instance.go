@@ -18,7 +18,7 @@ import (
 
 	"lodestar/internal/agent"
 	"lodestar/internal/agent/applog"
-	"lodestar/internal/agent/health"
+	"lodestar/internal/wait"
 )
 
 // stopGrace is the wall time between SIGTERM and SIGKILL.
@@ -148,7 +148,7 @@ func (in *instance) attend() (exited bool) {
 		select {
 		case <-alive.Done():
 		case <-in.stopped.Done():
-			if in.signal(cmp.Or(in.StopSignal, unix.SIGTERM)); health.Sleep(alive, stopGrace) {
+			if in.signal(cmp.Or(in.StopSignal, unix.SIGTERM)); wait.For(alive, stopGrace) {
 				in.signal(unix.SIGKILL)
 			}
 			<-alive.Done()

@@ -14,13 +14,13 @@ import (
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +58,7 @@ type Cluster struct {
 	dir, server, token string
 	skopeo             string
 	http               *http.Client
+	ports              atomic.Int32
 }
 
 func must[T any](value T, err error) T {
@@ -117,11 +118,7 @@ users: [{name: test, user: {token: %s}}]
 }
 
 // Address is a free one beside the API server's.
-func (c *Cluster) Address() string {
-	listener := must(net.Listen("tcp", c.Host+":0"))
-	defer listener.Close()
-	return listener.Addr().String()
-}
+func (c *Cluster) Address() string { return fmt.Sprint(c.Host, ":", 5000+c.ports.Add(1)) }
 
 func (c *Cluster) write(name, text string) string {
 	must(0, os.WriteFile(filepath.Join(c.dir, name), []byte(text), 0o600))

@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/agent"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+// outside is a Kubernetes cluster, which the odd machines reach.
+type outside struct {
+	down        bool
+	withdrawals []string
+}
+
+type fakeWithdrawer struct{ *fakeRuntime }
+
+// Watch leaves events to the runtime that it shares its programs with.
+func (fakeWithdrawer) Watch(func(agent.Event)) []agent.Instance { return nil }
+
+func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data bool, done func(error)) {
+	err, o := errors.New("the API is down"), &r.site.outside
+	if !o.down {
+		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(generation, data))
+	}
+	r.Process().Post(func() { done(err) })
+}
+
+func (r *fakeRuntime) equip(config *agent.Config) {
+	if r.index%2 == 1 {
+		config.Runtimes[spec.Kubernetes], config.Labels[spec.Kubernetes.Label()] = fakeWithdrawer{r}, "true"
+	}
+}
+
+func manifests(generation uint64, release string, settings ...string) message.Intent {
+	next := intent(generation, release, settings...)
+	next.Spec.Runtime, next.Spec.Replicas, next.Spec.Command, next.Spec.Hooks.BeforeRollout = spec.Kubernetes, 1, nil, nil
+	return next
+}
+
+func TestOnlyARemovalTakesDownWhatRunsOutside(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	equal(t, "the machine", s.where(web), "[1]")
+	s.deploy(manifests(2, "b", "APP=crash"))
+	s.expect(2, message.Failed)
+	s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 1})
+	s.Run(time.Hour)
+	equal(t, "the machine and withdrawals", fmt.Sprint(s.where(web), s.outside.withdrawals), "[3][]")
+
+	s.outside.down = true
+	s.send(message.Intent{App: web, Generation: 3, Remove: true})
+	s.Run(time.Hour)
+	s.powerCut()
+	s.startAll()
+	s.Run(time.Hour)
+	equal(t, "the state while the API is down", s.status().State, message.RollingOut)
+	contains(t, fmt.Sprintf("%+v", s.status()), "the API is down")
+	s.outside.down = false
+	s.expect(3, message.Removed)
+	contains(t, fmt.Sprint(s.outside.withdrawals), "[3 false")
+}
+
+func TestALatePurgeNamesItsOwnGeneration(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.machines[1].powerOff()
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.expect(2, message.Removed)
+	s.install(manifests(3, "b"))
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[2 true]")
+}
+
+func TestAChangeOfRuntimeTakesItDownOnceItHasWorked(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.deploy(intent(2, "b", "APP=crash"))
+	s.expect(2, message.Failed)
+	s.install(intent(3, "c"))
+	s.Run(time.Minute)
+	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[3 false]")
+}
