@@ -42,7 +42,24 @@ Means on `day-small` and `ack-loss`, 13 seeds each, before and after.
 The first looked certain from one trace, and did nothing. The rows from 24.2 came after the link's goodput rose by two points, which
 gained more than any of them.
 
+Two more, on 19 seeds of each, where the unchanged code gives 23.1 and 39.5:
+
+| Idea | `day-small` | `ack-loss` |
+|---|---|---|
+| Rank by bytes not yet at a relay, shared among the clusters that want them, with a weight of 0.5; of 0.8 | 23.2; 23.6 | 41.4; 41.2 |
+| The same at 0.5, not shared | 23.1 | 41.4 |
+| Reach a relay by a later, direct contact if that still meets the contact onward | 23.6 | 38.3 |
+
+The last came from a trace in which 68 MB of urgent work filled a thin crosslink, for a window that the next trunk contact would also have met,
+and a dozen small routine pairs missed theirs. On two seeds of `deep-ops` it gave 31.9 against 31.9, and 28.0 against 28.5. It was not kept.
+
 ## What limits it now
 Capacity. In `day-small`, one 58 MB Mars trunk contact has about 53 MB of routine work waiting, and whatever misses it is seven hours late.
 Raising every rate by 8% took the routine p99 from 455 to 265, and the mean from 30.4 to 19.9; by 15%, the mean to 15.1. The reference
 counts every rollback as on time. Ours must carry the bytes of a version that never arrived, which is where most late urgent pairs that we traced come from.
+
+In that Mars contact, pieces arrive at 96% of the planned rate, and the release that sets the routine p99 lacks its last 2 MB. One thing
+is left to try there: 32 interleaved blocks take 270 s at that rate, and a relay can pass none of them on until they are whole.
+
+The worst pairs of `chaos` are 685 minutes late with no bug behind them. Their only relay is wiped with their pieces in custody. Its first
+stock leaves as the next trunk window opens, and reaches the ground 22 minutes later, with two minutes of that window left.

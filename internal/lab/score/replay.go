@@ -105,7 +105,7 @@ func (r *replayer) checkOrder(e record.Event) {
 		if in.op.Required && e.T < in.waived && r.current <= in.generation && in.generation < e.Generation && in.settled == never {
 			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
 		}
-		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) {
+		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) && !r.resumes(e) {
 			in.possible, in.settled = never, never // what looked like its outcome came too soon
 		}
 	}
