@@ -55,4 +55,4 @@ trees (264 against 221 MB). Two large builds at once can still pass the limit.
 - One damaged chunk in a base made the leader send the whole 6.8 MB release again, although the 42 kB repair was built.
   Its planner chose the old install patch where the followers chose the repair. Once mended, repair and upgrade together took 94 kB.
 - While a first install waited for its contact, every new version got a whole-size patch as well as its small one:
-  21 versions of 10 MB left 203 MB of patches on each replica. At 250 MB a version, that filled the machine's disk.
+  21 versions of 10 MB left 203 MB of patches on each replica. At 250 MB a version, that filled the machine's disk. After a change to the planner, the same run left 79 MB.
