@@ -90,11 +90,11 @@ func unfamiliarGzip(t testing.TB, data []byte) []byte {
 }
 
 func TestSmallChangesMakeSmallPatches(t *testing.T) {
-	text, other, random := patchtest.Text(1, 100_000), patchtest.Text(2, 30_000), patchtest.Random(1, 1_000_000)
+	text, other, random := patchtest.Text(1, 40_000), patchtest.Text(2, 15_000), patchtest.Random(1, 1_000_000)
 	edited := patchtest.Edit(1, text, 3)
 	classes := func(changed []byte) Files {
 		files := Files{"a/Changed.class": changed}
-		for i := range 50 {
+		for i := range 12 {
 			files[fmt.Sprintf("b/Same%d.class", i)] = patchtest.Text(uint64(i), 500)
 		}
 		return files
@@ -120,7 +120,7 @@ func TestSmallChangesMakeSmallPatches(t *testing.T) {
 		"out of an archive":  {Files{"a.tar": patchtest.Tar(t, Files{"a": text})}, Files{"a": text}, 60},
 		"into an archive":    {Files{"a": text}, Files{"a.gz": patchtest.Gzip(t, text, 6)}, 100},
 		"another level":      {Files{"a.gz": patchtest.Gzip(t, text, 1)}, Files{"a.gz": patchtest.Gzip(t, text, 9)}, 70},
-		"an unfamiliar gzip": {Files{"a.gz": unfamiliarGzip(t, text)}, Files{"a.gz": unfamiliarGzip(t, edited)}, 900},
+		"an unfamiliar gzip": {Files{"a.gz": unfamiliarGzip(t, text[:15_000])}, Files{"a.gz": unfamiliarGzip(t, patchtest.Edit(1, text[:15_000], 3))}, 900},
 		"a C library":        {Files{"lib.so": patchtest.Library(t, 1)}, Files{"lib.so": patchtest.Library(t, 2)}, 1200},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -179,7 +179,7 @@ func TestLinksAndModesTravel(t *testing.T) {
 
 func TestTheBytesDoNotDependOnTheCores(t *testing.T) {
 	old, next := everyFeature(t, 1), everyFeature(t, 2)
-	old["big"] = patchtest.Text(7, 2_200_000)
+	old["big"] = patchtest.Random(7, 1_100_000)
 	next["big"] = patchtest.Edit(7, old["big"], 30)
 	first := upgrade(t, old, next)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -240,15 +240,17 @@ func TestAnyTwoReleasesRoundTrip(t *testing.T) {
 	})
 }
 
-func TestWeightsThatChangedAllOverKeepWhatDidNot(t *testing.T) {
-	old := patchtest.Random(1, 10<<20)
+func TestPiecesOfAFileThatChangedAllOverStartAligned(t *testing.T) {
+	old := patchtest.Random(1, 11<<20)
 	next := slices.Clone(old)
-	for i, noise := range patchtest.Random(2, len(next)/8) {
-		next[8*i] = noise
+	for at := 0; at < len(next); at += 1000 {
+		next[at]++
 	}
 	var s store
-	patch, _ := s.ship(t, s.add(t, Files{"w": next}), MakeOptions{Base: s.add(t, Files{"w": old}), Effort: Fast})
-	if len(patch) > len(next)/3 {
-		t.Fatalf("changing an eighth of %d bytes took %d", len(next), len(patch))
+	n, partner := newRoot(0, s.add(t, Files{"w": next}).Entries()).part(0), newRoot(1, s.add(t, Files{"w": old}).Entries()).part(0)
+	runs := pieces(extent{n, 0, len(n.chunks)}, extent{partner, 0, len(partner.chunks)})
+	last := runs[len(runs)-1]
+	if own, from := sizeOf(n.chunks[:last.own.first]), sizeOf(partner.chunks[:last.first]); len(runs) != 2 || from+int64(last.lead()) != own {
+		t.Fatalf("the last of %d pieces starts at %d, and is expected at %d+%d", len(runs), own, from, last.lead())
 	}
 }

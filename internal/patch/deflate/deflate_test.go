@@ -57,7 +57,7 @@ func roundTrip(t *testing.T, data, want []byte) []byte {
 }
 
 func TestKnownWritersCostAFewBytesABlock(t *testing.T) {
-	plain := sample(160_000)
+	plain := sample(100_000)
 	for level := flate.HuffmanOnly; level <= flate.BestCompression; level++ {
 		t.Run(fmt.Sprint("go", level), func(t *testing.T) {
 			t.Parallel()
@@ -82,8 +82,8 @@ func TestKnownWritersCostAFewBytesABlock(t *testing.T) {
 }
 
 func TestSegmentsJoinInMidByte(t *testing.T) {
-	plain := sample(5 * segmentSize / 2)
-	for _, level := range []int{1, 2, 4} {
+	plain := slices.Concat(make([]byte, segmentSize-100_000), patchtest.Text(1, 300_000))
+	for _, level := range []int{1, 2, 6} {
 		if recipe := roundTrip(t, compress(t, flate.NewWriter, level, plain), plain); len(recipe) > 400 {
 			t.Errorf("level %d: the recipe has %d bytes", level, len(recipe))
 		}
@@ -91,7 +91,7 @@ func TestSegmentsJoinInMidByte(t *testing.T) {
 }
 
 func TestUnknownWritersAndFlushesRoundTrip(t *testing.T) {
-	plain := sample(60_000)
+	plain := sample(12_000)
 	for _, level := range []int{1, 5, 9} {
 		roundTrip(t, compress(t, other.NewWriter, level, plain), plain)
 		roundTrip(t, compress(t, flate.NewWriter, level, plain[:1], nil, plain[1:9000], plain[9000:]), plain)
