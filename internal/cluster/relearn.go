@@ -15,7 +15,8 @@ func (c *Controller) relearn(a *app, slots []*slot) bool {
 		return false
 	}
 	var witness *slot
-	newest := r.Settled
+	// A machine that missed what the ground saw settle remembers too old a version.
+	newest := max(r.Settled+1, r.Floor.Settled) - 1
 	for _, s := range slots {
 		if s.Settled.Generation > newest && s.Settled.Generation <= r.Floor.Generation &&
 			(s.Good != nil || s.Settled.Good == 0 && s.Settled.Generation != r.Generation) {
