@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
+	"lodestar/internal/message"
 	"lodestar/internal/spec"
 )
 
@@ -18,7 +19,18 @@ func (v View) forecast(pair *ledger.Pair) planner.Forecast {
 	if forecast := v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App); !forecast.Building {
 		return forecast
 	}
-	return v.guess(pair)
+	step := pair.Newest()
+	key := guessKey{pair.Cluster, pair.App, step.Generation, step.Priority}
+	if _, known := v.guesses[key]; !known {
+		v.guesses[key] = v.guess(pair)
+	}
+	return v.guesses[key]
+}
+
+type guessKey struct {
+	cluster, app string
+	generation   uint64
+	priority     message.Priority
 }
 
 // guess forecasts a patch that is not made yet, from the chunks that its release adds.

@@ -57,7 +57,7 @@ func TestAGuessFollowsTheAppsEarlierPatches(t *testing.T) {
 }
 
 func view(d *lt.Desk, caller api.Caller) status.View {
-	return status.View{Ledger: d.Ledger, Planner: sky{desk: d}, Network: sky{desk: d}}.For(caller)
+	return (&status.View{Ledger: d.Ledger, Planner: sky{desk: d}, Network: sky{desk: d}}).For(caller)
 }
 
 func row(t *testing.T, d *lt.Desk, cluster string) api.Status {

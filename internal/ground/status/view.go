@@ -41,13 +41,20 @@ type View struct {
 	now    time.Time
 	// overdue remembers the route searches of one answer.
 	overdue map[sighting]bool
+	// guesses are shared by all the answers of one second. Each books the whole
+	// backlog afresh, and every watcher asks for the same ones at once.
+	guesses map[guessKey]planner.Forecast
 }
 
 // For is the view that one caller has at this moment. It leaves out the apps
 // and clusters that the caller may not see.
-func (v View) For(caller api.Caller) View {
-	v.caller, v.now, v.overdue = caller, v.Network.Now().UTC().Truncate(time.Second), map[sighting]bool{}
-	return v
+func (v *View) For(caller api.Caller) View {
+	if now := v.Network.Now().UTC().Truncate(time.Second); !now.Equal(v.now) {
+		v.now, v.guesses = now, map[guessKey]planner.Forecast{}
+	}
+	view := *v
+	view.caller, view.overdue = caller, map[sighting]bool{}
+	return view
 }
 
 // Now is the ground's time.

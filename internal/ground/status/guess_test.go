@@ -1,0 +1,48 @@
+package status_test
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/api"
+	"lodestar/internal/dtn/contact"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/message"
+)
+
+// builder never finishes a patch, and counts its quotes.
+type builder struct {
+	sky
+	quotes int
+}
+
+func (*builder) Forecast(contact.Node, string) planner.Forecast {
+	return planner.Forecast{Building: true}
+}
+
+func (b *builder) Quote(node contact.Node, app string, priority message.Priority, bytes int64) planner.Forecast {
+	b.quotes++
+	return b.sky.Quote(node, app, priority, bytes)
+}
+
+func TestReadersShareAGuessForOneSecondAndOneGeneration(t *testing.T) {
+	d := lt.New()
+	plans := &builder{sky: sky{desk: d}}
+	shared := status.View{Ledger: d.Ledger, Planner: plans, Network: plans.sky}
+	want := func(quotes int) {
+		t.Helper()
+		for range 3 {
+			if rows, err := shared.For(lt.Admin).Status(api.Query{}); err != nil || rows[0].ETA == nil || plans.quotes != quotes {
+				t.Fatalf("%d quotes, not %d: %+v, %v", plans.quotes, quotes, rows, err)
+			}
+		}
+	}
+	d.Submit(lt.Deploy(1, "a"))
+	want(1)
+	d.Submit(lt.Deploy(2, "a"))
+	want(2)
+	d.Now = d.Now.Add(time.Second)
+	want(3)
+}
