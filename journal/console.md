@@ -24,7 +24,7 @@ the counters, so a trial now says what it `follows`.
 
 ## The grid
 All figures are from a 32-core machine at a load average of 35 to 75, by the tests in `console_speed_test.go`. With 260 apps on
-each of 40 clusters, every other page opened within 160 ms.
+each of 40 clusters, every other page opened within 170 ms.
 
 | Grid | Opens | Draws again | Commit |
 |---|---|---|---|
