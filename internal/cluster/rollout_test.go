@@ -257,3 +257,26 @@ func TestAppsSpreadOverTheMachines(t *testing.T) {
 		equal(t, "instances on a machine", len(m.programs), 4)
 	}
 }
+
+func TestPurgeBehindAnAbandonedGenerationBlocksNothing(t *testing.T) {
+	s := installed(t, 3)
+	required := intent(2, "b")
+	required.Required = true
+	s.send(required)
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true, After: 2})
+	s.expectWaiting(3, message.ForRequired)
+	s.install(intent(4, "c"))
+	equal(t, "the abandoned one", s.outcomes[2].State, message.Superseded)
+	equal(t, "the purge", s.outcomes[3].State, message.Removed)
+}
+
+func TestPurgeThatIsHeldBackIsSuperseded(t *testing.T) {
+	s := installed(t, 3)
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true, Paused: true})
+	s.install(intent(3, "b"))
+	equal(t, "the paused purge", s.outcomes[2].State, message.Superseded)
+
+	s.send(message.Intent{App: web, Generation: 4, Remove: true, Purge: true, NotBefore: s.leader().now() + 30*24*3600})
+	s.install(intent(5, "c"))
+	equal(t, "the staged purge", s.outcomes[4].State, message.Superseded)
+}

@@ -31,12 +31,16 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 	forgotten := func(required uint64) bool {
 		return unsettled(required) && required <= r.Floor.Generation && (required != r.Generation || c.behind(r, slots))
 	}
+	purgesFirst := func(w message.Intent) bool {
+		return w.Purge && w.Generation < intent.Generation && !w.Paused && c.reached(w.NotBefore)
+	}
+	after := r.after(intent)
 	switch {
 	case intent.Required && len(intent.Spec.Hooks.BeforeRollout) > 0 && forgotten(intent.Generation):
 		return message.ForDecision, true
-	case forgotten(intent.After) && !r.mayRepeat(intent.After):
+	case forgotten(after) && !r.mayRepeat(after):
 		return message.ForDecision, true
-	case unsettled(intent.After) || slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return w.Purge && w.Generation < intent.Generation }):
+	case unsettled(after) || slices.ContainsFunc(r.Waiting, purgesFirst):
 		return message.ForRequired, true
 	case !intent.Release.IsZero() && !c.config.Depot.Has(intent.Release):
 		return message.ForRelease, true
@@ -56,6 +60,18 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 		return message.ForRollout, true
 	}
 	return 0, false
+}
+
+// after is the required generation that a waiting intent must follow. Later
+// intents wait for a purge, so what they waive is waived for the purge too.
+func (r *record) after(intent message.Intent) uint64 {
+	after := intent.After
+	for _, later := range r.Waiting {
+		if intent.Purge && later.Generation > intent.Generation {
+			after = min(after, later.After)
+		}
+	}
+	return after
 }
 
 // reached reports whether a time, in Unix seconds, has come. It looks again
