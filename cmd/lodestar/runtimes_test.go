@@ -102,6 +102,8 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 		archive := imagetest.Layout(built)
 		if docker {
 			archive = built.Docker()
+			// Under the race detector, the ground takes minutes to compress a program.
+			archive["0/layer.tar"] = imagetest.Zstd(shell)
 		}
 		return o.file(imagetest.Files{"web.tar": archive.Tar(), "key": []byte("sesame")}, `runtime: container, artifact: web.tar, health: {http: /},
   secrets: {KEY: {file: key}}, resources: {memory: 64MiB, cpu: 0.5}, hooks: {beforeRollout: [sh, -c, 'cat /version >>$LODESTAR_DATA/hooks']}`)

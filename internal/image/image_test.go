@@ -14,7 +14,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"lodestar/internal/filetree"
@@ -86,7 +85,7 @@ func TestLayersApplyInOrder(t *testing.T) {
 		"opaque/deep/new": "2", "was-dir": "2", "was-file/x": "2", "lib": "-> /usr/lib", "usr/lib/c.so": "2", "first": "2", "second": "1", "same": "2",
 	}
 	packed := built.Docker()
-	packed["0/layer.tar"], packed["1/layer.tar"] = it.Gzip(built.Layers[0]), must(zstd.NewWriter(nil)).EncodeAll(built.Layers[1], nil)
+	packed["0/layer.tar"], packed["1/layer.tar"] = it.Gzip(built.Layers[0]), it.Zstd(built.Layers[1])
 	for name, files := range map[string]it.Files{"OCI": it.Layout(built), "docker": built.Docker(), "compressed docker": packed} {
 		if got, err := unpack(t, files); err != nil || !maps.Equal(got, want) {
 			t.Errorf("%s: got %v, %v", name, got, err)
@@ -184,11 +183,15 @@ func FuzzRead(f *testing.F) {
 
 func TestSkopeoPullsFromTheRegistryAndItsArchivesAreRead(t *testing.T) {
 	skopeo, built := tooltest.Path(t, "skopeo"), layers([]it.Entry{it.File("a", "1")}, []it.Entry{it.File("a", "1")}, []it.Entry{it.File("b", "2")})
-	for _, files := range []it.Files{it.Layout(built), built.Docker()} {
-		images := must(read(t, files))
+	// skopeo puts no zstd layer in a docker archive.
+	for _, c := range []struct {
+		files   it.Files
+		formats []string
+	}{{it.Layout(built), []string{"oci-archive"}}, {built.Docker(), []string{"docker-archive", "oci-archive"}}} {
+		images := must(read(t, c.files))
 		server := httptest.NewServer(image.Registry(func() []*image.Image { return images }))
 		defer server.Close()
-		for _, format := range []string{"docker-archive", "oci-archive"} {
+		for _, format := range c.formats {
 			source, saved := "docker://"+server.Listener.Addr().String()+"/web@"+images[0].Digests[0].String(), filepath.Join(t.TempDir(), "saved.tar")
 			if output, err := exec.Command(skopeo, "--insecure-policy", "copy", "--src-tls-verify=false", source, format+":"+saved+":web:1").CombinedOutput(); err != nil {
 				t.Fatalf("%v: %s", err, output)

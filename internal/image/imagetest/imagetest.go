@@ -15,6 +15,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/opencontainers/go-digest"
 	"github.com/opencontainers/image-spec/specs-go"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
@@ -123,6 +124,9 @@ func Gzip(layer []byte) []byte {
 	return packed.Bytes()
 }
 
+// Zstd compresses a layer.
+func Zstd(layer []byte) []byte { return must(zstd.NewWriter(nil)).EncodeAll(layer, nil) }
+
 // Layout is an OCI layout of some images, with compressed layers.
 func Layout(images ...Image) Files {
 	files, version := Files{oci.ImageLayoutFile: []byte(`{"imageLayoutVersion":"1.0.0"}`)}, specs.Versioned{SchemaVersion: 2}
@@ -130,7 +134,7 @@ func Layout(images ...Image) Files {
 	for _, i := range images {
 		manifest := oci.Manifest{Versioned: version, MediaType: oci.MediaTypeImageManifest, Config: files.Blob(oci.MediaTypeImageConfig, i.config())}
 		for _, layer := range i.Layers {
-			manifest.Layers = append(manifest.Layers, files.Blob(oci.MediaTypeImageLayerGzip, Gzip(layer)))
+			manifest.Layers = append(manifest.Layers, files.Blob(oci.MediaTypeImageLayerZstd, Zstd(layer)))
 		}
 		entry := files.Blob(manifest.MediaType, must(json.Marshal(manifest)))
 		entry.Annotations = map[string]string{oci.AnnotationRefName: i.Name}
