@@ -35,7 +35,8 @@ Its state first came down standard input. That was wrong: a node that finds its 
 would then have waited for a line that it had already read. It is now a file.
 
 A full disk is a file size limit of zero. It is harsher than the real thing, since overwrites and the log fail too,
-and it needs no mount.
+and it needs no mount. As a check on it, a whole fleet was once run on a 400 MB RAM disk that was then filled to the last block
+and inode. No node ended, one of each role was killed and started again meanwhile, and all delivered once there was room.
 
 ## Many labs on one machine
 Finding free ports races with every other lab, and with the kernel's own choice of ports. Each lab takes a random address in

@@ -132,6 +132,8 @@ func newLogger(w io.Writer, asJSON bool, level slog.Level, now func() time.Time)
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(groups []string, attr slog.Attr) slog.Attr {
 		if attr.Key == slog.TimeKey && len(groups) == 0 {
 			attr.Value = slog.TimeValue(now().UTC())
+		} else if err, ok := attr.Value.Any().(error); ok {
+			attr.Value = slog.StringValue(err.Error()) // some would print a stack trace
 		}
 		return attr
 	}}
