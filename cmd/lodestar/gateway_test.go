@@ -38,8 +38,8 @@ func (r *plainRelay) take(session tcpcl.Session) {
 			continue
 		}
 		r.payload.Add(int64(len(b.Payload)))
-		b.SetPreviousNode(bundle.IPN(uint32(99), 0))
-		b.SetHops(bundle.Hops{Limit: 20, Count: 1})
+		b.SetBlock(bundle.PreviousNodeBlock, []byte{0x82, 2, 0x82, 0x18, 99, 0}) // ipn:99.0
+		b.SetBlock(bundle.HopCountBlock, []byte{0x82, 20, 1})                    // one hop of 20
 		// The plan gives this hop 60 s, and the run is at speed 100.
 		time.AfterFunc(600*time.Millisecond, func() { r.store[b.Destination.Node] <- b.Encode() })
 	}

@@ -38,8 +38,6 @@ const (
 	Custody
 	Agents
 	Controllers
-	Ground
-	Content
 )
 
 // Handler hears one channel, on the node's loop.

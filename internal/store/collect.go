@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/disk/files"
 	"lodestar/internal/release"
+	"lodestar/internal/wait"
 )
 
 // Lease spares from collection every chunk that is put or looked up while it is open.
@@ -184,12 +185,10 @@ func (s *Store) Scrub(ctx context.Context, rate int) {
 			if unpaid += int(chunk.Size) + files.Block; unpaid < stride {
 				continue
 			}
-			select {
-			case <-ctx.Done():
+			if !wait.For(ctx, time.Duration(unpaid)*time.Second/time.Duration(rate)) {
 				return
-			case <-time.After(time.Duration(unpaid) * time.Second / time.Duration(rate)):
-				unpaid = 0
 			}
+			unpaid = 0
 		}
 	}
 }

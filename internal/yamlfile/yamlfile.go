@@ -63,9 +63,6 @@ type File struct {
 	lines map[string]int
 }
 
-// Has reports whether the file sets a field.
-func (f *File) Has(path string) bool { return f.lines[path] > 0 }
-
 // Locate points an error from Field at that field's line, or at its nearest
 // parent's if it is missing. Other errors get only the file's name.
 func (f *File) Locate(err error) error {

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/loop"
 	"lodestar/internal/message"
 	"lodestar/internal/store"
+	"lodestar/internal/wait"
 )
 
 // Config places a depot in its site.
@@ -192,18 +193,9 @@ func (d *Depot) findAndMendDamage() {
 
 func (d *Depot) scrub() {
 	every := time.Duration(float64(scrubEvery) / d.config.Loop.Speed())
-	for wait := time.Second; d.sleep(wait); wait = every/2 + rand.N(every) {
+	for pause := time.Second; wait.For(d.ctx, pause); pause = every/2 + rand.N(every) {
 		d.store.Scrub(d.ctx, scrubRate)
 		d.audit.raise()
-	}
-}
-
-func (d *Depot) sleep(wait time.Duration) (awake bool) {
-	select {
-	case <-time.After(wait):
-		return true
-	case <-d.ctx.Done():
-		return false
 	}
 }
 
@@ -229,7 +221,7 @@ func (d *Depot) whenRaised(s signal, chore func()) {
 		}
 		start := time.Now()
 		chore()
-		d.sleep(9 * time.Since(start))
+		wait.For(d.ctx, 9*time.Since(start))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"lodestar/internal/disk"
+	"lodestar/internal/disk/files"
 	"lodestar/internal/loop"
 	"lodestar/internal/wire"
 )
@@ -162,9 +163,5 @@ func replace(path string, data []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return files.SyncDir(filepath.Dir(path))
 }

@@ -18,9 +18,9 @@ func sample(crc CRC) Bundle {
 		Destination: IPN(uint32(40), 7), Source: IPN(uint32(1), 7), Created: Time(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)),
 		Sequence: 1 << 60, Lifetime: Forever,
 	}
-	b.SetPreviousNode(EID{Name: "//relay/"})
+	b.SetBlock(PreviousNodeBlock, EID{Name: "//relay/"}.append(nil))
 	b.SetAge(22 * time.Minute)
-	b.SetHops(Hops{Limit: 30, Count: 2})
+	b.SetBlock(HopCountBlock, appendUints(appendArray(nil, 2), 30, 2))
 	b.SetCustody(Custody{Number: 5, Series: 1 << 50, Custodian: IPN(uint32(2), 0)})
 	b.SetBlock(FirstPrivate, []byte{1})
 	b.Blocks[0].CRC = crc
@@ -36,12 +36,11 @@ func TestRoundTrip(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
-		previous, _ := got.PreviousNode()
-		age, _ := got.Age()
-		hops, _ := got.Hops()
+		previous, _ := extension(&got, PreviousNodeBlock, readEID)
+		age, _ := extension(&got, AgeBlock, (*reader).uint)
 		custody, _ := got.Custody()
-		if previous.String() != "dtn://relay/" || age != 22*time.Minute || hops.Count != 2 || custody.Series != 1<<50 {
-			t.Errorf("blocks: %v %v %v %v", previous, age, hops, custody)
+		if previous.String() != "dtn://relay/" || age != 22*60*1000 || custody.Series != 1<<50 {
+			t.Errorf("blocks: %v %v %v", previous, age, custody)
 		}
 		got.RemoveBlock(CustodyBlock)
 		if _, ok := got.Custody(); ok {
@@ -156,9 +155,6 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		b.PreviousNode()
-		b.Age()
-		b.Hops()
 		b.Custody()
 		if again, err := Decode(b.Encode()); err != nil || !reflect.DeepEqual(again, b) {
 			t.Fatalf("%+v does not survive encoding: %v", b, err)

@@ -131,13 +131,13 @@ func NewPlan(s Schedule) (*Plan, error) {
 		return nil, errors.New("the plan's period is negative")
 	}
 	s.Period = s.Period.Truncate(time.Millisecond)
-	s.Metered = slices.Compact(slices.SortedFunc(slices.Values(s.Metered), compareLinks))
+	s.Metered = slices.Compact(slices.SortedFunc(slices.Values(s.Metered), Link.Compare))
 	s.Contacts = slices.Clone(s.Contacts)
 	for i, c := range s.Contacts {
 		s.Contacts[i] = c.normal()
 	}
 	slices.SortStableFunc(s.Contacts, func(a, b Contact) int {
-		return cmp.Or(compareLinks(a.Link(), b.Link()), a.Start.Compare(b.Start))
+		return cmp.Or(a.Link().Compare(b.Link()), a.Start.Compare(b.Start))
 	})
 
 	p := &Plan{schedule: s, byLink: map[Link][]Contact{}, neighbours: map[Node][]Node{}}
@@ -179,7 +179,8 @@ func checkFollows(earlier []Contact, c Contact, period time.Duration) error {
 	return nil
 }
 
-func compareLinks(a, b Link) int {
+// Compare orders links by sender, and then by receiver.
+func (a Link) Compare(b Link) int {
 	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 }
 
@@ -195,7 +196,7 @@ func (p *Plan) Neighbours(from Node) []Node { return p.neighbours[from] }
 
 // Metered reports whether a link is paid for by the byte.
 func (p *Plan) Metered(from, to Node) bool {
-	_, found := slices.BinarySearchFunc(p.schedule.Metered, Link{from, to}, compareLinks)
+	_, found := slices.BinarySearchFunc(p.schedule.Metered, Link{from, to}, Link.Compare)
 	return found
 }
 

@@ -107,7 +107,7 @@ func TestARelayCanAddBlocksButForgeNothing(t *testing.T) {
 		func(b *bundle.Bundle) { b.Source, b.Destination = b.Destination, b.Source },
 		func(b *bundle.Bundle) { b.Flags |= bundle.AdminRecord },
 		func(b *bundle.Bundle) {
-			b.SetHops(bundle.Hops{Limit: 9, Count: 1})
+			b.SetBlock(bundle.HopCountBlock, []byte{0x82, 9, 1}) // one hop of nine
 			b.SetCustody(bundle.Custody{Number: 1, Series: 1})
 			b.PayloadCRC = bundle.CRC16
 		},

@@ -4,7 +4,6 @@ package amend
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -68,7 +67,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, plan *contact.Plan, now tim
 	}
 	differences := compare(old, plan, now)
 	firstChange := map[contact.Node]time.Time{}
-	for _, link := range slices.SortedFunc(maps.Keys(differences), compareLinks) {
+	for _, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
 		d := differences[link]
 		draft.change("%s to %s: %d contacts added and %d dropped, from %s", draft.name(link.From), draft.name(link.To), d.added, d.dropped, stamp(d.first))
 		firstChange[link.From] = earlier(firstChange[link.From], d.first)
@@ -138,10 +137,6 @@ func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference
 		differences[w.link] = d
 	}
 	return differences
-}
-
-func compareLinks(a, b contact.Link) int {
-	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 }
 
 // earlier passes over a zero time.

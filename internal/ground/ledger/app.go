@@ -35,9 +35,6 @@ type Upgrade struct {
 	Added  int64      `cbor:"3,keyasint"`
 }
 
-// Pairs lists the app's clusters, in order of name.
-func (a *App) Pairs() []*Pair { return sorted(a.pairs) }
-
 // Releases lists those that the ground must keep for the app.
 func (a *App) Releases() []digest.Sum {
 	releases := slices.Clone(a.Offered)

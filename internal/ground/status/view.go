@@ -25,7 +25,6 @@ type Planner interface {
 type Network interface {
 	Now() time.Time
 	Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool)
-	Charter() message.Charter
 	Plan() *contact.Plan
 	Loads() []custody.Load
 	Relays() []custody.RelayUse

@@ -128,7 +128,7 @@ func TestMessagesArriveInOrder(t *testing.T) {
 		}
 	}
 	late := &node{t: t, up: map[lan.Peer]bool{}}
-	nodes[3].Handle(lan.Content, late)
+	nodes[3].Handle(lan.Controllers, late)
 	s.loop.Await(func() bool { return len(late.up) == 3 })
 }
 
