@@ -3,6 +3,7 @@ package filestest
 
 import (
 	"bytes"
+	"flag"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,9 +70,25 @@ func Crash(t testing.TB, dir string) string {
 	return copied
 }
 
+// cacheLog names the file in which a test lists what it opens, for go test's cache.
+const cacheLog = "test.testlogfile"
+
+// Main is the TestMain of a package that limits the size of files. It keeps no
+// cacheLog, since one failed write to that fails the whole run.
+func Main(m *testing.M) {
+	flag.Parse()
+	if err := flag.Set(cacheLog, ""); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // WhileFull runs f while every write to a file in this process fails.
 func WhileFull(t testing.TB, f func()) {
 	t.Helper()
+	if flag.Lookup(cacheLog).Value.String() != "" {
+		t.Fatal("the package's TestMain must call filestest.Main")
+	}
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit); err != nil {
 		t.Fatal(err)
