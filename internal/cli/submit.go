@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/exit"
 	"lodestar/internal/message"
+	"lodestar/internal/units"
 )
 
 // submitOptions are the flags of every command that makes a generation.
@@ -93,9 +94,9 @@ func parseTime(flag, text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
-	parsed, err := time.Parse(time.RFC3339, text)
+	parsed, err := units.ParseTime(text)
 	if err != nil {
-		return parsed, exit.BadInput.Errorf("%s takes a time with its zone, such as 2027-03-01T06:00:00Z, not %q", flag, text)
+		return parsed, exit.BadInput.Errorf("%s: %v", flag, err)
 	}
 	return parsed, nil
 }
