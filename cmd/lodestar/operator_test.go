@@ -69,7 +69,9 @@ func TestACanaryFailsAndIsRolledBack(t *testing.T) {
 	s.run("wait hello --cluster moon", 0, "running")
 	s.run("history hello", 0, "failed on moon", `\x1b[31mred`)
 	s.run("restart hello --cluster moon --wait", 0, "done")
+	early := start(t, s.env, strings.Fields("wait hello --cluster moon --generation 4 --timeout 10m")...)
 	s.run("remove hello -l ring=canary", 0)
+	early.exits(0)
 	s.run("wait hello --cluster moon", 0, "removed")
 }
 
@@ -87,6 +89,7 @@ func TestRefusals(t *testing.T) {
 	s.run("status hello -o json", 0, `"observed": null`)
 	s.run("rollback hello --cluster mars", 3, "no earlier release")
 	s.run("wait hello --generation 7", 2, "no generation 7")
+	s.run("wait hello --generation 7 --timeout 500ms", 5, "no generation 7")
 	s.run("deploy --cluster marz -f "+app, 2, `did you mean "mars"`)
 	s.run(deploy+" --artifact "+write(t, filepath.Join(t.TempDir(), "cut.tar.gz"), "\x1f\x8b\x08"), 2)
 

@@ -43,6 +43,20 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	return rows, failures(query.App, wanted, rows)
 }
 
+// WaitSaved returns once an app has a generation of that number, or a newer one.
+func (c *Client) WaitSaved(ctx context.Context, app string, generation uint64) error {
+	newest, err := c.generation(ctx, app, 0)
+	if err != nil || newest.Generation >= generation {
+		return err
+	}
+	return c.Watch(ctx, Query{App: app}, func(update Update) error {
+		if slices.ContainsFunc(update.Rows, func(r Status) bool { return r.Desired.Generation >= generation }) {
+			return ErrStop
+		}
+		return nil
+	})
+}
+
 func (s Status) shows(generation uint64) bool {
 	return s.Observed.Settled() && s.Observed.Generation >= generation
 }

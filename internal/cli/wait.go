@@ -27,6 +27,14 @@ func newWait(term *terminal) *cobra.Command {
 		ctx, cancel := limited(cmd.Context(), timeout)
 		defer cancel()
 		query.App = args[0]
+		// With no timeout, a mistyped number would wait for ever, so Wait refuses it.
+		if timeout > 0 && generation > 0 {
+			if err := client.WaitSaved(ctx, query.App, generation); errors.Is(err, context.DeadlineExceeded) {
+				return exit.TimedOut.Errorf("found no generation %d of %s within %s", generation, query.App, timeout)
+			} else if err != nil {
+				return err
+			}
+		}
 		rows, err := client.Wait(ctx, query, generation)
 		if errors.Is(err, context.DeadlineExceeded) {
 			err = exit.TimedOut.Errorf("%s has not settled everywhere after %s", query.App, timeout)
