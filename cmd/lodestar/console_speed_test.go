@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"lodestar/internal/api"
+	"lodestar/internal/tooltest"
 )
 
 // timePage gives the medians of five visits, in milliseconds: from following a
@@ -56,7 +57,7 @@ func TestConsoleSpeed(t *testing.T) {
 	if os.Getenv("LODESTAR_MEASURE") == "" {
 		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
 	}
-	chromium, small := findChromium(t), newStation(t)
+	chromium, small := tooltest.Path(t, "chromium"), newStation(t)
 	tinyDeploy(t, small.client(), "hello", "one", "moon", "mars")
 	timePages(small, chromium, "2 clusters, 1 app", "hello", "moon")
 

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/config"
 	"lodestar/internal/lab/family"
+	"lodestar/internal/tooltest"
 )
 
 // markup would add an element, if any page took text for HTML.
@@ -45,7 +46,7 @@ func (b browser) seesMarkupAsText() {
 
 func TestConsoleTakesACanaryThroughFailureLogsAndRollback(t *testing.T) {
 	t.Parallel()
-	chromium, s := findChromium(t), newStation(t)
+	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
 	s.startMoon()
 	b := s.browse(chromium)
 	b.signIn(s.variable("LODESTAR_TOKEN"))
@@ -101,7 +102,7 @@ func TestConsoleTakesACanaryThroughFailureLogsAndRollback(t *testing.T) {
 
 func TestConsoleSteersWhatWaits(t *testing.T) {
 	t.Parallel()
-	chromium, s := findChromium(t), newStation(t)
+	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
 	// The link to mars opens in two days, so the release stays in the queue.
 	plan := "a contact +0 +99999999 1 2 1000\na contact +0 +99999999 2 1 1000\na range +0 +99999999 1 2 0\n" +
 		"a contact +200000 +203600 1 3 1000\na contact +200000 +203600 3 1 1000\na range +200000 +203600 1 3 60\n"
@@ -149,7 +150,7 @@ func TestConsoleSteersWhatWaits(t *testing.T) {
 
 func TestConsolePromotesAWaveByHand(t *testing.T) {
 	t.Parallel()
-	chromium, s := findChromium(t), newStation(t)
+	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
 	deploy := "deploy --cluster moon,mars --wave moon --manual -f " + writeApp(t, 1)
 	s.run(deploy, 0)
 	b := s.browse(chromium)
@@ -169,7 +170,7 @@ func TestConsolePromotesAWaveByHand(t *testing.T) {
 
 func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 	t.Parallel()
-	chromium, s := findChromium(t), newStation(t)
+	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
 	tinyDeploy(t, s.client(), "hello", "one", "mars")
 	tinyDeploy(t, s.client(), "hidden", "one", "mars")
 	b := s.browse(chromium)
@@ -206,7 +207,7 @@ func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 func TestConsoleArrowsReachEveryLineOfALongGrid(t *testing.T) {
 	t.Parallel()
 	const apps = 80
-	chromium, s := findChromium(t), newStation(t)
+	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
 	client := s.client()
 	submission := tinyDeploy(t, client, "app-1", "one", "mars")
 	for number := 2; number <= apps; number++ {
@@ -228,7 +229,7 @@ func TestConsoleArrowsReachEveryLineOfALongGrid(t *testing.T) {
 
 func TestConsoleMarksOverdueReports(t *testing.T) {
 	t.Parallel()
-	chromium, s := findChromium(t), newStation(t)
+	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
 	clusters := month{station: s, client: s.client(), fleet: must(config.Open(s.dir, must(config.ReadRoster(s.dir)).Fleet, nil))}
 	clusters.deploys = map[string]api.Submission{"hello": tinyDeploy(t, clusters.client, "hello", "one", "moon", "mars")}
 	clusters.settle()
@@ -246,7 +247,7 @@ func TestConsoleMarksOverdueReports(t *testing.T) {
 
 func TestConsoleSingleSignOn(t *testing.T) {
 	t.Parallel()
-	chromium := findChromium(t)
+	chromium := tooltest.Path(t, "chromium")
 	var claims atomic.Value
 	claims.Store(`"aud": "lodestar", "groups": ["flight"]`)
 	issuer, certificate := identityProvider(t, &claims)

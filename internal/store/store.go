@@ -151,8 +151,8 @@ func (s *Store) forget(p *pack, records ...record) (forgot bool) {
 	return forgot
 }
 
-// use finds a chunk, and spares it from collection while any open lease lasts.
-func (s *Store) use(chunk release.Chunk) (place, bool) {
+// use reports whether a chunk is here, and spares it from collection while any open lease lasts.
+func (s *Store) use(chunk release.Chunk) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	at, ok := s.chunks[chunk.Sum]
@@ -160,7 +160,7 @@ func (s *Store) use(chunk release.Chunk) (place, bool) {
 		at.used = s.epoch
 		s.chunks[chunk.Sum] = at
 	}
-	return at, ok && at.size == chunk.Size
+	return ok && at.size == chunk.Size
 }
 
 // Missing returns the first position of each of a release's chunks that is not
@@ -169,7 +169,7 @@ func (s *Store) Missing(m *release.Manifest) []uint32 {
 	var missing []uint32
 	seen := map[release.Chunk]bool{}
 	for i, chunk := range m.Chunks() {
-		if _, ok := s.use(chunk); !ok && !seen[chunk] {
+		if !s.use(chunk) && !seen[chunk] {
 			missing, seen[chunk] = append(missing, uint32(i)), true
 		}
 	}
@@ -221,7 +221,7 @@ var recordBuffers = sync.Pool{New: func() any { return new([headerSize + release
 // Put implements release.Sink. The chunk becomes durable with the next Commit,
 // and stays until then if a lease is open.
 func (s *Store) Put(chunk release.Chunk, data []byte) error {
-	if _, ok := s.use(chunk); ok {
+	if s.use(chunk) {
 		return nil
 	}
 	buf := recordBuffers.Get().(*[headerSize + release.MaxChunk]byte)
@@ -230,7 +230,7 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if _, ok := s.use(chunk); ok {
+	if s.use(chunk) {
 		return nil
 	}
 	p, err := s.activeLocked()

@@ -60,20 +60,16 @@ func New(config process.Config, processes *process.Runtime) (_ *process.Runtime,
 }
 
 // Available reports whether this machine can run containers.
-func Available() bool {
-	_, err := findRunc()
-	return err == nil
-}
+func Available() bool { return checkRunc() == nil }
 
-func findRunc() (string, error) {
-	path, err := exec.LookPath("runc")
-	if err != nil {
-		return "", errors.New("runc is not on the agent's PATH; install it on this machine, as with apt install runc")
+func checkRunc() error {
+	if _, err := exec.LookPath("runc"); err != nil {
+		return errors.New("runc is not on the agent's PATH; install it on this machine, as with apt install runc")
 	}
 	if os.Geteuid() != 0 {
-		return "", errors.New("only an agent that runs as root can run containers")
+		return errors.New("only an agent that runs as root can run containers")
 	}
-	return path, nil
+	return nil
 }
 
 func (l *launcher) runc(ctx context.Context, args ...string) *exec.Cmd {
@@ -85,7 +81,7 @@ func (l *launcher) runc(ctx context.Context, args ...string) *exec.Cmd {
 func (l *launcher) bundle(id string) string { return l.Own("bundles", id) }
 
 func (l *launcher) Plan(job process.Job) (process.Plan, error) {
-	if _, err := findRunc(); err != nil {
+	if err := checkRunc(); err != nil {
 		return process.Plan{}, err
 	}
 	config, err := installed(job.Files)

@@ -38,7 +38,7 @@ const (
 // that is there already. A bad image is no error here, but at its start: that
 // fails the generation, where an error here would blame the machine.
 func (l *launcher) install(id digest.Sum, dir string) error {
-	if _, err := findRunc(); err != nil {
+	if err := checkRunc(); err != nil {
 		return nil // the start says so
 	}
 	if sealed, err := os.ReadFile(filepath.Join(dir, sealFile)); err == nil {

@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"lodestar/internal/tooltest"
 )
 
 // Port is where Wireshark expects bundles, over UDP or TCP.
@@ -23,9 +25,7 @@ type Packet struct {
 // of each field, in order. Without tshark it skips the test, except in CI.
 func Fields(t testing.TB, transport string, packets []Packet, fields ...string) map[string][]string {
 	t.Helper()
-	if _, err := exec.LookPath("tshark"); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("tshark is not installed")
-	}
+	tooltest.Path(t, "tshark")
 	var dump bytes.Buffer
 	for _, p := range packets {
 		fmt.Fprintf(&dump, "%s 0000 % x\n", map[bool]string{false: "I", true: "O"}[p.Reply], p.Data)
