@@ -91,8 +91,8 @@ func (p *parser) parse(start, end int32) []Segment {
 			}
 		} else if upTo := at + int32(p.Stride); looked < upTo {
 			p.search(max(looked, at), upTo, at)
-			// An alignment that has long held, though never exactly, is questioned only now and then.
-			if looked = upTo; at-p.historyFrom > hurryAfter/64 && p.best.offset != 0 && at%64 >= 8 {
+			// In a hurry, an alignment that has long held, though never exactly, is questioned only now and then.
+			if looked = upTo; steps > hurryAfter && at-p.historyFrom > hurryAfter/64 && p.best.offset != 0 && at%64 >= 8 {
 				looked = (at | 63) + 1
 			}
 		}
