@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/units"
 )
 
 func init() {
@@ -125,7 +126,7 @@ func completeSharing(options *live.Options, start string) (err error) {
 	}
 	if seconds, notNumber := strconv.ParseInt(start, 10, 64); notNumber == nil {
 		options.Start = time.Unix(seconds, 0)
-	} else if options.Start, err = time.Parse(time.RFC3339, start); err != nil {
+	} else if options.Start, err = units.ParseTime(start); err != nil {
 		return exit.BadInput.Errorf("--start %q is neither RFC 3339 nor Unix seconds", start)
 	}
 	const shortestSecret = 16

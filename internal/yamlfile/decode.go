@@ -81,6 +81,9 @@ func (d *decoder) decode(node ast.Node, value reflect.Value, path string) error 
 		}
 		return errorAt(node, path, "expected %s, not keys and values", expected(value))
 	}
+	if t := node.GetToken(); t.Type == token.StringType && node.Type() == ast.StringType && strings.HasPrefix(t.Value, noBreakSpace) {
+		return errorAt(node, path, "a no-break space comes before this value; type a plain one, or quote the value")
+	}
 	if err := setScalar(value, scalarText(node)); err != nil {
 		return errorAt(node, path, "%v", err)
 	}

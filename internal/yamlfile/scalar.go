@@ -17,6 +17,9 @@ var truths = map[string]bool{"true": true, "yes": true, "on": true, "false": fal
 
 func setScalar(value reflect.Value, text string) (err error) {
 	switch target := value.Addr().Interface().(type) {
+	case *time.Time:
+		*target, err = units.ParseTime(text)
+		return err
 	case encoding.TextUnmarshaler:
 		return target.UnmarshalText([]byte(text))
 	case *time.Duration:

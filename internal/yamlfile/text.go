@@ -34,6 +34,18 @@ func checkText(text string) error {
 	return nil
 }
 
+// noBreakSpace comes with text copied from a web page. It looks like a space, and is none to YAML.
+const noBreakSpace = "\u00a0"
+
+// noBreakHint adds to a syntax error, which the parser may place on another line.
+func noBreakHint(text string) string {
+	before, _, found := strings.Cut(text, noBreakSpace)
+	if !found {
+		return ""
+	}
+	return fmt.Sprintf("; line %d has a no-break space, which YAML does not take for a space", strings.Count(before, "\n")+1)
+}
+
 // Nearest is the choice that word is most likely a misspelling of.
 func Nearest(word string, choices []string) (nearest string, ok bool) {
 	const longest = 100

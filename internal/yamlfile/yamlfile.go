@@ -129,7 +129,7 @@ func parseDocument(data []byte) (ast.Node, error) {
 	}
 	tree, err := parser.ParseBytes([]byte(text), 0)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
-		return nil, &Error{Line: syntax.GetToken().Position.Line, Cause: syntax.GetMessage()}
+		return nil, &Error{Line: syntax.GetToken().Position.Line, Cause: syntax.GetMessage() + noBreakHint(text)}
 	} else if err != nil {
 		return nil, err
 	}

@@ -87,6 +87,8 @@ func TestMistakesNameFileLineAndCause(t *testing.T) {
 		"env:\n  A: caf\xe9":                    `f.yaml:2: this is not UTF-8`,
 		"env: &a\n  <<: *a":                     `<< is nested`,
 		"command: " + strings.Repeat("[", 9999): `f.yaml:1: more than 500 brackets`,
+		"env: {A:\u00a0b}":                      `f.yaml:1: env.A: a no-break space`,
+		"replicas:\u00a01\nrequired: true":      `line 1 has a no-break space`,
 		"# nothing":                             `f.yaml: the file is empty`,
 	} {
 		_, err := yamlfile.Parse("f.yaml", []byte(text), new(sample))
