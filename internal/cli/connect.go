@@ -29,6 +29,12 @@ type credentials struct {
 func operatorCommand(command *cobra.Command, run func(cmd *cobra.Command, client *api.Client, args []string) error) *cobra.Command {
 	bindConnection(command)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
+		// A script's unset variable must not stand for the default of one of these.
+		for _, name := range []string{"artifact", "at", "epoch", "request-id", "to"} {
+			if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+				return exit.BadInput.Errorf("--%s is empty", name)
+			}
+		}
 		client, err := dial(cmd)
 		if err != nil {
 			return err
@@ -109,13 +115,6 @@ func readCredentials() (credentials, error) {
 }
 
 // bindTargets adds the flags that pick clusters.
-func bindTargets(command *cobra.Command, targets *api.Targets) {
-	command.Flags().StringSliceVar(&targets.Clusters, "cluster", nil, "clusters by name, comma-separated")
-	command.Flags().StringToStringVarP(&targets.Labels, "selector", "l", nil, "clusters with these labels, as key=value")
-	command.MarkFlagsMutuallyExclusive("cluster", "selector")
-	_ = command.RegisterFlagCompletionFunc("cluster", completeClusters)
-}
-
 // durationFlag reads a span as a spec does, days included.
 func durationFlag(command *cobra.Command, value *time.Duration, name, usage string) {
 	command.Flags().Var((*duration)(value), name, usage)

@@ -72,21 +72,13 @@ func (o *submitOptions) finish(command *cobra.Command, app string) (api.Submissi
 	}
 	submission.Waves = &api.Waves{Manual: o.manual, Tolerate: o.tolerate}
 	for _, wave := range o.waves {
-		submission.Waves.First = append(submission.Waves.First, parseWave(wave))
+		targets, err := parseWave(wave)
+		if err != nil {
+			return submission, exit.BadInput.Errorf("--wave %q: %v", wave, err)
+		}
+		submission.Waves.First = append(submission.Waves.First, targets)
 	}
 	return submission, nil
-}
-
-func parseWave(text string) api.Targets {
-	targets := api.Targets{Labels: map[string]string{}}
-	for word := range strings.SplitSeq(text, ",") {
-		if key, value, isLabel := strings.Cut(strings.TrimSpace(word), "="); isLabel {
-			targets.Labels[key] = value
-		} else {
-			targets.Clusters = append(targets.Clusters, key)
-		}
-	}
-	return targets
 }
 
 // parseTime gives the zero time for no text.

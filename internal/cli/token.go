@@ -27,8 +27,8 @@ type grantOptions struct {
 func (o *grantOptions) bind(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar((*string)(&o.grant.Role), "role", string(api.Viewer), "viewer, deployer or admin")
-	flags.StringSliceVar(&o.grant.Apps, "app", nil, "only these apps; names or patterns such as 'nav-*'")
-	flags.StringSliceVar(&o.grant.Clusters, "cluster", nil, "only these clusters; names or patterns")
+	flags.Var((*names)(&o.grant.Apps), "app", "only these apps; names or patterns such as 'nav-*'")
+	flags.Var((*names)(&o.grant.Clusters), "cluster", "only these clusters; names or patterns")
 	flags.BoolVar(&o.grant.Urgent, "urgent", false, "a deployer may use the urgent priority")
 	flags.BoolVar(&o.viewAll, "view-all", false, "also a viewer of every other app and cluster")
 	completeWords(command, "role", "viewer", "deployer", "admin")
