@@ -138,9 +138,9 @@ func (s *scanner) address(at int64, f form, aux uint8, addr int64) {
 }
 
 // distance records a field, in section, that holds the distance from itself to addr.
-func (s *scanner) distance(at int64, f form, aux uint8, section *elf64.Section, addr int64) {
+func (s *scanner) distance(at int64, f form, section *elf64.Section, addr int64) {
 	if target, bias, ok := s.locate(addr); ok {
-		s.add(at, f, aux, target, anchor{ownPosition, bias - (section.Addr - section.Offset)})
+		s.add(at, f, 0, target, anchor{ownPosition, bias - (section.Addr - section.Offset)})
 	}
 }
 

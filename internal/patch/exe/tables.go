@@ -74,7 +74,7 @@ func (im *image) swapCases(loaded []int64) {
 
 func (s *scanner) scanCases() {
 	s.eachCase(s.loadedAddresses, func(section *elf64.Section, start, at int64, _ int32) {
-		s.distance(at, word, 0, section, start+s.i32(at))
+		s.distance(at, word, section, start+s.i32(at))
 	})
 }
 
@@ -174,10 +174,10 @@ func (s *scanner) scanFrames(section *elf64.Section) {
 		if linked != plain {
 			stored = implied
 		}
-		s.distance(at+frameFunction, stored, 0, section, function)
+		s.distance(at+frameFunction, stored, section, function)
 		s.extent(at+frameLength, function)
 		if handlers := s.i32(at + frameHandlers); s.hasHandlers(section, at) && handlers != 0 {
-			s.distance(at+frameHandlers, word, 0, section, addr+frameHandlers+handlers)
+			s.distance(at+frameHandlers, word, section, addr+frameHandlers+handlers)
 		}
 	})
 }

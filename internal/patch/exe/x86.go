@@ -246,7 +246,7 @@ func (s *scanner) scanSite(section *elf64.Section, offset int64, part Part) {
 	value := s.i32(at)
 	switch part {
 	case LongJump:
-		s.distance(at, word, 0, section, addr+4+value)
+		s.distance(at, word, section, addr+4+value)
 	default:
 		s.address(at, word, 0, value)
 		if part == siteLEA && value%4 == 0 {

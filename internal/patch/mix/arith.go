@@ -54,9 +54,6 @@ func (c *Coder) Decoding() bool { return c.decoding }
 // Overrun reports whether a decoder has read further than any encoder's output allows.
 func (c *Coder) Overrun() bool { return c.next > len(c.data)+4 }
 
-// Len is the number of bytes that an encoder has written so far.
-func (c *Coder) Len() int { return len(c.data) }
-
 // Train runs f, during which the coding methods show their arguments to the
 // contexts, and neither write nor read. The blending learns nothing, since what
 // is coded is seldom like what is only shown.
