@@ -59,6 +59,7 @@ What the survivors taught:
 | Planner | A rollback to a release that the cluster never got was not shipped |
 | Ground | Status did not say "halted" when the generation that needed a decision was not the newest |
 | Ground | A vouch dropped the answer to a cluster's plea but remembered the plea, so it was never answered again |
+| Ground | A vouch forgot what had been shown, so a cluster that had also lost its log could take status back. One seed in 10,000 unseen ones found it |
 | Recovery | A new epoch that was interrupted within 10 ms of its start left the cluster waiting for ever |
 | Recovery | After all three controllers were wiped during a broken release's trial, the last good release was forgotten and stopped |
 | Rollout | A machine that rebooted during a broken release's trial was given that release, so most replicas were broken for five minutes |

@@ -124,7 +124,9 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 		site.Pleas = nil // their answers are gone, so they must be answered again
 		u.saveSite(site)
 		for _, pair := range site.Pairs() {
-			pair.Shown = nil
+			if pair.Shown != nil {
+				pair.Shown, pair.ShownBefore = nil, pair.Shown.Status.Generation
+			}
 			u.savePair(pair)
 		}
 	}

@@ -70,6 +70,8 @@ type Pair struct {
 	// a report that lacks it is taken to be from before the import.
 	Carried      uint64 `cbor:"6,keyasint,omitempty"`
 	CarriedUntil int64  `cbor:"7,keyasint,omitempty"`
+	// ShownBefore is the generation shown when a vouch last cleared Shown.
+	ShownBefore uint64 `cbor:"8,keyasint,omitempty"`
 
 	site *Site
 }

@@ -119,6 +119,25 @@ func TestARestoredGroundReusesNoGenerationAndShowsNoOldReport(t *testing.T) {
 	saved(t, d.Submit(lt.Deploy(4, "a")), 9_000_001)
 }
 
+func TestAVouchLetsNoLowerGenerationShowAndAnswersPleasAgain(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.Running, 2)
+	plea := ledger.Command{Plea: &ledger.Heard[message.Plea]{Cluster: "a", Body: message.Plea{Nonce: 5}}}
+	d.Do(plea)
+	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
+	d.Do(plea)
+	equal(t, "offers", len(d.Site("a").Offers), 1)
+
+	d.Report("a", 1, message.Running, 1)
+	if shown := d.Pair("a", lt.App).Shown; shown != nil {
+		t.Fatalf("generation %d is shown after 2", shown.Status.Generation)
+	}
+	d.Report("a", 2, message.Running, 2)
+	equal(t, "the generation shown", d.Pair("a", lt.App).Shown.Status.Generation, 2)
+}
+
 func TestAnExportIsTrustedUntilItShouldHaveArrived(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))

@@ -195,7 +195,7 @@ func outcomeOf(step Step, status message.AppStatus, observed int64) (message.Out
 // show takes up the latest report, unless it is behind what was shown.
 func (p *Pair) show(previous *Moment) {
 	status := p.Reported()
-	if status.Generation == 0 || (p.Shown != nil && status.Generation < p.Shown.Status.Generation) {
+	if status.Generation < max(1, p.ShownBefore) || (p.Shown != nil && status.Generation < p.Shown.Status.Generation) {
 		if p.Shown != nil && p.Shown.Moment == nil {
 			p.Shown.Moment = previous
 		}
