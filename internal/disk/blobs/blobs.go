@@ -36,6 +36,8 @@ type Store struct {
 	// dirty segments have rows to write, and created says that one is new.
 	dirty   map[*segment]struct{}
 	created bool
+	// retired segments emptied since the last flush, and their files may still be there.
+	retired []*segment
 	syncs   []func(error)
 	// flushDue asks for a flush that nobody waits for.
 	flushDue bool

@@ -49,9 +49,15 @@ func (s *Store) flush() error {
 		flushes.Go(func() error { return s.flushSegment(g, rows, fresh) })
 	}
 	clear(s.dirty)
-	if s.created {
-		s.created = false
-		flushes.Go(func() error { return files.SyncDir(s.dir) })
+	if retired := s.retired; s.created || len(retired) > 0 {
+		s.created, s.retired = false, nil
+		flushes.Go(func() error {
+			// No row records a segment's last deletions, and the reclaimer may be behind.
+			for _, g := range retired {
+				_ = os.Remove(g.keys.Name()) // unless the reclaimer came first
+			}
+			return files.SyncDir(s.dir)
+		})
 	}
 	s.mu.Unlock()
 	return flushes.Wait()

@@ -50,6 +50,7 @@ func (s *Store) retireIfEmptyLocked(g *segment) {
 	if g.live == 0 && g != s.active {
 		delete(s.segments, g)
 		delete(s.dirty, g)
+		s.retired = append(s.retired, g)
 		s.queueLocked(hole{segment: g, whole: true})
 	}
 }
