@@ -53,6 +53,11 @@ Two more, on 19 seeds of each, where the unchanged code gives 23.1 and 39.5:
 The last came from a trace in which 68 MB of urgent work filled a thin crosslink, for a window that the next trunk contact would also have met,
 and a dozen small routine pairs missed theirs. On two seeds of `deep-ops` it gave 31.9 against 31.9, and 28.0 against 28.5. It was not kept.
 
+## Teams
+Fair shares between teams first scored each job by its team's bytes still waiting. That has no memory: each small job that a team
+finished brought its next one to the front, and a test's lone 20 MB job missed the window behind thirty of 5 MB. A team now also pays
+for what it was sent in about the last hour. No scenario names teams, so its cost in lateness is not measured.
+
 ## What limits it now
 Capacity. In `day-small`, one 58 MB Mars trunk contact has about 53 MB of routine work waiting, and whatever misses it is seven hours late.
 Raising every rate by 8% took the routine p99 from 455 to 265, and the mean from 30.4 to 19.9; by 15%, the mean to 15.1. The reference

@@ -54,6 +54,7 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		if step.Release.IsZero() || (step.Generation < removal && !need) {
 			continue
 		}
+		demand.Team = step.Team
 		demand.Intents = append(demand.Intents, planner.Intent{
 			Release: step.Release, Priority: step.Priority, Saved: api.Unix(step.Saved), Needed: need, Open: pair.Open(step),
 		})

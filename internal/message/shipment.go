@@ -17,6 +17,7 @@ type Shipment struct {
 type Job struct {
 	_        struct{} `cbor:",toarray"`
 	App      string
+	Team     string
 	Priority Priority
 	// Since is when the oldest intent that waits for the job was saved, in
 	// Unix seconds. It only ranks jobs, so that none starves.

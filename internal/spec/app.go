@@ -40,6 +40,8 @@ type App struct {
 	Sealed map[string][]byte `cbor:"15,keyasint,omitempty" yaml:"-" json:"-"`
 	// User is who a container runs as, in place of its image's user.
 	User string `cbor:"20,keyasint,omitempty" yaml:"user" json:"user,omitempty"`
+	// Team is whose share of a window the app's releases take.
+	Team string `cbor:"21,keyasint,omitempty" yaml:"team" json:"team,omitempty"`
 }
 
 // DefaultApp is an app whose file sets nothing.

@@ -119,6 +119,9 @@ func (a App) Validate() error {
 	if size := len(wire.Encode(a)); size > MaxAppSize {
 		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
 	}
+	if a.Team != "" && CheckAppName(a.Team) != nil {
+		return yamlfile.Field("spec.team", "%q must be a short name of lower-case letters, digits and hyphens", a.Team)
+	}
 	for _, check := range []func() error{a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err

@@ -384,3 +384,21 @@ func TestAnAppliedPatchCostsItsWholeSizeAgain(t *testing.T) {
 		t.Fatalf("its progress was %+v while it was listed, and %+v after", listed, dropped)
 	}
 }
+
+func TestOneTeamsFloodDoesNotCrowdOutAnother(t *testing.T) {
+	for team, wanted := range map[string]bool{"other": true, "flood": false} {
+		net := newNetwork(t, ample, chain())
+		var jobs []message.Job
+		for k := range int64(30) {
+			jobs = append(jobs, net.job(fmt.Sprint(k), message.Routine, net.patch(5*mb+k)))
+			jobs[k].Team = "flood"
+		}
+		lone := net.job("lone", message.Routine, net.patch(20*mb))
+		lone.Team = team
+		net.ship(10, append(jobs, lone)...)
+		net.runUntil(80)
+		if got := net.has(10, lone.Patches[0]); got != wanted || !net.has(10, jobs[5].Patches[0]) {
+			t.Errorf("in team %s, the lone job's arrival in the first window is %v", team, got)
+		}
+	}
+}

@@ -23,12 +23,12 @@ type demand struct {
 
 // job is a message.Job with its patches looked up.
 type job struct {
-	cluster  *site
-	app      string
-	priority message.Priority
-	since    time.Time
-	waiting  int
-	patches  []*patch
+	cluster   *site
+	app, team string
+	priority  message.Priority
+	since     time.Time
+	waiting   int
+	patches   []*patch
 	// lacking, for each patch, remaining and score are as of the latest ranking.
 	lacking   []spans
 	remaining int64
@@ -77,13 +77,14 @@ func (n *Node) want(cluster *site, shipment message.Shipment) (grew bool) {
 	old := cluster.jobs
 	cluster.shipment, cluster.jobs = shipment, nil
 	for _, listed := range shipment.Jobs {
-		j := &job{cluster: cluster, app: listed.App, priority: min(listed.Priority, message.Bulk), since: time.Unix(listed.Since, 0), waiting: listed.Waiting}
+		j := &job{cluster: cluster, app: listed.App, team: listed.Team, priority: min(listed.Priority, message.Bulk), since: time.Unix(listed.Since, 0), waiting: listed.Waiting}
 		for _, named := range listed.Patches {
 			p := n.patch(named.ID, named.Size)
 			if p == nil {
 				continue
 			}
 			p.want(cluster.Node, j.priority)
+			p.team = j.team
 			j.patches = append(j.patches, p)
 			if was, ok := before[p]; !ok || j.priority < was {
 				grew = true

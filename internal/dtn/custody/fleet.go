@@ -41,6 +41,7 @@ type site struct {
 type region struct {
 	relays, clusters []*site
 	booking          *booking
+	served           map[share]service
 	// changes counts the news that could alter what to send.
 	changes uint64
 }

@@ -54,6 +54,7 @@ type patch struct {
 	claims claims
 	pinned int64
 	wanted map[contact.Node]message.Priority
+	team   string
 	// touched orders patches by their latest use.
 	touched uint64
 	// At a cluster: its target is here, or it did not apply.

@@ -141,6 +141,9 @@ func (n *Node) Quote(to contact.Node, app string, priority message.Priority, byt
 	size := min(max(bytes, 0), message.MaxPatchSize)
 	guess := &patch{size: size, count: message.PieceCount(size), held: whole(message.PieceCount(size))}
 	extra := &job{cluster: cluster, app: app, priority: priority, since: n.Now(), patches: []*patch{guess}}
+	if shipped := cluster.jobsOf(app); len(shipped) > 0 {
+		extra.team = shipped[0].team
+	}
 	before := n.recentBooking(cluster.region)
 	after := n.book(cluster.region, extra)
 	result := after.outlook(cluster, append(cluster.jobsOf(app), extra))

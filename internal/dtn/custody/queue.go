@@ -78,7 +78,9 @@ func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
 			}
 		}
 		if f.patch.held.has(f.index) && !peer.has[f.patch.short].has(f.index) {
-			f.bound = n.boundFor(peer, f)
+			if f.bound = n.boundFor(peer, f); f.class != link.Spare {
+				n.charge(peer.region, f)
+			}
 			return f
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"lodestar/internal/message"
 )
 
 // agingTime is how long a job waits for its rank to improve as if it had
@@ -33,8 +35,7 @@ func (n *Node) rank(clusters []*site, extra *job) []*job {
 				j.lacking = append(j.lacking, n.lacks(cluster, p))
 				bytes += bytesOf(p.size, j.lacking[i])
 			}
-			age := min(max(0, now.Sub(j.since).Seconds()/agingTime.Seconds()), 100)
-			worth += math.Exp(age) * float64(max(1, j.waiting))
+			worth += j.aging(now) * float64(max(1, j.waiting))
 			j.remaining, j.score = bytes, float64(bytes)/worth
 		}
 		for k := len(list) - 2; k >= 0; k-- {
@@ -44,11 +45,59 @@ func (n *Node) rank(clusters []*site, extra *job) []*job {
 		}
 		jobs = append(jobs, list...)
 	}
-	slices.SortStableFunc(jobs, func(a, b *job) int {
-		if a.priority != b.priority {
-			return cmp.Compare(a.priority, b.priority)
-		}
-		return cmp.Compare(a.score, b.score)
-	})
+	byScore := func(a, b *job) int { return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.score, b.score)) }
+	slices.SortStableFunc(jobs, byScore)
+	if slices.ContainsFunc(jobs, func(j *job) bool { return j.team != jobs[0].team }) {
+		n.shareFairly(jobs, now)
+		slices.SortStableFunc(jobs, byScore)
+	}
 	return jobs
+}
+
+// shareFairly scores ranked jobs by when each would end if every team had an
+// equal part of the links. Each team's own order stays.
+func (n *Node) shareFairly(jobs []*job, now time.Time) {
+	taken := map[share]float64{}
+	for _, j := range jobs {
+		key := share{j.team, j.priority}
+		if _, seen := taken[key]; !seen {
+			taken[key] = j.cluster.region.served[key].at(n.loop.Elapsed())
+		}
+		for _, p := range j.patches {
+			taken[key] += float64(bytesOf(p.size, n.lacks(j.cluster, p))) / j.aging(now)
+		}
+		j.score = taken[key]
+	}
+}
+
+func (j *job) aging(now time.Time) float64 {
+	return math.Exp(min(max(0, now.Sub(j.since).Seconds()/agingTime.Seconds()), 100))
+}
+
+// share is one team's work at one priority.
+type share struct {
+	team     string
+	priority message.Priority
+}
+
+// serviceMemory is how long bytes sent count against a team: about one contact.
+const serviceMemory = time.Hour
+
+// service is the bytes that a share was sent lately.
+type service struct {
+	bytes float64
+	asOf  time.Duration
+}
+
+func (s service) at(now time.Duration) float64 {
+	return s.bytes * math.Exp(-(now-s.asOf).Seconds()/serviceMemory.Seconds())
+}
+
+// charge counts a piece against the team that last asked for its patch.
+func (n *Node) charge(r *region, f *flight) {
+	if r.served == nil {
+		r.served = map[share]service{}
+	}
+	key, now := share{f.patch.team, pieceBlock{Class: f.class}.priority()}, n.loop.Elapsed()
+	r.served[key] = service{r.served[key].at(now) + float64(message.PieceLen(f.patch.size, f.index)), now}
 }

@@ -37,6 +37,8 @@ type Step struct {
 	Revised   int64  `cbor:"18,keyasint,omitempty"`
 	NotBefore int64  `cbor:"19,keyasint,omitempty"`
 
+	Team string `cbor:"21,keyasint,omitempty"`
+
 	// Outcome has no state until the cluster has reported one.
 	Outcome message.Outcome `cbor:"20,keyasint,omitzero"`
 }

@@ -119,6 +119,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
+	step.Team = origin.Spec.Team
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	// Anyone who may deploy may turn back at once to what the cluster keeps.

@@ -74,7 +74,7 @@ func (w *planning) jobs() (jobs []message.Job) {
 	waiting := make([]*message.Job, len(w.path))
 	wait := func(step int, priority message.Priority, since int64) {
 		if waiting[step] == nil {
-			waiting[step] = &message.Job{App: w.pair.App, Priority: priority, Since: since}
+			waiting[step] = &message.Job{App: w.pair.App, Team: w.pair.Team, Priority: priority, Since: since}
 		}
 		waiting[step].Waiting++
 		waiting[step].Priority, waiting[step].Since = min(waiting[step].Priority, priority), min(waiting[step].Since, since)

@@ -40,6 +40,8 @@ type Group interface {
 type Demand struct {
 	Cluster contact.Node
 	App     string
+	// Team is that of the newest of Intents.
+	Team string
 	// Intents are those with a release, oldest first, from the last one that
 	// the cluster has reported settled and running. A removal clears them.
 	Intents []Intent
