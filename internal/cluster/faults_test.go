@@ -311,3 +311,21 @@ func (s *site) strike(victim, fault int, lasting time.Duration) {
 		s.After(lasting, m.Start)
 	}
 }
+
+func TestDisplacedVersionNeverRestartsUnderTheNextOnesNumber(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b", "APP=sick"))
+	s.await("the trial", func() bool { return s.running() == "a a b" })
+	s.deploy(intent(3, "c", "HOOK=slow"))
+	s.Run(time.Minute)
+	before := len(s.starts)
+	for _, p := range s.instances(web) {
+		s.machines[p.machine].exit(p.ID, 0, "exit status 1")
+	}
+	s.expect(3, message.Running)
+	for _, p := range s.starts[before:] {
+		if p.Release == releaseOf("b") && p.Generation == 3 {
+			t.Fatalf("machine %d started generation 2's release as generation 3", p.machine)
+		}
+	}
+}

@@ -56,6 +56,8 @@ func (l *Ledger) draftWaves(wish *api.Waves, clusters []string) (*Waves, *api.Er
 type Progress struct {
 	// Failed and Silent name clusters. Silent ones have not reported success.
 	Failed, Silent []string
+	// Skipped are the silent ones that never will, having passed the generation.
+	Skipped []string
 	// Proven is set once a cluster of the latest open wave has succeeded.
 	Proven bool
 }
@@ -74,6 +76,8 @@ func progress(generation Generation, stepOn func(cluster string) (Step, bool)) (
 				p.Proven = true
 			case message.Failed:
 				p.Failed = append(p.Failed, cluster)
+			case message.Superseded:
+				p.Silent, p.Skipped = append(p.Silent, cluster), append(p.Skipped, cluster)
 			default:
 				p.Silent = append(p.Silent, cluster)
 			}

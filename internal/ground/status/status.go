@@ -185,6 +185,8 @@ func waveReason(generation ledger.Generation, progress ledger.Progress) (reason 
 	switch waves := generation.Waves; {
 	case len(progress.Failed) > 0:
 		return "halted: it failed on " + strings.Join(progress.Failed, ", "), true
+	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
+		return "halted: a newer generation superseded it on " + strings.Join(progress.Skipped, ", "), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
 	}

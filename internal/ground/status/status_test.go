@@ -236,3 +236,17 @@ func TestAClusterAdriftStillShowsItsHealthButNoOlderGeneration(t *testing.T) {
 		t.Fatalf("%+v", seen)
 	}
 }
+
+func TestAWaveIsHaltedOnceItsCanaryHasSkippedTheGeneration(t *testing.T) {
+	d := lt.New()
+	submission := lt.Deploy(1, "a", "b")
+	submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
+	d.Submit(submission)
+	d.Submit(lt.Deploy(2, "a"))
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Running, Outcomes: []message.Outcome{
+		{Generation: 1, State: message.Superseded}, {Generation: 2, State: message.Running},
+	}}}})
+	if got := row(t, d, "b"); got.Pending != "halted: a newer generation superseded it on a" || !got.Halted {
+		t.Fatalf("%+v", got)
+	}
+}
