@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -72,7 +71,12 @@ func (in *installation) deploy(version int, clusters string, instances int) {
 	in.operate("wait", "hello", "--generation", strconv.Itoa(version), "--cluster", clusters)
 	eventually(in.t, "every instance", func() bool { return len(instancesOf(in.computers, version)) == instances })
 	in.t.Cleanup(func() {
-		family.Signal(syscall.SIGKILL, slices.DeleteFunc(instancesOf(in.computers, version), func(pid int) bool { return !alive(pid) })...)
+		for _, pid := range instancesOf(in.computers, version) {
+			// An instance that was replaced has left its number to any process.
+			if dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); strings.HasPrefix(dir, in.computers) {
+				family.Signal(syscall.SIGKILL, pid)
+			}
+		}
 	})
 }
 

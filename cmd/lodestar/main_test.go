@@ -73,6 +73,9 @@ func (c command) printed() string { return string(must(os.ReadFile(c.output))) }
 func (c command) exits(status int) string {
 	c.t.Helper()
 	eventually(c.t, fmt.Sprint("the end of ", c.args), c.Gone)
+	if c.Status.Signaled() {
+		c.t.Fatalf("%v was ended by a signal: %v", c.args, c.Status.Signal())
+	}
 	if c.Status.ExitStatus() != status {
 		c.t.Fatalf("%v exited with %d, not %d", c.args, c.Status.ExitStatus(), status)
 	}
