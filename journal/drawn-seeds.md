@@ -38,6 +38,9 @@ the unedited code passed.
 | Never dropped | The ground never sends an intent again | 1 of 400 | Never delivered |
 | Never dropped | A relay accepts custody before its sync | **0 of 600** | Only by `TestAcceptedCustodySurvivesPowerLoss` and two others |
 
+The checker was loosened several times afterwards (see below), so the edits that seeds had caught were played again on the final one, on
+400 seeds each. All 15 were still caught, by 4 to 344 seeds.
+
 What the survivors taught:
 
 - Two showed that the faults were too blunt. Traps counted only writes, and an agent writes nothing between asking for a permit
@@ -74,4 +77,6 @@ What the survivors taught:
 Its first version took a generation for settled once it ran on as many machines as no fault had touched. With three machines and a
 power cut that is one, so an honest restart of the old release looked like disorder. Rather than drop the check, rough scenarios
 wait for all the replicas. Availability is excused only while overlapping faults may have left the controllers without a group, and
-until the generation at their floor begins. None of this applies to the standard scenarios.
+until the generation at their floor begins. That time was first two round trips, and became four when a recovery could also need a charter
+and a lost release. A release counts as proved a minute after its last start. A machine with an old disk, in a cluster whose controllers
+were all wiped, may restart what that disk says. None of this applies to the standard scenarios.

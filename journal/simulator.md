@@ -40,3 +40,19 @@ add up to the lateness. With selective repeat alone it showed 47 minutes of `day
 | An old generation started after a removal | The machine froze in a modelled 50 ms launch delay | A start is witnessed when the agent asks for it |
 | A submission waited 3.07 s after a leader's death | The simulated client drew the dead replica three times running | It moves on to the next, as the real client does. The test's limit, load and seed are unchanged |
 | An app never settled after a new epoch | It rightly waited for an operator, and the lab had none | The lab decides, and the checker objects if that is needed on a cluster that lost nothing |
+
+## Where its time goes
+
+Half of a `deep-ops` run was booking in the store-and-forward node, with no single hot spot. One account per patch, reused scratch memory and
+working out what a job lacks only once took custody's share from 88 to 64 CPU seconds. The records were identical byte for byte, which
+is what made the change safe. The aim of one minute was missed: it takes 95 s on a quiet computer, and the profile is now flat.
+
+Tiling found what one copy could not. With `day-small` ten times over, the planner took 22 times as long, because each new patch made it plan
+again every pair in the fleet that waited for any build.
+
+## Agreement with a second checker
+
+The checker was compared with an independent script outside this repository: on 342 made-up records, most of them damaged at random, on 60
+fresh draws of `chaos`, and on every row of `docs/lateness.md`. The number of findings was the same in all. Lateness differed on two damaged
+records, where a rollback had nothing to return to; that case was then changed to match. Outside rough scenarios and overlapping faults it
+differs on purpose in one case: an app may be removed before it ever ran.
