@@ -55,6 +55,18 @@ Runs were on a machine shared with other work, with a load of about 33 on 32 cor
 - One of those runs never ended early, because the lab waited for a fault that lasts for ever.
 - The demo's commands used the shell's own `LODESTAR_ADDR` if it was exported: of two entries in an environment, the first wins.
 
+## Three runs of chaos
+All 73 faults, at speed 100, each on that hour's commit. None broke a promise. Figures are minutes past the floor.
+Each is one run, so the differences mix changes in the code with chance: one missed window moves a p99 by hours.
+
+| Commit | Disk | p99 urgent | p99 routine | p99 bulk | Mean | Link GB |
+|---|---|---|---|---|---|---|
+| 4dfc37a | RAM | 515 | 515 | 515 | 64.7 | 0.95 |
+| 67831ca | ext4 | 515 | 515 | 688 | 73.2 | 0.95 |
+| d265af9 | RAM | 309 | 434 | 688 | 55.4 | 0.95 |
+
+One more was cut short when the shared machine's disk filled up, and has no figures.
+
 ## Against the simulator
 Three clusters of `deep-ops` with 200 machines each, and all 11 relays, made 623 node processes. Archives were at full size,
 so disk allowed only 2 of the 24 apps that were deployed there in the first six hours (1.2 GB and 50 MB): 9 ops and 2 faults.
