@@ -40,7 +40,7 @@ and compared every second. On the sparse `deep-ops` fleet the three open in 97, 
 |---|---|
 | Every read repeated after any news, so every 4 s here | 115 ms (load average about 35) |
 | Fleet-wide reads only every 10 s | 913 ms, and 785 ms under the profiler (50 to 75) |
-| **Watchers share a guess** | 144 ms (about 60) |
+| **Watchers share a guess** | 144 ms (about 60); 40 ms (about 15) |
 
 I blamed the polling, cut it by 60%, and the next run was eight times worse. The runs differ in the machine's load, so the first
 row cannot be compared with the others. A profile showed the real cost: until a patch is made, each status row books the whole
