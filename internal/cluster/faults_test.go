@@ -329,3 +329,25 @@ func TestDisplacedVersionNeverRestartsUnderTheNextOnesNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedFirstInstallNeverRestartsUnderTheNextOnesNumber(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.deploy(intent(1, "a", "APP=sick"))
+	s.await("the trial", func() bool { return s.running() == "a" })
+	s.machines[0].exit(s.instances(web)[0].ID, 0, "exit status 1")
+	s.Run(time.Minute)
+	back := intent(2, "b", "HOOK=slow")
+	back.Rollback = true
+	s.deploy(back)
+	s.expect(2, message.RollingOut)
+	s.Run(time.Minute)
+	for _, p := range s.instances(web) {
+		s.machines[p.machine].exit(p.ID, 0, "exit status 1")
+	}
+	s.expect(2, message.Running)
+	for _, p := range s.starts {
+		if p.Release == releaseOf("a") && p.Generation == 2 {
+			t.Fatal("generation 1's release started as generation 2")
+		}
+	}
+}

@@ -94,7 +94,7 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 			}
 		case target != nil && target.ID == s.Version && r.Generation >= p.settled:
 			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
-		case r.Phase == hooking && generation == r.Generation && p.good != 0 && s.Version != p.good:
+		case r.Phase == hooking && generation == r.Generation && s.Version != p.good && (p.good != 0 || r.Good == nil && r.Settled == p.settled):
 			// The hook raised this machine's number, which a displaced version must not bear.
 		case allowed && (r.Version != nil || r.Generation < s.Generation):
 			c.permit(a, s, s.Detail, s.Ask, &s.permitted, generation)
