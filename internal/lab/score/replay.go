@@ -95,7 +95,7 @@ func (r *replayer) checkOrder(e record.Event) {
 	own := r.intent(e.Generation)
 	opens := own != nil && own.began == never
 	// Until a rollout settles, a lost replica may still be replaced by an old one.
-	if e.Generation < r.fence && !r.resumes(e) || e.Generation < r.current && (opens || e.Kind == record.Hook) {
+	if e.Generation < r.fence || e.Generation < r.current && (opens || e.Kind == record.Hook) {
 		r.broke(Ordered, e.T, "generation %d applied after %d", e.Generation, r.current)
 	}
 	if own != nil && e.T < own.floor-rounding {
@@ -105,7 +105,7 @@ func (r *replayer) checkOrder(e record.Event) {
 		if in.op.Required && e.T < in.waived && r.current <= in.generation && in.generation < e.Generation && in.settled == never {
 			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
 		}
-		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) && !r.resumes(e) {
+		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) {
 			in.possible, in.settled = never, never // what looked like its outcome came too soon
 		}
 	}
@@ -122,16 +122,6 @@ func (r *replayer) checkOrder(e record.Event) {
 		}
 	}
 	r.current = max(r.current, e.Generation)
-}
-
-// resumes reports whether a start is a machine going back to what it last ran,
-// in a cluster whose controllers cannot tell it of anything newer.
-func (r *replayer) resumes(e record.Event) bool {
-	last, ok := r.onMachine[e.Machine]
-	if !ok || e.Kind != record.Start || !r.site.wasHeadless(e.T, e.T) {
-		return false
-	}
-	return e.Generation >= last.Generation && e.Version == last.Version || r.site.forgot(e.Machine, e.T)
 }
 
 func (r *replayer) stillGood(version int, t float64) bool {
@@ -156,11 +146,10 @@ func (r *replayer) start(e record.Event) {
 	switch own := r.intent(e.Generation); {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
-	case r.resumes(e):
 	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && r.proven(own, e.T):
 		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
 	}
-	if before := r.onMachine[e.Machine].Generation; e.Generation < before && !r.resumes(e) {
+	if before := r.onMachine[e.Machine].Generation; e.Generation < before {
 		r.broke(Ordered, e.T, "machine %d started generation %d after %d", e.Machine, e.Generation, before)
 	} else {
 		r.onMachine[e.Machine] = e

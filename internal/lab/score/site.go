@@ -24,25 +24,29 @@ type site struct {
 	begins, ends []float64
 	// headless are the stretches in which the controllers may be unable to act.
 	headless []stretch
-	// wiped is when each controller first lost its disk, and stale when each machine first got an old one.
-	wiped, stale map[int]float64
-	returns      map[float64]float64
+	// misled are the stretches in which it may follow a wrong ground clock.
+	misled  []misleading
+	returns map[float64]float64
 }
 
 type stretch struct{ from, to float64 }
 
+type misleading struct {
+	stretch
+	by float64
+}
+
 func (c *checker) newSite(index int) *site {
 	cluster := c.scenario.Fleet.Clusters[index]
 	s := &site{network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, rough: c.scenario.Rough, notice: noticing, returns: map[float64]float64{}}
-	s.wiped, s.stale = map[int]float64{}, map[int]float64{}
 	if c.Run.Mode == record.Processes {
 		s.notice += wallNotice * c.Run.Speed
 	}
 	s.patience = replacing + s.notice
-	var onControllers []stretch
+	var onControllers []scenario.Fault
 	for _, f := range c.scenario.Faults {
-		if s.rough && f.Target.Role == scenario.Ground { // clusters set their clocks by it
-			s.skew = max(s.skew, f.By.Abs().Seconds())
+		if s.rough && f.Target.Role == scenario.Ground && f.By != 0 { // clusters set their clocks by it
+			s.misled = append(s.misled, misleading{stretch{f.At.Seconds(), s.recovered((f.At + f.For).Seconds())}, f.By.Abs().Seconds()})
 		}
 		if f.Target.Role != scenario.Controller && f.Target.Role != scenario.Machine || f.Target.Site != cluster.Name {
 			continue
@@ -50,11 +54,10 @@ func (c *checker) newSite(index int) *site {
 		s.faults++
 		s.skew = max(s.skew, f.By.Abs().Seconds())
 		during := stretch{f.At.Seconds(), (f.At + f.For).Seconds()}
-		s.noteLoss(f)
 		if f.Target.Role == scenario.Machine {
 			s.begins, s.ends = append(s.begins, during.from), append(s.ends, during.to)
-		} else {
-			onControllers = append(onControllers, during)
+		} else if f.Kind != scenario.SkewClock {
+			onControllers = append(onControllers, f)
 		}
 	}
 	slices.Sort(s.begins)
@@ -63,46 +66,41 @@ func (c *checker) newSite(index int) *site {
 	return s
 }
 
-func (s *site) noteLoss(f scenario.Fault) {
-	losses, kind := s.wiped, scenario.Wipe
-	if f.Target.Role == scenario.Machine {
-		losses, kind = s.stale, scenario.StaleDisk
-	}
-	if _, before := losses[f.Target.Index]; !before && f.Kind == kind {
-		losses[f.Target.Index] = f.At.Seconds()
-	}
-}
-
-// forgot reports whether every controller has been wiped and a machine given an
-// old disk, so that nothing may be left to say what that machine last ran.
-func (s *site) forgot(machine int, t float64) bool {
-	by := func(losses map[int]float64, index int) bool {
-		at, ok := losses[index]
-		return ok && at <= t
-	}
-	return by(s.stale, machine) && by(s.wiped, 0) && by(s.wiped, 1) && by(s.wiped, 2)
-}
-
 // recoveryTrips is for a lost charter, a new epoch, a lost release, and one
 // message that goes astray.
 const recoveryTrips = 4
 
-// findHeadless finds where faults on controllers overlap, which no standard
+// findHeadless finds where faults on different controllers overlap, which no standard
 // scenario has. The group may then need a new epoch, so it has until the ground
 // can have heard and answered recoveryTrips times.
-func (s *site) findHeadless(faults []stretch) {
+func (s *site) findHeadless(faults []scenario.Fault) {
 	for i, later := range faults {
 		for _, earlier := range faults[:i] {
-			if earlier.to <= later.from {
-				continue
+			same := earlier.Target.Index == later.Target.Index && later.Target.Index != scenario.Leader
+			if over := min(earlier.At+earlier.For, later.At+later.For); earlier.At+earlier.For > later.At && !same {
+				s.headless = append(s.headless, stretch{later.At.Seconds(), s.recovered(max(over, later.At).Seconds())})
 			}
-			back := max(min(earlier.to, later.to), later.from)
-			for range recoveryTrips {
-				back = s.network.arrival(s.network.reach(s.network.ground, s.earliestReturn(back+s.patience)+s.patience), s.node)
-			}
-			s.headless = append(s.headless, stretch{later.from, back})
 		}
 	}
+}
+
+// recovered is when the ground can have heard and answered recoveryTrips times.
+func (s *site) recovered(t float64) float64 {
+	for range recoveryTrips {
+		t = s.network.arrival(s.network.reach(s.network.ground, s.earliestReturn(t+s.patience)+s.patience), s.node)
+	}
+	return t
+}
+
+// skewAt is the most by which an observation time shown at t may be wrong.
+func (s *site) skewAt(t float64) float64 {
+	skew := s.skew
+	for _, m := range s.misled {
+		if m.from <= t && t <= m.to {
+			skew = max(skew, m.by)
+		}
+	}
+	return skew
 }
 
 // wasHeadless reports whether the controllers were excused at any time from one to another.

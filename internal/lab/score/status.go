@@ -30,9 +30,9 @@ func (h *history) checkReadings() {
 
 func (h *history) checkTruth(e record.Event) {
 	since, site := h.trueSince(e), h.site
-	sent := max(since, *e.Observed-site.skew) - site.notice
+	sent := max(since, *e.Observed-site.skewAt(e.T)) - site.notice
 	switch {
-	case *e.Observed+site.skew+site.notice < since:
+	case *e.Observed+site.skewAt(e.T)+site.notice < since:
 		h.broke(Honest, e.T, "generation %d shown as %s, which was not so when it was observed", e.Generation, e.State)
 	case sent > 0 && e.T < site.earliestReturn(sent)-rounding:
 		h.broke(Honest, e.T, "generation %d shown before any link could have brought that report", e.Generation)
