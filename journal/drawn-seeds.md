@@ -78,5 +78,14 @@ Its first version took a generation for settled once it ran on as many machines 
 power cut that is one, so an honest restart of the old release looked like disorder. Rather than drop the check, rough scenarios
 wait for all the replicas. Availability is excused only while overlapping faults may have left the controllers without a group, and
 until the generation at their floor begins. That time was first two round trips, and became four when a recovery could also need a charter
-and a lost release. A release counts as proved a minute after its last start. A machine with an old disk, in a cluster whose controllers
-were all wiped, may restart what that disk says. None of this applies to the standard scenarios.
+and a lost release. A release counts as proved a minute after its last start. None of this applies to the standard scenarios.
+
+A model that had not written the checker then reviewed those changes, and found it no longer as strict. Any two overlapping controller faults,
+even clock skews, excused a machine going back a generation; that covered 56% of cluster time. One second of ground skew widened every time
+check for the whole run. Made-up records with real breaches passed. The first excuse is now gone, the second lasts only until clocks can be
+right again, and overlap must be between different controllers and not mere skew.
+
+That exposed two of 10,000 seeds. Seed 9779 is the documented limit, and we left it failing rather than excuse it again. Seed 4305 was a real
+fault: after a power cut, the surviving controllers' logs still showed a hook as running, so a machine restarted under the older number although
+the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. The reviewer also objected that a
+needless halt can be waived after any earlier overlap; that is only narrowed. The tightening itself has not been reviewed.

@@ -80,6 +80,10 @@ func (p past) pioneer(slots []*slot) (best *slot) {
 // leader, before the hook is over, and on hold.
 func (c *Controller) permitRestarts(a *app, slots []*slot) {
 	r, p := a.record, pastOf(a, slots)
+	if c.role == order.Caretaker {
+		// Its log may be behind, so a hook that it shows as running may be long over.
+		p.begun = max(p.begun, r.Generation)
+	}
 	// With no rollout to come, one machine tries the newest version for the others.
 	var pioneer *slot
 	if c.role == order.Caretaker || c.behind(r, slots) {

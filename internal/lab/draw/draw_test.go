@@ -57,3 +57,15 @@ func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 		t.Errorf("%d pairs of fault and role, want %d: %v", len(seen), want, seen)
 	}
 }
+
+// A site loses power just after a hook, with one controller dead for good. The
+// survivors' logs still show the hook as running.
+func TestARestartAfterAPowerCutDoesNotTakeAnOlderNumber(t *testing.T) {
+	_, outcome, err := draw.Play(t.Context(), 4305, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if outcome.Err() != nil {
+		t.Fatal(outcome.Report())
+	}
+}
