@@ -5,7 +5,8 @@
 They do. `deep-ops` on 197 machines gave the same routine p99 as the simulator, and a mean 2.4 minutes higher ([figures](../docs/real-runs.md)).
 We expected the ground's single event loop to fall behind at 100 times real time. Its leader used about one core, and the slowest save
 took 3.5 wall seconds. On fresh draws of `day-small` real runs beat the simulator (means of 16, 35 and 15 against 25, 40 and 23, at an
-earlier commit). We did not trace why.
+earlier commit), and on `day-small` itself (17.0 against 24.7). We did not trace why. Real links carried 9% fewer bytes there, so the
+simulator's model of patch sizes is the first suspect.
 
 ## What went wrong
 - We meant to divide sizes by 10. Each machine had 24 GB free, so we divided by 20. Even so, a ground replica had used 11 GB before the first op.
