@@ -41,6 +41,32 @@ add up to the lateness. With selective repeat alone it showed 47 minutes of `day
 | A submission waited 3.07 s after a leader's death | The simulated client drew the dead replica three times running | It moves on to the next, as the real client does. The test's limit, load and seed are unchanged |
 | An app never settled after a new epoch | It rightly waited for an operator, and the lab had none | The lab decides, and the checker objects if that is needed on a cluster that lost nothing |
 
+## Patch sizes
+
+Real runs of `day-small` beat the simulator: 8.4 / 265 / 17.0 minutes (urgent p99, routine p99, mean) against 9.3 / 455 / 24.7, with 9% fewer
+link bytes. The simulator took a patch to be `size × (1 − ∏(1 − change))`, plus 0.5% and 200 bytes, and nobody had measured that. These are
+bytes for a generated app of 20 MB, at the fast effort:
+
+| Patch | That formula | `binary` | `tree` | `model` | `image` |
+|---|---|---|---|---|---|
+| A step of 0.01% | 2,210 | 2,067 | 2,059 | 2,063 | 2,062 |
+| 1% | 201,200 | 200,166 | 200,194 | 200,162 | 200,151 |
+| 15% | 3,015,200 | 3,000,350 | 3,000,444 | 3,000,344 | 3,000,267 |
+| 35% | 7,035,200 | 7,000,607 | 7,000,754 | 7,000,603 | 7,000,291 |
+| Four steps of 10%, merged | 6,912,590 | 6,728,700 | 6,728,895 | 6,728,691 | **3,774,125** |
+| Back over a step of 15% | 3,015,200 | 3,000,348 | 3,000,795 | 3,000,344 | 3,000,235 |
+| A first install | 20,100,200 | 20,000,138 | 20,002,771 | 20,000,127 | 20,000,108 |
+| The same, beside a 30 MB app of its kind | 20,100,200 | 20,000,138 | 20,002,771 | 20,000,127 | **4,000,061** |
+
+The first guess was compression, but the archives are incompressible, and a step costs exactly its `change`. Both errors are in images. Their changes
+all fall in the fifth that is outside the base, so successive ones overlap far more than the formula's. And they share that base, which the real ground
+uses for a first install while the simulator ignored the offer. An image is defined to be so, so the generator was right and the model wrong.
+
+A second formula for images would have mended the averages. But runs are up to 1 MB long, so in a small app their overlap is mostly luck. The generator
+already describes a version as extents of random streams, so the simulator now subtracts those lists, and has the real run's sizes patch for patch. It
+shares the ground's rule for choosing other bases. `day-small` became 8.2 / 265 / 16.0, with 8.6% fewer link bytes. (With 40 bytes more in each patch the mean was 14.2: a few pairs missed or caught a window.) Simulated figures from before this
+change, in any journal, are too pessimistic about images.
+
 ## Where its time goes
 
 Half of a `deep-ops` run was booking in the store-and-forward node, with no single hot spot. One account per patch, reused scratch memory and

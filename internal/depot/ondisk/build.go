@@ -61,28 +61,15 @@ func (g *Ground) build(order depot.Order, needed []digest.Sum) (message.Patch, e
 	return built, g.patches.commit(draft)
 }
 
-// addUseful adds the other apps' releases that hold enough of the target to be
-// worth depending on, best first.
+// addUseful passes over the others that are not whole here.
 func (g *Ground) addUseful(target *release.Manifest, bases []*release.Manifest, others []digest.Sum) []*release.Manifest {
-	const maxBases, leastSaving = 3, 16 << 10
-	for lacking := target.UniqueSize(bases...); len(bases) < maxBases; {
-		var best *release.Manifest
-		toBeat := lacking - max(leastSaving, lacking/50)
-		for _, id := range others {
-			other, err := g.store.Manifest(id)
-			if err != nil || id == target.ID() || !g.store.Has(id) {
-				continue
-			}
-			if left := target.UniqueSize(append(slices.Clip(bases), other)...); left < toBeat {
-				best, toBeat = other, left
-			}
+	var whole []*release.Manifest
+	for _, id := range others {
+		if other, err := g.store.Manifest(id); err == nil && id != target.ID() && g.store.Has(id) {
+			whole = append(whole, other)
 		}
-		if best == nil {
-			break
-		}
-		bases, lacking = append(bases, best), toBeat
 	}
-	return bases
+	return depot.AddUseful(bases, whole, target.UniqueSize)
 }
 
 // slots admits builds by priority, and then in order.

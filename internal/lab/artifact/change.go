@@ -14,7 +14,7 @@ func (v Version) Next(change float64) Version {
 	next := Version{app: v.app, number: v.number + 1, files: slices.Clone(v.files)}
 	e := editor{fresh: extent{stream: v.app.stream(next.number)}}
 	random := rand.New(rand.NewPCG(v.app.Seed, e.fresh.stream))
-	left := int64(math.Round(change * float64(v.app.Size)))
+	left := v.app.newBytes(change)
 	for _, base := range []bool{false, true} {
 		var size int64
 		e.files = nil
@@ -31,6 +31,8 @@ func (v Version) Next(change float64) Version {
 	next.files = slices.DeleteFunc(next.files, func(f file) bool { return len(f.extents) == 0 })
 	return next
 }
+
+func (a App) newBytes(change float64) int64 { return int64(math.Round(change * float64(a.Size))) }
 
 type action int
 

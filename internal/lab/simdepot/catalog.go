@@ -1,13 +1,16 @@
-// Package simdepot is the simulator's depots. A release is a size and a place
-// in its app's line of versions, and every operation takes a modelled time.
+// Package simdepot is the simulator's depots. A release is a list of the bytes
+// that the lab would generate for it, and every operation takes a modelled time.
 package simdepot
 
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
+	"lodestar/internal/depot"
 	"lodestar/internal/digest"
+	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/message"
 )
@@ -18,8 +21,8 @@ const (
 	// chunkGrowth is how many bytes of chunks a changed byte renews.
 	chunkGrowth = 2
 	// A patch is its new bytes, and this much to say where they go.
-	patchHeader   = 200
-	patchOverhead = 0.005
+	patchHeader   = 60
+	patchOverhead = 0.0001
 )
 
 // The model of time, in bytes a second.
@@ -49,11 +52,11 @@ type Catalog struct {
 
 // release is one content. Versions that change no bytes share theirs.
 type release struct {
-	id   digest.Sum
-	app  string
-	size int64
-	// changes has the fraction renewed by each step that led here.
-	changes []float64
+	id      digest.Sum
+	app     string
+	size    int64
+	content artifact.Content
+	added   map[*release]int64 // newBytes, as far as asked
 }
 
 // NewCatalog lists a scenario's releases.
@@ -65,24 +68,25 @@ func NewCatalog(s *scenario.Scenario) *Catalog {
 	deploys := s.Deploys()
 	for _, app := range s.Apps {
 		var changes []float64
-		latest := c.add(app, changes)
-		line := []*release{latest}
 		for _, op := range deploys[app.Name] {
-			if op.Change*float64(app.Size) >= 1 {
-				changes = append(changes, op.Change)
-				latest = c.add(app, changes)
+			changes = append(changes, op.Change)
+		}
+		generator := artifact.App{Seed: s.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}
+		var line []*release
+		for version, content := range generator.Contents(changes...) {
+			if version > 0 && content.Without(line[version-1].content).Size() == 0 {
+				line = append(line, line[version-1])
+				continue
 			}
-			line = append(line, latest)
+			r := &release{
+				id: digest.Of(fmt.Append(nil, app.Name, "/", version)), app: app.Name, size: int64(app.Size),
+				content: content, added: map[*release]int64{},
+			}
+			c.releases[r.id.Short()], line = r, append(line, r)
 		}
 		c.versions[app.Name] = line
 	}
 	return c
-}
-
-func (c *Catalog) add(app scenario.App, changes []float64) *release {
-	r := &release{id: digest.Of(fmt.Append(nil, app.Name, "/", len(changes))), app: app.Name, size: int64(app.Size), changes: changes}
-	c.releases[r.id.Short()] = r
-	return r
 }
 
 // Release names the content of one version.
@@ -92,40 +96,46 @@ func (c *Catalog) release(id digest.Sum) *release { return c.releases[id.Short()
 
 func (r *release) chunks() int { return int((r.size + chunkSize - 1) / chunkSize) }
 
-// newBytes is how many of r's bytes base lacks. Each change lands on positions
-// of its own, drawn independently, so later ones overlap earlier ones.
+// lackedBy is how many of r's bytes none of the bases has.
+func (r *release) lackedBy(bases ...*release) int64 {
+	lacking := r.content
+	for _, base := range bases {
+		lacking = lacking.Without(base.content)
+	}
+	return lacking.Size()
+}
+
+// newBytes remembers lackedBy, since every machine asks.
 func (r *release) newBytes(base *release) int64 {
-	if base == nil || base.app != r.app {
-		return r.size
+	added, known := r.added[base]
+	if !known {
+		added = r.lackedBy(base)
+		r.added[base] = added
 	}
-	older, newer := base.changes, r.changes
-	if len(older) > len(newer) {
-		older, newer = newer, older
+	return added
+}
+
+// chunkBytes is the size of r's chunks that hold so many new bytes.
+func (r *release) chunkBytes(newBytes int64) int64 {
+	if newBytes == 0 {
+		return 0
 	}
-	kept := 1.0
-	for _, change := range newer[len(older):] {
-		kept *= 1 - change
-	}
-	return int64(float64(r.size) * (1 - kept))
+	return min(r.size, chunkGrowth*newBytes+chunkSize)
 }
 
 // newChunkBytes is the size of r's chunks that base lacks.
-func (r *release) newChunkBytes(base *release) int64 {
-	if r == base {
-		return 0
-	}
-	return min(r.size, chunkGrowth*r.newBytes(base)+chunkSize)
-}
+func (r *release) newChunkBytes(base *release) int64 { return r.chunkBytes(r.newBytes(base)) }
 
 // patch has a few real bytes in each piece, so that hashes are really checked.
 type patch struct {
 	message.Patch
-	target, base *release
-	repairs      []uint32
-	work         int64 // bytes of chunks read and written
-	seed         digest.Sum
-	tree         *message.PieceTree
-	built        time.Duration
+	target  *release
+	bases   []*release
+	repairs []uint32
+	work    int64 // bytes of chunks read and written
+	seed    digest.Sum
+	tree    *message.PieceTree
+	built   time.Duration
 }
 
 // Description is what the lab knows of a patch.
@@ -147,20 +157,32 @@ func (c *Catalog) Describe(id digest.Sum) Description {
 	return Description{p.target.app, p.Size, p.built}
 }
 
-func (c *Catalog) patch(target, base *release, repairs []uint32) *patch {
-	p := &patch{target: target, base: base, repairs: repairs, work: target.newChunkBytes(base)}
-	p.Target = target.id.Short()
-	if base != nil {
-		p.Bases = []digest.Short{base.id.Short()}
+// patch draws on those of the order's other releases that the real ground would.
+func (c *Catalog) patch(order depot.Order) *patch {
+	p := &patch{target: c.release(order.Target), repairs: slices.Clone(order.Repair)}
+	var content int64
+	if len(p.repairs) > 0 {
+		content = min(p.target.size, int64(len(p.repairs))*chunkSize)
+		p.work = content
+	} else {
+		if base := c.release(order.Base); base != nil {
+			p.bases = []*release{base}
+		}
+		var others []*release
+		for _, id := range order.Others {
+			others = append(others, c.release(id))
+		}
+		p.bases = depot.AddUseful(p.bases, others, p.target.lackedBy)
+		content = p.target.lackedBy(p.bases...)
+		p.work = p.target.chunkBytes(content)
 	}
-	recipe := fmt.Sprint(p.Target, p.Bases, repairs)
+	p.Target = p.target.id.Short()
+	for _, base := range p.bases {
+		p.Bases = append(p.Bases, base.id.Short())
+	}
+	recipe := fmt.Sprint(p.Target, p.Bases, p.repairs)
 	if known := c.recipes[recipe]; known != nil {
 		return known
-	}
-	content := target.newBytes(base)
-	if len(repairs) > 0 {
-		content = min(target.size, int64(len(repairs))*chunkSize)
-		p.work = content
 	}
 	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))
 	leaves := make([]digest.Sum, message.PieceCount(p.Size))
@@ -170,7 +192,7 @@ func (c *Catalog) patch(target, base *release, repairs []uint32) *patch {
 	p.tree = message.NewPieceTree(p.Size, leaves)
 	p.ID = p.tree.PatchID()
 	c.recipes[recipe], c.patches[p.ID] = p, p
-	c.ordered[target.app] = append(c.ordered[target.app], p.ID)
+	c.ordered[p.target.app] = append(c.ordered[p.target.app], p.ID)
 	return p
 }
 

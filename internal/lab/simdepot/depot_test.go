@@ -86,7 +86,7 @@ func TestPatchesCostWhatChanged(t *testing.T) {
 		base, target digest.Sum
 		share        float64
 	}{{digest.Sum{}, r.versions[1], 1}, {r.versions[0], r.versions[1], 0.5}, {r.versions[0], r.versions[3], 0.75}, {r.versions[3], r.versions[1], 0.5}} {
-		if got := float64(r.build(depot.Order{Base: test.base, Target: test.target}).Size) / size; got < test.share || got > test.share*1.01 {
+		if got := float64(r.build(depot.Order{Base: test.base, Target: test.target}).Size) / size; got < test.share*0.99 || got > test.share*1.01 {
 			t.Errorf("a patch has %.4f of the release, want %v", got, test.share)
 		}
 	}

@@ -94,7 +94,7 @@ type build struct {
 	done  func(message.Patch, error)
 }
 
-// Build implements depot.Ground. It takes no credit for what other apps share.
+// Build implements depot.Ground.
 func (d *Depot) Build(order depot.Order, done func(message.Patch, error)) {
 	after := slices.IndexFunc(d.builds, func(b build) bool { return b.order.Priority > order.Priority })
 	if after < 0 {
@@ -115,10 +115,9 @@ func (d *Depot) buildNext() {
 	if len(order.Repair) > 0 {
 		order.Base = digest.Sum{}
 	}
-	releaseTarget, releaseBase := d.releases.use(order.Target), d.releases.use(order.Base)
+	letGo := d.useAll(append([]digest.Sum{order.Target, order.Base}, order.Others...))
 	finish := func(built message.Patch, err error) {
-		releaseTarget()
-		releaseBase()
+		letGo()
 		d.building--
 		d.buildNext()
 		next.done(built, err)
@@ -128,7 +127,8 @@ func (d *Depot) buildNext() {
 			finish(message.Patch{}, err)
 			return
 		}
-		p := d.patch(d.release(order.Target), d.release(order.Base), slices.Clone(order.Repair))
+		order.Others = slices.DeleteFunc(slices.Clone(order.Others), func(id digest.Sum) bool { return id == order.Target || !d.Has(id) })
+		p := d.patch(order)
 		d.process.After(takes(p.work, buildRate), func() {
 			if p.built == 0 {
 				p.built = d.process.Host().World().Now()
@@ -137,6 +137,18 @@ func (d *Depot) buildNext() {
 			d.patches.put(p.ID, func(err error) { finish(p.Patch, err) })
 		})
 	})
+}
+
+func (d *Depot) useAll(ids []digest.Sum) (letGo func()) {
+	var uses []func()
+	for _, id := range ids {
+		uses = append(uses, d.releases.use(id))
+	}
+	return func() {
+		for _, end := range uses {
+			end()
+		}
+	}
 }
 
 func (d *Depot) fetchAll(ids []digest.Sum, done func(error)) {
@@ -199,11 +211,11 @@ func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(err
 		d.process.Post(func() { done(depot.ErrBadPatch) })
 		return
 	}
-	needed := p.target
-	if p.base != nil {
-		needed = p.base
+	needed := []digest.Sum{p.target.id}
+	for _, base := range p.bases {
+		needed = append(needed, base.id)
 	}
-	release := d.releases.use(needed.id)
+	release := d.useAll(needed)
 	d.process.After(takes(p.work, applyRate), func() {
 		defer release()
 		if err := d.applies(p, read); err != nil {
@@ -222,7 +234,7 @@ func (d *Depot) applies(p *patch, read depot.PieceReader) error {
 			return depot.ErrBadPatch
 		}
 	}
-	if p.base != nil && !d.releases.check(p.base.id) {
+	if slices.ContainsFunc(p.bases, func(base *release) bool { return !d.releases.check(base.id) }) {
 		return errDamaged
 	}
 	if len(p.repairs) == 0 {
