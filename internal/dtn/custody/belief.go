@@ -24,6 +24,9 @@ type belief struct {
 	spoke           bool
 	seenShipment    message.Stamp
 	custody, cached int64
+	// reserved and status are a relay's, for its own program.
+	reserved int64
+	status   []byte
 }
 
 // claims says which pieces of a patch a relay has custody of, for each cluster.
@@ -88,7 +91,7 @@ func (n *Node) believe(from *site, s *stock) {
 	from.belief = belief{
 		has: make(map[digest.Short]spans, len(s.Holdings)), owes: map[digest.Short]claims{},
 		stockAt: taken, knownAt: taken, spoke: true, incarnation: s.Incarnation,
-		seenCharter: s.Charter, seenShipment: s.Shipment, custody: s.Custody, cached: s.Cached,
+		seenCharter: s.Charter, seenShipment: s.Shipment, custody: s.Custody, cached: s.Cached, reserved: s.Reserved, status: s.Status,
 	}
 	for _, h := range s.Holdings {
 		from.has[h.Patch] = h.Pieces.spans()
@@ -111,7 +114,10 @@ func (n *Node) believe(from *site, s *stock) {
 	if restarted || charterLost {
 		n.offerAgain(from)
 	}
-	if from.Role == message.Cluster {
+	if n.onStatus != nil && from.Role == message.Relay && s.Status != nil {
+		n.onStatus()
+	}
+	if from.Role == message.Cluster || from.served() {
 		n.releaseDelivered(from)
 		n.checkShipmentSeen(from)
 		if n.onRejected != nil && len(s.Rejected) > 0 {

@@ -115,7 +115,9 @@ func (n *Node) newBooking(r *region, jobs int) *booking {
 		b.stops[s.site] = s
 	}
 	for _, cluster := range r.clusters {
-		b.stops[cluster] = &stop{site: cluster}
+		if b.stops[cluster] == nil {
+			b.stops[cluster] = &stop{site: cluster}
+		}
 	}
 	for _, from := range b.senders {
 		onward := from.onward

@@ -36,9 +36,10 @@ func (n *Node) Reader(named message.Patch) func(index int) ([]byte, bool) {
 }
 
 // SetBuilt says whether a patch has done its work. If so, its pieces are
-// deleted, and count as held so that nobody sends them again.
+// deleted, and count as held so that nobody sends them again. A relay keeps
+// them, for others.
 func (n *Node) SetBuilt(id digest.Sum, built bool) {
-	if p := n.hold.patches[id.Short()]; p != nil && p.built != built {
+	if p := n.hold.patches[id.Short()]; n.self.Role == message.Cluster && p != nil && p.built != built {
 		if p.built = built; built {
 			n.discard(p, p.held)
 		}

@@ -49,7 +49,7 @@ func (n *Node) Ship(to contact.Node, shipment message.Shipment) {
 func (n *Node) postShipment(cluster *site, lazy bool) {
 	// A cluster that was never sent anything needs no empty shipment.
 	slot := message.Slot{Kind: message.KindShipment, From: n.self.Node, To: cluster.Node}
-	if n.self == n.ground && (len(cluster.jobs) > 0 || len(cluster.has) > 0 || n.outbox.posted[slot] != nil) {
+	if n.self == n.ground && (cluster.served() || n.outbox.posted[slot] != nil) {
 		n.post(slot, wire.Encode(cluster.shipment), lazy)
 	}
 }
@@ -101,7 +101,9 @@ func (n *Node) want(cluster *site, shipment message.Shipment) (grew bool) {
 	n.releaseDelivered(cluster)
 	n.changed(cluster)
 	if cluster == n.self {
-		n.dropUnwanted()
+		if cluster.Role == message.Cluster {
+			n.dropUnwanted()
+		}
 		n.postStock(true)
 		n.onPieces()
 	}

@@ -17,7 +17,8 @@ type fleet struct {
 	self, ground *site
 	// searches remembers routes, since jobs and forecasts ask for the same often.
 	searches map[search]contact.Routes
-	// These lists are in order of node number.
+	// These lists are in order of node number. clusters are all the destinations,
+	// and so include the relays.
 	neighbours, clusters, relays []*site
 }
 
@@ -116,7 +117,7 @@ func (n *Node) listSites() {
 		case message.Cluster:
 			n.clusters = append(n.clusters, s)
 		case message.Relay:
-			n.relays = append(n.relays, s)
+			n.relays, n.clusters = append(n.relays, s), append(n.clusters, s)
 		}
 	}
 	n.neighbours = n.self.onward
@@ -131,11 +132,12 @@ func (n *Node) newSite() *site {
 }
 
 func (n *Node) findRegions() {
-	for _, s := range slices.Concat(n.relays, n.clusters) {
+	for _, s := range n.clusters {
 		s.region = &region{}
 		if s.Role == message.Relay {
 			s.region.relays = []*site{s}
-		} else {
+		}
+		if s.Role == message.Cluster || s != n.self {
 			s.region.clusters = []*site{s}
 		}
 	}

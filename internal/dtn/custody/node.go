@@ -83,6 +83,7 @@ type Node struct {
 	incarnation uint32
 	onContact   []func()
 	onPieces    func()
+	onStatus    func()
 	onMissing   func(patch digest.Sum)
 	onRejected  func(cluster contact.Node, patches []digest.Short)
 }

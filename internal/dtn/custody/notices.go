@@ -269,7 +269,7 @@ func (n *Node) actOn(held *notice) {
 		n.believe(n.sites[slot.From], held.stock)
 	case slot.Kind == message.KindShipment:
 		shipment, err := wire.Decode[message.Shipment](held.Body)
-		if cluster := n.sites[slot.To]; err == nil && cluster != nil && cluster.Role == message.Cluster {
+		if cluster := n.sites[slot.To]; err == nil && cluster != nil && cluster != n.ground {
 			cluster.shipped = held.Stamp
 			n.want(cluster, shipment)
 		}

@@ -66,16 +66,20 @@ func (n *Node) Loads() (loads []Load) {
 
 // RelayUse is how full a relay last said it was.
 type RelayUse struct {
-	Node            contact.Node
-	Custody, Cached int64
-	AsOf            time.Time
+	Node                      contact.Node
+	Custody, Cached, Reserved int64
+	// Status is what it gave to SetStatus.
+	Status []byte
+	AsOf   time.Time
 }
 
 // Relays lists every relay that the ground has heard from.
 func (n *Node) Relays() (uses []RelayUse) {
 	for _, relay := range n.relays {
 		if !relay.stockAt.IsZero() {
-			uses = append(uses, RelayUse{Node: relay.Node, Custody: relay.custody, Cached: relay.cached, AsOf: relay.stockAt})
+			uses = append(uses, RelayUse{
+				Node: relay.Node, Custody: relay.custody, Cached: relay.cached, Reserved: relay.reserved, Status: relay.status, AsOf: relay.stockAt,
+			})
 		}
 	}
 	return uses
@@ -182,7 +186,7 @@ func (b *booking) outlook(cluster *site, jobs []*job) (result Outlook) {
 	default:
 		result.Arrives, result.Route = b.time(last.arrives), last.route
 	}
-	for _, s := range append(slices.Clone(cluster.region.relays), cluster) {
+	for _, s := range append(slices.DeleteFunc(slices.Clone(cluster.region.relays), func(s *site) bool { return s == cluster }), cluster) {
 		place := Place{Node: s.Node, AsOf: s.knownAt}
 		for _, j := range jobs {
 			for _, p := range j.patches {

@@ -27,7 +27,9 @@ const (
 var custodyShare = [...]float64{message.Urgent: 1, message.Routine: 0.95, message.Bulk: 0.8}
 
 // capacity is the disk that a relay has for pieces.
-func (s *site) capacity() int64 { return s.Storage - min(s.Storage/5, maxControlSpace) - s.Storage/100 }
+func (s *site) capacity() int64 {
+	return s.Storage - s.reserved - min(s.Storage/5, maxControlSpace) - s.Storage/100
+}
 
 // limit is the most custody that a relay may have after taking a piece.
 func (s *site) limit(priority message.Priority) int64 {

@@ -37,6 +37,9 @@ type stock struct {
 	Cached   int64          `cbor:"8,keyasint,omitempty"`
 	// Signals are for senders that the site has no link back to.
 	Signals map[contact.Node][]byte `cbor:"9,keyasint,omitempty"`
+	// Reserved is the storage that a relay's program takes, and Status tells of it.
+	Reserved int64  `cbor:"20,keyasint,omitempty"`
+	Status   []byte `cbor:"21,keyasint,omitempty"`
 }
 
 type holding struct {
@@ -74,14 +77,15 @@ func (n *Node) takeStock() stock {
 	s := stock{Incarnation: n.incarnation, At: n.Now().UnixMilli(), Charter: n.charter.Version, Shipment: n.self.shipped, Signals: n.routedSignals()}
 	if n.self.Role == message.Relay {
 		s.Custody, s.Cached = n.hold.pinned, n.hold.used-n.hold.pinned
+		s.Reserved, s.Status = n.self.reserved, n.self.status
 	}
 	var idle []*patch
 	for _, p := range sortedValues(n.hold.patches) {
 		if p.rejected {
 			s.Rejected = append(s.Rejected, p.short)
 		}
-		switch {
-		case n.self.Role == message.Relay && len(p.held) == 0:
+		switch _, own := p.wanted[n.self.Node]; {
+		case n.self.Role == message.Relay && len(p.held) == 0 && !own:
 		case len(p.wanted) == 0 && len(p.claims) == 0:
 			idle = append(idle, p)
 		case len(s.Holdings) < maxHoldings:

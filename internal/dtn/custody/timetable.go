@@ -155,7 +155,7 @@ func (b *booking) search(cluster *stop, size float64) (route []leg, ok bool) {
 		}
 		next.done = true
 		for _, l := range next.toRelays {
-			if l.to.holder || l.to.done {
+			if l.to.holder || l.to.done || l.to == cluster {
 				continue
 			}
 			if hop, ok := l.earliest(next.at, l.to.notBefore, size); ok && hop.lands < l.to.at {
