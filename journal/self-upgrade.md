@@ -14,8 +14,6 @@ The agent's instance is healthy only once all three controllers, and then the ag
 `running` on the ground honest. The first sketch upgraded agents first and let controllers follow the last good release.
 It would have shown `running` while a controller had failed, with nowhere to report it.
 
-The price of riding on apps is that relays are left out: they are no destination for releases. That is still open.
-
 ## Going back
 | Option | Catches a crash | Catches a hang | Idle cost |
 |---|---|---|---|
@@ -43,3 +41,34 @@ On `lab up` with the demo's fleet at speed 100, on a shared machine, with real b
 | Next upgrade, a few commits later | A patch of 21.8 kB |
 | A program that hangs | Controller 0 went back, the generation failed, and no other node tried it |
 | `remove` | All six went back to the installed program |
+
+## Relays and the ground
+The first version left both out: a relay was no destination, and the ground was nobody's target. A relay in orbit is
+the node that is hardest to visit.
+
+| Option for a relay | Verdict |
+|---|---|
+| A one-machine cluster beside it, with its own node number | The controller needs three replicas, and the charter and plan would need a second site and a link for every relay |
+| Flood the program as notices | Notices have no pieces, resumption or storage account |
+| List the relay among its region's destinations | Chosen. About 25 changed lines in custody; `lab sim day-small` printed the same report before and after |
+
+The relay reuses the cluster's intake and depot. Two of a cluster's habits would have lost custody there: it deletes a patch's
+pieces once they are applied, and deletes all that no shipment of its own lists. A relay usually gets the very patch that the
+clusters behind it need, so it does neither.
+
+**Its report rides in its stock.** A report notice is ordered by its sender's log, and a relay has none; its stamps start
+again at each restart, of which an upgrade has two. Released relays also refuse to pass on any notice from a relay but a stock.
+Stocks are already ordered by incarnation and time, and old relays pass unknown fields on. The price is that the status is
+repeated in every stock, so it holds one line of output, not a log, and three outcomes, not a receipt protocol.
+
+**The ground keeps no state of its own for this.** The pair in the ledger gives the intents, and the leader's last report gives
+the phase. `Course` is the one state machine for both: a relay stores it in a file, and the ground rebuilds it from the ledger.
+Replicas go in the order 0, 1, 2, as controllers do. Upgrading the leader last would save up to two elections, each of well under a second, and
+would need the order itself to be replicated, since the leader can change meanwhile.
+
+**Readiness was a trap.** A ground replica reports not ready while it copies any release. At one release every few seconds it
+would never have been steady for a minute, so a trial ignores that backlog.
+
+**So was the ledger.** A released replica refuses a relay as a target inside the state machine, and a new one accepts it, so
+one log would have given two states. Such a submission is therefore format 2, which is proposed only after all three replicas have
+answered as new. Everything else stays format 1.

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -24,6 +26,32 @@ type installation struct {
 	running             map[string]command
 	// clock is fast, since a cluster reports at most once in 45 seconds.
 	clock config.Clock
+}
+
+// newInstallation has run init for a ground, the relay orbiter and the cluster
+// mars. It also returns the fleet file's text, and the contact plan's path.
+func newInstallation(t *testing.T) (in *installation, fleet, plan string) {
+	now := time.Now().Round(0)
+	in = &installation{
+		t: t, dir: t.TempDir(), out: t.TempDir(), computers: t.TempDir(), running: map[string]command{},
+		clock: config.Clock{Epoch: now, Start: now, Speed: 30},
+	}
+	fleet = fmt.Sprintf("ground: {node: 1, keyVersion: 0, addresses: %s}\nrelays:\n%sclusters:\n%s", loopbacks(3), relayLine("orbiter", 2), clusterLine("mars", 3))
+	plan = write(t, filepath.Join(in.dir, "contacts.ionrc"), alwaysOn([2]int{1, 2}, [2]int{2, 3}))
+	in.init(fleet)
+	return in, fleet, plan
+}
+
+func relayLine(name string, node int) string {
+	return fmt.Sprintf("- {name: %s, node: %d, storage: 1GB, addresses: %s}\n", name, node, loopbacks(1))
+}
+
+func clusterLine(name string, node int) string {
+	return fmt.Sprintf("- {name: %s, node: %d, machines: 1, quota: 1GB, addresses: %s, machineAddresses: %s}\n", name, node, loopbacks(3), loopbacks(1))
+}
+
+func clusterNodes(name string) []string {
+	return append(three("cluster/"+name+"/controller"), "cluster/"+name+"/machine/0")
 }
 
 func (in *installation) init(fleet string) {
@@ -58,17 +86,34 @@ func (in *installation) install(targets ...string) {
 		node := in.node(target)
 		node.Clock = in.clock
 		must(0, node.Write())
-		in.running[target] = start(in.t, nil, string(node.Role), "--config", node.Path())
+		in.start(target)
 	}
 	for _, target := range targets {
 		eventually(in.t, target+" to be ready", func() bool { return stage.Health(in.node(target)).Ready })
 	}
 }
 
+func (in *installation) start(target string) {
+	node := in.node(target)
+	in.running[target] = start(in.t, nil, string(node.Role), "--config", node.Path())
+}
+
+// ask runs a command that prints JSON.
+func ask[T any](in *installation, args ...string) (answer T) {
+	in.t.Helper()
+	must(0, json.Unmarshal([]byte(in.operate(append(args, "-o", "json")...)), &answer))
+	return answer
+}
+
 func (in *installation) deploy(version int, clusters string, instances int) {
 	in.t.Helper()
 	in.operate("deploy", "-f", writeApp(in.t, version), "--cluster", clusters)
 	in.operate("wait", "hello", "--generation", strconv.Itoa(version), "--cluster", clusters)
+	in.awaitInstances(version, instances)
+}
+
+func (in *installation) awaitInstances(version, instances int) {
+	in.t.Helper()
 	eventually(in.t, "every instance", func() bool { return len(instancesOf(in.computers, version)) == instances })
 	in.t.Cleanup(func() {
 		for _, pid := range instancesOf(in.computers, version) {
@@ -99,17 +144,8 @@ func alwaysOn(pairs ...[2]int) (plan string) {
 
 func TestAFleetIsInstalledAndChangedWhileItRuns(t *testing.T) {
 	t.Parallel()
-	in := &installation{t: t, dir: t.TempDir(), out: t.TempDir(), computers: t.TempDir(), running: map[string]command{}}
-	now := time.Now().Round(0)
-	in.clock = config.Clock{Epoch: now, Start: now, Speed: 30}
-	cluster := func(name string, node int) string {
-		return fmt.Sprintf("- {name: %s, node: %d, machines: 1, quota: 1GB, addresses: %s, machineAddresses: %s}\n", name, node, loopbacks(3), loopbacks(1))
-	}
-	fleet := fmt.Sprintf("ground: {node: 1, keyVersion: 0, addresses: %s}\nrelays: [{name: orbiter, node: 2, storage: 1GB, addresses: %s}]\nclusters:\n%s",
-		loopbacks(3), loopbacks(1), cluster("mars", 3))
-	plan := write(t, filepath.Join(in.dir, "contacts.ionrc"), alwaysOn([2]int{1, 2}, [2]int{2, 3}))
-	in.init(fleet)
-	in.install(append(append(three("ground"), three("cluster/mars/controller")...), "relay/orbiter", "cluster/mars/machine/0")...)
+	in, fleet, plan := newInstallation(t)
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
 	in.deploy(1, "mars", 1)
 
 	t.Log("A controller's computer is replaced, and the agent restarts under its app.")
@@ -123,13 +159,13 @@ func TestAFleetIsInstalledAndChangedWhileItRuns(t *testing.T) {
 
 	t.Log("A cluster is added, and the ground's key is replaced.")
 	write(t, plan, alwaysOn([2]int{1, 2}, [2]int{2, 3}, [2]int{2, 4}))
-	in.init(strings.Replace(fleet, "keyVersion: 0", "keyVersion: 1", 1) + cluster("phobos", 4))
+	in.init(strings.Replace(fleet, "keyVersion: 0", "keyVersion: 1", 1) + clusterLine("phobos", 4))
 	for _, replica := range three("ground") {
 		in.install(replica)
 	}
 	in.operate("fleet", "apply", in.out)
 	in.operate("contacts", "apply", plan)
-	in.install(append(three("cluster/phobos/controller"), "cluster/phobos/machine/0")...)
+	in.install(clusterNodes("phobos")...)
 	in.deploy(2, "mars,phobos", 2)
 
 	response, err := http.Get("http://" + in.node("relay/orbiter").Listen.Plus(config.MetricsPort).String() + "/metrics")

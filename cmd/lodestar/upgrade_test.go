@@ -1,14 +1,18 @@
 package main
 
 import (
-	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+
+	"lodestar/internal/api"
+	"lodestar/internal/lab/family"
 )
 
 // writeUpgrade writes an upgrade whose program is a script, which stays small
@@ -21,6 +25,20 @@ func writeUpgrade(t *testing.T, mark, first string) string {
 	return write(t, filepath.Join(dir, "upgrade.yaml"), `metadata: {name: lodestar}
 spec: {runtime: lodestar, artifact: bin, command: [program], replicas: all, rollout: {maxUnavailable: 2, minHealthy: 10s, deadline: 8h}}
 `)
+}
+
+// markOf is empty for a process that runs the installed program.
+func markOf(pid int) (mark string) {
+	env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
+	value := func(name string) string {
+		_, rest, _ := strings.Cut("\x00"+string(env), "\x00"+name+"=")
+		value, _, _ := strings.Cut(rest, "\x00")
+		return value
+	}
+	if value("LODESTAR_PROGRAM") == "" {
+		return ""
+	}
+	return value("MARK")
 }
 
 func TestAClusterUpgradesItselfAndGoesBackUnaided(t *testing.T) {
@@ -38,8 +56,7 @@ func TestAClusterUpgradesItselfAndGoesBackUnaided(t *testing.T) {
 		return func() bool {
 			marked := 0
 			for _, node := range nodes {
-				env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", node.PID))
-				if strings.HasPrefix(node.Target, "cluster/") && bytes.Contains(env, []byte("MARK="+mark)) {
+				if strings.HasPrefix(node.Target, "cluster/") && markOf(node.PID) == mark {
 					marked++
 				}
 			}
@@ -67,4 +84,68 @@ func TestAClusterUpgradesItselfAndGoesBackUnaided(t *testing.T) {
 		t.Errorf("the app's instances %v did not all live through it", pids)
 	}
 	lab.interrupt().exits(0)
+}
+
+func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
+	t.Parallel()
+	in, _, _ := newInstallation(t)
+	nodes := append(three("ground"), "relay/orbiter")
+	in.install(nodes...)
+	allRun := func(mark string) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(nodes, func(node string) bool { return markOf(in.running[node].PID) != mark })
+		}
+	}
+	relay := func() api.Relay { return ask[[]api.Relay](in, "relays")[0] }
+
+	t.Log("The relay takes custody of a release for a cluster that is down.")
+	const size = 2 << 20
+	app, filler := writeApp(t, 1), make([]byte, size)
+	rand.Read(filler)
+	write(t, filepath.Join(filepath.Dir(app), "files", "filler"), string(filler))
+	if why := start(t, environment(in.out), "deploy", "-f", app, "--cluster", "orbiter").exits(2); !strings.Contains(why, "only upgrades") {
+		t.Errorf("an app for a relay was refused with: %s", why)
+	}
+	in.operate("deploy", "-f", app, "--cluster", "mars")
+
+	t.Log("Two nodes are killed in their trials.")
+	hung := t.TempDir()
+	hang := fmt.Sprintf(`case "$3" in */ground/1/*|*/relay/*) mkdir %s/$1 2>/dev/null && exec sleep 600;; esac`, hung)
+	in.operate("deploy", "-f", writeUpgrade(t, "good", hang), "--cluster", "orbiter,ground")
+	for role, node := range map[string]string{"relay": "relay/orbiter", "ground": "ground/1"} {
+		eventually(t, node+" to hang", func() bool { return exists(filepath.Join(hung, role)) })
+		family.Signal(syscall.SIGKILL, in.running[node].PID)
+		<-in.running[node].Done
+		in.start(node)
+	}
+	in.operate("wait", "lodestar", "--generation", "1")
+	if !allRun("good")() {
+		t.Fatal("the upgrade is shown as running, and some node has the old program")
+	}
+	eventually(t, "word of the relay's storage", func() bool { r := relay(); return r.Reserved > 0 && r.Custody >= size })
+
+	t.Log("This one works on the first replica, which has to go back too.")
+	bad := `case "$3" in */ground/1/*|*/relay/*) echo no good >&2; exit 3;; esac`
+	in.operate("deploy", "-f", writeUpgrade(t, "bad", bad), "--cluster", "orbiter,ground")
+	for _, site := range []string{"orbiter", "ground"} {
+		start(t, environment(in.out), "wait", "lodestar", "--generation", "2", "--cluster", site).exits(4)
+		if why := in.operate("explain", "lodestar", "--cluster", site); !strings.Contains(why, "exit status 3); it last printed: no good") {
+			t.Errorf("of %s, the ground says only: %s", site, why)
+		}
+	}
+	eventually(t, "the good program everywhere", allRun("good"))
+
+	in.operate("remove", "lodestar", "--cluster", "orbiter,ground")
+	in.operate("wait", "lodestar", "--generation", "3")
+	if !allRun("")() {
+		t.Fatal("the upgrade is shown as removed, and some node still runs it")
+	}
+	eventually(t, "the relay's storage to be given back", func() bool { return relay().Reserved == 0 })
+
+	t.Log("With the ground gone, only the relay's custody can bring the release.")
+	for _, replica := range three("ground") {
+		in.running[replica].interrupt().exits(0)
+	}
+	in.install(clusterNodes("mars")...)
+	in.awaitInstances(1, 1)
 }

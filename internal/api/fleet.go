@@ -29,6 +29,8 @@ type Cluster struct {
 	Observed        *Sighting `json:"observed"`
 	MachinesDown    int       `json:"machinesDown"`
 	ControllersDown int       `json:"controllersDown"`
+	// Version is that of the leading controller.
+	Version string `json:"version,omitempty"`
 	// Recovering is set while the cluster has asked for a new epoch.
 	Recovering bool `json:"recovering,omitempty"`
 	// Hold is the crew's reason, while they hold every app.
@@ -56,6 +58,10 @@ type Relay struct {
 	Custody int64      `json:"custody"`
 	Cached  int64      `json:"cached"`
 	AsOf    *time.Time `json:"asOf"`
+	// Reserved is the storage set aside for its own upgrades.
+	Reserved int64 `json:"reserved,omitempty"`
+	// Version is that of its program.
+	Version string `json:"version,omitempty"`
 }
 
 // Contact is one planned window, in one direction.
@@ -134,6 +140,8 @@ type Replica struct {
 	Lacking int  `json:"lacking"`
 	Stalled bool `json:"stalled,omitempty"`
 	Healthy bool `json:"healthy"`
+	// Version is that of its program.
+	Version string `json:"version,omitempty"`
 	// Error says why it is unreachable.
 	Error string `json:"error,omitempty"`
 }

@@ -67,6 +67,8 @@ type Observed struct {
 	Overdue bool `json:"overdue"`
 	// Reason says why the generation failed, or what it waits for.
 	Reason string `json:"reason,omitempty"`
+	// Version is that of the site's reporting node, for the app lodestar.
+	Version string `json:"version,omitempty"`
 }
 
 // Settled reports whether the generation has reached its outcome.

@@ -3,12 +3,14 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
 
+	"lodestar/internal/spec"
 	"lodestar/internal/wait"
 )
 
@@ -33,7 +35,8 @@ var ErrStop = errors.New("stop watching")
 func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error) error {
 	for {
 		// A linearizable read finds a replica that works, and any lasting error.
-		if _, err := c.Clusters(ctx, query.Targets); err != nil {
+		// One app is enough for that.
+		if _, err := c.Status(ctx, Query{App: cmp.Or(query.App, spec.SelfApp), Targets: query.Targets, NoForecast: true}); err != nil {
 			return err
 		}
 		err := c.stream(ctx, c.urls[c.preferred.Load()]+"/v1/watch?"+query.values().Encode(), each)

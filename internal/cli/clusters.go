@@ -21,7 +21,7 @@ func newClusters(term *terminal) *cobra.Command {
 			return err
 		}
 		return term.print(clusters, func(w io.Writer) {
-			out := newTable(w, "CLUSTER", "MACHINES UP", "APPS", "PENDING", "QUOTA USED", "AS OF", "NEXT REACH", "LABELS", "NOTE")
+			out := newTable(w, "CLUSTER", "MACHINES UP", "APPS", "PENDING", "QUOTA USED", "AS OF", "NEXT REACH", "VERSION", "LABELS", "NOTE")
 			for _, c := range clusters {
 				up, note := fmt.Sprintf("?/%d", c.Machines), ""
 				if c.Observed != nil {
@@ -34,7 +34,7 @@ func newClusters(term *terminal) *cobra.Command {
 				} else if c.ControllersDown > 0 {
 					note = fmt.Sprintf("%d of 3 controllers down", c.ControllersDown)
 				}
-				out.row(c.Name, up, c.Apps, c.Pending, size(c.QuotaUsed)+" of "+size(c.Quota), sightingText(c.Observed), optionalStamp(c.Reach), api.LabelText(c.Labels), note)
+				out.row(c.Name, up, c.Apps, c.Pending, size(c.QuotaUsed)+" of "+size(c.Quota), sightingText(c.Observed), optionalStamp(c.Reach), c.Version, api.LabelText(c.Labels), note)
 			}
 			out.end()
 		})

@@ -63,7 +63,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return exit.BadInput.Errorf("%s: spec.artifact is needed, unless --artifact gives one", o.file)
 	}
 	// A wrong token or cluster should not wait for gigabytes to be read.
-	if _, err := client.Clusters(cmd.Context(), submission.Targets); err != nil {
+	if _, err := client.Status(cmd.Context(), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true}); err != nil {
 		return err
 	}
 	artifact, err := release.Open(cmd.Context(), path)

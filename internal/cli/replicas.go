@@ -33,12 +33,12 @@ func showReplicas(cmd *cobra.Command, term *terminal, client *api.Client) error 
 		return err
 	}
 	return term.print(replicas, func(w io.Writer) {
-		out := newTable(w, "URL", "INDEX", "PHASE", "HEALTHY", "NOTE")
+		out := newTable(w, "URL", "INDEX", "PHASE", "HEALTHY", "VERSION", "NOTE")
 		for _, replica := range replicas {
 			if replica.Error != "" {
-				out.row(replica.URL, "", replica.Phase, false, replica.Error)
+				out.row(replica.URL, "", replica.Phase, false, "", replica.Error)
 			} else {
-				out.row(replica.URL, replica.Index, replica.Phase, replica.Healthy, replicaNote(replica))
+				out.row(replica.URL, replica.Index, replica.Phase, replica.Healthy, replica.Version, replicaNote(replica))
 			}
 		}
 		out.end()

@@ -96,6 +96,9 @@ func ageText(seconds int64, overdue bool) string {
 
 func statusNote(row api.Status) string {
 	var notes []string
+	if row.Observed != nil && row.Observed.Version != "" {
+		notes = append(notes, "version "+row.Observed.Version)
+	}
 	if row.Hold != "" {
 		notes = append(notes, "held by the crew: "+row.Hold)
 	}

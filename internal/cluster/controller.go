@@ -45,6 +45,8 @@ type Config struct {
 	Machines int
 	// PatchFormat is the newest patch format that Depot applies.
 	PatchFormat uint8
+	// Version is that of this program.
+	Version string
 	// Unseal opens a secret that was sealed to this cluster.
 	Unseal func(label string, sealed []byte) ([]byte, error)
 }

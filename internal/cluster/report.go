@@ -111,7 +111,7 @@ func (c *Controller) report() message.Report {
 	status := c.group.Status()
 	report := message.Report{
 		Epoch: status.Epoch, Index: status.Applied, Time: c.now(), Machines: len(c.machines),
-		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard,
+		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
 	}
 	for index, m := range c.machines {
 		if !m.present && !c.desk.retired(index) {

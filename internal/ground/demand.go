@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/message"
 	"lodestar/internal/patch"
+	"lodestar/internal/spec"
 )
 
 // demands tells the planner of each change in what a pair needs or holds.
@@ -29,6 +30,9 @@ func (d *demands) update(change ledger.Change) {
 		}
 	}
 	for _, pair := range d.ledger.Touched(change) {
+		if pair.Cluster == spec.GroundName {
+			continue // it has its releases already
+		}
 		key, demand := ledger.Change{Cluster: pair.Cluster, App: pair.App}, d.of(pair)
 		if !reflect.DeepEqual(d.told[key], demand) {
 			d.told[key] = demand

@@ -46,6 +46,10 @@ type Config struct {
 	// installation. The ledger takes them up once, and has its own from then on.
 	Fleet      spec.Fleet
 	AdminToken digest.Sum
+	// Version is that of this program. CheckPeers, if set, blocks, and fails
+	// unless all three replicas are known to read a ledger with bare sites.
+	Version    string
+	CheckPeers func() error
 }
 
 // Keys is the part of a keys.Ring that the ground uses.
@@ -66,6 +70,9 @@ type Ground struct {
 	demands demands
 	outbox  outbox
 	stock   *stock
+	// relays reviews their status, and reporting is set while one is being committed.
+	relays    *loop.Alarm
+	reporting bool
 
 	// leading is the epoch and term for which the node is active, or zero.
 	leading  message.Stamp
@@ -92,6 +99,8 @@ func New(config Config) (*Ground, error) {
 	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]planner.Demand{}}
 	g.outbox = outbox{ledger: g.ledger, node: config.Node, posted: map[ledger.Change][]slot{}}
 	g.stock = newStock(g)
+	g.relays = loop.NewAlarm(g.loop, g.reviewRelays)
+	config.Node.OnStatus(func() { g.relays.Within(0) })
 	g.listen()
 	group.Start()
 	group.Watch(func(replica.Status) {
@@ -133,7 +142,11 @@ func (g *Ground) flush() {
 		g.demands.update(change)
 		g.stock.update(change)
 	}
-	if g.lead(state) {
+	activated := g.lead(state)
+	if g.ledger.HasBareSites() && (activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" })) {
+		g.relays.Within(0)
+	}
+	if activated {
 		g.outbox.update(ledger.Change{})
 	} else if g.leading != (message.Stamp{}) {
 		for _, change := range changes {

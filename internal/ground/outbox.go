@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/message"
+	"lodestar/internal/spec"
 	"lodestar/internal/wire"
 )
 
@@ -90,7 +91,7 @@ func (o *outbox) updateSite(site *ledger.Site) {
 }
 
 func (o *outbox) intents(pair *ledger.Pair) (notices []notice) {
-	if pair == nil {
+	if pair == nil || pair.Cluster == spec.GroundName {
 		return nil
 	}
 	for _, step := range pair.Unsent() {

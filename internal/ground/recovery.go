@@ -17,7 +17,7 @@ func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
 		Index: g.config.Index, Phase: state.Phase.String(), Leader: state.Leader, WaitingFor: state.WaitingFor,
-		Epoch: state.Epoch, Lacking: len(g.stock.lacking()), Stalled: state.Stalled,
+		Epoch: state.Epoch, Lacking: len(g.stock.lacking()), Stalled: state.Stalled, Version: g.config.Version,
 	}
 	health.Healthy = state.Phase == replica.Running && state.Leader != replica.NoLeader && !state.Stalled && health.Lacking == 0
 	return health

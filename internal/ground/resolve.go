@@ -14,7 +14,7 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 	}
 	fleet := g.ledger.Fleet()
 	for _, override := range submission.Spec.Overrides {
-		if _, refusal := fleet.Select(api.Targets{Clusters: override.Clusters}); refusal != nil {
+		if _, refusal := fleet.SelectFor(submission.App, api.Targets{Clusters: override.Clusters}); refusal != nil {
 			return nil, api.Errorf(api.Invalid, "spec.overrides: %v", refusal)
 		}
 	}

@@ -84,7 +84,13 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 				}
 			}
 		}
-		next(submit)
+		g.admit(submit, clusters, func(submit ledger.Submit, err error) {
+			if err != nil {
+				done(api.Saved{}, err)
+				return
+			}
+			next(submit)
+		})
 	})
 }
 

@@ -31,6 +31,8 @@ type Intent struct {
 	// time, in Unix seconds. Older generations go on meanwhile.
 	Paused    bool  `cbor:"13,keyasint,omitempty"`
 	NotBefore int64 `cbor:"14,keyasint,omitempty"`
+	// Size is the release's, for a relay, which must set storage aside for it.
+	Size int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // Hash tells apart two intents with one number, as a restored ground could

@@ -40,6 +40,8 @@ type Report struct {
 	Retired Bitmap `cbor:"15,keyasint,omitempty"`
 	// Hold is the crew's reason, while they hold every app.
 	Hold string `cbor:"16,keyasint,omitempty"`
+	// Version is that of the reporter's program.
+	Version string `cbor:"20,keyasint,omitempty"`
 }
 
 // Compare orders one cluster's reports, oldest first.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -34,7 +35,11 @@ type Health struct {
 type reading struct {
 	Health
 	// heard is whether any neighbour has been heard since the start.
-	heard   bool
+	heard bool
+	// backlog keeps a node from being ready, but is no fault of its program,
+	// which is sound if there is no other problem.
+	backlog string
+	sound   bool
 	metrics []prometheus.Metric
 }
 
@@ -70,6 +75,7 @@ func (p *process) read() reading {
 	case r = <-taken:
 	case <-time.After(patience):
 	}
+	r.sound, r.Problem = r.Problem == "", cmp.Or(r.Problem, r.backlog)
 	r.Ready = r.Problem == ""
 	r.gauge("ready", "Whether the node can do its job.", oneIf(r.Ready))
 	r.gauge("info", "The node's role and build.", 1, "role", string(p.Role), "site", p.Site, "version", Version())

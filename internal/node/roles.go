@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/agent"
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/crew"
+	"lodestar/internal/cluster/intake"
 	"lodestar/internal/config"
 	"lodestar/internal/console"
 	"lodestar/internal/depot/ondisk"
@@ -24,7 +25,7 @@ import (
 	"lodestar/internal/upgrade"
 )
 
-func (p *process) startRelay(context.Context) error {
+func (p *process) startRelay(ctx context.Context) error {
 	roster, err := config.ReadRoster(p.Dir)
 	if err != nil {
 		return err
@@ -33,8 +34,23 @@ func (p *process) startRelay(context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = p.startCustody(roster.Charter, custody.Config{KV: kv})
-	return err
+	node, err := p.startCustody(roster.Charter, custody.Config{KV: kv})
+	if err != nil {
+		return err
+	}
+	depot, err := p.openDepot()
+	if err != nil {
+		return err
+	}
+	self, err := upgrade.NewRelay(p.loop, p.keeper, node, depot, Version())
+	if err != nil {
+		return err
+	}
+	self.Needed = intake.New(p.loop, node, self, func() {}).Needed
+	self.Step() // before the first stock is taken, and the first piece
+	p.allowUpgrades(ctx, depot)
+	go p.keeper.Follow(ctx, 0, nil, func() (upgrade.Want, bool) { return onLoop(ctx, p, self.Step) })
+	return nil
 }
 
 // openReplica opens what a ground replica and a controller both need.
@@ -64,21 +80,26 @@ func (p *process) startGround(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	group := p.group()
 	g, err := ground.New(ground.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
 		Keys: p.ring, Fleet: roster.Fleet, AdminToken: p.secrets.AdminToken,
+		Version: Version(), CheckPeers: func() error { return group.Check(ctx) },
 	})
 	if err != nil {
 		return err
 	}
 	p.probes = append(p.probes, func(r *reading) {
 		if lacking := g.Health().Lacking; lacking > 0 {
-			r.Problem = fmt.Sprintf("%d releases have yet to be copied here", lacking)
+			r.backlog = fmt.Sprintf("%d releases have yet to be copied here", lacking)
 		}
 		r.addReplica(g.Replica())
 		r.addDepot(depot)
 	})
+	p.allowUpgrades(ctx, depot.Depot)
+	go p.keeper.Follow(ctx, p.Index, group, func() (upgrade.Want, bool) { return p.groundProgram(ctx, g, depot.Depot, group) })
 	desk, routes := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}, http.NewServeMux()
+	routes.Handle("GET "+upgrade.StatusPath, p.keeper)
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.NoticesPath, desk)
 	if err := p.serveContent(routes); err != nil {
@@ -110,7 +131,7 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
-		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version,
+		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
 	})
 	if err != nil {
 		return err
@@ -118,7 +139,10 @@ func (p *process) startController(ctx context.Context) error {
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
 	desk := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}
 	go media.Inbox{Data: p.Data, Depot: depot, Inject: desk.Inject, Log: p.log}.Run(ctx)
-	go p.keeper.Follow(ctx, p.Index, p.allowUpgrades(ctx, depot), func() (upgrade.Want, bool) { return p.wantedProgram(ctx, controller) })
+	p.allowUpgrades(ctx, depot)
+	go p.keeper.Follow(ctx, p.Index, p.group(), func() (upgrade.Want, bool) {
+		return onLoop(ctx, p, func() (upgrade.Want, bool) { return clusterProgram(controller) })
+	})
 	routes := http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.keeper)
 	routes.Handle("/content/", depot.Handler())
@@ -138,7 +162,8 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := upgrade.NewRuntime(ctx, p.loop, p.keeper, p.allowUpgrades(ctx, depot))
+	p.allowUpgrades(ctx, depot)
+	self, err := upgrade.NewRuntime(ctx, p.loop, p.keeper, p.group())
 	if err != nil {
 		return err
 	}
@@ -171,7 +196,7 @@ func (p *process) reachedAt() string {
 	return name
 }
 
-// openDepot opens a controller's or an agent's.
+// openDepot opens any node's but the ground's.
 func (p *process) openDepot() (*ondisk.Depot, error) {
 	depot, err := ondisk.Open(p.depotConfig())
 	if err != nil {

@@ -3,48 +3,79 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"lodestar/internal/cluster"
+	"lodestar/internal/config"
 	"lodestar/internal/depot/ondisk"
 	"lodestar/internal/digest"
+	"lodestar/internal/ground"
 	"lodestar/internal/lan"
 	"lodestar/internal/spec"
 	"lodestar/internal/upgrade"
 )
 
-// allowUpgrades connects the keeper to a controller or an agent.
-func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) upgrade.Controllers {
+// allowUpgrades connects the keeper to the running node.
+func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	p.keeper.Node = upgrade.Node{
 		Install: func(release digest.Sum, dir string) error { return depot.Install(release, dir, -1, -1) },
-		Ready:   func() bool { return p.read().Ready },
+		Ready:   func() bool { return p.read().sound },
 		Stop:    p.fail,
 		Speed:   cmp.Or(p.Clock.Speed, 1),
 	}
 	// A program that cannot use the links could never be replaced, so the first
-	// controller to try one must hear a neighbour.
+	// of a site's nodes to try one must hear a neighbour.
 	go p.keeper.Prove(ctx, func() bool { return p.Peer() != lan.Replica(0) || p.read().heard })
-	return upgrade.Controllers{Client: p.siteClient(), URL: p.contentURL}
 }
 
-// wantedProgram reads from a controller's log which program it should run.
-func (p *process) wantedProgram(ctx context.Context, controller *cluster.Controller) (upgrade.Want, bool) {
-	answer := make(chan *upgrade.Want, 1)
+// group reaches the site's three replicas.
+func (p *process) group() *upgrade.Group {
+	noun := "controller"
+	if p.Role == config.Ground {
+		noun = "replica"
+	}
+	return &upgrade.Group{Client: p.siteClient(), URL: p.contentURL, Noun: noun}
+}
+
+// onLoop waits for f to run on the loop. Its result is false if the node stops first.
+func onLoop[T any](ctx context.Context, p *process, f func() (T, bool)) (value T, ok bool) {
+	answer := make(chan *T, 1)
 	p.loop.Post(func() {
-		switch version, generation, ok := controller.Target(spec.SelfApp); {
-		case !ok:
-			answer <- nil
-		case version == nil || version.Spec.Runtime != spec.Self:
-			answer <- &upgrade.Want{Generation: generation}
-		default:
-			answer <- &upgrade.Want{Release: version.Release, Generation: generation, Spec: version.Spec}
+		if value, ok := f(); ok {
+			answer <- &value
 		}
+		close(answer)
 	})
 	select {
-	case want := <-answer:
-		if want != nil {
-			return *want, true
+	case found := <-answer:
+		if found != nil {
+			return *found, true
 		}
 	case <-ctx.Done():
 	}
-	return upgrade.Want{}, false
+	return value, false
+}
+
+// clusterProgram reads from a controller's log which program it should run.
+func clusterProgram(controller *cluster.Controller) (upgrade.Want, bool) {
+	version, generation, ok := controller.Target(spec.SelfApp)
+	if version == nil || version.Spec.Runtime != spec.Self {
+		return upgrade.Want{Generation: generation}, ok
+	}
+	return upgrade.Want{Release: version.Release, Generation: generation, Spec: version.Spec}, ok
+}
+
+// groundProgram reads from the ledger which program a replica should run. The
+// leader also moves the upgrade on, by what the three say of themselves.
+func (p *process) groundProgram(ctx context.Context, g *ground.Ground, depot *ondisk.Depot, group *upgrade.Group) (upgrade.Want, bool) {
+	own, ok := onLoop(ctx, p, g.Own)
+	course := upgrade.Course{Status: own.Status, Current: own.Current, Good: own.Good, Waiting: own.Waiting}
+	want, begun := course.Want()
+	if ok && own.Leading && (own.Due || !course.AtRest()) {
+		course.Step(own.Now, depot.Has, group.Members(ctx))
+		report := course.Report(slices.DeleteFunc(own.Releases, func(release digest.Sum) bool { return !depot.Has(release) }))
+		report.Version = Version()
+		p.loop.Post(func() { g.ReportOwn(own, report) })
+	}
+	return want, begun
 }

@@ -103,7 +103,7 @@ func (k *Keeper) holdTrial(ctx context.Context, logs io.Writer) error {
 		s.Failure = &Failure{Release: t.Program.Release, Generation: t.Generation, Problem: err.Error(), Output: output}
 	} else {
 		k.log.Info("the program has proved itself", "release", t.Program.Release.Short())
-		s.Current, s.Previous = t.Program, s.Current
+		s.Current, s.Previous, s.Generation = t.Program, s.Current, t.Generation
 	}
 	if err := k.saveLocked(); err != nil {
 		k.log.Warn("cannot save a trial's verdict", "error", err)

@@ -73,6 +73,14 @@ func (k *Keeper) running() Status {
 	return status
 }
 
+// passed reports whether a later generation has proved itself here. It holds
+// even if the node's other state is lost, or old intents are replayed.
+func (k *Keeper) passed(generation uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return generation < k.mu.state.Generation
+}
+
 // begin stops the node for a trial of another program. A release that can
 // never work here is noted as failed. An error is one that may pass.
 func (k *Keeper) begin(want Want) error {

@@ -31,7 +31,7 @@ type Runtime struct {
 	ctx         context.Context
 	loop        loop.Loop
 	keeper      *Keeper
-	controllers Controllers
+	controllers *Group
 	events      func(agent.Event)
 
 	// instance has no ID if there is none. It is stored, as it outlives this process.
@@ -42,7 +42,7 @@ type Runtime struct {
 }
 
 // NewRuntime returns an agent's. Its work ends with ctx.
-func NewRuntime(ctx context.Context, l loop.Loop, keeper *Keeper, controllers Controllers) (_ *Runtime, err error) {
+func NewRuntime(ctx context.Context, l loop.Loop, keeper *Keeper, controllers *Group) (_ *Runtime, err error) {
 	r := &Runtime{ctx: ctx, loop: l, keeper: keeper, controllers: controllers, abandon: func() {}}
 	r.instance, err = load[agent.Instance](r.path())
 	return r, err

@@ -1,4 +1,4 @@
-// Package upgrade lets a controller or an agent replace its own program, and go
+// Package upgrade lets a node replace its own program, and go
 // back unaided if the new one does not work.
 //
 // The installed program is never changed. At each start it hands over to the
@@ -69,6 +69,8 @@ type state struct {
 	Previous program  `cbor:"2,keyasint,omitzero"`
 	Trial    *trial   `cbor:"3,keyasint,omitempty"`
 	Failure  *Failure `cbor:"4,keyasint,omitempty"`
+	// Generation is the one under which Current proved itself.
+	Generation uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 const (

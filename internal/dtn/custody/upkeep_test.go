@@ -3,6 +3,7 @@ package custody
 import (
 	"testing"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 )
 
@@ -71,5 +72,21 @@ func TestAReservationWaitsForCustodyAndThenHolds(t *testing.T) {
 	}
 	if heard := net.nodes[ground].Relays()[0]; heard.Reserved != reserved || string(heard.Status) != "well" {
 		t.Errorf("the ground has heard %+v", heard)
+	}
+}
+
+func TestARelayTakesIntentsOnlyFromTheGround(t *testing.T) {
+	net := newNetwork(t, ample, twoRelays())
+	for _, forger := range []contact.Node{2, 10} {
+		for _, from := range []contact.Node{ground, forger} {
+			notice := message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: from, To: 3}, Body: []byte("forged")}
+			if net.nodes[3].Inject(message.Seal(notice, net.nodes[forger].config.Trust)) == nil {
+				t.Errorf("node %d passed off an intent as node %d's", forger, from)
+			}
+		}
+	}
+	net.nodes[ground].Post(message.KindIntent, 3, "a", []byte("true"))
+	if net.runUntil(50); net.got(3) != "true" || net.got(2)+net.got(10) != "" {
+		t.Errorf("the relay got %q, and the others %q", net.got(3), net.got(2)+net.got(10))
 	}
 }

@@ -42,7 +42,9 @@ type Command struct {
 
 // Encode gives the command's form in the log.
 func (c Command) Encode() []byte {
-	c.Format = format
+	if c.Format = firstFormat; c.Submit != nil && c.Submit.Bare {
+		c.Format = bareFormat
+	}
 	return wire.Encode(c)
 }
 

@@ -68,6 +68,9 @@ func (u *update) errandTargets(request message.Request) (clusters []string, refu
 		return nil, refusal
 	}
 	for _, name := range clusters {
+		if u.fleet.IsBare(name) {
+			return nil, u.fleet.unknown(name)
+		}
 		cluster, _ := u.fleet.Cluster(name)
 		if machines := max(cluster.Machines, u.sites[name].Report.Machines); request.Machine >= machines {
 			return nil, api.Errorf(api.NotFound, "%s has machines 0 to %d, and no %d", name, machines-1, request.Machine)

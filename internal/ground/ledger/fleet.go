@@ -22,8 +22,8 @@ type Fleet struct {
 	// Chartered is set once the charter is not the one from installation.
 	Chartered bool `cbor:"4,keyasint,omitempty"`
 
-	clusters map[string]spec.Cluster
-	names    map[contact.Node]string
+	clusters, bare map[string]spec.Cluster
+	names          map[contact.Node]string
 }
 
 func (f Fleet) indexed() *Fleet {
@@ -35,35 +35,53 @@ func (f Fleet) indexed() *Fleet {
 		f.names[site.Node] = site.Name
 	}
 	f.names[f.Spec.Ground.Node] = spec.GroundName
+	f.indexBare()
 	return &f
 }
 
 // Fleet is nil until the ledger has been founded.
 func (l *Ledger) Fleet() *Fleet { return l.fleet }
 
-// Cluster finds one by name.
+// Cluster finds one by name, or a bare site as if it were one.
 func (f *Fleet) Cluster(name string) (spec.Cluster, bool) {
 	cluster, ok := f.clusters[name]
+	if !ok {
+		cluster, ok = f.bare[name]
+	}
 	return cluster, ok
 }
 
-// Node is a cluster's number.
-func (f *Fleet) Node(cluster string) contact.Node { return f.clusters[cluster].Node }
+// Node is a site's number.
+func (f *Fleet) Node(name string) contact.Node {
+	site, _ := f.Cluster(name)
+	return site.Node
+}
 
 // Name is any site's, and empty for a node that is not in the fleet.
 func (f *Fleet) Name(node contact.Node) string { return f.names[node] }
 
 // Select names the clusters that targets pick, in order. No target picks all.
-func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) {
+func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) { return f.pick(targets, false) }
+
+// SelectFor is Select for one app. Lodestar itself also runs on the bare sites,
+// which have no labels to be picked by.
+func (f *Fleet) SelectFor(app string, targets api.Targets) ([]string, *api.Error) {
+	return f.pick(targets, app == spec.SelfApp)
+}
+
+func (f *Fleet) pick(targets api.Targets, bare bool) ([]string, *api.Error) {
 	names := targets.Clusters
 	if len(names) == 0 {
 		names = slices.Collect(maps.Keys(f.clusters))
 	}
+	if bare && targets.IsZero() {
+		names = slices.AppendSeq(names, maps.Keys(f.bare))
+	}
 	var picked []string
 	for _, name := range names {
 		name = strings.TrimSpace(name)
-		cluster, ok := f.clusters[name]
-		if !ok {
+		cluster, ok := f.Cluster(name)
+		if !ok || !bare && f.IsBare(name) {
 			return nil, f.unknown(name)
 		}
 		if spec.Selects(targets.Labels, cluster.Labels) {
@@ -78,6 +96,9 @@ func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) {
 }
 
 func (f *Fleet) unknown(name string) *api.Error {
+	if f.IsBare(name) {
+		return api.Errorf(api.NotFound, "there is no cluster named %q; relays and the ground take only upgrades of %s", name, spec.SelfApp)
+	}
 	if nearest, ok := yamlfile.Nearest(name, slices.Sorted(maps.Keys(f.clusters))); ok {
 		return api.Errorf(api.NotFound, "there is no cluster named %q; did you mean %q?", name, nearest)
 	}
@@ -126,7 +147,7 @@ func (u *update) saveFleet(fleet Fleet) {
 	u.fleet = fleet.indexed()
 	u.put(fleetKey, fleet)
 	for _, site := range u.Sites() {
-		if _, stays := u.fleet.clusters[site.Name]; stays {
+		if _, stays := u.fleet.Cluster(site.Name); stays {
 			continue
 		}
 		for _, pair := range site.Pairs() {

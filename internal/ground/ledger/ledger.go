@@ -22,8 +22,13 @@ import (
 // Tag is the ledger's state machine in the ground's group.
 const Tag replica.Tag = "ledger"
 
-// format is the version of the ledger's records and commands.
-const format = 1
+// The versions of the ledger's records and commands. The second is written only
+// once a relay or the ground is upgraded, so until then older replicas can join.
+const (
+	firstFormat = 1
+	bareFormat  = 2
+	format      = bareFormat
+)
 
 // The key space. Numbers in keys are inverted, so that scans go newest first.
 const (
@@ -155,7 +160,7 @@ type update struct {
 func (u *update) put(key string, value any) { u.tx.Set(key, wire.Encode(value)) }
 
 func (u *update) saveMeta() {
-	u.meta.Format = format
+	u.meta.Format = max(u.meta.Format, firstFormat)
 	u.put(metaKey, u.meta)
 }
 

@@ -184,13 +184,17 @@ func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
 }
 
 func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
-	return message.Intent{
+	intent := message.Intent{
 		App: pair.App, Generation: step.Generation, Release: step.Release, Spec: origin.SpecOn(pair.Cluster),
 		Required: step.Required, After: step.After, Keep: step.Keep,
 		Rollback: step.Action != api.Deploy && !step.Removes(), LastGood: step.LastGood,
 		Remove: step.Removes(), Purge: step.Purge,
 		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore,
 	}
+	if pair.site.Bare {
+		intent.Size = step.Size
+	}
+	return intent
 }
 
 // Step reads any generation of an app on a cluster.

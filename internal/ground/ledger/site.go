@@ -39,6 +39,8 @@ type Site struct {
 	Errands []message.Request `cbor:"9,keyasint,omitempty"`
 	// Adrift is from its latest plea, until it reports again.
 	Adrift *Adrift `cbor:"10,keyasint,omitzero"`
+	// Bare is set for a relay or the ground.
+	Bare bool `cbor:"11,keyasint,omitempty"`
 
 	pairs map[string]*Pair
 }
@@ -224,6 +226,9 @@ func (p *Pair) takeStock(now int64) {
 
 // Receipt is what the ground should tell the cluster that it has stored.
 func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
+	if site.Bare {
+		return receipt, false
+	}
 	if site.Moment == nil {
 		// An empty one tells the cluster of the ground's new epoch.
 		return receipt, l.meta.Reformed != 0

@@ -16,6 +16,8 @@ type Submit struct {
 	Specs map[string]spec.App `cbor:"3,keyasint,omitempty"`
 	// Refused only puts on record a refusal from before the upload.
 	Refused *api.Error `cbor:"4,keyasint,omitzero"`
+	// Bare is set if the targets include a relay or the ground.
+	Bare bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Draft is the effect that a submission would have.
@@ -36,6 +38,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if refusal := caller.Check(api.Deployer, submission.App, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
+	if refusal := l.checkBare(submit, clusters); refusal != nil {
+		return Draft{}, refusal
+	}
 	var app App
 	if known := l.apps[submission.App]; known != nil {
 		app = *known
@@ -48,7 +53,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs,
 	}}
-	if draft.Generation.Waves, refusal = l.draftWaves(submission.Waves, clusters); refusal != nil {
+	if draft.Generation.Waves, refusal = l.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
 	for _, cluster := range clusters {
@@ -64,7 +69,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 // Targets names a submission's clusters.
 func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 	if submission.Action == api.Deploy {
-		return l.fleet.Select(submission.Targets)
+		return l.fleet.SelectFor(submission.App, submission.Targets)
 	}
 	return l.running(submission.App, submission.Targets, func(pair *Pair) bool {
 		return submission.Action != api.Cancel || !pair.Begun(pair.Newest())
@@ -74,7 +79,7 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 // running names the targets that have an app. A selector passes over the other
 // clusters, and those that are not eligible; a name does not.
 func (l *Ledger) running(app string, targets api.Targets, eligible func(*Pair) bool) ([]string, *api.Error) {
-	clusters, refusal := l.fleet.Select(targets)
+	clusters, refusal := l.fleet.SelectFor(app, targets)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -95,7 +100,7 @@ func (l *Ledger) running(app string, targets api.Targets, eligible func(*Pair) b
 
 func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generation, cluster string) (pair *Pair, quotaLeft int64, refusal *api.Error) {
 	submission := submit.Submission
-	pair = &Pair{Cluster: cluster, App: submission.App, site: l.sites[cluster]}
+	pair = &Pair{Cluster: cluster, App: submission.App, site: l.siteFor(cluster)}
 	if current := l.Pair(cluster, submission.App); current != nil {
 		pair = current.clone()
 	}
@@ -180,6 +185,11 @@ func (u *update) submit() Result {
 	u.saveApp(app)
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)
 	for _, pair := range draft.Pairs {
+		if u.sites[pair.Cluster] == nil {
+			u.sites[pair.Cluster], u.meta.Format = pair.site, max(u.meta.Format, bareFormat)
+			u.saveMeta()
+			u.saveSite(pair.site)
+		}
 		for _, step := range pair.Steps {
 			if step.Generation == app.Newest || (submission.Abandon && step.Abandoned) {
 				u.saveStep(pair, step)
@@ -202,7 +212,7 @@ type Carry struct {
 
 func (u *update) carry() Result {
 	site := u.sites[u.Carry.Cluster]
-	if site == nil {
+	if site == nil || site.Bare {
 		return Result{Refusal: u.fleet.unknown(u.Carry.Cluster)}
 	}
 	for _, pair := range site.Pairs() {

@@ -25,14 +25,14 @@ func (w *Waves) Of(cluster string) int {
 }
 
 // draftWaves divides the targets. Those that no wave names come last.
-func (l *Ledger) draftWaves(wish *api.Waves, clusters []string) (*Waves, *api.Error) {
+func (l *Ledger) draftWaves(app string, wish *api.Waves, clusters []string) (*Waves, *api.Error) {
 	if wish == nil {
 		return nil, nil
 	}
 	waves := &Waves{Open: 1, Manual: wish.Manual, Tolerate: wish.Tolerate}
 	rest := slices.Clone(clusters)
 	for i, targets := range wish.First {
-		picked, refusal := l.fleet.Select(targets)
+		picked, refusal := l.fleet.SelectFor(app, targets)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -163,7 +163,7 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 }
 
 func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
-	clusters, refusal := u.fleet.Select(order.Targets)
+	clusters, refusal := u.fleet.SelectFor(order.App, order.Targets)
 	if refusal != nil {
 		return refusal
 	}

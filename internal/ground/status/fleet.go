@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/lan"
 	"lodestar/internal/message"
+	"lodestar/internal/wire"
 )
 
 // Clusters lists those that targets pick, or all.
@@ -32,7 +33,7 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	cluster := api.Cluster{
 		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
 		Machines: cmp.Or(report.Machines, limits.Machines), Observed: v.sighting(site),
-		Hold: report.Hold, Recovering: site.Adrift != nil, Reach: optional(v.outbound(site.Name, v.now)),
+		Version: report.Version, Hold: report.Hold, Recovering: site.Adrift != nil, Reach: optional(v.outbound(site.Name, v.now)),
 	}
 	maps.Copy(cluster.Labels, limits.Labels)
 	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, lan.Replicas)
@@ -108,6 +109,8 @@ func (v View) Relays() ([]api.Relay, error) {
 		for _, use := range uses {
 			if use.Node == member.Node {
 				relay.Custody, relay.Cached, relay.AsOf = use.Custody, use.Cached, optional(use.AsOf, true)
+				report, _ := wire.Decode[message.Report](use.Status) // an older relay sends none
+				relay.Reserved, relay.Version = use.Reserved, report.Version
 			}
 		}
 		relays = append(relays, relay)

@@ -47,7 +47,7 @@ func (v View) guess(pair *ledger.Pair) planner.Forecast {
 }
 
 func needsBytes(pair *ledger.Pair) bool {
-	return slices.ContainsFunc(pair.Needed(), func(step ledger.Step) bool {
+	return pair.Cluster != spec.GroundName && slices.ContainsFunc(pair.Needed(), func(step ledger.Step) bool {
 		holding, ok := pair.Holding(step.Release)
 		return ok && !holding.Present() && !pair.Begun(step)
 	})

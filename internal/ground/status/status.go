@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/message"
+	"lodestar/internal/spec"
 )
 
 // A cluster reports at least hourly while it is in contact. A report is overdue
@@ -38,7 +39,7 @@ func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
 	if len(touched) == 0 {
 		return update, nil
 	}
-	clusters, refusal := v.Ledger.Fleet().Select(query.Targets)
+	clusters, refusal := v.Ledger.Fleet().SelectFor(cmp.Or(query.App, spec.SelfApp), query.Targets)
 	if refusal != nil {
 		return update, refusal
 	}
@@ -101,6 +102,9 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		// The cause travels once, with the generation's outcome.
 		step, _ := v.Ledger.Step(pair.Cluster, pair.App, observed.Generation)
 		observed.Reason = step.Outcome.Note
+	}
+	if pair.App == spec.SelfApp {
+		observed.Version = pair.Site().Report.Version
 	}
 	moment := shown.Moment
 	if moment == nil {

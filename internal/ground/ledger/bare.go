@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/internal/api"
+	"lodestar/internal/digest"
+	"lodestar/internal/lan"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/units"
+)
+
+// A bare site is a relay or the ground. It runs no app but Lodestar itself, for
+// which the ledger treats it as a cluster. It has a Site from its first upgrade on.
+
+const (
+	// relayShare of a relay's storage is its quota. With the copies that a
+	// trial unpacks, programs then take at most about half.
+	relayShare  = 4
+	groundQuota = units.Size(1 << 40)
+)
+
+func (f *Fleet) indexBare() {
+	ground := spec.Cluster{Site: f.Spec.Ground, Machines: lan.Replicas, Quota: groundQuota}
+	ground.Name = spec.GroundName
+	f.bare = map[string]spec.Cluster{ground.Name: ground}
+	for _, relay := range f.Spec.Relays {
+		f.bare[relay.Name] = spec.Cluster{Site: relay.Site, Machines: 1, Quota: relay.Storage / relayShare}
+	}
+}
+
+// IsBare reports whether a name is a relay's or the ground's.
+func (f *Fleet) IsBare(name string) bool {
+	_, bare := f.bare[name]
+	return bare
+}
+
+// HasBareSites reports whether a relay or the ground was ever sent an upgrade.
+func (l *Ledger) HasBareSites() bool { return l.meta.Format >= bareFormat }
+
+// siteFor is a stand-in for a bare site that has none yet.
+func (l *Ledger) siteFor(name string) *Site {
+	if site := l.sites[name]; site != nil {
+		return site
+	}
+	return &Site{Name: name, Bare: true, pairs: map[string]*Pair{}}
+}
+
+func (l *Ledger) checkBare(submit Submit, sites []string) *api.Error {
+	at, app := slices.IndexFunc(sites, l.fleet.IsBare), submit.Submission.Spec
+	switch {
+	case at < 0:
+	case !submit.Bare:
+		// An older replica proposed it, and refused it.
+		return l.fleet.unknown(sites[at])
+	case submit.Submission.Action == api.Deploy && (app.Runtime != spec.Self || len(app.Hooks.BeforeRollout) > 0):
+		return api.Errorf(api.Invalid, "%s is not a cluster, so it takes only the runtime %s, with no hook", sites[at], spec.Self)
+	}
+	return nil
+}
+
+// Standing is where a pair stands, in the terms that its site would keep.
+type Standing struct {
+	// Index is that of the report which gave Status.
+	Index  uint64
+	Status message.AppStatus
+	// Current has begun, and Good was the last to prove itself.
+	Current, Good message.Intent
+	Waiting       []message.Intent
+	// Releases are all that the site may hold.
+	Releases []digest.Sum
+}
+
+// Standing lets the ground follow its own pair with no state beside the ledger.
+func (l *Ledger) Standing(pair *Pair) Standing {
+	s := Standing{Index: pair.site.Report.Index, Status: pair.Reported()}
+	for step := range l.past(pair) {
+		if step.Generation > s.Status.Generation {
+			s.Waiting = slices.Insert(s.Waiting, 0, l.Intent(pair, step))
+		} else if step.Generation == s.Status.Generation {
+			s.Current = l.Intent(pair, step)
+		}
+		if step.Outcome.State == message.Running && !step.LastGood {
+			s.Good = l.Intent(pair, step)
+			break
+		} else if step.Outcome.State == message.Removed {
+			break
+		}
+	}
+	for _, intent := range append([]message.Intent{s.Good, s.Current}, s.Waiting...) {
+		if !intent.Release.IsZero() && !slices.Contains(s.Releases, intent.Release) {
+			s.Releases = append(s.Releases, intent.Release)
+		}
+	}
+	return s
+}

@@ -1,0 +1,65 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"lodestar/internal/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/message"
+	"lodestar/internal/spec"
+)
+
+func withRelay(t *testing.T) *lt.Desk {
+	d, fleet := lt.New(), lt.Fleet()
+	fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "orbiter", Node: 9}, Storage: 8 * lt.Size}}
+	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}}), 0)
+	return d
+}
+
+func upgrade(d *lt.Desk, version int, size int64, site string) ledger.Result {
+	submission := lt.Deploy(version, site)
+	submission.App, submission.Spec.Runtime = spec.SelfApp, spec.Self
+	return d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: submission, Measure: ledger.Measure{Size: size}, Bare: true}})
+}
+
+func TestARelayTakesOnlyUpgradesThatFitItsStorage(t *testing.T) {
+	d := withRelay(t)
+	refused(t, d.Submit(lt.Deploy(1, "orbiter")), api.NotFound, "only upgrades")
+	refused(t, upgrade(d, 1, lt.Size+1, "orbiter"), api.OverQuota, "orbiter")
+	saved(t, upgrade(d, 1, lt.Size, "orbiter"), 1)
+	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "orbiter"}}), api.NotFound, "no cluster")
+
+	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: 1, Fleet: lt.Fleet()}}), 0)
+	d.Load(d.State)
+	equal(t, "a retired relay's pair", d.Pair("orbiter", spec.SelfApp), nil)
+}
+
+func TestTheLedgerStaysReadableByOlderReplicasUntilABareSiteIsUpgraded(t *testing.T) {
+	d := withRelay(t)
+	// An older replica refuses this, so every replica must.
+	old := lt.Deploy(1, "orbiter")
+	old.App, old.Spec.Runtime = spec.SelfApp, spec.Self
+	refused(t, d.Submit(old), api.NotFound, "no cluster")
+	equal(t, "the newer format", d.HasBareSites(), false)
+
+	saved(t, upgrade(d, 1, lt.Size, spec.GroundName), 1)
+	saved(t, d.Submit(lt.Deploy(1, "a")), 1)
+	d.Load(d.State)
+	equal(t, "the newer format", d.HasBareSites(), true)
+}
+
+func TestTheGroundsStandingFollowsItsReports(t *testing.T) {
+	d := lt.New()
+	hear := func(generation uint64, state message.State) {
+		d.Hear(spec.GroundName, message.Report{Apps: []message.AppStatus{{App: spec.SelfApp, Generation: generation, State: state}}})
+	}
+	saved(t, upgrade(d, 1, lt.Size, spec.GroundName), 1)
+	hear(1, message.Running)
+	saved(t, upgrade(d, 2, lt.Size, spec.GroundName), 2)
+	hear(2, message.Failed)
+	saved(t, upgrade(d, 3, lt.Size, spec.GroundName), 3)
+	s := d.Standing(d.Pair(spec.GroundName, spec.SelfApp))
+	equal(t, "good, current and waiting", []uint64{s.Good.Generation, s.Current.Generation, s.Waiting[0].Generation}, []uint64{1, 2, 3})
+	equal(t, "the good release", s.Good.Release, lt.Release(1))
+}
