@@ -25,3 +25,27 @@ The first real app tried, a Python server, still failed: the agent's `PATH` bega
 ## Limits
 Control groups would be exact, but need a delegated v2 hierarchy, which the development machine lacked, so that code could not have been tested.
 `RLIMIT_DATA` and CPU affinity need no privileges and hold while the agent is away. They are per process, and whole cores.
+
+## Keeping apps apart
+At first all process apps ran as `nobody`, so one could read another's `/proc/PID/environ` and data. Under an agent that was not root they could read its keys.
+
+| Option | Verdict |
+|---|---|
+| A user for each app | Chosen under root. It needs no kernel feature. The number is a hash of the name; a symbolic link records it, since a deployer could choose a name that collides |
+| User and mount namespaces without root | Not built. Several distributions turn them off |
+| Landlock | Chosen wherever a user is shared. It needs no privilege, and also bars tracing and `/proc/PID/environ` across apps |
+| Landlock with a list of what may be read | Not built: interpreters and drivers live anywhere. Instead, every directory on the way to something hidden is allowed entry by entry |
+| Landlock's limit on signals | Left off. A health command is in another domain than its instance, so `kill -0` would fail |
+
+Three things were not obvious.
+
+- Two apps can run one release, and a file that only its owner may read cannot have two owners. So each app now has its own copy.
+- Go runs nothing between fork and exec, so the rules are put on a thread that then forks and ends. For that moment the thread is in the app's
+  domain, and the app could trace it and read the agent's memory. The agent therefore makes itself undumpable.
+- An upgrade of the agent leaves instances running as `nobody`. A hook under the new user would take the data from them, and if it failed they would
+  stay without it. So a hook beside such an instance runs as `nobody` too, and the data changes hands at the next instance's start.
+
+## Who may ask for root
+A setting on each agent was rejected: nobody may be there to change it, and it cannot tell one deployer from another. The ground checks a permission. It sees
+only the spec's text, so the agent refuses any name for user 0 but `root`. The check is made before the log, which may still hold older deploys that must apply as they did.
+For Kubernetes, a namespace for each app with Pod Security would let deployers do without the permission. It would also move running apps away from their volumes, and was not built.

@@ -50,7 +50,7 @@ type Runtime interface {
 	Watch(events func(Event)) (survivors []Instance)
 	// Prepare lays out a release that the depot has, and checks every file,
 	// so that Start is quick. The agent calls it before each Start.
-	Prepare(release digest.Sum, done func(error))
+	Prepare(app string, release digest.Sum, done func(error))
 	// Start starts an instance. A failure to start is an exit. Texts in events
 	// must be valid UTF-8.
 	Start(instance Instance)

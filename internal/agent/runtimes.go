@@ -28,8 +28,11 @@ func (absent) Watch(func(Event)) []Instance { return nil }
 func (absent) Stop(string)                  {}
 func (absent) Retain([]digest.Sum)          {}
 
-func (r absent) Prepare(_ digest.Sum, done func(error)) { r.agent.loop.Post(func() { done(nil) }) }
-func (r absent) Purge(_ string, done func(error))       { r.agent.loop.Post(func() { done(nil) }) }
+func (r absent) Prepare(_ string, _ digest.Sum, done func(error)) {
+	r.agent.loop.Post(func() { done(nil) })
+}
+
+func (r absent) Purge(_ string, done func(error)) { r.agent.loop.Post(func() { done(nil) }) }
 
 func (r absent) Tail(_ string, _ bool, _ int, done func([]byte, int64)) {
 	r.agent.loop.Post(func() { done(nil, 0) })

@@ -55,7 +55,7 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 	}
 	attempt = func() {
 		if a.config.Depot.Has(release) {
-			runtime.Prepare(release, finish)
+			runtime.Prepare(s.app, release, finish)
 			return
 		}
 		a.config.Depot.Fetch(release, func(err error) {
@@ -63,7 +63,7 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 				finish(err)
 				return
 			}
-			runtime.Prepare(release, finish)
+			runtime.Prepare(s.app, release, finish)
 		})
 	}
 	// The slot's next step retains the release, and must come first.

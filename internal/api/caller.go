@@ -28,6 +28,9 @@ type Grant struct {
 	Clusters []string `json:"clusters,omitempty" cbor:"3,keyasint,omitempty"`
 	// Urgent allows the urgent priority. An admin always has it.
 	Urgent bool `json:"urgent,omitempty" cbor:"4,keyasint,omitempty"`
+	// Privileged allows root containers and Kubernetes apps, which can reach
+	// beyond their own app. An admin always has it.
+	Privileged bool `json:"privileged,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 // Caller is an authenticated operator.
@@ -67,6 +70,9 @@ func (g Grant) String() string {
 	}
 	if g.Urgent {
 		text += " (urgent)"
+	}
+	if g.Privileged {
+		text += " (privileged)"
 	}
 	return text
 }
@@ -116,6 +122,18 @@ func (c Caller) CheckUrgent(app, cluster string) *Error {
 		return nil
 	}
 	return Errorf(Forbidden, "%s may not send %s to %s as urgent; use --priority routine", c.Name, app, cluster)
+}
+
+// CheckPrivilege refuses a deployer who may not give an app the rights that its spec asks for.
+func (c Caller) CheckPrivilege(app string, wanted spec.App, clusters []string) *Error {
+	privilege := wanted.Privilege()
+	for _, cluster := range clusters {
+		allows := func(g Grant) bool { return g.covers(Deployer, app, cluster) && (g.Privileged || g.Role == Admin) }
+		if privilege != "" && c.May(Deployer, app, cluster) && !slices.ContainsFunc(c.Grants, allows) {
+			return Errorf(Forbidden, "%s may not deploy %s to %s, since %s; that needs a role made with --privileged", c.Name, app, cluster, privilege)
+		}
+	}
+	return nil
 }
 
 // CheckAdmin refuses a caller who is not an admin.

@@ -110,6 +110,8 @@ type Steering struct {
 	Targets    Targets           `json:"targets,omitzero" cbor:"4,keyasint,omitzero"`
 	Priority   *message.Priority `json:"priority,omitempty" cbor:"5,keyasint,omitzero"`
 	RequestID  string            `json:"requestId,omitempty" cbor:"6,keyasint,omitempty"`
+	// Wave is the one to open, counted from 1. It may be left out unless one can have opened by itself.
+	Wave int `json:"wave,omitempty" cbor:"7,keyasint,omitempty"`
 }
 
 // Trial asks what a submission would do, without saving it.

@@ -58,6 +58,8 @@ func (s Steering) Validate() error {
 		return Errorf(Invalid, "the verb must be pause, resume, next-wave or reprioritise")
 	case (s.Priority != nil) != (s.Verb == Reprioritise):
 		return Errorf(Invalid, "reprioritise takes a priority, and no other verb does")
+	case s.Wave < 0 || s.Wave > 0 && s.Verb != NextWave:
+		return Errorf(Invalid, "only next-wave names a wave, and waves count from 1")
 	case s.Verb == NextWave && !s.Targets.IsZero():
 		return Errorf(Invalid, "a wave opens on all its clusters, so next-wave takes no targets")
 	}

@@ -29,6 +29,8 @@ func steerCommand(term *terminal, verb api.Verb, name, short string, finish func
 	command.Flags().Uint64Var(&steering.Generation, "generation", 0, "the generation (default the newest)")
 	if verb != api.NextWave {
 		bindTargets(command, &steering.Targets)
+	} else {
+		command.Flags().IntVar(&steering.Wave, "wave", 0, "open this wave and no other; needed once a wave can have opened by itself")
 	}
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		steering.App = args[0]

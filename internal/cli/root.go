@@ -80,9 +80,10 @@ func newRoot(term *terminal) *cobra.Command {
 	return root
 }
 
-// prepare makes each command note when its work begins. It also makes a mere
-// group of commands refuse an unknown word, for which cobra would exit with 0.
+// prepare makes each command read numbers as decimal, and note when its work begins. It also
+// makes a mere group of commands refuse an unknown word, for which cobra would exit with 0.
 func prepare(command *cobra.Command, began *bool) {
+	command.Flags().VisitAll(makeDecimal)
 	if run := command.RunE; run != nil {
 		command.RunE = func(cmd *cobra.Command, args []string) error {
 			*began = true

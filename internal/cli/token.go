@@ -30,6 +30,7 @@ func (o *grantOptions) bind(command *cobra.Command) {
 	flags.Var((*names)(&o.grant.Apps), "app", "only these apps; names or patterns such as 'nav-*'")
 	flags.Var((*names)(&o.grant.Clusters), "cluster", "only these clusters; names or patterns")
 	flags.BoolVar(&o.grant.Urgent, "urgent", false, "a deployer may use the urgent priority")
+	flags.BoolVar(&o.grant.Privileged, "privileged", false, "a deployer may deploy root containers and Kubernetes apps")
 	flags.BoolVar(&o.viewAll, "view-all", false, "also a viewer of every other app and cluster")
 	completeWords(command, "role", "viewer", "deployer", "admin")
 }

@@ -189,7 +189,7 @@ func (r *fakeRuntime) emit(event agent.Event) {
 	}
 }
 
-func (r *fakeRuntime) Prepare(_ digest.Sum, done func(error)) {
+func (r *fakeRuntime) Prepare(_ string, _ digest.Sum, done func(error)) {
 	r.Process().After(50*time.Millisecond, func() { done(nil) })
 }
 

@@ -54,7 +54,7 @@ type Node struct {
 	Clock    Clock          `yaml:"clock,omitempty"`
 	// Labels describe an agent's machine, for the specs that choose machines.
 	Labels map[string]string `yaml:"labels,omitempty"`
-	// AppUser is who an agent that is root runs apps as.
+	// AppUser is who an agent runs all apps as, in place of a user for each.
 	AppUser string `yaml:"appUser,omitempty"`
 	// Kubernetes lets an agent run kubernetes apps.
 	Kubernetes spec.KubernetesAccess `yaml:"kubernetes,omitempty"`

@@ -7,9 +7,9 @@ import (
 
 // resolve gives each target of a deploy its own values, and seals the secrets
 // to it, so that the log never holds them in the clear. It returns nil if one
-// spec serves all.
+// spec serves all. A privileged spec is tied to the targets that were checked for it.
 func (g *Ground) resolve(submission api.Submission, clusters []string) (map[string]spec.App, error) {
-	if len(submission.Spec.Overrides)+len(submission.Secrets) == 0 {
+	if len(submission.Spec.Overrides)+len(submission.Secrets) == 0 && submission.Spec.Privilege() == "" {
 		return nil, nil
 	}
 	fleet := g.ledger.Fleet()

@@ -73,6 +73,8 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		}
 		submit := ledger.Submit{Submission: submission}
 		clusters, _ := g.ledger.Targets(submission)
+		// The ledger does not check this, since its log may hold deploys from before the rule.
+		submit.Refused = caller.CheckPrivilege(submission.App, submission.Spec, clusters)
 		if submit.Specs, err = g.resolve(submission, clusters); err != nil {
 			done(api.Saved{}, err)
 			return
@@ -107,7 +109,7 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 // secure puts a deploy's release on a majority, as it must be before its
 // intent enters the log.
 func (g *Ground) secure(submit ledger.Submit, done func(ledger.Submit, error)) {
-	if submit.Submission.Action != api.Deploy {
+	if submit.Submission.Action != api.Deploy || submit.Refused != nil {
 		done(submit, nil)
 		return
 	}
@@ -141,7 +143,7 @@ func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.S
 		g.loop.Post(func() { done(api.Saved{}, err) })
 		return
 	}
-	command := ledger.Command{Request: ledger.NewRequest(caller, steering.RequestID, steering), Steer: &steering}
+	command := ledger.Command{Request: ledger.NewRequest(caller, steering.RequestID, steering), Steer: &steering, Exact: true}
 	g.operate(caller, command, g.saved(caller, steering.App, done))
 }
 

@@ -16,7 +16,7 @@ import (
 // addRuntimes gives an agent the runtimes for apps, and labels it with those
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
-	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath("apps"), Install: depot.Install, User: p.AppUser}
+	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath("apps"), Install: depot.Install, User: p.AppUser, Hidden: p.Private()}
 	processes, err := agentprocess.New(shared)
 	if err != nil {
 		return err

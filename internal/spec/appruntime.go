@@ -2,6 +2,7 @@ package spec
 
 import (
 	"regexp"
+	"strings"
 
 	"lodestar/internal/yamlfile"
 )
@@ -10,6 +11,24 @@ import (
 func (r Runtime) Label() string { return "runtime/" + string(r) }
 
 var userAndGroup = regexp.MustCompile(`^[\w.$-]+(:[\w.$-]+)?$`)
+
+// AsksForRoot reports whether a container's user is root. A container whose
+// spec does not say so never runs as root, whatever its image calls that user.
+func (a App) AsksForRoot() bool {
+	name, _, _ := strings.Cut(a.User, ":")
+	return name == "root" || name != "" && strings.Trim(name, "0") == ""
+}
+
+// Privilege says how the app could reach beyond what is its own, or is empty.
+func (a App) Privilege() string {
+	switch {
+	case a.Runtime == Kubernetes:
+		return "a kubernetes app has all the rights of the agents' kubeconfig"
+	case a.AsksForRoot():
+		return "a container's root is its machine's root"
+	}
+	return ""
+}
 
 // checkRuntime refuses the fields that the app's runtime would ignore.
 func (a App) checkRuntime() error {

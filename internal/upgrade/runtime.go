@@ -62,7 +62,7 @@ func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 }
 
 // Prepare implements agent.Runtime.
-func (r *Runtime) Prepare(release digest.Sum, done func(error)) {
+func (r *Runtime) Prepare(_ string, release digest.Sum, done func(error)) {
 	var err error
 	r.loop.Go(func() { err = r.keeper.Install(release, r.keeper.releaseDir(release)) }, func() { done(err) })
 }

@@ -59,7 +59,7 @@ func (r *Rig) Start(instance agent.Instance, release string) string {
 	instance.ID = fmt.Sprintf("%s-%016x", instance.App, r.Loop.Rand().Uint64())
 	instance.Spec.Rollout = spec.DefaultApp().Rollout
 	r.releases.Store(instance.Release, release)
-	r.Do(func(done func(error)) { r.runtime.Prepare(instance.Release, done) })
+	r.Do(func(done func(error)) { r.runtime.Prepare(instance.App, instance.Release, done) })
 	r.Last[instance.ID] = agent.Event{}
 	r.runtime.Start(instance)
 	return instance.ID

@@ -18,7 +18,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"syscall"
 	"time"
@@ -50,12 +49,7 @@ func New(config process.Config, processes *process.Runtime) (_ *process.Runtime,
 	if l.Shelf, err = shelf.Open(config.Loop, config.Dir, string(spec.Container), l.install); err != nil {
 		return nil, err
 	}
-	bundles, _ := os.ReadDir(l.Own("bundles")) // there may be none yet
-	for _, entry := range bundles {
-		if _, err := os.Stat(l.Own("instances", entry.Name())); errors.Is(err, os.ErrNotExist) { // as after a loss of power
-			l.Warn("cannot clean up after an instance", l.Clean(entry.Name()))
-		}
-	}
+	l.Sweep(l.Own("bundles"), l.Clean)
 	return processes.Sibling(l.Shelf, l)
 }
 
@@ -88,7 +82,7 @@ func (l *launcher) Plan(job process.Job) (process.Plan, error) {
 	if err != nil {
 		return process.Plan{}, err
 	}
-	runAs, err := chooseUser(filepath.Join(job.Files, rootDir), job.Spec.User, config.User, l.fallback)
+	runAs, err := chooseUser(filepath.Join(job.Files, rootDir), job.Spec, config.User, l.fallback)
 	if err != nil {
 		return process.Plan{}, err
 	}
@@ -122,7 +116,7 @@ func (l *launcher) start(job process.Job, description []byte, output *os.File) (
 	}
 	cmd := l.runc(context.Background(), "run", "--bundle", bundle, job.ID)
 	cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(cmd.Env, process.Marker(job.ID))
-	return cmd, onDoomedThread(func() error {
+	return cmd, process.OnDoomedThread(func() error {
 		if err := mountRoot(bundle, lower); err != nil {
 			return err
 		}
@@ -144,22 +138,6 @@ func mountRoot(bundle, lower string) error {
 		return fmt.Errorf("containers need overlayfs, on a file system such as ext4 or XFS: mounting it in %s: %w", bundle, err)
 	}
 	return nil
-}
-
-// onDoomedThread runs f on a thread that ends with it.
-func onDoomedThread(f func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() != unix.Getpid() {
-			result <- f()
-			return
-		}
-		// The main thread never ends, so hold it while another is found.
-		defer runtime.UnlockOSThread()
-		result <- onDoomedThread(f)
-	}()
-	return <-result
 }
 
 func (l *launcher) Check(ctx context.Context, job process.Job) error {

@@ -50,7 +50,7 @@ func (r *rig) open() (survivors []agent.Instance) {
 
 func (r *rig) image(config oci.ImageConfig) string {
 	users := it.Layer(
-		it.File("etc/passwd", "root:x:0:0::/root:/bin/sh\napp:x:1000:1001::/home/app:/bin/sh\n"), it.File("etc/group", "staff:x:50:other,app\n"),
+		it.File("etc/passwd", "root:x:0:0::/root:/bin/sh\ntoor:x:0:0::/root:/bin/sh\napp:x:1000:1001::/home/app:/bin/sh\n"), it.File("etc/group", "staff:x:50:other,app\n"),
 		it.File("srv/text", "whole"),
 	)
 	return it.Layout(it.Image{Config: config, Layers: [][]byte{r.shell, users}}).Write(r.t.TempDir())
@@ -99,8 +99,10 @@ func TestOnlyTheSpecCanChooseRootAndTheDataFollowsItsUser(t *testing.T) {
 	} {
 		r.prints(r.image(oci.ImageConfig{User: c.inImage}), spec.App{User: c.inSpec}, "echo >>$LODESTAR_DATA/kept && echo $(id -u) $(id -G) $HOME >/dev/stdout", c.want)
 	}
-	if exit := r.Exit(r.start(r.image(oci.ImageConfig{User: "ghost"}), spec.App{}, "")); exit.Problem != `the image has no user "ghost"` || exit.Refused {
-		t.Errorf("got %+v", exit)
+	for name, want := range map[string]string{"ghost": `the image has no user "ghost"`, "toor": `"toor" is root`, "1879048200": "kept for process apps"} {
+		if exit := r.Exit(r.start(r.image(oci.ImageConfig{}), spec.App{User: name}, "")); !strings.Contains(exit.Problem, want) || exit.Refused {
+			t.Errorf("%s: got %+v", name, exit)
+		}
 	}
 	r.checkNothingIsLeft()
 }

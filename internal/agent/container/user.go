@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
+
+	"lodestar/internal/agent/process"
+	"lodestar/internal/spec"
 )
 
 const nobody = 65534
@@ -20,16 +23,25 @@ type user struct {
 	home string
 }
 
-// chooseUser prefers the spec's user to the image's. Only the spec can choose root.
-func chooseUser(root, inSpec, inImage string, fallback user) (user, error) {
-	if inSpec == "" && inImage == "" {
+// chooseUser prefers the spec's user to the image's. Only the spec can choose
+// root, and only in a way that the ground can see.
+func chooseUser(root string, app spec.App, inImage string, fallback user) (user, error) {
+	name := cmp.Or(app.User, inImage)
+	if name == "" {
 		return fallback, nil
 	}
-	found, err := lookUp(root, cmp.Or(inSpec, inImage))
-	if err == nil && found.uid == 0 && inSpec == "" {
+	switch found, err := lookUp(root, name); {
+	case err != nil:
+		return user{}, err
+	case found.uid == 0 && app.User == "":
 		return fallback, nil
+	case found.uid == 0 && !app.AsksForRoot():
+		return user{}, fmt.Errorf("the image's user %q is root; to run as root, write user: root", name)
+	case process.IsAppUser(int(found.uid)):
+		return user{}, fmt.Errorf("the user id %d is kept for process apps", found.uid)
+	default:
+		return found, nil
 	}
-	return found, err
 }
 
 // lookUp resolves USER or USER:GROUP, by name or number, in the image's own files.

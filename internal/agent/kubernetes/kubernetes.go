@@ -70,7 +70,7 @@ func New(ctx context.Context, config Config) (_ *Runtime, err error) {
 	server := &http.Server{Handler: image.Registry(r.images), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { server.Close() })
 	go func() {
-		for _, id := range r.Releases() {
+		for id := range r.Installed {
 			_, _ = r.open(id) // its next start says what is wrong with it
 		}
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -1,61 +1,90 @@
 package process
 
 import (
-	"cmp"
-	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/user"
 	"path/filepath"
-	"runtime"
-	"slices"
 	"strconv"
-	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/digest"
 )
 
 // nobody is the kernel's overflow user and group, which own nothing.
 const nobody = 65534
 
-// account starts commands as the user that apps run as.
-type account struct {
-	// uid and gid are -1 if that is the agent's own.
-	uid, gid   int
-	credential *syscall.Credential
-	// path is the agent's PATH, less what that user cannot enter.
-	path string
-	// within calls start where the runtime's directory is in that user's reach.
-	within func(start func() error) error
+// Apps' own users come from a range that neither distributions nor systemd hand out.
+const firstAppID, appIDs = 0x7000_0000, 1 << 24
+
+// account is who a process runs as. Both numbers are -1 for the agent's own user.
+type account struct{ uid, gid int }
+
+var agentsOwn = account{-1, -1}
+
+// accounts decides who apps run as.
+type accounts struct {
+	// common is the user of every app that has none of its own.
+	common account
+	// register has a link from each app's own user id to its name. It is empty
+	// where apps cannot have their own.
+	register string
 }
 
-func openAccount(ctx context.Context, name, dir string) (account, error) {
+func openAccounts(name, register string) (accounts, error) {
 	uid, gid, err := lookUp(name)
-	if err != nil {
-		return account{}, err
+	switch {
+	case err != nil:
+		return accounts{}, err
+	case uid == os.Geteuid():
+		return accounts{common: agentsOwn}, nil
+	case os.Geteuid() != 0:
+		return accounts{}, fmt.Errorf("only an agent that runs as root can run apps as %s", name)
+	case name != "":
+		return accounts{common: account{uid, gid}}, nil
 	}
-	within := func(start func() error) error { return start() }
-	if uid == os.Geteuid() {
-		return account{uid: -1, gid: -1, path: os.Getenv("PATH"), within: within}, nil
+	if err := os.MkdirAll(register, 0o700); err != nil {
+		return accounts{}, err
 	}
-	if os.Geteuid() != 0 {
-		return account{}, fmt.Errorf("only an agent that runs as root can run apps as %s", name)
+	if errors.Is(os.Lchown(register, -1, firstAppID), unix.EINVAL) { // a user namespace lacks the range
+		register = ""
 	}
-	if barrier := outermostBarrier(dir, uid); barrier != "" {
-		if within, err = tunnel(ctx, barrier, dir); err != nil {
-			return account{}, fmt.Errorf("apps run as %s, who cannot enter %s (%w); run chmod o+x on it, or move the agent's data",
-				cmp.Or(name, "nobody"), barrier, err)
+	return accounts{common: account{uid, gid}, register: register}, nil
+}
+
+// of returns an app's user. It follows from the name, so it is the same on every
+// machine unless two names collide. No id is ever given to a second app, which
+// could inherit the first one's files and stray processes.
+func (a accounts) of(app string) (account, error) {
+	if a.register == "" {
+		return a.common, nil
+	}
+	sum := digest.Of([]byte(app))
+	for n := binary.BigEndian.Uint32(sum[:]); ; n++ {
+		id := firstAppID + int(n%appIDs)
+		link := filepath.Join(a.register, strconv.Itoa(id))
+		if err := os.Symlink(app, link); !errors.Is(err, fs.ErrExist) {
+			return account{id, id}, errors.Join(err, syncDir(a.register))
+		}
+		if holder, err := os.Readlink(link); err != nil || holder == app {
+			return account{id, id}, err
 		}
 	}
-	folders := slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(folder string) bool {
-		return !filepath.IsAbs(folder) || outermostBarrier(folder, uid) != ""
-	})
-	return account{
-		uid: uid, gid: gid, credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)},
-		path: strings.Join(folders, ":"), within: within,
-	}, nil
+}
+
+// IsAppUser reports whether a user id is among those that are given to process apps.
+func IsAppUser(uid int) bool { return uid >= firstAppID && uid < firstAppID+appIDs }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func lookUp(name string) (uid, gid int, err error) {
@@ -74,64 +103,4 @@ func lookUp(name string) (uid, gid int, err error) {
 	uid, uidErr := strconv.Atoi(found.Uid)
 	gid, gidErr := strconv.Atoi(found.Gid)
 	return uid, gid, errors.Join(uidErr, gidErr)
-}
-
-// outermostBarrier is the first directory on the way to dir that a user may
-// not enter, or "".
-func outermostBarrier(dir string, uid int) (barrier string) {
-	for ; dir != "/"; dir = filepath.Dir(dir) {
-		var stat unix.Stat_t
-		if unix.Stat(dir, &stat) == nil && stat.Mode&unix.S_IXOTH == 0 && int(stat.Uid) != uid {
-			barrier = dir
-		}
-	}
-	return barrier
-}
-
-// tunnel returns a way to start commands in a mount namespace where barrier
-// holds nothing but the way to dir. So apps reach their files under a private
-// directory, such as /root, by the usual path, and still see nothing else in it.
-func tunnel(ctx context.Context, barrier, dir string) (within func(start func() error) error, err error) {
-	starts, results := make(chan func() error), make(chan error)
-	go func() {
-		runtime.LockOSThread() // for good, since the namespace is this thread's
-		err := cover(barrier, dir)
-		for results <- err; err == nil; {
-			select {
-			case start := <-starts:
-				results <- start()
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return func(start func() error) error {
-		select {
-		case starts <- start:
-			return <-results
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}, <-results
-}
-
-func cover(barrier, dir string) error {
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		return fmt.Errorf("no mount namespace: %w", err)
-	}
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
-		return err
-	}
-	// The working directory is now this thread's own, and keeps hold of dir.
-	unix.Umask(0o022)
-	if err := unix.Chdir(dir); err != nil {
-		return err
-	}
-	if err := unix.Mount("tmpfs", barrier, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=711,size=64k"); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o711); err != nil {
-		return err
-	}
-	return unix.Mount(".", dir, "", unix.MS_BIND|unix.MS_REC, "")
 }

@@ -68,7 +68,7 @@ func (in *instance) start() (refused bool, problem string) {
 	}
 	plan, err := in.runtime.launcher.Plan(in.job())
 	if err != nil {
-		return false, err.Error()
+		return Exhausted(err), err.Error()
 	}
 	in.StopSignal = plan.StopSignal
 	output, err := in.provide(plan)
@@ -90,7 +90,11 @@ func (in *instance) start() (refused bool, problem string) {
 
 func (in *instance) job() Job {
 	r := in.runtime
-	return Job{Instance: in.Instance, Port: in.Port, Files: r.Release(in.Instance.Release), Data: r.Path("data", in.Instance.App), Services: r.Path("services")}
+	files := r.Release(in.Instance.Release)
+	if in.OwnCopy {
+		files = r.ReleaseFor(in.Instance.App, in.Instance.Release)
+	}
+	return Job{Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"), common: !in.OwnUser}
 }
 
 // provide sets up all that the process needs of the machine.

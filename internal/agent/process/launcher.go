@@ -18,7 +18,7 @@ import (
 
 // Launcher starts the processes that a Runtime looks after. It is called off the loop.
 type Launcher interface {
-	// Plan says how a job would start. An error is held against the release.
+	// Plan says how a job would start. An error is held against the release, unless it is Exhausted.
 	Plan(job Job) (Plan, error)
 	// Check runs the health command of a job that has started, until ctx ends.
 	Check(ctx context.Context, job Job) error
@@ -42,6 +42,8 @@ type Job struct {
 	agent.Instance
 	Port                  int
 	Files, Data, Services string
+	// common runs it as the common user, even if its app has its own.
+	common bool
 }
 
 // Command is the instance's, or the hook's.

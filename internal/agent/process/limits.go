@@ -1,12 +1,9 @@
 package process
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os/exec"
-	"runtime"
 
 	"golang.org/x/sys/unix"
 
@@ -22,14 +19,11 @@ func limitMemory(memory units.Size, program string, argv []string) (string, []st
 	return "/bin/sh", append([]string{"sh", "-c", fmt.Sprintf(`ulimit -d %d && exec "$0" "$@"`, memory>>10), program}, argv[1:]...)
 }
 
-// startOnCores starts a command on as many drawn cores as cpu, rounded up. The
-// child inherits them from the thread that forks it.
-func startOnCores(cpu float64, cmd *exec.Cmd) error {
+// keepToCores binds this thread, and so its children, to as many drawn cores as cpu, rounded up.
+func keepToCores(cpu float64) error {
 	if cpu == 0 {
-		return cmd.Start()
+		return nil
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	var allowed, chosen unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return err
@@ -40,8 +34,5 @@ func startOnCores(cpu float64, cmd *exec.Cmd) error {
 			chosen.Set(core)
 		}
 	}
-	if err := unix.SchedSetaffinity(0, &chosen); err != nil {
-		return err
-	}
-	return errors.Join(cmd.Start(), unix.SchedSetaffinity(0, &allowed))
+	return unix.SchedSetaffinity(0, &chosen)
 }

@@ -21,9 +21,11 @@ type Config struct {
 	Loop loop.Loop
 	// Dir is the runtime's own directory. It must not hold the node's keys.
 	Dir string
-	// User is the name or number of the user that apps run as. If it is empty,
-	// that is nobody under a root agent, and otherwise the agent's own.
+	// User is the name or number of a user that all apps run as. If it is empty, a
+	// root agent gives each app its own, and any other agent runs them as itself.
 	User string
+	// Hidden are the files and directories that apps must not read, even as the agent's own user.
+	Hidden []string
 	// Install makes dir hold exactly a release's files, readable by a user. It
 	// is called off the loop.
 	Install func(release digest.Sum, dir string, uid, gid int) error
@@ -34,7 +36,7 @@ type Runtime struct {
 	*shelf.Shelf
 	launcher  Launcher
 	config    Config
-	account   account
+	common    account
 	survivors []*instance
 	events    func(agent.Event)
 	live      map[string]*instance
@@ -47,21 +49,16 @@ type Runtime struct {
 var _ agent.Runtime = (*Runtime)(nil)
 
 // New opens the runtime's directory, and finds the instances still running.
-func New(config Config) (_ *Runtime, err error) {
-	r := &Runtime{config: config, live: map[string]*instance{}}
-	install := func(id digest.Sum, dir string) error { return config.Install(id, dir, r.account.uid, r.account.gid) }
-	if r.Shelf, err = shelf.Open(config.Loop, config.Dir, "", install); err != nil {
+func New(config Config) (*Runtime, error) {
+	launcher, err := openNative(config)
+	if err != nil {
+		return nil, err
+	}
+	r := &Runtime{Shelf: launcher.Shelf, launcher: launcher, config: config, common: launcher.accounts.common, live: map[string]*instance{}}
+	if r.survivors, err = r.findSurvivors(); err != nil {
 		return nil, err
 	}
 	r.closed, r.close = context.WithCancel(context.Background())
-	if r.account, err = openAccount(r.closed, config.User, r.Path()); err == nil {
-		r.launcher = native{r.account}
-		r.survivors, err = r.findSurvivors()
-	}
-	if err != nil {
-		r.close()
-		return nil, err
-	}
 	return r, nil
 }
 
@@ -73,8 +70,8 @@ func (r *Runtime) Sibling(files *shelf.Shelf, launcher Launcher) (_ *Runtime, er
 	return sibling, err
 }
 
-// User is who apps run as. Both numbers are -1 if that is the agent's own user.
-func (r *Runtime) User() (uid, gid int) { return r.account.uid, r.account.gid }
+// User is who apps run as if they have no user of their own. Both numbers are -1 if that is the agent's own user.
+func (r *Runtime) User() (uid, gid int) { return r.common.uid, r.common.gid }
 
 // Close stops watching the instances, which go on running.
 func (r *Runtime) Close() {
@@ -96,7 +93,12 @@ func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 
 // Start implements agent.Runtime.
 func (r *Runtime) Start(started agent.Instance) {
-	r.supervise(&instance{record: record{Instance: started}})
+	in := &instance{record: record{Instance: started, OwnCopy: true, OwnUser: true}}
+	// A hook must not take the data from an instance that runs as the common user.
+	for _, other := range r.live {
+		in.OwnUser = in.OwnUser && (other.OwnUser || other.Instance.App != started.App || !started.Hook)
+	}
+	r.supervise(in)
 }
 
 func (r *Runtime) supervise(in *instance) {

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -24,7 +25,7 @@ type rig struct {
 	*Runtime
 	t         *testing.T
 	loop      looptest.Loop
-	dir       string
+	dir, user string
 	survivors []agent.Instance
 	last      map[string]agent.Event
 }
@@ -38,8 +39,10 @@ func privateDir(t *testing.T) string {
 	return private
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{t: t, dir: filepath.Join(privateDir(t), "apps")}
+func newRig(t *testing.T) *rig { return newRigAs(t, "") }
+
+func newRigAs(t *testing.T, user string) *rig {
+	r := &rig{t: t, user: user, dir: filepath.Join(privateDir(t), "apps")}
 	r.open()
 	r.prepare(testRelease)
 	t.Cleanup(func() {
@@ -54,14 +57,16 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) open() {
 	r.loop, r.last = looptest.New(r.t, 1), map[string]agent.Event{}
-	install := func(_ digest.Sum, dir string, _, _ int) error {
+	install := func(_ digest.Sum, dir string, uid, gid int) error {
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(dir, "run"), []byte("#!/bin/sh\neval \"$1\"\n"), 0o755)
+		private := filepath.Join(dir, "private")
+		return errors.Join(os.WriteFile(filepath.Join(dir, "run"), []byte("#!/bin/sh\neval \"$1\"\n"), 0o755),
+			os.WriteFile(private, []byte("mine\n"), 0o600), os.Chown(private, uid, gid))
 	}
 	var err error
-	if r.Runtime, err = New(Config{Loop: r.loop, Dir: r.dir, Install: install}); err != nil && strings.Contains(err.Error(), "no mount namespace") {
+	if r.Runtime, err = New(Config{Loop: r.loop, Dir: r.dir, User: r.user, Hidden: []string{filepath.Dir(r.dir)}, Install: install}); err != nil && strings.Contains(err.Error(), "no mount namespace") {
 		r.t.Skip(err)
 	} else if err != nil {
 		r.t.Fatal(err)
@@ -69,9 +74,11 @@ func (r *rig) open() {
 	r.survivors = r.Watch(func(event agent.Event) { r.last[event.ID] = event })
 }
 
-func (r *rig) prepare(release digest.Sum) {
+func (r *rig) prepare(release digest.Sum) { r.prepareFor("web", release) }
+
+func (r *rig) prepareFor(app string, release digest.Sum) {
 	prepared := false
-	r.Prepare(release, func(err error) { prepared = err == nil })
+	r.Prepare(app, release, func(err error) { prepared = err == nil })
 	r.loop.Await(func() bool { return prepared })
 }
 
@@ -114,20 +121,18 @@ func TestInstanceGetsItsEnvironmentAndNothingElse(t *testing.T) {
 }
 
 func TestAppOfARootAgentIsNotRootAndCannotReachItsFiles(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can change user")
-	}
+	needRoot(t)
 	t.Setenv("PATH", privateDir(t)+":"+os.Getenv("PATH"))
 	r := newRig(t)
-	if strings.Contains(r.account.path, t.Name()) {
-		t.Errorf("the apps' PATH has a folder that they cannot enter: %s", r.account.path)
+	if strings.Contains(r.launcher.(*native).path, t.Name()) {
+		t.Errorf("the apps' PATH has a folder that they cannot enter: %s", r.launcher.(*native).path)
 	}
 	keys := filepath.Join(r.dir, "..", "keys")
 	if err := os.WriteFile(keys, []byte("secret"), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	r.Start(script("a", fmt.Sprintf(`id -u; id -G; { cat %s || ls ../../instances || touch run; } 2>/dev/null`, keys)))
-	if exit := r.awaitExit("a"); exit.Problem == "" || r.output() != "65534\n65534\n" {
+	if exit := r.awaitExit("a"); exit.Problem == "" || r.output() != strings.Repeat(fmt.Sprintln(r.userOf("web").uid), 2) {
 		t.Errorf("exit %+v, output %q", exit, r.output())
 	}
 }
@@ -237,7 +242,7 @@ func TestRetainAndPurgeFreeTheDisk(t *testing.T) {
 	r.Retain([]digest.Sum{kept})
 	r.Purge("web", func(error) {})
 	r.loop.Await(func() bool {
-		left, _ := filepath.Glob(r.Path("*", "*"))
-		return len(left) == 1 && filepath.Base(left[0]) == kept.String()
+		left, _ := filepath.Glob(r.Path("[^u]*", "*")) // users are kept for good
+		return len(left) == 1 && left[0] == r.ReleaseFor("web", kept)
 	})
 }

@@ -28,6 +28,10 @@ type record struct {
 	Birth string `cbor:"5,keyasint,omitempty"`
 	// StopSignal is 0 for SIGTERM.
 	StopSignal unix.Signal `cbor:"6,keyasint,omitempty"`
+	// OwnCopy and OwnUser are false for what was started when apps shared their
+	// releases' files and one user.
+	OwnCopy bool `cbor:"7,keyasint,omitempty"`
+	OwnUser bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (in *instance) save() error {

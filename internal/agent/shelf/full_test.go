@@ -22,7 +22,7 @@ func TestARecordIsWrittenOnAFullDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	prepared := false
-	s.Prepare(digest.Sum{}, func(error) { prepared = true })
+	s.Prepare("web", digest.Sum{}, func(error) { prepared = true })
 	l.Await(func() bool { return prepared })
 	if err := os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 5<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("filling the disk gave %v", err)

@@ -4,7 +4,9 @@
 //	DIR/data/APP        LODESTAR_DATA
 //	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
 //	DIR/logs/APP/       instance.log and hook.log
-//	OWN/releases/ID     what the runtime made of a release
+//	DIR/tmp/ID          a process's TMPDIR
+//	DIR/users/UID       a link to the name of the app that runs as that user
+//	OWN/releases/ID     what the runtime made of a release; ID.APP is one app's copy
 //	OWN/instances/ID    a live instance's record
 //	OWN/ballast         room for records, so that a rollback starts on a full disk
 //
@@ -17,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"lodestar/internal/agent/applog"
@@ -35,20 +38,30 @@ type Install func(release digest.Sum, dir string) error
 type Shelf struct {
 	loop     loop.Loop
 	dir, own string
-	install  Install
+	install  func(app string, release digest.Sum, dir string) error
+	perApp   bool
 	ballast  *ballast.File
-	// preparing holds those who wait for each install under way.
-	preparing map[digest.Sum][]func(error)
+	// preparing holds those who wait for each install under way, by its directory.
+	preparing map[string][]func(error)
 }
 
 // Open makes the directories, and empties the trash. own is relative to dir.
 func Open(l loop.Loop, dir, own string, install Install) (*Shelf, error) {
-	s := &Shelf{loop: l, dir: dir, own: own, install: install, preparing: map[digest.Sum][]func(error){}}
+	return open(&Shelf{loop: l, dir: dir, own: own, install: func(_ string, id digest.Sum, dir string) error { return install(id, dir) }})
+}
+
+// OpenPerApp opens DIR itself, for a runtime whose apps each need their own copy of a release.
+func OpenPerApp(l loop.Loop, dir string, install func(app string, release digest.Sum, dir string) error) (*Shelf, error) {
+	return open(&Shelf{loop: l, dir: dir, install: install, perApp: true})
+}
+
+func open(s *Shelf) (*Shelf, error) {
+	s.preparing = map[string][]func(error){}
 	modes := map[string]os.FileMode{
-		s.Path(): 0o711, s.Path("data"): 0o711, s.Path("services"): 0o755, s.Path("logs"): 0o700,
+		s.Path(): 0o711, s.Path("data"): 0o711, s.Path("services"): 0o755, s.Path("logs"): 0o700, s.Path("tmp"): 0o711,
 		s.Own("releases"): 0o711, s.Own("instances"): 0o700, s.Own("trash"): 0o700,
 	}
-	if own != "" {
+	if s.own != "" {
 		modes[s.Own()] = 0o700
 	}
 	for path, mode := range modes {
@@ -56,7 +69,7 @@ func Open(l loop.Loop, dir, own string, install Install) (*Shelf, error) {
 			return nil, err
 		}
 	}
-	dir, err := filepath.Abs(dir)
+	dir, err := filepath.Abs(s.dir)
 	if err == nil {
 		s.dir, err = filepath.EvalSymlinks(dir)
 	}
@@ -82,17 +95,25 @@ func (s *Shelf) Own(parts ...string) string { return s.Path(append([]string{s.ow
 // Release is where a release is installed.
 func (s *Shelf) Release(id digest.Sum) string { return s.Own("releases", id.String()) }
 
-// Releases lists those that are installed.
-func (s *Shelf) Releases() (ids []digest.Sum) {
+// ReleaseFor is where Prepare installs a release for an app.
+func (s *Shelf) ReleaseFor(app string, id digest.Sum) string {
+	if s.perApp {
+		return s.Release(id) + "." + app
+	}
+	return s.Release(id)
+}
+
+// Installed yields each installed release, and its directory.
+func (s *Shelf) Installed(yield func(id digest.Sum, dir string) bool) {
 	entries, err := os.ReadDir(s.Own("releases"))
 	s.Warn("cannot list the releases", err)
 	for _, entry := range entries {
 		var id digest.Sum
-		if id.UnmarshalText([]byte(entry.Name())) == nil {
-			ids = append(ids, id)
+		name, _, _ := strings.Cut(entry.Name(), ".")
+		if id.UnmarshalText([]byte(name)) == nil && !yield(id, s.Own("releases", entry.Name())) {
+			return
 		}
 	}
-	return ids
 }
 
 // LogPath names the log of an app's latest instance, or latest hook.
@@ -112,17 +133,18 @@ func (s *Shelf) CreateLog(app string, hook bool) (*os.File, error) {
 }
 
 // Prepare implements agent.Runtime.
-func (s *Shelf) Prepare(id digest.Sum, done func(error)) {
-	if s.preparing[id] = append(s.preparing[id], done); len(s.preparing[id]) > 1 {
+func (s *Shelf) Prepare(app string, id digest.Sum, done func(error)) {
+	dir := s.ReleaseFor(app, id)
+	if s.preparing[dir] = append(s.preparing[dir], done); len(s.preparing[dir]) > 1 {
 		return
 	}
 	var err error
 	s.loop.Go(func() {
 		s.ballast.Restore()
-		err = s.install(id, s.Release(id))
+		err = s.install(app, id, dir)
 	}, func() {
-		waiting := s.preparing[id]
-		delete(s.preparing, id)
+		waiting := s.preparing[dir]
+		delete(s.preparing, dir)
 		for _, done := range waiting {
 			done(err)
 		}
@@ -151,13 +173,32 @@ func (s *Shelf) Purge(app string, done func(error)) {
 // Retain implements agent.Runtime. A release moves to the trash on the loop,
 // so that no install can race with its deletion.
 func (s *Shelf) Retain(releases []digest.Sum) {
-	for _, id := range s.Releases() {
-		if slices.Contains(releases, id) || s.preparing[id] != nil {
+	for id, dir := range s.Installed {
+		if slices.Contains(releases, id) || s.isPreparing(id) {
 			continue
 		}
 		trash := s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
-		s.Warn("cannot discard a release", os.Rename(s.Release(id), trash))
+		s.Warn("cannot discard a release", os.Rename(dir, trash))
 		s.loop.Go(func() { s.Warn("cannot delete a release", release.Remove(trash)) }, func() {})
+	}
+}
+
+func (s *Shelf) isPreparing(id digest.Sum) bool {
+	for dir := range s.preparing {
+		if strings.HasPrefix(dir, s.Release(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Sweep cleans up after each instance that has an entry in dir and no record, as after a loss of power.
+func (s *Shelf) Sweep(dir string, clean func(id string) error) {
+	entries, _ := os.ReadDir(dir) // there may be none yet
+	for _, entry := range entries {
+		if _, err := os.Stat(s.Own("instances", entry.Name())); errors.Is(err, os.ErrNotExist) {
+			s.Warn("cannot clean up after an instance", clean(entry.Name()))
+		}
 	}
 }
 

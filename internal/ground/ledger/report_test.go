@@ -190,6 +190,22 @@ func TestWaves(t *testing.T) {
 	}
 }
 
+func TestAPromotionThatRacesAnOpeningOpensNoFurtherWave(t *testing.T) {
+	d, submission := lt.New(), inWaves(api.Waves{}, "a")
+	submission.Waves.First = append(submission.Waves.First, lt.On("b"))
+	promote := func(wave int) ledger.Result {
+		return d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.NextWave, App: lt.App, Wave: wave}, Exact: true})
+	}
+	d.Submit(submission)
+	refused(t, promote(3), api.Conflict, "is 2, not 3")
+	d.Report("a", 1, message.Running, 1)
+	refused(t, promote(2), api.Conflict, "open already")
+	refused(t, promote(0), api.Conflict, "on c, name it with --wave 3")
+	equal(t, "paused", newest(d, "c").Paused, true)
+	saved(t, promote(3), 1)
+	equal(t, "paused", newest(d, "c").Paused, false)
+}
+
 func TestNothingSlipsPastARequiredGenerationThatIsHeldBack(t *testing.T) {
 	d := lt.New()
 	d.Submit(required(inWaves(api.Waves{}, "a")))

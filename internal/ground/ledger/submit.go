@@ -14,7 +14,7 @@ type Submit struct {
 	Measure    Measure        `cbor:"2,keyasint,omitzero"`
 	// Specs becomes Generation.Specs.
 	Specs map[string]spec.App `cbor:"3,keyasint,omitempty"`
-	// Refused only puts on record a refusal from before the upload.
+	// Refused only puts on record a refusal that the proposer made.
 	Refused *api.Error `cbor:"4,keyasint,omitzero"`
 	// Bare is set if the targets include a relay or the ground.
 	Bare bool `cbor:"10,keyasint,omitempty"`
@@ -30,6 +30,9 @@ type Draft struct {
 
 // Draft decides a submission without saving it. now is in Unix seconds.
 func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api.Error) {
+	if submit.Refused != nil {
+		return Draft{}, submit.Refused
+	}
 	submission := submit.Submission
 	clusters, refusal := l.Targets(submission)
 	if refusal != nil {
@@ -166,9 +169,6 @@ func (p *Pair) append(step Step, submission api.Submission) *api.Error {
 }
 
 func (u *update) submit() Result {
-	if u.Submit.Refused != nil {
-		return Result{Refusal: u.Submit.Refused}
-	}
 	draft, refusal := u.Draft(*u.Caller, *u.Submit, u.Time)
 	if refusal != nil {
 		return Result{Refusal: refusal}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/internal/api"
 	"lodestar/internal/message"
@@ -157,6 +158,15 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	}
 	if refusal := u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]); refusal != nil {
 		return refusal
+	}
+	switch next := waves.Open + 1; {
+	case order.Wave != 0 && order.Wave < next:
+		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open already", order.Wave, generation.Number, order.App)
+	case order.Wave > next:
+		return api.Errorf(api.Conflict, "the next wave of generation %d of %s is %d, not %d", generation.Number, order.App, next, order.Wave)
+	case order.Wave == 0 && u.Exact && !waves.Manual && waves.Open > 1:
+		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
+			waves.Open, generation.Number, order.App, next, strings.Join(waves.Clusters[waves.Open], ", "))
 	}
 	u.openWave(order.App, generation)
 	return nil

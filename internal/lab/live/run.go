@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,9 +117,7 @@ func (r *run) died(p *stage.Process, how string) {
 // root, since they are the lab's program, which another may not be able to read.
 func (r *run) listen() (err error) {
 	for _, p := range r.withRole(config.Agent) {
-		if os.Geteuid() == 0 {
-			p.AppUser = "0"
-		}
+		p.AppUser = strconv.Itoa(os.Geteuid())
 		if p.Ear, err = witness.Listen(r.id, p.Site, p.Index, &r.log, r.clock.Now); err != nil {
 			return err
 		}

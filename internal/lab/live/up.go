@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -53,6 +54,11 @@ func Up(ctx context.Context, options Options, use func(context.Context, Fleet) e
 }
 
 func (f Fleet) start(ctx context.Context) error {
+	for _, p := range f.Processes {
+		if p.Role == config.Agent && os.Geteuid() != 0 { // so apps start even where the kernel cannot keep them apart
+			p.AppUser = strconv.Itoa(os.Geteuid())
+		}
+	}
 	if err := errors.Join(f.SetClock(f.Clock), f.OpenLinks(f.Clock)); err != nil {
 		return err
 	}

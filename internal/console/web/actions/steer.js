@@ -24,13 +24,12 @@ export const resume = rows => steer(rows, 'resume', 'Resume', 'The generation be
 export const reprioritise = rows => steer(rows, 'reprioritise', 'Change priority',
   'It goes ahead of every release of a lower priority on its links, and may delay them.', {priority: rows[0].desired.priority === 'urgent' ? 'routine' : 'urgent'});
 
-export function promoteWave(rows) {
-  // Once this wave has opened by itself, the same request would open the one after it.
+export function promoteWave(rows, wave) {
   const stillNext = () => rows.every(row => live.apps.get(row.app)?.get(row.cluster)?.queued);
   confirm({
     title: titled('Promote', rows), label: 'Open the wave', path: 'steerings',
     note: `This lets it begin on ${names(rows.map(row => row.cluster), 12)}, whatever the earlier waves have reported. ${sentence(rows[0].pending)}.`,
     fields: () => !stillNext() && warning('That wave has opened meanwhile.'),
-    request: () => stillNext() ? {verb: 'next-wave', ...subject(rows)} : null,
+    request: () => stillNext() ? {verb: 'next-wave', wave, ...subject(rows)} : null,
   });
 }

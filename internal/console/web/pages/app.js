@@ -37,7 +37,7 @@ function actions(app, rows, chosen, journeyOf) {
   const queued = waiting.filter(row => row.queued);
   const nextWave = queued.filter(row => waveOf(row) === Math.min(...queued.map(waveOf)));
   return [
-    nextWave.length > 0 && button('Promote next wave', () => promoteWave(nextWave)),
+    nextWave.length > 0 && button('Promote next wave', () => promoteWave(nextWave, waveOf(nextWave[0]))),
     paused.length > 0 && button('Resume', () => resume(paused)),
     unpaused.length > 0 && button('Pause', () => pause(unpaused)),
     waiting.length > 0 && button('Change priority', () => reprioritise(waiting)),
