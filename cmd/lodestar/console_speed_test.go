@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -54,9 +53,7 @@ func timePages(s *station, chromium, fleet, app, cluster string) {
 }
 
 func TestConsoleSpeed(t *testing.T) {
-	if os.Getenv("LODESTAR_MEASURE") == "" {
-		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
-	}
+	measuring(t)
 	chromium, small := tooltest.Path(t, "chromium"), newStation(t)
 	tinyDeploy(t, small.client(), "hello", "one", "moon", "mars")
 	timePages(small, chromium, "2 clusters, 1 app", "hello", "moon")
@@ -83,9 +80,7 @@ func TestConsoleSpeed(t *testing.T) {
 // Each of 300 operators keeps Today open, and a deploy is saved every 4 s: ten
 // times a day's rate. The requests are those that the page makes.
 func TestReadsWithEveryConsoleOpen(t *testing.T) {
-	if os.Getenv("LODESTAR_MEASURE") == "" {
-		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
-	}
+	measuring(t)
 	const operators, waiting, refresh, deployEvery = 300, 400, 10 * time.Second, 4 * time.Second
 	m := newMonth(t)
 	m.day(m.scenario.Ops, false)

@@ -52,13 +52,20 @@ clusters:
 // install runs init on the fleet.yaml in a directory, and starts the ground.
 func install(t *testing.T, home string, speed float64) *station {
 	t.Helper()
+	s := prepare(t, home, speed)
+	for index := range s.ground {
+		s.startGround(index)
+	}
+	return s
+}
+
+// prepare is install with nothing started.
+func prepare(t *testing.T, home string, speed float64) *station {
+	t.Helper()
 	s := &station{t: t, dir: filepath.Join(home, "fleet")}
 	s.init()
 	s.clock = config.Clock{Epoch: time.Now(), Start: time.Now(), Speed: speed}
 	s.env = append(environment(s.dir), "XDG_CONFIG_HOME="+home)
-	for index := range s.ground {
-		s.startGround(index)
-	}
 	return s
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -50,10 +51,16 @@ type command struct {
 
 func start(t *testing.T, env []string, args ...string) command {
 	t.Helper()
+	return launch(t, []string{must(os.Executable())}, env, args...)
+}
+
+// launch is start with another program, or one behind a wrapper.
+func launch(t *testing.T, program, env []string, args ...string) command {
+	t.Helper()
 	output := must(os.Create(filepath.Join(t.TempDir(), "output")))
 	defer output.Close()
 	env = (&exec.Cmd{Env: append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0"), env...)}).Environ()
-	child := must(processes.Start(family.Command{Argv: append([]string{must(os.Executable())}, args...), Env: env, Output: output}))
+	child := must(processes.Start(family.Command{Argv: slices.Concat(program, args), Env: env, Output: output}))
 	c := command{Child: child, t: t, args: args, output: output.Name()}
 	t.Cleanup(func() {
 		if !c.Gone() {

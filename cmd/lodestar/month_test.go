@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +16,7 @@ import (
 
 	"lodestar/internal/api"
 	"lodestar/internal/config"
+	"lodestar/internal/digest"
 	"lodestar/internal/keys"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/message"
@@ -36,6 +35,15 @@ type month struct {
 }
 
 func newMonth(t *testing.T) *month {
+	m := prepareMonth(t)
+	for index := range m.ground {
+		m.startGround(index)
+	}
+	return m
+}
+
+// prepareMonth leaves the ground for the caller to start.
+func prepareMonth(t *testing.T) *month {
 	m, home := &month{scenario: must(scenario.Load("deep-ops")), deploys: map[string]api.Submission{}}, t.TempDir()
 	text := fmt.Sprintf("ground: {node: %d, addresses: %s}\nrelays:\n", m.scenario.Fleet.Ground.Node, addresses())
 	for _, r := range m.scenario.Fleet.Relays {
@@ -52,7 +60,7 @@ func newMonth(t *testing.T) *month {
 		fmt.Fprintf(&plan, "a contact %s %d\na range %s %.0f\n", window, c.Rate, window, c.Delay.Seconds())
 	}
 	write(t, filepath.Join(home, "contacts.ionrc"), plan.String())
-	m.station = install(t, home, 1)
+	m.station = prepare(t, home, 1)
 	m.client = m.station.client()
 	m.fleet = must(config.Open(m.dir, must(config.ReadRoster(m.dir)).Fleet, nil))
 	return m
@@ -80,14 +88,22 @@ func (m *month) day(ops []scenario.Op, newBytes bool) {
 }
 
 // settle has every cluster report that it runs what is desired.
-func (m *month) settle() {
+func (m *month) settle() { m.report(nil) }
+
+// report is settle, with some clusters holding one more release each.
+func (m *month) report(alsoHeld map[string]digest.Short) {
 	m.reports++
 	reports := map[string]*message.Report{}
+	for _, cluster := range m.fleet.Fleet.Clusters {
+		reports[cluster.Name] = &message.Report{Epoch: 1, Index: m.reports, Time: time.Now().Unix(), Machines: 200}
+		if release, ok := alsoHeld[cluster.Name]; ok {
+			reports[cluster.Name].Held = []digest.Short{release}
+		}
+	}
 	for _, row := range must(m.client.Status(m.t.Context(), api.Query{NoForecast: true})) {
-		report := cmp.Or(reports[row.Cluster], &message.Report{Epoch: 1, Index: m.reports, Time: time.Now().Unix(), Machines: 200})
-		release := m.deploys[row.App].Release.Short()
+		report, release := reports[row.Cluster], m.deploys[row.App].Release.Short()
 		report.Apps = append(report.Apps, message.AppStatus{App: row.App, Generation: row.Desired.Generation, State: message.Running, Release: release})
-		report.Held, reports[row.Cluster] = append(report.Held, release), report
+		report.Held = append(report.Held, release)
 	}
 	var notices [][]byte
 	for _, cluster := range m.fleet.Fleet.Clusters {
@@ -139,9 +155,7 @@ func (m *month) reads(ctx context.Context, c *api.Client, op scenario.Op) (name 
 // Each of 300 operators holds a watch, and reads every 3 s on average, while a
 // deploy is saved every second: 40 times a day's rate.
 func TestReadsWithAMonthOfHistory(t *testing.T) {
-	if os.Getenv("LODESTAR_MEASURE") == "" {
-		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
-	}
+	measuring(t)
 	const days, operators, pause, waiting = 30, 300, 3 * time.Second, 400
 	m, began := newMonth(t), time.Now()
 	ops := m.scenario.Ops
@@ -183,7 +197,7 @@ func TestReadsWithAMonthOfHistory(t *testing.T) {
 	working.Wait()
 	for _, name := range slices.Sorted(maps.Keys(waits)) {
 		list := slices.Sorted(slices.Values(waits[name]))
-		p99 := list[(len(list)*99+99)/100-1]
+		p99 := percentile(list, 99)
 		t.Logf("%-18s %5d reads, p50 %6.1f ms, p99 %6.1f ms", name, len(list), list[len(list)/2].Seconds()*1000, p99.Seconds()*1000)
 		if p99 > 100*time.Millisecond {
 			t.Fail()

@@ -25,13 +25,17 @@ func (s *station) startMoon() {
 	for index := range 3 {
 		start(s.t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/moon/controller/", index)))
 	}
-	// An agent that is root runs apps as a user who must be able to reach them.
+	s.letAppsIn()
+	start(s.t, nil, "agent", "--config", s.config("cluster/moon/machine/0"))
+}
+
+// letAppsIn opens the directories to the user that an agent that is root runs apps as.
+func (s *station) letAppsIn() {
 	for dir := s.dir; dir != filepath.Clean(os.TempDir()); dir = filepath.Dir(dir) {
 		if err := os.Chmod(dir, 0o755); err != nil {
 			s.t.Fatal(err)
 		}
 	}
-	start(s.t, nil, "agent", "--config", s.config("cluster/moon/machine/0"))
 }
 
 // script writes an app that runs a shell script, with more lines of spec.

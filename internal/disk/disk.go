@@ -57,7 +57,7 @@ type Blobs interface {
 	// Get returns a blob. A damaged one is deleted and reported as absent.
 	Get(key string) (data []byte, ok bool)
 	Delete(key string)
-	// Keys visits every key, in no particular order, without reading blobs.
+	// Keys visits every key in order, without reading blobs.
 	Keys(visit func(key string))
 	// Sync calls done on the loop once every earlier Put is durable, or with
 	// an error if some may not be. Calls complete in order.

@@ -1,31 +1,38 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/loop"
+	"lodestar/internal/wait"
 )
 
-// restAfter is the wall time from a bout of work until its memory is given back.
-const restAfter = 20 * time.Second
+// A process is at rest if it allocates under restingBytes in restAfter, by the wall clock.
+const (
+	restAfter    = 10 * time.Second
+	restingBytes = 1 << 20
+)
 
-// shrinkWhenIdle gives an agent's machine back the memory that starting, or
-// fetching a release, took. The machine is its apps'.
-func (p *process) shrinkWhenIdle(releases depot.Depot) {
-	alarm := loop.NewAlarm(p.loop, func() { go shrink() })
-	worked := func() {
-		alarm.Stop()
-		alarm.Within(loop.Wall(p.loop, restAfter))
+// shrinkWhenIdle gives an agent's machine back the memory that any bout of work
+// took: starting, fetching, checking files, serving others. The machine is its apps'.
+func shrinkWhenIdle(ctx context.Context) {
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	for before, worked := uint64(0), true; wait.For(ctx, restAfter); before = allocated[0].Value.Uint64() {
+		metrics.Read(allocated)
+		working := allocated[0].Value.Uint64()-before > restingBytes
+		if worked && !working {
+			shrink()
+			metrics.Read(allocated)
+		}
+		worked = working
 	}
-	releases.Watch(worked)
-	worked()
 }
 
 // shrink frees the spare heap, and the program's own pages, most of which belong
@@ -33,13 +40,33 @@ func (p *process) shrinkWhenIdle(releases depot.Depot) {
 func shrink() {
 	debug.FreeOSMemory()
 	debug.FreeOSMemory() // pools are emptied over two collections
-	program, _ := os.Executable()
-	mappings, _ := os.ReadFile("/proc/self/maps")
-	for line := range strings.Lines(string(mappings)) {
-		var from, to uintptr
-		var access string
-		if _, err := fmt.Sscanf(line, "%x-%x %s", &from, &to, &access); err == nil && !strings.Contains(access, "w") && strings.HasSuffix(line, program+"\n") {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_PAGEOUT) // it is only advice
+
+	mappings, _ := os.ReadFile("/proc/self/smaps") // without it, only the heap shrinks
+	for _, m := range unchangedFiles(string(mappings)) {
+		// The kernel frees no page that another process maps, so each lets go of
+		// those for the last to free. Both are only advice.
+		for _, advice := range []uintptr{unix.MADV_PAGEOUT, unix.MADV_DONTNEED} {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.from, m.to-m.from, advice)
 		}
 	}
+}
+
+type mapping struct{ from, to uintptr }
+
+// unchangedFiles lists the mappings in smaps that can be read again from their
+// files. One that a loader relocated is read-only too, but has anonymous pages.
+func unchangedFiles(smaps string) (found []mapping) {
+	var last mapping
+	readOnlyFile := false
+	for line := range strings.Lines(smaps) {
+		switch fields := strings.Fields(line); {
+		case len(fields) < 2:
+		case !strings.HasSuffix(fields[0], ":"):
+			_, err := fmt.Sscanf(fields[0], "%x-%x", &last.from, &last.to)
+			readOnlyFile = err == nil && !strings.Contains(fields[1], "w") && len(fields) > 5 && strings.HasPrefix(fields[5], "/")
+		case readOnlyFile && fields[0] == "Anonymous:" && fields[1] == "0":
+			found = append(found, last)
+		}
+	}
+	return found
 }

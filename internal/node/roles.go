@@ -183,7 +183,7 @@ func (p *process) startAgent(ctx context.Context) error {
 		return err
 	}
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
-	p.shrinkWhenIdle(depot)
+	go shrinkWhenIdle(ctx)
 	return p.serveContent(depot.Handler())
 }
 

@@ -6,13 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"os"
-	"runtime"
-	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/disk/files"
 )
@@ -29,7 +24,7 @@ type Store struct {
 	mu sync.Mutex
 	// changed wakes the flusher, the reclaimer, and a Put that waits for it.
 	changed  *sync.Cond
-	index    map[string]place
+	index    index
 	segments map[*segment]struct{}
 	active   *segment
 	next     int
@@ -45,11 +40,6 @@ type Store struct {
 	holes   []hole
 	backlog int64
 	closed  bool
-}
-
-type place struct {
-	segment *segment
-	extent
 }
 
 // maxBacklog bounds how far the directory can pass what it holds.
@@ -75,7 +65,7 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	var segments []*segment
+	var segments []loaded
 	for _, name := range names {
 		var number int
 		if _, err := fmt.Sscanf(name, "%d.", &number); err != nil || number < s.next {
@@ -85,45 +75,36 @@ func (s *Store) load() error {
 		if err != nil {
 			return err
 		}
-		segments, s.segments[g], s.next = append(segments, g), struct{}{}, number+1
+		segments, s.segments[g], s.next = append(segments, loaded{segment: g}), struct{}{}, number+1
 	}
-	rows := make([][]row, len(segments))
-	var readers errgroup.Group
-	readers.SetLimit(2 * runtime.GOMAXPROCS(0))
-	for i, g := range segments {
-		readers.Go(func() error {
-			log, err := io.ReadAll(g.keys)
-			rows[i], g.logSize = parseLog(log), int64(len(log))
-			for _, r := range rows[i] {
-				g.add(r.extent)
-			}
-			g.freeUnused()
-			// A killed process leaves rows that can be read but are not on disk yet.
-			return errors.Join(err, g.keys.Sync())
-		})
-	}
-	if err := errors.Join(readers.Wait(), files.SyncDir(s.dir)); err != nil {
+	if err := errors.Join(inParallel(len(segments), func(i int) error { return segments[i].read() }), files.SyncDir(s.dir)); err != nil {
 		return err
 	}
-	s.buildIndex(segments, rows)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for g := range s.segments {
+		s.retireIfEmptyLocked(g)
+	}
+	for _, old := range s.index.fill(segments) {
+		s.freeLocked(old)
+	}
 	return nil
 }
 
-func (s *Store) buildIndex(segments []*segment, rows [][]row) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	count := 0
-	for _, g := range segments {
-		count += g.live
-		s.retireIfEmptyLocked(g)
+func (l *loaded) read() error {
+	g := l.segment
+	log, err := os.ReadFile(g.keys.Name())
+	if err != nil {
+		return err
 	}
-	s.index = make(map[string]place, count)
-	for i, g := range segments {
-		for _, r := range rows[i] {
-			s.deleteLocked(r.key)
-			s.index[r.key] = place{g, r.extent}
-		}
+	g.logSize = int64(len(log))
+	for _, r := range parseLog(log) {
+		g.add(r.extent)
+		l.rows[partOf(r.key)] = append(l.rows[partOf(r.key)], r)
 	}
+	g.freeUnused()
+	// A killed process leaves rows that can be read but are not on disk yet.
+	return g.keys.Sync()
 }
 
 // Close flushes the store and ends it.
@@ -163,7 +144,7 @@ func (s *Store) Put(key string, data []byte) error {
 	g.add(e)
 	g.size, g.written = e.end(), g.written+1
 	s.deleteLocked(key)
-	s.index[key] = place{g, e}
+	s.index.part(key)[key] = place{g, e}
 	g.rows, g.fresh, s.dirty[g] = appendRow(g.rows, row{key, e}), append(g.fresh, key), struct{}{}
 	return nil
 }
@@ -191,7 +172,7 @@ func (s *Store) activeLocked() (*segment, error) {
 func (s *Store) Get(key string) ([]byte, bool) {
 	for {
 		s.mu.Lock()
-		at, ok := s.index[key]
+		at, ok := s.index.part(key)[key]
 		s.mu.Unlock()
 		if !ok {
 			return nil, false
@@ -202,7 +183,7 @@ func (s *Store) Get(key string) ([]byte, bool) {
 		}
 		// The blob is damaged, unless it was replaced while it was being read.
 		s.mu.Lock()
-		if s.index[key] == at {
+		if s.index.part(key)[key] == at {
 			s.deleteLocked(key)
 		}
 		s.mu.Unlock()
@@ -219,13 +200,12 @@ func (s *Store) Delete(key string) {
 // Keys implements disk.Blobs. visit may call the store.
 func (s *Store) Keys(visit func(key string)) {
 	s.mu.Lock()
-	keys := slices.Grow([]string(nil), len(s.index))
-	for key := range s.index {
-		keys = append(keys, key)
-	}
+	parts := s.index.keys()
 	s.mu.Unlock()
-	for _, key := range keys {
-		visit(key)
+	for _, keys := range parts {
+		for _, key := range keys {
+			visit(key)
+		}
 	}
 }
 

@@ -54,7 +54,7 @@ func holdsExactly(t *testing.T, s *Store, want map[string][]byte) {
 	t.Helper()
 	var keys []string
 	s.Keys(func(key string) { keys = append(keys, key) })
-	if slices.Sort(keys); !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
+	if !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
 		t.Fatalf("holds %v, want %v", keys, slices.Sorted(maps.Keys(want)))
 	}
 	for key, data := range want {

@@ -88,7 +88,7 @@ func (s *Store) flushSegment(g *segment, rows []byte, fresh []string) error {
 	if dataErr != nil {
 		// The kernel may have dropped the pages, so a second sync would prove nothing.
 		for _, key := range fresh {
-			if s.index[key].segment == g {
+			if s.index.part(key)[key].segment == g {
 				s.deleteLocked(key)
 			}
 		}

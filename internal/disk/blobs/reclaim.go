@@ -18,11 +18,13 @@ type hole struct {
 const deletesWait = time.Second
 
 func (s *Store) deleteLocked(key string) {
-	at, ok := s.index[key]
-	if !ok {
-		return
+	if at, ok := s.index.part(key)[key]; ok {
+		delete(s.index.part(key), key)
+		s.freeLocked(at)
 	}
-	delete(s.index, key)
+}
+
+func (s *Store) freeLocked(at place) {
 	g := at.segment
 	if len(s.dirty) == 0 {
 		time.AfterFunc(deletesWait, s.flushSoon)

@@ -3,7 +3,6 @@ package custody
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"lodestar/internal/digest"
@@ -70,11 +69,15 @@ type arrival struct {
 	done func(stored bool)
 }
 
+func newPatch(id digest.Sum, size int64) *patch {
+	return &patch{id: id, short: id.Short(), size: size, count: message.PieceCount(size)}
+}
+
 // patch finds or adds a patch. It is nil if another has the same short id.
 func (n *Node) patch(id digest.Sum, size int64) *patch {
 	p := n.hold.patches[id.Short()]
 	if p == nil && size >= 0 && size <= message.MaxPatchSize {
-		p = &patch{id: id, short: id.Short(), size: size, count: message.PieceCount(size)}
+		p = newPatch(id, size)
 		if n.self == n.ground {
 			p.held = whole(p.count)
 		}
@@ -115,50 +118,6 @@ type storedClaim struct {
 	_      struct{} `cbor:",toarray"`
 	Bound  bound
 	Pieces runs
-}
-
-func (n *Node) loadPieces() {
-	if n.config.Blobs == nil {
-		return
-	}
-	indexes := map[*patch][]int{}
-	n.config.Blobs.Keys(func(key string) {
-		if len(key) != blobKeyLen {
-			return
-		}
-		raw := []byte(key)
-		index := int(binary.BigEndian.Uint32(raw[40:]))
-		if p := n.patch(digest.Sum(raw), int64(binary.BigEndian.Uint64(raw[32:]))); p != nil && index < p.count {
-			indexes[p] = append(indexes[p], index)
-		}
-	})
-	for p, list := range indexes {
-		slices.Sort(list)
-		for _, index := range list {
-			p.held.add(index, index+1)
-		}
-		n.hold.used += p.space(p.held)
-	}
-	var stale disk.Batch
-	n.config.KV.Scan(claimPrefix, func(key string, value []byte) bool {
-		stored, err := wire.Decode[[]storedClaim](value)
-		var p *patch
-		if short := key[len(claimPrefix):]; len(short) == 8 {
-			p = n.hold.patches[digest.Short(binary.BigEndian.Uint64([]byte(short)))]
-		}
-		if err != nil || p == nil {
-			stale.Delete(key)
-			return true
-		}
-		for _, c := range stored {
-			p.claims = append(p.claims, claim{c.Bound, c.Pieces.spans().and(p.held)})
-		}
-		n.claimsChanged(p)
-		return true
-	})
-	clear(n.hold.unsaved)
-	n.config.KV.Write(&stale)
-	n.scrubSoon()
 }
 
 var errNoRoom = errors.New("there is no room for the piece")

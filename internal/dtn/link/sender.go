@@ -238,7 +238,9 @@ func (s *sender) abandon(b *block) {
 
 func (s *sender) cancel(tag uint64) {
 	for _, n := range s.notices {
-		n.item.cancelled = n.item.cancelled || n.lost && n.item.tag == tag
+		if n.lost && n.item.tag == tag {
+			n.item.cancelled = true
+		}
 	}
 	it := s.items[tag]
 	if it == nil {

@@ -2,11 +2,14 @@
 package udp
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
@@ -23,8 +26,11 @@ const (
 )
 
 const (
-	// inboundTrains is how many may wait for the loop: 32 MB at most.
-	inboundTrains = 512
+	// inboundBytes may wait for the loop. It is more than a short link leaves
+	// unacknowledged, so a node that is slower than the plan loses nothing.
+	inboundBytes = 128 << 20
+	// datagramCost stands for a waiting datagram's memory beyond its bytes.
+	datagramCost = 128
 	// The link layer holds back while this much waits for the socket.
 	outboundBytes = 4 << 20
 	outboundRuns  = 1024
@@ -48,7 +54,8 @@ type Links struct {
 	addresses func(contact.Node) []netip.AddrPort
 	outbound  chan batch
 	queued    atomic.Int64 // bytes in outbound
-	closed    chan struct{}
+	open      context.Context
+	end       context.CancelFunc
 
 	complained time.Time
 }
@@ -64,8 +71,9 @@ type batch struct {
 func Open(lp loop.Loop, node link.Config, config Config) *Links {
 	l := &Links{
 		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
-		outbound: make(chan batch, 2*outboundRuns), closed: make(chan struct{}),
+		outbound: make(chan batch, 2*outboundRuns),
 	}
+	l.open, l.end = context.WithCancel(context.Background())
 	l.Layer = link.New(lp, node, radio{l})
 	go l.read()
 	go l.write()
@@ -74,7 +82,7 @@ func Open(lp loop.Loop, node link.Config, config Config) *Links {
 
 // Close closes the socket. Call it once, from any goroutine.
 func (l *Links) Close() error {
-	close(l.closed)
+	l.end()
 	return l.socket.Close()
 }
 
@@ -100,7 +108,7 @@ func (r radio) Transmit(run *link.Run) {
 func (l *Links) write() {
 	for {
 		select {
-		case <-l.closed:
+		case <-l.open.Done():
 			return
 		case b := <-l.outbound:
 			if err := l.socket.Write(b.datagrams, b.to); err != nil && !errors.Is(err, net.ErrClosed) {
@@ -112,19 +120,18 @@ func (l *Links) write() {
 }
 
 func (l *Links) read() {
-	waiting := make(chan struct{}, inboundTrains)
+	room := semaphore.NewWeighted(inboundBytes)
 	for {
 		datagrams, arrived, err := l.socket.Read()
-		if errors.Is(err, net.ErrClosed) {
-			return
+		cost := int64(datagramCost)
+		for _, d := range datagrams {
+			cost += int64(len(d)) + datagramCost
 		}
-		select {
-		case <-l.closed:
+		if errors.Is(err, net.ErrClosed) || room.Acquire(l.open, cost) != nil {
 			return
-		case waiting <- struct{}{}:
 		}
 		l.loop.Post(func() {
-			<-waiting
+			room.Release(cost)
 			l.complain(err)
 			l.hear(datagrams, arrived)
 		})

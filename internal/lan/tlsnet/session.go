@@ -198,9 +198,26 @@ func (s *session) enqueue(f frame) {
 	}
 }
 
+// untilKeepalive puts both ends of all a machine's sessions on one beat of the
+// clock, so that an idle agent wakes once for six keepalives. Machines take
+// turns. A wrong clock only loses that saving.
+func (s *session) untilKeepalive() time.Duration {
+	const turns = 16
+	period := s.raw.silence / keepalives
+	if s.raw.silence == replicaSilence {
+		return period
+	}
+	machine := s.peer
+	if !machine.Machine {
+		machine = s.net.config.Self
+	}
+	now := time.Now().Add(period / turns * time.Duration(machine.Index%turns))
+	return period - now.Sub(now.Truncate(period))
+}
+
 func (s *session) write() error {
 	out := bufio.NewWriter(s.conn)
-	keepalive := time.NewTicker(s.raw.silence / keepalives)
+	keepalive := time.NewTimer(s.untilKeepalive())
 	defer keepalive.Stop()
 	var unanswered atomic.Int64 // ticks since the loop was asked if it runs
 	for {
@@ -214,6 +231,7 @@ func (s *session) write() error {
 			s.mu.Unlock()
 		case <-keepalive.C:
 			frames = []frame{{}}
+			keepalive.Reset(s.untilKeepalive())
 			if s.raw.silence != replicaSilence {
 				break
 			}
