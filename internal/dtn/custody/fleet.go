@@ -90,7 +90,7 @@ func (n *Node) listSites() {
 	for _, member := range n.charter.Members {
 		s := known[member.Node]
 		if s == nil {
-			s = n.newSite()
+			s = n.newSite(member.Node)
 		}
 		s.Member, n.sites[member.Node] = member, s
 	}
@@ -123,10 +123,10 @@ func (n *Node) listSites() {
 	n.neighbours = n.self.onward
 }
 
-func (n *Node) newSite() *site {
+func (n *Node) newSite(node contact.Node) *site {
 	s := &site{}
 	s.has, s.owes = map[digest.Short]spans{}, map[digest.Short]claims{}
-	s.owed = map[digest.Short]*patch{}
+	s.owed = n.owedTo(node)
 	n.initNeighbour(s)
 	return s
 }

@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/digest"
 	"lodestar/internal/disk"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
 	"lodestar/internal/wire"
 )
@@ -40,6 +41,18 @@ func (n *Node) loadPieces() {
 		}
 	}
 	n.scrubSoon()
+}
+
+// owedTo finds the claims for a cluster that were taken, or loaded, before the
+// charter that names it.
+func (n *Node) owedTo(cluster contact.Node) map[digest.Short]*patch {
+	owed := map[digest.Short]*patch{}
+	for _, p := range n.hold.patches {
+		if len(p.claims.of(cluster)) > 0 {
+			owed[p.short] = p
+		}
+	}
+	return owed
 }
 
 // listPatches makes the patches that have pieces, in order of id.

@@ -8,6 +8,8 @@ import (
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/message"
+	"lodestar/internal/spec"
+	"lodestar/internal/wire"
 )
 
 func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
@@ -83,5 +85,26 @@ func TestNullAddressesHarmNothing(t *testing.T) {
 			net.alter = nil
 			net.mustArrive(10, patch, 560)
 		})
+	}
+}
+
+// A relay starts from the charter that it was installed with.
+func TestARecallFreesARestartedRelayOfALaterClustersPieces(t *testing.T) {
+	windows := []window{{a: 1, b: 2, start: 1, end: 61}, {a: 2, b: 10, start: 600, end: 610}}
+	net := newNetwork(t, ample, windows)
+	net.fleet.Clusters = append(net.fleet.Clusters, spec.Cluster{Site: spec.Site{Name: "later", Node: 11}})
+	charter := net.authority.Charter(net.fleet, planOf(t, append(windows, window{a: 2, b: 11, start: 90, end: 100})).Encode())
+	charter.Version++
+	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(charter))
+	net.runUntil(5)
+	net.ship(11, net.job("a", message.Routine, net.patch(20*mb)))
+	net.runUntil(30)
+	net.hosts[2].PowerOff()
+	net.hosts[2].Start()
+	net.runUntil(31)
+	pinned := net.nodes[2].hold.pinned
+	net.ship(11)
+	if net.runUntil(80); pinned == 0 || net.nodes[2].hold.pinned != 0 {
+		t.Fatalf("custody went from %d to %d bytes", pinned, net.nodes[2].hold.pinned)
 	}
 }
