@@ -23,6 +23,8 @@ type Case struct {
 	Ambushes  []sim.Ambush
 	Lies      []sim.Lie
 	Rotations []sim.Rotation
+	Plans     []sim.Replan
+	Restore   *sim.Restore
 }
 
 // drawer writes a scenario as text, which then gets a user's checks.
@@ -53,7 +55,17 @@ func New(seed uint64) (*Case, error) {
 	d.drawOps(d.drawApps())
 	d.drawFaults()
 	s, err := d.files.Parse(name)
-	return &Case{Files: d.files, Scenario: s, Ambushes: d.ambushes, Lies: d.lies, Rotations: d.drawRotations()}, err
+	if err != nil {
+		return nil, err
+	}
+	c := &Case{Files: d.files, Scenario: s, Lies: d.lies, Rotations: d.drawRotations()}
+	if seed >= FirstWide {
+		d.drawCrashes()
+		c.Restore = d.drawRestore(c.Rotations)
+		c.Plans, err = d.drawPlans(s.Plan)
+	}
+	c.Ambushes = d.ambushes
+	return c, err
 }
 
 // Write saves the scenario with the faults and decisions that a run played, so

@@ -2,6 +2,7 @@ package draw_test
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 
 	"lodestar/internal/lab/draw"
@@ -40,7 +41,7 @@ func TestASeedWithFaultsReplaysExactly(t *testing.T) {
 func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 	seen := map[[2]string]bool{}
 	for seed := range uint64(100) {
-		drawn, err := draw.New(seed)
+		drawn, err := draw.New(draw.FirstWide + seed)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -52,8 +53,8 @@ func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 			seen[[2]string{string(f.Kind), string(f.Target.Role)}] = true
 		}
 	}
-	// Only replicas can be split, and only a machine has an agent.
-	if want := 4*len(scenario.FaultKinds) - 5; len(seen) != want {
+	// Only replicas can be split, and only a machine has an agent or apps.
+	if want := 4*len(scenario.FaultKinds) - 8; len(seen) != want {
 		t.Errorf("%d pairs of fault and role, want %d: %v", len(seen), want, seen)
 	}
 }
@@ -67,5 +68,31 @@ func TestARestartAfterAPowerCutDoesNotTakeAnOlderNumber(t *testing.T) {
 	}
 	if outcome.Err() != nil {
 		t.Fatal(outcome.Report())
+	}
+}
+
+func TestAWideSeedSurvivesARestoreAndNewPlans(t *testing.T) {
+	seed := uint64(draw.FirstWide)
+	for ; ; seed++ {
+		drawn, err := draw.New(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if drawn.Restore != nil && len(drawn.Plans) > 1 {
+			break
+		}
+	}
+	var log strings.Builder
+	_, outcome, err := draw.Play(t.Context(), seed, sim.Options{Log: &log, Logged: func(host string) bool { return host == "lab" }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if outcome.Err() != nil {
+		t.Fatal(outcome.Report())
+	}
+	for _, step := range []string{"applying a plan", "restoring", "vouched"} {
+		if !strings.Contains(log.String(), step) {
+			t.Errorf("seed %d never logged %q", seed, step)
+		}
 	}
 }

@@ -21,6 +21,11 @@ var (
 	// keepingDisk are the faults that lose nothing that was synced.
 	keepingDisk = []scenario.FaultKind{scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.Split, scenario.FillDisk, scenario.SkewClock}
 	losingDisk  = []scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}
+	// onAnyNode may not change, or every seed would draw something else.
+	onAnyNode = []scenario.FaultKind{
+		scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.Pause, scenario.Wipe, scenario.StaleDisk,
+		scenario.Partition, scenario.Split, scenario.CorruptDisk, scenario.FillDisk, scenario.SkewClock,
+	}
 )
 
 func (d *drawer) drawFaults() {
@@ -95,7 +100,7 @@ func (d *drawer) ambush(from time.Duration, watched scenario.Target, action worl
 // hitSingle hits a relay or a machine, which may lose anything at any time.
 func (d *drawer) hitSingle(target scenario.Target, actions int) {
 	for range d.few() {
-		if f := d.fault(pick(d, scenario.FaultKinds...), target); f.Kind != scenario.Split && (f.Kind != scenario.KillAgent || target.Role == scenario.Machine) {
+		if f := d.fault(pick(d, onAnyNode...), target); f.Kind != scenario.Split && (f.Kind != scenario.KillAgent || target.Role == scenario.Machine) {
 			d.strike(target, actions, f)
 		}
 	}

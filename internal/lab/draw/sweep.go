@@ -14,6 +14,7 @@ func Play(ctx context.Context, seed uint64, options sim.Options) (*Case, *sim.Ou
 		return nil, nil, err
 	}
 	options.Seed, options.Ambushes, options.Lies, options.Rotations = seed, drawn.Ambushes, drawn.Lies, drawn.Rotations
+	options.Plans, options.Restore = drawn.Plans, drawn.Restore
 	outcome, err := sim.Run(ctx, drawn.Scenario, options)
 	return drawn, outcome, err
 }

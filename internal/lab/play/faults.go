@@ -42,6 +42,12 @@ type AloneKiller interface {
 	KillAlone()
 }
 
+// AppCrasher is a Victim whose apps can be killed without it. Any other is
+// killed with them.
+type AppCrasher interface {
+	CrashApps()
+}
+
 // Faults plays a scenario's faults. They may overlap on one process, which then
 // recovers when the last of a kind ends.
 type Faults struct {
@@ -118,6 +124,11 @@ func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 		}
 	}
 	p.with(target, func(v *afflicted) {
+		if crasher, ok := v.Victim.(AppCrasher); ok && f.Kind == scenario.CrashApps {
+			crasher.CrashApps()
+		} else if f.Kind == scenario.CrashApps {
+			f.Kind = scenario.Kill
+		}
 		v.change(f, +1)
 		switch f.Kind {
 		case scenario.Wipe:

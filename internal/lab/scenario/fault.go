@@ -28,10 +28,11 @@ const (
 	CorruptDisk FaultKind = "corrupt-disk"
 	FillDisk    FaultKind = "fill-disk"
 	SkewClock   FaultKind = "skew-clock"
+	CrashApps   FaultKind = "crash-apps" // a machine's instances die, and its agent runs on
 )
 
 // FaultKinds lists them all.
-var FaultKinds = []FaultKind{Kill, KillAgent, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock}
+var FaultKinds = []FaultKind{Kill, KillAgent, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock, CrashApps}
 
 // Fault is one line of faults.jsonl.
 type Fault struct {
@@ -58,6 +59,8 @@ func (f Fault) Validate() error {
 		return yamlfile.Field("fault", "%q is not one of %v", f.Kind, FaultKinds)
 	case f.Target.Role == "":
 		return yamlfile.Field("target", "it is missing")
+	case f.Kind == CrashApps && f.Target.Role != Machine:
+		return yamlfile.Field("target", "only a machine has apps")
 	case f.For < 0:
 		return yamlfile.Field("for", "it cannot be negative")
 	case f.Kind != SkewClock && f.By != 0:

@@ -49,6 +49,6 @@ func (r *replayer) belowFloor(since, t float64) bool {
 		}
 	}
 	return slices.ContainsFunc(r.intents, func(in *intent) bool {
-		return in.generation > reached && in.op.At.Seconds() <= t && r.site.wasHeadless(in.op.At.Seconds(), t)
+		return in.generation > reached && in.op.At.Seconds() <= t && r.site.mayHaveReformed(in.op.At.Seconds(), t)
 	})
 }

@@ -2,32 +2,86 @@ package score_test
 
 import (
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
 )
 
-func TestHarmlessFaultsExcuseNothing(t *testing.T) {
+const (
+	skews = `{"at":"10s","fault":"skew-clock","target":"cluster/c/controller/0","for":"2s","by":"5s"}
+{"at":"11s","fault":"skew-clock","target":"cluster/c/controller/1","for":"2s","by":"5s"}`
+	kills = `{"at":"110s","fault":"kill","target":"cluster/c/controller/0","for":"2s"}
+{"at":"111s","fault":"kill","target":"cluster/c/controller/1","for":"2s"}`
+)
+
+var (
+	wipes     = strings.ReplaceAll(kills, "kill", "wipe")
+	longKills = strings.ReplaceAll(kills, `"2s"`, `"20m"`)
+)
+
+// checkRough judges the correct record with some events added or replaced.
+func checkRough(t *testing.T, faults, moreOps string, changed map[string]record.Event) []score.Finding {
+	t.Helper()
 	usual := files
-	t.Cleanup(func() { files = usual })
-	const skews = `{"at":"10s","fault":"skew-clock","target":"cluster/c/controller/0","for":"2s","by":"5s"}
-{"at":"11s","fault":"skew-clock","target":"cluster/c/controller/0","for":"2s","by":"5s"}
-`
-	const kills = `{"at":"10s","fault":"kill","target":"cluster/c/controller/0","for":"2s"}
-{"at":"11s","fault":"kill","target":"cluster/c/controller/1","for":"2s"}
-`
-	const laterGroundSkew = `{"at":"1h50m0s","fault":"skew-clock","target":"ground/0","for":"1s","by":"24h"}
-`
-	goesBack := map[string]record.Event{"p": start(0, "p", 2, 0), "q": stop(1, "p"), "x": start(7000, "x", 2, 0), "y": stop(7100, "x")}
-	for faults, wrong := range map[string]map[string]record.Event{skews: goesBack, kills: goesBack, laterGroundSkew: {"shown 3": shown(5115, 10, 3)}} {
-		files = maps.Clone(usual)
-		files[scenario.HeaderFile] = append([]byte("rough: true\n"), usual[scenario.HeaderFile]...)
-		files[scenario.FaultsFile] = []byte(faults)
-		events := correct()
-		maps.Copy(events, wrong)
-		if len(check(t, events).Broken) == 0 {
-			t.Errorf("a wrong record passes with the faults %s", faults)
+	defer func() { files = usual }()
+	files = maps.Clone(usual)
+	files[scenario.HeaderFile] = append([]byte("rough: true\n"), usual[scenario.HeaderFile]...)
+	files[scenario.FaultsFile] = []byte(faults)
+	files[scenario.OpsFile] = slices.Concat(usual[scenario.OpsFile], []byte("\n"+moreOps))
+	events := correct()
+	maps.Copy(events, changed)
+	return check(t, events).Broken
+}
+
+func found(findings []score.Finding, text string) bool {
+	return slices.ContainsFunc(findings, func(f score.Finding) bool { return strings.Contains(f.Text, text) })
+}
+
+func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
+	type events = map[string]record.Event
+	daySkew := func(at, target string) string {
+		return `{"at":"` + at + `","fault":"skew-clock","target":"` + target + `","for":"1s","by":"24h"}`
+	}
+	goesBack := events{"p": start(0, "p", 2, 0), "q": stop(1, "p"), "x": start(7000, "x", 2, 0), "y": stop(7100, "x")}
+	tooEarly := events{"shown 3": shown(5115, 10, 3)}
+	shortOfReplicas := events{"x": stop(2000, "c")}
+	for name, test := range map[string]struct {
+		faults  string
+		wrong   events
+		text    string
+		excused bool
+	}{
+		"going back after skews":         {skews, goesBack, "applied after", false},
+		"going back after kills":         {kills, goesBack, "applied after", false},
+		"going back after wipes":         {wipes, goesBack, "applied after", false},
+		"a later skew on the ground":     {daySkew("1h50m", "ground/0"), tooEarly, "was not so", false},
+		"a later skew on a controller":   {daySkew("1h50m", "cluster/c/controller/0"), tooEarly, "was not so", false},
+		"a skew on a machine":            {daySkew("1h", "cluster/c/machine/0"), tooEarly, "was not so", false},
+		"a skew on a controller":         {daySkew("1h", "cluster/c/controller/0"), tooEarly, "was not so", true},
+		"no replica after skews":         {skews, shortOfReplicas, "left running", false},
+		"no replica after short kills":   {kills, shortOfReplicas, "left running", false},
+		"no replica after a plea's time": {longKills, shortOfReplicas, "left running", true},
+		"no replica after wipes":         {wipes, shortOfReplicas, "left running", true},
+	} {
+		if findings := checkRough(t, test.faults, "", nil); len(findings) > 0 {
+			t.Errorf("%s: the correct record has %v", name, findings)
+		}
+		if findings := checkRough(t, test.faults, "", test.wrong); found(findings, test.text) == test.excused {
+			t.Errorf("%s: excused should be %v, but the findings are %v", name, test.excused, findings)
+		}
+	}
+}
+
+func TestOnlyALostLogExcusesWaitingForAnOperator(t *testing.T) {
+	const abandon = `{"at":"3000s","op":"deploy","app":"a","clusters":["c"],"priority":"routine","abandon":true}`
+	saved := map[string]record.Event{"saved 3": {Kind: record.Saved, T: 3001, Line: 3, Generation: 4}}
+	for faults, excused := range map[string]bool{kills: false, wipes: true} {
+		if findings := checkRough(t, faults, abandon, saved); found(findings, "waited for an operator") == excused {
+			t.Errorf("after %s, excused should be %v, but the findings are %v", faults, excused, findings)
 		}
 	}
 }

@@ -96,9 +96,10 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 }
 
 // abandon waives the required generations, which an operator should have to do
-// only after the controllers have lost their log.
+// only for one that the controllers may have lost with their log.
 func (h *history) abandon(t float64) {
-	if !h.site.wasHeadless(0, t) {
+	forgotten := func(in *intent) bool { return in.op.Required && h.site.mayHaveReformed(in.op.At.Seconds(), t) }
+	if !slices.ContainsFunc(h.intents, forgotten) {
 		h.broke(NeverDropped, t, "waited for an operator although its controllers lost nothing")
 	}
 	for _, in := range h.intents {

@@ -49,7 +49,7 @@ func (h *history) trueSince(e record.Event) float64 {
 		return own.possible
 	case e.State != record.RollingOut:
 		return never
-	case h.site.wasHeadless(0, e.T+h.site.patience), h.site.rough && h.site.down(own.floor, e.T) > 0:
+	case h.site.wasHeadless(own.floor, e.T+h.site.patience), h.site.rough && h.site.down(own.floor, e.T) > 0:
 		return own.floor // it may have begun in the log, and then had to wait
 	}
 	firstSign := never

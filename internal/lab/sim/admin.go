@@ -61,9 +61,9 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 }
 
 // vouch does what an administrator would for a ground that waits for a replica
-// which is gone for good. The other two have lost nothing.
+// which is gone for good, or that has been restored from a backup.
 func (r *run) vouch() {
-	if !slices.ContainsFunc(r.played, func(f scenario.Fault) bool {
+	if !r.awaitsVouchAfterRestore() && !slices.ContainsFunc(r.played, func(f scenario.Fault) bool {
 		return f.Target.Role == scenario.Ground && f.At < r.now() && f.At+f.For > r.scenario.End()
 	}) {
 		return

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/agent"
 	"lodestar/internal/cluster"
 	"lodestar/internal/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/ground"
@@ -31,6 +32,7 @@ type fleet struct {
 	radio      *emulator.Radio
 	authority  keys.Authority
 	charter    message.Charter
+	installed  *contact.Plan // the charter's
 	signatures signatures
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
@@ -48,11 +50,11 @@ type node struct {
 	runtime *runtime
 }
 
-func newFleet(w *world.World, s *scenario.Scenario, seed uint64) *fleet {
+func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, seed uint64) *fleet {
 	authority := keys.SeededAuthority(seed)
 	return &fleet{
 		world: w, scenario: s, catalog: simdepot.NewCatalog(s), radio: emulator.NewRadio(w, s.Plan, s.Weather),
-		authority: authority, charter: authority.Charter(s.Fleet, s.Plan.Encode()),
+		authority: authority, charter: authority.Charter(s.Fleet, installed.Encode()), installed: installed,
 		signatures: signatures{maphash.MakeSeed(), map[signed]struct{}{}},
 		nodes:      map[scenario.Target]*node{}, random: w.NewRand("operators"),
 	}
@@ -97,6 +99,7 @@ func (r *run) addGround(self spec.Site) {
 	for index := range lan.Replicas {
 		r.add(site, depots, scenario.Target{Role: scenario.Ground, Index: index}, func(n *node, p *world.Process) (err error) {
 			n.depot.KeepAWhile()
+			r.loadBackup(n, p, index)
 			trust := r.openCustody(n, p, self, custody.Config{LAN: p.Net(), Patches: n.depot})
 			n.ground, err = ground.New(ground.Config{
 				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Node: n.custody, Keys: trust,
@@ -146,7 +149,7 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 		trust = ring{own, site.Node, &r.signatures}
 	}
 	config.Trust = trust
-	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.scenario.Plan})
+	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.installed})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent
 	n.custody = custody.New(config)

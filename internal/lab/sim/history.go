@@ -17,8 +17,9 @@ import (
 // history is what the ground's clients asked and were told, for Porcupine.
 // Apps do not affect each other, so each has its own.
 type history struct {
-	apps   map[string][]porcupine.Operation
-	called map[*scenario.Op]time.Duration // the first attempt
+	apps        map[string][]porcupine.Operation
+	called      map[*scenario.Op]time.Duration // the first attempt
+	submissions int                            // attempts
 }
 
 func newHistory() history {
@@ -74,6 +75,7 @@ func (h *history) add(app string, input any, generation uint64, call, answer tim
 
 // submitted notes an attempt. All the attempts at an op are one operation.
 func (h *history) submitted(op *scenario.Op, now time.Duration) {
+	h.submissions++
 	if _, retry := h.called[op]; !retry {
 		h.called[op] = now
 	}

@@ -52,6 +52,9 @@ func crowd(t *testing.T, seed uint64, count int, gap time.Duration, faults []sce
 func TestConcurrentSubmissionsAreLinearizableUnderFaults(t *testing.T) {
 	leader := scenario.Target{Role: scenario.Ground, Index: scenario.Leader}
 	for i, kind := range scenario.FaultKinds {
+		if kind == scenario.CrashApps { // the ground has none
+			continue
+		}
 		t.Run(string(kind), func(t *testing.T) {
 			crowd(t, uint64(i), 60, 300*time.Millisecond, []scenario.Fault{
 				{At: 3*time.Second + 75*time.Millisecond, Kind: kind, Target: leader, For: 4 * time.Second, By: time.Hour},

@@ -36,6 +36,10 @@ type Options struct {
 	Lies     []Lie
 	// Rotations are in order of time.
 	Rotations []Rotation
+	// Plans, in order of time, replace the scenario's plan in what nodes are
+	// told. They are installed with the first.
+	Plans   []Replan
+	Restore *Restore
 	// Log gets the logs of the hosts that Logged accepts, or of all if that is nil.
 	Log    io.Writer
 	Logged func(host string) bool
@@ -60,15 +64,17 @@ type Outcome struct {
 // run is one simulation.
 type run struct {
 	*fleet
-	log     record.Log
-	board   *play.Board
-	started int // app processes so far
-	history history
-	decider decider
-	vouched bool
-	etas    map[target]float64
-	watch   watch
-	scales  map[string]*scale // by relay
+	log      record.Log
+	board    *play.Board
+	started  int // app processes so far
+	history  history
+	decider  decider
+	vouched  bool
+	plans    planner
+	restorer restorer
+	etas     map[target]float64
+	watch    watch
+	scales   map[string]*scale // by relay
 
 	faults    *play.Faults
 	lies      []Lie
@@ -89,6 +95,8 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 		return nil, err
 	}
 	r.rotate(s.Fleet, options.Rotations)
+	r.replan(options.Plans)
+	r.scheduleRestore(options.Restore)
 	if err := r.play(ctx, options.Ambushes); err != nil {
 		return nil, err
 	}
@@ -99,7 +107,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	w := world.NewEarly(options.Seed, setupTime)
 	w.LogTo(options.Log, options.Logged)
 	r := &run{
-		fleet: newFleet(w, s, options.Seed), lies: options.Lies, scales: map[string]*scale{},
+		fleet: newFleet(w, s, options.installedPlan(s), options.Seed), lies: options.Lies, scales: map[string]*scale{},
 		watch:   watch{copies: map[sitePatch][]journey{}, received: map[contact.Node][]digest.Sum{}},
 		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}},
 		history: newHistory(), etas: map[target]float64{},
@@ -132,7 +140,7 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		if operators.Done() {
 			r.decide(operators)
 		}
-		if !operators.Done() || !r.board.Settled() || r.now() < r.calmAfter+stride {
+		if !operators.Done() || !r.board.Settled() || r.plans.unsaved || r.restorer.stage != idle || r.now() < r.calmAfter+stride {
 			busy = r.now()
 		}
 	}

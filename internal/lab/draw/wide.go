@@ -1,0 +1,68 @@
+package draw
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/sim"
+	"lodestar/internal/lab/world"
+)
+
+// FirstWide is the first seed that also draws app crashes, changes of plan and
+// restores from backup. Lower ones stay as they were, so that they replay.
+const FirstWide = 1_000_001
+
+// drawCrashes spares a machine the third crash, which would rightly fail a
+// good release.
+func (d *drawer) drawCrashes() {
+	for _, c := range d.clusters {
+		for i := range c.machines {
+			target := scenario.Target{Role: scenario.Machine, Site: c.name, Index: i}
+			for range pick(d, 0, 0, 1, 2) {
+				// A machine writes only in a rollout, or just after a boot.
+				if crash := (scenario.Fault{Kind: scenario.CrashApps, Target: target}); d.chance(0.7) {
+					d.ambush(d.moment(), target, world.Write, 8, 30*time.Second, crash)
+				} else {
+					d.ambush(d.moment(), target, world.Send, 1, time.Hour, crash)
+				}
+			}
+		}
+	}
+}
+
+// drawRestore leaves alone a ground that loses a disk or a replica anyway, and
+// keys that a restore would forget: both are beyond what the promises assume.
+func (d *drawer) drawRestore(rotations []sim.Rotation) *sim.Restore {
+	faults := slices.Clone(d.faults)
+	for _, ambush := range d.ambushes {
+		faults = append(faults, ambush.Faults...)
+	}
+	if len(rotations) > 0 || slices.ContainsFunc(faults, func(f scenario.Fault) bool {
+		return f.Target.Role == scenario.Ground && (f.For == forGood || slices.Contains(losingDisk, f.Kind))
+	}) {
+		return nil
+	}
+	return &sim.Restore{Backup: d.moment(), Age: d.span(time.Minute, 8*time.Hour), Outage: d.span(time.Second, time.Hour)}
+}
+
+// drawPlans tells the fleet of its windows bit by bit. Each plan but the last
+// misses some, and may run out before the next has reached every node.
+func (d *drawer) drawPlans(whole *contact.Plan) (plans []sim.Replan, err error) {
+	var at time.Duration
+	for range pick(d, 0, 1, 1, 3) {
+		next := at + d.moment()/3
+		horizon, missed := scenario.Epoch.Add(next+d.span(3*time.Hour, 48*time.Hour)), pick(d, 0, 0.1, 0.3)
+		schedule := whole.Schedule()
+		schedule.Contacts = slices.DeleteFunc(slices.Clone(schedule.Contacts), func(c contact.Contact) bool {
+			return c.Start.After(horizon) || d.chance(missed)
+		})
+		part, err := contact.NewPlan(schedule)
+		if err != nil {
+			return nil, err
+		}
+		plans, at = append(plans, sim.Replan{At: at, Plan: part}), next
+	}
+	return append(plans, sim.Replan{At: at, Plan: whole}), nil
+}
