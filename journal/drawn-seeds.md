@@ -89,3 +89,19 @@ That exposed two of 10,000 seeds. Seed 9779 is the documented limit, and we left
 fault: after a power cut, the surviving controllers' logs still showed a hook as running, so a machine restarted under the older number although
 the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. The reviewer also objected that a
 needless halt can be waived after any earlier overlap; that is only narrowed. The tightening itself has not been reviewed.
+
+## Seed 9779, and who else can know
+An app had one replica. All three controllers were wiped, and its machine was given an old disk, so it restarted generation 1 after 2. We had called this a
+limit of the design. But two other machines were up and in reach. They knew nothing only because nobody had told them.
+
+| Option | Verdict |
+|---|---|
+| Wiped controllers permit nothing until the ground answers | Rejected: every app would stay down for a round trip, against the design |
+| Tell every machine of every generation | Not built: 200 writes for each pair, where three match the number of disks that must be lost anyway |
+| Tell machines until three know | Chosen. It is an ordinary `Stop` order to an empty slot, so older agents take it, and the controllers already weigh every slot |
+
+Only a machine that never ran the app is told: to one that has, the same order would take down a Kubernetes app's objects. The replica with the old disk now waits for the
+new epoch. What remains is a cluster in which every machine that knew is also lost or out of reach, as one of a single machine always is.
+
+Seeds with app crashes then found a frozen machine that woke, saw its sessions down, and restarted an old generation 0.1 s before they returned. It now has to run for 10 s with no
+controller first. A machine that stays cut off still restarts what it ran, since it cannot tell that from the loss of all controllers.

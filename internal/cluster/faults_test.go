@@ -111,6 +111,24 @@ func TestAgentThatFreezesBeforeAStartWakesAGenerationLater(t *testing.T) {
 	s.expectRunning("c c c")
 }
 
+func TestMachineThatFreezesBeforeARestartWakesAGenerationLater(t *testing.T) {
+	for _, freezesAfter := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
+		s := installed(t, 4)
+		host, crashing := s.host(0), s.instances(web)[0].ID
+		host.Partition()
+		s.Run(time.Minute)
+		host.exit(crashing, 0, "exit status 1")
+		s.Run(freezesAfter)
+		host.Pause()
+		s.install(intent(2, "b"))
+		host.Resume()
+		s.Run(2 * time.Second) // its sessions take a moment to return
+		host.Heal()
+		s.Run(time.Hour)
+		s.expectRunning("b b b")
+	}
+}
+
 func TestHookOutlivesItsAgentButNotItsMachine(t *testing.T) {
 	s := installed(t, 4)
 	s.deploy(intent(2, "b", "HOOK=slow"))

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/lab/world"
 	"lodestar/internal/message"
 	"lodestar/internal/spec"
 )
@@ -162,6 +163,60 @@ func TestMachineWithAnOldDiskStartsNothingOld(t *testing.T) {
 	}
 	s.Run(time.Hour)
 	s.expectRunning("b b b")
+}
+
+func TestOtherMachinesKeepAnOnlyReplicaFromGoingBack(t *testing.T) {
+	single := func(generation uint64, release string) message.Intent {
+		one := intent(generation, release)
+		one.Spec.Replicas = 1
+		return one
+	}
+	for _, settled := range []bool{true, false} {
+		s := newSite(t, 1, 5)
+		s.install(single(1, "a"))
+		s.Run(time.Minute)
+		host := s.host(0)
+		old := host.Disk().Snapshot()
+		s.deploy(single(2, "b"))
+		s.await("the new instance", func() bool { return s.running() == "b" })
+		s.Run(time.Second + time.Duration(rank(settled))*time.Minute)
+		s.powerCut()
+		for _, c := range s.controllers {
+			c.wipe()
+		}
+		host.Disk().Restore(old)
+		host.put(releaseOf("a"))
+		s.startAll()
+		s.Run(time.Hour)
+		equal(t, "the last start's generation", s.starts[len(s.starts)-1].Generation, 2)
+
+		s.answer(message.Floor{Generation: 2, Settled: uint64(1 + rank(settled))})
+		again := single(2, "b")
+		again.Spec.Hooks.OnUnknown = spec.Continue
+		s.install(again)
+		s.expectRunning("b")
+	}
+}
+
+func TestRestartTakesTheNumberOfAHookThatTheLogShowsAsRunning(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b", "HOOK=slow"))
+	s.Run(time.Minute)
+	disks := []world.Snapshot{s.controllers[1].Disk().Snapshot(), s.controllers[2].Disk().Snapshot()}
+	s.await("the first new instance", func() bool { return len(s.starts) == 4 })
+	s.powerCut()
+	for i, c := range s.controllers[1:] {
+		c.Disk().Restore(disks[i])
+		c.Start()
+	}
+	for index, m := range s.machines {
+		if index != s.starts[3].machine && index != s.hooks[1].machine {
+			m.Host.Start()
+		}
+	}
+	s.Run(time.Hour)
+	s.expectRunning("a a")
+	equal(t, "the number that they restarted under", s.starts[4].Generation, 2)
 }
 
 func TestPowerCutInMidRolloutWithNoLeaderAfterIt(t *testing.T) {

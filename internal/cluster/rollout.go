@@ -159,6 +159,9 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 			c.order(a, s, order.Order{Run: target})
 		}
 	}
+	if r.Phase.inProgress() {
+		c.callWitnesses(a, slots, func(s *slot) bool { return s.Generation == r.Generation }, nil)
+	}
 	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy || s.Version != 0 && !s.acknowledged() })
 	if r.Phase.inProgress() && proven && !lingering && (!p.short || c.absencesCertain()) {
 		c.finish(a)
@@ -240,11 +243,12 @@ func (c *Controller) mark(a *app) {
 	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID, Homes: r.Homes}
 	for _, s := range slots {
-		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
+		marked := s.Good != nil && s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
 		if s.Version == target.ID && !marked {
 			c.order(a, s, order.Order{Run: target, Settled: &settled})
 		} else if s.Version == 0 && s.Fetch != 0 {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
+	c.callWitnesses(a, slots, func(s *slot) bool { return s.Settled.Generation == r.Generation }, &settled)
 }
