@@ -75,13 +75,18 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 }
 
 func (c *Controller) command(command deskCommand, done func(error)) {
-	c.group.Propose(deskTag, order.Encode(command), func(_ any, err error) { done(err) })
+	c.group.Propose(deskTag, order.Encode(command), func(_ any, err error) {
+		if err != nil { // it is no refusal, and the next leader may take it
+			err = errors.Join(ErrNotLeader, err)
+		}
+		done(err)
+	})
 }
 
 // Revert fails an app's current generation, and returns to the last release
-// that was good before it. No hook runs. done is not called if this controller
-// stops leading first.
-func (c *Controller) Revert(app, reason string, done func(error)) {
+// that was good before it. No hook runs. generation, unless 0, must still be
+// the current one. done is not called if this controller stops leading first.
+func (c *Controller) Revert(app string, generation uint64, reason string, done func(error)) {
 	a := c.apps[app]
 	if c.role != order.Leader {
 		done(ErrNotLeader)
@@ -97,6 +102,8 @@ func (c *Controller) Revert(app, reason string, done func(error)) {
 			good = r.Prior
 		}
 		switch refusal = nil; {
+		case generation != 0 && generation != r.Generation:
+			refusal = fmt.Errorf("%s has gone on from generation %d to %d; see its status before you revert again", app, generation, r.Generation)
 		case r.Phase == reverting || r.Phase == failed:
 			return false
 		case good == nil:

@@ -104,12 +104,13 @@ func TestCrewsHoldSurvivesAPowerCut(t *testing.T) {
 
 func TestCrewsRevert(t *testing.T) {
 	s := installed(t, 3)
-	revert := func(c *Controller, done func(error)) { c.Revert(web, "it is slow", done) }
+	revert := func(c *Controller, done func(error)) { c.Revert(web, 0, "it is slow", done) }
 	contains(t, s.crew(revert).Error(), "no earlier release")
 	next := intent(2, "b")
 	next.Keep = []digest.Short{releaseOf("a").Short()}
 	s.install(next)
 	s.Run(time.Hour)
+	contains(t, s.crew(func(c *Controller, done func(error)) { c.Revert(web, 1, "again", done) }).Error(), "gone on from generation 1 to 2")
 	equal(t, "revert", s.crew(revert), nil)
 	s.Run(5 * time.Second)
 	s.powerCut()

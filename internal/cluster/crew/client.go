@@ -10,32 +10,58 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
+	"lodestar/internal/cluster"
 	"lodestar/internal/exit"
+	"lodestar/internal/wait"
 )
 
-// connectTimeout passes over a controller that is dead or frozen.
-const connectTimeout = 2 * time.Second
+const (
+	// connectTimeout passes over a controller that is dead or frozen.
+	connectTimeout = 2 * time.Second
+	// electionWait is how long a command waits for the controllers to choose a leader.
+	electionWait, electionPoll = 20 * time.Second, 200 * time.Millisecond
+)
 
 // Ask gives a command to whichever of the controllers leads. Each address is a
-// host and port. Every command is safe to repeat.
+// host and port.
 func Ask(ctx context.Context, controllers []string, secure *tls.Config, command Command) (Status, error) {
 	transport := &http.Transport{
 		TLSClientConfig: secure, DisableKeepAlives: true,
 		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
 	}
 	client := &http.Client{Transport: transport, Timeout: 2 * patience}
-	var failures []error
-	for index, address := range controllers {
-		status, err := ask(ctx, client, address, command)
-		if _, refused := errors.AsType[refusal](err); err == nil || refused {
+	// Commands are repeated through an election, and a revert must not then hit the next generation.
+	if command.Verb == Revert {
+		status, err := askLeader(ctx, client, controllers, Command{Verb: Look})
+		if err != nil {
 			return status, err
 		}
-		failures = append(failures, fmt.Errorf("controller %d: %w", index, err))
+		if at := slices.IndexFunc(status.Apps, func(app App) bool { return app.Name == command.App }); at >= 0 {
+			command.Generation = status.Apps[at].Generation
+		}
 	}
-	return Status{}, fmt.Errorf("no controller could answer; without a leader, one gives the status after about two minutes\n%w", errors.Join(failures...))
+	return askLeader(ctx, client, controllers, command)
+}
+
+func askLeader(ctx context.Context, client *http.Client, controllers []string, command Command) (Status, error) {
+	for began := time.Now(); ; {
+		var failures []error
+		for index, address := range controllers {
+			status, err := ask(ctx, client, address, command)
+			if _, refused := errors.AsType[refusal](err); err == nil || refused {
+				return status, err
+			}
+			failures = append(failures, fmt.Errorf("controller %d: %w", index, err))
+		}
+		err := errors.Join(failures...)
+		if !errors.Is(err, cluster.ErrNotLeader) || time.Since(began) > electionWait || !wait.For(ctx, electionPoll) {
+			return Status{}, fmt.Errorf("no controller could answer; without a leader, one gives the status after about two minutes\n%w", err)
+		}
+	}
 }
 
 type refusal string
@@ -63,6 +89,8 @@ func ask(ctx context.Context, client *http.Client, address string, command Comma
 	switch text := strings.TrimSpace(string(body)); {
 	case response.StatusCode == http.StatusOK:
 		return status, json.Unmarshal(body, &status)
+	case response.StatusCode == http.StatusServiceUnavailable:
+		return status, cluster.ErrNotLeader
 	case response.StatusCode < http.StatusInternalServerError:
 		return status, refusal(text)
 	default:

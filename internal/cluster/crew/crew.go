@@ -41,6 +41,8 @@ type Command struct {
 	App     string `json:"app,omitempty"`
 	Machine int    `json:"machine,omitempty"`
 	Reason  string `json:"reason,omitempty"`
+	// Generation is the one to revert, or 0 for whichever is current.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
 // Handler serves a controller's crew commands.
@@ -88,7 +90,7 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 	case Release:
 		controller.Hold(command.App, "", done)
 	case Revert:
-		controller.Revert(command.App, command.Reason, done)
+		controller.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:
 		controller.Assign(command.Machine, duties[command.Verb], done)
 	default:
