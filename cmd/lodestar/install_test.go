@@ -68,9 +68,9 @@ func (in *installation) node(target string) config.Node {
 	return must(config.Read(filepath.Join(in.computers, target, config.FileName)))
 }
 
-// install puts what init last wrote on some computers, keeping any data there,
+// place puts what init last wrote on some computers, keeping any data there,
 // and starts their nodes again.
-func (in *installation) install(targets ...string) {
+func (in *installation) place(targets ...string) {
 	in.t.Helper()
 	for _, target := range targets {
 		if old, ok := in.running[target]; ok && !old.Gone() {
@@ -88,6 +88,12 @@ func (in *installation) install(targets ...string) {
 		must(0, node.Write())
 		in.start(target)
 	}
+}
+
+// install is place, and waits until the nodes are ready.
+func (in *installation) install(targets ...string) {
+	in.t.Helper()
+	in.place(targets...)
 	for _, target := range targets {
 		eventually(in.t, target+" to be ready", func() bool { return stage.Health(in.node(target)).Ready })
 	}

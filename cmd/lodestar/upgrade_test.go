@@ -103,9 +103,7 @@ func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
 	app, filler := writeApp(t, 1), make([]byte, size)
 	rand.Read(filler)
 	write(t, filepath.Join(filepath.Dir(app), "files", "filler"), string(filler))
-	if why := start(t, environment(in.out), "deploy", "-f", app, "--cluster", "orbiter").exits(2); !strings.Contains(why, "only upgrades") {
-		t.Errorf("an app for a relay was refused with: %s", why)
-	}
+	in.refusal(2, "only upgrades", "deploy", "-f", app, "--cluster", "orbiter")
 	in.operate("deploy", "-f", app, "--cluster", "mars")
 
 	t.Log("Two nodes are killed in their trials.")

@@ -83,6 +83,10 @@ type Controller struct {
 	apps     map[string]*app
 	sorted   []*app // by name
 	machines []machine
+	// chartered is the newest size heard here. early holds the agents in reach
+	// that are not yet among the machines.
+	chartered size
+	early     map[int]bool
 	// seq numbers greetings and orders.
 	seq uint64
 
@@ -134,7 +138,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	}
 	c := &Controller{
 		config: config, loop: config.Loop, group: group, node: node,
-		apps: map[string]*app{}, machines: make([]machine, config.Machines),
+		apps: map[string]*app{}, machines: make([]machine, config.Machines), early: map[int]bool{},
 	}
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)
@@ -206,6 +210,7 @@ func (c *Controller) watch(status replica.Status) {
 		if c.role != order.Leader || c.fence != fence {
 			c.become(order.Leader, fence)
 			c.node.Activate(fence.Epoch, fence.Term)
+			c.commitSize()
 		}
 	case c.role == order.Leader || c.role == order.Caretaker && led(status):
 		c.become(order.Follower, order.Fence{})

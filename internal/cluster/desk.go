@@ -36,6 +36,7 @@ type deskState struct {
 	Machines map[int]duty      `cbor:"2,keyasint,omitempty"`
 	// Floor is the last request from before the controllers lost their log.
 	Floor uint64 `cbor:"3,keyasint,omitempty"`
+	Size  size   `cbor:"10,keyasint,omitzero"`
 }
 
 // duty is the last word on one machine.
@@ -59,6 +60,7 @@ type deskCommand struct {
 	Duty    *duty           `cbor:"2,keyasint,omitempty"`
 	Hold    *hold           `cbor:"3,keyasint,omitempty"`
 	Confirm []uint64        `cbor:"4,keyasint,omitempty"`
+	Size    *size           `cbor:"10,keyasint,omitempty"`
 }
 
 func newDesk(c *Controller) *desk {
@@ -72,7 +74,8 @@ func (d *desk) Load(stored disk.Reader) {
 	d.state, d.answers = deskState{Holds: map[string]string{}, Machines: map[int]duty{}}, map[uint64]message.Answer{}
 	if value, ok := stored.Get(deskStateKey); ok {
 		state := readOwn[deskState](d.c, value)
-		d.state.Floor = state.Floor
+		d.state.Floor, d.state.Size = state.Floor, state.Size
+		d.c.grow(state.Size.Machines)
 		maps.Copy(d.state.Holds, state.Holds)
 		maps.Copy(d.state.Machines, state.Machines)
 	}
@@ -112,6 +115,10 @@ func (d *desk) Apply(tx replica.Tx, _ uint64, data []byte) any {
 		delete(d.state.Holds, h.App)
 	} else if h != nil {
 		d.state.Holds[h.App] = h.Reason
+	}
+	if next := command.Size; next != nil && next.Charter > d.state.Size.Charter {
+		d.state.Size = *next
+		d.c.grow(next.Machines)
 	}
 	for _, id := range command.Confirm {
 		delete(d.answers, id)

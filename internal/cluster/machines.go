@@ -66,6 +66,8 @@ func (h *agents) Up(peer lan.Peer) {
 		if c.role != order.Follower {
 			c.greet(peer.Index)
 		}
+	} else if peer.Machine {
+		c.early[peer.Index] = true
 	}
 }
 
@@ -74,6 +76,8 @@ func (h *agents) Down(peer lan.Peer) {
 		m := &c.machines[peer.Index]
 		m.up, m.present, m.since = false, false, c.loop.Elapsed()
 		c.machinesChanged()
+	} else if peer.Machine {
+		delete(c.early, peer.Index)
 	}
 }
 

@@ -31,6 +31,8 @@ type Member struct {
 	Keys    PublicKeys `cbor:"5,keyasint,omitzero"`
 	// Addresses are where the site takes datagrams from those with no radio.
 	Addresses []string `cbor:"6,keyasint,omitempty"`
+	// Machines is set once a cluster's count has changed since its installation.
+	Machines int `cbor:"7,keyasint,omitempty"`
 }
 
 // PublicKeys are a site's.

@@ -86,14 +86,3 @@ func (b *addressBook) lookUp(address spec.Address, l *lookup) {
 		l.busy, l.stale = false, b.loop.Elapsed()+loop.Wall(b.loop, keep)
 	})
 }
-
-// addressedTrust keeps an address book in step with the adopted charter.
-type addressedTrust struct {
-	message.Trust
-	book *addressBook
-}
-
-func (t addressedTrust) Adopt(charter message.Charter) {
-	t.Trust.Adopt(charter)
-	t.book.adopt(charter)
-}

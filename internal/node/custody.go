@@ -13,12 +13,26 @@ import (
 	"lodestar/internal/spec"
 )
 
+// watchedTrust keeps the rest of a process in step with the adopted charter.
+type watchedTrust struct {
+	message.Trust
+	process *process
+}
+
+func (t watchedTrust) Adopt(charter message.Charter) {
+	t.Trust.Adopt(charter)
+	for _, adopt := range t.process.onCharter {
+		adopt(charter)
+	}
+}
+
 // startCustody starts the store-and-forward node on its links. settings holds
 // the role's own parts: its KV, and any LAN and Patches.
 func (p *process) startCustody(charter message.Charter, settings custody.Config) (*custody.Node, error) {
 	p.ring = keys.NewRing(p.secrets.Site, charter)
 	book := &addressBook{loop: p.loop, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
 	book.adopt(charter)
+	p.onCharter = append(p.onCharter, book.adopt)
 	if !p.Radio.IsZero() {
 		book.resolve(p.Radio)
 	}
@@ -31,7 +45,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 			return nil, err
 		}
 	}
-	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, addressedTrust{p.ring, book}, p.loop
+	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, watchedTrust{p.ring, p}, p.loop
 	settings.Links = links
 	node := custody.New(settings)
 	p.probes = append(p.probes, func(r *reading) { r.addLinks(node, links, p.secrets.Site.Node) })

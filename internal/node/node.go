@@ -18,6 +18,7 @@ import (
 	"lodestar/internal/config"
 	"lodestar/internal/keys"
 	"lodestar/internal/loop/realloop"
+	"lodestar/internal/message"
 	"lodestar/internal/upgrade"
 )
 
@@ -36,6 +37,8 @@ type process struct {
 	closers []io.Closer
 	// probes fill in a reading. They run on the loop.
 	probes []func(*reading)
+	// onCharter are told of each charter that is adopted, on the loop.
+	onCharter []func(message.Charter)
 }
 
 // Run runs a node until ctx ends. Its log goes to logs as lines of key=value,

@@ -20,6 +20,7 @@ import (
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/server"
 	"lodestar/internal/media"
+	"lodestar/internal/message"
 	"lodestar/internal/patch"
 	"lodestar/internal/spec"
 	"lodestar/internal/upgrade"
@@ -136,6 +137,12 @@ func (p *process) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	resize := func(charter message.Charter) {
+		self, _ := charter.Member(p.secrets.Site.Node)
+		controller.Resize(charter.Version, self.Machines)
+	}
+	resize(node.Charter())
+	p.onCharter = append(p.onCharter, resize)
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
 	desk := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}
 	go media.Inbox{Data: p.Data, Depot: depot, Inject: desk.Inject, Log: p.log}.Run(ctx)

@@ -39,7 +39,8 @@ func Fleet(old spec.Fleet, charter message.Charter, fleet spec.Fleet, members []
 	}
 	for _, cluster := range fleet.Clusters {
 		if was, ok := old.Cluster(cluster.Name); ok {
-			draft.compareCluster(was, cluster)
+			member, _ := charter.Member(was.Node)
+			draft.compareCluster(was, cluster, member.Machines)
 		}
 	}
 	plan, err := contact.Decode(charter.Plan)
@@ -77,12 +78,17 @@ func (d *Draft) compareMember(old message.Charter, member message.Member) error 
 	return nil
 }
 
-func (d *Draft) compareCluster(was, is spec.Cluster) {
+func (d *Draft) compareCluster(was, is spec.Cluster, chartered int) {
 	if was.Quota != is.Quota {
 		d.change("%s: quota %s, from %s", is.Name, is.Quota, was.Quota)
 	}
-	if was.Machines != is.Machines {
+	member := &d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Node == is.Node })]
+	if member.Machines = chartered; was.Machines != is.Machines {
+		member.Machines = is.Machines
 		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)
+	}
+	if is.Machines < was.Machines {
+		d.warn("%s goes on using machines %d and up until its controllers restart with the new node.yaml; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
 	}
 	if !maps.Equal(was.Labels, is.Labels) {
 		d.change("%s: labels %s, from %s", is.Name, api.LabelText(is.Labels), api.LabelText(was.Labels))

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestar/internal/api"
+)
+
+func (in *installation) apply(fleet string) {
+	in.t.Helper()
+	in.init(fleet)
+	in.operate("fleet", "apply", in.out)
+}
+
+// refusal runs a command that must exit with a status, and say why.
+func (in *installation) refusal(status int, why string, args ...string) {
+	in.t.Helper()
+	if said := start(in.t, environment(in.out), args...).exits(status); !strings.Contains(said, why) {
+		in.t.Errorf("%v said %q, without %q", args, said, why)
+	}
+}
+
+func TestMachinesAreAddedRetiredAndEnlistedWithNoRestart(t *testing.T) {
+	t.Parallel()
+	in, fleet, _ := newInstallation(t)
+	in.clock.Speed = 100 // news of machines waits up to ten minutes
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.deploy(1, "mars", 1)
+	shows := func(want string) {
+		t.Helper()
+		eventually(t, "the ground to show "+want, func() bool {
+			var workers []string
+			for _, machine := range ask[[]api.Machine](in, "machines", "mars")[3:] {
+				workers = append(workers, machine.State+machine.Duty)
+			}
+			return fmt.Sprint(workers, ask[[]api.Status](in, "status", "hello")[0].Observed.Healthy) == want
+		})
+	}
+
+	t.Log("One agent starts before the cluster has heard of it, and one after.")
+	fleet = regexp.MustCompile(`machines: 1(.*)\]\}`).ReplaceAllString(fleet, "machines: 3$1, "+loopback()+", "+loopback()+"]}")
+	in.init(fleet)
+	in.place("cluster/mars/machine/1")
+	in.operate("fleet", "apply", in.out)
+	shows("[up up down] 2")
+	in.install("cluster/mars/machine/2")
+	shows("[up up up] 3")
+	in.awaitInstances(1, 3)
+
+	in.operate("machines", "retire", "mars", "2")
+	shows("[up up upretired] 2")
+	in.operate("machines", "enlist", "mars", "2")
+	shows("[up up up] 3")
+
+	t.Log("The controllers restart with the node.yaml that they had.")
+	for _, controller := range three("cluster/mars/controller") {
+		in.running[controller].interrupt().exits(0)
+	}
+	for _, controller := range three("cluster/mars/controller") {
+		in.start(controller)
+	}
+	in.deploy(2, "mars", 3)
+}
+
+func TestRelaysClustersAndQuotasChangeWhileTheFleetRuns(t *testing.T) {
+	t.Parallel()
+	in, fleet, plan := newInstallation(t)
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.deploy(1, "mars", 1)
+
+	in.apply(strings.Replace(fleet, "quota: 1GB", "quota: 10", 1))
+	in.refusal(3, "over the quota", "deploy", "-f", writeApp(t, 2), "--cluster", "mars")
+
+	t.Log("The quota is raised again, and a new relay takes over from the old.")
+	fleet = strings.Replace(fleet, "clusters:", relayLine("lander", 4)+"clusters:", 1)
+	in.apply(fleet)
+	in.operate("contacts", "apply", write(t, plan, alwaysOn([2]int{1, 2}, [2]int{2, 3}, [2]int{1, 4}, [2]int{3, 4})))
+	in.install("relay/lander")
+	in.deploy(2, "mars", 1)
+	in.running["relay/orbiter"].interrupt().exits(0)
+	write(t, plan, alwaysOn([2]int{1, 4}, [2]int{3, 4}))
+	fleet = regexp.MustCompile(`- \{name: orbiter.*\n`).ReplaceAllString(fleet, "")
+	in.apply(fleet)
+	in.deploy(3, "mars", 1)
+	if relays := ask[[]api.Relay](in, "relays"); len(relays) != 1 || relays[0].Name != "lander" || relays[0].AsOf == nil {
+		t.Errorf("the relays are %+v", relays)
+	}
+
+	write(t, plan, alwaysOn([2]int{1, 4}))
+	in.apply(fleet[:strings.Index(fleet, "clusters:")])
+	in.refusal(2, "no cluster named", "deploy", "-f", writeApp(t, 4), "--cluster", "mars")
+	if !alive(instancesOf(in.computers, 3)[0]) {
+		t.Error("the retired cluster stopped its app")
+	}
+}
