@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/spread"
 )
 
 // faults has every kind of fault, on every kind of node.
@@ -40,9 +41,9 @@ func TestLabRunKeepsThePromisesUnderEveryFault(t *testing.T) {
 	}
 }
 
-func TestHostsShareARun(t *testing.T) {
+func TestHostsShareARunThoughAllAreLateForItsStart(t *testing.T) {
 	t.Parallel()
-	hosts, begin := []string{loopback(), loopback(), loopback()}, time.Now().Add(15*time.Second)
+	hosts, begin := []string{loopback(), loopback(), loopback()}, time.Now().Add(-time.Minute)
 	out := t.TempDir()
 	merge := []string{"lab", "merge", faults, "--out", out}
 	secret := rand.Text()
@@ -84,5 +85,19 @@ func TestLabUpStopsEverythingWhenInterrupted(t *testing.T) {
 	lab.interrupt().exits(0)
 	if slices.ContainsFunc(pids, alive) {
 		t.Errorf("some of %v are left", pids)
+	}
+}
+
+func TestLabSpreadHoldsMachinesToTheirRate(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	printed := start(t, nil, "lab", "spread", "--machines", "4", "--size", "2MB", "--rate", "2MB", "--out", out, "-o", "json").exits(0)
+	var result spread.Result
+	if err := json.Unmarshal([]byte(printed[strings.Index(printed, "{"):]), &result); err != nil {
+		t.Fatal(err, printed)
+	}
+	// Three controllers cannot send four copies in the time of one.
+	if result.One < 0.9 || result.First < 0.9 || result.Last < 1.3 || exists(filepath.Join(out, "nodes")) {
+		t.Errorf("got %+v, or the nodes' data is left", result)
 	}
 }

@@ -160,7 +160,7 @@ func TestWrongUsageExitsWithTwo(t *testing.T) {
 		"agent --config absent.yaml":           "no such file",
 		"lab run smoke --out unused --speed 0": "--speed must be above 0",
 		"init --out unused -f " + fleet:        `fleet.yaml:2: unknown key "relais"; did you mean "relays"?`,
-		"lab run smoke --out unused --hosts a,b,c": "missing [host start]",
+		"lab run smoke --out unused --hosts a,b,c": "missing [host]",
 	} {
 		if got := start(t, nil, strings.Fields(line)...).exits(2); !strings.Contains(got, want) {
 			t.Errorf("%s printed %q, without %q", line, got, want)

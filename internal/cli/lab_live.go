@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +34,10 @@ const secretEnv = "LODESTAR_LAB_SECRET"
 // liveFlags adds the flags of every lab of real processes.
 func liveFlags(cmd *cobra.Command, options *live.Options) {
 	cmd.Flags().Float64Var(&options.Speed, "speed", 1, "how many times faster than the wall clock fleet time runs")
+	portFlag(cmd, options)
+}
+
+func portFlag(cmd *cobra.Command, options *live.Options) {
 	cmd.Flags().IntVar(&options.Hosts.Port, "port", stage.DefaultPort, "the first port to use; each node takes four, and each site one")
 }
 
@@ -42,9 +45,6 @@ func completeLiveOptions(term *terminal, options *live.Options, name string) (er
 	const fastest = 10_000
 	if !(options.Speed > 0 && options.Speed <= fastest) {
 		return exit.BadInput.Errorf("--speed must be above 0 and at most %d", fastest)
-	}
-	if options.Hosts.Port < 1 || options.Hosts.Port > math.MaxUint16 {
-		return exit.BadInput.Errorf("--port must be from 1 to %d", math.MaxUint16)
 	}
 	options.Progress = term.err
 	options.Scenario, err = scenario.Load(name)
@@ -96,11 +96,11 @@ func newLabRunCommand(term *terminal) *cobra.Command {
 		Short: "Play a scenario on real processes, and check the promises",
 		Long: `Play a scenario on real processes, sockets, disks and bytes, and check the promises.
 
-To share a run among computers, give each the same --hosts, --start and
+To share a run among computers, give each the same --hosts and
 ` + secretEnv + `, and its own --host. Then join their records with 'lab merge'.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := errors.Join(completeLiveOptions(term, &options, args[0]), completeSharing(&options, start)); err != nil {
+			if err := errors.Join(completeLiveOptions(term, &options, args[0]), completeSharing(&options), completeStart(&options, start)); err != nil {
 				return err
 			}
 			return runLab(cmd.Context(), term, options)
@@ -108,20 +108,21 @@ To share a run among computers, give each the same --hosts, --start and
 	}
 	liveFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.Dir, "out", "", "where record.jsonl and the nodes' logs go")
-	cmd.Flags().StringSliceVar(&options.Hosts.Names, "hosts", nil, "the names or addresses of the computers that share the run")
-	cmd.Flags().IntVar(&options.Hosts.Self, "host", 0, "this computer's place in --hosts, from 0")
-	cmd.Flags().StringVar(&start, "start", "", "when a shared run's scenario begins, in RFC 3339 or Unix seconds")
-	cmd.Flags().StringVar(&options.Hosts.Bind, "bind", "", "where to listen in a shared run, such as 0.0.0.0 (default: this computer's entry in --hosts)")
-	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")
+	sharingFlags(cmd, &options)
+	cmd.Flags().StringVar(&start, "start", "", "the earliest time for the scenario to begin, in RFC 3339 or Unix seconds (default: once every host is ready)")
 	requireFlags(cmd, "out")
 	return cmd
 }
 
-func completeSharing(options *live.Options, start string) (err error) {
-	if len(options.Hosts.Names) == 0 {
-		if options.Hosts.Bind != "" {
-			return exit.BadInput.Errorf("--bind needs --hosts")
-		}
+func sharingFlags(cmd *cobra.Command, options *live.Options) {
+	cmd.Flags().StringSliceVar(&options.Hosts.Names, "hosts", nil, "the names or addresses of the computers that share the run")
+	cmd.Flags().IntVar(&options.Hosts.Self, "host", 0, "this computer's place in --hosts, from 0")
+	cmd.Flags().StringVar(&options.Hosts.Bind, "bind", "", "where to listen in a shared run, such as 0.0.0.0 (default: this computer's entry in --hosts)")
+	cmd.MarkFlagsRequiredTogether("hosts", "host")
+}
+
+func completeStart(options *live.Options, start string) (err error) {
+	if start == "" {
 		return nil
 	}
 	if seconds, notNumber := strconv.ParseInt(start, 10, 64); notNumber == nil {
@@ -129,14 +130,22 @@ func completeSharing(options *live.Options, start string) (err error) {
 	} else if options.Start, err = units.ParseTime(start); err != nil {
 		return exit.BadInput.Errorf("--start %q is neither RFC 3339 nor Unix seconds", start)
 	}
+	return nil
+}
+
+func completeSharing(options *live.Options) error {
+	if len(options.Hosts.Names) == 0 {
+		if options.Hosts.Bind != "" {
+			return exit.BadInput.Errorf("--bind needs --hosts")
+		}
+		return nil
+	}
 	const shortestSecret = 16
 	switch options.Secret = os.Getenv(secretEnv); {
 	case options.Hosts.Self < 0 || options.Hosts.Self >= len(options.Hosts.Names):
 		return exit.BadInput.Errorf("--host must be from 0 to %d", len(options.Hosts.Names)-1)
 	case len(slices.Compact(slices.Sorted(slices.Values(options.Hosts.Names)))) != len(options.Hosts.Names):
 		return exit.BadInput.Errorf("--hosts names a computer twice")
-	case time.Now().After(options.Start):
-		return exit.BadInput.Errorf("--start has passed; leave time to start the fleet and load its first apps")
 	case len(options.Secret) < shortestSecret:
 		return exit.BadInput.Errorf("set %s to the same %d or more random characters on every host: the fleet's keys come from it", secretEnv, shortestSecret)
 	}

@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -23,10 +20,6 @@ import (
 
 // stopGrace is the wall time between SIGTERM and SIGKILL.
 const stopGrace = 10 * time.Second
-
-// Ports are drawn from below Linux's ephemeral range, where no outgoing
-// connection can take one before the app has bound it.
-const lowestPort, portCount = 20000, 12768
 
 // instance is one process group, and the goroutine that looks after it.
 type instance struct {
@@ -43,7 +36,11 @@ type instance struct {
 func (in *instance) run() {
 	defer in.stop()
 	exit := agent.Event{ID: in.Instance.ID, Exited: true}
-	if in.handle == nil {
+	freePort, err := in.takePort()
+	defer freePort()
+	if err != nil {
+		exit.Refused, exit.Problem = true, err.Error()
+	} else if in.handle == nil {
 		exit.Refused, exit.Problem = in.start()
 	}
 	if in.handle != nil {
@@ -55,17 +52,12 @@ func (in *instance) run() {
 	in.runtime.Warn("cannot clean up after an instance", in.runtime.launcher.Clean(in.Instance.ID))
 	_ = os.Remove(in.runtime.Own("instances", in.Instance.ID)) // one that is left is dropped at the next start
 	exit.Problem = strings.ToValidUTF8(exit.Problem, "?")
+	freePort() // before the next instance can want it
 	in.runtime.emit(exit)
 }
 
 // start starts the process, or says whether the machine is to blame and why not.
 func (in *instance) start() (refused bool, problem string) {
-	if in.Port = in.Instance.Spec.Port; in.Port == 0 || in.Instance.Hook {
-		var err error
-		if in.Port, err = freePort(); err != nil {
-			return true, err.Error()
-		}
-	}
 	plan, err := in.runtime.launcher.Plan(in.job())
 	if err != nil {
 		return Exhausted(err), err.Error()
@@ -109,21 +101,6 @@ func (in *instance) provide(plan Plan) (output *os.File, err error) {
 	// Its owner can open it again, as /dev/stdout.
 	return output, output.Chown(plan.UID, plan.GID)
 }
-
-func freePort() (int, error) {
-	const attempts = 100
-	var err error
-	for range attempts {
-		port := lowestPort + rand.IntN(portCount)
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", loopback(port)); err == nil {
-			return port, listener.Close()
-		}
-	}
-	return 0, fmt.Errorf("no port is free: %w", err)
-}
-
-func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
 func (in *instance) open() error {
 	fd, err := unix.PidfdOpen(in.PID, unix.PIDFD_NONBLOCK)

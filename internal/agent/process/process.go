@@ -37,6 +37,7 @@ type Runtime struct {
 	launcher  Launcher
 	config    Config
 	common    account
+	ports     portRange
 	survivors []*instance
 	events    func(agent.Event)
 	live      map[string]*instance
@@ -54,7 +55,7 @@ func New(config Config) (*Runtime, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Runtime{Shelf: launcher.Shelf, launcher: launcher, config: config, common: launcher.accounts.common, live: map[string]*instance{}}
+	r := &Runtime{Shelf: launcher.Shelf, launcher: launcher, config: config, common: launcher.accounts.common, ports: belowEphemeral, live: map[string]*instance{}}
 	if r.survivors, err = r.findSurvivors(); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func New(config Config) (*Runtime, error) {
 
 // Sibling returns a runtime that looks after what another launcher starts.
 func (r *Runtime) Sibling(files *shelf.Shelf, launcher Launcher) (_ *Runtime, err error) {
-	sibling := &Runtime{Shelf: files, launcher: launcher, config: r.config, live: map[string]*instance{}}
+	sibling := &Runtime{Shelf: files, launcher: launcher, config: r.config, ports: r.ports, live: map[string]*instance{}}
 	sibling.closed, sibling.close = context.WithCancel(r.closed)
 	sibling.survivors, err = sibling.findSurvivors()
 	return sibling, err

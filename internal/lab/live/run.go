@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -29,19 +28,20 @@ type Options struct {
 	Dir      string
 	Speed    float64
 	Hosts    stage.Hosts
-	// Start and Secret are the same on every host of a shared run: the wall
-	// time at which the scenario begins, and what the fleet's keys come from.
-	Start  time.Time
+	// Secret is what a shared run's keys come from, and Start the earliest wall
+	// time at which its scenario may begin. Each is the same on every host.
 	Secret string
+	Start  time.Time
 	// Kubeconfig is given to the first cluster's agents, by Up.
 	Kubeconfig string
 	// Progress gets a line now and then.
 	Progress io.Writer
 }
 
-func (o Options) shared() bool { return !o.Start.IsZero() }
+func (o Options) shared() bool { return o.Secret != "" }
 
-func (o Options) authority() keys.Authority {
+// Authority is the same on every host of a shared run.
+func (o Options) Authority() keys.Authority {
 	if o.shared() {
 		return keys.SharedAuthority(fmt.Sprint(o.Secret, o.Start.Unix()))
 	}
@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 	defer fail(nil)
 	r := &run{Options: options, clock: &clock{ctx: ctx}}
 	r.board = play.NewBoard(&r.log)
-	authority := options.authority()
+	authority := options.Authority()
 	r.id = authority.Name()
 	r.stage, err = stage.New(stage.Options{
 		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: authority, Fail: fail, Died: r.died,
@@ -81,6 +81,17 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 	r.Hosts = r.stage.Hosts
 	defer r.stage.Close()
 	defer r.deafen()
+	diary, err := os.Create(r.stage.LogPath("lab"))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer diary.Close()
+	defer func() {
+		if err != nil {
+			fmt.Fprintln(diary, err)
+		}
+	}()
+	r.Progress = io.MultiWriter(diary, r.Progress)
 
 	operators, err := r.newOperators(ctx, fail)
 	if err != nil {
@@ -93,6 +104,9 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 	err = r.play(ctx, operators, faults)
 	if death := r.firstDeath.Load(); death != nil {
 		err = errors.Join(err, *death)
+	}
+	for _, p := range r.stage.WithRole(config.Agent) {
+		err = errors.Join(err, p.Ear.EndedEarly())
 	}
 	return r.log.Events(), r.stage.Delete, err
 }
@@ -116,7 +130,7 @@ func (r *run) died(p *stage.Process, how string) {
 // listen gives each machine an ear. Its apps keep the lab's own user, even
 // root, since they are the lab's program, which another may not be able to read.
 func (r *run) listen() (err error) {
-	for _, p := range r.withRole(config.Agent) {
+	for _, p := range r.stage.WithRole(config.Agent) {
 		p.AppUser = strconv.Itoa(os.Geteuid())
 		if p.Ear, err = witness.Listen(r.id, p.Site, p.Index, &r.log, r.clock.Now); err != nil {
 			return err
@@ -133,20 +147,11 @@ func (r *run) deafen() {
 	}
 }
 
-func (r *run) withRole(roles ...config.Role) (found []*stage.Process) {
-	for _, p := range r.stage.Processes {
-		if slices.Contains(roles, p.Role) {
-			found = append(found, p)
-		}
-	}
-	return found
-}
-
 func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	var watchers sync.WaitGroup
-	for _, relay := range r.withRole(config.Relay) {
+	for _, relay := range r.stage.WithRole(config.Relay) {
 		watchers.Go(func() { r.weighRelay(watching, relay) })
 	}
 	if r.Hosts.Owns(0) {
@@ -172,9 +177,8 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 		now := r.clock.Now()
 		return now >= r.Scenario.End() || (now >= quiet && ops.Done() && settled())
 	})
-	if r.shared() && err == nil {
-		// Let the host that watches the ground see what this one has seen.
-		wait.For(ctx, time.Second)
+	if err == nil && r.shared() {
+		err = r.awaitOthers(ctx)
 	}
 
 	r.deafen()
@@ -185,9 +189,11 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 		r.log.Add(record.Event{Kind: record.Link, From: uint64(link.From), To: uint64(link.To), Bytes: bytes})
 	}
 	r.log.Add(record.Event{Kind: record.Run, Mode: record.Processes, Speed: r.Speed, Seconds: record.Seconds(covered)})
-	if r.shared() && err == nil {
-		// Keep the nodes up until every other host has ended its record too.
-		wait.For(ctx, time.Second+3*r.pollInterval())
+	if err == nil {
+		// The nodes stay up until every other host has ended its record too.
+		ctx, cancel := context.WithTimeout(ctx, longestEnding)
+		defer cancel()
+		_, err = r.stage.Company.Meet(ctx, "recorded")
 	}
 	return err
 }

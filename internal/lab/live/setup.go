@@ -4,121 +4,138 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lodestar/internal/api"
+	"lodestar/internal/cluster/crew"
 	"lodestar/internal/config"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/message"
 	"lodestar/internal/wait"
 )
 
-// longestSetUp bounds a run's preparation when no start time does.
+// longestSetUp bounds a run's preparation.
 const longestSetUp = time.Hour
 
 // setUp starts the fleet and installs its first apps, before the scenario's
-// time begins. On one host nobody knows how long that takes, so the nodes are
-// told an early time, and start again once the true one is known.
+// time begins. Nobody knows how long that takes, so the nodes are told an early
+// time, and start again once every host is ready and the true one is known.
 func (r *run) setUp(ctx context.Context, o *operators) error {
-	start := r.Start
-	if !r.shared() {
-		start = time.Now().Add(longestSetUp)
-	}
-	ctx, cancel := context.WithDeadlineCause(ctx, start, errors.New("the scenario's start time came before the fleet was ready"))
+	ctx, cancel := context.WithTimeoutCause(ctx, longestSetUp, fmt.Errorf("the fleet was not ready within %v", longestSetUp))
 	defer cancel()
-	setting := r.clock.set(start, r.Speed)
-	if err := errors.Join(r.listen(), r.stage.SetClock(setting)); err != nil {
+	r.clock.set(time.Now().Add(longestSetUp), r.Speed)
+	if r.shared() {
+		r.say("waiting for all %d hosts", len(r.Hosts.Names))
+	}
+	present, err := r.stage.Company.Meet(ctx, "present")
+	if err != nil {
+		return err
+	}
+	early := r.clock.set(r.notBeforeStart(present.Add(longestSetUp)), r.Speed)
+	if err := errors.Join(r.listen(), r.stage.SetClock(early)); err != nil {
 		return err
 	}
 	r.say("starting %d nodes on %s", len(r.stage.Processes), r.Hosts.Names[r.Hosts.Self])
 	if err := r.preinstall(ctx, o); err != nil {
 		return err
 	}
-	if !r.shared() {
-		r.stage.Stop()
-		setting = r.clock.set(time.Now().Add(2*time.Second+time.Duration(len(r.stage.Processes))*15*time.Millisecond), r.Speed)
-		if err := r.stage.SetClock(setting); err != nil {
-			return err
-		}
-		if err := stage.Start(ctx, r.stage.Processes); err != nil {
-			return err
-		}
+	if _, err := r.stage.Company.Meet(ctx, "installed"); err != nil {
+		return err
+	}
+	r.stage.Stop()
+	stopped, err := r.stage.Company.Meet(ctx, "stopped")
+	if err != nil {
+		return err
+	}
+	setting := r.clock.set(r.notBeforeStart(stopped.Add(r.restartTakes())), r.Speed)
+	if err := r.stage.SetClock(setting); err != nil {
+		return err
+	}
+	if err := stage.Start(ctx, r.stage.Processes); err != nil {
+		return err
 	}
 	r.say("ready, %v before the start", time.Until(setting.Start).Round(time.Second/10))
 	return r.stage.OpenLinks(setting)
 }
 
+// notBeforeStart returns t, or the start that was asked for if that is later.
+func (r *run) notBeforeStart(t time.Time) time.Time {
+	if t.Before(r.Start) {
+		return r.Start
+	}
+	return t
+}
+
+// restartTakes is the time allowed for starting every node again. Every host
+// works out the same. One that needs longer plays on, late.
+func (r *run) restartTakes() time.Duration {
+	const base, eachNode, eachHost = 2 * time.Second, 15 * time.Millisecond, 20 * time.Millisecond
+	nodes, hosts := len(r.stage.Installation.Nodes()), len(r.Hosts.Names)
+	return base + eachNode*time.Duration(nodes/hosts) + eachHost*time.Duration(hosts)
+}
+
 // preinstall loads each cluster from carried media, as a new site is loaded.
+// The host of a cluster's first controller does that, and waits for its apps.
 func (r *run) preinstall(ctx context.Context, o *operators) error {
-	if err := stage.Start(ctx, r.withRole(config.Ground, config.Relay)); err != nil {
+	if err := stage.Start(ctx, r.stage.WithRole(config.Ground, config.Relay)); err != nil {
 		return err
 	}
 	if err := o.preinstall(ctx); err != nil {
 		return err
 	}
+	if _, err := r.stage.Company.Meet(ctx, "saved"); err != nil {
+		return err
+	}
+	loaded := slices.DeleteFunc(r.stage.WithRole(config.Controller), func(p *stage.Process) bool {
+		return p.Index != 0 || len(r.preinstalled(p.Site)) == 0
+	})
 	var loaders errgroup.Group
 	loaders.SetLimit(4)
-	for _, controller := range r.withRole(config.Controller) {
-		if controller.Index == 0 {
-			loaders.Go(func() error { return r.load(ctx, o.client, controller) })
-		}
+	for _, controller := range loaded {
+		loaders.Go(func() error { return r.stage.Carry(ctx, controller) })
 	}
 	if err := loaders.Wait(); err != nil {
 		return err
 	}
-	if err := stage.Start(ctx, r.withRole(config.Controller, config.Agent)); err != nil || r.shared() {
+	if _, err := r.stage.Company.Meet(ctx, "loaded"); err != nil {
 		return err
 	}
-	if err := wait.Until(ctx, r.preinstalledRun); err != nil {
-		return fmt.Errorf("waiting for the preinstalled apps: %w", err)
+	if err := stage.Start(ctx, r.stage.WithRole(config.Controller, config.Agent)); err != nil {
+		return err
+	}
+	for _, controller := range loaded {
+		if err := wait.Until(ctx, func() bool { return r.preinstalledRun(ctx, controller) }); err != nil {
+			return fmt.Errorf("waiting for the preinstalled apps on %s: %w", controller.Site, err)
+		}
 	}
 	return nil
 }
 
-// load exports a cluster's first apps, and imports them on one of its controllers.
-func (r *run) load(ctx context.Context, client *api.Client, controller *stage.Process) error {
-	cluster, apps := controller.Site, 0
+// preinstalled gives the replicas of each app that a cluster starts out with.
+func (r *run) preinstalled(cluster string) map[string]int {
+	replicas := map[string]int{}
 	for _, app := range r.Scenario.Apps {
 		if slices.Contains(app.Preinstalled, cluster) {
-			apps++
+			replicas[app.Name] = min(app.Replicas, r.Scenario.Cluster(cluster).Machines)
 		}
 	}
-	if apps == 0 {
-		return nil
-	}
-	// In a shared run, other hosts submit some of them.
-	for pause := time.Duration(0); wait.For(ctx, pause); pause = time.Second {
-		if rows, err := client.Status(ctx, api.Query{Targets: api.Targets{Clusters: []string{cluster}}}); err == nil && len(rows) >= apps {
-			break
-		}
-	}
-	media := r.stage.Scratch(cluster + ".media")
-	if _, err := r.stage.Lodestar(ctx, r.stage.Dir, "export", cluster, media); err != nil {
-		return err
-	}
-	if _, err := r.stage.Lodestar(ctx, r.stage.Dir, "import", media, "--config", controller.Path()); err != nil {
-		return err
-	}
-	return os.Remove(media)
+	return replicas
 }
 
-// preinstalledRun reports whether every preinstalled replica has been witnessed.
-func (r *run) preinstalledRun() bool {
-	running := map[[2]string]int{}
-	for _, machine := range r.withRole(config.Agent) {
-		for _, process := range machine.Ear.Processes() {
-			running[[2]string{machine.Site, process.App}]++
+// preinstalledRun asks a cluster whether all those are healthy, since they may
+// be on other hosts. The answer only ends the set-up, and is no part of the record.
+func (r *run) preinstalledRun(ctx context.Context, controller *stage.Process) bool {
+	status, err := controller.Crew(ctx, crew.Command{Verb: crew.Look})
+	awaited := r.preinstalled(controller.Site)
+	for _, app := range status.Apps {
+		if app.State == message.Failed.String() {
+			r.stage.Fail(fmt.Errorf("%s failed: %s", app.Name, app.Note))
+		}
+		if app.Healthy >= awaited[app.Name] {
+			delete(awaited, app.Name)
 		}
 	}
-	for _, app := range r.Scenario.Apps {
-		for _, cluster := range app.Preinstalled {
-			if running[[2]string{cluster, app.Name}] < min(app.Replicas, r.Scenario.Cluster(cluster).Machines) {
-				return false
-			}
-		}
-	}
-	return true
+	return err == nil && len(awaited) == 0
 }

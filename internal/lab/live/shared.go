@@ -10,16 +10,30 @@ import (
 
 	"lodestar/internal/api"
 	"lodestar/internal/lab/record"
+	"lodestar/internal/wait"
 )
 
-// pollInterval keeps the hosts' questions to about twenty a second in all.
-func (r *run) pollInterval() time.Duration {
-	return max(time.Second, time.Duration(len(r.Hosts.Names))*50*time.Millisecond)
+// longestEnding bounds the wait for a host that has died without a word.
+const longestEnding = time.Minute
+
+// awaitOthers plays on until every host is done.
+func (r *run) awaitOthers(ctx context.Context) error {
+	left := time.Duration(float64(r.Scenario.End()-r.clock.Now()) / r.Speed)
+	ctx, cancel := context.WithTimeout(ctx, max(0, left)+longestEnding)
+	defer cancel()
+	if r.Hosts.Owns(0) {
+		wait.For(ctx, time.Second) // for the watchers to record what was just read
+	}
+	_, err := r.stage.Company.Meet(ctx, "played")
+	return err
 }
 
-// settledEverywhere returns a test of whether a shared run is over. No host
-// hears from another, so each asks the ground.
+// settledEverywhere returns a test of whether a shared run is over. The host
+// that watches the ground asks it, and the others wait for that host.
 func (r *run) settledEverywhere(ctx context.Context, client *api.Client) func() bool {
+	if !r.Hosts.Owns(0) {
+		return func() bool { return true }
+	}
 	generations := map[string]uint64{}
 	for _, app := range r.Scenario.Apps {
 		generations[app.Name] = uint64(min(1, len(app.Preinstalled)))
@@ -31,7 +45,7 @@ func (r *run) settledEverywhere(ctx context.Context, client *api.Client) func() 
 	}
 	var asked time.Time
 	return func() bool {
-		if time.Since(asked) < r.pollInterval() {
+		if time.Since(asked) < time.Second {
 			return false
 		}
 		asked = time.Now()

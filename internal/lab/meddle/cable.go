@@ -11,6 +11,9 @@ import (
 // cable passes a stream through the computer. During a partition nothing
 // crosses, not even a close, so both ends hear only silence.
 func (c *computer) cable(outer net.Conn) net.Conn {
+	if rate := c.condition().Rate; rate > 0 {
+		return pacedConn{outer, c, rate}
+	}
 	near, far := net.Pipe()
 	pump := func(to, from net.Conn) {
 		_, _ = io.Copy(stalling{to, c}, from) // either way, the stream is over

@@ -19,6 +19,9 @@ import (
 type Condition struct {
 	Partitioned bool
 	Skew        time.Duration
+	// Rate, unless 0, is the bytes a second that new streams share, each way.
+	// Those streams are beyond a partition's reach.
+	Rate int64
 }
 
 // A condition is kept in a file, so that it outlasts any restart of the node.
@@ -34,8 +37,9 @@ func Set(dir string, condition Condition) error {
 }
 
 type computer struct {
-	real node.Host
-	mu   struct {
+	real     node.Host
+	up, down lane
+	mu       struct {
 		sync.Mutex
 		Condition
 		// connected is closed unless the computer is partitioned.

@@ -141,6 +141,13 @@ func (l *Log) Add(e Event) {
 	l.events = append(l.events, e)
 }
 
+// Remove takes an event back.
+func (l *Log) Remove(e Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.events = slices.DeleteFunc(slices.Clone(l.events), func(other Event) bool { return other == e })
+}
+
 // Events returns the events so far.
 func (l *Log) Events() []Event {
 	l.mu.Lock()

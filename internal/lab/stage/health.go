@@ -3,6 +3,7 @@ package stage
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestar/internal/cluster/crew"
 	"lodestar/internal/config"
 	"lodestar/internal/node"
 	"lodestar/internal/wait"
@@ -29,6 +31,28 @@ func Health(n config.Node) (health node.Health) {
 		return node.Health{Problem: err.Error()}
 	}
 	return health
+}
+
+// Crew gives a command to the cluster of one of its controllers.
+func (p *Process) Crew(ctx context.Context, command crew.Command) (crew.Status, error) {
+	secure, err := p.MutualTLS()
+	if err != nil {
+		return crew.Status{}, err
+	}
+	var controllers []string
+	for _, address := range p.Replicas {
+		controllers = append(controllers, address.Plus(config.ContentPort).String())
+	}
+	return crew.Ask(ctx, controllers, secure, command)
+}
+
+// MutualTLS lets the lab speak as the node, on its site's LAN.
+func (p *Process) MutualTLS() (*tls.Config, error) {
+	secrets, err := p.Secrets()
+	if err != nil {
+		return nil, err
+	}
+	return secrets.Identity.MutualTLS()
 }
 
 // Start starts some nodes, and waits until they are all ready.

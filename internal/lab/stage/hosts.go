@@ -18,7 +18,7 @@ import (
 const DefaultPort = 10000
 
 // Hosts are the computers that share a run. Given the same Hosts, each works
-// out the same placement, so they need not talk.
+// out the same placement.
 type Hosts struct {
 	// Names are how the hosts reach each other. With none, the lab takes a
 	// loopback address that no other lab has.
@@ -38,6 +38,9 @@ func (h Hosts) listenAt(address spec.Address) spec.Address {
 
 // claim binds the first port, which keeps other labs off this address.
 func (h *Hosts) claim() (net.Listener, error) {
+	if h.Port < 1 || h.Port > math.MaxUint16 {
+		return nil, exit.BadInput.Errorf("--port must be from 1 to %d", math.MaxUint16)
+	}
 	listen := func(host string) (net.Listener, error) {
 		return net.Listen("tcp", h.listenAt(spec.Address{Host: host, Port: h.Port}).String())
 	}

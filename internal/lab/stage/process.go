@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -45,9 +44,7 @@ func (p *Process) Argv() []string {
 }
 
 // LogPath is where the node's output goes. It outlives the node's data.
-func (p *Process) LogPath() string {
-	return filepath.Join(p.stage.Dir, logsDir, strings.ReplaceAll(p.Target(), "/", "-")+".log")
-}
+func (p *Process) LogPath() string { return p.stage.LogPath(strings.ReplaceAll(p.Target(), "/", "-")) }
 
 // PID is 0 while the node is down.
 func (p *Process) PID() int {
@@ -153,9 +150,7 @@ func (p *Process) killLocked(pids ...int) {
 func (p *Process) everyoneLocked() []int {
 	pids := []int{p.pidLocked()}
 	if p.Ear != nil {
-		for _, app := range p.Ear.Processes() {
-			pids = append(pids, app.PID)
-		}
+		pids = append(pids, p.Ear.PIDs()...)
 	}
 	return pids
 }
@@ -185,6 +180,15 @@ func (p *Process) SetSkew(by time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mu.condition.Skew = by
+	p.check("meddling with", meddle.Set(p.Dir, p.mu.condition))
+}
+
+// LimitRate gives the node a network port of so many bytes a second, each way.
+// Call it before the start.
+func (p *Process) LimitRate(rate int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Meddled, p.mu.condition.Rate = true, rate
 	p.check("meddling with", meddle.Set(p.Dir, p.mu.condition))
 }
 

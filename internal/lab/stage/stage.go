@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 
 	"lodestar/internal/api"
 	"lodestar/internal/config"
+	"lodestar/internal/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/exit"
 	"lodestar/internal/keys"
@@ -59,9 +59,10 @@ type Stage struct {
 	Installation *config.Installation
 	// Processes are this host's nodes.
 	Processes []*Process
+	// Company keeps this host in step with the others, if there are any.
+	Company *Company
 
 	plan     *contact.Plan
-	claim    net.Listener
 	family   *family.Family
 	emulator *emulator.Emulator
 }
@@ -75,9 +76,11 @@ func New(options Options) (_ *Stage, err error) {
 	if s.Dir, err = filepath.Abs(s.Dir); err != nil {
 		return nil, err
 	}
-	if s.claim, err = s.Hosts.claim(); err != nil {
+	claim, err := s.Hosts.claim()
+	if err != nil {
 		return nil, err
 	}
+	s.Company = newCompany(s.Hosts, claim, digest.Of(fmt.Append(nil, s.Authority.AdminToken(), s.Hosts.Names)).String())
 	if err = s.clear(); err == nil {
 		err = s.install()
 	}
@@ -85,7 +88,7 @@ func New(options Options) (_ *Stage, err error) {
 		s.family, err = family.Found()
 	}
 	if err != nil {
-		s.claim.Close()
+		s.Company.leave()
 		return nil, err
 	}
 	return s, nil
@@ -158,6 +161,9 @@ func (s *Stage) install() error {
 func (s *Stage) Scratch(name string) string {
 	return filepath.Join(s.Installation.Dir, "scratch", name)
 }
+
+// LogPath names a log, which outlives the nodes' data.
+func (s *Stage) LogPath(name string) string { return filepath.Join(s.Dir, logsDir, name+".log") }
 
 // Find returns a node of this host, or nil.
 func (s *Stage) Find(target string) *Process {
@@ -239,6 +245,28 @@ func (s *Stage) Lodestar(ctx context.Context, dir string, args ...string) (outpu
 	return string(text), cmp.Or(context.Cause(ctx), err)
 }
 
+// WithRole lists this host's nodes of some roles.
+func (s *Stage) WithRole(roles ...config.Role) (found []*Process) {
+	for _, p := range s.Processes {
+		if slices.Contains(roles, p.Role) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// Carry exports what a controller's cluster lacks, and imports it there.
+func (s *Stage) Carry(ctx context.Context, controller *Process) error {
+	media := s.Scratch(controller.Site + ".media")
+	if _, err := s.Lodestar(ctx, s.Dir, "export", controller.Site, media); err != nil {
+		return err
+	}
+	if _, err := s.Lodestar(ctx, s.Dir, "import", media, "--config", controller.Path()); err != nil {
+		return err
+	}
+	return os.Remove(media)
+}
+
 // Close ends everything that the stage started, and what they started.
 func (s *Stage) Close() {
 	for _, p := range s.Processes {
@@ -248,7 +276,7 @@ func (s *Stage) Close() {
 	if s.emulator != nil {
 		s.emulator.Close()
 	}
-	s.claim.Close()
+	s.Company.leave()
 }
 
 // Delete deletes the nodes' directories, after Close. Their logs stay.

@@ -29,7 +29,7 @@ const (
 )
 
 // greeting is the first thing that a process says. An instance then says
-// whether its files are intact.
+// whether its files are intact, and last of all why it ends, if it knows.
 type greeting struct {
 	Hook       bool
 	App        string
@@ -82,6 +82,7 @@ func RunApp(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	case err := <-ended:
+		fmt.Fprint(conn, err) // its own log is lost at the next start
 		return err
 	}
 }

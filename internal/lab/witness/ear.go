@@ -1,13 +1,16 @@
 package witness
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,27 +30,21 @@ type Ear struct {
 	mu struct {
 		sync.Mutex
 		count  int
-		live   map[*net.UnixConn]Process
+		live   map[*net.UnixConn]int
+		early  []error
 		closed bool
 	}
 }
 
-// Process is an instance or a hook that is still there.
-type Process struct {
-	PID int
-	// App is empty until an instance has checked its files.
-	App string
-}
-
-// Listen records what one machine's processes say. What happens before now
-// reaches zero is recorded at zero.
+// Listen records what one machine's processes say. The record opens with what
+// runs when now reaches zero: those instances, and earlier hooks, are put at zero.
 func Listen(run, cluster string, machine int, log *record.Log, now func() time.Duration) (*Ear, error) {
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: socketName(run, cluster, strconv.Itoa(machine))})
 	if err != nil {
 		return nil, err
 	}
 	ear := &Ear{cluster: cluster, machine: machine, log: log, now: now, listener: listener}
-	ear.mu.live = map[*net.UnixConn]Process{}
+	ear.mu.live = map[*net.UnixConn]int{}
 	go func() {
 		for {
 			conn, err := listener.AcceptUnix()
@@ -60,8 +57,15 @@ func Listen(run, cluster string, machine int, log *record.Log, now func() time.D
 	return ear, nil
 }
 
-// Processes lists those that are connected.
-func (e *Ear) Processes() []Process {
+// EndedEarly reports the instances that ended before time zero, when no fault strikes.
+func (e *Ear) EndedEarly() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return errors.Join(e.mu.early...)
+}
+
+// PIDs lists the instances and hooks that are still there.
+func (e *Ear) PIDs() []int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return slices.Collect(maps.Values(e.mu.live))
@@ -77,8 +81,7 @@ func (e *Ear) Deafen() {
 
 func (e *Ear) hear(conn *net.UnixConn) {
 	defer conn.Close()
-	began, process := e.seconds(), Process{PID: peerPID(conn)}
-	id := e.track(conn, process)
+	began, id := e.seconds(), e.track(conn)
 	defer e.forget(conn)
 
 	decoder := json.NewDecoder(conn)
@@ -97,22 +100,36 @@ func (e *Ear) hear(conn *net.UnixConn) {
 	}
 	event.Kind, event.ID, event.Machine, event.Version = record.Start, id, e.machine, said.Version
 	e.add(event)
-	process.App = said.App
-	e.track(conn, process)
-	_, _ = io.Copy(io.Discard, conn) // any end of the connection is the process's end
+	words, _ := io.ReadAll(io.MultiReader(decoder.Buffered(), conn)) // any end of the connection is the process's end
+	if e.now() < 0 && e.retract(event, strings.TrimSpace(string(words))) {
+		return
+	}
 	e.add(record.Event{Kind: record.Stop, T: e.seconds(), ID: id})
+}
+
+// retract notes that an instance ended before time zero. It did not run at
+// zero, so it is taken out of the record, unless it is evidence of damaged files.
+func (e *Ear) retract(start record.Event, why string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.mu.closed {
+		return false
+	}
+	e.mu.early = append(e.mu.early, fmt.Errorf("instance %s of %s ended during set-up: %s", start.ID, start.App, cmp.Or(why, "it did not say why")))
+	if start.Intact {
+		e.log.Remove(start)
+	}
+	return start.Intact
 }
 
 func (e *Ear) seconds() float64 { return record.Seconds(max(0, e.now())) }
 
 // track notes a process, and returns an id that no other has.
-func (e *Ear) track(conn *net.UnixConn, process Process) string {
+func (e *Ear) track(conn *net.UnixConn) string {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if _, known := e.mu.live[conn]; !known {
-		e.mu.count++
-	}
-	e.mu.live[conn] = process
+	e.mu.count++
+	e.mu.live[conn] = peerPID(conn)
 	return fmt.Sprintf("%s/%d/%d", e.cluster, e.machine, e.mu.count)
 }
 
