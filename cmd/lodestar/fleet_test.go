@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -69,6 +70,7 @@ func TestMachinesAreAddedRetiredAndEnlistedWithNoRestart(t *testing.T) {
 func TestRelaysClustersAndQuotasChangeWhileTheFleetRuns(t *testing.T) {
 	t.Parallel()
 	in, fleet, plan := newInstallation(t)
+	in.clock.Speed = 100 // emptied controllers wait before they plead
 	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
 	in.deploy(1, "mars", 1)
 
@@ -90,10 +92,22 @@ func TestRelaysClustersAndQuotasChangeWhileTheFleetRuns(t *testing.T) {
 		t.Errorf("the relays are %+v", relays)
 	}
 
+	t.Log("The new relay is all that the cluster has now, and was not in its installed charter.")
+	in.operate("contacts", "apply", plan)
+	controllers := three("cluster/mars/controller")
+	for _, controller := range controllers {
+		in.running[controller].interrupt().exits(0)
+		must(0, os.RemoveAll(in.node(controller).Data))
+	}
+	for _, controller := range controllers {
+		in.start(controller)
+	}
+	in.deploy(4, "mars", 1)
+
 	write(t, plan, alwaysOn([2]int{1, 4}))
 	in.apply(fleet[:strings.Index(fleet, "clusters:")])
-	in.refusal(2, "no cluster named", "deploy", "-f", writeApp(t, 4), "--cluster", "mars")
-	if !alive(instancesOf(in.computers, 3)[0]) {
+	in.refusal(2, "no cluster named", "deploy", "-f", writeApp(t, 5), "--cluster", "mars")
+	if !alive(instancesOf(in.computers, 4)[0]) {
 		t.Error("the retired cluster stopped its app")
 	}
 }

@@ -26,15 +26,21 @@ type installation struct {
 	running             map[string]command
 	// clock is fast, since a cluster reports at most once in 45 seconds.
 	clock config.Clock
+	// program is the build that commands and nodes are started from.
+	program string
 }
 
 // newInstallation has run init for a ground, the relay orbiter and the cluster
 // mars. It also returns the fleet file's text, and the contact plan's path.
 func newInstallation(t *testing.T) (in *installation, fleet, plan string) {
+	return newInstallationOf(t, must(os.Executable()))
+}
+
+func newInstallationOf(t *testing.T, program string) (in *installation, fleet, plan string) {
 	now := time.Now().Round(0)
 	in = &installation{
 		t: t, dir: t.TempDir(), out: t.TempDir(), computers: t.TempDir(), running: map[string]command{},
-		clock: config.Clock{Epoch: now, Start: now, Speed: 30},
+		clock: config.Clock{Epoch: now, Start: now, Speed: 30}, program: program,
 	}
 	fleet = fmt.Sprintf("ground: {node: 1, keyVersion: 0, addresses: %s}\nrelays:\n%sclusters:\n%s", loopbacks(3), relayLine("orbiter", 2), clusterLine("mars", 3))
 	plan = write(t, filepath.Join(in.dir, "contacts.ionrc"), alwaysOn([2]int{1, 2}, [2]int{2, 3}))
@@ -56,12 +62,12 @@ func clusterNodes(name string) []string {
 
 func (in *installation) init(fleet string) {
 	in.t.Helper()
-	start(in.t, nil, "init", "-f", write(in.t, filepath.Join(in.dir, "fleet.yaml"), fleet), "--out", in.out).exits(0)
+	launch(in.t, []string{in.program}, nil, "init", "-f", write(in.t, filepath.Join(in.dir, "fleet.yaml"), fleet), "--out", in.out).exits(0)
 }
 
 func (in *installation) operate(args ...string) string {
 	in.t.Helper()
-	return start(in.t, environment(in.out), args...).exits(0)
+	return launch(in.t, []string{in.program}, environment(in.out), args...).exits(0)
 }
 
 func (in *installation) node(target string) config.Node {
@@ -101,7 +107,7 @@ func (in *installation) install(targets ...string) {
 
 func (in *installation) start(target string) {
 	node := in.node(target)
-	in.running[target] = start(in.t, nil, string(node.Role), "--config", node.Path())
+	in.running[target] = launch(in.t, []string{in.program}, nil, string(node.Role), "--config", node.Path())
 }
 
 // ask runs a command that prints JSON.

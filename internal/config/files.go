@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/pem"
 	"fmt"
@@ -51,6 +52,23 @@ func (n Node) Secrets() (Secrets, error) { return secretsFile.read(n.Dir) }
 
 // ReadRoster reads the charter in a node's directory, or in init's output.
 func ReadRoster(dir string) (Roster, error) { return rosterFile.read(dir) }
+
+// KeepCharter replaces a relay's or a controller's charter with one that it has
+// adopted. If the node loses its data, it then still knows its neighbours' keys.
+//
+// It is written under the version before its own. So the node takes the signed
+// one for news, and can pass that on, but takes no older one.
+func (n Node) KeepCharter(charter message.Charter) error {
+	kept, err := ReadRoster(n.Dir)
+	if err != nil || charter.Version <= kept.Charter.Version {
+		return err
+	}
+	charter.Version--
+	if bytes.Equal(wire.Encode(charter), wire.Encode(kept.Charter)) {
+		return nil
+	}
+	return rosterFile.write(n.Dir, Roster{Charter: charter})
+}
 
 func checksum(data []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(data)) }
 

@@ -41,6 +41,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 		return nil, err
 	}
 	if p.Role != config.Ground {
+		p.onCharter = append(p.onCharter, p.keepCharter)
 		if settings.Blobs, err = blobs.Open(p.dataPath("blobs"), p.loop); err != nil {
 			return nil, err
 		}
@@ -50,6 +51,16 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	node := custody.New(settings)
 	p.probes = append(p.probes, func(r *reading) { r.addLinks(node, links, p.secrets.Site.Node) })
 	return node, nil
+}
+
+// keepCharter passes over one that retires this site, which could not start from it.
+func (p *process) keepCharter(charter message.Charter) {
+	if _, member := charter.Member(p.secrets.Site.Node); !member {
+		return
+	}
+	if err := p.KeepCharter(charter); err != nil {
+		p.log.Warn("cannot keep the newest charter beside node.yaml", "error", err)
+	}
 }
 
 func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Links, error) {
