@@ -55,8 +55,8 @@ Each has a test that fails without its fix.
 | A later wave waited for ever, not shown as halted | Its canary had superseded the generation | Status says `halted`, and why |
 
 Custody had no test for a power cut at each signal, bundle ids after an old disk and a stepped clock, 400 days of silence, or
-`dtn:none` in each address. They pass now, in `restart_test.go`. No one test joins 400 days with a key rotation, or garbage
-collection with a rollback that sends no bytes; each half has its own.
+`dtn:none` in each address. They pass now, in `restart_test.go`. `silence_test.go` in the simulator joins 400 days with key rotations, and
+`collection_test.go` collects garbage on real full disks and then rolls back.
 
 ## Flagged, and left
 
@@ -76,3 +76,9 @@ where no release had been good yet, which the first fix missed.
 
 It is fixed in `4afe728`. Eight shorter runs on that commit, with fresh seeds (3,218 operations, 15,514 reads, 537 faults), broke
 no promise. The scripted run was not repeated on it.
+
+## A test of the crew's commands that failed once
+`TestTheCrewHoldsAndRevertsOnTheSpot` failed once in the checks, and its output was not kept. It then passed 171 runs, up to twelve at once on two cores, and 42 in which a drawn
+process was frozen now and then. Freezing only controllers, for 1.2 to 2.2 s at a time, failed 8 of 36, all alike: a `site` command asked each controller once, in the moment
+between two leaders, and gave up. That is a fault that a crew would meet, and the likeliest cause. Commands now wait for the election. A revert names its generation, since a
+repeat could otherwise have hit the next one. Under the same freezes, 48 of 48 runs then passed.
