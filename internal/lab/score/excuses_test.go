@@ -1,6 +1,7 @@
 package score_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -47,6 +48,10 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		return `{"at":"` + at + `","fault":"skew-clock","target":"` + target + `","for":"1s","by":"24h"}`
 	}
 	goesBack := events{"p": start(0, "p", 2, 0), "q": stop(1, "p"), "x": start(7000, "x", 2, 0), "y": stop(7100, "x")}
+	onMachine := func(kind string, machine int) string {
+		return fmt.Sprintf(`{"at":"6990s","fault":%q,"target":"cluster/c/machine/%d","for":"1m"}`+"\n", kind, machine)
+	}
+	crash, partition := onMachine("crash-apps", 2), onMachine("partition", 2)
 	tooEarly := events{"shown 3": shown(5115, 10, 3)}
 	shortOfReplicas := events{"x": stop(2000, "c")}
 	for name, test := range map[string]struct {
@@ -58,6 +63,9 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		"going back after skews":         {skews, goesBack, "applied after", false},
 		"going back after kills":         {kills, goesBack, "applied after", false},
 		"going back after wipes":         {wipes, goesBack, "applied after", false},
+		"going back after a crash":       {crash + onMachine("partition", 1), goesBack, "applied after", false},
+		"going back when cut off":        {partition, goesBack, "applied after", false},
+		"a crash when cut off":           {crash + partition, goesBack, "applied after", true},
 		"a later skew on the ground":     {daySkew("1h50m", "ground/0"), tooEarly, "was not so", false},
 		"a later skew on a controller":   {daySkew("1h50m", "cluster/c/controller/0"), tooEarly, "was not so", false},
 		"a skew on a machine":            {daySkew("1h", "cluster/c/machine/0"), tooEarly, "was not so", false},

@@ -56,9 +56,12 @@ func (h *history) replay(end float64) {
 	for i, e := range h.acts {
 		next := timeOf(i + 1)
 		before := r.healthy(e.T)
-		r.apply(e)
+		continued := r.continues(e)
+		r.apply(e, continued)
 		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
-		r.noteTakeover(e, need)
+		if !continued {
+			r.noteTakeover(e, need)
+		}
 		removal := r.noteOutcomes(e.T, next, need)
 		if e.T >= removal {
 			r.installed = r.installed && len(r.live) > r.frozen(e.T)
@@ -72,7 +75,7 @@ func (h *history) replay(end float64) {
 	r.checkEnd(end)
 }
 
-func (r *replayer) apply(e record.Event) {
+func (r *replayer) apply(e record.Event, continued bool) {
 	switch e.Kind {
 	case record.Hook:
 		r.checkOrder(e)
@@ -81,8 +84,14 @@ func (r *replayer) apply(e record.Event) {
 		}
 		r.hooked[e.Generation] = true
 	case record.Start:
-		r.checkOrder(e)
-		r.start(e)
+		if !e.Intact {
+			r.broke(Whole, e.T, "started with missing or damaged files")
+		}
+		if !continued {
+			r.checkOrder(e)
+			r.checkStart(e)
+		}
+		r.noteStart(e)
 	default:
 		if version, ok := r.live[e.ID]; ok {
 			delete(r.live, e.ID)
@@ -139,10 +148,15 @@ func (r *replayer) healthy(t float64) (count int) {
 	return count
 }
 
-func (r *replayer) start(e record.Event) {
-	if !e.Intact {
-		r.broke(Whole, e.T, "started with missing or damaged files")
-	}
+// continues reports whether a start only replaces a crashed instance of a passed
+// generation, on a machine that can ask nobody. The instance would have run on.
+func (r *replayer) continues(e record.Event) bool {
+	last, ok := r.onMachine[e.Machine]
+	return ok && e.Kind == record.Start && e.Generation < r.current && e.Generation >= last.Generation && e.Version == last.Version &&
+		r.site.crashedAlone(e.Machine, last.T, e.T)
+}
+
+func (r *replayer) checkStart(e record.Event) {
 	switch own := r.intent(e.Generation); {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
@@ -151,7 +165,11 @@ func (r *replayer) start(e record.Event) {
 	}
 	if before := r.onMachine[e.Machine].Generation; e.Generation < before {
 		r.broke(Ordered, e.T, "machine %d started generation %d after %d", e.Machine, e.Generation, before)
-	} else {
+	}
+}
+
+func (r *replayer) noteStart(e record.Event) {
+	if e.Generation >= r.onMachine[e.Machine].Generation {
 		r.onMachine[e.Machine] = e
 	}
 	r.live[e.ID] = e.Version

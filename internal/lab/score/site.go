@@ -22,6 +22,7 @@ type site struct {
 
 	// The faults on machines begin and end at these times, each list sorted.
 	begins, ends []float64
+	onMachines   []scenario.Fault
 	// headless are the stretches in which the controllers may be unable to act.
 	headless []stretch
 	// reforming are those of them in which the group may need a new epoch.
@@ -61,6 +62,7 @@ func (c *checker) newSite(index int) *site {
 			s.skew = max(s.skew, f.By.Abs().Seconds())
 		}
 		if f.Target.Role == scenario.Machine {
+			s.onMachines = append(s.onMachines, f)
 			s.begins, s.ends = append(s.begins, during(f).from), append(s.ends, during(f).to)
 		} else if f.Kind != scenario.SkewClock {
 			onControllers = append(onControllers, f)
@@ -81,6 +83,17 @@ func (s *site) skewAt(t float64) float64 {
 		}
 	}
 	return skew
+}
+
+// crashedAlone reports whether a machine is partitioned at t, and its instances
+// have crashed since an earlier time.
+func (s *site) crashedAlone(machine int, since, t float64) bool {
+	had := func(kind scenario.FaultKind, from float64) bool {
+		return slices.ContainsFunc(s.onMachines, func(f scenario.Fault) bool {
+			return f.Kind == kind && f.Target.Index == machine && during(f).from <= t && from <= during(f).to
+		})
+	}
+	return had(scenario.CrashApps, since) && had(scenario.Partition, t-s.notice)
 }
 
 // down counts the faults on machines that touch a stretch of time.
