@@ -18,6 +18,10 @@ explains. Assuming no bytes errs only towards hope (6.9% later, 0.6% earlier on 
 The last row is kept. Its gain here is within what other commits moved, but the bytes are printed too, and on real releases a patch
 is a small fraction of its new chunks. An app's first upgrade has no earlier patch, and is overstated.
 
+At first each target was quoted alone, by booking its whole region again. That was 10% of a simulated `deep-ops`, and grew with the targets times the
+backlog, on the ground's one loop. It also let every target have the trunk to itself. A generation's targets are now booked together, and guesses of one
+size count as one patch. Quoting fell from 13 to 4.5 s, and the share of right windows stayed at 94.2%.
+
 Waiting for the patch before answering would be exact, and would make a save take as long as a build. Not tried.
 
 The intent's own arrival is computed from the time of the save, not from now. Otherwise the ETA would jump to the next window as

@@ -162,7 +162,8 @@ type Forecast struct {
 	Route     []Hop `json:"route,omitempty"`
 	// Confirmed is when the cluster's report should be back on the ground.
 	Confirmed *time.Time `json:"confirmed,omitempty"`
-	// Delays lists the releases that arrive later because of this one.
+	// Delays lists the releases that arrive later because of this one. Of targets
+	// that share relays, the first has the list for them all.
 	Delays []Delay `json:"delays,omitempty"`
 }
 

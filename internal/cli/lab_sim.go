@@ -116,6 +116,7 @@ func (o *labSimOptions) play(ctx context.Context, term *terminal, args []string)
 		if err != nil {
 			return nil, err
 		}
+		defer sim.TuneHeap(s)()
 		return sim.Run(ctx, s, options)
 	}
 	drawn, outcome, err := draw.Play(ctx, o.seed, options)

@@ -150,7 +150,7 @@ func printTargets(w io.Writer, saved api.Saved) {
 			fmt.Fprintf(w, "%s is not known to hold that release, so %s must travel first. --to last-good needs no bytes.\n", target.Name, bytesToSend(target.Forecast))
 		}
 		for _, delay := range target.Forecast.Delays {
-			fmt.Fprintf(w, "Sending it to %s delays %s on %s by %s.\n", target.Name, delay.App, delay.Cluster, span(delay.Seconds))
+			fmt.Fprintf(w, "Sending it delays %s on %s by %s.\n", delay.App, delay.Cluster, span(delay.Seconds))
 		}
 	}
 }

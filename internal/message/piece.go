@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"lodestar/internal/digest"
 )
@@ -54,6 +55,7 @@ func ParsePiece(data []byte) (Piece, error) {
 		return Piece{}, errors.New("the piece has a format that this version does not read")
 	}
 	p := Piece{Size: int64(binary.BigEndian.Uint64(data[1:])), Index: binary.BigEndian.Uint32(data[9:]), Data: data[pieceHeaderLen:]}
+	p.Proof = slices.Grow(p.Proof, int(data[pieceHeaderLen-1]))
 	for range data[pieceHeaderLen-1] {
 		p.Proof, p.Data = append(p.Proof, digest.Sum(p.Data)), p.Data[sha256.Size:]
 	}
@@ -122,6 +124,7 @@ func (t *PieceTree) PatchID() digest.Sum { return patchID(t.size, t.levels[len(t
 // Piece attaches the proof to one piece's bytes.
 func (t *PieceTree) Piece(index int, data []byte) Piece {
 	piece := Piece{Size: t.size, Index: uint32(index), Data: data}
+	piece.Proof = slices.Grow(piece.Proof, len(t.levels)-1)
 	for _, level := range t.levels {
 		if index^1 < len(level) {
 			piece.Proof = append(piece.Proof, level[index^1])

@@ -79,8 +79,8 @@ type outcome struct {
 	route   []Hop
 }
 
-// book plans a region, with one more job if extra is not nil.
-func (n *Node) book(r *region, extra *job) *booking {
+// book plans a region, with any extra jobs.
+func (n *Node) book(r *region, extra []*job) *booking {
 	jobs := n.rank(r.clusters, extra)
 	b := n.newBooking(r, len(jobs))
 	b.bookAll(jobs)

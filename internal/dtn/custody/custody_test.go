@@ -310,7 +310,7 @@ func TestTheOutlookNamesTheWindow(t *testing.T) {
 	patch := net.patch(80 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
 	outlook, _ := net.nodes[ground].Outlook(10, "a")
-	quote := net.nodes[ground].Quote(10, "b", message.Urgent, 50*mb)
+	quote := net.nodes[ground].Quote("b", []Guess{{Cluster: 10, Priority: message.Urgent, Bytes: 50 * mb}})[0]
 	net.mustArrive(10, patch, 200)
 	if off := outlook.Arrives.Sub(net.nodes[ground].Now()).Abs(); off > 2*time.Minute || len(outlook.Route) != 2 || outlook.Bytes != patch.Size {
 		t.Fatalf("the outlook was %+v, which is off by %v", outlook, off)

@@ -55,7 +55,7 @@ func (n *Node) Charter() message.Charter { return n.charter }
 func (n *Node) Plan() *contact.Plan { return n.plan }
 
 func (n *Node) adopt(charter message.Charter) {
-	plan, err := contact.Decode(charter.Plan)
+	plan, err := n.config.DecodePlan(charter.Plan)
 	if err != nil {
 		n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)
 		if plan = n.plan; plan == nil {
@@ -75,6 +75,9 @@ func (n *Node) adopt(charter message.Charter) {
 	for _, peer := range n.neighbours {
 		peer.reaches = n.reachableFrom(peer)
 	}
+	for _, p := range n.outbox.unsealed {
+		p.parked = false
+	}
 	n.links.SetPlan(plan)
 	if was.Keys.Version != n.self.Keys.Version {
 		// Nodes that have this charter no longer take what the old key signed.
@@ -87,7 +90,11 @@ func (n *Node) adopt(charter message.Charter) {
 func (n *Node) listSites() {
 	known := n.sites
 	n.sites = map[contact.Node]*site{}
+	self, _ := n.charter.Member(n.config.Self)
 	for _, member := range n.charter.Members {
+		if self.Role == message.Cluster && member.Role == message.Cluster && !n.linked(member.Node) {
+			continue // clusters forward nothing, so it can never matter here
+		}
 		s := known[member.Node]
 		if s == nil {
 			s = n.newSite(member.Node)
@@ -121,6 +128,12 @@ func (n *Node) listSites() {
 		}
 	}
 	n.neighbours = n.self.onward
+}
+
+// linked reports whether a node is this one, or has a link from it or to it.
+func (n *Node) linked(node contact.Node) bool {
+	self := n.config.Self
+	return node == self || slices.Contains(n.plan.Neighbours(self), node) || slices.Contains(n.plan.Neighbours(node), self)
 }
 
 func (n *Node) newSite(node contact.Node) *site {
@@ -177,30 +190,48 @@ func (n *Node) nextContact(from, to *site, at time.Time) (contact.Contact, bool)
 // Arrival is the earliest that a notice leaving one site at a given time can
 // reach another, by the plan.
 func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool) {
-	return n.routes(from, leaving).Arrival(to)
+	return n.routes(from, to, leaving).Arrival(to)
 }
 
 type search struct {
 	from contact.Node
 	at   int64
+	// within is nil unless the search is confined to one region.
+	within *region
 }
 
-// maxSearched bounds the sites in all remembered searches together.
-const maxSearched = 1 << 19
+// The ground remembers searches for every open pair's forecast, and other nodes
+// only those of their latest bookings.
+const groundSearchesPerSite, otherSearches = 64, 256
 
-// routes is exact to the second.
-func (n *Node) routes(from contact.Node, leaving time.Time) contact.Routes {
-	key := search{from, leaving.Unix()}
+// routes is exact to the second, and for the sites in to's region.
+func (n *Node) routes(from, to contact.Node, leaving time.Time) contact.Routes {
+	key := search{from: from, at: leaving.Unix()}
+	if s := n.sites[to]; s != nil && from == n.ground.Node {
+		key.within = s.region
+	}
 	routes, known := n.searches[key]
-	if !known {
-		if len(n.searches)*len(n.sites) >= maxSearched {
-			clear(n.searches)
-		}
-		routes = n.plan.Earliest(contact.Query{From: from, At: time.Unix(key.at, 0), Forwards: func(node contact.Node) bool {
+	if known {
+		return routes
+	}
+	limit := otherSearches
+	if n.self == n.ground {
+		limit = groundSearchesPerSite * len(n.sites)
+	}
+	if len(n.searches) >= limit {
+		clear(n.searches)
+	}
+	routes = n.plan.Earliest(contact.Query{
+		From: from, At: time.Unix(key.at, 0),
+		Forwards: func(node contact.Node) bool {
 			s := n.sites[node]
 			return s != nil && s.Role == message.Relay
-		}})
-		n.searches[key] = routes
-	}
+		},
+		AvoidLink: func(l contact.Link) bool {
+			s := n.sites[l.To]
+			return key.within != nil && (s == nil || s.region != key.within)
+		},
+	})
+	n.searches[key] = routes
 	return routes
 }

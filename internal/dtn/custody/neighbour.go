@@ -75,7 +75,9 @@ func (n *Node) sayEverything(peer *site) {
 	}
 	n.postStock(false)
 	for _, p := range n.outbox.unsealed {
-		p.lazy = p.lazy && !n.useful(p.slot, peer)
+		if n.useful(p.slot, peer) {
+			p.lazy, p.parked = false, false
+		}
 	}
 	n.flush()
 	n.signalNow(peer)

@@ -42,6 +42,8 @@ type Config struct {
 	// Links is the convergence layer. The node starts it, gives it the plan,
 	// and says when it may transmit.
 	Links link.Links
+	// DecodePlan replaces contact.Decode, so that nodes in one process can share a plan.
+	DecodePlan func([]byte) (*contact.Plan, error)
 	// Observe, if set, is told of every piece that arrives.
 	Observe func(Arrived)
 	// ObserveSent, if set, is told of every piece that has left.
@@ -90,6 +92,9 @@ type Node struct {
 
 // New starts a node. A relay transmits at once; a replica after Activate.
 func New(config Config) *Node {
+	if config.DecodePlan == nil {
+		config.DecodePlan = contact.Decode
+	}
 	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onMissing: func(digest.Sum) {}}
 	n.sites = map[contact.Node]*site{}
 	n.notices = newNoticeStore()

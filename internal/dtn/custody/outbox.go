@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -41,8 +42,10 @@ type posting struct {
 	make func() []byte
 	// waiting is set while the body is not sealed, and lazy if it may wait long.
 	waiting, lazy bool
-	sealed        *notice
-	sealedAt      time.Duration
+	// parked is set while no open contact could take it.
+	parked   bool
+	sealed   *notice
+	sealedAt time.Duration
 	// answerBy is when the other end's confirmation is overdue.
 	answerBy time.Duration
 }
@@ -130,19 +133,28 @@ func (n *Node) flush() { n.sealPosted(false) }
 func (n *Node) sealPosted(all bool) {
 	list := n.outbox.unsealed
 	n.outbox.unsealed = nil
+	kept := list[:0]
 	for _, p := range list {
-		if !p.waiting {
-			continue
-		}
-		open, closing := n.contactFor(p.slot)
-		if wait := n.sealWait(p, closing); all || open && wait <= 0 {
+		switch {
+		case !p.waiting:
+		case all || !p.parked && n.sealsNow(p):
 			n.seal(p)
-			continue
-		} else if open {
-			n.outbox.alarm.Within(wait)
+		default:
+			kept = append(kept, p)
 		}
-		n.outbox.unsealed = append(n.outbox.unsealed, p)
 	}
+	clear(list[len(kept):])
+	n.outbox.unsealed = append(kept, n.outbox.unsealed...)
+}
+
+// sealsNow otherwise has the posting wait for its time, or for a contact.
+func (n *Node) sealsNow(p *posting) bool {
+	open, closing := n.contactFor(p.slot)
+	wait := n.sealWait(p, closing)
+	if p.parked = !open; open && wait > 0 {
+		n.outbox.alarm.Within(wait)
+	}
+	return open && wait <= 0
 }
 
 // contactFor reports whether an open contact can take a slot's notice, and
@@ -186,7 +198,7 @@ func (n *Node) seal(p *posting) {
 		}
 	}
 	held.sealed = message.Seal(held.Notice, n.config.Trust)
-	p.waiting, p.sealed, p.sealedAt = false, held, n.loop.Elapsed()
+	p.waiting, p.parked, p.sealed, p.sealedAt = false, false, held, n.loop.Elapsed()
 	n.expectAnswer(p)
 	n.keep(held)
 }
@@ -208,16 +220,22 @@ func (n *Node) expectAnswer(p *posting) {
 // retry stamps anew the notices that are overdue, so that every hop takes them
 // for news. Custody saves time, but only this makes delivery certain.
 func (n *Node) retry() {
-	for _, slot := range sortedSlots(n.outbox.posted) {
-		p := n.outbox.posted[slot]
+	overdue, soonest := map[message.Slot]*posting{}, time.Duration(math.MaxInt64)
+	for slot, p := range n.outbox.posted {
 		cluster := n.sites[slot.To]
 		switch wait := p.answerBy - n.loop.Elapsed(); {
 		case p.answerBy == 0, p.waiting, cluster == nil:
 		case slot.Kind == message.KindShipment && cluster.seenShipment == p.sealed.Stamp:
 		case wait > 0:
-			n.outbox.retry.Within(max(wait, answerSlack))
+			soonest = min(soonest, wait)
 		default:
-			n.queuePosting(p, false)
+			overdue[slot] = p
 		}
+	}
+	if soonest < math.MaxInt64 {
+		n.outbox.retry.Within(max(soonest, answerSlack))
+	}
+	for _, slot := range sortedSlots(overdue) {
+		n.queuePosting(overdue[slot], false)
 	}
 }

@@ -22,13 +22,6 @@ type Place struct {
 	AsOf time.Time
 }
 
-// Delay is how much later a job would arrive.
-type Delay struct {
-	Cluster contact.Node
-	App     string
-	By      time.Duration
-}
-
 // Load is what one contact is booked to carry.
 type Load struct {
 	Contact contact.Contact
@@ -95,7 +88,7 @@ type Outlook struct {
 	// Route is the way that the last piece takes.
 	Route  []Hop
 	Places []Place
-	// Delays is set only by Quote.
+	// Delays is set only by Quote, on the first of its clusters in each region.
 	Delays []Delay
 }
 
@@ -128,45 +121,13 @@ func (n *Node) Outlook(to contact.Node, app string) (Outlook, bool) {
 
 // Route is the soonest way to a site for a notice that leaves at a given time.
 func (n *Node) Route(to contact.Node, leaving time.Time) (route []Hop) {
-	for _, c := range n.routes(n.self.Node, leaving).Path(to) {
+	for _, c := range n.routes(n.self.Node, to, leaving).Path(to) {
 		leaves := later(leaving, c.Start)
 		leaving = leaves.Add(c.Delay)
 		route = append(route, Hop{From: c.From, To: c.To, Leaves: leaves, Arrives: leaving})
 	}
 	return route
 }
-
-// Quote covers an app's shipped patches and a further one, which is not made yet.
-func (n *Node) Quote(to contact.Node, app string, priority message.Priority, bytes int64) Outlook {
-	cluster := n.sites[to]
-	if cluster == nil {
-		return Outlook{Bytes: bytes}
-	}
-	size := min(max(bytes, 0), message.MaxPatchSize)
-	guess := &patch{size: size, count: message.PieceCount(size), held: whole(message.PieceCount(size))}
-	extra := &job{cluster: cluster, app: app, priority: priority, since: n.Now(), patches: []*patch{guess}}
-	if shipped := cluster.jobsOf(app); len(shipped) > 0 {
-		extra.team = shipped[0].team
-	}
-	before := n.recentBooking(cluster.region)
-	after := n.book(cluster.region, extra)
-	result := after.outlook(cluster, append(cluster.jobsOf(app), extra))
-	for _, other := range cluster.region.clusters {
-		for _, j := range other.jobs {
-			was, is := before.outcomes[j], after.outcomes[j]
-			if was == nil || was.arrives == -never || is.arrives == never || other == cluster && j.app == app {
-				continue
-			}
-			if by := after.time(is.arrives).Sub(before.time(was.arrives)); by > noticeableDelay {
-				result.Delays = append(result.Delays, Delay{Cluster: other.Node, App: j.app, By: by.Round(time.Second)})
-			}
-		}
-	}
-	return result
-}
-
-// noticeableDelay is more than two bookings differ by merely from their age.
-const noticeableDelay = 2 * time.Minute
 
 func (d *demand) jobsOf(app string) []*job {
 	return slices.DeleteFunc(slices.Clone(d.jobs), func(j *job) bool { return j.app != app })

@@ -13,15 +13,15 @@ import (
 // shrunk by a factor of e. So a large job cannot starve behind small ones.
 const agingTime = 12 * time.Hour
 
-// rank orders some clusters' jobs, and one more if it is not nil: by priority,
+// rank orders some clusters' jobs, and any extra ones: by priority,
 // and then by fewest remaining bytes for each intent that they settle.
-func (n *Node) rank(clusters []*site, extra *job) []*job {
+func (n *Node) rank(clusters []*site, extra []*job) []*job {
 	var jobs []*job
 	now := n.Now()
 	for _, cluster := range clusters {
 		list := cluster.jobs
-		if extra != nil && extra.cluster == cluster {
-			list = append(slices.Clone(list), extra)
+		if k := slices.IndexFunc(extra, func(j *job) bool { return j.cluster == cluster }); k >= 0 {
+			list = append(slices.Clone(list), extra[k])
 		}
 		var bytes int64
 		var worth float64

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -27,7 +28,14 @@ type build struct {
 // keyOf names what an order asks for. Orders that differ only in how soon they
 // are needed share a patch.
 func keyOf(order depot.Order) string {
-	return digest.Of(wire.Encode([]any{order.Target, order.Base, order.Others, order.Repair, order.Plain})).String()[:32]
+	sum := digest.Of(wire.Encode(&struct {
+		_            struct{} `cbor:",toarray"`
+		Target, Base []byte
+		Others       []digest.Sum
+		Repair       []uint32
+		Plain        bool
+	}{Target: order.Target[:], Base: order.Base[:], Others: order.Others, Repair: order.Repair, Plain: order.Plain}))
+	return hex.EncodeToString(sum[:16])
 }
 
 // hopeless reports whether an order has failed too often to wait for.

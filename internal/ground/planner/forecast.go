@@ -5,7 +5,6 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
-	"lodestar/internal/message"
 )
 
 // Forecast is when a release should be on its cluster, and how it gets there.
@@ -41,10 +40,13 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 	return forecastOf(outlook, building)
 }
 
-// Quote forecasts a deploy of about this many new bytes that is not saved yet.
-func (p *Planner) Quote(cluster contact.Node, app string, priority message.Priority, bytes int64) Forecast {
+// Quote forecasts a deploy whose patches are not made yet, on each of its clusters.
+func (p *Planner) Quote(app string, guesses []custody.Guess) (forecasts []Forecast) {
 	p.planStale()
-	return forecastOf(p.node.Quote(cluster, app, priority, bytes), bytes > 0)
+	for _, outlook := range p.node.Quote(app, guesses) {
+		forecasts = append(forecasts, forecastOf(outlook, true))
+	}
+	return forecasts
 }
 
 func forecastOf(o custody.Outlook, building bool) Forecast {

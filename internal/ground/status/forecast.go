@@ -1,10 +1,12 @@
 package status
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"lodestar/internal/api"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/message"
@@ -13,18 +15,30 @@ import (
 
 // forecast is empty if the pair's newest step needs no bytes.
 func (v View) forecast(pair *ledger.Pair) planner.Forecast {
+	forecast := v.planned(pair)
+	if !forecast.Building {
+		return forecast
+	}
+	if _, known := v.guesses[guessKeyOf(pair)]; !known {
+		// One booking serves all of the generation's clusters.
+		pairs := []*ledger.Pair{pair}
+		generation, _ := v.Ledger.Generation(pair.App, pair.Newest().Generation)
+		for _, cluster := range generation.Clusters {
+			other := v.Ledger.Pair(cluster, pair.App)
+			if other != nil && cluster != pair.Cluster && other.Newest().Generation == generation.Number && v.planned(other).Building {
+				pairs = append(pairs, other)
+			}
+		}
+		maps.Copy(v.guesses, v.guess(pair.App, pairs))
+	}
+	return v.guesses[guessKeyOf(pair)]
+}
+
+func (v View) planned(pair *ledger.Pair) planner.Forecast {
 	if !needsBytes(pair) {
 		return planner.Forecast{}
 	}
-	if forecast := v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App); !forecast.Building {
-		return forecast
-	}
-	step := pair.Newest()
-	key := guessKey{pair.Cluster, pair.App, step.Generation, step.Priority}
-	if _, known := v.guesses[key]; !known {
-		v.guesses[key] = v.guess(pair)
-	}
-	return v.guesses[key]
+	return v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App)
 }
 
 type guessKey struct {
@@ -33,17 +47,27 @@ type guessKey struct {
 	priority     message.Priority
 }
 
-// guess forecasts a patch that is not made yet, from the chunks that its release adds.
-func (v View) guess(pair *ledger.Pair) planner.Forecast {
+func guessKeyOf(pair *ledger.Pair) guessKey {
 	step := pair.Newest()
-	holding, _ := pair.Holding(step.Release)
-	bytes := holding.Added
-	if len(pair.Holdings) > 1 {
-		bytes = int64(float64(bytes) * v.shrinkage(pair.App))
+	return guessKey{pair.Cluster, pair.App, step.Generation, step.Priority}
+}
+
+// guess forecasts patches that are not made yet, from the chunks that their releases add.
+func (v View) guess(app string, pairs []*ledger.Pair) map[guessKey]planner.Forecast {
+	guesses := make([]custody.Guess, len(pairs))
+	for i, pair := range pairs {
+		step := pair.Newest()
+		holding, _ := pair.Holding(step.Release)
+		guesses[i] = custody.Guess{Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority, Bytes: holding.Added}
+		if len(pair.Holdings) > 1 {
+			guesses[i].Bytes = int64(float64(holding.Added) * v.shrinkage(app))
+		}
 	}
-	forecast := v.Planner.Quote(v.Ledger.Fleet().Node(pair.Cluster), pair.App, step.Priority, bytes)
-	forecast.Building = true
-	return forecast
+	forecasts := map[guessKey]planner.Forecast{}
+	for i, forecast := range v.Planner.Quote(app, guesses) {
+		forecasts[guessKeyOf(pairs[i])] = forecast
+	}
+	return forecasts
 }
 
 func needsBytes(pair *ledger.Pair) bool {
@@ -152,13 +176,11 @@ func (v View) Quote(app string, draft ledger.Draft) api.Saved {
 	if known := v.Ledger.App(app); known != nil {
 		*saved.Follows = known.Newest
 	}
+	forecasts := v.guess(app, slices.DeleteFunc(slices.Clone(draft.Pairs), func(pair *ledger.Pair) bool { return !needsBytes(pair) }))
 	for i, pair := range draft.Pairs {
 		step := pair.Newest()
 		target := v.target(pair, step, draft.Generation)
-		var forecast planner.Forecast
-		if needsBytes(pair) {
-			forecast = v.guess(pair)
-		}
+		forecast := forecasts[guessKeyOf(pair)]
 		target.ETA = v.etaOf(pair, step, v.specOf(pair, step, draft.Generation), forecast)
 		target.Forecast, target.QuotaLeft = v.describe(pair.Cluster, target.ETA, forecast), draft.QuotaLeft[i]
 		saved.Clusters = append(saved.Clusters, target)

@@ -6,10 +6,10 @@ import (
 
 	"lodestar/internal/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/message"
 )
 
 // builder never finishes a patch, and counts its quotes.
@@ -22,9 +22,9 @@ func (*builder) Forecast(contact.Node, string) planner.Forecast {
 	return planner.Forecast{Building: true}
 }
 
-func (b *builder) Quote(node contact.Node, app string, priority message.Priority, bytes int64) planner.Forecast {
+func (b *builder) Quote(app string, guesses []custody.Guess) []planner.Forecast {
 	b.quotes++
-	return b.sky.Quote(node, app, priority, bytes)
+	return b.sky.Quote(app, guesses)
 }
 
 func TestReadersShareAGuessForOneSecondAndOneGeneration(t *testing.T) {
@@ -45,4 +45,6 @@ func TestReadersShareAGuessForOneSecondAndOneGeneration(t *testing.T) {
 	want(2)
 	d.Now = d.Now.Add(time.Second)
 	want(3)
+	d.Submit(lt.Deploy(3, "a", "b"))
+	want(4)
 }

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
@@ -34,10 +35,13 @@ func (s sky) Forecast(contact.Node, string) planner.Forecast {
 	return planner.Forecast{Bytes: 7, Arrives: arrives}
 }
 
-func (s sky) Quote(node contact.Node, app string, _ message.Priority, bytes int64) planner.Forecast {
-	forecast := s.Forecast(node, app)
-	forecast.Bytes = bytes
-	return forecast
+func (s sky) Quote(app string, guesses []custody.Guess) (forecasts []planner.Forecast) {
+	for _, guess := range guesses {
+		forecast := s.Forecast(guess.Cluster, app)
+		forecast.Bytes, forecast.Building = guess.Bytes, true
+		forecasts = append(forecasts, forecast)
+	}
+	return forecasts
 }
 
 func (s sky) PatchSize(base, target digest.Sum) (int64, bool) {

@@ -11,13 +11,12 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
-	"lodestar/internal/message"
 )
 
 // Planner is the part of the planner that a view reads.
 type Planner interface {
 	Forecast(cluster contact.Node, app string) planner.Forecast
-	Quote(cluster contact.Node, app string, priority message.Priority, bytes int64) planner.Forecast
+	Quote(app string, guesses []custody.Guess) []planner.Forecast
 	PatchSize(base, target digest.Sum) (size int64, known bool)
 }
 

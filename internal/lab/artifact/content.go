@@ -30,10 +30,11 @@ func (a App) Contents(changes ...float64) []Content {
 }
 
 func (v Version) content() Content {
-	var extents []extent
+	var parts [][]extent
 	for _, f := range v.files {
-		extents = append(extents, f.extents...)
+		parts = append(parts, f.extents)
 	}
+	extents := slices.Concat(parts...)
 	slices.SortFunc(extents, func(a, b extent) int {
 		if a.stream != b.stream {
 			return cmp.Compare(a.stream, b.stream)

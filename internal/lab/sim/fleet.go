@@ -36,7 +36,8 @@ type fleet struct {
 	signatures signatures
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
-	random     *rand.Rand // the operators'
+	plans      map[string]*contact.Plan // by wire form
+	random     *rand.Rand               // the operators'
 }
 
 // node is a host, and the parts of its latest process that the lab touches.
@@ -56,7 +57,7 @@ func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, see
 		world: w, scenario: s, catalog: simdepot.NewCatalog(s), radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: authority.Charter(s.Fleet, installed.Encode()), installed: installed,
 		signatures: signatures{maphash.MakeSeed(), map[signed]struct{}{}},
-		nodes:      map[scenario.Target]*node{}, random: w.NewRand("operators"),
+		nodes:      map[scenario.Target]*node{}, plans: map[string]*contact.Plan{}, random: w.NewRand("operators"),
 	}
 }
 
@@ -67,9 +68,9 @@ func (r *run) build() {
 	for _, relay := range fleet.Relays {
 		n, target := &node{}, scenario.Target{Role: scenario.Relay, Site: relay.Name}
 		n.host = r.world.NewHost(target.String(), func(p *world.Process) {
-			r.openCustody(n, p, relay.Site, custody.Config{Blobs: r.scales[relay.Name].open(p.Blobs())})
+			r.openCustody(n, p, relay.Site, custody.Config{Blobs: r.scales[relay.Name].open(p)})
 		})
-		r.nodes[target], r.scales[relay.Name] = n, &scale{weights: map[string]int64{}}
+		r.nodes[target], r.scales[relay.Name] = n, &scale{}
 		n.host.Start()
 	}
 	for _, c := range fleet.Clusters {
@@ -148,12 +149,21 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
 		trust = ring{own, site.Node, &r.signatures}
 	}
-	config.Trust = trust
+	config.Trust, config.DecodePlan = trust, r.decodePlan
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.installed})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent
 	n.custody = custody.New(config)
 	return trust
+}
+
+// decodePlan gives all nodes one copy. A copy each grows with the square of the fleet.
+func (f *fleet) decodePlan(data []byte) (plan *contact.Plan, err error) {
+	if plan = f.plans[string(data)]; plan == nil {
+		plan, err = contact.Decode(data)
+		f.plans[string(data)] = plan
+	}
+	return plan, err
 }
 
 // load imports carried media on a controller.

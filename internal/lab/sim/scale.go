@@ -2,6 +2,7 @@ package sim
 
 import (
 	"lodestar/internal/disk"
+	"lodestar/internal/lab/world"
 	"lodestar/internal/message"
 )
 
@@ -11,53 +12,55 @@ const fileBlock = 4096
 // scale is a relay's blobs, weighed as if its pieces had all their bytes.
 type scale struct {
 	disk.Blobs
-	weights    map[string]int64 // of every blob ever put
-	held       map[string]bool
+	disk       *world.Disk
 	used, peak int64
 }
 
 // open weighs what a new process finds on the disk.
-func (s *scale) open(blobs disk.Blobs) disk.Blobs {
-	s.Blobs, s.held, s.used = blobs, map[string]bool{}, 0
-	s.Keys(s.add)
+func (s *scale) open(p *world.Process) disk.Blobs {
+	s.Blobs, s.disk, s.used = p.Blobs(), p.Host().Disk(), 0
+	s.Keys(func(key string) { s.add(s.stored(key)) })
 	return s
 }
 
-func (s *scale) add(key string) {
-	if !s.held[key] {
-		s.held[key] = true
-		s.used += s.weights[key]
-		s.peak = max(s.peak, s.used)
+func (s *scale) add(weight int64) {
+	s.used += weight
+	s.peak = max(s.peak, s.used)
+}
+
+func (s *scale) stored(key string) int64 {
+	data, _ := s.disk.Blob(key)
+	return weigh(data)
+}
+
+func weigh(data []byte) int64 {
+	size := len(data)
+	if piece, err := message.ParsePiece(data); err == nil {
+		size += message.PieceLen(piece.Size, int(piece.Index)) - len(piece.Data)
 	}
+	return int64((size + fileBlock - 1) / fileBlock * fileBlock)
 }
 
 func (s *scale) Put(key string, data []byte) error {
+	replaced := s.stored(key)
 	if err := s.Blobs.Put(key, data); err != nil {
 		return err
 	}
-	if _, known := s.weights[key]; !known {
-		size := len(data)
-		if piece, err := message.ParsePiece(data); err == nil {
-			size += message.PieceLen(piece.Size, int(piece.Index)) - len(piece.Data)
-		}
-		s.weights[key] = int64((size + fileBlock - 1) / fileBlock * fileBlock)
-	}
-	s.add(key)
+	s.add(weigh(data) - replaced)
 	return nil
 }
 
+// Get may find a blob damaged, which deletes it.
 func (s *scale) Get(key string) ([]byte, bool) {
+	stored, _ := s.disk.Blob(key)
 	data, ok := s.Blobs.Get(key)
 	if !ok {
-		s.Delete(key)
+		s.used -= weigh(stored)
 	}
 	return data, ok
 }
 
 func (s *scale) Delete(key string) {
+	s.used -= s.stored(key)
 	s.Blobs.Delete(key)
-	if s.held[key] {
-		delete(s.held, key)
-		s.used -= s.weights[key]
-	}
 }

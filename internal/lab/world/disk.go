@@ -89,6 +89,9 @@ func (d *Disk) DamageBlobs(n int) {
 	}
 }
 
+// Blob returns a stored blob, even a damaged one, without the process knowing.
+func (d *Disk) Blob(key string) ([]byte, bool) { return d.volume(blobVolume).Get(key) }
+
 // Full reports whether the disk has no free space.
 func (d *Disk) Full() bool { return d.full }
 
@@ -182,7 +185,7 @@ func (b blobs) Put(key string, data []byte) error {
 }
 
 func (b blobs) Get(key string) ([]byte, bool) {
-	it, ok := b.kv.tree.Get(item{key: key})
+	it, ok := b.kv.tree.Get(keyed(key))
 	if it.damaged {
 		b.Delete(key)
 		return nil, false
@@ -191,7 +194,7 @@ func (b blobs) Get(key string) ([]byte, bool) {
 }
 
 func (b blobs) Delete(key string) {
-	if b.kv.tree.Has(item{key: key}) {
+	if b.kv.tree.Has(keyed(key)) {
 		b.kv.Write(&disk.Batch{Changes: []disk.Change{{Key: key, Delete: true}}})
 	}
 }

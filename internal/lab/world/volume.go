@@ -1,6 +1,7 @@
 package world
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -10,15 +11,25 @@ import (
 )
 
 type item struct {
+	// head is the key's first bytes, which spare most comparisons a cache miss.
+	head    uint64
 	key     string
 	value   []byte
 	damaged bool
 }
 
+func keyed(key string) item {
+	var head [8]byte
+	copy(head[:], key)
+	return item{head: binary.BigEndian.Uint64(head[:]), key: key}
+}
+
+func (a item) before(b item) bool { return a.head < b.head || a.head == b.head && a.key < b.key }
+
 type tree = btree.BTreeG[item]
 
 func newTree() *tree {
-	return btree.NewWithFreeListG(16, func(a, b item) bool { return a.key < b.key }, btree.NewFreeListG[item](0))
+	return btree.NewWithFreeListG(16, item.before, btree.NewFreeListG[item](0))
 }
 
 // volume is ordered keys, with what it takes to undo the unsynced batches.
@@ -38,7 +49,7 @@ type replaced struct {
 }
 
 func (v *volume) Get(key string) ([]byte, bool) {
-	it, ok := v.tree.Get(item{key: key})
+	it, ok := v.tree.Get(keyed(key))
 	return it.value, ok
 }
 
@@ -49,7 +60,7 @@ func (v *volume) Scan(prefix string, visit func(key string, value []byte) bool) 
 func (v *volume) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
 	outer := v.scanned
 	v.scanned = v.tree
-	v.tree.AscendGreaterOrEqual(item{key: max(prefix, start)}, func(it item) bool {
+	v.tree.AscendGreaterOrEqual(keyed(max(prefix, start)), func(it item) bool {
 		return strings.HasPrefix(it.key, prefix) && visit(it.key, it.value)
 	})
 	v.scanned = outer
@@ -61,13 +72,13 @@ func (v *volume) apply(changes []disk.Change) {
 	}
 	batch := make([]replaced, len(changes))
 	for i, change := range changes {
-		old := &batch[i]
-		if change.Delete {
-			old.item, old.existed = v.tree.Delete(item{key: change.Key})
+		old, fresh := &batch[i], keyed(change.Key)
+		if fresh.value = change.Value; change.Delete {
+			old.item, old.existed = v.tree.Delete(fresh)
 		} else {
-			old.item, old.existed = v.tree.ReplaceOrInsert(item{key: change.Key, value: change.Value})
+			old.item, old.existed = v.tree.ReplaceOrInsert(fresh)
 		}
-		old.key = change.Key
+		old.head, old.key = fresh.head, fresh.key
 	}
 	v.unsynced = append(v.unsynced, batch)
 }
