@@ -20,9 +20,13 @@ import (
 	"lodestar/internal/lab/world"
 	"lodestar/internal/lan"
 	"lodestar/internal/message"
+	"lodestar/internal/patch"
 	"lodestar/internal/replica"
 	"lodestar/internal/spec"
 )
+
+// version is as long as a real build's, since reports carry it.
+const version = "v0.0.0-20300101000000-lab1"
 
 // fleet is a scenario's nodes, and the world that they run in.
 type fleet struct {
@@ -121,7 +125,7 @@ func (r *run) addCluster(c spec.Cluster) {
 			r.openCustody(n, p, c.Site, custody.Config{LAN: p.Net(), Blobs: p.Blobs()})
 			_, err := cluster.New(cluster.Config{
 				Loop: p, KV: p.KV(), Net: p.Net(), Depot: n.depot, Node: n.custody,
-				Ground: r.scenario.Fleet.Ground.Node, Index: index, Machines: c.Machines,
+				Ground: r.scenario.Fleet.Ground.Node, Index: index, Machines: c.Machines, PatchFormat: patch.Version, Version: version,
 			})
 			return err
 		})
