@@ -20,7 +20,9 @@ const (
 )
 
 var (
-	wipes     = strings.ReplaceAll(kills, "kill", "wipe")
+	wipes        = strings.ReplaceAll(kills, "kill", "wipe")
+	oneDiskTwice = strings.Replace(kills, "kill", "wipe", 1) + `
+{"at":"112s","fault":"wipe","target":"cluster/c/controller/0","for":"2s"}`
 	longKills = strings.ReplaceAll(kills, `"2s"`, `"20m"`)
 )
 
@@ -48,10 +50,10 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		return `{"at":"` + at + `","fault":"skew-clock","target":"` + target + `","for":"1s","by":"24h"}`
 	}
 	goesBack := events{"p": start(0, "p", 2, 0), "q": stop(1, "p"), "x": start(7000, "x", 2, 0), "y": stop(7100, "x")}
-	onMachine := func(kind string, machine int) string {
-		return fmt.Sprintf(`{"at":"6990s","fault":%q,"target":"cluster/c/machine/%d","for":"1m"}`+"\n", kind, machine)
+	onMachine := func(at, kind string, machine int, lasts string) string {
+		return fmt.Sprintf(`{"at":%q,"fault":%q,"target":"cluster/c/machine/%d","for":%q}`+"\n", at, kind, machine, lasts)
 	}
-	crash, partition := onMachine("crash-apps", 2), onMachine("partition", 2)
+	crash, partition := onMachine("1s", "crash-apps", 2, "0s"), onMachine("6990s", "partition", 2, "1m")
 	tooEarly := events{"shown 3": shown(5115, 10, 3)}
 	shortOfReplicas := events{"x": stop(2000, "c")}
 	for name, test := range map[string]struct {
@@ -60,20 +62,22 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		text    string
 		excused bool
 	}{
-		"going back after skews":         {skews, goesBack, "applied after", false},
-		"going back after kills":         {kills, goesBack, "applied after", false},
-		"going back after wipes":         {wipes, goesBack, "applied after", false},
-		"going back after a crash":       {crash + onMachine("partition", 1), goesBack, "applied after", false},
-		"going back when cut off":        {partition, goesBack, "applied after", false},
-		"a crash when cut off":           {crash + partition, goesBack, "applied after", true},
-		"a later skew on the ground":     {daySkew("1h50m", "ground/0"), tooEarly, "was not so", false},
-		"a later skew on a controller":   {daySkew("1h50m", "cluster/c/controller/0"), tooEarly, "was not so", false},
-		"a skew on a machine":            {daySkew("1h", "cluster/c/machine/0"), tooEarly, "was not so", false},
-		"a skew on a controller":         {daySkew("1h", "cluster/c/controller/0"), tooEarly, "was not so", true},
-		"no replica after skews":         {skews, shortOfReplicas, "left running", false},
-		"no replica after short kills":   {kills, shortOfReplicas, "left running", false},
-		"no replica after a plea's time": {longKills, shortOfReplicas, "left running", true},
-		"no replica after wipes":         {wipes, shortOfReplicas, "left running", true},
+		"going back after skews":                  {skews, goesBack, "applied after", false},
+		"going back after kills":                  {kills, goesBack, "applied after", false},
+		"going back after wipes":                  {wipes, goesBack, "applied after", false},
+		"going back after a crash":                {crash + onMachine("6990s", "partition", 1, "1m"), goesBack, "applied after", false},
+		"going back when cut off":                 {partition, goesBack, "applied after", false},
+		"a crash of other apps":                   {onMachine("100s", "crash-apps", 2, "0s") + partition, goesBack, "applied after", false},
+		"no replica after one disk is lost twice": {oneDiskTwice, shortOfReplicas, "left running", false},
+		"a crash when cut off":                    {crash + partition, goesBack, "applied after", true},
+		"a later skew on the ground":              {daySkew("1h50m", "ground/0"), tooEarly, "was not so", false},
+		"a later skew on a controller":            {daySkew("1h50m", "cluster/c/controller/0"), tooEarly, "was not so", false},
+		"a skew on a machine":                     {daySkew("1h", "cluster/c/machine/0"), tooEarly, "was not so", false},
+		"a skew on a controller":                  {daySkew("1h", "cluster/c/controller/0"), tooEarly, "was not so", true},
+		"no replica after skews":                  {skews, shortOfReplicas, "left running", false},
+		"no replica after short kills":            {kills, shortOfReplicas, "left running", false},
+		"no replica after a plea's time":          {longKills, shortOfReplicas, "left running", true},
+		"no replica after wipes":                  {wipes, shortOfReplicas, "left running", true},
 	} {
 		if findings := checkRough(t, test.faults, "", nil); len(findings) > 0 {
 			t.Errorf("%s: the correct record has %v", name, findings)

@@ -32,18 +32,19 @@ func (s *site) findHeadless(faults []scenario.Fault) {
 // Controllers that are all back with two disks before a plea can be answered
 // simply go on. Others may need a new epoch.
 func (s *site) excuseOverlaps(faults []scenario.Fault, end float64) {
-	lost := 0
+	var lost []scenario.Fault
 	for _, f := range faults {
-		if f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk || f.Kind == scenario.CorruptDisk {
-			lost++
+		losesDisk := f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk || f.Kind == scenario.CorruptDisk
+		if losesDisk && (len(lost) == 0 || !onSameController(lost[0], f)) {
+			lost = append(lost, f)
 		}
 	}
 	for i, later := range faults {
 		for _, earlier := range faults[:i] {
 			from, over := later.At.Seconds(), min(during(earlier).to, during(later).to)
 			switch {
-			case during(earlier).to <= from, earlier.Target.Index == later.Target.Index && later.Target.Index != scenario.Leader:
-			case lost < 2 && end+s.notice < s.answered(from+pleading, 0):
+			case during(earlier).to <= from, onSameController(earlier, later):
+			case len(lost) < 2 && end+s.notice < s.answered(from+pleading, 0):
 				s.headless = append(s.headless, stretch{from, end})
 			default:
 				recovery := stretch{from, s.recovered(over)}
@@ -51,6 +52,10 @@ func (s *site) excuseOverlaps(faults []scenario.Fault, end float64) {
 			}
 		}
 	}
+}
+
+func onSameController(a, b scenario.Fault) bool {
+	return a.Target.Index == b.Target.Index && a.Target.Index != scenario.Leader
 }
 
 // answered is when the ground's answer to a message can be back, if the ground thinks for a while.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 )
 
 // replayer follows the processes of one app on one cluster.
@@ -12,8 +13,9 @@ type replayer struct {
 	*history
 	replicas int
 
-	live    map[string]int // process -> version
-	running map[int]int    // version -> processes
+	live    map[string]int     // process -> version
+	running map[int]int        // version -> processes
+	stopped map[string]float64 // process -> when
 	// good maps each healthy version to when another took over from it.
 	good map[int]float64
 	// complete are the good versions that run on all their replicas.
@@ -35,7 +37,7 @@ type replayer struct {
 func (h *history) replay(end float64) {
 	r := &replayer{
 		history: h, replicas: h.spec.Replicas, installed: h.preinstalled,
-		live: map[string]int{}, running: map[int]int{}, good: map[int]float64{}, complete: map[int]bool{},
+		live: map[string]int{}, running: map[int]int{}, stopped: map[string]float64{}, good: map[int]float64{}, complete: map[int]bool{},
 		onMachine: map[int]record.Event{}, hooked: map[uint64]bool{}, tried: map[uint64]map[int]bool{},
 	}
 	if h.preinstalled {
@@ -96,6 +98,7 @@ func (r *replayer) apply(e record.Event, continued bool) {
 		if version, ok := r.live[e.ID]; ok {
 			delete(r.live, e.ID)
 			r.running[version]--
+			r.stopped[e.ID] = e.T
 		}
 	}
 }
@@ -151,9 +154,11 @@ func (r *replayer) healthy(t float64) (count int) {
 // continues reports whether a start only replaces a crashed instance of a passed
 // generation, on a machine that can ask nobody. The instance would have run on.
 func (r *replayer) continues(e record.Event) bool {
-	last, ok := r.onMachine[e.Machine]
-	return ok && e.Kind == record.Start && e.Generation < r.current && e.Generation >= last.Generation && e.Version == last.Version &&
-		r.site.crashedAlone(e.Machine, last.T, e.T)
+	last := r.onMachine[e.Machine]
+	stopped, ok := r.stopped[last.ID]
+	_, good := r.good[e.Version]
+	return ok && good && e.Kind == record.Start && e.Generation < r.current && e.Generation >= last.Generation && e.Version == last.Version &&
+		r.site.suffers(e.Machine, scenario.CrashApps, stopped, rounding) && r.site.suffers(e.Machine, scenario.Partition, e.T, r.site.notice)
 }
 
 func (r *replayer) checkStart(e record.Event) {

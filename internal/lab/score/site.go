@@ -85,15 +85,11 @@ func (s *site) skewAt(t float64) float64 {
 	return skew
 }
 
-// crashedAlone reports whether a machine is partitioned at t, and its instances
-// have crashed since an earlier time.
-func (s *site) crashedAlone(machine int, since, t float64) bool {
-	had := func(kind scenario.FaultKind, from float64) bool {
-		return slices.ContainsFunc(s.onMachines, func(f scenario.Fault) bool {
-			return f.Kind == kind && f.Target.Index == machine && during(f).from <= t && from <= during(f).to
-		})
-	}
-	return had(scenario.CrashApps, since) && had(scenario.Partition, t-s.notice)
+// suffers reports whether a kind of fault is on a machine at t, or has just ended.
+func (s *site) suffers(machine int, kind scenario.FaultKind, t, lingers float64) bool {
+	return slices.ContainsFunc(s.onMachines, func(f scenario.Fault) bool {
+		return f.Kind == kind && f.Target.Index == machine && during(f).from-rounding <= t && t <= during(f).to+lingers
+	})
 }
 
 // down counts the faults on machines that touch a stretch of time.
