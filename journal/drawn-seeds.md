@@ -100,7 +100,7 @@ limit of the design. But two other machines were up and in reach. They knew noth
 | Tell every machine of every generation | Not built: 200 writes for each pair, where three match the number of disks that must be lost anyway |
 | Tell machines until three know | Chosen. It is an ordinary `Stop` order to an empty slot, so older agents take it, and the controllers already weigh every slot |
 
-Only a machine that never ran the app is told: to one that has, the same order would take down a Kubernetes app's objects. The replica with the old disk now waits for the
+A machine that once ran the app is told the number but not the outcome: that order would take down a Kubernetes app's objects. The replica with the old disk now waits for the
 new epoch. What remains is a cluster in which every machine that knew is also lost or out of reach, as one of a single machine always is.
 
 Seeds with app crashes then found a frozen machine that woke, saw its sessions down, and restarted an old generation 0.1 s before they returned. It now has to run for 10 s with no

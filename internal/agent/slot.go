@@ -233,27 +233,6 @@ func (s *slot) stepInstance() {
 	}
 }
 
-// startAlone restarts a proven version when nobody can be asked, which only
-// continues what was running. It first gives the sessions time to return: a
-// machine that was frozen finds them down, however far the cluster has gone on.
-func (s *slot) startAlone() {
-	a, l := s.agent, s.launch
-	if l.alone != nil {
-		return
-	}
-	due := a.loop.Elapsed() + a.wall(solitude)
-	l.alone = a.loop.After(a.wall(solitude), func() {
-		switch l.alone = nil; {
-		case s.launch != l:
-		case a.loop.Elapsed()-due > a.wall(lease): // it was frozen, so the files are checked again too
-			s.launch = nil
-		case a.loop.Elapsed()-a.rewired >= a.wall(solitude) && !a.Connected():
-			s.startInstance(s.Generation)
-		}
-		s.changed()
-	})
-}
-
 func (s *slot) stopInstance() {
 	if s.instance != nil && !s.instance.stopping {
 		s.instance.stopping = true

@@ -17,9 +17,6 @@ const (
 	// settling is how long the sessions must have stood before an agent
 	// believes that the caretakers are all the controllers in reach.
 	settling = 3 * time.Second
-	// solitude is how long an agent must have run with no controller in reach
-	// before it restarts anything unasked.
-	solitude = 10 * time.Second
 
 	firstRetry   = 500 * time.Millisecond
 	lastRetry    = time.Minute
@@ -90,8 +87,7 @@ type launch struct {
 	asked time.Duration
 	// permits holds each caretaker's answer.
 	permits [lan.Replicas]*order.Permit
-	// alone is set while it waits to start unasked.
-	alone loop.Timer
+	vigil   *vigil
 }
 
 func (l *launch) cancel() {

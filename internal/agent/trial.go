@@ -115,7 +115,7 @@ func (s *slot) missDeadline() {
 func (s *slot) crashed(problem string) {
 	t := &s.trial
 	s.agent.loop.Log().Warn("an instance exited", "app", s.app, "problem", problem)
-	stop(&t.proof)
+	t.end() // the next instance has its own deadline, however long it waits for a permit
 	s.restFor(min(lastRestart, firstRestart<<min(t.crashes, 10)))
 	if t.crashes++; t.crashes >= mostCrashes || t.overdue {
 		s.fail(fmt.Sprintf("exited %d times: %s", t.crashes, problem))

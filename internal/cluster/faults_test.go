@@ -129,6 +129,34 @@ func TestMachineThatFreezesBeforeARestartWakesAGenerationLater(t *testing.T) {
 	}
 }
 
+func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
+	s := installed(t, 3)
+	host, crashing := s.host(0), s.instances(web)[0].ID
+	host.Partition()
+	s.Run(time.Minute)
+	host.exit(crashing, 0, "exit status 1")
+	s.Run(5 * time.Second)
+	host.damage(releaseOf("a"))
+	s.Run(time.Hour)
+	equal(t, "starts", len(s.starts), 3)
+	host.Heal()
+	s.Run(time.Hour)
+	s.expectRunning("a a a")
+}
+
+func TestTimeSpentWaitingForAPermitIsNotHeldAgainstARelease(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b"))
+	s.await("the first new instance", func() bool { return len(s.starts) == 4 })
+	s.machines[s.starts[3].machine].exit(s.starts[3].ID, 0, "signal: killed")
+	for _, c := range s.controllers {
+		c.Kill()
+	}
+	s.Run(time.Hour)
+	s.startAll()
+	s.expect(2, message.Running)
+}
+
 func TestHookOutlivesItsAgentButNotItsMachine(t *testing.T) {
 	s := installed(t, 4)
 	s.deploy(intent(2, "b", "HOOK=slow"))

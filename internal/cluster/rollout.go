@@ -50,6 +50,9 @@ func (c *Controller) step(a *app) {
 			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}
 	}
+	if r.Phase.inProgress() && r.target() != nil {
+		c.callWitnesses(a, slots, func(s *slot) bool { return s.Generation == r.Generation }, nil)
+	}
 	switch target := r.target(); {
 	case r.Phase.inProgress() && r.Phase != reverting && c.desk.holds(a.name):
 		c.permitRestarts(a, slots)
@@ -158,9 +161,6 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		if s.Version == target.ID && s.Generation < r.Generation {
 			c.order(a, s, order.Order{Run: target})
 		}
-	}
-	if r.Phase.inProgress() {
-		c.callWitnesses(a, slots, func(s *slot) bool { return s.Generation == r.Generation }, nil)
 	}
 	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy || s.Version != 0 && !s.acknowledged() })
 	if r.Phase.inProgress() && proven && !lingering && (!p.short || c.absencesCertain()) {

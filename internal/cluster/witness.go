@@ -10,7 +10,7 @@ import (
 // witnesses is how many machines should know how far an app has come.
 const witnesses = 3
 
-// callWitnesses tells machines that never ran an app what its few replicas
+// callWitnesses tells machines that do not run an app what its few replicas
 // know. If the controllers then lose their disks, and a replica gets an old
 // one, somebody can still say that its generation has been passed.
 func (c *Controller) callWitnesses(a *app, slots []*slot, knows func(*slot) bool, settled *order.Settled) {
@@ -25,8 +25,10 @@ func (c *Controller) callWitnesses(a *app, slots []*slot, knows func(*slot) bool
 		if !c.machines[index].present {
 			continue
 		}
-		// To a machine that has anything of the app, a Stop would mean more.
-		if s := c.slot(a, index); !knows(s) && s.Version == 0 && s.Fetch == 0 && s.DataSince == 0 && !s.Busy && !s.Hook.State.Open() {
+		s := c.slot(a, index)
+		idle := s.Version == 0 && s.Fetch == 0 && !s.Busy && !s.Hook.State.Open()
+		// A machine that once ran the app would take a Stop with an outcome for its removal.
+		if idle && !knows(s) && (settled == nil || s.DataSince == 0) {
 			c.order(a, s, order.Order{Stop: true, Settled: settled})
 			knowing++
 		}
