@@ -22,3 +22,33 @@ The third. It costs about a second of the mean against always giving way, and bo
 
 Two more rollouts are left to finish. One that has replaced every instance is seconds from becoming the last good release, and displacing it
 would make a later failure revert two steps. A first install has nothing behind it: if its successor failed, healthy instances would be stopped.
+
+## With more replicas
+Those scenarios have one or two replicas. With up to 8 or 200, a protected rollout is long, and a window's third generation waited behind it. So protection now begins only
+once the app has been unsettled for a while. Seconds of "its turn" for each pair in `lab sim`, as mean / p90, one run each:
+
+| Displacing goes on for | `relay-full` | `status-flood` | `ack-loss` |
+|---|---|---|---|
+| One generation (840c5f6) | 18.7 / 70 | 15.1 / 80 | 4.4 / 13 |
+| A minute | 8.2 / 11 | 7.4 / 2 | 4.1 / 11 |
+| Ten minutes | 8.0 / 11 | 4.4 / 1 | 4.1 / 11 |
+
+A minute was kept. Ten fails the test of starvation, and gives the same mean lateness: 486 s in `status-flood`, against 493 before. No p99 moved.
+
+## What is left inside the cluster
+We had guessed that much of the median lateness was the cluster's. Median seconds before that change:
+
+| Scenario | Lateness | Its turn | Rollout |
+|---|---|---|---|
+| `day-small` | 190 | 0 | 12 |
+| `ack-loss` | 79 | 1 | 1 |
+| `relay-full` | 105 | 1 | 53 |
+| `status-flood` | 197 | 0 | 124 |
+
+A replica takes 11.2 s, of which 11.1 are its stop, its start and the spec's `minHealthy`. Every machine already fetches and lays out the release at once, so no serial step of
+ours remains. Two ways to go faster were rejected unbuilt, since each changes what an existing spec means:
+
+- Going on as soon as an instance is healthy, once the first is proven. A release that dies after five seconds on some machines would then take down five replicas, not `maxUnavailable`.
+- Starting the new instance beside the old, which makes nothing unavailable. Both would have the same data directory.
+
+An app with 200 replicas that wants less than 37 minutes should raise `maxUnavailable`.

@@ -118,6 +118,8 @@ type app struct {
 	dirty, committing bool
 	// progressed is when the generation began or last proved an instance.
 	progressed time.Duration
+	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
+	burstEnds time.Duration
 	// witnessed is the highest generation that any machine has told of, which
 	// outlasts that machine's disk.
 	witnessed uint64
@@ -258,6 +260,9 @@ func (c *Controller) recorded(a *app, previous *record) {
 	c.holdings.soon()
 	if c.role != order.Leader {
 		return
+	}
+	if r.Phase.inProgress() && !previous.Phase.inProgress() {
+		a.burstEnds = c.loop.Elapsed() + burst
 	}
 	if r.Generation != previous.Generation || r.Phase != previous.Phase {
 		a.progressed = c.loop.Elapsed()

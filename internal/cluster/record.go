@@ -67,8 +67,8 @@ type record struct {
 	Phase      phase        `cbor:"5,keyasint,omitempty"`
 	Required   bool         `cbor:"6,keyasint,omitempty"`
 	Rollback   bool         `cbor:"7,keyasint,omitempty"`
-	// Protected is true if the generation displaced an unfinished one. It may
-	// then finish, so that a stream of generations cannot starve the app.
+	// Protected is true if the generation displaced an unfinished one. After a
+	// burst it may finish, so that a stream of generations cannot starve the app.
 	Protected bool   `cbor:"8,keyasint,omitempty"`
 	Note      string `cbor:"9,keyasint,omitempty"`
 	// Passed is true once any machine has proven the generation's version.

@@ -141,6 +141,19 @@ func TestNewestWholeGenerationWinsAndTheRestAreRecorded(t *testing.T) {
 	s.expectRunning("3 3 3")
 }
 
+func TestBurstOfGenerationsGoesStraightToTheLast(t *testing.T) {
+	s := installed(t, 3)
+	for generation := uint64(2); generation <= 5; generation++ {
+		s.deploy(intent(generation, fmt.Sprint(generation)))
+		s.Run(4 * time.Second)
+	}
+	s.expect(5, message.Running)
+	for generation := uint64(2); generation < 5; generation++ {
+		equal(t, fmt.Sprint("generation ", generation), s.outcomes[generation].State, message.Superseded)
+	}
+	equal(t, "fewest healthy", s.fewest, 2)
+}
+
 func TestStreamOfGenerationsDoesNotStarveTheApp(t *testing.T) {
 	s := installed(t, 3)
 	for generation := uint64(2); generation < 60; generation++ {

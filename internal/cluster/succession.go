@@ -12,6 +12,10 @@ import (
 // newer generation displaces it after all.
 const stallAfter = 15 * time.Minute
 
+// burst is how long generations may go on displacing each other before one is
+// left to finish. Most of a window's backlog arrives within it.
+const burst = time.Minute
+
 // next is the waiting intent to begin now: the newest that nothing holds back.
 func (c *Controller) next(a *app, r *record) (message.Intent, bool) {
 	for _, intent := range slices.Backward(r.Waiting) {
@@ -97,7 +101,7 @@ func (c *Controller) yields(a *app, r *record, intent message.Intent, slots []*s
 		return true
 	case r.Phase == rolling && nearlyDone(r.Version, slots):
 	case r.Phase == rolling && r.Good == nil: // there would be nothing to turn back to
-	case intent.Rollback || !r.Protected && r.Phase != reverting:
+	case intent.Rollback || r.Phase != reverting && (!r.Protected || c.loop.Elapsed() < a.burstEnds):
 		return true
 	}
 	patience := stallAfter
