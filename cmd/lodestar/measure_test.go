@@ -72,13 +72,19 @@ func processorTime(pid int) time.Duration {
 // it, and anonymous leaves out the pages of files.
 type memory struct{ resident, proportional, anonymous float64 }
 
-func memoryOf(pid int) memory {
+// megabytesIn reads the sizes in a file of /proc.
+func megabytesIn(text []byte) map[string]float64 {
 	megabytes := map[string]float64{}
-	for line := range strings.Lines(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))))) {
-		if fields := strings.Fields(line); len(fields) == 3 {
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) == 3 && fields[2] == "kB" {
 			megabytes[fields[0]] = must(strconv.ParseFloat(fields[1], 64)) * 1024 / 1e6
 		}
 	}
+	return megabytes
+}
+
+func memoryOf(pid int) memory {
+	megabytes := megabytesIn(must(os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))))
 	return memory{megabytes["Rss:"], megabytes["Pss:"], megabytes["Anonymous:"]}
 }
 

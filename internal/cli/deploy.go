@@ -12,6 +12,7 @@ import (
 
 	"lodestar/internal/api"
 	"lodestar/internal/exit"
+	"lodestar/internal/frugal"
 	"lodestar/internal/release"
 	"lodestar/internal/spec"
 )
@@ -66,6 +67,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if _, err := client.Status(cmd.Context(), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true}); err != nil {
 		return err
 	}
+	frugal.Start()
 	artifact, err := release.Open(cmd.Context(), path)
 	if errors.Is(err, release.ErrInvalid) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return exit.BadInput.Wrap(err)

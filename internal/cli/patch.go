@@ -17,6 +17,7 @@ import (
 
 	"lodestar/internal/digest"
 	"lodestar/internal/exit"
+	"lodestar/internal/frugal"
 	"lodestar/internal/patch"
 	"lodestar/internal/release"
 	"lodestar/internal/units"
@@ -109,6 +110,7 @@ func makePatch(ctx context.Context, oldPath, newPath, file string, effort patch.
 	if err := checkPatchDestination(file, oldPath, newPath); err != nil {
 		return result, err
 	}
+	frugal.Start()
 	var artifacts [2]*release.Artifact
 	reading, readCtx := errgroup.WithContext(ctx)
 	for i, path := range []string{oldPath, newPath} {
@@ -187,6 +189,7 @@ func applyPatch(ctx context.Context, oldPath, file, dir string) (result patchRes
 	} else if info.IsDir() {
 		return result, exit.BadInput.Errorf("%s is a directory; the arguments are OLD FILE DIR", file)
 	}
+	frugal.Start()
 	old, err := release.Open(ctx, oldPath)
 	if err != nil {
 		return result, err

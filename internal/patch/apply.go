@@ -178,7 +178,7 @@ func (a *applier) prepare(n *node) error {
 func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 	group, ctx := errgroup.WithContext(a.ctx)
 	group.SetLimit(workers())
-	memory := newBudget(applyMemory)
+	memory := NewBudget(applyMemory)
 	start := func(runs []freshRun) error {
 		u, err := layOut(runs)
 		if err != nil {

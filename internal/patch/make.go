@@ -32,9 +32,9 @@ type MakeOptions struct {
 	// Others are further releases that the receiver holds. Only those that save bytes are used.
 	Others []*release.Manifest
 	Effort Effort
-	// Memory is what the units being encoded may take together, in bytes, though
-	// one alone may take more. Zero means 640 MiB. It does not affect the patch.
-	Memory int64
+	// Memory is for the units being encoded, and may be shared with other calls.
+	// Nil means 640 MiB. It does not affect the patch.
+	Memory *Budget
 	// TempDir holds what is inflated. "" means the system's.
 	TempDir string
 }
@@ -58,7 +58,7 @@ func Make(ctx context.Context, w io.Writer, target *release.Manifest, source rel
 		return nil, err
 	}
 	m.store = scratch.New(o.TempDir, maxScratch)
-	return bases, errors.Join(m.write(w, cmp.Or(o.Memory, 640<<20)), m.store.Close())
+	return bases, errors.Join(m.write(w, cmp.Or(o.Memory, NewBudget(640<<20))), m.store.Close())
 }
 
 // chooseBases adds to base, most useful first, the others that hold enough of what is still missing.
@@ -121,7 +121,7 @@ func (m *maker) deltaOptions(part, whole int64) delta.Options {
 	return delta.Options{Thorough: m.effort == Best && whole <= quickAbove, Modelled: int(max(total*part/max(whole, 1), least))}
 }
 
-func (m *maker) write(w io.Writer, allowed int64) error {
+func (m *maker) write(w io.Writer, memory *Budget) error {
 	known, err := m.survey()
 	if err != nil {
 		return err
@@ -148,9 +148,8 @@ func (m *maker) write(w io.Writer, allowed int64) error {
 	}
 
 	queue := ordered.New(workers()+2, func(encoded []byte) error { return writeSection(w, encoded) })
-	memory := newBudget(allowed)
 	for _, u := range units {
-		giveBack, err := memory.take(m.ctx, max(int64(5*u.size()), allowed/int64(workers())))
+		giveBack, err := memory.take(m.ctx, max(int64(5*u.size()), memory.size/int64(workers())))
 		if err == nil {
 			err = queue.Go(func() ([]byte, error) {
 				defer giveBack()

@@ -23,29 +23,30 @@ type node struct {
 	depth  int // 0 for a release, 1 for a file
 	name   string
 	// parts has gaps in a release until they are filled: see part.
-	parts  []*node
-	files  *fileList        // of a release
-	format container.Format // of an opened node
+	parts []*node
+	files *fileList // of a release
 
 	size int64
 	// A file's bytes are chunks in the store. A part's are in blob, and are cut into chunks only on demand.
-	chunks   []release.Chunk
-	blob     scratch.Blob
-	deflated bool
+	chunks []release.Chunk
+	blob   scratch.Blob
 	// expansion is how much larger than it the text inflated from it may be.
 	expansion int64
 
-	// How a node of the target is built.
-	method method
-	same   *node
-	runs   []run
-	// level is above that of every node that this one is built from.
-	level int
-
 	identity digest.Sum // of its chunks; only Make needs it
-
 	// mentioned holds the parts of a base's node that a plan names, until it is opened.
 	mentioned map[int]*node
+
+	// How a node of the target is built.
+	same *node
+	runs []run
+	// level is above that of every node that this one is built from.
+	level  int
+	method method
+
+	// The small fields are together, since there may be millions of nodes.
+	format    container.Format // of an opened node
+	deflated  bool
 	needsCuts bool // the plan names some of its chunks
 	counted   bool // among the plan's steps
 	planned   bool // the plan is done with this node of the target, so others may name it

@@ -106,15 +106,16 @@ func (e extent) pieces() (pieces []extent) {
 	return pieces
 }
 
-// budget keeps jobs from running together when they would need too much memory. One always may.
-type budget struct {
+// Budget keeps jobs from running together when they would need too much memory. One always may.
+type Budget struct {
 	size int64
 	free *semaphore.Weighted
 }
 
-func newBudget(size int64) budget { return budget{size, semaphore.NewWeighted(size)} }
+// NewBudget takes a size in bytes.
+func NewBudget(size int64) *Budget { return &Budget{size, semaphore.NewWeighted(size)} }
 
-func (b budget) take(ctx context.Context, need int64) (giveBack func(), err error) {
+func (b *Budget) take(ctx context.Context, need int64) (giveBack func(), err error) {
 	need = min(need, b.size)
 	return func() { b.free.Release(need) }, b.free.Acquire(ctx, need)
 }

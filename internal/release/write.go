@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -25,21 +25,15 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
 	} else if len(present) > 0 {
 		return fmt.Errorf("%s is not empty", dir)
 	}
-	var spans []span
 	for _, entry := range m.entries {
-		var err error
-		full := filepath.Join(dir, entry.Path)
-		switch entry.Kind {
-		case Dir:
-			err = os.Mkdir(full, 0o700)
-		case File:
-			spans = appendSpans(spans, full, entry)
+		if entry.Kind != Dir {
+			continue
 		}
-		if err != nil {
+		if err := os.Mkdir(filepath.Join(dir, entry.Path), 0o700); err != nil {
 			return err
 		}
 	}
-	if err := eachSpan(ctx, spans, func(s span, buf []byte) error { return s.write(source, buf) }); err != nil {
+	if err := eachSpan(ctx, dir, m, func(s span, buf []byte) error { return s.write(source, buf) }); err != nil {
 		return err
 	}
 	// Links come last, so nothing is written through one. Going backwards
@@ -80,9 +74,9 @@ type span struct {
 
 const spanChunks = 128
 
-func appendSpans(spans []span, full string, entry Entry) []span {
+func spansOf(full string, entry Entry) (spans []span) {
 	if len(entry.Chunks) <= spanChunks {
-		return append(spans, span{path: full, chunks: entry.Chunks, whole: true, mode: entry.Mode})
+		return []span{{path: full, chunks: entry.Chunks, whole: true, mode: entry.Mode}}
 	}
 	var offset int64
 	for chunks := range slices.Chunk(entry.Chunks, spanChunks) {
@@ -92,15 +86,31 @@ func appendSpans(spans []span, full string, entry Entry) []span {
 	return spans
 }
 
-// eachSpan gives work a buffer of MaxChunk bytes.
-func eachSpan(ctx context.Context, spans []span, work func(s span, buf []byte) error) error {
+// eachSpan works on all of a release's files in dir, and gives work a buffer of
+// MaxChunk bytes. It lists few spans at a time, since there may be millions.
+func eachSpan(ctx context.Context, dir string, m *Manifest, work func(s span, buf []byte) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	var next atomic.Int64
-	for range min(workers(), len(spans)) {
+	var mu sync.Mutex
+	var spans []span
+	entries := m.entries
+	next := func() (s span, ok bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		for ; len(spans) == 0 && len(entries) > 0; entries = entries[1:] {
+			if entries[0].Kind == File {
+				spans = spansOf(filepath.Join(dir, entries[0].Path), entries[0])
+			}
+		}
+		if ok = len(spans) > 0; ok {
+			s, spans = spans[0], spans[1:]
+		}
+		return s, ok
+	}
+	for range workers() {
 		group.Go(func() error {
 			buf := make([]byte, MaxChunk)
-			for i := int(next.Add(1)) - 1; i < len(spans); i = int(next.Add(1)) - 1 {
-				if err := errors.Join(ctx.Err(), work(spans[i], buf)); err != nil {
+			for s, ok := next(); ok; s, ok = next() {
+				if err := errors.Join(ctx.Err(), work(s, buf)); err != nil {
 					return err
 				}
 			}
@@ -134,7 +144,6 @@ func (s span) write(source Source, buf []byte) (err error) {
 // Verify reads every byte in dir, and says how it differs from a release, if it does.
 // Names that the release lacks are returned apart, since a running app may add some.
 func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
-	var spans []span
 	found := 0
 	err = walk(dir, func(name string, info fs.FileInfo) error {
 		entry, ok := m.Find(name)
@@ -147,9 +156,7 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 		if !matches(dir, entry, info) {
 			return fmt.Errorf("%s differs from the release", filepath.Join(dir, name))
 		}
-		if found++; len(entry.Chunks) > 0 {
-			spans = appendSpans(spans, filepath.Join(dir, name), entry)
-		}
+		found++
 		return nil
 	})
 	if err != nil {
@@ -158,7 +165,7 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 	if found < len(m.entries) {
 		return nil, fmt.Errorf("%s lacks %d of the release's files", dir, len(m.entries)-found)
 	}
-	return extra, eachSpan(ctx, spans, span.verify)
+	return extra, eachSpan(ctx, dir, m, span.verify)
 }
 
 func matches(dir string, entry Entry, info fs.FileInfo) bool {
@@ -177,6 +184,9 @@ func matches(dir string, entry Entry, info fs.FileInfo) bool {
 }
 
 func (s span) verify(buf []byte) error {
+	if len(s.chunks) == 0 {
+		return nil
+	}
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err

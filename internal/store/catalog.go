@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"weak"
@@ -97,13 +98,43 @@ func (s *Store) readManifest(id digest.Sum, held *holding) (*release.Manifest, e
 		}
 		return nil, fmt.Errorf("%w: the manifest of %s is damaged", ErrNoManifest, id.Short())
 	}
+	return s.Decode(data)
+}
+
+// Decode is release.Decode, except that all who use one manifest at a time share
+// one copy of it. That of a large release takes a hundred megabytes.
+func (s *Store) Decode(data []byte) (*release.Manifest, error) {
+	id := digest.Of(data)
+	turn := &s.decoding[id[0]]
+	turn.Lock()
+	defer turn.Unlock()
+	s.catalog.Lock()
+	m := s.manifests[id].Value()
+	s.catalog.Unlock()
+	if m != nil {
+		return m, nil
+	}
 	m, err := release.Decode(data)
 	if err == nil {
 		s.catalog.Lock()
 		defer s.catalog.Unlock()
-		s.manifests[id] = weak.Make(m)
+		s.shareLocked(m)
 	}
 	return m, err
+}
+
+func (s *Store) shareLocked(m *release.Manifest) {
+	if s.manifests[m.ID()].Value() != nil {
+		return
+	}
+	s.manifests[m.ID()] = weak.Make(m)
+	runtime.AddCleanup(m, func(id digest.Sum) {
+		s.catalog.Lock()
+		defer s.catalog.Unlock()
+		if s.manifests[id].Value() == nil {
+			delete(s.manifests, id)
+		}
+	}, m.ID())
 }
 
 // setDamage does nothing if the release has changed since it was examined.
@@ -184,7 +215,8 @@ func (s *Store) Commit(m *release.Manifest) error {
 	}
 	s.catalog.Lock()
 	defer s.catalog.Unlock()
-	s.releases[m.ID()], s.manifests[m.ID()] = &holding{}, weak.Make(m)
+	s.releases[m.ID()] = &holding{}
+	s.shareLocked(m)
 	return nil
 }
 

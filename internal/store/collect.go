@@ -63,7 +63,6 @@ func (s *Store) Drop(keep func(digest.Sum) bool) (dropped bool, err error) {
 		if s.holds[id] == 0 && !keep(id) {
 			ids = append(ids, id)
 			delete(s.releases, id)
-			delete(s.manifests, id)
 		}
 	}
 	s.catalog.Unlock()

@@ -49,6 +49,9 @@ type Store struct {
 	// arrived is closed by the next Put, if anyone waits.
 	arrived chan struct{}
 
+	// decoding has a lock for each first byte of a manifest's id.
+	decoding [256]sync.Mutex
+
 	catalog   sync.Mutex
 	releases  map[digest.Sum]*holding
 	holds     map[digest.Sum]int

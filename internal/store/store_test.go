@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"lodestar/internal/digest"
 	"lodestar/internal/disk/files/filestest"
@@ -221,4 +223,27 @@ func FuzzPack(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAManifestIsSharedWhileInUseAndThenForgotten(t *testing.T) {
+	s := open(t, t.TempDir())
+	committed := add(t, s, 1)
+	if again, err := s.Decode(committed.Encode()); err != nil || again != committed {
+		t.Fatalf("a second copy was made: %v", err)
+	}
+	offered, err := putFiles(release.Discard, 2)
+	ok(t, err)
+	decoded, err := s.Decode(offered.Encode())
+	ok(t, err)
+	if _, err := s.Manifest(decoded.ID()); !errors.Is(err, ErrNoManifest) {
+		t.Fatalf("a release that was only offered is here: %v", err)
+	}
+	for began, left := time.Now(), 2; left > 0; time.Sleep(time.Millisecond) {
+		if runtime.GC(); time.Since(began) > time.Minute {
+			t.Fatalf("%d manifests are remembered", left)
+		}
+		s.catalog.Lock()
+		left = len(s.manifests)
+		s.catalog.Unlock()
+	}
 }

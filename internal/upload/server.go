@@ -62,7 +62,7 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 	var m *release.Manifest
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, release.MaxManifest))
 	if err == nil {
-		m, err = release.Decode(body)
+		m, err = s.store.Decode(body)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lodestar/internal/digest"
+	"lodestar/internal/frugal"
 	"lodestar/internal/lan"
 	"lodestar/internal/loop"
 	"lodestar/internal/message"
@@ -66,6 +67,7 @@ type Depot struct {
 
 // Open loads or creates a depot.
 func Open(config Config) (*Depot, error) {
+	frugal.Start()
 	d := &Depot{config: config, collect: newSignal(), audit: newSignal()}
 	var err error
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {

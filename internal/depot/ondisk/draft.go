@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -79,44 +78,15 @@ func (j job) writeDifference(w io.Writer, order depot.Order) error {
 		options.Effort = patch.Fast
 	}
 	if changed > largeBuild {
-		options.Memory = largeBuildMemory
-		defer frugality.begin()()
+		options.Memory = j.largeBuilds
 	}
 	_, err := patch.Make(j.ctx, w, j.target, j.store, options)
 	return err
 }
 
-// A large build keeps every worker's buffers full for minutes, and the collector
-// would let as much garbage again pile up beside them.
-const (
-	largeBuild          = 512 << 20
-	largeBuildMemory    = 256 << 20
-	largeBuildGCPercent = 25
-)
-
-// frugality is shared by all depots, as the collector is.
-var frugality gcTightener
-
-type gcTightener struct {
-	mu            sync.Mutex
-	builds, usual int
-}
-
-// begin makes the collector run more often until end is called.
-func (t *gcTightener) begin() (end func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.builds++; t.builds == 1 {
-		t.usual = debug.SetGCPercent(largeBuildGCPercent)
-	}
-	return func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if t.builds--; t.builds == 0 {
-			debug.SetGCPercent(t.usual)
-		}
-	}
-}
+// A large build keeps every worker's buffers full for minutes, so all that run
+// at one time share their memory.
+const largeBuild, largeBuildsMemory = 512 << 20, 256 << 20
 
 // bestTakes is about the longest, by the wall clock, that making and checking a
 // patch takes at patch.Best, given the length of the chunks that changed.

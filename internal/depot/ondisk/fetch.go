@@ -122,7 +122,7 @@ func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) 
 	if digest.Of(data) != id {
 		return nil, fmt.Errorf("%s sent the wrong manifest", peer)
 	}
-	return release.Decode(data)
+	return d.store.Decode(data)
 }
 
 // pullChunks takes whichever of the missing chunks a peer has. Every member

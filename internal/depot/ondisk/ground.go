@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/lan"
 	"lodestar/internal/message"
+	"lodestar/internal/patch"
 	"lodestar/internal/release"
 	"lodestar/internal/upload"
 )
@@ -24,6 +25,8 @@ type Ground struct {
 	patches *patches
 	builds  *slots
 	uploads *upload.Server
+
+	largeBuilds *patch.Budget
 }
 
 var (
@@ -40,7 +43,7 @@ func OpenGround(config Config) (*Ground, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Ground{Depot: d, builds: newSlots()}
+	g := &Ground{Depot: d, builds: newSlots(), largeBuilds: patch.NewBudget(largeBuildsMemory)}
 	if g.patches, err = openPatches(filepath.Join(config.Dir, "patches")); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
