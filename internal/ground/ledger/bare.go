@@ -18,7 +18,7 @@ const (
 	// relayShare of a relay's storage is its quota. With the copies that a
 	// trial unpacks, programs then take at most about half.
 	relayShare  = 4
-	groundQuota = units.Size(1 << 40)
+	groundQuota = units.Size(1e12)
 )
 
 func (f *Fleet) indexBare() {

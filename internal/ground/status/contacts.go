@@ -20,6 +20,9 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 	if site != "" && !slices.ContainsFunc(v.Ledger.Fleet().Spec.Sites(), func(s spec.Site) bool { return v.name(s.Node) == site }) {
 		return nil, api.Errorf(api.NotFound, "there is no site named %q", site)
 	}
+	if v.Network.Charter().Version < v.Ledger.Fleet().Charter.Version {
+		return nil, api.Errorf(api.Unavailable, "the newest contact plan has not reached this replica")
+	}
 	type window struct {
 		link  contact.Link
 		start int64

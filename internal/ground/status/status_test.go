@@ -254,3 +254,13 @@ func TestAWaveIsHaltedOnceItsCanaryHasSkippedTheGeneration(t *testing.T) {
 		t.Fatalf("%+v", got)
 	}
 }
+
+func (sky) Charter() message.Charter { return message.Charter{Version: 1} }
+
+func TestAReplicaThatLacksTheNewestPlanDoesNotShowTheOld(t *testing.T) {
+	d := lt.New()
+	d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: lt.Fleet(), Charter: &message.Charter{Version: 2}}})
+	if _, err := view(d, lt.Admin).Contacts("", time.Hour); api.KindOf(err) != api.Unavailable {
+		t.Fatalf("got %v", err)
+	}
+}

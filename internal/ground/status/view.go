@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
+	"lodestar/internal/message"
 )
 
 // Planner is the part of the planner that a view reads.
@@ -24,6 +25,7 @@ type Planner interface {
 type Network interface {
 	Now() time.Time
 	Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool)
+	Charter() message.Charter
 	Plan() *contact.Plan
 	Loads() []custody.Load
 	Relays() []custody.RelayUse
