@@ -39,12 +39,14 @@ func (s *site) excuseOverlaps(faults []scenario.Fault, end float64) {
 			lost = append(lost, f)
 		}
 	}
+	// One that is cut off pleads by itself, before any overlap.
+	goesOn := len(lost) < 2 && end+s.notice < s.answered(faults[0].At.Seconds()+pleading, 0)
 	for i, later := range faults {
 		for _, earlier := range faults[:i] {
 			from, over := later.At.Seconds(), min(during(earlier).to, during(later).to)
 			switch {
 			case during(earlier).to <= from, onSameController(earlier, later):
-			case len(lost) < 2 && end+s.notice < s.answered(from+pleading, 0):
+			case goesOn:
 				s.headless = append(s.headless, stretch{from, end})
 			default:
 				recovery := stretch{from, s.recovered(over)}
