@@ -206,14 +206,23 @@ func (kv *KV) writer() {
 		kv.mu.Unlock()
 		kv.commit(w.changes, len(w.synced) > 0)
 		kv.loop.Post(func() {
-			for _, c := range w.changes {
-				if newest, _ := kv.overlay.Get(c); newest.batch == c.batch {
-					kv.overlay.Delete(c)
-				}
-			}
+			kv.trimOverlay(w.changes)
 			for _, done := range w.synced {
 				done()
 			}
 		})
+	}
+}
+
+// trimOverlay forgets changes that Pebble has, unless their keys have changed again.
+func (kv *KV) trimOverlay(committed []change) {
+	if len(committed) > 0 && committed[len(committed)-1].batch == kv.batches {
+		kv.overlay.Clear(false)
+		return
+	}
+	for _, c := range committed {
+		if newest, _ := kv.overlay.Get(c); newest.batch == c.batch {
+			kv.overlay.Delete(c)
+		}
 	}
 }

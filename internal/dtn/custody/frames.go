@@ -96,57 +96,8 @@ func (n *Node) receive(peer *site, data []byte) error {
 		return err
 	case pieceService:
 		raw, _ := b.Block(pieceBlockType)
-		block, err := wire.Decode[pieceBlock](raw)
-		if err != nil {
-			return err
-		}
-		arrived, err := n.receivePiece(b.Payload, block, answer)
-		if arrived.Refused {
-			answer(false)
-			n.postStock(true)
-			err = nil
-		}
-		if arrived.From = peer.Node; err == nil && n.config.Observe != nil {
-			n.config.Observe(arrived)
-		}
-		return err
+		return n.receivePieceFrom(peer, raw, b.Payload, answer)
 	default:
 		return fmt.Errorf("the bundle is for unknown service %d", b.Destination.Service)
 	}
-}
-
-// receivePiece checks and stores a piece. Unless it fails, it calls done later.
-func (n *Node) receivePiece(encoded []byte, block pieceBlock, done func(stored bool)) (Arrived, error) {
-	piece, err := message.ParsePiece(encoded)
-	if err != nil {
-		return Arrived{}, err
-	}
-	id, ok := piece.PatchID()
-	if !ok || n.self == n.ground || len(block.Bound) > maxBound {
-		return Arrived{}, errors.New("the piece is malformed, or not for this site")
-	}
-	p := n.patch(id, piece.Size)
-	if p == nil {
-		return Arrived{}, errors.New("the piece's patch has another's short id")
-	}
-	if n.self.Role == message.Cluster {
-		block.Bound = n.ownBound(block.Bound)
-	}
-	index := int(piece.Index)
-	arrived := Arrived{Patch: id, Index: index, Bytes: message.PieceLen(p.size, index), Spare: block.Class == link.Spare}
-	arrived.Again, err = n.store(&arrival{patch: p, index: index, bound: block.Bound, done: done}, encoded, block.priority())
-	arrived.Refused = err != nil
-	n.tidy(p)
-	return arrived, err
-}
-
-// ownBound makes a cluster keep a piece until a newer shipment leaves it out.
-func (n *Node) ownBound(given []bound) []bound {
-	own := bound{Cluster: n.self.Node, Stamp: n.self.shipped}
-	for _, to := range given {
-		if to.Cluster == own.Cluster {
-			own = to
-		}
-	}
-	return []bound{own}
 }

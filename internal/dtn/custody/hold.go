@@ -28,6 +28,7 @@ type hold struct {
 	// victims are patches to evict from, the first to go last.
 	victims []*patch
 
+	receipts receipts
 	// unsaved patches have claims that differ from the stored ones.
 	unsaved map[digest.Short]*patch
 	// arrivals wait for the next fsync, and syncing is set during one.

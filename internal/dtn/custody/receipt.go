@@ -1,0 +1,134 @@
+package custody
+
+import (
+	"bytes"
+	"errors"
+
+	"lodestar/internal/digest"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/message"
+	"lodestar/internal/wire"
+)
+
+// hashAside is the size from which a piece takes long enough to hash that it is
+// worth doing off the loop.
+const hashAside = 32 << 10
+
+// receipts are the pieces that have come over links and are not yet stored.
+type receipts struct {
+	// unchecked pieces are stored in the order in which they came, so that
+	// custody signals stay a few ranges.
+	unchecked []*receipt
+	// Bundles come in runs with one block, which is decoded once.
+	rawBlock []byte
+	block    pieceBlock
+}
+
+// receipt is a piece that has come. Its id is zero if it proves none.
+type receipt struct {
+	encoded []byte
+	piece   message.Piece
+	id      digest.Sum
+	block   pieceBlock
+	done    func(stored bool)
+
+	from    *site
+	checked bool
+}
+
+func newReceipt(encoded []byte, block pieceBlock, done func(stored bool)) (*receipt, error) {
+	piece, err := message.ParsePiece(encoded)
+	return &receipt{encoded: encoded, piece: piece, block: block, done: done}, err
+}
+
+func (r *receipt) prove() {
+	if id, ok := r.piece.PatchID(); ok {
+		r.id = id
+	}
+}
+
+// receivePieceFrom answers later, unless the piece proves to be malformed.
+func (n *Node) receivePieceFrom(peer *site, rawBlock, encoded []byte, answer func(accept bool)) error {
+	in := &n.hold.receipts
+	if in.rawBlock == nil || !bytes.Equal(rawBlock, in.rawBlock) {
+		block, err := wire.Decode[pieceBlock](rawBlock)
+		if err != nil {
+			return err
+		}
+		in.rawBlock, in.block = bytes.Clone(rawBlock), block
+	}
+	r, err := newReceipt(encoded, in.block, answer)
+	if err != nil {
+		return err
+	}
+	r.from, in.unchecked = peer, append(in.unchecked, r)
+	checked := func() {
+		for r.checked = true; len(in.unchecked) > 0 && in.unchecked[0].checked; {
+			first := in.unchecked[0]
+			in.unchecked[0], in.unchecked = nil, in.unchecked[1:]
+			n.takeFromLink(first)
+		}
+	}
+	if len(encoded) >= hashAside {
+		n.loop.Go(r.prove, checked)
+	} else {
+		r.prove()
+		checked()
+	}
+	return nil
+}
+
+func (n *Node) takeFromLink(r *receipt) {
+	arrived, err := n.take(r)
+	if arrived.Refused {
+		r.done(false)
+		n.postStock(true)
+	} else if err != nil {
+		n.loop.Log().Warn("dropped a bundle", "from", r.from.Name, "error", err)
+		return
+	}
+	if arrived.From = r.from.Node; n.config.Observe != nil {
+		n.config.Observe(arrived)
+	}
+}
+
+// receivePiece checks and stores a piece. Unless it fails, it calls done later.
+func (n *Node) receivePiece(encoded []byte, block pieceBlock, done func(stored bool)) (Arrived, error) {
+	r, err := newReceipt(encoded, block, done)
+	if err != nil {
+		return Arrived{}, err
+	}
+	r.prove()
+	return n.take(r)
+}
+
+func (n *Node) take(r *receipt) (_ Arrived, err error) {
+	block := r.block
+	if r.id.IsZero() || n.self == n.ground || len(block.Bound) > maxBound {
+		return Arrived{}, errors.New("the piece is malformed, or not for this site")
+	}
+	p := n.patch(r.id, r.piece.Size)
+	if p == nil {
+		return Arrived{}, errors.New("the piece's patch has another's short id")
+	}
+	if n.self.Role == message.Cluster {
+		block.Bound = n.ownBound(block.Bound)
+	}
+	index := int(r.piece.Index)
+	arrived := Arrived{Patch: r.id, Index: index, Bytes: message.PieceLen(p.size, index), Spare: block.Class == link.Spare}
+	arrived.Again, err = n.store(&arrival{patch: p, index: index, bound: block.Bound, done: r.done}, r.encoded, block.priority())
+	arrived.Refused = err != nil
+	n.tidy(p)
+	return arrived, err
+}
+
+// ownBound makes a cluster keep a piece until a newer shipment leaves it out.
+func (n *Node) ownBound(given []bound) []bound {
+	own := bound{Cluster: n.self.Node, Stamp: n.self.shipped}
+	for _, to := range given {
+		if to.Cluster == own.Cluster {
+			own = to
+		}
+	}
+	return []bound{own}
+}
