@@ -63,6 +63,7 @@ func New(seed uint64) (*Case, error) {
 		d.drawCrashes()
 		c.Restore = d.drawRestore(c.Rotations)
 		c.Plans, err = d.drawPlans(s.Plan)
+		d.drawLonePleas()
 	}
 	c.Ambushes = d.ambushes
 	return c, err

@@ -8,10 +8,11 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/lab/world"
+	"lodestar/internal/lan"
 )
 
-// FirstWide is the first seed that also draws app crashes, changes of plan and
-// restores from backup. Lower ones stay as they were, so that they replay.
+// FirstWide is the first seed that also draws app crashes, changes of plan,
+// restores from backup and lone pleas. Lower ones stay as they were, so that they replay.
 const FirstWide = 1_000_001
 
 // drawCrashes spares a machine the third crash, which would rightly fail a
@@ -29,6 +30,22 @@ func (d *drawer) drawCrashes() {
 				}
 			}
 		}
+	}
+}
+
+// drawLonePleas cuts one controller off for long enough to plead and be
+// answered, while the others go on. Then it has the only disk in reach.
+func (d *drawer) drawLonePleas() {
+	for _, c := range d.clusters {
+		if !d.chance(0.1) {
+			continue
+		}
+		controllers, order := scenario.Target{Role: scenario.Controller, Site: c.name}, d.Perm(lan.Replicas)
+		alone := d.duration/2 + d.moment()
+		d.ambush(0, member(controllers, order[0]), world.Send, 20, time.Minute,
+			scenario.Fault{Kind: scenario.Split, Target: member(controllers, order[0]), For: alone + time.Minute},
+			scenario.Fault{At: alone, Kind: scenario.Kill, Target: member(controllers, order[1]), For: d.span(20*time.Minute, 6*time.Hour)},
+			scenario.Fault{At: alone, Kind: scenario.Wipe, Target: member(controllers, order[2]), For: time.Second})
 	}
 }
 
