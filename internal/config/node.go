@@ -106,11 +106,19 @@ func Read(path string) (Node, error) {
 	return node, err
 }
 
+// CheckVersion refuses a file of another version.
+func (n Node) CheckVersion() error {
+	if n.APIVersion != "" && n.APIVersion != apiVersion {
+		return yamlfile.Field("apiVersion", "this version of Lodestar reads %s, not %q", apiVersion, n.APIVersion)
+	}
+	return nil
+}
+
 // Validate reports the first mistake, as a yamlfile.Field.
 func (n Node) Validate() error {
 	switch {
-	case n.APIVersion != apiVersion:
-		return yamlfile.Field("apiVersion", "this version of Lodestar reads %s, not %q", apiVersion, n.APIVersion)
+	case n.APIVersion == "":
+		return yamlfile.Field("apiVersion", "%s is needed", apiVersion)
 	case n.Role != Ground && n.Role != Relay && n.Role != Controller && n.Role != Agent:
 		return yamlfile.Field("role", "%q is not ground, relay, controller or agent", n.Role)
 	case n.Site == "":

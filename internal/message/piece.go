@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lodestar/internal/digest"
@@ -52,7 +53,7 @@ func ParsePiece(data []byte) (Piece, error) {
 		return Piece{}, errors.New("the piece is cut short")
 	}
 	if data[0] != pieceFormat {
-		return Piece{}, errors.New("the piece has a format that this version does not read")
+		return Piece{}, fmt.Errorf("the piece has format %d, and this version reads %d", data[0], pieceFormat)
 	}
 	p := Piece{Size: int64(binary.BigEndian.Uint64(data[1:])), Index: binary.BigEndian.Uint32(data[9:]), Data: data[pieceHeaderLen:]}
 	p.Proof = slices.Grow(p.Proof, int(data[pieceHeaderLen-1]))

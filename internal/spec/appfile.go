@@ -84,11 +84,16 @@ func beside(file, path string) string {
 	return filepath.Join(filepath.Dir(file), path)
 }
 
-// Validate returns the file's first mistake.
-func (f *AppFile) Validate() error {
+// CheckVersion refuses a file of another version.
+func (f *AppFile) CheckVersion() error {
 	if f.APIVersion != appVersion {
 		return yamlfile.Field("apiVersion", "this version reads %s, not %q", appVersion, f.APIVersion)
 	}
+	return nil
+}
+
+// Validate returns the file's first mistake.
+func (f *AppFile) Validate() error {
 	if f.Kind != appKind {
 		return yamlfile.Field("kind", "expected %s, not %q", appKind, f.Kind)
 	}

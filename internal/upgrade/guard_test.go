@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/digest"
+	"lodestar/internal/wire"
 )
 
 func script(t *testing.T, path, text string) string {
@@ -41,6 +42,15 @@ func TestOnlyACandidateThatSaysSoIsProven(t *testing.T) {
 		if (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error()+": "+string(output), c.want)) {
 			t.Errorf("%q: got %v with %q, want %q", c.text, err, output, c.want)
 		}
+	}
+}
+
+func TestANewerStateFileIsRefused(t *testing.T) {
+	outer, dir := envelope{Format: fileFormat + 1}, t.TempDir()
+	outer.Sum = outer.sum()
+	script(t, filepath.Join(dir, stateFile), string(wire.Encode(outer)))
+	if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard); err == nil || !strings.Contains(err.Error(), "format 2") {
+		t.Errorf("got %v", err)
 	}
 }
 

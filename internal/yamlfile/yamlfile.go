@@ -6,6 +6,7 @@
 package yamlfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -101,13 +102,17 @@ func Read(path string, target any) (*File, error) {
 // tags. Fields that the document leaves out or null keep their values, so set
 // defaults first. Scalars may go to a time.Duration or an
 // encoding.TextUnmarshaler. If target has a method Validate() error, Parse
-// calls it last.
+// calls it last, and a CheckVersion() error before that.
 func Parse(name string, data []byte, target any) (*File, error) {
 	file := &File{name: name, lines: map[string]int{}}
 	body, err := parseDocument(data)
 	if err == nil {
 		decoder := decoder{lines: file.lines, anchors: map[string]ast.Node{}}
 		err = decoder.decode(body, reflect.ValueOf(target).Elem(), "")
+	}
+	if versioned, ok := target.(interface{ CheckVersion() error }); ok {
+		// A newer version is the likely cause of any key that is not known.
+		err = cmp.Or(versioned.CheckVersion(), err)
 	}
 	if validator, ok := target.(interface{ Validate() error }); ok && err == nil {
 		err = validator.Validate()
