@@ -57,3 +57,8 @@ reads both peers, whatever its epoch's list says, and `TestAnOldDiskCannotRevive
 with one replica dead for good, each restart needs a new epoch. On 400 drawn fleets it changed no verdict.
 
 An interrupted founding uses up its epoch number, and the caller must ask for another. Two drawn fleets in the simulator met this.
+
+## An answer that had gone stale
+A controller that was split from the other two pleaded alone, and kept the answer until a second was adrift. We had reasoned that it had had no leader since its plea. But the
+other two had: hours later, with one of them dead and the other wiped, the old floor was used and a hook ran twice. An answer now counts only while some peer has been adrift and in
+session ever since the plea, for then no majority can have acted. The price is a round trip more when the second controller comes late.

@@ -27,6 +27,9 @@ type recovery struct {
 	// answer counts only if the cluster has had no leader since the plea.
 	nonce  uint64
 	answer *message.Epoch
+	// partners have been adrift, and in reach, ever since the plea. Without one,
+	// the other two may have gone on past the answer's floor.
+	partners []int
 }
 
 func newRecovery(c *Controller) *recovery {
@@ -61,22 +64,29 @@ func (r *recovery) setAdrift(adrift bool) {
 	r.review()
 }
 
-// review makes the first of the controllers adrift plead, and uses the answer
-// once a second is adrift too. One alone may just be cut off from a sound group.
+// review makes the first of the controllers adrift plead. One alone may just be
+// cut off from a sound group, so it pleads afresh once a second is adrift too.
 func (r *recovery) review() {
 	c := r.c
-	adrift := func(peer *news) bool { return peer != nil && peer.Adrift }
-	switch pleads := c.holdings.own.Adrift && !slices.ContainsFunc(c.holdings.peers[:c.config.Index], adrift); {
-	case pleads && r.nonce == 0:
-		c.loop.Log().Warn("the controllers cannot form a group; asking the ground for a new epoch")
-		status := c.group.Status()
-		r.nonce = c.loop.Rand().Uint64() | 1
-		c.node.Activate(status.HighestEpoch, status.Term)
-		c.reporter.changed(true)
-	case !pleads && r.nonce != 0:
+	var adrift []int
+	for index, peer := range c.holdings.peers {
+		if peer != nil && peer.Adrift {
+			adrift = append(adrift, index)
+		}
+	}
+	r.partners = slices.DeleteFunc(r.partners, func(index int) bool { return !slices.Contains(adrift, index) })
+	pleads := c.holdings.own.Adrift && (len(adrift) == 0 || adrift[0] > c.config.Index)
+	if r.nonce != 0 && (!pleads || len(r.partners) == 0 && len(adrift) > 0) {
 		r.endPlea()
 	}
-	if r.answer != nil && slices.ContainsFunc(c.holdings.peers[:], adrift) && c.group.Reform(r.answer.Epoch, order.Encode(r.answer)) == nil {
+	if pleads && r.nonce == 0 {
+		c.loop.Log().Warn("the controllers cannot form a group; asking the ground for a new epoch")
+		status := c.group.Status()
+		r.nonce, r.partners = c.loop.Rand().Uint64()|1, adrift
+		c.node.Activate(status.HighestEpoch, status.Term)
+		c.reporter.changed(true)
+	}
+	if r.answer != nil && len(r.partners) > 0 && c.group.Reform(r.answer.Epoch, order.Encode(r.answer)) == nil {
 		r.awaitReform(r.nonce)
 	}
 }
@@ -98,7 +108,7 @@ func (r *recovery) awaitReform(nonce uint64) {
 }
 
 func (r *recovery) endPlea() {
-	r.nonce, r.answer = 0, nil
+	r.nonce, r.answer, r.partners = 0, nil, nil
 	r.c.node.Deactivate()
 }
 

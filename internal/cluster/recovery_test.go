@@ -45,6 +45,29 @@ func TestPowerCutWithOneControllerDeadForGood(t *testing.T) {
 	equal(t, "hooks above it", len(s.hooks), 2)
 }
 
+func TestAnswerToALonePleaIsNotUsedOnceTheOthersHaveGoneOn(t *testing.T) {
+	s := installed(t, 3)
+	s.controllers[0].SetSplit(true)
+	s.await("plea", func() bool { return s.plea.Nonce != 0 })
+	lone := s.plea.Nonce
+	s.tell(message.KindEpoch, message.Epoch{Nonce: lone, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1, Settled: 1}}})
+	s.install(intent(2, "b"))
+	s.Run(time.Minute)
+
+	s.controllers[1].Kill()
+	s.controllers[2].wipe()
+	s.controllers[2].Start()
+	s.controllers[0].SetSplit(false)
+	s.Run(time.Hour)
+	equal(t, "the epoch", s.controllers[0].Replica().Epoch, 1)
+	equal(t, "it has pleaded again", s.plea.Nonce != lone, true)
+	s.answer(message.Floor{Generation: 2, Settled: 2})
+	s.deploy(intent(2, "b"))
+	s.Run(time.Hour)
+	s.expectRunning("b b b")
+	equal(t, "hooks", len(s.hooks), 2)
+}
+
 func TestControllersThatLostEverythingLearnFromTheMachines(t *testing.T) {
 	s := installed(t, 4)
 	broken := intent(2, "b", "APP=crash")
