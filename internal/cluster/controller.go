@@ -113,6 +113,7 @@ type app struct {
 	record *record
 	// slots holds what each machine last said, amended by the orders since.
 	slots    map[int]*slot
+	inOrder  []*slot // the same, by machine, or nil once they have changed
 	requests []request
 
 	dirty, committing bool
@@ -233,7 +234,7 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	c.reporter.reset()
 	c.desk.errands = nil
 	for _, a := range c.sorted {
-		a.slots, a.requests, a.committing, a.progressed = map[int]*slot{}, nil, false, c.loop.Elapsed()
+		a.slots, a.inOrder, a.requests, a.committing, a.progressed = map[int]*slot{}, nil, nil, false, c.loop.Elapsed()
 	}
 	for index := range c.machines {
 		m := &c.machines[index]

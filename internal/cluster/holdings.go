@@ -146,14 +146,15 @@ func (h *holdings) review() {
 	h.stale = false
 	h.alarm.Stop()
 	damaged := c.config.Depot.Damaged()
-	whole, known := map[digest.Sum]bool{}, map[digest.Short]digest.Sum{}
-	for _, release := range c.config.Depot.Releases() {
+	releases := c.config.Depot.Releases()
+	whole, known := make(map[digest.Sum]bool, len(releases)), make(map[digest.Short]digest.Sum, len(releases))
+	for _, release := range releases {
 		whole[release], known[release.Short()] = true, release
 	}
 	for _, d := range damaged {
 		known[d.Release.Short()] = d.Release
 	}
-	elsewhere := map[digest.Sum]bool{}
+	elsewhere := make(map[digest.Sum]bool, len(releases))
 	for _, peer := range h.peers {
 		if peer != nil {
 			for _, release := range peer.Held {
@@ -212,7 +213,7 @@ func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
 // wanted maps each release that this controller must keep to whether the site
 // should have a copy of it somewhere already.
 func (h *holdings) wanted(known map[digest.Short]digest.Sum) map[digest.Sum]bool {
-	wanted := map[digest.Sum]bool{}
+	wanted := make(map[digest.Sum]bool, len(known))
 	keep := func(short digest.Short) bool {
 		release, ok := known[short]
 		if ok {

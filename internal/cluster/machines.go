@@ -93,6 +93,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		m.present, m.heard, m.incarnation = true, true, news.Incarnation
 		for _, s := range m.slots {
 			delete(c.apps[s.App].slots, peer.Index)
+			c.apps[s.App].inOrder = nil
 		}
 		m.slots, m.host, m.labels, m.services = nil, news.Host, news.Labels, nil
 		c.machinesChanged()
@@ -167,19 +168,17 @@ func (c *Controller) slot(a *app, index int) *slot {
 	if a.slots[index] == nil {
 		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index, ordered: c.loop.Elapsed()}
 		c.machines[index].slots = append(c.machines[index].slots, a.slots[index])
+		a.inOrder = nil
 	}
 	return a.slots[index]
 }
 
 // present lists an app's slots on the machines in reach, in order of machine.
 func (c *Controller) present(a *app) []*slot {
-	var slots []*slot
-	for _, index := range slices.Sorted(maps.Keys(a.slots)) {
-		if c.machines[index].present {
-			slots = append(slots, a.slots[index])
-		}
+	if a.inOrder == nil {
+		a.inOrder = slices.SortedFunc(maps.Values(a.slots), func(x, y *slot) int { return x.machine - y.machine })
 	}
-	return slots
+	return slices.DeleteFunc(slices.Clone(a.inOrder), func(s *slot) bool { return !c.machines[s.machine].present })
 }
 
 // ready reports whether the controller has heard enough of the machines to act.

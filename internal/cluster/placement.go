@@ -74,11 +74,12 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 		machines = c.best(a, version, replicas-c.awaited(a, version, slots), nil)
 	}
 	p := placement{short: len(machines) < replicas}
+	chosen := make([]bool, len(c.machines))
 	for _, index := range machines {
-		p.chosen = append(p.chosen, c.slot(a, index))
+		p.chosen, chosen[index] = append(p.chosen, c.slot(a, index)), true
 	}
 	for _, s := range slots {
-		if s.Version != 0 && !slices.Contains(machines, s.machine) {
+		if s.Version != 0 && !chosen[s.machine] {
 			p.spare = append(p.spare, s)
 		}
 	}
