@@ -143,8 +143,19 @@ func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.S
 		g.loop.Post(func() { done(api.Saved{}, err) })
 		return
 	}
-	command := ledger.Command{Request: ledger.NewRequest(caller, steering.RequestID, steering), Steer: &steering, Exact: true}
-	g.operate(caller, command, g.saved(caller, steering.App, done))
+	request := ledger.NewRequest(caller, steering.RequestID, steering)
+	g.read(func(err error) {
+		if err != nil {
+			done(api.Saved{}, err)
+			return
+		}
+		pinned, refusal := g.ledger.Pin(caller, steering)
+		if _, repeated := g.ledger.Answered(request); refusal != nil && !repeated {
+			done(api.Saved{}, refusal)
+			return
+		}
+		g.propose(ledger.Command{Caller: &caller, Request: request, Steer: &pinned}, g.saved(caller, steering.App, done))
+	})
 }
 
 // Ask saves a one-off request.

@@ -61,6 +61,7 @@ func checkApart(t *testing.T, user string) {
 	}
 	looks := `for f in ` + strings.Join(others, " ") + `; do
 		{ head -c1 $f || true >>$f || ln $f "$LODESTAR_DATA/link"; } >/dev/null 2>&1 && echo "reached $f"; done
+		ln -s run ` + r.LogPath("web", false) + `.link 2>/dev/null && echo "it can plant links where the agent reads logs"
 		mkdir -p "$LODESTAR_DATA/d" && cp private "$TMPDIR" && mv "$TMPDIR/private" "$LODESTAR_DATA/d" && cat "$LODESTAR_DATA/d/private" >>/dev/stdout`
 	r.prints(script("instance", looks), "mine\n")
 	r.prints(hook("hook", looks), "mine\n")

@@ -161,7 +161,8 @@ func (n *native) enclose(job Job, runAs account, cmd *exec.Cmd) error {
 		err = n.landlock.restrict(confinement{
 			hidden: append([]string{n.Path()}, n.config.Hidden...),
 			shown:  []string{job.Services},
-			own:    []string{job.Files, job.Data, n.temp(job.ID), filepath.Dir(n.LogPath(job.App, job.Hook))},
+			// Not the log's directory, where a link could make the agent read out its own keys.
+			own: []string{job.Files, job.Data, n.temp(job.ID), n.LogPath(job.App, job.Hook)},
 		})
 	}
 	if err != nil {

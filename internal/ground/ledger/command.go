@@ -32,8 +32,6 @@ type Command struct {
 	Open      *Session      `cbor:"13,keyasint,omitzero"`
 	// Backup only leaves its entry in the audit log.
 	Backup bool `cbor:"14,keyasint,omitempty"`
-	// Exact refuses a Steer that leaves in doubt which wave it means. Older entries lack it.
-	Exact bool `cbor:"15,keyasint,omitempty"`
 
 	Found  *Founding              `cbor:"20,keyasint,omitzero"`
 	Report *Heard[message.Report] `cbor:"21,keyasint,omitzero"`

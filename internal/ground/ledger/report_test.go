@@ -194,11 +194,17 @@ func TestAPromotionThatRacesAnOpeningOpensNoFurtherWave(t *testing.T) {
 	d, submission := lt.New(), inWaves(api.Waves{}, "a")
 	submission.Waves.First = append(submission.Waves.First, lt.On("b"))
 	promote := func(wave int) ledger.Result {
-		return d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.NextWave, App: lt.App, Wave: wave}, Exact: true})
+		pinned, refusal := d.Pin(lt.Admin, api.Steering{Verb: api.NextWave, App: lt.App, Wave: wave})
+		if refusal != nil {
+			return ledger.Result{Refusal: refusal}
+		}
+		return d.Do(ledger.Command{Caller: &lt.Admin, Steer: &pinned})
 	}
 	d.Submit(submission)
 	refused(t, promote(3), api.Conflict, "is 2, not 3")
+	underWay, _ := d.Pin(lt.Admin, api.Steering{Verb: api.NextWave, App: lt.App})
 	d.Report("a", 1, message.Running, 1)
+	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Steer: &underWay}), api.Conflict, "wave 2 of generation 1")
 	refused(t, promote(2), api.Conflict, "open already")
 	refused(t, promote(0), api.Conflict, "on c, name it with --wave 3")
 	equal(t, "paused", newest(d, "c").Paused, true)

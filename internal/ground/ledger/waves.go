@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -159,17 +160,44 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if refusal := u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]); refusal != nil {
 		return refusal
 	}
-	switch next := waves.Open + 1; {
-	case order.Wave != 0 && order.Wave < next:
-		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open already", order.Wave, generation.Number, order.App)
-	case order.Wave > next:
-		return api.Errorf(api.Conflict, "the next wave of generation %d of %s is %d, not %d", generation.Number, order.App, next, order.Wave)
-	case order.Wave == 0 && u.Exact && !waves.Manual && waves.Open > 1:
-		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
-			waves.Open, generation.Number, order.App, next, strings.Join(waves.Clusters[waves.Open], ", "))
+	if refusal := waves.checkNext(order); refusal != nil {
+		return refusal
 	}
 	u.openWave(order.App, generation)
 	return nil
+}
+
+// checkNext refuses an order that names a wave other than the next.
+func (w *Waves) checkNext(order api.Steering) *api.Error {
+	switch next := w.Open + 1; {
+	case order.Wave != 0 && order.Wave < next:
+		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open already", order.Wave, order.Generation, order.App)
+	case order.Wave > next:
+		return api.Errorf(api.Conflict, "the next wave of generation %d of %s is %d, not %d", order.Generation, order.App, next, order.Wave)
+	}
+	return nil
+}
+
+// Pin makes a promotion name its generation and wave, and refuses one that may
+// mean another than the next. It comes before the log, where a replica of an
+// older version would open the wave all the same. Other refusals are left to the log.
+func (l *Ledger) Pin(caller api.Caller, order api.Steering) (api.Steering, *api.Error) {
+	app := l.apps[order.App]
+	if order.Verb != api.NextWave || app == nil {
+		return order, nil
+	}
+	order.Generation = cmp.Or(order.Generation, app.Newest)
+	generation, _ := l.Generation(order.App, order.Generation)
+	waves := generation.Waves
+	switch {
+	case waves == nil || waves.Open == len(waves.Clusters) || caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]) != nil:
+		return order, nil
+	case order.Wave == 0 && !waves.Manual && waves.Open > 1:
+		return order, api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
+			waves.Open, order.Generation, order.App, waves.Open+1, strings.Join(waves.Clusters[waves.Open], ", "))
+	}
+	order.Wave = cmp.Or(order.Wave, waves.Open+1)
+	return order, waves.checkNext(order)
 }
 
 func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
