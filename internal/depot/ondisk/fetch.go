@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +21,10 @@ import (
 
 const (
 	fetchStreams = 4
-	batchBytes   = 8 << 20
-	batchChunks  = 4096
+	// Batches are small so that chunks arrive nearly in order, which those behind
+	// in line depend on once this member has had to begin again with another peer.
+	batchBytes  = 1 << 20
+	batchChunks = 4096
 )
 
 // Fetch implements depot.Depot.
@@ -125,9 +129,27 @@ func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) 
 	return d.store.Decode(data)
 }
 
+// chunkSource is a peer, as the streams of one pull share it.
+type chunkSource struct {
+	peer     lan.Peer
+	patience time.Duration
+	// received counts chunks.
+	received atomic.Int64
+}
+
 // pullChunks takes whichever of the missing chunks a peer has. Every member
 // asks in the manifest's order, so they can be passed on as they arrive.
 func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, m *release.Manifest) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	source := &chunkSource{peer: peer, patience: stallTimeout}
+	if peer.Machine && d.config.Self.Machine {
+		source.patience = elderTimeout
+		go func(ctx context.Context) {
+			d.watchElder(ctx, peer, m.ID(), &source.received)
+			cancel(errStalled)
+		}(ctx)
+	}
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.SetLimit(fetchStreams)
 	for batch := range m.Batches(d.store.Missing(m), batchBytes, batchChunks) {
@@ -136,14 +158,14 @@ func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, m *release.Manife
 			for i, position := range batch {
 				chunks[i] = m.Chunks()[position]
 			}
-			return d.pullBatch(ctx, peer, m.ID(), chunks)
+			return d.pullBatch(ctx, source, m.ID(), chunks)
 		})
 	}
 	return streams.Wait()
 }
 
-func (d *Depot) pullBatch(ctx context.Context, peer lan.Peer, id digest.Sum, chunks []release.Chunk) error {
-	response, err := d.request(ctx, stallTimeout, peer, http.MethodPost, "chunks/"+id.String(), wire.Encode(chunks))
+func (d *Depot) pullBatch(ctx context.Context, source *chunkSource, id digest.Sum, chunks []release.Chunk) error {
+	response, err := d.request(ctx, source.patience, source.peer, http.MethodPost, "chunks/"+id.String(), wire.Encode(chunks))
 	if err != nil {
 		return err
 	}
@@ -160,8 +182,9 @@ func (d *Depot) pullBatch(ctx context.Context, peer lan.Peer, id digest.Sum, chu
 			return err
 		}
 		if release.ChunkOf(data) != chunk {
-			return fmt.Errorf("%s sent a wrong chunk", peer)
+			return fmt.Errorf("%s sent a wrong chunk", source.peer)
 		}
+		source.received.Add(1)
 		if err := d.store.Put(chunk, data); err != nil {
 			return storeError{err}
 		}

@@ -39,10 +39,10 @@ func eventually(t *testing.T, what string, holds func() bool) {
 // member is a depot behind a server that can freeze, and counts what it sends.
 type member struct {
 	*Depot
-	ground *Ground
-	server *httptest.Server
-	frozen atomic.Bool
-	sent   atomic.Int64
+	ground                   *Ground
+	server                   *httptest.Server
+	frozen, freezesOnSending atomic.Bool
+	sent                     atomic.Int64
 	// uplink, if set, limits all that the member sends.
 	uplink *uplink
 }
@@ -68,9 +68,14 @@ func (u *uplink) pass(size int) {
 type countingWriter struct {
 	http.ResponseWriter
 	*member
+	ended <-chan struct{}
 }
 
 func (w countingWriter) Write(p []byte) (int, error) {
+	if w.freezesOnSending.Load() {
+		w.frozen.Store(true)
+		<-w.ended
+	}
 	if w.sent.Add(int64(len(p))); w.uplink != nil {
 		w.uplink.pass(len(p))
 	}
@@ -114,7 +119,7 @@ func newSite(t testing.TB, machines int) []*member {
 				<-t.Context().Done()
 				return
 			}
-			routes.ServeHTTP(countingWriter{w, m}, r)
+			routes.ServeHTTP(countingWriter{w, m, t.Context().Done()}, r)
 		})
 		m.server.Start()
 		t.Cleanup(func() {

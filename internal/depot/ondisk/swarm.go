@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/digest"
 	"lodestar/internal/lan"
 	"lodestar/internal/release"
+	"lodestar/internal/wait"
 	"lodestar/internal/wire"
 )
 
@@ -24,11 +26,25 @@ import (
 // In a chain each uplink carries one copy, but every hop delays by a few
 // chunks. Below chainFrom those delays would cost more than a tree's second copy.
 const (
-	swarmFrom   = 16 << 20
-	chainFrom   = 64 << 20
-	swarmLife   = 10 * time.Minute
-	joinTimeout = 500 * time.Millisecond
+	swarmFrom = 16 << 20
+	chainFrom = 64 << 20
+	swarmLife = 10 * time.Minute
+	// mostElders is how many of those ahead a machine may try, before it adds
+	// to a controller's load.
+	mostElders = 8
+	// quietBeforeProbe is how long an elder may send nothing before it is asked
+	// whether it is alive, and elderTimeout how long even if it is.
+	quietBeforeProbe = time.Second
+	elderTimeout     = 30 * time.Second
 )
+
+// linePatience is how long to wait for a place in line, and for an elder to
+// show that it is alive. When a whole site asks at once, answers are slow, and
+// the larger the release, the more it costs to go without.
+func linePatience(lacking int64) time.Duration {
+	const least, bytesPerSecond = 500 * time.Millisecond, 64 << 20
+	return min(least+time.Duration(lacking/bytesPerSecond)*time.Second, stallTimeout)
+}
 
 // swarms is a controller's memory of who asked for what.
 type swarms struct {
@@ -43,7 +59,7 @@ type swarm struct {
 	lastJoin time.Time
 }
 
-// join returns a machine's parent, and its grandparent if it has one.
+// join returns a machine's parent, grandparent and so on.
 func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.Peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -62,7 +78,7 @@ func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.P
 	if !slices.Contains(w.members, lan.Machine(machine)) {
 		w.members = append(w.members, lan.Machine(machine))
 	}
-	for place := slices.Index(w.members, lan.Machine(machine)); place >= lan.Replicas && len(elders) < 2; {
+	for place := slices.Index(w.members, lan.Machine(machine)); place >= lan.Replicas && len(elders) < mostElders; {
 		place = (place - lan.Replicas) / w.fanout
 		elders = append(elders, w.members[place])
 	}
@@ -72,23 +88,24 @@ func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.P
 // joinSwarm yields the members to try before any other, passing over frozen ones.
 func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) iter.Seq[lan.Peer] {
 	return func(yield func(lan.Peer) bool) {
-		for _, elder := range d.askElders(ctx, m) {
-			_, err := d.call(ctx, joinTimeout, elder, http.MethodHead, "releases/"+m.ID().String(), 0)
-			if (err == nil || errors.Is(err, errNotFound)) && !yield(elder) {
+		id, lacking := m.ID(), m.SizeAt(d.store.Missing(m))
+		if !d.config.Self.Machine || lacking < swarmFrom {
+			return
+		}
+		for _, elder := range d.askElders(ctx, id, lacking) {
+			if d.alive(ctx, linePatience(lacking), elder, id) && !yield(elder) {
 				return
 			}
+			d.config.Loop.Log().Info("passing over a member that is ahead in line", "release", id.Short(), "peer", elder)
 		}
+		d.config.Loop.Log().Info("fetching out of line", "release", id.Short())
 	}
 }
 
-func (d *Depot) askElders(ctx context.Context, m *release.Manifest) []lan.Peer {
-	self, id, lacking := d.config.Self, m.ID(), m.SizeAt(d.store.Missing(m))
-	if !self.Machine || lacking < swarmFrom {
-		return nil
-	}
+func (d *Depot) askElders(ctx context.Context, id digest.Sum, lacking int64) []lan.Peer {
 	for i := range lan.Replicas {
 		tracker := lan.Replica((int(id[0]) + i) % lan.Replicas)
-		answer, err := d.call(ctx, joinTimeout, tracker, http.MethodPost, fmt.Sprintf("swarms/%s/%d/%d", id, self.Index, lacking), 1024)
+		answer, err := d.call(ctx, linePatience(lacking), tracker, http.MethodPost, fmt.Sprintf("swarms/%s/%d/%d", id, d.config.Self.Index, lacking), 1024)
 		if err != nil {
 			continue
 		}
@@ -96,4 +113,21 @@ func (d *Depot) askElders(ctx context.Context, m *release.Manifest) []lan.Peer {
 		return elders
 	}
 	return nil
+}
+
+// watchElder returns once an elder has stopped both sending and answering, or
+// ctx ends. Silence alone proves nothing: when one machine freezes, all behind it
+// hear nothing, and the line would fall apart if more than the next one moved.
+func (d *Depot) watchElder(ctx context.Context, elder lan.Peer, id digest.Sum, received *atomic.Int64) {
+	for before := received.Load(); wait.For(ctx, quietBeforeProbe); before = received.Load() {
+		if received.Load() == before && !d.alive(ctx, stallTimeout-quietBeforeProbe, elder, id) && received.Load() == before {
+			return
+		}
+	}
+}
+
+// alive reports whether a member answers, with the release or without.
+func (d *Depot) alive(ctx context.Context, patience time.Duration, peer lan.Peer, id digest.Sum) bool {
+	_, err := d.call(ctx, patience, peer, http.MethodHead, "releases/"+id.String(), 0)
+	return err == nil || errors.Is(err, errNotFound)
 }
