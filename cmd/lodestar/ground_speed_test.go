@@ -2,14 +2,19 @@ package main
 
 import (
 	"archive/tar"
+	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"lodestar/internal/api"
 	"lodestar/internal/digest"
@@ -42,28 +47,31 @@ func appFile(t *testing.T, dir, name, artifact string) string {
 }
 
 // Each submission is the whole command, from its start to its exit, and comes
-// while the ground may still be patching the ones before, for a cluster that is out of contact.
+// while the ground may still be patching, and merging, the ones before.
 func TestSubmitToSaved(t *testing.T) {
 	measuring(t)
-	const submissions = 100
+	const submissions, perReport = 100, 5
 	programs := pin(t, build(t), 4)
-	for _, kind := range []string{"binary", "tree"} {
-		t.Run(kind, func(t *testing.T) {
+	for _, name := range []string{"binary.tar", "tree.tar", "tree.tgz"} {
+		t.Run(name, func(t *testing.T) {
+			kind, _, _ := strings.Cut(name, ".")
 			m, dir := pinnedMonth(t, programs), t.TempDir()
-			app, files := appFile(t, dir, "hello", "hello.tar"), filepath.Join(dir, "files")
+			app, files := appFile(t, dir, "hello", name), filepath.Join(dir, "files")
 			version := artifact.App{Name: "hello", Kind: kind, Size: 250e6}.Version()
 			rewrite(files, version)
 			m.preinstall("hello", files, []string{"mars-01"})
 			var waits []time.Duration
-			for range submissions {
+			for i := range submissions {
 				version = version.Next(0.01)
 				rewrite(files, version)
-				pack(files, filepath.Join(dir, "hello.tar"))
+				pack(files, filepath.Join(dir, name))
 				began := time.Now()
 				deploy := launch(t, programs[3], m.env, "deploy", "--cluster", "mars-01", "-f", app)
 				<-deploy.Done
 				waits = append(waits, time.Since(began))
-				deploy.exits(0)
+				if deploy.exits(0); i%perReport == perReport-1 {
+					m.settle()
+				}
 			}
 			slices.Sort(waits)
 			t.Logf("%d submissions: median %v, p99 %v, worst %v", len(waits), percentile(waits, 50), percentile(waits, 99), percentile(waits, 100))
@@ -74,12 +82,18 @@ func TestSubmitToSaved(t *testing.T) {
 	}
 }
 
+// pack moves a directory into a tar. It leaves the disk, which the ground shares, no work.
 func pack(dir, path string) {
 	file := must(os.Create(path))
-	archive := tar.NewWriter(file)
+	buffered := bufio.NewWriter(file)
+	out, finish := io.Writer(buffered), func() error { return nil }
+	if filepath.Ext(path) == ".tgz" {
+		zipped := gzip.NewWriter(buffered)
+		out, finish = zipped, zipped.Close
+	}
+	archive := tar.NewWriter(out)
 	must(0, archive.AddFS(os.DirFS(dir)))
-	must(0, archive.Close())
-	must(0, file.Close())
+	must(0, errors.Join(archive.Close(), finish(), buffered.Flush(), release.Remove(dir), file.Sync(), file.Close()))
 }
 
 // deploy is one of a scenario's.
@@ -142,7 +156,7 @@ func TestGroundSavesAndPatchesTheDeepOpsMix(t *testing.T) {
 			bytes += left[count].app.Size
 		}
 		t.Run("round", func(t *testing.T) {
-			wall, processor := playRound(t, programs, left[:count])
+			wall, processor := pinnedMonth(t, programs).playRound(programs[3], left[:count])
 			took, busiest = took+wall, busiest+processor
 		})
 		left = left[count:]
@@ -155,8 +169,8 @@ func TestGroundSavesAndPatchesTheDeepOpsMix(t *testing.T) {
 }
 
 // playRound starts every deploy's command at once, and waits for their patches.
-func playRound(t *testing.T, programs [][]string, round []deploy) (wall, busiest time.Duration) {
-	m, dir := pinnedMonth(t, programs), t.TempDir()
+func (m *month) playRound(program []string, round []deploy) (wall, busiest time.Duration) {
+	t, dir := m.t, m.t.TempDir()
 	name := func(d deploy) string { return fmt.Sprint(d.App, "-", d.Line) }
 	for _, d := range round {
 		base := artifact.App{Name: name(d), Kind: string(d.app.Kind), Size: int64(d.app.Size)}.Version()
@@ -175,7 +189,7 @@ func playRound(t *testing.T, programs [][]string, round []deploy) (wall, busiest
 	began := time.Now()
 	var commands []command
 	for _, d := range round {
-		commands = append(commands, launch(t, programs[3], m.env,
+		commands = append(commands, launch(t, program, m.env,
 			"deploy", "--cluster", strings.Join(d.Clusters, ","), "-f", appFile(t, dir, name(d), name(d))))
 	}
 	for _, c := range commands {
@@ -211,6 +225,5 @@ func (m *month) preinstall(app, dir string, clusters []string) {
 	submission := api.Submission{App: app, Targets: api.Targets{Clusters: clusters}, Release: files.ID(), Spec: spec.DefaultApp()}
 	submission.Spec.Command = []string{"sleep", "1"}
 	must(m.client.Deploy(m.t.Context(), submission, files, nil))
-	m.deploys[app] = submission
 	m.settle()
 }

@@ -15,6 +15,7 @@ import (
 
 	"lodestar/internal/digest"
 	"lodestar/internal/lab/artifact"
+	"lodestar/internal/lab/scenario"
 	"lodestar/internal/tooltest"
 )
 
@@ -131,6 +132,20 @@ func TestPeakMemoryWithHalfAMillionFiles(t *testing.T) {
 		t.Logf("%-12s %4.0f MB", name, peaks[name])
 	}
 	if max(peaks["patch apply"], peaks["controller"], peaks["agent"]) > 512 {
+		t.Fail()
+	}
+}
+
+func TestPeakMemoryWithTwoLargeBuildsAtOnce(t *testing.T) {
+	measuring(t)
+	program := []string{build(t)}
+	m := pinnedMonth(t, [][]string{program, program, program})
+	install := func(kind scenario.AppKind) deploy {
+		return deploy{Op: scenario.Op{App: string(kind), Clusters: []string{"mars-01"}}, app: &scenario.App{Kind: kind, Size: 700e6}}
+	}
+	m.playRound(program, []deploy{install("binary"), install("tree")})
+	peak := max(peakOf(m.ground[0].PID), peakOf(m.ground[1].PID), peakOf(m.ground[2].PID))
+	if t.Logf("ground %.0f MB", peak); peak > 512 {
 		t.Fail()
 	}
 }

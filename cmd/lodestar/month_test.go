@@ -101,7 +101,9 @@ func (m *month) report(alsoHeld map[string]digest.Short) {
 		}
 	}
 	for _, row := range must(m.client.Status(m.t.Context(), api.Query{NoForecast: true})) {
-		report, release := reports[row.Cluster], m.deploys[row.App].Release.Short()
+		var desired digest.Sum
+		must(0, desired.UnmarshalText([]byte(row.Desired.Release)))
+		report, release := reports[row.Cluster], desired.Short()
 		report.Apps = append(report.Apps, message.AppStatus{App: row.App, Generation: row.Desired.Generation, State: message.Running, Release: release})
 		report.Held = append(report.Held, release)
 	}

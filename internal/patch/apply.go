@@ -219,7 +219,7 @@ func (a *applier) decode(u *unit, encoded []byte) error {
 		freshRun
 		data []byte
 	}
-	var outputs []output
+	outputs := make([]output, 0, len(u.Targets))
 	rest := u.Data[u.sourceSize:]
 	for i, size := range u.Targets {
 		outputs, rest = append(outputs, output{u.runs[i], rest[:size]}), rest[size:]

@@ -38,6 +38,8 @@ func encodeListing(m *release.Manifest) (out []byte) {
 }
 
 func decodeListing(listing []byte) (entries []release.Entry, err error) {
+	// Most entries have one NUL, and the least of them five bytes.
+	entries = make([]release.Entry, 0, min(bytes.Count(listing, []byte{0}), len(listing)/5, release.MaxEntries))
 	previous, total := "", 0
 	for len(listing) > 0 {
 		drop, n := binary.Uvarint(listing)

@@ -20,7 +20,6 @@ import (
 type node struct {
 	parent *node
 	index  int // among its parent's parts; for a release, 0 is the target and 1 the first base
-	depth  int // 0 for a release, 1 for a file
 	name   string
 	// parts has gaps in a release until they are filled: see part.
 	parts []*node
@@ -45,6 +44,7 @@ type node struct {
 	method method
 
 	// The small fields are together, since there may be millions of nodes.
+	depth     uint8            // 0 for a release, 1 for a file
 	format    container.Format // of an opened node
 	deflated  bool
 	needsCuts bool // the plan names some of its chunks

@@ -29,6 +29,8 @@ const (
 	headerSize  = len(recordMagic) + 4 + len(digest.Sum{})
 	indexRow    = 8 + len(digest.Sum{})
 	packSize    = 64 << 20
+	// packRecords bounds what is remembered of a pack until it is sealed.
+	packRecords = 64 << 10
 )
 
 type pack struct {

@@ -245,7 +245,7 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	}
 	r := record{chunk, uint32(p.size)}
 	p.records, p.size = append(p.records, r), r.end()
-	if p.size >= packSize {
+	if p.size >= packSize || len(p.records) >= packRecords {
 		// Syncing full packs as they come leaves little for Commit to wait for.
 		s.active = nil
 		go s.sync() //nolint:errcheck // A failure drops the chunks, which Commit then notices.
