@@ -33,6 +33,12 @@ func (d *drawer) drawCrashes() {
 	}
 }
 
+// drew reports whether any fault so far matches, ambushes included.
+func (d *drawer) drew(match func(scenario.Fault) bool) bool {
+	return slices.ContainsFunc(d.faults, match) ||
+		slices.ContainsFunc(d.ambushes, func(a sim.Ambush) bool { return slices.ContainsFunc(a.Faults, match) })
+}
+
 // drawLonePleas cuts one controller off for long enough to plead and be
 // answered, while the others go on. Then it has the only disk in reach.
 func (d *drawer) drawLonePleas() {
@@ -42,6 +48,12 @@ func (d *drawer) drawLonePleas() {
 		}
 		controllers, order := scenario.Target{Role: scenario.Controller, Site: c.name}, d.Perm(lan.Replicas)
 		alone := d.duration/2 + d.moment()
+		// An old disk could not catch up meanwhile, as the promises assume it does.
+		if d.drew(func(f scenario.Fault) bool {
+			return f.Target.Role == scenario.Controller && f.Target.Site == c.name && f.Kind == scenario.StaleDisk
+		}) {
+			continue
+		}
 		d.ambush(0, member(controllers, order[0]), world.Send, 20, time.Minute,
 			scenario.Fault{Kind: scenario.Split, Target: member(controllers, order[0]), For: alone + time.Minute},
 			scenario.Fault{At: alone, Kind: scenario.Kill, Target: member(controllers, order[1]), For: d.span(20*time.Minute, 6*time.Hour)},
@@ -52,11 +64,7 @@ func (d *drawer) drawLonePleas() {
 // drawRestore leaves alone a ground that loses a disk or a replica anyway, and
 // keys that a restore would forget: both are beyond what the promises assume.
 func (d *drawer) drawRestore(rotations []sim.Rotation) *sim.Restore {
-	faults := slices.Clone(d.faults)
-	for _, ambush := range d.ambushes {
-		faults = append(faults, ambush.Faults...)
-	}
-	if len(rotations) > 0 || slices.ContainsFunc(faults, func(f scenario.Fault) bool {
+	if len(rotations) > 0 || d.drew(func(f scenario.Fault) bool {
 		return f.Target.Role == scenario.Ground && (f.For == forGood || slices.Contains(losingDisk, f.Kind))
 	}) {
 		return nil

@@ -54,6 +54,9 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		return fmt.Sprintf(`{"at":%q,"fault":%q,"target":"cluster/c/machine/%d","for":%q}`+"\n", at, kind, machine, lasts)
 	}
 	crash, partition := onMachine("1s", "crash-apps", 2, "0s"), onMachine("6990s", "partition", 2, "1m")
+	off := func(controller int) string {
+		return strings.Replace(onMachine("6990s", "kill", controller, "1m"), "machine", "controller", 1)
+	}
 	tooEarly := events{"shown 3": shown(5115, 10, 3)}
 	shortOfReplicas := events{"x": stop(2000, "c")}
 	for name, test := range map[string]struct {
@@ -69,6 +72,8 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		"going back when cut off":                 {partition, goesBack, "applied after", false},
 		"a crash of other apps":                   {onMachine("100s", "crash-apps", 2, "0s") + partition, goesBack, "applied after", false},
 		"no replica after one disk is lost twice": {oneDiskTwice, shortOfReplicas, "left running", false},
+		"a crash with one controller up":          {crash + off(0) + off(1), goesBack, "applied after", false},
+		"a crash with no controller up":           {crash + off(0) + off(1) + off(2), goesBack, "applied after", true},
 		"a crash when cut off":                    {crash + partition, goesBack, "applied after", true},
 		"a later skew on the ground":              {daySkew("1h50m", "ground/0"), tooEarly, "was not so", false},
 		"a later skew on a controller":            {daySkew("1h50m", "cluster/c/controller/0"), tooEarly, "was not so", false},

@@ -158,7 +158,7 @@ func (r *replayer) continues(e record.Event) bool {
 	stopped, ok := r.stopped[last.ID]
 	_, good := r.good[e.Version]
 	return ok && good && e.Kind == record.Start && e.Generation < r.current && e.Generation >= last.Generation && e.Version == last.Version &&
-		r.site.suffers(e.Machine, scenario.CrashApps, stopped, rounding) && r.site.suffers(e.Machine, scenario.Partition, e.T, r.site.notice)
+		suffers(r.site.onMachines, e.Machine, stopped, rounding, scenario.CrashApps) && r.site.alone(e.Machine, e.T)
 }
 
 func (r *replayer) checkStart(e record.Event) {

@@ -21,8 +21,8 @@ type site struct {
 	faults   int
 
 	// The faults on machines begin and end at these times, each list sorted.
-	begins, ends []float64
-	onMachines   []scenario.Fault
+	begins, ends              []float64
+	onMachines, onControllers []scenario.Fault
 	// headless are the stretches in which the controllers may be unable to act.
 	headless []stretch
 	// reforming are those of them in which the group may need a new epoch.
@@ -48,7 +48,6 @@ func (c *checker) newSite(index int) *site {
 		s.notice += wallNotice * c.Run.Speed
 	}
 	s.patience = replacing + s.notice
-	var onControllers []scenario.Fault
 	for _, f := range c.scenario.Faults {
 		ours := f.Target.Role == scenario.Controller && f.Target.Site == cluster.Name
 		if s.rough && f.By != 0 && (ours || f.Target.Role == scenario.Ground) { // clusters set their clocks by the ground's
@@ -65,12 +64,12 @@ func (c *checker) newSite(index int) *site {
 			s.onMachines = append(s.onMachines, f)
 			s.begins, s.ends = append(s.begins, during(f).from), append(s.ends, during(f).to)
 		} else if f.Kind != scenario.SkewClock {
-			onControllers = append(onControllers, f)
+			s.onControllers = append(s.onControllers, f)
 		}
 	}
 	slices.Sort(s.begins)
 	slices.Sort(s.ends)
-	s.findHeadless(onControllers)
+	s.findHeadless(s.onControllers)
 	return s
 }
 
@@ -85,11 +84,20 @@ func (s *site) skewAt(t float64) float64 {
 	return skew
 }
 
-// suffers reports whether a kind of fault is on a machine at t, or has just ended.
-func (s *site) suffers(machine int, kind scenario.FaultKind, t, lingers float64) bool {
-	return slices.ContainsFunc(s.onMachines, func(f scenario.Fault) bool {
-		return f.Kind == kind && f.Target.Index == machine && during(f).from-rounding <= t && t <= during(f).to+lingers
+// suffers reports whether one of some faults is on a node at t, or ended so long before at most.
+func suffers(faults []scenario.Fault, index int, t, lingers float64, kinds ...scenario.FaultKind) bool {
+	return slices.ContainsFunc(faults, func(f scenario.Fault) bool {
+		return slices.Contains(kinds, f.Kind) && f.Target.Index == index && during(f).from-rounding <= t && t <= during(f).to+lingers
 	})
+}
+
+// alone reports whether a machine may have no controller in reach.
+func (s *site) alone(machine int, t float64) bool {
+	away := func(index int) bool {
+		return suffers(s.onControllers, index, t, rounding,
+			scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.Wipe, scenario.StaleDisk)
+	}
+	return suffers(s.onMachines, machine, t, s.notice, scenario.Partition) || away(0) && away(1) && away(2)
 }
 
 // down counts the faults on machines that touch a stretch of time.
