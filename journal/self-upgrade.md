@@ -72,3 +72,15 @@ would never have been steady for a minute, so a trial ignores that backlog.
 **So was the ledger.** A released replica refuses a relay as a target inside the state machine, and a new one accepts it, so
 one log would have given two states. Such a submission is therefore format 2, which is proposed only after all three replicas have
 answered as new. Everything else stays format 1.
+
+### Measured with real builds
+Nine containers with systemd, installed from the package by install.md, on 1 MB/s links at real speed. Single runs, on a shared machine.
+
+| Step | Result |
+|---|---|
+| First upgrade: 58 MB for two architectures, in the waves ground, relay, cluster, with `minHealthy: 1m` | 9 min 12 s. The relay held 20 MB of pieces, which served it and the cluster |
+| `status`, asked every 0.1 s meanwhile | 4,302 answers and no failure; median 23 ms, worst 97 ms |
+| The app's process on one machine | The same before and after |
+| Next upgrade, nine commits later, to all at once, with `minHealthy: 3s` | 61 s. The relay's pieces grew by 65 kB |
+| The relay's depot and programs during that, by `du` five times a second | 230 MB at most, against 291 MB set aside |
+| A relay, a replica and an agent rebooted, with a rollback saved while they were down | Each came back on an upgraded program, not the installed one |

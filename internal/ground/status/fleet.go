@@ -62,7 +62,7 @@ func (v View) sighting(site *ledger.Site) *api.Sighting {
 	if moment == nil {
 		return nil
 	}
-	return &api.Sighting{Time: api.Unix(moment.Observed), AgeSeconds: v.age(*moment), Overdue: v.isOverdue(site.Name, *moment)}
+	return &api.Sighting{Time: taken(*moment), AgeSeconds: v.age(*moment), Overdue: v.isOverdue(site.Name, *moment)}
 }
 
 // Machines lists a cluster's controllers, and then its workers.

@@ -118,7 +118,7 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		}
 		observed.Reason = cmp.Or(observed.Reason, "the cluster's controllers have asked for a new epoch")
 	}
-	observed.Time, observed.AgeSeconds, observed.Overdue = api.Unix(moment.Observed), v.age(*moment), v.isOverdue(pair.Cluster, *moment)
+	observed.Time, observed.AgeSeconds, observed.Overdue = taken(*moment), v.age(*moment), v.isOverdue(pair.Cluster, *moment)
 	return observed
 }
 

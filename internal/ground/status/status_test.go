@@ -264,3 +264,14 @@ func TestAReplicaThatLacksTheNewestPlanDoesNotShowTheOld(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAFastClockCannotDateAReportAfterItsArrival(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	report := message.Report{Index: 1, Time: d.Now.Add(time.Hour).Unix(), Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running}}}
+	d.Do(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}})
+	clusters, _ := view(d, lt.Admin).Clusters(lt.On("a"))
+	if app, cluster := row(t, d, "a").Observed.Time, clusters[0].Observed.Time; !app.Equal(d.Now) || !cluster.Equal(d.Now) {
+		t.Errorf("a report that arrived at %v is dated %v and %v", d.Now, app, cluster)
+	}
+}

@@ -49,7 +49,7 @@ export function fleetPage(query) {
 
 export function clusterPage({name = ''}) {
   const clusters = read('clusters'), cluster = clusters?.find(other => other.name === name);
-  if (!cluster) return [heading(name), clusters && empty('There is no such cluster, or you may not see it.')];
+  if (!cluster) return [heading(name), clusters && empty('There is no such cluster, or you may not see it. Relays and the ground have no page of their own.')];
   const machines = read(withQuery('machines', {cluster: name})), contacts = readContacts(24, name);
   const order = Object.keys(states);
   const apps = rows().filter(row => row.cluster === name).sort((a, b) => order.indexOf(stateOf(a)) - order.indexOf(stateOf(b)) || byName(a.app, b.app));
