@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/loop/looptest"
 	"lodestar/internal/spec"
+	"lodestar/internal/wire"
 )
 
 var testRelease = digest.Of([]byte("release"))
@@ -245,4 +246,14 @@ func TestRetainAndPurgeFreeTheDisk(t *testing.T) {
 		left, _ := filepath.Glob(r.Path("[^u]*", "*")) // users are kept for good
 		return len(left) == 1 && left[0] == r.ReleaseFor("web", kept)
 	})
+}
+
+func TestANewerRecordIsRefused(t *testing.T) {
+	r := newRig(t)
+	if err := os.WriteFile(r.Own("instances", "newer"), wire.Encode(record{Format: recordFormat + 1}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.findSurvivors(); err == nil || !strings.Contains(err.Error(), "format 2") {
+		t.Errorf("got %v", err)
+	}
 }

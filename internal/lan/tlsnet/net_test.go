@@ -3,7 +3,9 @@ package tlsnet
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -130,6 +132,28 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	late := &node{t: t, up: map[lan.Peer]bool{}}
 	nodes[3].Handle(lan.Controllers, late)
 	s.loop.Await(func() bool { return len(late.up) == 3 })
+}
+
+func TestANewerPeerIsToldTheVersionAndHungUpOn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start(lan.Replica(0))
+	secure, err := s.issuer.Issue(lan.Machine(0)).MutualTLS()
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := (&tls.Dialer{Config: secure}).DialContext(t.Context(), "tcp", s.addresses[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if _, err := conn.Write([]byte{version + 1}); err != nil {
+		t.Fatal(err)
+	}
+	// An accepted session would be sent a keepalive.
+	if got, _ := io.ReadAll(conn); !bytes.Equal(got, []byte{version}) {
+		t.Errorf("a newer peer was sent %v", got)
+	}
 }
 
 func TestRestartGivesDownAndUp(t *testing.T) {
