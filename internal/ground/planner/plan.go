@@ -30,12 +30,13 @@ type planning struct {
 	repairs    map[digest.Short]*edge
 	path       []*edge
 	progressOf map[*edge]custody.Progress
+	bornAt     map[digest.Sum]int64
 }
 
 // plan works out a pair's jobs, and orders the patches that are missing.
 func (p *Planner) plan(c *cluster, one *pair) {
 	w := &planning{Planner: p, cluster: c, pair: one, have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{}, progressOf: map[*edge]custody.Progress{}}
-	one.building, one.weighed = false, nil
+	one.building, one.weighed, w.bornAt = false, nil, map[digest.Sum]int64{}
 	w.findBases()
 	from := 0
 	for k, intent := range one.Intents {
@@ -106,7 +107,11 @@ func (w *planning) findBases() {
 
 // born is when a release was first asked for. It is zero for one that came by
 // other means, or so long ago that its patches are forgotten.
-func (w *planning) born(release digest.Sum) (first int64) {
+func (w *planning) born(release digest.Sum) int64 {
+	first, known := w.bornAt[release]
+	if known {
+		return first
+	}
 	for _, e := range w.byTarget[release.Short()] {
 		if !e.Repair && (first == 0 || e.Born < first) {
 			first = e.Born
@@ -115,6 +120,7 @@ func (w *planning) born(release digest.Sum) (first int64) {
 	if k := slices.IndexFunc(w.pair.Intents, func(i Intent) bool { return i.Release == release }); first == 0 && k >= 0 && !w.held[release.Short()] {
 		first = w.pair.Intents[k].Saved.UnixMilli()
 	}
+	w.bornAt[release] = first
 	return first
 }
 
@@ -153,7 +159,7 @@ func (w *planning) prepare(k int) (ready bool) {
 	if w.have[target.Short()] || slices.Contains(w.bases, target) {
 		return w.have[target.Short()] || w.repairs[target.Short()] != nil
 	}
-	candidates := slices.Clone(w.bases)
+	candidates := append(make([]digest.Sum, 0, len(w.bases)+k), w.bases...)
 	for first, earlier := range intents[:k] {
 		if earlier.Release == target {
 			return w.prepare(first)
@@ -163,8 +169,9 @@ func (w *planning) prepare(k int) (ready bool) {
 		}
 	}
 	order := depot.Order{Target: target, Base: w.newest(candidates), Priority: w.priorityFrom(k), Plain: w.plain(target)}
-	e := w.byKey[keyOf(order)]
-	if order.Base.IsZero() || w.hopeless(keyOf(order)) || e != nil && !w.usable(e) {
+	key := keyOf(order)
+	e := w.byKey[key]
+	if order.Base.IsZero() || w.hopeless(key) || e != nil && !w.usable(e) {
 		return w.prepareInstall(order, intents[k].Saved)
 	}
 	if e == nil {

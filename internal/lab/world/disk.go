@@ -23,9 +23,9 @@ type Disk struct {
 	full    bool
 }
 
-// Snapshot is a copy of a disk. It is cheap to take, and can be restored often.
+// Snapshot is a copy of a disk. It can be restored often.
 type Snapshot struct {
-	trees map[string]*tree
+	stores map[string]store
 }
 
 func newDisk(h *Host) *Disk { return &Disk{host: h} }
@@ -36,16 +36,16 @@ func (d *Disk) volume(name string) *volume {
 			return v
 		}
 	}
-	v := &volume{name: name, tree: newTree()}
+	v := &volume{name: name, items: newStore(name)}
 	d.volumes = append(d.volumes, v)
 	return v
 }
 
 // Snapshot copies the disk as it is now.
 func (d *Disk) Snapshot() Snapshot {
-	s := Snapshot{trees: map[string]*tree{}}
+	s := Snapshot{stores: map[string]store{}}
 	for _, v := range d.volumes {
-		s.trees[v.name] = v.tree.Clone()
+		s.stores[v.name] = v.items.clone()
 	}
 	return s
 }
@@ -54,9 +54,9 @@ func (d *Disk) Snapshot() Snapshot {
 func (d *Disk) Restore(s Snapshot) {
 	d.host.Kill()
 	for _, v := range d.volumes {
-		v.tree = newTree()
-		if old := s.trees[v.name]; old != nil {
-			v.tree = old.Clone()
+		v.items = newStore(v.name)
+		if old := s.stores[v.name]; old != nil {
+			v.items = old.clone()
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (d *Disk) Wipe() { d.Restore(Snapshot{}) }
 func (d *Disk) DamageKV() {
 	running := d.host.process != nil
 	d.host.Kill()
-	d.volume(stateVolume).tree = newTree()
+	d.volume(stateVolume).items = newStore(stateVolume)
 	if running {
 		d.host.Start()
 	}
@@ -79,13 +79,13 @@ func (d *Disk) DamageKV() {
 func (d *Disk) DamageBlobs(n int) {
 	v := d.volume(blobVolume)
 	var all []item
-	v.tree.Ascend(func(it item) bool {
+	v.items.AscendGreaterOrEqual(item{}, func(it item) bool {
 		all = append(all, it)
 		return true
 	})
 	for _, i := range d.host.world.rand.Perm(len(all))[:min(n, len(all))] {
 		all[i].damaged = true
-		v.tree.ReplaceOrInsert(all[i])
+		v.items.ReplaceOrInsert(all[i])
 	}
 }
 
@@ -185,7 +185,7 @@ func (b blobs) Put(key string, data []byte) error {
 }
 
 func (b blobs) Get(key string) ([]byte, bool) {
-	it, ok := b.kv.tree.Get(keyed(key))
+	it, ok := b.kv.items.Get(item{key: key})
 	if it.damaged {
 		b.Delete(key)
 		return nil, false
@@ -194,7 +194,7 @@ func (b blobs) Get(key string) ([]byte, bool) {
 }
 
 func (b blobs) Delete(key string) {
-	if b.kv.tree.Has(keyed(key)) {
+	if _, ok := b.kv.Get(key); ok {
 		b.kv.Write(&disk.Batch{Changes: []disk.Change{{Key: key, Delete: true}}})
 	}
 }

@@ -1,7 +1,7 @@
 package world
 
 import (
-	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,32 +11,66 @@ import (
 )
 
 type item struct {
-	// head is the key's first bytes, which spare most comparisons a cache miss.
-	head    uint64
 	key     string
 	value   []byte
 	damaged bool
 }
 
-func keyed(key string) item {
-	var head [8]byte
-	copy(head[:], key)
-	return item{head: binary.BigEndian.Uint64(head[:]), key: key}
+// store is a volume's items, by key.
+type store interface {
+	Get(item) (item, bool)
+	ReplaceOrInsert(item) (old item, existed bool)
+	Delete(item) (old item, existed bool)
+	AscendGreaterOrEqual(item, btree.ItemIteratorG[item])
+	clone() store
 }
 
-func (a item) before(b item) bool { return a.head < b.head || a.head == b.head && a.key < b.key }
+// newStore gives blobs a hash table, since they are many and seldom listed.
+func newStore(volume string) store {
+	if volume == blobVolume {
+		return &table{map[string]item{}}
+	}
+	return tree{btree.NewWithFreeListG(16, func(a, b item) bool { return a.key < b.key }, btree.NewFreeListG[item](0))}
+}
 
-type tree = btree.BTreeG[item]
+type tree struct{ *btree.BTreeG[item] }
 
-func newTree() *tree {
-	return btree.NewWithFreeListG(16, item.before, btree.NewFreeListG[item](0))
+func (t tree) clone() store { return tree{t.Clone()} }
+
+type table struct{ items map[string]item }
+
+func (t *table) clone() store { return &table{maps.Clone(t.items)} }
+
+func (t *table) Get(it item) (item, bool) {
+	found, ok := t.items[it.key]
+	return found, ok
+}
+
+func (t *table) ReplaceOrInsert(it item) (item, bool) {
+	old, existed := t.Get(it)
+	t.items[it.key] = it
+	return old, existed
+}
+
+func (t *table) Delete(it item) (item, bool) {
+	old, existed := t.Get(it)
+	delete(t.items, it.key)
+	return old, existed
+}
+
+func (t *table) AscendGreaterOrEqual(from item, visit btree.ItemIteratorG[item]) {
+	for _, key := range slices.Sorted(maps.Keys(t.items)) {
+		if key >= from.key && !visit(t.items[key]) {
+			return
+		}
+	}
 }
 
 // volume is ordered keys, with what it takes to undo the unsynced batches.
 type volume struct {
 	name     string
-	tree     *tree
-	scanned  *tree // being scanned, so a write must go to a copy
+	items    store
+	scanned  store // being scanned, so a write must go to a copy
 	unsynced [][]replaced
 	waiting  []func()
 	syncing  bool
@@ -49,7 +83,7 @@ type replaced struct {
 }
 
 func (v *volume) Get(key string) ([]byte, bool) {
-	it, ok := v.tree.Get(keyed(key))
+	it, ok := v.items.Get(item{key: key})
 	return it.value, ok
 }
 
@@ -59,26 +93,26 @@ func (v *volume) Scan(prefix string, visit func(key string, value []byte) bool) 
 
 func (v *volume) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
 	outer := v.scanned
-	v.scanned = v.tree
-	v.tree.AscendGreaterOrEqual(keyed(max(prefix, start)), func(it item) bool {
+	v.scanned = v.items
+	v.items.AscendGreaterOrEqual(item{key: max(prefix, start)}, func(it item) bool {
 		return strings.HasPrefix(it.key, prefix) && visit(it.key, it.value)
 	})
 	v.scanned = outer
 }
 
 func (v *volume) apply(changes []disk.Change) {
-	if v.scanned == v.tree {
-		v.tree = v.tree.Clone()
+	if v.scanned == v.items {
+		v.items = v.items.clone()
 	}
 	batch := make([]replaced, len(changes))
 	for i, change := range changes {
-		old, fresh := &batch[i], keyed(change.Key)
-		if fresh.value = change.Value; change.Delete {
-			old.item, old.existed = v.tree.Delete(fresh)
+		old, fresh := &batch[i], item{key: change.Key, value: change.Value}
+		if change.Delete {
+			old.item, old.existed = v.items.Delete(fresh)
 		} else {
-			old.item, old.existed = v.tree.ReplaceOrInsert(fresh)
+			old.item, old.existed = v.items.ReplaceOrInsert(fresh)
 		}
-		old.head, old.key = fresh.head, fresh.key
+		old.key = change.Key
 	}
 	v.unsynced = append(v.unsynced, batch)
 }
@@ -86,9 +120,9 @@ func (v *volume) apply(changes []disk.Change) {
 func (v *volume) undo(batch []replaced) {
 	for _, old := range slices.Backward(batch) {
 		if old.existed {
-			v.tree.ReplaceOrInsert(old.item)
+			v.items.ReplaceOrInsert(old.item)
 		} else {
-			v.tree.Delete(old.item)
+			v.items.Delete(old.item)
 		}
 	}
 }
