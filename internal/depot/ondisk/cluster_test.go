@@ -43,7 +43,7 @@ func TestAnAgentWhoseElderIsGoneAsksTheControllers(t *testing.T) {
 	site, s := newSite(t, 7), newSample(t, noise(1, swarmFrom))
 	site[0].plant(t, s)
 	for machine := range 6 {
-		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine, chainFrom)
+		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine)
 		site[lan.Replicas+machine].server.Close()
 	}
 	ok(t, site[len(site)-1].get(s.ID()))
@@ -57,7 +57,7 @@ func TestOnlyTheNextInLinePassesOverAFrozenMachine(t *testing.T) {
 		controller.plant(t, s)
 	}
 	for machine := range machines {
-		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine, chainFrom)
+		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine)
 	}
 	// The first chain is machines 0, 3, 6 and so on. Its first two freeze, so the
 	// rest hear nothing for longer than it takes to give one up.

@@ -1,7 +1,6 @@
 package ondisk
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -94,11 +93,10 @@ func (d *Depot) awaitChunk(w http.ResponseWriter, r *http.Request, id digest.Sum
 }
 
 func (d *Depot) serveJoin(w http.ResponseWriter, r *http.Request, id digest.Sum) {
-	machine, machineErr := strconv.Atoi(r.PathValue("machine"))
-	lacking, lackingErr := strconv.ParseInt(r.PathValue("lacking"), 10, 64)
-	if err := errors.Join(machineErr, lackingErr); err != nil {
+	machine, err := strconv.Atoi(r.PathValue("machine"))
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	_, _ = w.Write(wire.Encode(d.swarms.join(id, machine, lacking)))
+	_, _ = w.Write(wire.Encode(d.swarms.join(id, machine)))
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,26 +42,6 @@ type member struct {
 	server                   *httptest.Server
 	frozen, freezesOnSending atomic.Bool
 	sent                     atomic.Int64
-	// uplink, if set, limits all that the member sends.
-	uplink *uplink
-}
-
-type uplink struct {
-	bytesPerSecond int
-	mu             sync.Mutex
-	free           time.Time
-}
-
-func (u *uplink) pass(size int) {
-	u.mu.Lock()
-	// The slack makes up for oversleeping.
-	if earliest := time.Now().Add(-10 * time.Millisecond); u.free.Before(earliest) {
-		u.free = earliest
-	}
-	u.free = u.free.Add(time.Duration(size) * time.Second / time.Duration(u.bytesPerSecond))
-	wait := time.Until(u.free)
-	u.mu.Unlock()
-	time.Sleep(wait)
 }
 
 type countingWriter struct {
@@ -76,9 +55,7 @@ func (w countingWriter) Write(p []byte) (int, error) {
 		w.frozen.Store(true)
 		<-w.ended
 	}
-	if w.sent.Add(int64(len(p))); w.uplink != nil {
-		w.uplink.pass(len(p))
-	}
+	w.sent.Add(int64(len(p)))
 	return w.ResponseWriter.Write(p)
 }
 

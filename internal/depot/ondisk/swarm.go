@@ -23,11 +23,10 @@ import (
 // order in which they ask, and pass chunks on as they arrive. The line is only
 // advice: an agent that gets nothing from those ahead goes to the controllers.
 //
-// In a chain each uplink carries one copy, but every hop delays by a few
-// chunks. Below chainFrom those delays would cost more than a tree's second copy.
+// Each controller heads one chain, so every uplink carries one copy. A hop
+// delays by about one chunk.
 const (
-	swarmFrom = 16 << 20
-	chainFrom = 64 << 20
+	swarmFrom = 4 << 20
 	swarmLife = 10 * time.Minute
 	// mostElders is how many of those ahead a machine may try, before it adds
 	// to a controller's load.
@@ -55,12 +54,11 @@ type swarms struct {
 type swarm struct {
 	// members starts with the controllers.
 	members  []lan.Peer
-	fanout   int
 	lastJoin time.Time
 }
 
 // join returns a machine's parent, grandparent and so on.
-func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.Peer) {
+func (s *swarms) join(id digest.Sum, machine int) (elders []lan.Peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.all, func(_ digest.Sum, w *swarm) bool { return time.Since(w.lastJoin) > swarmLife })
@@ -69,17 +67,15 @@ func (s *swarms) join(id digest.Sum, machine int, lacking int64) (elders []lan.P
 	}
 	w := s.all[id]
 	if w == nil {
-		w = &swarm{members: []lan.Peer{lan.Replica(0), lan.Replica(1), lan.Replica(2)}, fanout: 2}
-		if s.all[id] = w; lacking >= chainFrom {
-			w.fanout = 1
-		}
+		w = &swarm{members: []lan.Peer{lan.Replica(0), lan.Replica(1), lan.Replica(2)}}
+		s.all[id] = w
 	}
 	w.lastJoin = time.Now()
 	if !slices.Contains(w.members, lan.Machine(machine)) {
 		w.members = append(w.members, lan.Machine(machine))
 	}
 	for place := slices.Index(w.members, lan.Machine(machine)); place >= lan.Replicas && len(elders) < mostElders; {
-		place = (place - lan.Replicas) / w.fanout
+		place -= lan.Replicas
 		elders = append(elders, w.members[place])
 	}
 	return elders
@@ -105,6 +101,7 @@ func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) iter.Seq[lan
 func (d *Depot) askElders(ctx context.Context, id digest.Sum, lacking int64) []lan.Peer {
 	for i := range lan.Replicas {
 		tracker := lan.Replica((int(id[0]) + i) % lan.Replicas)
+		// Older controllers shape the line by how much is lacking.
 		answer, err := d.call(ctx, linePatience(lacking), tracker, http.MethodPost, fmt.Sprintf("swarms/%s/%d/%d", id, d.config.Self.Index, lacking), 1024)
 		if err != nil {
 			continue
