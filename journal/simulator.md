@@ -65,7 +65,7 @@ uses for a first install while the simulator ignored the offer. An image is defi
 A second formula for images would have mended the averages. But runs are up to 1 MB long, so in a small app their overlap is mostly luck. The generator
 already describes a version as extents of random streams, so the simulator now subtracts those lists, and has the real run's sizes patch for patch. It
 shares the ground's rule for choosing other bases. `day-small` became 8.2 / 265 / 16.0, with 8.6% fewer link bytes. (With 40 bytes more in each patch the mean was 14.2: a few pairs missed or caught a window.) Simulated figures from before this
-change, in any journal, are too pessimistic about images.
+change, in any journal, are too pessimistic about images. So no simulation had ever played a patch with several bases; 2,500 drawn seeds with every app made an image all passed.
 
 ## Where its time goes
 
@@ -75,6 +75,35 @@ is what made the change safe. The aim of one minute was missed: it takes 95 s on
 
 Tiling found what one copy could not. With `day-small` ten times over, the planner took 22 times as long, because each new patch made it plan
 again every pair in the fleet that waited for any build.
+
+### Ten times the fleet
+
+The first `deep-ops --tile 10` took 2,070 s, and the guess was one more quadratic loop. Comparing profiles of one and four copies found several, all in the
+system and not in the simulator, but together they were only a few percent at four copies:
+
+| Work | Grew with | Now |
+|---|---|---|
+| The forecast at a save | Targets times the region's backlog | One booking a region ([forecasts.md](forecasts.md)) |
+| A route search from the ground | Ops times all sites | Only the destination's region |
+| Signing posted notices | Flushes times waiting notices times neighbours | A notice with no contact is passed over until one opens |
+| Finding overdue notices | Stocks times sorting all notices | Only the overdue are sorted |
+| State for every site, and a decoded plan, at each controller | Clusters squared: 1 GB of the former at ten copies | No state for other clusters; the simulator shares one plan |
+| A controller's step | Machines squared | `status-flood` fell from 42 to 26 s |
+
+Each left the record identical. What remains above tenfold is not extra work: callbacks and allocated bytes both grow about ten times. The copies are
+busy at the same moments, so each callback finds less of its data in the cache. Storing a piece took twenty times as long, and booking thirteen.
+
+Constant factors, in single runs of `deep-ops` side by side on a busy virtual machine:
+
+| Tried | Effect | Kept |
+|---|---|---|
+| Huge pages for the heap | 8% less time | Yes |
+| 128 MB of ballast | `day-small` from 3.0 to 1.9 CPU seconds | Yes |
+| `GOGC=300` | 15% less CPU, twice the memory | No: ten copies would need 40 GB |
+| Remembering ages in the planner, and a hash table for blobs | 3% less time | Yes |
+| Booking again less often, by 50 ms for each job, unless the news is urgent | 15% less time; mean lateness 29.4 against 28.7, and one more pair of `relay-full` missed its window | No: lateness matters more. Never committed |
+
+Playing regions on several cores was not built. About half of the time is the ground's, whose replicas cannot be parted, so it could at best halve the run.
 
 ## Agreement with a second checker
 
