@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"lodestar/internal/api"
+	"lodestar/internal/config"
 	"lodestar/internal/lab/stage"
 )
 
@@ -76,16 +78,27 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 		in.reinstall(current, replica)
 		works("the ground is new up to " + replica)
 	}
-	in.refusal(3, "replica 2 does not say which program", "deploy", "-f", upgrade, "--cluster", "ground")
+	url := func(replica string) string { return "https://" + in.node(replica).Listen.Plus(config.APIPort).String() }
+	in.refusal(3, "replica 2 does not say which program", "deploy", "-f", upgrade, "--cluster", "ground", "--addr", url("ground/0"))
+	in.refusal(2, "no cluster named", "deploy", "-f", upgrade, "--cluster", "ground", "--addr", url("ground/2"))
 	in.reinstall(released, "ground/0")
 	works("a replica that went back")
 	in.reinstall(current, "ground/0", "ground/2")
 	in.reinstall(released, "relay/orbiter")
 	works("only the ground is new")
-	eventually(t, "word of the relay's version", func() bool { return !strings.Contains(start(t, environment(in.out), "relays").exits(0), "devel") })
+	relayIsNew := func(isNew bool) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(three("ground"), func(replica string) bool {
+				relays := ask[[]api.Relay](in, "relays", "--addr", url(replica))
+				return relays[0].AsOf == nil || (relays[0].Version != "") != isNew
+			})
+		}
+	}
+	in.program = current
+	eventually(t, "word of the relay's version", relayIsNew(false))
 	in.refusal(3, "relay orbiter runs a version", "deploy", "-f", upgrade, "--cluster", "orbiter")
 	in.reinstall(current, "relay/orbiter")
-	eventually(t, "word of the relay's version", func() bool { return strings.Contains(in.operate("relays"), "devel") })
+	eventually(t, "word of the relay's version", relayIsNew(true))
 	self("deploy", "-f", upgrade, "--cluster", "ground,orbiter,mars", "--wave", "ground", "--wave", "orbiter")
 	works("all upgraded over the links")
 	in.operate("rollback", "hello", "--cluster", "mars", "--to", "1")

@@ -110,7 +110,9 @@ func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
 	hung := t.TempDir()
 	hang := fmt.Sprintf(`case "$3" in */ground/1/*|*/relay/*) mkdir %s/$1 2>/dev/null && exec sleep 600;; esac`, hung)
 	in.operate("deploy", "-f", writeUpgrade(t, "good", hang), "--cluster", "orbiter,ground")
-	for role, node := range map[string]string{"relay": "relay/orbiter", "ground": "ground/1"} {
+	// The relay is first: replica 0 must hear it before replica 1 has its turn.
+	for _, node := range []string{"relay/orbiter", "ground/1"} {
+		role, _, _ := strings.Cut(node, "/")
 		eventually(t, node+" to hang", func() bool { return exists(filepath.Join(hung, role)) })
 		family.Signal(syscall.SIGKILL, in.running[node].PID)
 		<-in.running[node].Done
