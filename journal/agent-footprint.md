@@ -20,10 +20,27 @@ in every process. The guess beforehand had been Pebble or Prometheus, which toge
 The rest was not heap at all, but 21 MB of the binary's own pages: the kernel maps neighbouring pages on each fault, and
 initialisers touch a little of everything. Steady work needs about 8 MB of them.
 
-## Why MADV_PAGEOUT
-`MADV_DONTNEED` would unmap those pages in every case and make the figure look good, while the memory stayed in use.
-`MADV_PAGEOUT` really frees them, and leaves alone any that another process maps. So agents in a lab, which share one
-file, still show 27 MB each. That is the truth there: the pages are resident, once.
+## With an app, and the console linked in
+Measured again by `TestIdleAgent`, after an install and an upgrade of 16,000 files. Each cell is the most seen in 250 s.
+
+| Change | Alone | Sharing its program | Of a core |
+|---|---|---|---|
+| `MADV_PAGEOUT`, 20 s after a release comes or goes | 13.1 MB | 32.3 MB, 13.1 proportional | 0.11 to 0.14% |
+| `MADV_DONTNEED` after it; keepalives on one beat | 17.8 and 13.6 MB | 20.5 and 21.5 MB, 11.4 and 11.9 proportional | 0.08 to 0.09% |
+
+Linking in the console made no difference that could be seen. In the run with 17.8 MB, 7 MB of the program was mapped, where
+it is otherwise 3.4. I did not find out why.
+
+`MADV_PAGEOUT` really frees pages, but leaves alone any that another process maps. `MADV_DONTNEED` was first refused as flattery,
+since it only unmaps. That was wrong for agents that share a file: each kept the others from ever freeing a page. Now each unmaps
+what it could not free, and the proportional figure is given beside the resident one. A mapping with anonymous pages is left
+alone, since a position-independent build has its relocations in one.
+
+The trigger was the depot's news, which missed checking an app's files again and serving other agents. It is now any spell of
+allocation that has ended.
+
+The processor's time went on waking, six times a second, to send or read a keepalive for three controllers. Both ends now send on
+one beat of the clock, so an agent wakes about once.
 
 A second, small binary for agents was not built. It would double what is packaged, patched and upgraded.
 
