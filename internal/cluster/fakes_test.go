@@ -25,7 +25,6 @@ type fakeNode struct {
 	process  *world.Process
 	active   bool
 	handlers map[message.Kind]func(message.Notice, func())
-	contact  func()
 }
 
 type inbound struct {
@@ -63,7 +62,7 @@ func (n *fakeNode) PostLazily(kind message.Kind, to contact.Node, key string, bo
 
 func (n *fakeNode) Withdraw(_ message.Kind, _ contact.Node, key string) { delete(n.site.logs, key) }
 func (n *fakeNode) Deactivate()                                         { n.active = false }
-func (n *fakeNode) OnContact(f func())                                  { n.contact = f }
+func (n *fakeNode) OnContact(func())                                    {}
 func (n *fakeNode) Now() time.Time                                      { return n.process.Now() }
 func (n *fakeNode) Needed() []digest.Sum                                { return nil }
 func (n *fakeNode) Progress(string) (arrived, total int64)              { return 1, 4 }

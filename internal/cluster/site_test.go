@@ -35,12 +35,11 @@ type site struct {
 
 	inbox []*inbound
 	// What the ground has heard.
-	report     message.Report
-	reportSize int
-	plea       message.Plea
-	logs       map[string]message.Log
-	answers    map[uint64]message.Answer
-	outcomes   map[uint64]message.Outcome
+	report   message.Report
+	plea     message.Plea
+	logs     map[string]message.Log
+	answers  map[uint64]message.Answer
+	outcomes map[uint64]message.Outcome
 
 	starts, hooks []*program
 	// settled is the newest generation of each app that has been reported settled.
@@ -156,7 +155,7 @@ func (s *site) hear(kind message.Kind, key string, body []byte) {
 		if report.Compare(s.report) < 0 {
 			return
 		}
-		s.report, s.reportSize = report, len(body)
+		s.report = report
 		for _, app := range report.Apps {
 			if app.State.Settled() {
 				s.settled[app.App] = max(s.settled[app.App], app.Generation)

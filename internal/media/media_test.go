@@ -12,10 +12,11 @@ import (
 
 	"lodestar/internal/digest"
 	"lodestar/internal/release"
+	"lodestar/internal/release/releasetest"
 )
 
 type shelf struct {
-	release.Memory
+	releasetest.Memory
 	manifests []*release.Manifest
 }
 

@@ -17,13 +17,14 @@ import (
 
 	"lodestar/internal/patch/patchtest"
 	"lodestar/internal/release"
+	"lodestar/internal/release/releasetest"
 )
 
 type Files = patchtest.Files
 
 // store counts what is read from it.
 type store struct {
-	release.Memory
+	releasetest.Memory
 	read atomic.Int64
 }
 
@@ -55,7 +56,7 @@ func (s *store) ship(t testing.TB, target *release.Manifest, o MakeOptions) (pat
 	var out bytes.Buffer
 	used, err := Make(t.Context(), &out, target, s, o)
 	patchtest.Must(t, err)
-	var far release.Memory
+	var far releasetest.Memory
 	for _, base := range used {
 		for _, chunk := range base.Chunks() {
 			data, err := s.Memory.Append(nil, chunk)

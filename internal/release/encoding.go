@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"lodestar/internal/cursor"
 	"lodestar/internal/digest"
 )
 
@@ -50,28 +51,28 @@ func (m *Manifest) Encode() []byte {
 
 // Decode reads untrusted bytes. It accepts only what Encode would write.
 func Decode(data []byte) (*Manifest, error) {
-	in := decoder{rest: data}
-	if string(in.bytes(len(manifestMagic))) != manifestMagic {
+	in := cursor.Over(data)
+	if string(in.Take(len(manifestMagic))) != manifestMagic {
 		return nil, invalid("not a manifest")
 	}
-	if version := in.number(1 << 16); version != manifestVersion {
+	if version := in.Count(1 << 16); version != manifestVersion {
 		return nil, fmt.Errorf("the manifest has format %d, and this version of Lodestar reads %d", version, manifestVersion)
 	}
 	const leastEntry, leastChunk = 7, 1 + len(digest.Sum{})
-	entries := make([]Entry, in.number(min(MaxEntries, len(in.rest)/leastEntry)))
+	entries := make([]Entry, in.Count(min(MaxEntries, in.Len()/leastEntry)))
 	previous, names := "", 0
 	for i := range entries {
 		entry := &entries[i]
-		entry.Path = previous[:in.number(len(previous))] + string(in.bytes(in.number(MaxPath)))
-		entry.Kind = Kind(in.number(int(HardLink)))
-		entry.Mode = uint32(in.number(0o7777))
-		entry.Link = string(in.bytes(in.number(MaxPath)))
-		entry.Chunks = make([]Chunk, in.number(len(in.rest)/leastChunk))
+		entry.Path = previous[:in.Count(len(previous))] + string(in.Take(in.Count(MaxPath)))
+		entry.Kind = Kind(in.Count(int(HardLink)))
+		entry.Mode = uint32(in.Count(0o7777))
+		entry.Link = string(in.Take(in.Count(MaxPath)))
+		entry.Chunks = make([]Chunk, in.Count(in.Len()/leastChunk))
 		for j := range entry.Chunks {
-			entry.Chunks[j].Size = uint32(in.number(MaxChunk))
-			copy(entry.Chunks[j].Sum[:], in.bytes(len(digest.Sum{})))
+			entry.Chunks[j].Size = uint32(in.Count(MaxChunk))
+			copy(entry.Chunks[j].Sum[:], in.Take(len(digest.Sum{})))
 		}
-		if names += len(entry.Path); in.failed || names > MaxManifest || len(entry.Path) > MaxPath {
+		if names += len(entry.Path); in.Failed() || names > MaxManifest || len(entry.Path) > MaxPath {
 			return nil, errMalformed
 		}
 		previous = entry.Path
@@ -84,29 +85,3 @@ func Decode(data []byte) (*Manifest, error) {
 }
 
 var errMalformed = invalid("the manifest is malformed")
-
-// decoder returns zeros once it has failed.
-type decoder struct {
-	rest   []byte
-	failed bool
-}
-
-func (d *decoder) number(most int) int {
-	n, width := binary.Uvarint(d.rest)
-	if width <= 0 || n > uint64(most) {
-		d.rest, d.failed = nil, true
-		return 0
-	}
-	d.rest = d.rest[width:]
-	return int(n)
-}
-
-func (d *decoder) bytes(n int) []byte {
-	if n > len(d.rest) {
-		d.rest, d.failed = nil, true
-		return nil
-	}
-	taken := d.rest[:n]
-	d.rest = d.rest[n:]
-	return taken
-}

@@ -1,30 +1,11 @@
 package release
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
 )
-
-// Memory is a Source and Sink for small releases. The zero value is ready.
-type Memory struct{ chunks sync.Map }
-
-// Put implements Sink.
-func (m *Memory) Put(chunk Chunk, data []byte) error {
-	m.chunks.Store(chunk, bytes.Clone(data))
-	return nil
-}
-
-// Append implements Source.
-func (m *Memory) Append(buf []byte, chunk Chunk) ([]byte, error) {
-	data, ok := m.chunks.Load(chunk)
-	if !ok {
-		return buf, fmt.Errorf("%w: %s", ErrMissing, chunk.Sum)
-	}
-	return append(buf, data.([]byte)...), nil
-}
 
 // Spool is a Source and Sink for one command's work on large releases. It keeps
 // one copy of each chunk in a nameless temporary file.

@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/digest"
 	"lodestar/internal/release"
+	"lodestar/internal/release/releasetest"
 	"lodestar/internal/store"
 )
 
@@ -44,7 +45,7 @@ func (g *ground) Do(request *http.Request) (*http.Response, error) {
 
 // sample makes releases of which each longer one starts with each shorter one.
 func sample(size int) (*release.Manifest, release.Source) {
-	data, source := make([]byte, size), &release.Memory{}
+	data, source := make([]byte, size), &releasetest.Memory{}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	chunks, _ := release.Split(data, source)
 	m, _ := release.New([]release.Entry{{Path: "file", Chunks: chunks}})

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lodestar/internal/release"
+	"lodestar/internal/release/releasetest"
 )
 
 // build makes a release with a file, a link or nothing for each number.
@@ -40,7 +41,7 @@ func build(sink release.Sink, shape ...int) *release.Manifest {
 func TestAPatchGivesItsTargetAndHoldsEachNewChunkOnce(t *testing.T) {
 	shapes := rapid.SliceOfN(rapid.IntRange(0, 6), 0, 6)
 	rapid.Check(t, func(r *rapid.T) {
-		var ground, cluster release.Memory
+		var ground, cluster releasetest.Memory
 		var bases []*release.Manifest
 		for _, shape := range rapid.SliceOfN(shapes, 0, 2).Draw(r, "bases") {
 			bases = append(bases, build(&cluster, shape...))
@@ -64,7 +65,7 @@ func TestAPatchGivesItsTargetAndHoldsEachNewChunkOnce(t *testing.T) {
 
 // FuzzApply works inside the compression, which would otherwise stop it.
 func FuzzApply(f *testing.F) {
-	var chunks release.Memory
+	var chunks releasetest.Memory
 	bases := []*release.Manifest{build(&chunks, 1, 5, 2)}
 	var patch bytes.Buffer
 	if err := Make(f.Context(), &patch, build(&chunks, 1, 0, 2, 5, 1), bases, &chunks); err != nil {

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/loop/realloop"
 	"lodestar/internal/message"
 	"lodestar/internal/release"
+	"lodestar/internal/release/releasetest"
 	"lodestar/internal/upload"
 )
 
@@ -116,7 +117,7 @@ func noise(seed byte, size int) []byte {
 // sample is a release with its bytes.
 type sample struct {
 	*release.Manifest
-	release.Memory
+	releasetest.Memory
 }
 
 func newSample(t testing.TB, files ...[]byte) *sample {

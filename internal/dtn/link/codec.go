@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"lodestar/internal/cursor"
 	"lodestar/internal/dtn/contact"
 )
 
@@ -110,20 +111,20 @@ func (c *Codec) Hear(l *Layer, datagram []byte, waited time.Duration) error {
 
 // open returns a run that is valid until it is next called.
 func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
-	in := cursor{rest: datagram}
-	version, route := in.fixed(1), in.route()
+	in := cursor.Over(datagram)
+	version, route := in.Fixed(1), readRoute(&in)
 	version, brief = version&^briefMark, version&briefMark != 0
 	c.run = Run{From: route.From, To: route.To, Count: 1, lanes: c.run.lanes[:0]}
 	run, read := &c.run, c.run.readBody
 	if brief {
 		full := c.latest[route.From]
 		run.incarnation, run.stamp, run.floor, run.train = full.incarnation, full.stamp, full.floor, denseTrain
-		run.sequence = full.sequence + uint64(int16(in.fixed(2)-full.sequence))
+		run.sequence = full.sequence + uint64(int16(in.Fixed(2)-full.sequence))
 		read = run.readSymbol
 	} else {
-		run.incarnation, run.sequence = in.fixed(incarnationSize), in.varint(maxSequence-1)
+		run.incarnation, run.sequence = in.Fixed(incarnationSize), in.Varint(maxSequence-1)
 	}
-	if in.bad || route.To != c.self || route.From == c.self || run.sequence >= maxSequence {
+	if in.Failed() || route.To != c.self || route.From == c.self || run.sequence >= maxSequence {
 		return nil, brief, ErrForeign
 	}
 	keys := c.pair(route.From)
@@ -134,8 +135,8 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 		return nil, brief, fmt.Errorf("node %d seems to send link format %d, and this node reads only format %d",
 			route.From, version, datagramVersion)
 	}
-	header := datagram[:len(datagram)-len(in.rest)]
-	body, err := keys.in.Open(c.opened[:0], c.nonceFor(run.incarnation, run.sequence), in.rest, header)
+	header := datagram[:len(datagram)-in.Len()]
+	body, err := keys.in.Open(c.opened[:0], c.nonceFor(run.incarnation, run.sequence), in.Rest(), header)
 	if err != nil || !read(body) {
 		return nil, brief, ErrForeign
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"lodestar/internal/cursor"
 	"lodestar/internal/dtn/contact"
 )
 
@@ -158,102 +159,65 @@ func (h hole) append(out []byte) []byte {
 	return append(appendVarints(out, uint64(len(spans)+1)), spans...)
 }
 
-// cursor reads untrusted bytes, and returns zeros once anything is amiss.
-type cursor struct {
-	rest []byte
-	bad  bool
-}
-
-func (c *cursor) require(ok bool) {
-	if !ok {
-		c.rest, c.bad = nil, true
-	}
-}
-
-func (c *cursor) take(n int) []byte {
-	if c.require(n <= len(c.rest)); c.bad {
-		return nil
-	}
-	taken := c.rest[:n:n]
-	c.rest = c.rest[n:]
-	return taken
-}
-
-func (c *cursor) fixed(size int) (n uint64) {
-	for _, b := range c.take(size) {
-		n = n<<8 | uint64(b)
-	}
-	return n
-}
-
-func (c *cursor) varint(limit uint64) uint64 {
-	n, size := binary.Uvarint(c.rest)
-	if c.require(size > 0 && n <= limit); c.bad {
-		return 0
-	}
-	c.rest = c.rest[size:]
-	return n
-}
-
 // Route reads a datagram's two ends, which are in the clear so that a radio
 // can steer it. Every version keeps them in the same place.
 func Route(datagram []byte) (contact.Link, bool) {
-	c := cursor{rest: datagram}
-	c.take(1)
-	route := c.route()
-	return route, !c.bad
+	c := cursor.Over(datagram)
+	c.Take(1)
+	route := readRoute(&c)
+	return route, !c.Failed()
 }
 
-func (c *cursor) route() contact.Link {
-	return contact.Link{From: contact.Node(c.varint(math.MaxUint32)), To: contact.Node(c.varint(math.MaxUint32))}
+func readRoute(c *cursor.Cursor) contact.Link {
+	return contact.Link{From: contact.Node(c.Varint(math.MaxUint32)), To: contact.Node(c.Varint(math.MaxUint32))}
 }
 
 // readBody fills in a run of one datagram, reusing its lane.
 func (r *Run) readBody(body []byte) bool {
-	c := cursor{rest: body}
-	flags := c.fixed(1)
-	r.stamp, r.floor = uint32(c.fixed(4)), c.varint(maxSequence)
+	c := cursor.Over(body)
+	flags := c.Fixed(1)
+	r.stamp, r.floor = uint32(c.Fixed(4)), c.Varint(maxSequence)
 	r.idle = flags&flagIdle != 0
 	if flags&flagDense != 0 {
 		r.train = denseTrain
 	}
 	if flags&flagStatus == 0 {
-		return r.readSymbol(c.rest)
+		return r.readSymbol(c.Rest())
 	}
-	r.status = &status{top: r.floor + c.varint(maxBlocks)}
-	options := c.fixed(1)
+	r.status = &status{top: r.floor + c.Varint(maxBlocks)}
+	options := c.Fixed(1)
 	r.status.poll = options&optionPoll != 0
 	if options&optionAck != 0 {
-		r.status.ack = c.ack(options)
+		r.status.ack = readAck(&c, options)
 	}
-	return !c.bad
+	return !c.Failed()
 }
 
 func (r *Run) readSymbol(body []byte) bool {
-	c := cursor{rest: body}
-	number, sources, index := c.varint(r.floor+maxBlocks), int(c.fixed(1))+1, int(c.fixed(1))
-	r.lanes = append(r.lanes, lane{block: number, shape: shape{sources, len(c.rest)}, first: index, symbol: c.rest})
-	return len(c.rest) > 0 && len(c.rest) <= maxSymbol
+	c := cursor.Over(body)
+	number, sources, index := c.Varint(r.floor+maxBlocks), int(c.Fixed(1))+1, int(c.Fixed(1))
+	r.lanes = append(r.lanes, lane{block: number, shape: shape{sources, c.Len()}, first: index, symbol: c.Rest()})
+	return c.Len() > 0 && c.Len() <= maxSymbol
 }
 
-func (c *cursor) ack(options uint64) *ack {
+func readAck(c *cursor.Cursor, options uint64) *ack {
 	a := &ack{final: options&optionFinal != 0, silent: options&optionSilent != 0}
-	a.incarnation, a.heard = c.fixed(incarnationSize), c.varint(maxSequence)
-	a.channel = channel{level: uint8(c.fixed(1)), burst: uint8(c.fixed(1))}
-	c.require(a.channel.level > 0 && a.channel.burst > 0)
-	a.base = c.varint(maxSequence)
-	a.top = a.base + c.varint(maxBlocks+1)
-	for next := a.base; len(c.rest) > 0; {
-		h := hole{block: next + c.varint(maxBlocks)}
-		kind := c.varint(2*maxBlocks + 2)
+	a.incarnation, a.heard = c.Fixed(incarnationSize), c.Varint(maxSequence)
+	a.channel = channel{level: uint8(c.Fixed(1)), burst: uint8(c.Fixed(1))}
+	c.Require(a.channel.level > 0 && a.channel.burst > 0)
+	a.base = c.Varint(maxSequence)
+	a.top = a.base + c.Varint(maxBlocks+1)
+	for next := a.base; c.Len() > 0; {
+		h := hole{block: next + c.Varint(maxBlocks)}
+		kind := c.Varint(2*maxBlocks + 2)
 		if kind%2 == 0 {
 			h.absent = kind / 2
 		}
-		for spans := kind % 2 * (kind / 2); spans > 0 && !c.bad; spans-- {
-			h.missing = h.missing.with(span(int(c.fixed(1)), int(c.fixed(1))+1))
+		for spans := kind % 2 * (kind / 2); spans > 0 && !c.Failed(); spans-- {
+			h.missing = h.missing.with(span(int(c.Fixed(1)), int(c.Fixed(1))+1))
 		}
 		next = h.block + max(h.absent, 1)
-		c.require(kind > 1 && next <= a.top)
+		c.Require(kind > 1 && next <= a.top)
 		a.holes = append(a.holes, h)
 	}
 	return a
@@ -279,10 +243,10 @@ func (c *content) flatten(s shape) []byte {
 }
 
 func readContent(flat []byte) (*content, bool) {
-	c := cursor{rest: flat}
-	whole := &content{part: int(c.varint(maxParts)), parts: int(c.varint(maxParts))}
-	for len(c.rest) > 0 && c.rest[0] != 0 {
-		whole.chunks = append(whole.chunks, c.take(max(int(c.varint(MaxBundle))-1, 0)))
+	c := cursor.Over(flat)
+	whole := &content{part: int(c.Varint(maxParts)), parts: int(c.Varint(maxParts))}
+	for c.Len() > 0 && c.Rest()[0] != 0 {
+		whole.chunks = append(whole.chunks, c.Take(max(int(c.Varint(MaxBundle))-1, 0)))
 	}
-	return whole, !c.bad && whole.part < whole.parts && (whole.parts == 1 || len(whole.chunks) == 1)
+	return whole, !c.Failed() && whole.part < whole.parts && (whole.parts == 1 || len(whole.chunks) == 1)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"lodestar/internal/cursor"
 	"lodestar/internal/patch/match"
 )
 
@@ -92,22 +93,22 @@ func (c *corrector) note(out []byte, at int, t token) []byte {
 }
 
 // nextAt reads where the next correction applies.
-func (c *corrector) nextAt(in *fields) int {
-	if len(in.rest) == 0 {
+func (c *corrector) nextAt(in *cursor.Cursor) int {
+	if in.Len() == 0 {
 		return math.MaxInt
 	}
-	return c.last + in.number(len(c.data))
+	return c.last + in.Count(len(c.data))
 }
 
 // read reads the rest of the correction at a position.
-func (c *corrector) read(in *fields, at int) token {
-	length := in.number(min(maxMatch, len(c.data)-at))
+func (c *corrector) read(in *cursor.Cursor, at int) token {
+	length := in.Count(min(maxMatch, len(c.data)-at))
 	if c.last = at + length; length < minMatch {
 		return literal
 	}
-	rank, distance := int(in.bytes(1)[0]), 0
+	rank, distance := int(in.Byte()), 0
 	if rank == maxRank {
-		distance = int(binary.LittleEndian.Uint16(in.bytes(2)))
+		distance = int(in.Byte()) | int(in.Byte())<<8
 	} else {
 		c.occurrences().each(at, length, func(d int) bool {
 			distance = d
@@ -116,34 +117,8 @@ func (c *corrector) read(in *fields, at int) token {
 		})
 	}
 	if distance < 1 || distance > windowSize {
-		in.failed = true
+		in.Require(false)
 		return literal
 	}
 	return matchToken(length, distance)
-}
-
-// fields reads a recipe. Once it has failed it returns zeros.
-type fields struct {
-	rest   []byte
-	failed bool
-}
-
-func (f *fields) number(most int) int {
-	v, n := binary.Uvarint(f.rest)
-	if n <= 0 || v > uint64(most) {
-		f.rest, f.failed = nil, true
-		return 0
-	}
-	f.rest = f.rest[n:]
-	return int(v)
-}
-
-func (f *fields) bytes(n int) []byte {
-	if n > len(f.rest) {
-		f.rest, f.failed = nil, true
-		return make([]byte, n)
-	}
-	taken := f.rest[:n]
-	f.rest = f.rest[n:]
-	return taken
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"lodestar/internal/cursor"
 )
 
 // A segment is a run of whole blocks that can be described, and rebuilt, without the others.
@@ -165,9 +167,9 @@ type packed struct {
 func rebuild(t text, recipe []byte, next chan<- []token) (packed, error) {
 	var recent []token
 	defer func() { next <- recent }()
-	in := &fields{rest: recipe}
-	first := in.bytes(1)[0]
-	list := &fields{rest: in.bytes(in.number(len(recipe)))}
+	in := new(cursor.Over(recipe))
+	first := in.Byte()
+	list := new(cursor.Over(in.Take(in.Count(len(recipe)))))
 	if int(first&31) >= len(writers) {
 		return packed{}, ErrRecipe
 	}
@@ -178,14 +180,14 @@ func rebuild(t text, recipe []byte, next chan<- []token) (packed, error) {
 	f, c := forecast{*forecasts, t.start}, corrector{text: t, last: t.start}
 	correctAt := c.nextAt(in)
 	w := bitWriter{count: uint(first >> 5), out: make([]byte, 0, (len(t.data)-t.start)/3)}
-	for at, blocks := t.start, 0; len(list.rest) > 0; blocks++ {
-		description := list.bytes(1)[0]
+	for at, blocks := t.start, 0; list.Len() > 0; blocks++ {
+		description := list.Byte()
 		b := block{kind: description & 3, final: description&isFinal != 0, tokens: (*chosen)[:0]}
 		start, end, tokens := at, len(t.data), len(t.data)
 		if description&countsBytes != 0 {
-			end = at + list.number(end-at)
+			end = at + list.Count(end-at)
 		} else if description&countsTokens != 0 {
-			tokens = list.number(end - at)
+			tokens = list.Count(end - at)
 		}
 		if b.kind == storedBlock {
 			at = end
@@ -212,17 +214,17 @@ func rebuild(t text, recipe []byte, next chan<- []token) (packed, error) {
 			return packed{}, ErrRecipe
 		}
 	}
-	if in.failed || list.failed {
+	if in.Failed() || list.Failed() {
 		return packed{}, ErrRecipe
 	}
 	return packed{w.align(), uint(first >> 5)}, nil
 }
 
-func readSpelledHeader(list *fields) (header, bool) {
+func readSpelledHeader(list *cursor.Cursor) (header, bool) {
 	f := inflaters.Get().(*inflater)
 	defer inflaters.Put(f)
-	r := bitReader{unread: list.rest, err: io.EOF}
+	r := bitReader{unread: list.Rest(), err: io.EOF}
 	h, ok := readHeader(&r, &f.literals)
-	list.bytes(int(r.position()+7) / 8)
+	list.Take(int(r.position()+7) / 8)
 	return h, ok
 }

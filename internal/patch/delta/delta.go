@@ -15,7 +15,6 @@ package delta
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -23,6 +22,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestar/internal/cursor"
 	"lodestar/internal/patch/exe"
 	"lodestar/internal/patch/mix"
 	"lodestar/internal/patch/offheap"
@@ -142,43 +142,29 @@ func parse(ctx context.Context, arena *offheap.Arena, u Unit, delta []byte) (*jo
 	if tableBits < mix.MinTableBits || tableBits > maxTableBits(lanes) {
 		return nil, ErrMalformed
 	}
-	j, rest, ok := newJob(ctx, arena, u, delta[0], tableBits), delta[2:], true
-	number := func(most int) int {
-		v, n := binary.Uvarint(rest)
-		if ok = ok && n > 0 && v <= uint64(most); !ok {
-			return 0
-		}
-		rest = rest[n:]
-		return int(v)
-	}
-	take := func(n int) (taken []byte) {
-		if ok = ok && n <= len(rest); ok {
-			taken, rest = rest[:n], rest[n:]
-		}
-		return taken
-	}
+	j, in := newJob(ctx, arena, u, delta[0], tableBits), cursor.Over(delta[2:])
 	starts := []int{j.targetAt}
 	for range lanes - 1 {
 		last := starts[len(starts)-1]
-		start := last + number(len(u.Data)-last)
+		start := last + in.Count(len(u.Data)-last)
 		if start-last < guardSize {
 			return nil, ErrMalformed
 		}
-		copy(u.Data[start-guardSize:], take(guardSize))
+		copy(u.Data[start-guardSize:], in.Take(guardSize))
 		starts = append(starts, start)
 	}
 	for i, r := range laneRanges(starts, len(u.Data)) {
 		var stored []byte
 		if j.flags&flagStored != 0 {
-			stored = take(number(len(rest)))
+			stored = in.Take(in.Count(in.Len()))
 		}
-		code := rest
+		code := in.Rest()
 		if i < lanes-1 {
-			code = take(number(len(rest)))
+			code = in.Take(in.Count(in.Len()))
 		}
 		j.addLane(r, mix.NewDecoder(arena, tableBits, code)).stored = stored
 	}
-	if !ok {
+	if in.Failed() {
 		return nil, ErrMalformed
 	}
 	return j, nil
