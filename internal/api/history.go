@@ -64,7 +64,7 @@ type Journey struct {
 	Saved  time.Time `json:"saved"`
 	By     string    `json:"by"`
 	// IntentArrived is set once the cluster has confirmed the intent. Until
-	// then IntentDue is when the plan brings it there.
+	// then IntentDue is when the plan, or carried media, should bring it there.
 	IntentArrived bool       `json:"intentArrived"`
 	IntentDue     *time.Time `json:"intentDue"`
 	// After is a required generation that must settle first.

@@ -21,7 +21,7 @@ func newRelays(term *terminal) *cobra.Command {
 			out := newTable(w, "RELAY", "STORAGE", "IN CUSTODY", "CACHED", "AS OF", "VERSION")
 			for _, relay := range relays {
 				if relay.AsOf == nil {
-					out.row(relay.Name, size(relay.Storage), "", "", "no report", "")
+					out.row(relay.Name, size(relay.Storage), "", "", "no report", "-")
 				} else {
 					out.row(relay.Name, size(relay.Storage), size(relay.Custody), size(relay.Cached), stamp(*relay.AsOf), relay.Version)
 				}

@@ -93,11 +93,13 @@ func (v View) shrinkage(app string) float64 {
 // its cluster. A report from after that time that lacks it starts the wait anew.
 func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, bool) {
 	moment := pair.Site().Moment
-	if pair.Arrived(step) {
-		if moment == nil {
-			return v.now, true
-		}
+	switch confirmed := pair.Confirmed(step); {
+	case confirmed && moment == nil:
+		return v.now, true
+	case confirmed:
 		return taken(*moment), true
+	case pair.Arrived(step): // on carried media
+		return api.Unix(pair.CarriedUntil), true
 	}
 	arrives, planned := v.outbound(pair.Cluster, api.Unix(max(step.Saved, step.Revised)))
 	if moment != nil && planned && taken(*moment).After(arrives.Add(overdueAfter)) {

@@ -119,7 +119,7 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 			Status: row, Saved: api.Unix(step.Saved), By: generation.By, IntentArrived: pair.Confirmed(step),
 			Outcome: v.outcome(row.App, row.Cluster, generation),
 		}
-		if !pair.Arrived(step) {
+		if !journey.IntentArrived {
 			journey.IntentDue = optional(v.intentArrival(pair, step))
 		}
 		if required, ok := v.Ledger.Step(row.Cluster, row.App, step.After); ok && !required.Settled() {

@@ -98,6 +98,18 @@ func TestETA(t *testing.T) {
 	want(12 * time.Hour) // It was lost.
 }
 
+func TestWhatIsCarriedIsDueAtTheEndOfItsJourney(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(lt.Deploy(2, "a"))
+	end := d.Now.Add(72 * time.Hour)
+	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 2}, Until: end.Unix()}})
+	if got := row(t, d, "a"); got.Pending != "on carried media" || got.ETA == nil || got.ETA.Sub(end) != 10*time.Second {
+		t.Fatalf("%+v, with the journey ending at %v", got, end)
+	}
+}
+
 func TestASilentClusterIsShownOverdue(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
