@@ -35,7 +35,8 @@ type recovery struct {
 func newRecovery(c *Controller) *recovery {
 	r := &recovery{c: c}
 	handle(c, message.KindEpoch, func(epoch message.Epoch, done func()) {
-		if r.nonce != 0 && epoch.Nonce == r.nonce {
+		// The ground may answer one plea again, and its answers may cross.
+		if r.nonce != 0 && epoch.Nonce == r.nonce && (r.answer == nil || epoch.Epoch >= r.answer.Epoch) {
 			r.answer = &epoch
 			r.review()
 		}

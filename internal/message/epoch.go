@@ -36,7 +36,7 @@ type Floor struct {
 	// not run, and no older generation begins.
 	Generation uint64 `cbor:"2,keyasint"`
 	// Reported is the newest generation that the ground has seen begin there.
-	// Settled is the newest whose outcome it knows.
+	// Settled is the newest that it saw run, fail or be removed.
 	Reported uint64 `cbor:"3,keyasint,omitempty"`
 	Settled  uint64 `cbor:"4,keyasint,omitempty"`
 	// Good is the last intent that the ground saw running there, for a cluster

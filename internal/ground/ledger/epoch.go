@@ -15,6 +15,12 @@ type Offer struct {
 	Made  int64         `cbor:"2,keyasint"`
 }
 
+// Pleading is the newest copy heard of a plea, which its controller repeats.
+type Pleading struct {
+	Nonce uint64        `cbor:"1,keyasint"`
+	Stamp message.Stamp `cbor:"2,keyasint"`
+}
+
 const (
 	// Pleas can come out of order and from any controller, so several stand.
 	mostOffers = 6
@@ -41,7 +47,21 @@ func (s *Site) Latest() (message.Report, *Moment) {
 	return s.Report, s.Moment
 }
 
-// plea answers a cluster that cannot trust its own log with a new epoch.
+// notePlea reports whether a plea is newer than every copy of it heard so far,
+// which a replay is not.
+func (s *Site) notePlea(heard Pleading) bool {
+	if at := slices.IndexFunc(s.Pleas, func(p Pleading) bool { return p.Nonce == heard.Nonce }); at >= 0 {
+		if heard.Stamp.Compare(s.Pleas[at].Stamp) <= 0 {
+			return false
+		}
+		s.Pleas = slices.Delete(s.Pleas, at, at+1)
+	}
+	s.Pleas = lastOf(append(s.Pleas, heard), rememberedPleas)
+	return true
+}
+
+// plea answers a cluster that cannot trust its own log with a new epoch. An offer
+// may be dropped before it arrives, so a repeat is answered unless one stands.
 func (u *update) plea() {
 	site, plea := u.sites[u.Plea.Cluster], u.Plea.Body
 	if site == nil {
@@ -52,10 +72,13 @@ func (u *update) plea() {
 		site.Adrift = &Adrift{Report: tidied(plea.Report), Moment: Moment{Observed: plea.Report.Time, Received: u.Time}}
 		u.saveSite(site)
 	}
-	if slices.Contains(site.Pleas, plea.Nonce) {
+	if !site.notePlea(Pleading{plea.Nonce, u.Plea.Stamp}) {
 		return
 	}
-	site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
+	if slices.ContainsFunc(site.Offers, func(offer Offer) bool { return offer.Epoch.Nonce == plea.Nonce }) {
+		u.saveSite(site)
+		return
+	}
 	site.Issued = max(site.Issued, plea.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
 	epoch := message.Epoch{Nonce: plea.Nonce, Epoch: site.Issued, Request: max(u.meta.Errands, u.meta.Floor)}
 	room := roomForGood
@@ -65,7 +88,8 @@ func (u *update) plea() {
 			floor.Reported = pair.Shown.Status.Generation
 		}
 		for _, step := range pair.Steps {
-			if step.Settled() && step.Generation <= floor.Reported {
+			// A superseded step left nothing running that machines could remember.
+			if step.Settled() && step.Outcome.State != message.Superseded && step.Generation <= floor.Reported {
 				floor.Settled = step.Generation
 			}
 		}
