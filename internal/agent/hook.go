@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 
 	"lodestar/internal/cluster/order"
@@ -50,6 +51,9 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
+	if s.OrderedBy = cmp.Or(s.OrderedBy, s.Generation); s.Version != nil && s.Version.ID == h.Version.ID {
+		s.OrderedBy = h.Generation
+	}
 	started.Hook, s.Generation = true, h.Generation
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {

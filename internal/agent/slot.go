@@ -35,6 +35,8 @@ type stored struct {
 	// Outside is the Withdrawer that has run the app, if one has.
 	Outside    spec.Runtime `cbor:"11,keyasint,omitempty"`
 	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
+	// OrderedBy is as in order.Slot. It is 0 in what older agents stored.
+	OrderedBy uint64 `cbor:"13,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -109,7 +111,7 @@ func (s *slot) publish() {
 func (s *slot) status() order.Slot {
 	status := order.Slot{
 		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil,
-		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran,
+		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy,
 	}
 	if !s.Purge {
 		status.DataSince = s.DataSince
@@ -160,7 +162,7 @@ func (s *slot) obey(o order.Order) {
 	s.ack = o.Seq
 	s.changed()
 	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
-		s.Generation, s.edited = o.Generation, true
+		s.Generation, s.OrderedBy, s.edited = o.Generation, o.Generation, true
 		s.Purge = s.Purge || o.Purge
 		s.noteWithdrawal(o)
 		s.setVersion(o.Run)
@@ -226,7 +228,7 @@ func (s *slot) stepInstance() {
 	case !s.launch.files.ready:
 	case s.instance != nil:
 		s.stopInstance()
-	case s.trial.proved && !s.agent.Connected():
+	case s.trial.proved && !s.agent.Connected() && !new(s.status()).Displaced():
 		s.startAlone()
 	default:
 		s.launch.request(s.agent)
@@ -249,10 +251,10 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	}
 	switch v, permit := s.launch.weigh(s.agent, controller, permit); {
 	case v == granted && permit.Instead != nil:
-		s.Generation, s.edited = max(permit.Generation, s.Generation), true
+		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
 	case v == granted:
-		s.granted = permit.Env
+		s.granted, s.OrderedBy = permit.Env, max(permit.Generation, cmp.Or(s.OrderedBy, s.Generation))
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil
@@ -310,7 +312,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 		runtime.Stop(survivor.ID)
 	default:
 		if survivor.Generation > s.Generation {
-			s.Generation, s.Version = survivor.Generation, version
+			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
 		if s.follow(runtime, survivor.ID, version); s.current() {
 			s.granted = survivor.Env

@@ -202,7 +202,8 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 	c.seq++
 	o.App, o.Seq, s.sent = a.name, c.seq, c.seq
 	if o.Run != nil || o.Stop {
-		o.Generation, s.Generation = a.record.Generation, a.record.Generation
+		o.Generation = a.record.Generation
+		s.Generation, s.OrderedBy = o.Generation, o.Generation
 		if o.Stop || o.Run.ID != s.Version {
 			c.touchUsers(a)
 			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false

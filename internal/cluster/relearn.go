@@ -43,7 +43,8 @@ func (r *record) forgottenGood(slots []*slot) *order.Version {
 		return nil
 	}
 	at := slices.IndexFunc(proven, func(s *slot) bool {
-		return s.Version != r.Version.ID && s.Generation > r.Removed && s.Generation <= r.Floor.Generation && (r.Good == nil || s.Generation > r.Settled)
+		own := s.VersionGeneration()
+		return s.Version != r.Version.ID && own > r.Removed && own <= r.Floor.Generation && (r.Good == nil || own > r.Settled)
 	})
 	if at >= 0 {
 		return proven[at].Detail

@@ -16,6 +16,10 @@ type past struct {
 	good digest.Short
 	// removed is the last removal.
 	removed uint64
+	// hooking is the generation whose hook is not over, and next its version.
+	// They are 0 unless good is certain, even if only to be none.
+	hooking uint64
+	next    digest.Short
 }
 
 func pastOf(a *app, slots []*slot) past {
@@ -37,6 +41,8 @@ func pastOf(a *app, slots []*slot) past {
 	}
 	if p.begun = max(p.settled, highest(slots), a.witnessed); r.Phase != hooking {
 		p.begun = max(p.begun, r.Generation)
+	} else if p.good != 0 || r.Good == nil && r.Settled == p.settled {
+		p.hooking, p.next = r.Generation, r.Version.ID
 	}
 	return p
 }
@@ -45,7 +51,7 @@ func pastOf(a *app, slots []*slot) past {
 // number. One that never ran there may have been displaced since. A good one
 // takes the newest number, which then never goes back even on an old disk.
 func (p past) allows(s *slot) (generation uint64, ok bool) {
-	wasGood := s.Version == s.Settled.Good
+	wasGood, own := s.Version == s.Settled.Good, s.VersionGeneration()
 	switch {
 	case !s.Ran:
 		return 0, false
@@ -53,19 +59,24 @@ func (p past) allows(s *slot) (generation uint64, ok bool) {
 		return 0, false
 	case s.Version == p.good || wasGood && s.Settled.Generation == p.settled:
 		return p.begun, true
+	case s.Displaced():
+		return 0, false
 	case p.good == 0 && s.Settled.Generation == 0:
-		return p.begun, s.Generation >= p.settled
+		generation, ok = p.begun, own >= p.settled
 	case p.good == 0:
-		return s.Generation, s.Generation >= p.settled
+		generation, ok = s.Generation, own >= p.settled
+	default:
+		generation, ok = s.Generation, own > p.settled && !wasGood
 	}
-	return s.Generation, s.Generation > p.settled && !wasGood
+	// The hook may have run on another machine, or on an agent too old to say so.
+	return generation, ok && (generation != p.hooking || s.Version == p.next)
 }
 
 // pioneer is the slot that got furthest, or nil if that one is in trouble.
 func (p past) pioneer(slots []*slot) (best *slot) {
 	for _, s := range slots {
 		if _, ok := p.allows(s); ok && s.Detail != nil &&
-			(best == nil || cmp.Or(cmp.Compare(s.Generation, best.Generation), cmp.Compare(s.Phase, best.Phase)) > 0) {
+			(best == nil || cmp.Or(cmp.Compare(s.VersionGeneration(), best.VersionGeneration()), cmp.Compare(s.Phase, best.Phase)) > 0) {
 			best = s
 		}
 	}
@@ -98,8 +109,6 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 			}
 		case target != nil && target.ID == s.Version && r.Generation >= p.settled:
 			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
-		case r.Phase == hooking && generation == r.Generation && s.Version != p.good && (p.good != 0 || r.Good == nil && r.Settled == p.settled):
-			// The hook raised this machine's number, which a displaced version must not bear.
 		case allowed && (r.Version != nil || r.Generation < s.Generation):
 			c.permit(a, s, s.Detail, s.Ask, &s.permitted, generation)
 		}

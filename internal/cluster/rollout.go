@@ -84,7 +84,7 @@ func (c *Controller) failUnreadable(a *app) bool {
 // hold leaves each machine with what it has, under the failed generation's number.
 func (c *Controller) hold(a *app, slots []*slot) {
 	for _, s := range slots {
-		if s.Detail != nil && s.Generation < a.record.Generation {
+		if s.Detail != nil && s.VersionGeneration() < a.record.Generation {
 			c.order(a, s, order.Order{Run: s.Detail})
 		}
 	}

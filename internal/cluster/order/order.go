@@ -236,6 +236,19 @@ type Slot struct {
 	Ran bool `cbor:"18,keyasint,omitempty"`
 	// Good spells out Settled.Good, in the answer to a Hello.
 	Good *Version `cbor:"19,keyasint,omitempty"`
+	// OrderedBy is the newest generation that ordered or permitted Version. A
+	// hook raises Generation past it. Older agents leave it 0.
+	OrderedBy uint64 `cbor:"20,keyasint,omitempty"`
+}
+
+// VersionGeneration is the generation that the slot's version belongs to, as far
+// as its agent can tell.
+func (s *Slot) VersionGeneration() uint64 { return cmp.Or(s.OrderedBy, s.Generation) }
+
+// Displaced reports whether a later generation's hook has run over a version
+// that the machine never saw settle. A start would bear that generation's number.
+func (s *Slot) Displaced() bool {
+	return s.VersionGeneration() < s.Generation && s.Version != s.Settled.Good
 }
 
 // Failure is why an instance or a hook failed, and its last words.
