@@ -34,15 +34,16 @@ var ErrRefused = errors.New("a notice was refused")
 
 // Inject returns once every notice that the node takes is durable.
 func (d Desk) Inject(ctx context.Context, notices [][]byte) error {
-	return d.onLoop(ctx, func(done func(error)) {
+	_, err := loop.Ask(ctx, d.Loop, func(done func(struct{}, error)) {
 		var refusal error
 		for _, sealed := range notices {
 			if err := d.Node.Inject(sealed); err != nil {
 				refusal = fmt.Errorf("%w: %w", ErrRefused, err)
 			}
 		}
-		d.KV.Sync(func() { done(refusal) })
+		d.KV.Sync(func() { done(struct{}{}, refusal) })
 	})
+	return err
 }
 
 // NoticesPath, followed by a site's name, is where a replica serves its Desk
@@ -51,17 +52,17 @@ const NoticesPath = "/media/v1/notices/"
 
 // ServeHTTP answers with a Label of the notices that wait here for a site.
 func (d Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	label := Label{Site: strings.TrimPrefix(r.URL.Path, NoticesPath)}
-	err := d.onLoop(r.Context(), func(done func(error)) {
+	label, err := loop.Ask(r.Context(), d.Loop, func(done func(Label, error)) {
+		label := Label{Site: strings.TrimPrefix(r.URL.Path, NoticesPath)}
 		members := d.Node.Charter().Members
 		i := slices.IndexFunc(members, func(m message.Member) bool { return m.Name == label.Site })
 		if i < 0 {
-			done(fmt.Errorf("the fleet has no site named %q", label.Site))
+			done(label, fmt.Errorf("the fleet has no site named %q", label.Site))
 			return
 		}
 		label.To, label.ForGround = members[i].Node, members[i].Role == message.Ground
 		label.Notices = d.Node.Carry(label.To)
-		done(nil)
+		done(label, nil)
 	})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)
@@ -143,15 +144,4 @@ func (l *Label) Keep(keep func(message.Kind) bool) {
 		notice, _ := message.Reopen(sealed)
 		return !keep(notice.Slot.Kind)
 	})
-}
-
-func (d Desk) onLoop(ctx context.Context, start func(done func(error))) error {
-	result := make(chan error, 1)
-	d.Loop.Post(func() { start(func(err error) { result <- err }) })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

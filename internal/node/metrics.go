@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/loop"
 	"lodestar/internal/replica"
 )
 
@@ -61,19 +63,19 @@ func (p *process) serveMetrics() error {
 
 func (p *process) read() reading {
 	const patience = 5 * time.Second
-	asked, taken := time.Now(), make(chan reading, 1)
-	p.loop.Post(func() {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	asked := time.Now()
+	r, err := loop.Ask(ctx, p.loop, func(done func(reading, error)) {
 		var r reading
 		r.gauge("loop_delay_seconds", "How long this reading waited for the node's loop.", time.Since(asked).Seconds())
 		for _, probe := range p.probes {
 			probe(&r)
 		}
-		taken <- r
+		done(r, nil)
 	})
-	r := reading{Health: Health{Problem: "the node's loop is not answering"}}
-	select {
-	case r = <-taken:
-	case <-time.After(patience):
+	if err != nil {
+		r.Problem = "the node's loop is not answering"
 	}
 	r.sound, r.Problem = r.Problem == "", cmp.Or(r.Problem, r.backlog)
 	r.Ready = r.Problem == ""

@@ -174,17 +174,9 @@ func refuse(w http.ResponseWriter, err error) {
 
 // onLoop starts an operation on the node's loop, and waits for its one answer.
 func onLoop[T any](ctx context.Context, s *Server, start func(done func(T, error))) (T, error) {
-	type answer struct {
-		value T
-		err   error
+	value, err := loop.Ask(ctx, s.config.Loop, start)
+	if errors.Is(err, loop.ErrUnanswered) {
+		err = api.Errorf(api.Unavailable, "the request ended before its answer")
 	}
-	answers := make(chan answer, 1)
-	s.config.Loop.Post(func() { start(func(value T, err error) { answers <- answer{value, err} }) })
-	select {
-	case a := <-answers:
-		return a.value, a.err
-	case <-ctx.Done():
-		var none T
-		return none, api.Errorf(api.Unavailable, "the request ended before its answer")
-	}
+	return value, err
 }
