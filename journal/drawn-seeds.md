@@ -87,7 +87,7 @@ right again, and overlap must be between different controllers and not mere skew
 
 That exposed two of 10,000 seeds. Seed 9779 is the documented limit, and we left it failing rather than excuse it again. Seed 4305 was a real
 fault: after a power cut, the surviving controllers' logs still showed a hook as running, so a machine restarted under the older number although
-the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. The reviewer also objected that a
+the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. That model also objected that a
 needless halt can be waived after any earlier overlap; that is only narrowed. The tightening itself has not been reviewed.
 
 ## Seed 9779, and who else can know

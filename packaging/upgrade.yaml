@@ -1,4 +1,4 @@
-# Upgrades a cluster's controllers and agents to the programs in ./bin:
+# Upgrades a cluster, a relay or the ground to the programs in ./bin:
 #   lodestar deploy -f upgrade.yaml --cluster NAME
 apiVersion: lodestar/v1
 kind: App
@@ -9,5 +9,5 @@ spec:
   artifact: ./bin
   command: [lodestar-linux-$ARCH]
   replicas: all
-  # The first controller must hear a neighbour, which may take until the next contact.
+  # A site's first node must hear a neighbour, which may take until the next contact.
   rollout: {maxUnavailable: 5, minHealthy: 1m, deadline: 48h}
