@@ -73,6 +73,16 @@ would never have been steady for a minute, so a trial ignores that backlog.
 one log would have given two states. Such a submission is therefore format 2, which is proposed only after all three replicas have
 answered as new. Everything else stays format 1.
 
+**A trial has two restarts, and only the first was guarded.** A replica began only while the other two were well. But replica 0's
+trial can last until the next contact, and its end restarted it regardless. With real processes, stopping replica 2 during that wait took
+the ground down at the next contact: replica 0 passed, restarted, and waited for replica 2. Holding back `proven` alone would only have moved the
+outage to the deadline, so the candidate also says `needed`, which puts the deadline off. It says so only while it is ready and exactly one
+other is too. A program that can reach nobody therefore cannot keep itself on trial.
+
+**Whatever the state machine newly refuses, an older replica accepts.** `rollout promote` names its wave, which a released replica ignores. Had another
+opening reached the log first, that replica alone would have opened the wave after. A new command format would have stopped it. Instead the logged caller
+has rights to that wave's clusters only, so the old permission check refuses in the same cases as the new check. Only the audit entry's wording differs.
+
 ### Measured with real builds
 Nine containers with systemd, installed from the package by install.md, on 1 MB/s links at real speed. Single runs, on a shared machine.
 

@@ -17,6 +17,14 @@ import (
 // releasedEnv names the program of the last release; docs/upgrade.md builds it.
 const releasedEnv = "LODESTAR_RELEASED"
 
+func releasedProgram(t *testing.T) string {
+	program := os.Getenv(releasedEnv)
+	if program == "" {
+		t.Skipf("%s names no program", releasedEnv)
+	}
+	return program
+}
+
 // reinstall starts nodes again from another build, one at a time, on their data.
 func (in *installation) reinstall(program string, targets ...string) {
 	in.t.Helper()
@@ -29,11 +37,8 @@ func (in *installation) reinstall(program string, targets ...string) {
 }
 
 func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
-	released, current := os.Getenv(releasedEnv), must(os.Executable())
-	if released == "" {
-		t.Skipf("%s names no program", releasedEnv)
-	}
 	t.Parallel()
+	released, current := releasedProgram(t), must(os.Executable())
 	in, _, _ := newInstallationOf(t, released)
 	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
 
@@ -111,4 +116,19 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 2") {
 		t.Errorf("a released replica met the newer ledger with: %s", why)
 	}
+}
+
+func TestCustodyThatTheReleasedVersionTookIsDeliveredByThisOne(t *testing.T) {
+	t.Parallel()
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(append(three("ground"), "relay/orbiter")...)
+	const size = 2 << 20
+	in.operate("deploy", "-f", writeLargeApp(t, size), "--cluster", "mars")
+	eventually(t, "the relay's custody", func() bool { return ask[[]api.Relay](in, "relays")[0].Custody >= size })
+	for _, replica := range three("ground") {
+		in.running[replica].interrupt().exits(0)
+	}
+	in.reinstall(must(os.Executable()), "relay/orbiter")
+	in.install(clusterNodes("mars")...)
+	in.awaitInstances(1, 1)
 }

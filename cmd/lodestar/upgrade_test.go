@@ -10,9 +10,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/internal/api"
 	"lodestar/internal/lab/family"
+	"lodestar/internal/lab/stage"
+	"lodestar/internal/release"
 )
 
 // writeUpgrade writes an upgrade whose program is a script, which stays small
@@ -25,6 +28,14 @@ func writeUpgrade(t *testing.T, mark, first string) string {
 	return write(t, filepath.Join(dir, "upgrade.yaml"), `metadata: {name: lodestar}
 spec: {runtime: lodestar, artifact: bin, command: [program], replicas: all, rollout: {maxUnavailable: 2, minHealthy: 10s, deadline: 8h}}
 `)
+}
+
+// writeLargeApp adds bytes that do not compress to the app's first version.
+func writeLargeApp(t *testing.T, size int) string {
+	app, filler := writeApp(t, 1), make([]byte, size)
+	rand.Read(filler)
+	write(t, filepath.Join(filepath.Dir(app), "files", "filler"), string(filler))
+	return app
 }
 
 // markOf is empty for a process that runs the installed program.
@@ -100,9 +111,7 @@ func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
 
 	t.Log("The relay takes custody of a release for a cluster that is down.")
 	const size = 2 << 20
-	app, filler := writeApp(t, 1), make([]byte, size)
-	rand.Read(filler)
-	write(t, filepath.Join(filepath.Dir(app), "files", "filler"), string(filler))
+	app := writeLargeApp(t, size)
 	in.refusal(2, "only upgrades", "deploy", "-f", app, "--cluster", "orbiter")
 	in.operate("deploy", "-f", app, "--cluster", "mars")
 
@@ -148,4 +157,48 @@ func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
 	}
 	in.install(clusterNodes("mars")...)
 	in.awaitInstances(1, 1)
+}
+
+func TestATrialDoesNotEndWhileTheGroundCouldNotBearARestart(t *testing.T) {
+	t.Parallel()
+	in, _, _ := newInstallation(t)
+	in.install(three("ground")...)
+	ready := func(node string) func() bool { return func() bool { return stage.Health(in.node(node)).Ready } }
+	runs := func(node, mark string) func() bool {
+		return func() bool { return markOf(in.running[node].PID) == mark && ready(node)() }
+	}
+	staysOnTrial := func() {
+		t.Helper()
+		for range 30 {
+			if time.Sleep(100 * time.Millisecond); markOf(in.running["ground/0"].PID) != "" {
+				t.Fatal("replica 0 restarted while replica 2 was down")
+			}
+		}
+		in.operate("status")
+	}
+
+	t.Log("Replica 2 dies while replica 0 waits for a contact, which then comes.")
+	began := filepath.Join(t.TempDir(), "began")
+	in.operate("deploy", "-f", writeUpgrade(t, "good", "touch "+began), "--cluster", "ground")
+	eventually(t, "the trial", func() bool { return exists(began) && ready("ground/0")() })
+	in.running["ground/2"].interrupt().exits(0)
+	in.install("relay/orbiter")
+	eventually(t, "word from the relay", func() bool { return ask[[]api.Relay](in, "relays")[0].AsOf != nil })
+	staysOnTrial()
+
+	t.Log("Nor does a withdrawal restart it.")
+	in.operate("remove", "lodestar", "--cluster", "ground")
+	staysOnTrial()
+	in.start("ground/2")
+	in.operate("wait", "lodestar", "--generation", "2")
+
+	t.Log("Nodes that lose their disks upgrade again.")
+	in.operate("deploy", "-f", writeUpgrade(t, "next", ""), "--cluster", "ground,orbiter")
+	in.operate("wait", "lodestar", "--generation", "3")
+	for _, node := range []string{"relay/orbiter", "ground/1"} {
+		in.running[node].interrupt().exits(0)
+		must(0, release.Remove(in.node(node).Data))
+		in.start(node)
+		eventually(t, node+" to upgrade again", runs(node, "next"))
+	}
 }

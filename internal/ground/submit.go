@@ -149,12 +149,13 @@ func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.S
 			done(api.Saved{}, err)
 			return
 		}
-		pinned, refusal := g.ledger.Pin(caller, steering)
+		command, refusal := g.ledger.Pin(caller, steering)
 		if _, repeated := g.ledger.Answered(request); refusal != nil && !repeated {
 			done(api.Saved{}, refusal)
 			return
 		}
-		g.propose(ledger.Command{Caller: &caller, Request: request, Steer: &pinned}, g.saved(caller, steering.App, done))
+		command.Request = request
+		g.propose(command, g.saved(caller, steering.App, done))
 	})
 }
 

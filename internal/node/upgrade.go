@@ -25,7 +25,9 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	}
 	// A program that cannot use the links could never be replaced, so the first
 	// of a site's nodes to try one must hear a neighbour.
-	go p.keeper.Prove(ctx, func() bool { return p.Peer() != lan.Replica(0) || p.read().heard })
+	inTouch := func() bool { return p.Peer() != lan.Replica(0) || p.read().heard }
+	replicated, group := p.Role == config.Ground || p.Role == config.Controller, p.group()
+	go p.keeper.Prove(ctx, inTouch, func() bool { return replicated && group.Needs(ctx, p.Index) })
 }
 
 // group reaches the site's three replicas.

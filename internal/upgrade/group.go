@@ -80,9 +80,13 @@ func (k *Keeper) Follow(ctx context.Context, index int, others *Group, wanted fu
 		if !ok || want.Release == status.Release || status.Failure.bars(want.Release, want.Generation) || k.passed(want.Generation) {
 			continue
 		}
-		if k.guard != nil || others == nil || others.allow(ctx, index, want) {
+		mayStop := func() bool { return others == nil || others.allow(ctx, index, want) }
+		if k.guard != nil {
+			mayStop = func() bool { return others == nil || !k.Ready() || !others.Needs(ctx, index) }
+		}
+		if mayStop() {
 			k.sweep(want.Release)
-			if err := k.begin(want); err != nil {
+			if err := k.begin(want, mayStop); err != nil {
 				k.log.Warn("cannot begin an upgrade yet", "error", err)
 			}
 		}
@@ -93,11 +97,26 @@ func (k *Keeper) Follow(ctx context.Context, index int, others *Group, wanted fu
 // only while the others are well, since it cannot start again without them.
 func (g *Group) allow(ctx context.Context, index int, want Want) bool {
 	for other, member := range g.Members(ctx) {
-		if status := member.Status; member.Err != nil || !status.Ready || !status.Settled || (other < index && status.Release != want.Release) {
+		if status := member.Status; member.Err != nil || !status.Ready || (other != index && !status.Settled) || (other < index && status.Release != want.Release) {
 			return false
 		}
 	}
 	return true
+}
+
+// Needs reports whether one replica is half of all that is left of the group.
+// If it restarted, the group would wait for the third.
+func (g *Group) Needs(ctx context.Context, index int) bool {
+	ready := 0
+	for other := range lan.Replicas {
+		if other == index {
+			continue
+		}
+		if status, err := g.ask(ctx, other); err == nil && status.Ready {
+			ready++
+		}
+	}
+	return ready == 1
 }
 
 // progress says what the controllers have yet to do before they all run a

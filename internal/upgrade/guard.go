@@ -18,12 +18,16 @@ import (
 const (
 	saidReady  = "ready"
 	saidProven = "proven"
+	// saidNeeded is repeated while its group could not bear its restart.
+	saidNeeded = "needed"
 )
 
 const (
 	// readyWithin bounds how long a candidate that hangs keeps its node down.
 	readyWithin = 2 * time.Minute
 	stopWithin  = 10 * time.Second
+	// reprieve is how long a trial lasts, at least, after the candidate was needed.
+	reprieve    = time.Minute
 	outputBytes = 2 << 10
 )
 
@@ -74,7 +78,9 @@ func listen(heard *os.File, deadline time.Duration) error {
 		case line == saidProven+"\n":
 			return nil
 		case line == saidReady+"\n":
-			limit, awaited = deadline, "steady and in touch"
+			limit, awaited = max(limit, deadline), "steady and in touch"
+		case line == saidNeeded+"\n":
+			limit = max(limit, (time.Since(began) + reprieve).Round(time.Second))
 		}
 	}
 }
@@ -105,9 +111,10 @@ func (k *Keeper) standTrial() error {
 }
 
 // Prove tells a candidate's guard once the node has been ready for long
-// enough, and has been in touch if the program is new here. Outside a trial it
+// enough, and has been in touch if the program is new here. Either verdict
+// restarts the node, so both are put off while it is needed. Outside a trial it
 // returns at once.
-func (k *Keeper) Prove(ctx context.Context, inTouch func() bool) {
+func (k *Keeper) Prove(ctx context.Context, inTouch, needed func() bool) {
 	if k.guard == nil {
 		return
 	}
@@ -123,6 +130,8 @@ func (k *Keeper) Prove(ctx context.Context, inTouch func() bool) {
 		case since.IsZero():
 			since = time.Now()
 			fmt.Fprintln(k.guard, saidReady)
+		case needed():
+			fmt.Fprintln(k.guard, saidNeeded)
 		case time.Since(since) >= t.MinHealthy && (goingBack || inTouch()):
 			fmt.Fprintln(k.guard, saidProven)
 			return

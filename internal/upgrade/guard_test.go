@@ -36,6 +36,7 @@ func TestOnlyACandidateThatSaysSoIsProven(t *testing.T) {
 		{"#!/bin/sh\necho ready >&3; echo last words; exit 7", long, "ended (exit status 7): last words"},
 		{"#!/bin/sh\nexec sleep 100", short, "was not ready within 300ms"},
 		{"#!/bin/sh\necho ready >&3; exec sleep 100", short, "within 300ms"},
+		{"#!/bin/sh\necho ready >&3; echo needed >&3; sleep 3; echo ready >&3; echo proven >&3", 2 * time.Second, ""},
 		{"for another architecture", long, "cannot start"},
 	} {
 		output, err := guard(t.Context(), script(t, filepath.Join(t.TempDir(), "program"), c.text), trial{Deadline: c.deadline}, io.Discard)

@@ -82,8 +82,9 @@ func (k *Keeper) passed(generation uint64) bool {
 }
 
 // begin stops the node for a trial of another program. A release that can
-// never work here is noted as failed. An error is one that may pass.
-func (k *Keeper) begin(want Want) error {
+// never work here is noted as failed. An error is one that may pass. mayStop is
+// asked once others can see that a trial is due, so two never go together.
+func (k *Keeper) begin(want Want, mayStop func() bool) error {
 	if k.guard != nil {
 		k.Stop(errors.New("the upgrade was withdrawn during its trial"))
 		return nil
@@ -91,22 +92,29 @@ func (k *Keeper) begin(want Want) error {
 	const leastDeadline = 10 * time.Second
 	wall := func(d spec.Duration) time.Duration { return time.Duration(float64(d) / k.Speed) }
 	t := trial{Program: program{Release: want.Release}, Generation: want.Generation, Deadline: readyWithin}
-	var unfit error
 	if !want.Release.IsZero() {
 		t.MinHealthy, t.Deadline = wall(want.Spec.Rollout.MinHealthy), max(leastDeadline, wall(want.Spec.Rollout.Deadline))
 		if err := k.Install(want.Release, k.releaseDir(want.Release)); err != nil {
 			return err
 		}
-		unfit = k.locate(&t.Program, want.Spec.Command)
+		if unfit := k.locate(&t.Program, want.Spec.Command); unfit != nil {
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			k.mu.state.Failure = &Failure{Release: want.Release, Generation: want.Generation, Problem: unfit.Error()}
+			return k.saveLocked()
+		}
 	}
 
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	if unfit != nil {
-		k.mu.state.Failure = &Failure{Release: want.Release, Generation: want.Generation, Problem: unfit.Error()}
-		return k.saveLocked()
-	}
 	k.mu.state.Trial = &t
+	k.mu.Unlock()
+	allowed := mayStop()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !allowed {
+		k.mu.state.Trial = nil
+		return nil
+	}
 	if err := k.saveLocked(); err != nil {
 		k.mu.state.Trial = nil
 		return err
@@ -114,6 +122,9 @@ func (k *Keeper) begin(want Want) error {
 	k.Stop(ErrRestart)
 	return nil
 }
+
+// always is mayStop for a node that has no group to think of.
+func always() bool { return true }
 
 // locate finds this architecture's program in an installed release.
 func (k *Keeper) locate(p *program, command []string) (err error) {

@@ -136,7 +136,7 @@ func (r *Runtime) step(ctx context.Context, want Want, waited time.Duration) (ev
 	}
 	failure, waiting := r.controllers.progress(ctx, want, excused)
 	if waiting == nil && failure == nil && ctx.Err() == nil {
-		waiting = r.keeper.begin(want)
+		waiting = r.keeper.begin(want, always)
 	}
 	if waiting != nil {
 		event.Problem = waiting.Error()
@@ -166,7 +166,7 @@ func (r *Runtime) tidy() {
 	go func() {
 		r.keeper.sweep(retained...)
 		if unwanted && !status.Failure.bars(installed.Release, installed.Generation) {
-			if err := r.keeper.begin(installed); err != nil {
+			if err := r.keeper.begin(installed, always); err != nil {
 				r.keeper.log.Warn("cannot go back to the installed program", "error", err)
 			}
 		}

@@ -204,3 +204,18 @@ func TestTheNextAgentAdoptsAContainerOrEndsIt(t *testing.T) {
 	}
 	r.checkNothingIsLeft()
 }
+
+func TestAHookOfAnotherUserGivesTheDataBackToTheInstanceThatStillRuns(t *testing.T) {
+	r := newRig(t)
+	image := r.image(oci.ImageConfig{})
+	r.start(image, spec.App{User: "app"}, `cd $LODESTAR_DATA; echo kept >f; echo up; until test -s go -a -w go -a -w f; do sleep 0.05; done; echo still mine`)
+	r.awaitLog("up")
+	hook := agent.Instance{App: "web", Hook: true}
+	hook.Spec.Hooks.BeforeRollout = []string{"sh", "-c", "cat $LODESTAR_DATA/f >$LODESTAR_DATA/go; exit 1"}
+	r.Exit(r.Start(hook, image))
+	var data unix.Stat_t
+	if must(0, unix.Stat(r.containers.Path("data", "web", "go"), &data)); data.Uid != 1000 || data.Gid != 1001 || data.Size == 0 {
+		t.Fatalf("the hook left %d bytes to %d:%d", data.Size, data.Uid, data.Gid)
+	}
+	r.awaitLog("still mine")
+}

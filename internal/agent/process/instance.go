@@ -49,7 +49,7 @@ func (in *instance) run() {
 		}
 		exit.Lost, exit.Problem = in.reap()
 	}
-	in.runtime.Warn("cannot clean up after an instance", in.runtime.launcher.Clean(in.Instance.ID))
+	in.runtime.cleanUp(in.Instance.ID, in.record)
 	_ = os.Remove(in.runtime.Own("instances", in.Instance.ID)) // one that is left is dropped at the next start
 	exit.Problem = strings.ToValidUTF8(exit.Problem, "?")
 	freePort() // before the next instance can want it
@@ -91,8 +91,12 @@ func (in *instance) job() Job {
 
 // provide sets up all that the process needs of the machine.
 func (in *instance) provide(plan Plan) (output *os.File, err error) {
-	r := in.runtime
-	if err := errors.Join(provideData(in.job().Data, plan.UID, plan.GID), in.save()); err != nil {
+	r, data := in.runtime, in.job().Data
+	var was unix.Stat_t
+	if in.Instance.Hook && plan.UID >= 0 && unix.Stat(data, &was) == nil && int(was.Uid) != plan.UID {
+		in.Lender = &[2]int{int(was.Uid), int(was.Gid)}
+	}
+	if err := errors.Join(in.save(), provideData(data, plan.UID, plan.GID)); err != nil {
 		return nil, err
 	}
 	if output, err = r.CreateLog(in.Instance.App, in.Instance.Hook); err != nil {
@@ -100,6 +104,15 @@ func (in *instance) provide(plan Plan) (output *os.File, err error) {
 	}
 	// Its owner can open it again, as /dev/stdout.
 	return output, output.Chown(plan.UID, plan.GID)
+}
+
+// cleanUp follows a process's end. A hook gives the data back, since the old
+// instance still runs, and goes on if the hook has failed.
+func (r *Runtime) cleanUp(id string, ended record) {
+	if lender := ended.Lender; lender != nil {
+		r.Warn("cannot give an app its data back", provideData(r.Path("data", ended.Instance.App), lender[0], lender[1]))
+	}
+	r.Warn("cannot clean up after an instance", r.launcher.Clean(id))
 }
 
 func (in *instance) open() error {

@@ -32,6 +32,8 @@ type record struct {
 	// releases' files and one user.
 	OwnCopy bool `cbor:"7,keyasint,omitempty"`
 	OwnUser bool `cbor:"8,keyasint,omitempty"`
+	// Lender is the user and group that had the app's data before a hook of another user.
+	Lender *[2]int `cbor:"9,keyasint,omitempty"`
 }
 
 func (in *instance) save() error {
@@ -97,7 +99,7 @@ func (r *Runtime) findSurvivors() ([]*instance, error) {
 			survivors = append(survivors, in)
 			continue
 		}
-		r.Warn("cannot clean up after an instance", r.launcher.Clean(entry.Name()))
+		r.cleanUp(entry.Name(), saved)
 		r.Warn("cannot drop a record", os.Remove(path))
 	}
 	return survivors, nil

@@ -41,9 +41,13 @@ func TestTheLedgerStaysReadableByOlderReplicasUntilABareSiteIsUpgraded(t *testin
 	old := lt.Deploy(1, "orbiter")
 	old.App, old.Spec.Runtime = spec.SelfApp, spec.Self
 	refused(t, d.Submit(old), api.NotFound, "no cluster")
+	old.Targets = lt.On("a")
+	saved(t, d.Submit(old), 1)
+	pause := api.Steering{Verb: api.Pause, App: spec.SelfApp, Targets: lt.On("a", "orbiter")}
+	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Steer: &pause}), api.NotFound, "no cluster")
 	equal(t, "the newer format", d.HasBareSites(), false)
 
-	saved(t, upgrade(d, 1, lt.Size, spec.GroundName), 1)
+	saved(t, upgrade(d, 1, lt.Size, spec.GroundName), 2)
 	saved(t, d.Submit(lt.Deploy(1, "a")), 1)
 	d.Load(d.State)
 	equal(t, "the newer format", d.HasBareSites(), true)

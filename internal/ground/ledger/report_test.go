@@ -198,13 +198,15 @@ func TestAPromotionThatRacesAnOpeningOpensNoFurtherWave(t *testing.T) {
 		if refusal != nil {
 			return ledger.Result{Refusal: refusal}
 		}
-		return d.Do(ledger.Command{Caller: &lt.Admin, Steer: &pinned})
+		return d.Do(pinned)
 	}
 	d.Submit(submission)
 	refused(t, promote(3), api.Conflict, "is 2, not 3")
 	underWay, _ := d.Pin(lt.Admin, api.Steering{Verb: api.NextWave, App: lt.App})
 	d.Report("a", 1, message.Running, 1)
-	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Steer: &underWay}), api.Conflict, "wave 2 of generation 1")
+	refused(t, d.Do(underWay), api.Conflict, "wave 2 of generation 1")
+	underWay.Steer.Wave = 0 // as a replica of an older version reads it
+	refused(t, d.Do(underWay), api.Forbidden, "on c")
 	refused(t, promote(2), api.Conflict, "open already")
 	refused(t, promote(0), api.Conflict, "on c, name it with --wave 3")
 	equal(t, "paused", newest(d, "c").Paused, true)

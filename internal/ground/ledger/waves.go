@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/api"
 	"lodestar/internal/message"
+	"lodestar/internal/spec"
 )
 
 // Waves is a generation's order of clusters, and how far it has come.
@@ -157,10 +158,7 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if waves == nil || waves.Open == len(waves.Clusters) {
 		return api.Errorf(api.Conflict, "generation %d of %s has no wave waiting", generation.Number, order.App)
 	}
-	if refusal := u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]); refusal != nil {
-		return refusal
-	}
-	if refusal := waves.checkNext(order); refusal != nil {
+	if refusal := cmp.Or(waves.checkNext(order), u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open])); refusal != nil {
 		return refusal
 	}
 	u.openWave(order.App, generation)
@@ -178,30 +176,38 @@ func (w *Waves) checkNext(order api.Steering) *api.Error {
 	return nil
 }
 
-// Pin makes a promotion name its generation and wave, and refuses one that may
-// mean another than the next. It comes before the log, where a replica of an
-// older version would open the wave all the same. Other refusals are left to the log.
-func (l *Ledger) Pin(caller api.Caller, order api.Steering) (api.Steering, *api.Error) {
-	app := l.apps[order.App]
+// Pin makes the command for an order. A promotion is made to name its generation
+// and wave, and one that may mean another than the next is refused. Other
+// refusals are left to the log.
+func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error) {
+	command, app := Command{Caller: &caller, Steer: &order}, l.apps[order.App]
 	if order.Verb != api.NextWave || app == nil {
-		return order, nil
+		return command, nil
 	}
 	order.Generation = cmp.Or(order.Generation, app.Newest)
 	generation, _ := l.Generation(order.App, order.Generation)
 	waves := generation.Waves
+	// A replica of an older version ignores the wave's number. It refuses all the
+	// same if another wave is next by then, since the caller has rights to this one alone.
 	switch {
-	case waves == nil || waves.Open == len(waves.Clusters) || caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]) != nil:
-		return order, nil
+	case waves == nil || waves.Open == len(waves.Clusters):
+		caller.Grants = nil
+		return command, nil
+	case caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]) != nil:
+		caller.Grants, order.Wave = nil, 0
+		return command, nil
 	case order.Wave == 0 && !waves.Manual && waves.Open > 1:
-		return order, api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
+		return command, api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
 			waves.Open, order.Generation, order.App, waves.Open+1, strings.Join(waves.Clusters[waves.Open], ", "))
 	}
+	caller.Grants = []api.Grant{{Role: api.Admin, Apps: []string{order.App}, Clusters: waves.Clusters[waves.Open]}}
 	order.Wave = cmp.Or(order.Wave, waves.Open+1)
-	return order, waves.checkNext(order)
+	return command, waves.checkNext(order)
 }
 
 func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
-	clusters, refusal := u.fleet.SelectFor(order.App, order.Targets)
+	// Until there are bare sites, an older replica may be here, and it refuses their names.
+	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.HasBareSites())
 	if refusal != nil {
 		return refusal
 	}
