@@ -25,7 +25,9 @@ func (n *Node) OnStatus(f func()) { n.onStatus = f }
 // Reserve sets aside some of a relay's storage for its program, and reports
 // whether the pieces have made way. Custody is never given up for it.
 func (n *Node) Reserve(space int64) bool {
-	if space != n.self.reserved {
+	// The ground's quota keeps releases to a quarter, and a trial's copies to three
+	// eighths. More would leave no room for the pieces that end the reservation.
+	if space = min(space, n.self.Storage/8*5); space != n.self.reserved {
 		n.self.reserved = space
 		n.postStock(true)
 	}

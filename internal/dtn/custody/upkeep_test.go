@@ -90,3 +90,13 @@ func TestARelayTakesIntentsOnlyFromTheGround(t *testing.T) {
 		t.Errorf("the relay got %q, and the others %q", net.got(3), net.got(2)+net.got(10))
 	}
 }
+
+// Each waiting upgrade is reckoned at its whole size, though the ground's quota counts shared chunks once.
+func TestNoReservationStopsARelay(t *testing.T) {
+	const storage = 100 * mb
+	net := newNetwork(t, storage, chain())
+	net.nodes[2].Reserve(2 * storage)
+	patch := net.patch(5 * mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.mustArrive(10, patch, 1400)
+}
