@@ -87,8 +87,41 @@ right again, and overlap must be between different controllers and not mere skew
 
 That exposed two of 10,000 seeds. Seed 9779 is the documented limit, and we left it failing rather than excuse it again. Seed 4305 was a real
 fault: after a power cut, the surviving controllers' logs still showed a hook as running, so a machine restarted under the older number although
+<<<<<<< Updated upstream
 the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. That model also objected that a
 needless halt can be waived after any earlier overlap; that is only narrowed. The tightening itself has not been reviewed.
+=======
+the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. The reviewer also objected that a
+needless halt can be waived after any earlier overlap; that is only narrowed.
+
+## A second narrowing
+
+Another reader replayed the 17 edits on 400 seeds each at `b63104b`. The same 15 were caught, by 2 to 345 seeds. With "trusts its own disk" the
+sweep hung, and was stopped after two had failed. That reader found three allowances wider than their causes, and narrowed them:
+
+| It excused | Now |
+|---|---|
+| Four round trips without availability after any overlap, even a power cut of a second | That only if two disks are lost or a plea could have been answered |
+| A halt at any time after any overlap | Only for a required generation that a new epoch could have forgotten |
+| Wrong observation times for the whole run, after a skew on any machine | Only from a skew on a controller or the ground, and not before it |
+
+Seeds 1 to 3,400 still passed. The first version counted a plea from the overlap, and flagged seed 1000035 wrongly: a controller that is cut off
+pleads alone. That seed's log showed the real bug of the old answer. It also missed that a controller back from a fault needs a moment to read its
+peers (seed 1002837), so a fault within a second now counts as overlapping.
+
+On the narrowed checker, at `094619e`, all 15 were caught again, on 150 seeds each (400 for resending). Unit tests still catch the other two.
+
+## Wider seeds
+
+Drawing anything new changes what every seed plays, and tests name seeds. So crashes, plans and restores begin at seed 1,000,001.
+
+- The checker needs the true windows. So the radio keeps the scenario's plan, and nodes are told parts of it.
+- A restore may lose what was saved since the backup, which the checker cannot tell from a broken promise. So no op falls between the two.
+- Plans and restores found nothing in the first 1,700 seeds. Crashes failed 11, all by the one start that needs no permit.
+
+That start is now allowed where the machine can ask nobody. The first allowance accepted any earlier crash on that machine; a second reader
+saw it, and it now needs the crash of that very instance. Its later extension to three dead controllers has had no second reader.
+>>>>>>> Stashed changes
 
 ## Seed 9779, and who else can know
 An app had one replica. All three controllers were wiped, and its machine was given an old disk, so it restarted generation 1 after 2. We had called this a

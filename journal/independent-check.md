@@ -1,7 +1,8 @@
 # The independent check
 
 Checked by a model that did not write the code, with its own app, hook, clients and checker. None of them is in this repository,
-and none shares code with the lab's witness or scorer. That model then wrote the fixes below, so they have had no second reader.
+and none shares code with the lab's witness or scorer. That model then wrote the first fixes below. A second model, which wrote
+no product code, read them and made [the second check](#the-second-check).
 
 ## What is promised, and what was checked
 
@@ -68,7 +69,7 @@ Custody had no test for a power cut at each signal, bundle ids after an old disk
 | After two lost logs, status gave 16 digits of the right release | The ground no longer listed it for that cluster, and reports carry only those. The instances were right |
 | `history` gives no release for `rollback --to last-good` | Only the cluster resolves it. `status` shows it |
 
-## The last round
+## The end of the first check
 
 On `dc9b6be`, with fresh seeds, nothing saved was lost or doubled, no hook ran twice, no damaged file started, and no status went back.
 There were three findings. Two are above: the 16 digits and the scripted step. The third was a real one: the broken restart again,
@@ -82,3 +83,59 @@ no promise. The scripted run was not repeated on it.
 process was frozen now and then. Freezing only controllers, for 1.2 to 2.2 s at a time, failed 8 of 36, all alike: a `site` command asked each controller once, in the moment
 between two leaders, and gave up. That is a fault that a crew would meet, and the likeliest cause. Commands now wait for the election. A revert names its generation, since a
 repeat could otherwise have hit the next one. Under the same freezes, 48 of 48 runs then passed.
+
+## The second check
+
+The first harness was kept, and taught what it had left out. Most runs now install a fleet with `init` and no lab, in a network
+namespace with 1% loss and no delay. There a node can be partitioned, in one direction too, while clients still reach it.
+
+| Added, under the same load and faults | What the record must show, beside the five promises |
+|---|---|
+| New plans, quotas and keys; sites and machines added; a relay retired; drains, holds and reverts | Every replica shows a saved plan. In the end every node has the newest charter, and every request an answer |
+| A cluster with no link at all. Files lost, repeated, out of order, damaged or misdelivered, both ways | Everything settles by media alone. A bad file is refused |
+| Good, crashing and hanging programs for the ground, a relay and a cluster, also from the last release | Each process's own file is a deployed program. `running` is shown only after the replicas ran it. In the end all run what status says |
+| Instances killed at random | Nothing more |
+
+Twenty-seven runs on commits from `b63104b` to `a2035b2` had 11,516 operations, 84,544 reads, 6,559 starts, 3,460 hooks and 1,576 faults.
+They also had 585 crashes, 124 plans, 77 fleet changes, 500 imports and 69 submissions for Lodestar itself. None lost or doubled a save, ran a
+hook twice, started a damaged file or took status back. Several more runs were spoiled by mistakes in the harness, and are not counted.
+
+Four expectations of the harness were wrong, and were replaced without a second reader:
+
+| It expected | Now |
+|---|---|
+| A failure ends on the last release that `history` shows as running | After a lost log, also on a later sound one that stayed up for `minHealthy`. That is deliberate, and is now in `docs/clusters.md` |
+| No restart under an older number once a newer hook has begun | One is only counted, while that hook runs and nothing newer has started. `docs/promises.md` allows it |
+| A group is whole 90 s after a fault | 150 s in upgrade runs, since a hanging program is given two minutes |
+| A scripted deploy under a new epoch succeeds, with `onUnknown` drawn at random | It is set to `continue`, and must succeed |
+
+Still not covered: true power loss, roles, and the container and Kubernetes runtimes. Lying relays are only simulated.
+
+### Found
+
+Real processes found two bugs. The rest came from [drawn seeds](drawn-seeds.md#wider-seeds), or from reading one's log. Seeds 3578, 4941 and 6514
+had passed on `b63104b`, so a sweep holds only for its commit.
+Others wrote the fixes, and the checker read and replayed each.
+
+| Found by | What was seen | State |
+|---|---|---|
+| Real run | A wiped site whose neighbours were all added after its installation never heard them again | Fixed: the charter file follows the fleet |
+| Real run | A replica with a full disk showed the plan before the saved one | Fixed |
+| Written scenario | A controller that was cut off kept the answer to its plea for hours. When the other two failed, it began an epoch with that old floor, and a hook ran twice | Fixed in `98f6013` |
+| Seed 1000161 | A machine frozen just after a crash woke five hours later, and started generation 1 after 10 | Fixed. The first fix checked the files ten seconds before the start, and was fixed again |
+| Seed 1000112 | A partitioned machine restarts a crashed instance of a passed generation | A limit in `docs/promises.md` |
+| Seed 1001838 | One crash and an outage of the controllers used up a good release's deadline | Fixed |
+| Seed 1001537 | A relay's wrong clock dated a report two hours ahead | Fixed |
+| Seed 1001477 | An old disk that could not catch up, and then an emptied one, revived an old epoch. A hook ran twice, and the cluster never reported again | The assumption in `docs/promises.md` allowed this, and was too generous. It is narrowed, and no longer drawn |
+| Seed 3578 | After `98f6013`, ten pleas came out of order. The live one's answer was pushed out and never given again, so the cluster waited for ever | Fixed in `741057a` |
+| Seed 4941 | A floor counted a superseded removal as settled, so a failure ended with nothing running | Fixed in `741057a` |
+| Seeds 6514, 1002482 | A displaced release kept the good one down for hours, and then restarted under the next generation's number | Fixed in `5ba57e2` |
+
+### Read again
+
+| What | Verdict |
+|---|---|
+| The first check's fixes | Sound, but two of them (`52017b8`, `4afe728`) treated one cause case by case: a hook raises a machine's number while its version stays the older one. `5ba57e2` removes the cause |
+| `90767dc` | Sound. Its only test was a drawn seed, which any change of timing disarms, so it has a direct one now |
+| `36e1c7e` | It only tightens. Three allowances were still wider than their causes; see [drawn-seeds.md](drawn-seeds.md#a-second-narrowing) |
+| `lab score` against the reference scorer | The same number of findings and the same figures on 342 records of the standard scenarios, 300 of them randomly spoiled |

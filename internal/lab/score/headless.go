@@ -13,6 +13,8 @@ const (
 	// pleading is the least time that controllers are without a group before
 	// they ask the ground for a new epoch.
 	pleading = 600
+	// rejoining is how long a controller that is back may need to read its peers.
+	rejoining = 1
 )
 
 // findHeadless finds where faults on different controllers overlap, which no
@@ -45,11 +47,11 @@ func (s *site) excuseOverlaps(faults []scenario.Fault, end float64) {
 		for _, earlier := range faults[:i] {
 			from, over := later.At.Seconds(), min(during(earlier).to, during(later).to)
 			switch {
-			case during(earlier).to <= from, onSameController(earlier, later):
+			case during(earlier).to+rejoining <= from, onSameController(earlier, later):
 			case goesOn:
 				s.headless = append(s.headless, stretch{from, end})
 			default:
-				recovery := stretch{from, s.recovered(over)}
+				recovery := stretch{from, s.recovered(max(over, from))}
 				s.headless, s.reforming = append(s.headless, recovery), append(s.reforming, recovery)
 			}
 		}
