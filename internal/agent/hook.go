@@ -23,6 +23,16 @@ func (s *slot) acceptHook(ordered order.Hook) {
 	}
 	s.Hook, s.edited = order.HookStatus{ID: ordered.ID, State: order.HookPending}, true
 	s.hook = &hook{Hook: ordered, runtime: s.agent.runtime(ordered.Version.Spec.Runtime)}
+	s.raiseForHook(ordered.Generation, &ordered.Version)
+}
+
+// raiseForHook gives the slot a hook's number. Its version keeps its own, unless
+// it is the hook's version too.
+func (s *slot) raiseForHook(generation uint64, version *order.Version) {
+	s.OrderedBy, s.Generation = cmp.Or(s.OrderedBy, s.Generation), max(s.Generation, generation)
+	if s.Version != nil && s.Version.ID == version.ID {
+		s.OrderedBy = max(s.OrderedBy, generation)
+	}
 }
 
 func (s *slot) stepHook() {
@@ -37,7 +47,7 @@ func (s *slot) stepHook() {
 		s.endHook(order.HookDeclined, nil)
 		return
 	}
-	h.launch.request(s.agent)
+	s.request(h.launch)
 }
 
 func (s *slot) permitHook(controller int, permit order.Permit) {
@@ -51,10 +61,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
-	if s.OrderedBy = cmp.Or(s.OrderedBy, s.Generation); s.Version != nil && s.Version.ID == h.Version.ID {
-		s.OrderedBy = h.Generation
-	}
-	started.Hook, s.Generation = true, h.Generation
+	started.Hook = true
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {
 		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()

@@ -65,6 +65,8 @@ type slot struct {
 	// edited is set when stored may have changed. told is the last status sent.
 	edited bool
 	told   []byte
+	// saving is set from a write until it is durable, or has taken too long.
+	saving loop.Timer
 }
 
 type instance struct {
@@ -93,13 +95,28 @@ func (s *slot) changed() {
 	})
 }
 
+func (s *slot) save() {
+	s.edited = false
+	var batch disk.Batch
+	batch.Set(slotPrefix+s.app, order.Encode(s.stored))
+	s.agent.config.KV.Write(&batch)
+	var timer loop.Timer
+	saved := func() {
+		if s.saving == timer {
+			if stop(&s.saving); s.launch != nil || s.hook != nil {
+				s.changed()
+			}
+		}
+	}
+	stop(&s.saving)
+	timer = s.agent.loop.After(s.agent.wall(savePatience), saved)
+	s.saving = timer
+	s.agent.config.KV.Sync(saved)
+}
+
 func (s *slot) publish() {
 	if s.edited {
-		s.edited = false
-		var batch disk.Batch
-		batch.Set(slotPrefix+s.app, order.Encode(s.stored))
-		s.agent.config.KV.Write(&batch)
-		s.agent.config.KV.Sync(func() {})
+		s.save()
 	}
 	news := order.Encode(order.FromAgent{Slots: []order.Slot{s.status()}})
 	if !bytes.Equal(news, s.told) {
@@ -231,7 +248,7 @@ func (s *slot) stepInstance() {
 	case s.trial.proved && !s.agent.Connected() && !new(s.status()).Displaced():
 		s.startAlone()
 	default:
-		s.launch.request(s.agent)
+		s.request(s.launch)
 	}
 }
 
@@ -308,6 +325,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	switch {
 	case survivor.Hook:
 		s.adoptHook(runtime, survivor.ID, version)
+		s.raiseForHook(survivor.Generation, version)
 	case s.instance != nil:
 		runtime.Stop(survivor.ID)
 	default:

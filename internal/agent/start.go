@@ -17,6 +17,9 @@ const (
 	// settling is how long the sessions must have stood before an agent
 	// believes that the caretakers are all the controllers in reach.
 	settling = 3 * time.Second
+	// savePatience is how long a start waits for the disk. A full one must not
+	// keep apps down.
+	savePatience = time.Second
 
 	firstRetry   = 500 * time.Millisecond
 	lastRetry    = time.Minute
@@ -103,9 +106,11 @@ func (l *launch) asking() uint64 {
 	return l.ask
 }
 
-func (l *launch) request(a *Agent) {
-	if l.files.ready && l.ask == 0 {
-		l.ask, l.asked = a.draw(), a.loop.Elapsed()
+// request asks for a permit. The slot is saved first, so that a power cut just
+// after the start cannot make the machine forget its number.
+func (s *slot) request(l *launch) {
+	if l.files.ready && l.ask == 0 && !s.edited && s.saving == nil {
+		l.ask, l.asked = s.agent.draw(), s.agent.loop.Elapsed()
 	}
 }
 

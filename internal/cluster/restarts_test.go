@@ -81,3 +81,23 @@ func TestAnOlderAgentsDisplacedVersionIsNoPioneer(t *testing.T) {
 	slots[0].Generation = 2
 	equal(t, "the pioneer, if the hook ran elsewhere", pastOf(&app{record: r}, slots).pioneer(slots), slots[0])
 }
+
+func TestPowerCutAtTheInstantOfAStartForgetsNoNumber(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSite(t, seed, 1)
+		s.install(intent(1, "a"))
+		next := intent(2, "b")
+		if seed%2 == 0 {
+			next.Spec.Hooks = spec.Hooks{}
+		}
+		s.deploy(next)
+		s.await("a start", func() bool { return len(s.starts)+len(s.hooks) == 3 })
+		s.powerCut()
+		for _, c := range s.controllers {
+			c.wipe()
+		}
+		s.startAll()
+		s.Run(time.Hour)
+		equal(t, "the number that it restarted under", s.starts[len(s.starts)-1].Generation, 2)
+	}
+}
