@@ -1,0 +1,38 @@
+# Four faults after a lost log or a power cut
+
+Each was found by a drawn seed in the simulator, and has a unit test that fails without its fix.
+
+## A plea that was never answered (seed 3578)
+The ground kept 6 offers but remembered 32 pleas as answered. Ten pleas arrived out of order, the live one's offer was pushed out, and its
+hourly repeats were ignored for ever. A vouch had once caused the same thing: the memory of an answer outlived the answer.
+
+| Option | Verdict |
+|---|---|
+| Keep more offers | With 60 the seed passes. But any bound can be overrun, and offers also expire |
+| Forget the nonces, and answer unless the offer stands | Not built: a relay could replay seven old pleas in turn, and each would write an audit entry and push out an offer |
+| Answer unless the offer stands or the copy is no newer than one already heard | Chosen (741057a). A repeat has a higher stamp, and a replay does not |
+
+A late copy of a dead plea can still cost one spare offer. No controller uses it, since a nonce lives only in memory and only while its plea is sound.
+A second answer to a live plea has a later floor and a higher epoch, and the controller keeps the higher. Until all three ground replicas
+are upgraded, an older one does not record such a second answer.
+
+## A floor that counted a superseded generation (seed 4941)
+The floor's `Settled` tells controllers to disbelieve machines that remember anything older. It counted superseded steps, which no machine ever
+sees settle. So the true last good release was disbelieved, and the next failure left nothing running. The cluster's own `Settled` had always left them out.
+
+## One number with two meanings (seeds 6514 and 1002482)
+A slot's generation was both the highest number that the machine had acted under and the generation of its version. A hook raises only the first.
+A broken release on trial then looked like the newest: good replicas waited 3.6 hours for it to be proven, and it later restarted under the hook's number.
+
+Two earlier fixes (52017b8, 4afe728) refused that restart while the log showed the hook as running. That was the wrong place: the log may be lost
+or may have moved on, and the choice of pioneer did not know of the refusal. The agent now stores and reports `OrderedBy` (5ba57e2), and one function
+decides both. The test on the log stays inside it, for older agents and for hooks that ran on another machine.
+
+A displaced only replica stays down until the next generation rolls out or is turned back. Sending it back to its last good release sooner was not built.
+
+## A start that outran its write (seed 1002356)
+Power failed 1 ms after a hook started, before the agent's write was durable. One controller that knew was then killed and the other given an old disk,
+so the machine restarted under the number before. A hook now raises the number when it is accepted, and every start waits for the slot's write.
+
+Waiting without limit would keep apps down on a full disk, so the wait ends after a second. A machine whose disk is full or stalled can therefore still forget,
+and relies on the controllers and the other machines.
