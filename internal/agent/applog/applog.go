@@ -14,6 +14,8 @@ import (
 	"os"
 	"time"
 
+	"lodestar/internal/wait"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -69,18 +71,14 @@ func locked(path string, f func(file *os.File, size int64, trimmed mark) error) 
 // Bound keeps a log small until ctx ends. It looks more often while the log grows.
 func Bound(ctx context.Context, path string, failed func(error)) {
 	var size, trimmedAt int64
-	for wait, ended := busyPoll, false; !ended; {
-		select {
-		case <-ctx.Done():
-			ended = true
-		case <-time.After(wait):
-		}
+	for pause, ended := busyPoll, false; !ended; {
+		ended = !wait.For(ctx, pause)
 		info, err := os.Stat(path)
 		if err != nil {
 			return
 		}
-		if wait = min(2*wait, quietPoll); info.Size()-size > Keep/16 {
-			wait = busyPoll
+		if pause = min(2*pause, quietPoll); info.Size()-size > Keep/16 {
+			pause = busyPoll
 		}
 		if size = info.Size(); size-trimmedAt > 2*Keep || size < trimmedAt {
 			trimmedAt = max(0, size-Keep)

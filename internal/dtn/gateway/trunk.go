@@ -10,6 +10,7 @@ import (
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/tcpcl"
+	"lodestar/internal/wait"
 )
 
 // These are wall times.
@@ -56,16 +57,13 @@ func (t *trunk) start(ctx context.Context) {
 
 // persist calls attempt again each time that it ends.
 func (t *trunk) persist(ctx context.Context, attempt func(context.Context) error) {
-	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, lastRetry) {
+	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		began := time.Now()
 		t.report(ctx, attempt(ctx))
 		if time.Since(began) > lastRetry {
-			wait = firstRetry
+			pause = firstRetry
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(wait):
-		}
+		wait.For(ctx, pause)
 	}
 }
 

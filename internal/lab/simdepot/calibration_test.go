@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	patcher "lodestar/internal/patch"
 	archive "lodestar/internal/release"
+	"lodestar/internal/release/releasetest"
 )
 
 func TestModelledPatchesAreAsLargeAsRealOnes(t *testing.T) {
@@ -28,7 +29,7 @@ func TestModelledPatchesAreAsLargeAsRealOnes(t *testing.T) {
 			for _, change := range changes {
 				s.Ops = append(s.Ops, scenario.Op{Kind: scenario.Deploy, App: app.Name, Change: change})
 			}
-			catalog, chunks := NewCatalog(s), &archive.Memory{}
+			catalog, chunks := NewCatalog(s), &releasetest.Memory{}
 			for _, test := range []struct {
 				name         string
 				base, target int

@@ -16,6 +16,7 @@ import (
 
 	"lodestar/internal/lan"
 	"lodestar/internal/loop"
+	"lodestar/internal/wait"
 )
 
 // The wait before dialling again starts at firstRedial and doubles up to a
@@ -90,22 +91,20 @@ func (n *Net) accept(ctx context.Context) {
 }
 
 func (n *Net) dial(ctx context.Context, to lan.Peer, address string) {
-	wait, complained := firstRedial, false
+	pause, complained := firstRedial, false
 	for {
 		s, err := n.connect(ctx, to, address)
 		if err == nil {
 			s.run(ctx)
-			wait, complained = firstRedial, false
-		} else if longest := n.silence(to) / 3; wait < longest {
-			wait = min(2*wait, longest)
+			pause, complained = firstRedial, false
+		} else if longest := n.silence(to) / 3; pause < longest {
+			pause = min(2*pause, longest)
 		} else if !complained {
 			complained = true
 			n.loop.Log().Warn("cannot reach a peer", "peer", to, "address", address, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, pause/2+rand.N(pause/2)) {
 			return
-		case <-time.After(wait/2 + rand.N(wait/2)):
 		}
 	}
 }
