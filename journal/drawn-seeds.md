@@ -87,11 +87,7 @@ right again, and overlap must be between different controllers and not mere skew
 
 That exposed two of 10,000 seeds. Seed 9779 is the documented limit, and we left it failing rather than excuse it again. Seed 4305 was a real
 fault: after a power cut, the surviving controllers' logs still showed a hook as running, so a machine restarted under the older number although
-<<<<<<< Updated upstream
 the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. That model also objected that a
-needless halt can be waived after any earlier overlap; that is only narrowed. The tightening itself has not been reviewed.
-=======
-the newer release had started elsewhere. A controller with no group now takes its newest generation as begun. The reviewer also objected that a
 needless halt can be waived after any earlier overlap; that is only narrowed.
 
 ## A second narrowing
@@ -121,7 +117,6 @@ Drawing anything new changes what every seed plays, and tests name seeds. So cra
 
 That start is now allowed where the machine can ask nobody. The first allowance accepted any earlier crash on that machine; a second reader
 saw it, and it now needs the crash of that very instance. Its later extension to three dead controllers has had no second reader.
->>>>>>> Stashed changes
 
 ## Seed 9779, and who else can know
 An app had one replica. All three controllers were wiped, and its machine was given an old disk, so it restarted generation 1 after 2. We had called this a
