@@ -80,6 +80,16 @@ func (b *booking) listCopies(p *patch) {
 			list = append(list, &copyAt{stop: relay, pieces: has, at: min(0, b.at(relay.knownAt)), claims: relay.owes[p.short]})
 		}
 	}
+	if b.node.self != b.node.ground {
+		// A relay counts on the ground only for what no relay has.
+		unsent := whole(p.count)
+		for _, c := range list {
+			if c.stop.Role == message.Relay {
+				unsent = unsent.minus(c.pieces)
+			}
+		}
+		list = append(list, &copyAt{stop: b.stops[b.node.ground], pieces: unsent, at: -never})
+	}
 	a.copies = list
 }
 

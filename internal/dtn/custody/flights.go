@@ -33,6 +33,7 @@ type flight struct {
 	number  uint64
 	created time.Time
 	class   link.Class
+	yields  bool
 
 	// It carries a notice, or a piece with the custody that goes with it.
 	notice *notice

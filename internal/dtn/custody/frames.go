@@ -53,7 +53,7 @@ func (n *Node) envelope(to *site, service, number uint64, created time.Time) bun
 
 // frame gives the same bytes each time for one flight, as the link's repair needs.
 func (n *Node) frame(to *site, f *flight) (link.Outgoing, bool) {
-	out := link.Outgoing{Tag: f.number, Class: f.class}
+	out := link.Outgoing{Tag: f.number, Class: precedence(f.class, f.yields)}
 	var b bundle.Bundle
 	if f.notice != nil {
 		b = n.envelope(to, noticeService, f.number, f.created)

@@ -40,6 +40,9 @@ type hold struct {
 
 	scrubber *loop.Alarm
 	scrubbed scrubPlace
+	// unchecked is set until every piece found at a relay's start has been read.
+	// A damaged disk may have lost the claims on them too.
+	unchecked bool
 }
 
 // patch is one that this node holds pieces of, or that a cluster wants.

@@ -40,6 +40,7 @@ func (n *Node) loadPieces() {
 			}
 		}
 	}
+	n.hold.unchecked = n.self.Role == message.Relay
 	n.scrubSoon()
 }
 

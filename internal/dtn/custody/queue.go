@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/digest"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/message"
 )
@@ -30,7 +31,8 @@ type queue struct {
 type parcel struct {
 	patch *patch
 	span
-	class link.Class
+	class  link.Class
+	yields bool
 }
 
 // changed notes news of a site that may alter what to send.
@@ -59,7 +61,7 @@ func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
 	n.refresh(peer)
 	for len(peer.parcels) > 0 {
 		next := &peer.parcels[0]
-		if next.class > worst {
+		if precedence(next.class, next.yields) > worst {
 			return nil
 		}
 		if wait := peer.refusedUntil - n.loop.Elapsed(); wait > 0 && next.class >= peer.refusedClass {
@@ -70,7 +72,7 @@ func (n *Node) nextPiece(peer *site, worst link.Class) *flight {
 			peer.parcels = peer.parcels[1:]
 			continue
 		}
-		f := &flight{patch: next.patch, index: next.lo, class: next.class}
+		f := &flight{patch: next.patch, index: next.lo, class: next.class, yields: next.yields}
 		if next.lo++; next.lo == next.hi {
 			if peer.parcels = peer.parcels[1:]; len(peer.parcels) == 0 {
 				// The contact may hold more than was booked.
@@ -137,11 +139,26 @@ func (n *Node) refresh(peer *site) {
 		n.setQueue(peer, n.lastHop(peer), nil)
 		return
 	}
-	// One booking serves every open contact, or they would each send the same.
-	b := n.book(peer.region, nil)
-	for _, other := range n.neighbours {
-		if other.open && other.region == peer.region && !n.isLastHop(other) {
-			n.setQueue(other, slices.Concat(b.parcels[other], b.early[other], b.spare(other)), b)
+	n.queueOpenContacts(peer.region)
+}
+
+// queueOpenContacts makes their queues from one booking, or they would each send
+// the same.
+func (n *Node) queueOpenContacts(r *region) {
+	soonest := n.book(r, nil)
+	var yielding *booking
+	if slices.ContainsFunc(soonest.open, func(l *lane) bool { return n.isFull(l.to.site, soonest.parcels[l.to.site]) }) {
+		yielding = n.bookYielding(r, soonest.jobs, soonest)
+	}
+	for _, peer := range n.neighbours {
+		switch {
+		case !peer.open || peer.region != r || n.isLastHop(peer):
+		case yielding == nil:
+			n.setQueue(peer, slices.Concat(soonest.parcels[peer], soonest.spare(peer)), soonest)
+		case len(yielding.parcels[peer]) > 0:
+			n.setQueue(peer, yielding.parcels[peer], yielding)
+		default:
+			n.setQueue(peer, slices.Concat(yielded(soonest.parcels[peer]), soonest.spare(peer)), soonest)
 		}
 	}
 }
@@ -160,32 +177,61 @@ func (r *region) hasJobs() bool {
 }
 
 // expedite takes back from the link the pieces that nobody wants any more, and
-// those that wait there at a lower priority than they have now.
+// those that wait there behind others although they now deserve better. One that
+// is merely slow stays, since interleaved blocks take minutes.
 func (n *Node) expedite(peer *site) {
-	now := n.Now()
+	now, sending := n.Now(), link.Spare
 	for _, f := range peer.underWay() {
-		if f.patch == nil || f.orphan {
+		if f.patch != nil && f.arrives.IsZero() {
+			sending = min(sending, precedence(f.class, f.yields))
+		}
+	}
+	for _, f := range peer.underWay() {
+		slow := f.arrives.IsZero() && now.Sub(f.created) > signalDelay
+		if f.patch == nil || f.orphan || !slow && f.missed.IsZero() {
 			continue
 		}
-		waiting := !f.missed.IsZero() || f.arrives.IsZero() && now.Sub(f.created) > signalDelay
-		if waiting && (len(f.patch.wanted) == 0 || f.class > classOf(f.patch.priority())) {
+		priority, wanted := f.patch.priority(), len(f.patch.wanted) > 0
+		if peer.Role == message.Cluster {
+			priority, wanted = f.patch.wanted[peer.Node]
+		}
+		class := precedence(f.class, f.yields)
+		if !wanted || class > classOf(priority) && (!slow || sending < class) {
 			n.dropFlight(peer, f)
 		}
 	}
 }
 
 // lastHop lists all that this relay holds and a cluster lacks. Nothing can get
-// there sooner than by the contact that is open, so there is no route to weigh.
-func (n *Node) lastHop(cluster *site) (parcels []parcel) {
-	taken := maps.Clone(cluster.piecesUnderWay())
+// there sooner than by the contact that is open, so routes matter only if it is full.
+func (n *Node) lastHop(cluster *site) []parcel {
+	if all := n.heldFor(cluster, nil); !n.isFull(cluster, all) {
+		return all
+	}
+	first := n.bookYielding(cluster.region, n.rank(cluster.region.clusters, nil), nil).parcels[cluster]
+	return append(first, yielded(n.heldFor(cluster, first))...)
+}
+
+// heldFor lists by rank what a cluster lacks, apart from some queued parcels.
+func (n *Node) heldFor(cluster *site, queued []parcel) (parcels []parcel) {
+	taken := cluster.spokenFor(queued)
 	for _, j := range n.rank([]*site{cluster}, nil) {
 		for _, p := range j.patches {
 			pieces := n.lacks(cluster, p).and(p.held).minus(taken[p.short])
 			taken[p.short] = taken[p.short].or(pieces)
 			for _, r := range pieces {
-				parcels = append(parcels, parcel{p, r, classOf(j.priority)})
+				parcels = append(parcels, parcel{patch: p, span: r, class: classOf(j.priority)})
 			}
 		}
 	}
 	return parcels
+}
+
+// spokenFor is the pieces under way to a neighbour, and some queued for it.
+func (s *site) spokenFor(queued []parcel) map[digest.Short]spans {
+	pieces := maps.Clone(s.piecesUnderWay())
+	for _, p := range queued {
+		pieces[p.patch.short] = pieces[p.patch.short].or(spans{p.span})
+	}
+	return pieces
 }

@@ -108,3 +108,14 @@ func TestARecallFreesARestartedRelayOfALaterClustersPieces(t *testing.T) {
 		t.Fatalf("custody went from %d to %d bytes", pinned, net.nodes[2].hold.pinned)
 	}
 }
+
+func TestDamageIsFoundEarlyEvenIfTheClaimsWentWithIt(t *testing.T) {
+	net := newNetwork(t, ample, append(repeated(120, 4, window{a: 1, b: 2, start: 1, end: 11}), window{a: 2, b: 10, start: 200, end: 210}))
+	patch := net.patch(20 * mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.runUntil(50)
+	net.hosts[2].Disk().DamageBlobs(5)
+	net.hosts[2].Disk().DamageKV()
+	net.hosts[2].Start()
+	net.mustArrive(10, patch, 210)
+}

@@ -141,7 +141,7 @@ func (n *Node) scrub() {
 	h, budget := &n.hold, scrubBatch
 	from := h.scrubbed
 	h.scrubbed = scrubPlace{}
-	if h.pinned == 0 {
+	if h.pinned == 0 && !h.unchecked {
 		return
 	}
 	n.scrubSoon()
@@ -149,7 +149,11 @@ func (n *Node) scrub() {
 		if p.short < from.patch {
 			continue
 		}
-		for _, r := range p.claims.all() {
+		pieces := p.claims.all()
+		if h.unchecked {
+			pieces = p.held
+		}
+		for _, r := range pieces {
 			if p.short == from.patch {
 				r.lo = max(r.lo, from.index)
 			}
@@ -162,4 +166,5 @@ func (n *Node) scrub() {
 			}
 		}
 	}
+	h.unchecked = false
 }

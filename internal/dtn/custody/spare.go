@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"maps"
 	"slices"
 
 	"lodestar/internal/digest"
@@ -13,10 +12,7 @@ import (
 // relay that could deliver them if their booked route fails, and guesses.
 func (b *booking) spare(peer *site) (parcels []parcel) {
 	n := b.node
-	taken, guessable := maps.Clone(peer.piecesUnderWay()), n.guessable(peer)
-	for _, booked := range slices.Concat(b.parcels[peer], b.early[peer]) {
-		taken[booked.patch.short] = taken[booked.patch.short].or(spans{booked.span})
-	}
+	taken, guessable := peer.spokenFor(b.parcels[peer]), n.guessable(peer)
 	room := b.spareRoom(peer, taken)
 	// The ground would not hear of a copy from here in time, and would send its own.
 	copying := n.self == n.ground || !n.farFromGround(peer)
@@ -37,7 +33,7 @@ func (b *booking) spare(peer *site) (parcels []parcel) {
 				taken[p.short], room = taken[p.short].or(copies), room-p.space(copies)
 			}
 			for _, r := range copies.or(guesses) {
-				parcels = append(parcels, parcel{p, r, link.Spare})
+				parcels = append(parcels, parcel{patch: p, span: r, class: link.Spare})
 			}
 		}
 	}
@@ -64,20 +60,27 @@ func (b *booking) spareRoom(peer *site, taken map[digest.Short]spans) int64 {
 	return room
 }
 
-// guessable lists the pieces sent to a neighbour in earlier contacts, of which
-// there is no word yet.
+// encoreShare is the end of a long link's contact, in which idle time repeats
+// the small patches before it. The sender would not hear in time of a late start.
+const encoreShare = 0.15
+
+// guessable lists the pieces sent to a neighbour in earlier contacts, or before
+// this one's encore, of which there is no word yet.
 func (n *Node) guessable(peer *site) map[digest.Short]spans {
 	pieces, recent := map[digest.Short]spans{}, map[digest.Short]spans{}
 	if peer.contact.Delay <= nearby && n.links.Heard(peer.Node).After(peer.contact.Start) {
 		// The link hears of losses by itself.
 		return pieces
 	}
+	c := peer.contact
+	encore := c.End.Add(-seconds(encoreShare*c.End.Sub(c.Start).Seconds()) - planLife)
+	inEncore, small := c.Delay > nearby && n.Now().After(encore), int64(largeShare*float64(c.Volume(c.Start)))
 	for _, f := range peer.underWay() {
 		if f.patch == nil {
 			continue
 		}
-		into := pieces
-		if f.arrives.IsZero() || !f.created.Before(peer.contact.Start) {
+		into, due := pieces, f.created.Before(c.Start) || inEncore && f.patch.size < small && f.created.Before(encore)
+		if f.arrives.IsZero() || !due {
 			into = recent
 		}
 		set := into[f.patch.short]

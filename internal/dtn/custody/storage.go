@@ -79,11 +79,12 @@ func (b *booking) overfull() bool {
 	return false
 }
 
-// occupyAsIn books the custody that relays have already, until it left in an
+// limitStorage books the custody that relays have already, until it left in an
 // earlier booking that ignored storage. Otherwise a job would not see the space
 // that lower-ranked jobs hold.
-func (b *booking) occupyAsIn(trial *booking) {
-	for _, held := range trial.custody {
+func (b *booking) limitStorage(custody []custodyUntil) {
+	b.limited, b.held = true, custody
+	for _, held := range custody {
 		b.occupy(b.stops[held.relay], held.patch, held.pieces, 0, held.until)
 	}
 }
@@ -100,9 +101,24 @@ type custodyUntil struct {
 // will be free of it.
 func (b *booking) endCustody(cluster *site, p *patch, l lot, until float64) {
 	for _, c := range l.copies {
-		if l.owedTo(c, cluster) {
+		if b.rehearsal == nil && l.owedTo(c, cluster) {
 			b.custody = append(b.custody, custodyUntil{c.stop.site, p, l.pieces, until})
 			b.occupy(c.stop, p, l.pieces, 0, until)
 		}
+	}
+}
+
+// largeShare of a contact is what makes a job or a patch large.
+const largeShare = 0.05
+
+// postpone moves a large bulk lot's first hop to the next contact, if relays are
+// short of storage and that costs it nothing. It then holds the space less long.
+func (b *booking) postpone(j *job, route []leg, bytes float64) {
+	first := route[0]
+	if !b.limited || len(route) < 2 || first.lane.from != b.senders[0] || j.priority != message.Bulk || first.slot.share(j.remaining) < largeShare {
+		return
+	}
+	if hop, ok := first.lane.earliest(b.at(first.slot.contact.End), -never, bytes); ok && hop.lands <= route[1].leaves {
+		route[0], first.lane.to.at = hop, hop.lands
 	}
 }

@@ -48,6 +48,10 @@ type stop struct {
 type lane struct {
 	from, to *stop
 	slots    []slot
+	// open is the first slot, if that is an open contact of this node.
+	open *slot
+	// avoid keeps routes off the open slot.
+	avoid bool
 }
 
 // slot is a contact, with the times at which it is not booked.
@@ -79,16 +83,21 @@ func (b *booking) time(at float64) time.Time { return b.made.Add(seconds(at)) }
 func (b *booking) addLane(from, to *stop) {
 	n, l := b.node, &lane{from: from, to: to}
 	since, goodput := b.made, usualGoodput
-	if from.site == n.self {
+	switch {
+	case from.site == n.self:
 		goodput = n.links.Goodput(to.Node)
-	} else if since = later(to.stockAt, from.knownAt); since.IsZero() {
-		since = b.made.Add(-24 * time.Hour)
-	}
-	if since.After(b.made) {
-		since = b.made
-	}
-	if from.site != n.self && b.made.After(n.silentFrom(from.site)) {
+	case from.site == n.ground:
+		if c, ok := n.nextContact(from.site, to.site, b.made); ok {
+			since = b.made.Add(-c.Delay)
+		}
+	case b.made.After(n.silentFrom(from.site)):
 		since = b.made.Add(silencePenalty)
+	default:
+		if news := later(to.stockAt, from.knownAt); news.IsZero() {
+			since = b.made.Add(-24 * time.Hour)
+		} else if news.Before(b.made) {
+			since = news
+		}
 	}
 	for c := range n.plan.Contacts(from.Node, to.Node, later(since, b.made.Add(-72*time.Hour))) {
 		l.slots = append(l.slots, newSlot(c, goodput, b.at(later(c.Start, since)), b.at(c.End)))
@@ -96,9 +105,13 @@ func (b *booking) addLane(from, to *stop) {
 			break
 		}
 	}
-	if from.site == n.self && to.open && (len(l.slots) == 0 || l.slots[0].free[0].from > 0) {
-		// The link has found a neighbour outside the plan.
-		l.slots = slices.Insert(l.slots, 0, newSlot(to.contact, goodput, 0, b.at(to.contact.End)))
+	if from.site == n.self && to.open {
+		if len(l.slots) == 0 || l.slots[0].free[0].from > 0 {
+			// The link has found a neighbour outside the plan.
+			l.slots = slices.Insert(l.slots, 0, newSlot(to.contact, goodput, 0, b.at(to.contact.End)))
+		}
+		l.open = &l.slots[0]
+		b.open = append(b.open, l)
 	}
 	if to.Role == message.Relay {
 		from.toRelays = append(from.toRelays, l)
@@ -111,11 +124,19 @@ func newSlot(c contact.Contact, goodput, from, to float64) slot {
 	return slot{contact: c, rate: float64(c.Rate) * goodput, delay: c.Delay.Seconds(), free: []gap{{from, to}}}
 }
 
+// share is the part of the whole contact that some bytes would take.
+func (s *slot) share(bytes int64) float64 {
+	return float64(bytes) / (s.rate * s.contact.End.Sub(s.contact.Start).Seconds())
+}
+
 // earliest finds the first room for a piece that is ready at one time, and must
 // not land before another.
 func (l *lane) earliest(ready, notBefore, size float64) (leg, bool) {
 	for k := range l.slots {
 		s := &l.slots[k]
+		if l.avoid && s == l.open {
+			continue
+		}
 		for g, free := range s.free {
 			leaves := max(free.from, ready, notBefore-s.delay)
 			if end := leaves + size/s.rate; end <= free.to {
@@ -182,9 +203,10 @@ func (b *booking) search(cluster *stop, size float64) (route []leg, ok bool) {
 	return route, best < never
 }
 
-// volume is how many bytes a route can carry before one of its gaps ends.
-func volume(route []leg, size float64) float64 {
-	most, deadline := never, never
+// volume is how many bytes a route can carry by a deadline, and before one of its
+// gaps ends.
+func volume(route []leg, size, deadline float64) float64 {
+	most := never
 	for _, hop := range slices.Backward(route) {
 		end := min(hop.slot.free[hop.gap].to, deadline-hop.slot.delay)
 		most, deadline = min(most, (end-hop.leaves)*hop.slot.rate), end-size/hop.slot.rate

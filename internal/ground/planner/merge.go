@@ -50,12 +50,25 @@ func (w *planning) sent(e *edge) bool {
 }
 
 // baseStays is false for a patch from a passing step of the shipped path, which
-// the cluster may already have built, gone on from and deleted.
+// the cluster may already have built, gone on from and deleted. A report may
+// have caught it in between.
 func (w *planning) baseStays(e *edge) bool {
-	if e.From == 0 || w.held[e.From] || slices.Contains(w.pair.path, e) {
+	if e.From == 0 || w.held[e.From] && !w.pair.passing[e.From] || slices.Contains(w.pair.path, e) {
 		return true
 	}
 	return !slices.ContainsFunc(w.pair.path, func(next *edge) bool { return next.From == e.From && w.sent(next) })
+}
+
+func (w *planning) passingSteps() (passing map[digest.Short]bool) {
+	for k, e := range w.path {
+		if w.pair.passing[e.From] || k > 0 && w.path[k-1].Patch.Target == e.From {
+			if passing == nil {
+				passing = map[digest.Short]bool{}
+			}
+			passing[e.From] = true
+		}
+	}
+	return passing
 }
 
 // worthADetour reports whether a superseded intent's own release should go

@@ -59,7 +59,7 @@ func (w *planning) cost(e *edge) float64 {
 func (w *planning) progress(e *edge) custody.Progress {
 	known, ok := w.progressOf[e]
 	if !ok {
-		known = w.node.Progress(w.pair.Cluster, e.Patch)
+		known = w.lookUp(w.pair.Cluster, e.Patch)
 		w.progressOf[e] = known
 	}
 	return known

@@ -68,7 +68,7 @@ func (p *Planner) plan(c *cluster, one *pair) {
 		one.jobs = jobs
 		p.loop.Log().Debug("shipping", "node", one.Cluster, "app", one.App, "jobs", jobs)
 	}
-	one.path = w.path
+	one.path, one.passing = w.path, w.passingSteps()
 }
 
 // findBases applies the cluster's rule for deleting releases, so that a base

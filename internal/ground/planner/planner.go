@@ -75,6 +75,8 @@ type Planner struct {
 	group Group
 	depot depot.Ground
 	node  *custody.Node
+	// lookUp is how far a patch has come towards a cluster.
+	lookUp func(contact.Node, message.Patch) custody.Progress
 
 	leading  bool
 	clusters map[contact.Node]*cluster
@@ -104,6 +106,8 @@ type pair struct {
 	jobs  []message.Job
 	// path is the patches of jobs.
 	path []*edge
+	// passing holds the bases in path that some shipment has led to and on from.
+	passing map[digest.Short]bool
 	// weighed are the merged patches that it would order again if they went.
 	weighed  []*edge
 	watching []digest.Short
@@ -114,7 +118,7 @@ type pair struct {
 // New registers the planner with the group, which must not have started.
 func New(config Config) *Planner {
 	p := &Planner{
-		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node,
+		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node, lookUp: config.Node.Progress,
 		clusters: map[contact.Node]*cluster{}, stale: map[contact.Node]bool{}, watchers: map[digest.Short]map[*pair]bool{},
 		builds: map[string]*build{}, fetching: map[digest.Sum]bool{},
 	}

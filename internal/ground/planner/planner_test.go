@@ -237,3 +237,21 @@ func TestAWaitingInstallIsNotBuiltAgainForEveryVersion(t *testing.T) {
 		t.Fatalf("an install of 100 MB and 20 changes of 1 MB keep %d MB, after building %v", kept/mb, r.built)
 	}
 }
+
+func TestNoPatchStartsFromAStepThatTheClusterMayHaveLeft(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 2 * mb, "a>c": 4 * mb, "c>d": 20 * mb, "b>d": 15 * mb, "a>d": 24 * mb})
+	r.ship(r.demand(11, "b", "d:routine"))
+	r.ship(r.demand(10, "a", "b:routine c:routine"))
+	r.planner.lookUp = func(_ contact.Node, patch message.Patch) custody.Progress {
+		if name := r.names[patch.ID.Short()]; name == "a>b" || name == "b>c" {
+			return custody.Progress{Lacking: patch.Size}
+		}
+		return custody.Progress{Lacking: patch.Size, Unsent: patch.Size}
+	}
+	// The report was made between building b and building c.
+	d := r.demand(10, "a", "b:routine c:routine d:routine")
+	d.Held = append(d.Held, r.release("b"))
+	if got := r.ship(d); got != "routine [b>c] routine [c>d]" {
+		t.Fatalf("shipped %q", got)
+	}
+}

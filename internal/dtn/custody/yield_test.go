@@ -1,0 +1,38 @@
+package custody
+
+import (
+	"testing"
+
+	"lodestar/internal/message"
+)
+
+// Each window of ten minutes carries 60 MB.
+func TestAJobThatNeedsTwoWindowsLetsOthersUseTheFirst(t *testing.T) {
+	lastHop := window{a: 2, b: 10, start: 60, end: 70}
+	longLastHop := window{a: 2, b: 10, start: 60, end: 90}
+	for name, windows := range map[string][]window{
+		"last hop": {{a: 1, b: 2, start: 1, end: 30}, lastHop},
+		"trunk":    {{a: 1, b: 2, start: 1, end: 11, delay: mars}, longLastHop},
+		"direct":   {{a: 1, b: 10, start: 60, end: 70}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := newNetwork(t, ample, repeated(120, 4, windows...))
+			urgent, bulk := net.patch(80*mb), net.patch(20*mb)
+			net.ship(10, net.job("a", message.Urgent, urgent), net.job("b", message.Bulk, bulk))
+			net.mustArrive(10, bulk, 90)
+			net.mustArrive(10, urgent, 190)
+		})
+	}
+}
+
+func TestAJobGivesUpNothingThatWouldCostItAWindow(t *testing.T) {
+	for _, c := range []struct {
+		size     int64
+		byMinute float64
+	}{{55 * mb, 70}, {112 * mb, 190}} {
+		net := newNetwork(t, ample, repeated(120, 4, window{a: 1, b: 2, start: 1, end: 40}, window{a: 2, b: 10, start: 60, end: 70}))
+		urgent := net.patch(c.size)
+		net.ship(10, net.job("a", message.Urgent, urgent), net.job("b", message.Routine, net.patch(30*mb)))
+		net.mustArrive(10, urgent, c.byMinute)
+	}
+}
