@@ -1,4 +1,4 @@
-# Four faults after a lost log or a power cut
+# Faults after a lost log or a power cut
 
 Each was found by a drawn seed in the simulator, and has a unit test that fails without its fix.
 
@@ -36,3 +36,8 @@ so the machine restarted under the number before. A hook now raises the number w
 
 Waiting without limit would keep apps down on a full disk, so the wait ends after a second. A machine whose disk is full or stalled can therefore still forget,
 and relies on the controllers and the other machines.
+
+## A record that is behind (seed 20909)
+After a new epoch the controllers relearned generation 1, while they knew that generation 2's hook had run. The only replica then got an old disk. A shortcut
+permitted the record's own version under the record's number, past both rules above, so the machine went back to 1. It now takes the newest number that
+the controller has seen. Reading that line showed its twin, which no seed had found: an old log also restarted a displaced version.

@@ -108,7 +108,12 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 				c.permit(a, s, pioneer.Detail, s.Ask, &s.permitted, generation)
 			}
 		case target != nil && target.ID == s.Version && r.Generation >= p.settled:
-			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
+			// The record may be behind, and then says nothing of the newer number.
+			if s.Version == p.good {
+				c.permit(a, s, target, s.Ask, &s.permitted, max(r.Generation, p.begun))
+			} else if s.Generation <= r.Generation || !s.Displaced() {
+				c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
+			}
 		case allowed && (r.Version != nil || r.Generation < s.Generation):
 			c.permit(a, s, s.Detail, s.Ask, &s.permitted, generation)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/digest"
+	"lodestar/internal/lab/world"
 	"lodestar/internal/message"
 	"lodestar/internal/spec"
 )
@@ -62,6 +63,49 @@ func TestDisplacedVersionStaysDownOnceTheHookIsOver(t *testing.T) {
 	s.answer(message.Floor{Generation: 3, Settled: 1})
 	s.Run(time.Hour)
 	s.expectNoStart("b", 3)
+}
+
+func TestAnOldLogDoesNotRestartADisplacedVersion(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(intent(1, "a"))
+	s.deploy(intent(2, "b", "APP=sick"))
+	s.await("the trial", func() bool { return s.running() == "b" })
+	disks := []world.Snapshot{s.controllers[1].Disk().Snapshot(), s.controllers[2].Disk().Snapshot()}
+	next := intent(3, "c", "HOOK=slow")
+	next.Rollback = true
+	s.deploy(next)
+	s.await("the hook", func() bool { return len(s.hooks) == 3 })
+	s.powerCut()
+	for i, disk := range disks {
+		s.controllers[1+i].Disk().Restore(disk)
+	}
+	for _, m := range s.members[1:] {
+		m.Start()
+	}
+	s.Run(time.Hour)
+	s.expectNoStart("b", 3)
+}
+
+func TestARelearnedGoodVersionRestartsUnderTheNewestNumberSeen(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(intent(1, "a"))
+	s.Run(time.Minute)
+	host := s.machines[0]
+	old := host.Disk().Snapshot()
+	s.deploy(intent(2, "b", "HOOK=slow"))
+	s.await("the hook", func() bool { return len(s.hooks) == 2 })
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.answer(message.Floor{Generation: 2, Settled: 1})
+	s.expect(1, message.Running)
+	host.powerOff()
+	host.Disk().Restore(old)
+	s.startAll()
+	s.Run(time.Hour)
+	s.expectRunning("a")
+	equal(t, "the number that it restarted under", s.starts[len(s.starts)-1].Generation, 2)
 }
 
 // Older agents report no OrderedBy, and the log must stand in for it.
