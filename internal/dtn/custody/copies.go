@@ -18,6 +18,8 @@ type copyAt struct {
 	// neighbour by which they go, unless they have left this node already.
 	booked bool
 	first  *site
+	// route is the booked way there. Only the ground keeps it.
+	route []Hop
 }
 
 // addFlights counts the pieces under way to a neighbour as copies there. Those
@@ -99,7 +101,9 @@ func (b *booking) addCopy(p *patch, fresh copyAt) {
 	a := b.account(p)
 	for _, c := range slices.Backward(a.copies) {
 		if c.booked && c.stop == fresh.stop && c.first == fresh.first && (c.stop.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
-			c.pieces, c.at = c.pieces.or(fresh.pieces), max(c.at, fresh.at)
+			if c.pieces = c.pieces.or(fresh.pieces); fresh.at > c.at {
+				c.at, c.route = fresh.at, fresh.route
+			}
 			return
 		}
 	}
@@ -175,4 +179,15 @@ func (b *booking) lots(cluster *site, p *patch, lacking spans) []lot {
 // owedTo reports whether a copy is in custody for a cluster.
 func (l lot) owedTo(c *copyAt, cluster *site) bool {
 	return c.claims.of(cluster.Node).has(l.pieces[0].lo)
+}
+
+// routeTo is the way by which an earlier job's booking brings a lot to a stop,
+// and is empty if the lot is there or has left already.
+func (l lot) routeTo(s *stop) []Hop {
+	for _, c := range l.copies {
+		if c.stop == s && c.at <= s.at {
+			return slices.Clip(c.route)
+		}
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func (b *booking) bookLot(j *job, p *patch, l lot, result *outcome) (late spans)
 			}
 			b.endCustody(j.cluster, p, l, arrives)
 			if arrives > result.arrives {
-				*result = outcome{arrives: arrives}
+				*result = outcome{arrives: arrives, route: l.routeTo(cluster)}
 			}
 			return nil
 		}
@@ -115,7 +115,7 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 		a.bound = append(a.bound, boundPieces{first, j.cluster, set})
 	}
 	// Only the ground is asked for routes and loads.
-	var hops []Hop
+	hops := l.routeTo(route[0].lane.from)
 	arrives := -never
 	for k, hop := range route {
 		// A hop that is faster than the one before it still ends after it.
@@ -125,11 +125,11 @@ func (b *booking) take(j *job, p *patch, l lot, route []leg, result *outcome) {
 		}
 		b.occupy(hop.lane.from, p, set, hop.lane.from.at, left)
 		arrives = left + hop.slot.delay
-		b.addCopy(p, copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first, booked: true})
 		if b.node.self == b.node.ground {
 			hop.slot.load(j, bytes)
 			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.lane.from.Node, To: hop.lane.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
 		}
+		b.addCopy(p, copyAt{stop: hop.lane.to, pieces: set, at: arrives, first: first, booked: true, route: hops})
 	}
 	if arrives > result.arrives {
 		result.arrives, result.route = arrives, hops
