@@ -34,6 +34,9 @@ A displaced only replica stays down until the next generation rolls out or is tu
 Power failed 1 ms after a hook started, before the agent's write was durable. One controller that knew was then killed and the other given an old disk,
 so the machine restarted under the number before. A hook now raises the number when it is accepted, and every start waits for the slot's write.
 
+That fix made a fault of its own, which the next sweep found (seed 1001170): a hook was accepted between a restart's ask and its permit, and the displaced
+version started under the raised number. The agent now voids such a permit and asks again.
+
 Waiting without limit would keep apps down on a full disk, so the wait ends after a second. A machine whose disk is full or stalled can therefore still forget,
 and relies on the controllers and the other machines.
 

@@ -151,6 +151,8 @@ func (s *slot) status() order.Slot {
 	return status
 }
 
+func (s *slot) displaced() bool { return new(s.status()).Displaced() }
+
 // current reports whether the slot's version has an instance that is to stay.
 func (s *slot) current() bool {
 	return s.instance != nil && !s.instance.stopping && s.Version != nil && s.instance.version.ID == s.Version.ID
@@ -245,7 +247,7 @@ func (s *slot) stepInstance() {
 	case !s.launch.files.ready:
 	case s.instance != nil:
 		s.stopInstance()
-	case s.trial.proved && !s.agent.Connected() && !new(s.status()).Displaced():
+	case s.trial.proved && !s.agent.Connected() && !s.displaced():
 		s.startAlone()
 	default:
 		s.request(s.launch)
@@ -266,7 +268,11 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	if permit.Ask == 0 || permit.Ask != s.launch.asking() {
 		return
 	}
-	switch v, permit := s.launch.weigh(s.agent, controller, permit); {
+	v, permit := s.launch.weigh(s.agent, controller, permit)
+	if v == granted && permit.Generation < s.Generation && s.displaced() { // a hook has overtaken it
+		v = expired
+	}
+	switch {
 	case v == granted && permit.Instead != nil:
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)

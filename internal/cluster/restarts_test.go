@@ -65,6 +65,25 @@ func TestDisplacedVersionStaysDownOnceTheHookIsOver(t *testing.T) {
 	s.expectNoStart("b", 3)
 }
 
+func TestAPermitThatAHookOvertakesIsVoid(t *testing.T) {
+	for lag := 30 * time.Millisecond; lag < 60*time.Millisecond; lag += time.Millisecond {
+		s := newSite(t, 1, 1)
+		s.install(intent(1, "a"))
+		s.deploy(intent(2, "b", "APP=sick"))
+		s.await("the trial", func() bool { return s.running() == "b" })
+		next := intent(3, "b", "APP=well")
+		next.Rollback = true
+		s.machines[0].exit(s.instances(web)[0].ID, 0, "exit status 1")
+		s.Run(time.Second + lag)
+		s.install(next)
+		for _, p := range s.starts {
+			if p.Env["APP"] == "sick" && p.Generation == 3 {
+				t.Fatalf("at a lag of %v, generation 2's version started as generation 3", lag)
+			}
+		}
+	}
+}
+
 func TestAnOldLogDoesNotRestartADisplacedVersion(t *testing.T) {
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
