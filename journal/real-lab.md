@@ -20,7 +20,7 @@ Preinstalled apps must be running at time zero, yet nodes take their clock from 
 how long the loading will take. A guessed margin would be either slow or flaky. Stepping the clock of running nodes would
 leave their timers set for the wrong moment. So the fleet is loaded under an early clock, and then every node is killed
 and started under the true one, with its apps still running. That costs a few seconds, and makes every run begin with a
-test of restarts. Shared runs cannot agree on a new time without talking, so they are given one.
+test of restarts. Shared runs agree on the new time at a barrier ([many-machines.md](many-machines.md)).
 
 ## Partitions and wrong clocks
 | Option | Verdict |
@@ -79,3 +79,11 @@ Data was on a RAM disk, at speed 100.
 
 Link bytes agreed, at 16 MB. A difference of 8 minutes is 5 seconds of wall time. The likely cause is hashing, building and
 verifying 1.2 GB, which the speed multiplies; it was not profiled.
+
+A second try took all 19 apps of three small clusters through the whole day, with two replicas each, and agreed with the simulator to about a minute
+in the mean ([figures](../docs/real-runs.md#on-one-machine)). It used 67 GB for 3.4 GB of archives: three ground replicas, three controllers a cluster, and
+a store and two or three unpacked releases on each replica's machine. It ended seven fleet hours later than the simulator's run, because one broken release
+was reported failed a minute after its window had closed.
+
+We expected memory to limit the number of nodes. Process ids ran short first: an agent has 8 MB of its own, but 14 threads on this machine, or
+6 with `GOMAXPROCS=1`, and each thread takes an id. We left the kernel's limit as it was.
