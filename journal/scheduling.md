@@ -58,13 +58,11 @@ Fair shares between teams first scored each job by its team's bytes still waitin
 finished brought its next one to the front, and a test's lone 20 MB job missed the window behind thirty of 5 MB. A team now also pays
 for what it was sent in about the last hour. No scenario names teams, so its cost in lateness is not measured.
 
-## What limits it now
-Capacity. In `day-small`, one 58 MB Mars trunk contact has about 53 MB of routine work waiting, and whatever misses it is seven hours late.
-Raising every rate by 8% took the routine p99 from 455 to 265, and the mean from 30.4 to 19.9; by 15%, the mean to 15.1. The reference
-counts every rollback as on time. Ours must carry the bytes of a version that never arrived, which is where most late urgent pairs that we traced come from.
+## What we took for the limit
+We blamed capacity. In `day-small`, one 58 MB Mars trunk contact had about 53 MB of routine work waiting, and whatever missed it was seven hours late.
+Raising every rate by 8% took the routine p99 from 455 to 265. But the simulator's patches of images were too large ([simulator.md](simulator.md)), and
+with real sizes it is 265 at the planned rates. Two rows above also failed only because the link undid them: see [yielding.md](yielding.md), which
+takes the story on, and changes the first rule above to hold only when relays are short of storage.
 
-In that Mars contact, pieces arrive at 96% of the planned rate, and the release that sets the routine p99 lacks its last 2 MB. One thing
-is left to try there: 32 interleaved blocks take 270 s at that rate, and a relay can pass none of them on until they are whole.
-
-The worst pairs of `chaos` are 685 minutes late with no bug behind them. Their only relay is wiped with their pieces in custody. Its first
+The worst pairs of `chaos` were 685 minutes late with no bug behind them. Their only relay is wiped with their pieces in custody. Its first
 stock leaves as the next trunk window opens, and reaches the ground 22 minutes later, with two minutes of that window left.
