@@ -3,7 +3,7 @@
 **Problem.** On 25 draws each, the mean lateness was over half the reference's on 9 of `day-small` and 14 of `ack-loss`. Our bound ignored
 competition between pairs, so it could not say whether the links or the scheduler were to blame.
 
-All figures are simulated, in minutes.
+All figures are simulated, in minutes. Each count of draws includes the built-in scenario.
 
 ## How we knew
 We solved the offline problem as a mixed-integer program, with HiGHS: each version's new bytes flow over slices of the real contacts, one copy
@@ -36,7 +36,7 @@ Cells are urgent p99 / routine p99 / mean of all, averaged over the draws.
 | Relays do not count on the ground for missing pieces | 161 / 338 / 24.3 | 153 / 298 / 31.3 |
 | Bytes that yielded keep their priority on the link | 161 / 342 / 24.2 | 153 / 303 / 31.7 |
 
-The price is the urgent p99 of `ack-loss`, which rose on two draws and fell on none. In the one that we traced, a bulk job yielded and was
+The price is the urgent p99 of `ack-loss`, which rose by hours on two draws. In the one that we traced, a bulk job yielded and was
 made urgent half an hour later. On three draws of `deep-ops` an early form took the mean from 28.6, 18.2 and 40.5 to 23.7, 13.3 and 28.1.
 Only jobs of 1% of a contact or more yield: at 5%, 2% and 0.5%, one draw of `deep-ops` gave 26.5, 22.7 and 22.1, and three others did not care.
 
@@ -62,7 +62,7 @@ Repeating everything in the idle end of a long contact cost 8% more bytes on `ac
 584 minutes when a Mars contact began ten minutes late, so it stays for small patches.
 
 ## What limits it
-On 13 draws of `ack-loss` that missed half the reference's mean, the program's best schedule with weighted priorities reached 0.31 to 0.53 of that
-mean, where we have 0.56 to 0.98. So on some of them half is barely possible with foresight, and on others a better scheduler may exist.
+On 13 draws of `ack-loss` that had missed half the reference's mean, the program's best schedule with weighted priorities reached 0.31 to 0.53 of that
+mean, where we have 0.48 to 0.97. So on some of them half is barely possible with foresight, and on others a better scheduler may exist.
 We do not know how much of that gap is foresight. It is not relay storage: a hundred times as much gains 2%.
 On `day-small`, taking away the outages took the earlier scheduler from 29.7 to 21.3. A sender 22 minutes away cannot hear of one in time.
