@@ -62,3 +62,10 @@ An interrupted founding uses up its epoch number, and the caller must ask for an
 A controller that was split from the other two pleaded alone, and kept the answer until a second was adrift. We had reasoned that it had had no leader since its plea. But the
 other two had: hours later, with one of them dead and the other wiped, the old floor was used and a hook ran twice. An answer now counts only while some peer has been adrift and in
 session ever since the plea, for then no majority can have acted. The price is a round trip more when the second controller comes late.
+
+## A vouch that outlived the survivor
+In seed 1004418 a backup was restored on one replica, which lost power 1 ms after the vouch. The wish had reached the two empty ones. They began the epoch
+between them, and the restored replica later discarded everything to join them. The ground refuses a vouch when only empty disks are in reach, but checked that only at the call.
+The random schedules had missed it, because they allow a reform to lose entries once a disk is lost.
+
+The wish now carries the rank of the best log in reach at the call, and nobody founds from less. The group waits for that replica, and for another vouch.

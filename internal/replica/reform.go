@@ -19,6 +19,9 @@ const reformPatience = 10 * time.Second
 type reform struct {
 	Epoch uint64          `cbor:"1,keyasint,omitempty"`
 	Note  cbor.ByteString `cbor:"2,keyasint,omitempty"`
+	// Best is the best log that the caller had in reach. If its holder fails,
+	// the other two must not go on from less, and so overwrite it.
+	Best rank `cbor:"3,keyasint,omitzero"`
 }
 
 // Reform begins a new epoch from the best log among the replicas now in reach,
@@ -33,7 +36,13 @@ func (g *Group) Reform(epoch uint64, note []byte) error {
 		return ErrAlone
 	}
 	if epoch > g.highestEpoch() {
-		g.wish(reform{Epoch: epoch, Note: cbor.ByteString(note)})
+		best := g.store.Identity.rank(g.store.last())
+		for _, p := range g.peers {
+			if p.heard != nil && p.heard.Identity.rank(p.heard.Last).above(best) {
+				best = p.heard.Identity.rank(p.heard.Last)
+			}
+		}
+		g.wish(reform{Epoch: epoch, Note: cbor.ByteString(note), Best: best})
 		g.wake()
 	}
 	return nil
@@ -107,7 +116,7 @@ func (g *Group) found() {
 		}
 	}
 	switch {
-	case g.awaited != 0 || g.stalled:
+	case g.awaited != 0 || g.stalled || g.reform.Best.above(best):
 	case source != nil:
 		g.beginFetch(source, source.heard.Identity.Lineage)
 		g.fetch.founding = true

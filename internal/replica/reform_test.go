@@ -122,6 +122,32 @@ func TestLoneSurvivorNeedsAnotherToReform(t *testing.T) {
 	s.expect(first, "k", "saved")
 }
 
+func TestEmptyDisksDoNotGoOnWithoutTheSurvivorThatWasVouchedFor(t *testing.T) {
+	for step := range 60 {
+		s := runningSite(t, uint64(step))
+		s.put(s.leader(), "k=saved")
+		s.converge()
+		survivor := s.members[step%3]
+		for _, m := range s.members {
+			if m.PowerOff(); m != survivor {
+				m.Disk().Wipe()
+			}
+		}
+		s.startAll()
+		s.Run(time.Minute)
+		s.reform(s.members[step/3%3], 2, "vouched")
+		s.Run(time.Duration(step) * 100 * time.Microsecond)
+		survivor.PowerOff()
+		s.Run(time.Minute)
+		survivor.start()
+		s.Run(time.Minute)
+		if s.leading() == nil {
+			s.reform(survivor, 3, "vouched again")
+		}
+		s.expect(s.leader(), "k", "saved")
+	}
+}
+
 func TestReformOfAWorkingGroupLosesNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(50) {
