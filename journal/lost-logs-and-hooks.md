@@ -13,8 +13,12 @@ hourly repeats were ignored for ever. A vouch had once caused the same thing: th
 | Answer unless the offer stands or the copy is no newer than one already heard | Chosen (741057a). A repeat has a higher stamp, and a replay does not |
 
 A late copy of a dead plea can still cost one spare offer. No controller uses it, since a nonce lives only in memory and only while its plea is sound.
-A second answer to a live plea has a later floor and a higher epoch, and the controller keeps the higher. Until all three ground replicas
-are upgraded, an older one does not record such a second answer.
+A second answer to a live plea has a later floor and a higher epoch, and the controller keeps the higher.
+
+The first version of this fix and the next changed how a plea is applied, so replicas of mixed versions could have come to differ. A review found the same in
+privileged roles and in a charter's count of machines. Now one function, `Command.Novelty`, gives such a command the second format, and no proposer
+sends it until all three read that. The proposer decides on a second answer, and the floor is corrected as it is sent, which needs no change to the log.
+The price is that the first such command waits while a ground replica is down.
 
 ## A floor that counted a superseded generation (seed 4941)
 The floor's `Settled` tells controllers to disbelieve machines that remember anything older. It counted superseded steps, which no machine ever

@@ -86,6 +86,7 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	url := func(replica string) string { return "https://" + in.node(replica).Listen.Plus(config.APIPort).String() }
 	in.refusal(3, "replica 2 does not say which program", "deploy", "-f", upgrade, "--cluster", "ground", "--addr", url("ground/0"))
 	in.refusal(2, "no cluster named", "deploy", "-f", upgrade, "--cluster", "ground", "--addr", url("ground/2"))
+	in.refusal(3, "a privileged role needs all three", "token", "create", "root", "--role", "deployer", "--privileged", "--addr", url("ground/0"))
 	in.reinstall(released, "ground/0")
 	works("a replica that went back")
 	in.reinstall(current, "ground/0", "ground/2")

@@ -47,7 +47,7 @@ type Config struct {
 	Fleet      spec.Fleet
 	AdminToken digest.Sum
 	// Version is that of this program. CheckPeers, if set, blocks, and fails
-	// unless all three replicas are known to read a ledger with bare sites.
+	// unless all three replicas are known to read the ledger's second format.
 	Version    string
 	CheckPeers func() error
 }
@@ -143,7 +143,7 @@ func (g *Ground) flush() {
 		g.stock.update(change)
 	}
 	activated := g.lead(state)
-	if g.ledger.HasBareSites() && (activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" })) {
+	if g.ledger.Upgraded() && (activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" })) {
 		g.relays.Within(0)
 	}
 	if activated {
@@ -200,6 +200,31 @@ func (g *Ground) found(done func(error)) {
 
 // propose commits a command, and gives the number that it made or its refusal.
 func (g *Ground) propose(command ledger.Command, done func(uint64, error)) {
+	novelty := command.Novelty()
+	if novelty == "" {
+		g.commit(command, done)
+		return
+	}
+	g.checkPeers(func(err error) {
+		if err != nil {
+			done(0, api.Errorf(api.Conflict, "%s needs all three ground replicas up and upgraded: %v", novelty, err))
+			return
+		}
+		g.commit(command, done)
+	})
+}
+
+// checkPeers fails unless every replica is known to read the ledger's second format.
+func (g *Ground) checkPeers(done func(error)) {
+	if g.ledger.Upgraded() || g.config.CheckPeers == nil {
+		done(nil)
+		return
+	}
+	var err error
+	g.loop.Go(func() { err = g.config.CheckPeers() }, func() { done(err) })
+}
+
+func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 	command.Time = g.config.Node.Now().Unix()
 	g.group.Propose(ledger.Tag, command.Encode(), func(result any, err error) {
 		if err != nil {

@@ -20,7 +20,7 @@ func (g *Ground) listen() {
 		return ledger.Command{Answer: heard}, true
 	})
 	handle(g, message.KindPlea, func(heard *ledger.Heard[message.Plea]) (ledger.Command, bool) {
-		return ledger.Command{Plea: heard}, true
+		return g.ledger.PleaCommand(heard), true
 	})
 }
 

@@ -79,7 +79,7 @@ func (o *outbox) updateSite(site *ledger.Site) {
 		notices = append(notices, notice{slot{message.KindReceipt, to, ""}, receipt})
 	}
 	for _, offer := range site.Offers {
-		notices = append(notices, notice{slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, offer.Epoch})
+		notices = append(notices, notice{slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, o.ledger.Epoch(site, offer)})
 	}
 	for _, request := range site.Errands {
 		notices = append(notices, notice{slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, request})

@@ -38,12 +38,7 @@ func (g *Ground) admit(submit ledger.Submit, sites []string, done func(ledger.Su
 			return
 		}
 	}
-	if g.ledger.HasBareSites() || g.config.CheckPeers == nil {
-		done(submit, nil)
-		return
-	}
-	var err error
-	g.loop.Go(func() { err = g.config.CheckPeers() }, func() {
+	g.checkPeers(func(err error) {
 		if err != nil {
 			err = api.Errorf(api.Conflict, "%v, or %s", err, remedy)
 		}
@@ -53,7 +48,7 @@ func (g *Ground) admit(submit ledger.Submit, sites []string, done func(ledger.Su
 
 // reviewRelays records the next relay's status that the ledger lacks.
 func (g *Ground) reviewRelays() {
-	if !g.ledger.HasBareSites() {
+	if !g.ledger.Upgraded() {
 		return
 	}
 	for _, use := range g.config.Node.Relays() {

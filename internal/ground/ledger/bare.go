@@ -36,9 +36,6 @@ func (f *Fleet) IsBare(name string) bool {
 	return bare
 }
 
-// HasBareSites reports whether a relay or the ground was ever sent an upgrade.
-func (l *Ledger) HasBareSites() bool { return l.meta.Format >= bareFormat }
-
 // siteFor is a stand-in for a bare site that has none yet.
 func (l *Ledger) siteFor(name string) *Site {
 	if site := l.sites[name]; site != nil {

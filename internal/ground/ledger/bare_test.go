@@ -45,12 +45,12 @@ func TestTheLedgerStaysReadableByOlderReplicasUntilABareSiteIsUpgraded(t *testin
 	saved(t, d.Submit(old), 1)
 	pause := api.Steering{Verb: api.Pause, App: spec.SelfApp, Targets: lt.On("a", "orbiter")}
 	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Steer: &pause}), api.NotFound, "no cluster")
-	equal(t, "the newer format", d.HasBareSites(), false)
+	equal(t, "the newer format", d.Upgraded(), false)
 
 	saved(t, upgrade(d, 1, lt.Size, spec.GroundName), 2)
 	saved(t, d.Submit(lt.Deploy(1, "a")), 1)
 	d.Load(d.State)
-	equal(t, "the newer format", d.HasBareSites(), true)
+	equal(t, "the newer format", d.Upgraded(), true)
 }
 
 func TestTheGroundsStandingFollowsItsReports(t *testing.T) {

@@ -38,12 +38,14 @@ type Command struct {
 	Log    *Heard[message.Log]    `cbor:"22,keyasint,omitzero"`
 	Plea   *Heard[message.Plea]   `cbor:"23,keyasint,omitzero"`
 	Answer *Heard[message.Answer] `cbor:"24,keyasint,omitzero"`
+	// Again has the Plea answered although it was before.
+	Again bool `cbor:"25,keyasint,omitempty"`
 }
 
 // Encode gives the command's form in the log.
 func (c Command) Encode() []byte {
-	if c.Format = firstFormat; c.Submit != nil && c.Submit.Bare {
-		c.Format = bareFormat
+	if c.Format = firstFormat; c.Novelty() != "" {
+		c.Format = secondFormat
 	}
 	return wire.Encode(c)
 }

@@ -47,21 +47,44 @@ func (s *Site) Latest() (message.Report, *Moment) {
 	return s.Report, s.Moment
 }
 
-// notePlea reports whether a plea is newer than every copy of it heard so far,
-// which a replay is not.
-func (s *Site) notePlea(heard Pleading) bool {
-	if at := slices.IndexFunc(s.Pleas, func(p Pleading) bool { return p.Nonce == heard.Nonce }); at >= 0 {
-		if heard.Stamp.Compare(s.Pleas[at].Stamp) <= 0 {
-			return false
-		}
-		s.Pleas = slices.Delete(s.Pleas, at, at+1)
-	}
-	s.Pleas = lastOf(append(s.Pleas, heard), rememberedPleas)
-	return true
+// replayed reports whether a plea is no newer than a copy of it that was heard.
+func (s *Site) replayed(heard *Heard[message.Plea]) bool {
+	return slices.ContainsFunc(s.Copies, func(p Pleading) bool { return p.Nonce == heard.Body.Nonce && heard.Stamp.Compare(p.Stamp) <= 0 })
 }
 
-// plea answers a cluster that cannot trust its own log with a new epoch. An offer
-// may be dropped before it arrives, so a repeat is answered unless one stands.
+func (s *Site) offers(nonce uint64) bool {
+	return slices.ContainsFunc(s.Offers, func(offer Offer) bool { return offer.Epoch.Nonce == nonce })
+}
+
+// PleaCommand is the command for a plea. An offer may be dropped before it
+// arrives, so a repeat is answered again unless one stands.
+func (l *Ledger) PleaCommand(heard *Heard[message.Plea]) Command {
+	site, nonce := l.sites[heard.Cluster], heard.Body.Nonce
+	return Command{Plea: heard, Again: site != nil && slices.Contains(site.Pleas, nonce) && !site.offers(nonce) && !site.replayed(heard)}
+}
+
+// Epoch is an offer as it is sent. Its floors were stored counting superseded
+// steps as settled, but those left nothing running that machines could remember.
+func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
+	epoch := offer.Epoch
+	epoch.Floors = slices.Clone(epoch.Floors)
+	for i, floor := range epoch.Floors {
+		pair := site.pairs[floor.App]
+		if pair == nil {
+			continue
+		}
+		epoch.Floors[i].Settled = 0
+		for step := range l.past(pair) {
+			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
+				epoch.Floors[i].Settled = step.Generation
+				break
+			}
+		}
+	}
+	return epoch
+}
+
+// plea answers a cluster that cannot trust its own log with a new epoch.
 func (u *update) plea() {
 	site, plea := u.sites[u.Plea.Cluster], u.Plea.Body
 	if site == nil {
@@ -72,11 +95,14 @@ func (u *update) plea() {
 		site.Adrift = &Adrift{Report: tidied(plea.Report), Moment: Moment{Observed: plea.Report.Time, Received: u.Time}}
 		u.saveSite(site)
 	}
-	if !site.notePlea(Pleading{plea.Nonce, u.Plea.Stamp}) {
-		return
-	}
-	if slices.ContainsFunc(site.Offers, func(offer Offer) bool { return offer.Epoch.Nonce == plea.Nonce }) {
+	if !site.replayed(u.Plea) {
+		others := slices.DeleteFunc(site.Copies, func(p Pleading) bool { return p.Nonce == plea.Nonce })
+		site.Copies = lastOf(append(others, Pleading{plea.Nonce, u.Plea.Stamp}), rememberedPleas)
 		u.saveSite(site)
+	}
+	if !slices.Contains(site.Pleas, plea.Nonce) {
+		site.Pleas = lastOf(append(site.Pleas, plea.Nonce), rememberedPleas)
+	} else if !u.Again || site.offers(plea.Nonce) {
 		return
 	}
 	site.Issued = max(site.Issued, plea.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
@@ -88,8 +114,7 @@ func (u *update) plea() {
 			floor.Reported = pair.Shown.Status.Generation
 		}
 		for _, step := range pair.Steps {
-			// A superseded step left nothing running that machines could remember.
-			if step.Settled() && step.Outcome.State != message.Superseded && step.Generation <= floor.Reported {
+			if step.Settled() && step.Generation <= floor.Reported {
 				floor.Settled = step.Generation
 			}
 		}

@@ -4,14 +4,15 @@ import (
 	"slices"
 	"testing"
 
+	"lodestar/internal/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/message"
 	"lodestar/internal/wire"
 )
 
-func plea(nonce, count uint64) ledger.Command {
-	return ledger.Command{Plea: &ledger.Heard[message.Plea]{Cluster: "a", Stamp: message.Stamp{Count: count}, Body: message.Plea{Nonce: nonce}}}
+func plea(d *lt.Desk, nonce, count uint64) ledger.Command {
+	return d.PleaCommand(&ledger.Heard[message.Plea]{Cluster: "a", Stamp: message.Stamp{Count: count}, Body: message.Plea{Nonce: nonce}})
 }
 
 func offered(site *ledger.Site, nonce uint64) bool {
@@ -20,15 +21,19 @@ func offered(site *ledger.Site, nonce uint64) bool {
 
 func TestARepeatedPleaIsAnsweredUnlessItsOfferStands(t *testing.T) {
 	d := lt.New()
-	d.Do(plea(100, 1))
-	d.Do(plea(100, 2))
+	d.Do(plea(d, 100, 1))
+	d.Do(plea(d, 100, 2))
 	equal(t, "offers", len(d.Site("a").Offers), 1)
 	for late := range uint64(10) {
-		d.Do(plea(1+late, 1))
+		d.Do(plea(d, 1+late, 1))
 	}
 	equal(t, "its offer stands", offered(d.Site("a"), 100), false)
 	d.Load(d.State)
-	d.Do(plea(100, 3))
+	d.Do(ledger.Command{Plea: plea(d, 100, 3).Plea})
+	equal(t, "an older proposer's command answers it", offered(d.Site("a"), 100), false)
+	equal(t, "older replicas are kept out already", d.Upgraded(), false)
+	d.Do(plea(d, 100, 4))
+	equal(t, "older replicas are kept out", d.Upgraded(), true)
 	equal(t, "it is answered again", offered(d.Site("a"), 100), true)
 }
 
@@ -36,8 +41,8 @@ func TestAReplayedPleaChangesNothing(t *testing.T) {
 	d := lt.New()
 	hear := func() {
 		for nonce := range uint64(10) {
-			d.Do(plea(1+nonce, 1))
-			d.Do(plea(1+nonce, 2))
+			d.Do(plea(d, 1+nonce, 1))
+			d.Do(plea(d, 1+nonce, 2))
 		}
 	}
 	hear()
@@ -50,6 +55,29 @@ func TestAReplayedPleaChangesNothing(t *testing.T) {
 	equal(t, "offers after the recovery", len(d.Site("a").Offers), 0)
 }
 
+func TestOnlyACommandThatOlderReplicasWouldMisreadKeepsThemOut(t *testing.T) {
+	for _, novel := range []bool{false, true} {
+		grants, machines := []api.Grant{{Role: api.Deployer, Privileged: novel}}, 0
+		if novel {
+			machines = 5
+		}
+		for name, command := range map[string]ledger.Command{
+			"a token":   {Issue: &ledger.Token{Name: "bo", Hash: lt.Release(1), Grants: grants}},
+			"a group":   {Configure: &api.SignOn{Groups: map[string][]api.Grant{"ops": grants}}},
+			"a charter": {Amend: &ledger.Amendment{Fleet: lt.New().Fleet().Spec, Charter: &message.Charter{Members: []message.Member{{Machines: machines}}}}},
+		} {
+			d := lt.New()
+			command.Caller = &api.Caller{Name: "nobody"}
+			d.Do(command)
+			equal(t, name+" that is refused upgrades the ledger", d.Upgraded(), false)
+			command.Caller = &lt.Admin
+			equal(t, name+" is refused", d.Do(command).Refusal, nil)
+			d.Load(d.State)
+			equal(t, name+" upgrades the ledger", d.Upgraded(), novel)
+		}
+	}
+}
+
 func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
 	d := lt.New()
 	for release := range 3 {
@@ -58,8 +86,8 @@ func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
 	d.Report("a", 1, message.Running, 1)
 	d.Report("a", 3, message.RollingOut, 1, 3)
 	equal(t, "generation 2", d.Pair("a", lt.App).Steps[1].Outcome.State, message.Superseded)
-	d.Do(plea(5, 1))
-	floor := d.Site("a").Offers[0].Epoch.Floors[0]
+	d.Do(plea(d, 5, 1))
+	floor := d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0]
 	equal(t, "reported", floor.Reported, 3)
 	equal(t, "settled", floor.Settled, 1)
 }

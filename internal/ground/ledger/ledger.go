@@ -23,11 +23,11 @@ import (
 const Tag replica.Tag = "ledger"
 
 // The versions of the ledger's records and commands. The second is written only
-// once a relay or the ground is upgraded, so until then older replicas can join.
+// once a command needs it, so until then older replicas can join.
 const (
-	firstFormat = 1
-	bareFormat  = 2
-	format      = bareFormat
+	firstFormat  = 1
+	secondFormat = 2
+	format       = secondFormat
 )
 
 // The key space. Numbers in keys are inverted, so that scans go newest first.
@@ -140,11 +140,17 @@ func (l *Ledger) Apply(tx replica.Tx, _ uint64, data []byte) any {
 		panic(fmt.Sprintf("the ground's log holds a command of format %d, and this version reads up to %d", command.Format, format))
 	}
 	u := &update{Ledger: l, tx: tx, Command: command}
+	var result Result
 	if command.Caller != nil {
-		return u.operate()
+		result = u.operate()
+	} else {
+		u.record()
 	}
-	u.record()
-	return Result{}
+	if result.Refusal == nil && command.Format > max(u.meta.Format, firstFormat) {
+		u.meta.Format = command.Format
+		u.saveMeta()
+	}
+	return result
 }
 
 // Reformed is the epoch of the ground's last restore or vouching, or zero.

@@ -26,10 +26,12 @@ type Site struct {
 	Logs []uint32 `cbor:"5,keyasint,omitempty"`
 	// Offers answer the latest pleas, until reports show that they are not needed.
 	Offers []Offer `cbor:"6,keyasint,omitempty"`
-	// Issued is the highest epoch ever offered.
-	Issued uint64 `cbor:"7,keyasint,omitempty"`
-	// Pleas are the latest that were heard. Key 8 held their nonces alone.
-	Pleas []Pleading `cbor:"12,keyasint,omitempty"`
+	// Issued is the highest epoch ever offered, and Pleas the latest nonces.
+	Issued uint64   `cbor:"7,keyasint,omitempty"`
+	Pleas  []uint64 `cbor:"8,keyasint,omitempty"`
+	// Copies tell a proposer a repeat from a replay. Older replicas keep none, so
+	// no command's effect may depend on them.
+	Copies []Pleading `cbor:"12,keyasint,omitempty"`
 	// Errands are the one-offs that it has yet to answer.
 	Errands []message.Request `cbor:"9,keyasint,omitempty"`
 	// Adrift is from its latest plea, until it reports again.

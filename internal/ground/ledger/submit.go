@@ -184,8 +184,7 @@ func (u *update) submit() Result {
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)
 	for _, pair := range draft.Pairs {
 		if u.sites[pair.Cluster] == nil {
-			u.sites[pair.Cluster], u.meta.Format = pair.site, max(u.meta.Format, bareFormat)
-			u.saveMeta()
+			u.sites[pair.Cluster] = pair.site
 			u.saveSite(pair.site)
 		}
 		for _, step := range pair.Steps {

@@ -207,7 +207,7 @@ func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error
 
 func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
 	// Until there are bare sites, an older replica may be here, and it refuses their names.
-	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.HasBareSites())
+	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.Upgraded())
 	if refusal != nil {
 		return refusal
 	}
