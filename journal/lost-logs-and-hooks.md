@@ -48,3 +48,11 @@ and relies on the controllers and the other machines.
 After a new epoch the controllers relearned generation 1, while they knew that generation 2's hook had run. The only replica then got an old disk. A shortcut
 permitted the record's own version under the record's number, past both rules above, so the machine went back to 1. It now takes the newest number that
 the controller has seen. Reading that line showed its twin, which no seed had found: an old log also restarted a displaced version.
+
+## What still fails
+Seeds that nobody had played found more: 3 of 1,003,001 to 1,006,000, and none of 25,001 to 28,000. One was [a vouch that outlived the survivor](old-disks-and-epochs.md#a-vouch-that-outlived-the-survivor).
+
+- **1005067.** The ground showed generation 5, and was restored from a backup that had seen only 4. The cluster had lost its log too, and relearned 4. The machines knew of 5, so
+  reporting their highest number would mend this seed. It would not cover a generation that was shown before it touched a machine, and was not built.
+- **1004336.** A machine that was cut off restarted a crashed instance after the app's removal had settled on the others. That restart is a known limit, but the checker
+  then takes the removal as shown too early. The checker was left as it is.
