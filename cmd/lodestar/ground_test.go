@@ -291,3 +291,15 @@ func TestSurvivorsWaitUntilSomeoneVouchesForThem(t *testing.T) {
 		t.Fatalf("%+v", history)
 	}
 }
+
+func TestARetriedPlanIsToldItsChangesAndWarningsAgain(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	plan := api.NewPlan{Name: "plan", RequestID: "once", File: []byte("a contact +0 +720000 1 2 50000\na range +0 +720000 1 2 0\n")}
+	first := must(s.client().ApplyPlan(t.Context(), plan))
+	s.killGround(0)
+	again := must(s.client().ApplyPlan(t.Context(), plan))
+	if !again.Applied || len(first.Changes) == 0 || !slices.Equal(again.Changes, first.Changes) || !slices.Equal(again.Warnings, first.Warnings) {
+		t.Fatalf("the first answer was %+v, and the second %+v", first, again)
+	}
+}

@@ -58,7 +58,10 @@ func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, d
 		version := max(present.Version, adopted.Version, g.ledger.Reformed()) + 1
 		var next amend.Draft
 		g.loop.Go(func() { next, err = draft(fleet.Spec, present) }, func() {
-			if earlier, retry := g.ledger.Answered(request); retry && err == nil {
+			if earlier, retry := g.ledger.Answered(request); retry {
+				if earlier.Amended != nil {
+					next.Amendment = *earlier.Amended
+				}
 				_, err = outcome(earlier)
 				next.Applied, dryRun = err == nil, true
 			}
@@ -66,7 +69,7 @@ func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, d
 				done(next.Amendment, err)
 				return
 			}
-			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: summary(next.Changes)}
+			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: summary(next.Changes), Told: next.Amendment}
 			if !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {
 				next.Charter.Version, amendment.Charter = version, &next.Charter
 			}

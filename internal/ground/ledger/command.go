@@ -87,6 +87,8 @@ func (u *update) operate() Result {
 	result, entry := u.perform()
 	if result.Refusal != nil {
 		result.Number, entry.Refused = 0, result.Refusal.Message
+	} else if u.Amend != nil {
+		result.Amended = &u.Amend.Told
 	}
 	if u.Submit != nil || u.Steer != nil {
 		entry.Generation = result.Number

@@ -128,6 +128,8 @@ type Amendment struct {
 	Fleet    spec.Fleet       `cbor:"2,keyasint"`
 	Charter  *message.Charter `cbor:"3,keyasint,omitzero"`
 	Summary  string           `cbor:"4,keyasint,omitempty"`
+	// Told is kept for a retry, which would find nothing left to change.
+	Told api.Amendment `cbor:"5,keyasint,omitzero"`
 }
 
 func (u *update) amend() *api.Error {

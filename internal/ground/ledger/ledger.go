@@ -130,6 +130,8 @@ type Result struct {
 	// Number is the generation or the request that the command made.
 	Number  uint64     `cbor:"1,keyasint,omitempty"`
 	Refusal *api.Error `cbor:"2,keyasint,omitzero"`
+	// Amended is what an amendment changed.
+	Amended *api.Amendment `cbor:"3,keyasint,omitzero"`
 }
 
 // Apply implements replica.Machine. It returns a Result.
