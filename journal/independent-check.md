@@ -126,7 +126,7 @@ Others wrote the fixes, and the checker read and replayed each.
 | Seed 1000112 | A partitioned machine restarts a crashed instance of a passed generation | A limit in `docs/promises.md` |
 | Seed 1001838 | One crash and an outage of the controllers used up a good release's deadline | Fixed |
 | Seed 1001537 | A relay's wrong clock dated a report two hours ahead | Fixed |
-| Seed 1001477 | An old disk that could not catch up, and then an emptied one, revived an old epoch. A hook ran twice, and the cluster never reported again | The assumption in `docs/promises.md` allowed this, and was too generous. It is narrowed, and no longer drawn |
+| Seed 1001477 | An old disk that could not catch up, and then an emptied one, revived an old epoch. A hook ran twice, and the cluster never reported again | At first the assumption in `docs/promises.md` was narrowed and the case no longer drawn. A second reader objected; it is drawn again, and [fixed](lost-logs-and-hooks.md#an-epoch-that-came-back) |
 | Seed 3578 | After `98f6013`, ten pleas came out of order. The live one's answer was pushed out and never given again, so the cluster waited for ever | Fixed in `741057a` |
 | Seed 4941 | A floor counted a superseded removal as settled, so a failure ended with nothing running | Fixed in `741057a` |
 | Seeds 6514, 1002482 | A displaced release kept the good one down for hours, and then restarted under the next generation's number | Fixed in `5ba57e2` |

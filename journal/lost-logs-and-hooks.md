@@ -49,6 +49,17 @@ After a new epoch the controllers relearned generation 1, while they knew that g
 permitted the record's own version under the record's number, past both rules above, so the machine went back to 1. It now takes the newest number that
 the controller has seen. Reading that line showed its twin, which no seed had found: an old log also restarted a displaced version.
 
+## An epoch that came back
+In seed 1001477, epoch 3 began on two controllers while the third was cut off. One then got an old disk and the other an empty one, and all three resumed epoch 1.
+They had a leader, so they never pleaded, and the ground dropped their reports for good. The case had been taken out of the draw, as beyond the assumptions.
+Losing the commits cannot be helped, but staying stuck can.
+
+A controller that hears of a later epoch now counts its group as leaderless, and so pleads. We first had only the machines say so, as they refuse the old leader.
+That did not mend the seed: a power cut had made them forget. So the ground also keeps a receipt standing that names the epoch.
+
+With the case drawn again, 2 of 6,000 wide seeds lose commits in this way within one epoch, where nothing gives it away. In 1003239 a hook runs twice, and in 1002898
+an app waits for good. Machines that know of a generation which the log does not could start a plea too; that is not built.
+
 ## What still fails
 Seeds that nobody had played found more: 3 of 1,003,001 to 1,006,000, and none of 25,001 to 28,000. One was [a vouch that outlived the survivor](old-disks-and-epochs.md#a-vouch-that-outlived-the-survivor).
 

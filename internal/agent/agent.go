@@ -200,6 +200,9 @@ func (a *Agent) read(asker lan.Peer, read order.Read) {
 
 func (a *Agent) greet(controller int, hello order.Hello) {
 	if hello.Role == order.Leader {
+		if hello.Fence.Epoch < a.fence.Epoch {
+			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(order.FromAgent{Epoch: a.fence.Epoch}))
+		}
 		if hello.Fence.Compare(a.fence) < 0 {
 			return
 		}

@@ -190,6 +190,9 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
+	if c.recovery.hearOfEpoch(receipt.Epoch); c.role != order.Leader {
+		return
+	}
 	open := 1
 	finish := func() {
 		if open--; open == 0 {
@@ -206,6 +209,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 }
 
 func (c *Controller) watch(status replica.Status) {
+	status = c.recovery.discount(status)
 	fence := order.Fence{Epoch: status.Epoch, Term: status.Term}
 	c.recovery.watch(status)
 	switch {

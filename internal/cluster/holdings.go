@@ -33,6 +33,8 @@ type news struct {
 	Held []digest.Sum `cbor:"1,keyasint,omitempty"`
 	// Adrift is true if it has had no leader for long.
 	Adrift bool `cbor:"2,keyasint,omitempty"`
+	// Epoch is one that the sender found its own log to be older than.
+	Epoch uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // holdings keeps the right releases on this controller.
@@ -114,7 +116,9 @@ func (h *holdings) hear(peer lan.Peer, heard *news) {
 			job.due = min(job.due, h.c.loop.Elapsed()+h.c.wall(followerPatience))
 		}
 	}
-	h.peers[peer.Index] = heard
+	if h.peers[peer.Index] = heard; heard != nil {
+		h.c.recovery.hearOfEpoch(heard.Epoch)
+	}
 	h.c.recovery.review()
 	if heard == nil || slices.ContainsFunc(heard.Held, h.lacks) {
 		h.now()
@@ -129,7 +133,7 @@ func (h *holdings) lacks(release digest.Sum) bool {
 }
 
 func (h *holdings) announce(own news) {
-	if own.Adrift == h.own.Adrift && slices.Equal(own.Held, h.own.Held) {
+	if own.Adrift == h.own.Adrift && own.Epoch == h.own.Epoch && slices.Equal(own.Held, h.own.Held) {
 		return
 	}
 	h.own = own
@@ -164,7 +168,7 @@ func (h *holdings) review() {
 	}
 	wanted := h.wanted(known)
 	own := slices.DeleteFunc(sortedSums(wanted), func(release digest.Sum) bool { return !whole[release] })
-	h.announce(news{Held: own, Adrift: h.own.Adrift})
+	h.announce(news{Held: own, Adrift: h.own.Adrift, Epoch: h.own.Epoch})
 	if c.group.Status().Phase != replica.Running || c.broken != nil {
 		return // the records may be old, so they must not decide what is deleted
 	}

@@ -88,6 +88,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		c.loop.Log().Warn("dropping a message", "from", peer, "error", err)
 		return
 	}
+	c.recovery.hearOfEpoch(news.Epoch)
 	m := &c.machines[peer.Index]
 	if c.role != order.Follower && news.Hello == m.greeting {
 		m.present, m.heard, m.incarnation = true, true, news.Incarnation

@@ -61,8 +61,29 @@ func (r *recovery) watch(status replica.Status) {
 }
 
 func (r *recovery) setAdrift(adrift bool) {
-	r.c.holdings.announce(news{Held: r.c.holdings.own.Held, Adrift: adrift})
+	own := r.c.holdings.own
+	own.Adrift = adrift
+	r.c.holdings.announce(own)
 	r.review()
+}
+
+// hearOfEpoch takes word of an epoch that has had a leader. Old and empty disks
+// together can revive an earlier one, which machines and the ground then ignore.
+func (r *recovery) hearOfEpoch(epoch uint64) {
+	c, own := r.c, r.c.holdings.own
+	if status := c.group.Status(); epoch > max(own.Epoch, status.Epoch) {
+		own.Epoch = epoch
+		c.holdings.announce(own)
+		c.watch(status)
+	}
+}
+
+// discount counts a group of an epoch that has been passed as having no leader.
+func (r *recovery) discount(status replica.Status) replica.Status {
+	if newer := r.c.holdings.own.Epoch; status.Epoch < newer {
+		status.Leading, status.Leader, status.HighestEpoch = false, replica.NoLeader, max(status.HighestEpoch, newer)
+	}
+	return status
 }
 
 // review makes the first of the controllers adrift plead. One alone may just be
@@ -82,7 +103,7 @@ func (r *recovery) review() {
 	}
 	if pleads && r.nonce == 0 {
 		c.loop.Log().Warn("the controllers cannot form a group; asking the ground for a new epoch")
-		status := c.group.Status()
+		status := r.discount(c.group.Status())
 		r.nonce, r.partners = c.loop.Rand().Uint64()|1, adrift
 		c.node.Activate(status.HighestEpoch, status.Term)
 		c.reporter.changed(true)
@@ -115,7 +136,7 @@ func (r *recovery) endPlea() {
 
 func (r *recovery) plead(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
 	if c := r.c; r.nonce != 0 {
-		plea := message.Plea{Nonce: r.nonce, Epoch: c.group.Status().HighestEpoch, Report: c.report()}
+		plea := message.Plea{Nonce: r.nonce, Epoch: r.discount(c.group.Status()).HighestEpoch, Report: c.report()}
 		post(message.KindPlea, c.config.Ground, keyOf(r.nonce), wire.Encode(plea))
 	}
 }

@@ -256,3 +256,28 @@ func TestPowerCutInMidRolloutWithNoLeaderAfterIt(t *testing.T) {
 		s.expectRunning(want)
 	}
 }
+
+func TestControllersThatReviveAnOldEpochAskForANewOne(t *testing.T) {
+	s := installed(t, 3)
+	var old []world.Snapshot
+	for _, c := range s.controllers {
+		old = append(old, c.Disk().Snapshot())
+		c.wipe()
+	}
+	s.startAll()
+	s.answer(message.Floor{Generation: 1, Settled: 1})
+	s.install(intent(2, "b"))
+	passed := s.report.Epoch
+
+	for index, c := range s.controllers {
+		c.Kill()
+		c.Disk().Restore(old[index])
+	}
+	s.startAll()
+	s.answer(message.Floor{Generation: 2, Settled: 2})
+	s.deploy(intent(2, "b"))
+	s.install(intent(3, "c"))
+	s.expectRunning("c c c")
+	equal(t, "the epoch is a new one", s.report.Epoch > passed, true)
+	equal(t, "hooks", len(s.hooks), 3)
+}

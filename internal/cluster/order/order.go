@@ -188,6 +188,8 @@ type FromAgent struct {
 	Host   string            `cbor:"4,keyasint,omitempty"`
 	Labels map[string]string `cbor:"5,keyasint,omitempty"`
 	Tail   *Tail             `cbor:"6,keyasint,omitempty"`
+	// Epoch, sent alone, refuses a leader of an older one.
+	Epoch uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Phase is how far a slot's version has come.

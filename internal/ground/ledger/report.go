@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lodestar/internal/message"
+	"lodestar/internal/replica"
 	"lodestar/internal/spec"
 	"lodestar/internal/wire"
 )
@@ -171,5 +172,9 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 		}
 	}
 	receipt.Answers = slices.DeleteFunc(slices.Clone(site.Report.Answers), site.awaits)
-	return receipt, len(receipt.Logs)+len(receipt.Answers) > 0 || slices.ContainsFunc(site.Report.Apps, func(s message.AppStatus) bool { return len(s.Outcomes) > 0 })
+	if len(receipt.Logs)+len(receipt.Answers) > 0 || slices.ContainsFunc(site.Report.Apps, func(s message.AppStatus) bool { return len(s.Outcomes) > 0 }) {
+		return receipt, true
+	}
+	// This one stands, so that controllers which revive an earlier epoch find out.
+	return message.Receipt{Epoch: site.Report.Epoch}, site.Report.Epoch > replica.FirstEpoch
 }

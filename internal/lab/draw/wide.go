@@ -48,12 +48,6 @@ func (d *drawer) drawLonePleas() {
 		}
 		controllers, order := scenario.Target{Role: scenario.Controller, Site: c.name}, d.Perm(lan.Replicas)
 		alone := d.duration/2 + d.moment()
-		// An old disk could not catch up meanwhile, as the promises assume it does.
-		if d.drew(func(f scenario.Fault) bool {
-			return f.Target.Role == scenario.Controller && f.Target.Site == c.name && f.Kind == scenario.StaleDisk
-		}) {
-			continue
-		}
 		d.ambush(0, member(controllers, order[0]), world.Send, 20, time.Minute,
 			scenario.Fault{Kind: scenario.Split, Target: member(controllers, order[0]), For: alone + time.Minute},
 			scenario.Fault{At: alone, Kind: scenario.Kill, Target: member(controllers, order[1]), For: d.span(20*time.Minute, 6*time.Hour)},
