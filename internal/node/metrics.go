@@ -160,7 +160,10 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		}
 		next, planned := node.Plan().Next(self, peer, now)
 		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now)), "peer", member.Name)
-		if heard := links.Heard(peer); !heard.IsZero() {
+	}
+	// Over a one-way link, a site hears one that it cannot transmit to.
+	for _, member := range charter.Members {
+		if heard := links.Heard(member.Node); !heard.IsZero() {
 			r.heard = true
 			r.gauge("link_silence_seconds", "Time since the peer was last heard.", now.Sub(heard).Seconds(), "peer", member.Name)
 		}
