@@ -64,5 +64,16 @@ Repeating everything in the idle end of a long contact cost 8% more bytes on `ac
 ## What limits it
 On 13 draws of `ack-loss` that had missed half the reference's mean, the program's best schedule with weighted priorities reached 0.31 to 0.53 of that
 mean, where we have 0.48 to 0.97. So on some of them half is barely possible with foresight, and on others a better scheduler may exist.
-We do not know how much of that gap is foresight. It is not relay storage: a hundred times as much gains 2%.
+On the last fresh draws, five of twelve still missed. Cells are the mean, and the last row is the program's bound at each link's whole rate less its loss.
+
+| | `ack-loss` 701 | 702 | 703 | `day-small` 703 | `deep-ops` 701 |
+|---|---|---|---|---|---|
+| Half the reference | 25.0 | 10.2 | 29.9 | 40.0 | 25.4 |
+| **Yielding** | 37.5 | 13.3 | 32.1 | 43.5 | 28.4 |
+| Booking without it | 39.9 | 13.3 | 41.8 | 57.9 | 35.9 |
+| Ranked push (152842e, whose simulator makes images' patches too large) | 51.2 | 16.8 | 89.4 | 80.1 | 44.6 |
+| With foresight, and no priorities | 9.7 | 9.2 | 17.7 | 17.1 | too large to solve |
+
+We traced these, and tried letting a relay count on the ground for every piece, alone and with two ideas from the table above. On 69 draws each
+the means moved by about 1%, and none reached half on the four small draws that we checked. We do not know how much of that gap is foresight. It is not relay storage: a hundred times as much gains 2%.
 On `day-small`, taking away the outages took the earlier scheduler from 29.7 to 21.3. A sender 22 minutes away cannot hear of one in time.
