@@ -46,3 +46,7 @@ with what runs at zero. So that this hides nothing, an instance that ends earlie
 
 ## The next limits
 A ground replica's disk, and the time to replace many replicas one at a time. For lateness, link capacity: see [scheduling.md](scheduling.md).
+
+## Against the first delivery, before the runs alternated
+At c042610 and `--speed 100`, with old and new overlapping on one 8-core machine, three draws of `day-small` gave means of 16.4, 34.7 and 14.6,
+against 392, 373 and a run that never delivered some pairs. The alternating runs in [real-runs.md](../docs/real-runs.md) replace these.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,6 +84,9 @@ func TestReleasesCrossAPlainRelayUnderCustody(t *testing.T) {
 		t.Fatal(err)
 	}
 	write(t, filepath.Join(scenario, "faults.jsonl"), `{"at":"2m","fault":"kill","target":"ground/leader","for":"5m"}`+"\n")
+	// The last op removes an app, which would excuse its bytes from crossing.
+	ops := strings.Split(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(scenario, "ops.jsonl"))))), "\n")
+	write(t, filepath.Join(scenario, "ops.jsonl"), strings.Join(ops[:len(ops)-1], "\n")+"\n")
 	write(t, filepath.Join(scenario, "fleet.yaml"), fmt.Sprintf(`
 ground: {node: 1, gateways: [{connect: %s, peers: [2]}]}
 relays:
