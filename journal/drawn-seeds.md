@@ -116,7 +116,7 @@ Drawing anything new changes what every seed plays, and tests name seeds. So cra
 - Plans and restores found nothing in the first 1,700 seeds. Crashes failed 11, all by the one start that needs no permit.
 
 That start is now allowed where the machine can ask nobody. The first allowance accepted any earlier crash on that machine; a second reader
-saw it, and it now needs the crash of that very instance. Its later extension to three dead controllers has had no second reader.
+saw it, and it now needs the crash of that very instance. Its later extension to three dead controllers was [read again](independent-check.md#changes-to-the-tests).
 
 ## Seed 9779, and who else can know
 An app had one replica. All three controllers were wiped, and its machine was given an old disk, so it restarted generation 1 after 2. We had called this a

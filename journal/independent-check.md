@@ -2,7 +2,7 @@
 
 Checked by a model that did not write the code, with its own app, hook, clients and checker. None of them is in this repository,
 and none shares code with the lab's witness or scorer. That model then wrote the first fixes below. A second model, which wrote
-no product code, read them and made [the second check](#the-second-check).
+no product code, read them and made [the second check](#the-second-check). A third repeated it in [the last round](#the-last-round).
 
 ## What is promised, and what was checked
 
@@ -22,7 +22,7 @@ machines, with 1% loss. Eleven operators used the command line on six apps, and 
 Some calls were killed midway, doubled or repeated under one request id. Every group of nodes had its own stream of faults,
 one at a time within a group. Some faults were added as the runs went on.
 
-| | Before the last round | Last round, `dc9b6be` |
+| | Earlier runs | Final runs, `dc9b6be` |
 |---|---|---|
 | Runs | 46 | 7 |
 | Operations / calls / saved | 37,261 / 53,863 / 33,756 | 5,351 / 7,760 / 4,918 |
@@ -100,7 +100,7 @@ Twenty-seven runs on commits from `b63104b` to `a2035b2` had 11,516 operations, 
 They also had 585 crashes, 124 plans, 77 fleet changes, 500 imports and 69 submissions for Lodestar itself. None lost or doubled a save, ran a
 hook twice, started a damaged file or took status back. Several more runs were spoiled by mistakes in the harness, and are not counted.
 
-Four expectations of the harness were wrong, and were replaced without a second reader:
+Four expectations of the harness were wrong, and were replaced. [Another model has read them](#changes-to-the-tests).
 
 | It expected | Now |
 |---|---|
@@ -139,3 +139,49 @@ Others wrote the fixes, and the checker read and replayed each.
 | `90767dc` | Sound. Its only test was a drawn seed, which any change of timing disarms, so it has a direct one now |
 | `36e1c7e` | It only tightens. Three allowances were still wider than their causes; see [drawn-seeds.md](drawn-seeds.md#a-second-narrowing) |
 | `lab score` against the reference scorer | The same number of findings and the same figures on 342 records of the standard scenarios, 300 of them randomly spoiled |
+
+## The last round
+
+A third model, which wrote neither the product nor the harness, ran the second check unchanged on two commits, each once and with fresh seeds.
+Each time that was seven runs of 17 or more real processes on one shared computer, and 800 simulated seeds.
+**On `34ce2d6`, the last change to the product, the real runs broke no promise, and two simulated seeds took status back.**
+
+| | `228b01d` | `34ce2d6` |
+|---|---|---|
+| Operations / calls / saved | 2,755 / 3,995 / 2,513 | 2,671 / 3,907 / 2,337 |
+| Reads / starts / hooks | 25,822 / 1,762 / 981 | 22,238 / 1,642 / 884 |
+| Faults / crashed instances | 427 / 134 | 390 / 130 |
+| Real runs with a finding | 1 of 7 | 0 of 7 |
+| Ordinary seeds that failed | 0 of 300, from 32,000 | 0 of 300, from 32,400 |
+| Wide seeds that failed | 0 of 500, from 1,028,000 | 2 of 500, from 1,028,600 |
+
+Only counted on `34ce2d6`: seven refused rollbacks, and four good releases that failed with an unknown hook.
+The deliberate breaks were not replayed. True power loss, roles, and the container and Kubernetes runtimes are still not covered.
+
+| Found by | What was seen | State |
+|---|---|---|
+| Real run on `228b01d` | A good upgrade never got past a cluster's first controller. The cluster received from one relay and sent to another, and a trial counted only neighbours that it sends to. `b63104b` has the same condition. Our first suspect, the new wait for a needed replica, was wrong | Fixed in `34ce2d6`. That run's seed passes with the fix, on an idle fleet too |
+| Seeds 1028814, 1029006 | All three controllers were wiped just after a hook, and the ground was then restored from an older backup. Status went from 4 to 3, and from 7 to 5 | They still fail, as they do on `228b01d`. It is a limit in `docs/promises.md`, and an exception to Honest. In both, a machine had run the newer hook, so the number may be recoverable |
+| Reading `014b473` | A new fleet also begins at the ledger's first format. While a ground replica is down, a plea that needs a second answer gets none, and that cluster waits. The simulator has no such check, so no seed can show it | Documented; it costs only time |
+
+### Changes to the tests
+
+| Change | As strict as the five promises? |
+|---|---|
+| A restart after a crash is allowed while all three controllers are down | Yes. It needs the crash of that very instance, a good release, and no lower number. The same allowance for a partitioned machine is an exception to Ordered, and is listed as a limit |
+| A plea is counted from the first fault of a run, and faults within a second overlap | Yes: it excuses no repeated hook, damaged start or backward status. It is wider than its cause, since a dead controller cannot plead. Counting only from a cut or an overlap, and 12 minutes for 10, failed none of 1,500 ordinary and 1,500 wide seeds on `228b01d` |
+| Seed 1001477's case was no longer drawn | **No.** It hid a cluster that stayed stuck for good. `b29e596` draws it again and mends that seed. The narrower assumption remains an exception: seed 1003239 runs a hook twice, and 1002898 waits for good. Emptying all three controllers mends the latter, in the simulator |
+| A sound later release may be kept after a lost log | Yes. The release is whole and had stayed up. No run of this round used the allowance |
+| A restart under the older number while a newer hook runs | Yes. It needs that hook to be running and nothing newer to have started, and a machine still may not go back |
+| 150 s for a group to be whole in upgrade runs | Yes. No promise has a time, and a hanging program is given 120 s |
+| The scripted deploy under a new epoch has `onUnknown: continue` | Yes. It may fall under the floor, where no hook runs, so success could not be demanded otherwise |
+| The gateway's test no longer removes an app | Yes. The removal could excuse the bytes that the test counts. Its limits are the same, and other tests play that removal |
+
+Seed 1004336 is the checker's fault. A removal starts nothing, so the checker does not take the cut-off machine's restart for one of a passed generation,
+and forgets that the removal had been possible. With that condition relaxed, the seed passes. The checker was left as it is.
+
+### The last fixes
+
+`40b3f67`, `e368b61`, `82f41f8`, `34494d2`, `014b473`, `339d745`, `95b3318` and `b29e596` were read for lost data, wrong answers, starvation and deadlock.
+Apart from the wait above, one gap was seen, and not reproduced: a number that a permit raises is saved after the start, not before it.
+Only a power cut at that instant, with the controllers' logs lost too, could show it.
