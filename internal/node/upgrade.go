@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/digest"
 	"lodestar/internal/ground"
 	"lodestar/internal/lan"
+	"lodestar/internal/loop"
 	"lodestar/internal/spec"
 	"lodestar/internal/upgrade"
 )
@@ -41,21 +42,15 @@ func (p *process) group() *upgrade.Group {
 
 // onLoop waits for f to run on the loop. Its result is false if the node stops first.
 func onLoop[T any](ctx context.Context, p *process, f func() (T, bool)) (value T, ok bool) {
-	answer := make(chan *T, 1)
-	p.loop.Post(func() {
-		if value, ok := f(); ok {
-			answer <- &value
-		}
-		close(answer)
-	})
-	select {
-	case found := <-answer:
-		if found != nil {
-			return *found, true
-		}
-	case <-ctx.Done():
+	type result struct {
+		value T
+		ok    bool
 	}
-	return value, false
+	got, err := loop.Ask(ctx, p.loop, func(done func(result, error)) {
+		value, ok := f()
+		done(result{value, ok}, nil)
+	})
+	return got.value, got.ok && err == nil
 }
 
 // clusterProgram reads from a controller's log which program it should run.
