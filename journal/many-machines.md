@@ -5,8 +5,9 @@
 They do. `deep-ops` on 197 machines gave the same routine p99 as the simulator, and a mean 2.4 minutes higher ([figures](../docs/real-runs.md)).
 We expected the ground's single event loop to fall behind at 100 times real time. Its leader used about one core, and the slowest save
 took 3.5 wall seconds. On fresh draws of `day-small` real runs beat the simulator (means of 16, 35 and 15 against 25, 40 and 23, at an
-earlier commit), and on `day-small` itself (17.0 against 24.7). We did not trace why. Real links carried 9% fewer bytes there, so the
-simulator's model of patch sizes is the first suspect.
+earlier commit), and on `day-small` itself (17.0 against 24.7). Real links carried 9% fewer bytes there. The cause was the
+simulator's model of patch sizes, which was wrong for images ([simulator.md](simulator.md)). With that mended and the scheduler of
+[yielding.md](yielding.md), both give a routine p99 of 265. The real mean is now the higher, 19.0 against 15.1, in one run on a machine whose load reached 156; we did not trace that.
 
 ## What went wrong
 - We meant to divide sizes by 10. Each machine had 24 GB free, so we divided by 20. Even so, a ground replica had used 11 GB before the first op.
