@@ -1,5 +1,7 @@
 # Containers as supervised processes
 
+Containers are now started detached, under [a shim](shim.md).
+
 ## The problem
 A container needs all that a process does: to outlive its agent, be adopted, checked, logged and stopped. It also needs a root file system,
 and the promise that files are checked before each start has to cover that, not only the archive that it came from.

@@ -133,3 +133,32 @@ new epoch. What remains is a cluster in which every machine that knew is also lo
 
 Seeds with app crashes then found a frozen machine that woke, saw its sessions down, and restarted an old generation 0.1 s before they returned. It now has to run for 10 s with no
 controller first. A machine that stays cut off still restarts what it ran, since it cannot tell that from the loss of all controllers.
+
+## Five of 20,000 seeds, at 203e267
+| Seeds | First guess | Cause | Change |
+|---|---|---|---|
+| 3007186, 3007846, 3010192 | A trial's deadline that never fired | The crew's hold came during a broken release's trial, and the controller then ignored the failure. An app with one replica was down for 60 minutes, where five were due | The system: a failed instance fails its generation during a hold too |
+| 3000687 | A standby that the radio did not know | A new plan and a key rotation reached the log within 6 ms. The ground refused the plan and said to repeat it. The simulated administrator did so 4,457 times under the same request id, which returns the first answer, so the contacts ran out | The simulator: it repeats such a change under a new id, as the command does. A rotation that lost the race would have panicked |
+| 3006319 | | A machine came back during a trial and restarted the release before for 0.1 s, which is allowed. With one replica, the checker took that for a takeover, and later called the true last good release wrong | The checker: such a start retires no other release. It now also refuses the older release later, which it had accepted |
+
+Three answers to the hold were weighed. Excusing it in the checker would keep an outage that nobody asked for. Replacing only the failed instance would forget the failure, so the broken
+release would get a second trial when the hold ends. Failing the generation needs no new rule, since a revert already went on during a hold. Its cost is that
+healthy new instances also go back while the crew wants quiet; `onFailure: hold` prevents that.
+
+## Two more, at 9aa02e3
+| Seed | Cause | Change |
+|---|---|---|
+| 5023316 | The crew's hold came a second after an app's only replica was replaced, so the rollout never ended. The new release served for 59 minutes, its machine lost power, and the release before took its place | The system: a held rollout ends once every replica is proven and nothing is left to start or stop |
+| 5030616 | After a power cut, one machine froze and one controller was split from the other two. The leader named both as silent and started nothing, as two of six are too many then | The checker: it had counted a split controller as answering |
+
+Excusing the first in the checker would have kept a rollback that nobody asked for. Ending the rollout touches no instance, and the crew can still revert it.
+In the second, the machines reached all three controllers and could have passed answers on. That would be a new part of the protocol, and was not built.
+
+## Three sweeps of 50,000
+| From | Failed | The system's | The lab's or the checker's |
+|---|---|---|---|
+| 5,000,001 | 9 | 4: a hold kept a finished rollout open; a fast clock dated an export; a vouch erased a copy's epoch; empty spare controllers obeyed a declaration | 5 |
+| 6,000,001 | 3 | 1: a start that had waited did not check its files again | 2 |
+| 7,000,001 | 0 | | |
+
+A few hundred seeds before each change had found none of these. The first sweep also showed that simulated copies of a site had always booted empty.

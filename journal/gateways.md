@@ -17,3 +17,11 @@ HDTN then carried a 5 MB install, two upgrades, a rollback and a removal over TC
 ## Left out
 
 TLS and confidentiality blocks. Relays are not trusted with integrity anyway, and secrets are sealed end to end, but a provider can read releases. The manual says so.
+
+## ION, and bundles that are too large
+
+ION 4.1.3 writes each primary block anew with CRC-16, and our integrity block covers that block. Leaving it out of the scope would let a relay readdress a bundle, and the first release would refuse that.
+So we sign with CRC-16, and a receiver tries both CRCs.
+
+A long contact plan is one bundle of megabytes, and providers carry 270 kB. Numbered fragments would need one whole try to get through: with every seventh bundle lost, never.
+Parts are named by their hashes and cut from the end, where the tries do not differ, so tries add up.

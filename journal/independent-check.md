@@ -185,3 +185,198 @@ and forgets that the removal had been possible. With that condition relaxed, the
 `40b3f67`, `e368b61`, `82f41f8`, `34494d2`, `014b473`, `339d745`, `95b3318` and `b29e596` were read for lost data, wrong answers, starvation and deadlock.
 Apart from the wait above, one gap was seen, and not reproduced: a number that a permit raises is saved after the start, not before it.
 Only a power cut at that instant, with the controllers' logs lost too, could show it.
+
+## The check of keepers, jobs and waves
+
+A fourth model, which wrote no product code, wrote a new driver, app and checker. They are not in this repository, and share nothing with the lab's witness or scorer.
+Each run is `lab up` at speed 20 on one shared computer: the ground, a relay, and two clusters of one to four machines, with 1% loss. One cluster's link is shut for two fifths of the time.
+Eight operators, two crews and a courier work for 110 to 300 s, while three readers poll the replicas. About one call in seven is given under 0.3 s, and repeated under its request id if that cuts it short.
+The ground, the relay and each cluster have their own stream of faults. The next comes 2 to 7 s after the group is whole again, or three times that on the relay and among upgrades.
+
+| Promised | What the record must show |
+|---|---|
+| Saved | A repeat gets the first answer. Numbers have no gap, follow real time, and keep `--if-generation`. Each replica's history is exactly what was saved. No read misses a save |
+| Ordered | No hook or start under an older number after a newer one, with no allowance. No hook twice, or overlapping another or its own release. No required generation passed. Nothing under a removal |
+| Purges | No start finds data from before a purge, and none is left at the end. No other data vanishes, unless that disk was lost |
+| Whole | Each start sums its own files. Its version is the intended one, or a sound one that ran before. A failure ends on the last good release |
+| Honest | No read shows less than an earlier one. Each observation time lies between the save and the read. `running` is shown only for what ran |
+| Never dropped | In the end every newest generation is shown settled, and exactly its instances are alive |
+| Holds, pauses, `--at` | Nothing saved under a hold begins during it, and no scheduled run. Nothing begins before its time, or under a confirmed pause |
+| Waves | A later wave begins only after the first has run a sound release, or after `rollout promote` |
+| Jobs | At most once for each generation. Scheduled runs never overlap, nor outnumber their periods |
+| Media | All of the above, with files imported late, twice and out of order, both ways |
+| Upgrades | Each succeeds, and in the end every node's process is the program that status names |
+
+The faults are kills, pauses, and empty or old disks on every kind of node; damaged releases and crashed instances; two controllers' disks together, also with the third frozen;
+all three emptied; power cuts of a whole cluster with as many lost disks as it assumes, also just as a hook starts, or after a keeper was dropped; and every keeper emptied, or all but one.
+
+**No run broke a promise.** Each was played once, with a seed of its own. The earlier ones were on `203e267`, `17701a9` and `e98e97b`.
+
+| | Earlier | `a1fd76c` | `db2325d` | `b52a9d4` | `cbff895` |
+|---|---|---|---|---|---|
+| Runs | 11 | 4 | 3 | 2 | 2 |
+| Operations / saved | 1,963 / 1,907 | 600 / 589 | 434 / 420 | 247 / 237 | 162 / 156 |
+| Required / broken / rollbacks / purges | 304 / 196 / 166 / 159 | 103 / 44 / 57 / 35 | 64 / 33 / 49 / 26 | 40 / 15 / 14 / 20 | 19 / 9 / 15 / 16 |
+| Holds / pauses / later waves | 159 / 97 / 139 | 45 / 33 / 38 | 30 / 23 / 37 | 16 / 14 / 12 | 14 / 11 / 13 |
+| Imports / upgrades of all sites | 582 / 22 | 163 / 5 | 139 / 5 | 82 / 0 | 47 / 0 |
+| Reads | 31,086 | 8,909 | 7,146 | 3,991 | 3,085 |
+| Starts / hooks / jobs | 3,446 / 991 / 1,607 | 1,041 / 310 / 500 | 739 / 224 / 305 | 370 / 94 / 168 | 385 / 104 / 176 |
+| Faults / disks lost | 600 / 535 | 180 / 166 | 129 / 114 | 77 / 78 | 58 / 54 |
+
+A build with no read barrier, no hold and no purge gave 29 stale or backward reads, 9 breaches of a hold and 16 of a purge in one run of 100 s.
+Not covered: true power loss, partitions other than a pause, full disks, wrong clocks, quotas, standbys, the crew's revert and override, a restored ground, a failing upgrade,
+level 1, and the container and Kubernetes runtimes.
+
+| What was flagged | Verdict |
+|---|---|
+| `history` says `unknown` for a generation that was passed | Honest, but the keepers can lose the outcome of a superseded generation, even within the assumed losses. It happened to 60 generations, of which 9 had begun; that includes the runs that emptied every keeper |
+| A release whose hook would have failed was shown `running`, on `b52a9d4` | True, and as documented. Every keeper had been emptied, the generation fell under the floor, its hook was not run, and it had `onUnknown: continue`. It had been saved after the wipe, so that hook ran nowhere. The checker still flags it |
+| 76 sound generations failed | Their hook or job was killed, or its outcome was unknown |
+| A rollback was shown as `removed` | The checker was wrong: a removal had been intended before the latest deploy. It now demands such a removal, and that nothing starts |
+| A failure seemed to end on the wrong release | The checker was wrong: `history` names no release for `--to last-good`. It now reads that from status |
+| An app stayed on hold | The driver was wrong: `site release` had been refused, with too few keepers. It was released by hand in that run, and is now repeated |
+
+The last three corrections were made by the checker's own author, and nobody else has read them. Where every keeper was emptied, operators waive what status shows as halted,
+and the 113 required generations that such a waiver may have covered are not checked for being passed.
+
+### Changes to the tests
+
+| Change | Verdict |
+|---|---|
+| `score/keepers.go` | **Wider than its cause.** Any long wait also excused the ground's four answers, though the ground declares nothing for keepers that are only silent. Narrowed in `065b1cc`, with a test. 500 seeds from each of 1, 1,000,001 and 2,000,001 pass with it |
+| Carried media | **Wider than its cause.** Any later export excused a start before its bytes could have come. Now only an import before that start does |
+| `unasked`, `wants`, `surplus` | Right. Each corrects what the checker infers from a start that it already allowed. Seed 1010130 is now a saved case |
+| `worstSkew` | Right: skews of one clock add up. It takes a leader for any member, which is a little wide |
+| Linearizability in one pass | As strict, and a test compares it with the full search. An unanswered submission is now a finding |
+| The simulator's administrator waives a relay's required upgrade after a restore, and repeats a change that lost a race | Right. The waiver ends that one check for every relay from then on, which is a little wide |
+| The cluster's tests of pleas, and of hooks with `continue` | Right for the new design. Most now demand recovery with no plea, which is stricter |
+| Three of its tests had lost an assertion, and one on a power cut in mid-rollout was deleted | **Loosened with no need.** They again check what runs after a power cut under a hook, the count of starts, and that only empty disks need the ground. The deleted one is back, and a sick release now turns back in it |
+| `hookOver` no longer asserts the hook's machine | Right: another machine is chosen now. The test with one machine keeps that case |
+| The ledger's tests of reports, receipts and the jump | Right. The drawn history no longer has reports of generations that were never sent; a test of losses has those |
+| The runtimes' tests of stopping, adoption, records and memory; Kubernetes releases and `generateName` | As strict or stricter |
+| The mixed-version tests | Right for the new released program. The last rollback goes one generation back, not to the first |
+| `logs` is repeated after an agent's restart; a bad release fails by its health check; a relay's intents name their runtime and required generation | Right. The first also tolerates a failed request, until the agent is in reach |
+| A link may deliver a bundle twice, and send 5% more than the radio takes | Looser, for probes and rate trials; a metered link keeps the exact count. Any loss excused any duplicate, and now only that bundle's own does (`17701a9`) |
+| The test that urgent builds pass long ones | Its queue moved to the planner, whose tests cover that |
+| `score/forgotten.go` | **Looser: status may go back.** But only after two ground disks are lost together while the third replica is away, which the promises do not assume. It is as narrow as its cause, and tested both ways |
+| A split controller counts as a silent keeper; `neverProved` | Right. Both are for waits and absent replicas that `docs/clusters.md` describes, and neither excuses a repeated hook or an older start |
+| Simulated copies of a site get old disks; the last plan is repeated | Right. The first adds a case that had been meant, and saved cases keep their empty disks |
+| Data that changed all over may leave 8 literals, not none | Harmless, in 400,000 bytes. Its bound on the patch's size is the same |
+
+The verdicts come from reading, and where a test was tightened, from running it. They cover the changes up to `cbff895`.
+
+## The check with partitions, full disks and the released version
+
+A fifth model read the fourth's driver and checker, kept their rules, and added what they had left out. It wrote no product code before that, and then wrote the three fixes below, which nobody else has read.
+The fleet is made by `init`, as in `docs/install.md`: the ground, a relay, and two clusters of one to four machines and up to two standbys, at speed 20 on one shared computer.
+Each run has a network of its own, so the kernel's packet filter makes real partitions, and loses 1% of datagrams. Each node has a file system of its own, so a full disk gives ENOSPC.
+These links have no delay. The runs of the fourth driver, on `lab up`, have it. Ten operators, two crews, a courier and a fetcher work while three readers poll the replicas.
+
+| Added | What the record must show, besides the rules above |
+|---|---|
+| Partitions: one node, a replica from its peers, one way only, a cluster in two halves that both hear the relay, a site from all others; also with a crash | The same, with no allowance |
+| Full disks: one node, all three replicas, all machines | The same. A deploy or fetch is refused for lack of room only while a disk is full |
+| Clocks wrong by 90 s to 400 days, on a node or a site, with a restart | The same. From the first of them, observation times, `--at` and schedules are not checked |
+| With the link down, a controller dies, and ten minutes later the site loses power | Apps run again within four minutes, before the link returns |
+| The crew's revert | The reverted release does not start again under that number |
+| More keepers die than may be silent, and the crew overrides | Nothing begins before the override, and something does after it. The ground audits it. Order is still checked with no allowance |
+| A backup, further deploys, then a restore and the manual's steps | No number is used twice, and status shows nothing older. History has every save but those between the backup and the restore |
+| Upgrades to a program that exits at once, or during its trial | `wait` fails, and every node ends on the last good program |
+| `fetch` of up to 1.5 MB that differs on each machine | The bytes are that machine's. A refusal names a fault that was there |
+| A release over the quota | It is refused |
+| An app that nobody touches | It is started again only after a fault that ended it, never for an upgrade |
+| A fleet installed with 7496711 and its command line: upgrade in waves, `remove lodestar` everywhere, upgrade again, raise the levels | All of the above throughout. Going back after the raise is refused |
+
+The checker found each of 24 violations that were planted in clean records, which cover each of the five promises.
+
+**No run broke one of the five promises while its nodes ran this version**, but for the app that a revived hold kept waiting. Each was played once, with a seed of its own.
+The earlier ones were on five commits from `c283ca8` to `1487b88`; one of them ended early, when the driver did not repeat a refused upgrade.
+
+| | Earlier | `bf1124a` |
+|---|---|---|
+| Runs / of those from 7496711, there and back and raised | 28 / 9 | 12 / 4 |
+| Operations / saved | 6,704 / 6,424 | 3,029 / 2,910 |
+| Required / broken / rollbacks / purges | 1,092 / 534 / 571 / 587 | 491 / 211 / 300 / 190 |
+| Holds / reverts / overrides / restores | 349 / 110 / 17 / 12 | 159 / 45 / 8 / 7 |
+| Imports / files fetched | 1,666 / 510 | 792 / 217 |
+| Upgrades of all sites / back / failing | 24 / 12 / 6 | 10 / 5 / 2 |
+| Changes of a node's program / while an app was shown rolling out | 672 / 634 | 277 / 274 |
+| Reads | 92,449 | 42,457 |
+| Starts / hooks / jobs | 13,086 / 4,145 / 3,873 | 5,826 / 1,828 / 1,881 |
+| Faults / disks lost | 1,362 / 564 | 668 / 349 |
+| Partitions / full disks / wrong clocks | 380 / 91 / 63 | 175 / 43 / 25 |
+
+### Found
+
+| What was seen | Cause | State |
+|---|---|---|
+| An upgrade in the middle of a rollout stopped an app's last good instance. Found by the new `TestAReleasedFleetUpgradesAndGoesBackInMidRollout` | An agent that restarted with the unproven instance handed its turn to the next machine at once. And a survivor counted as unhealthy until its new agent had checked it, so replacing it seemed free. The simulator takes a trial's restart for a fault, which excuses a replica, and this driver does not count replicas in mid-rollout | Fixed in `6576d58`, with tests |
+| A hold that the crew had lifted came back, and held its app to the end of the run | It was the last hold, and was lifted after the return to 7496711. That log looked like a lost one, so the next upgrade kept the keepers' copy | Fixed in `a46487b`, with a test. Later runs lift a hold there on purpose |
+| A scheduled run started 3.6 s into the crew's hold, on `bf1124a` | It had been claimed before the hold, for a machine that was frozen, and got its permit when that thawed | Fixed, with a test: it is declined, and claimed again after the hold |
+| A purge was never done | Controllers on 7496711 passed over it, which is that release's known fault. Upgrading does not make up for it, since newer data has been written | Stands. The checker now notes it where a controller or the ground ran 7496711 at the time |
+| A release ran although its hook had exited with 1 | The agent went back to 7496711 during the hook, and could not learn its status. The outcome was unknown, under `onUnknown: continue` | Stands, as documented. The checker now allows just that |
+| `wait` ends before every node has changed its program | A cluster reports a removal once its agents have it, and its controllers go back seconds later. Standbys follow a good upgrade late too | Stands. The manual now says the first |
+| A relay's first upgrade took 93 minutes of fleet time | The ground took 104 s of wall time to build the patch, on an overloaded computer, and its leaders were being killed | Costs only time |
+| Three scheduled runs within one period, in three runs | The checker was wrong. A fault held a run up after its claim; then came the one that makes up, and the regular one | It allows that only after a fault and a gap |
+| After a restore, status named the wrong release | The checker was wrong. For a generation that the ground has lost, status has only the start of the hash | It compares that start |
+| A rollback was shown as `removed` | The checker was wrong. The cluster's only generation was a later wave's first install, which a rollback cancels | It allows that |
+| A release seemed to start after its hook had failed | The checker was wrong. That hook was killed, under `onUnknown: continue`; the one that failed was a later generation's | It matches the generation |
+
+The checker's corrections were made by its own author, and nobody else has read them.
+Not covered: true power loss, slow disks, a clock that jumps while its node runs, lying relays, roles, and the container and Kubernetes runtimes. Old disks were not combined with upgrades.
+
+### The simulator's checker, against that of 7496711
+
+It may allow no more than it did, but for seed 1004336, for intents whose every copy was lost, and for waits while too few keepers answer.
+
+| Allowance | Verdict |
+|---|---|
+| Ops whose every copy was lost; `unasked` | Demanded |
+| Earlier floors for carried media, and for windows outside the plan | Needed by what is now drawn, and as narrow as their causes |
+| After a wait for keepers, the release before counted as good for the rest of the run | **A loosening**, of Whole. It now ends with the wait, unless a newer generation may have displaced the release |
+| Any three controllers down, standbys included, excused a restart; a standby's fault could make a cluster headless | **A loosening**, of Ordered. Only the three voters count now |
+| A slow or full disk counted as a keeper that cannot record | **A loosening.** Only a controller's full disk does now |
+| Any earlier wait excused a stop, and restarts alone excused a lost hold | Narrowed. The second has no test |
+| In a wait for keepers: extra replicas, `rolling-out` shown early, and a waiver once the ground may have declared | **They remain, and are more than "nothing starts".** Each follows from the wait, and 7496711 allowed the same for lost controllers. None excuses an older generation or a repeated hook |
+| Skews of one clock add up; `wants`; `surplus` | **They remain, and are more than the one correction named.** Each mends a wrong inference, and is sound |
+| Status may go back after two ground disks are lost unnoticed, while the third was away | **It remains.** What is lost is a report, not an intent. No system could notice, and the promises list it as a limit |
+| A trial's restart, and one after a flipped bit, count as faults | It remains. It hid the first bug above |
+
+Lost controllers excuse less than they did, and history, purges, holds, waves, jobs and upgrades are now checked. The narrowings were read again after they were made.
+
+### Other changes to the tests, since `dc201d0`
+
+| Change | Verdict |
+|---|---|
+| The fourth model's tightenings, `065b1cc` and `17701a9` | Right, and each stricter than before |
+| The media test's link is `#metered` | Right, and stricter: links are now used outside the plan, and could have carried what the media must |
+| Preinstalled apps have three minutes of wall time to become healthy | Right. It is set-up, before any fault, and no later generation has it |
+| The tests of `fetch` | Right for snapshots, and stricter. **One assertion was lost:** that a download with another hash is refused. It is back, in `api/file_test.go` |
+| A damaged program is no failure of its generation | Right. It is still never run |
+| A busy report may take 825 bytes, not 800 | **Looser**, by the five hashes that tell a lost intent from its successor. It is no fault test |
+| An urgent patch is copied ahead of bulk only once a relay has failed | **It demands less**, since the scheduler does less on purpose. Both sides of the new rule are tested |
+| The ground's 20,000 a day is not demanded of a single pair | Harmless. It is for the whole corpus, and there is now a bound on memory too |
+| Work behind a pile is measured over more deploys; a promotion's guard for a version never released; the texts of YAML errors; `drift` for tiles; the depots' suite; moves and renames | As strict |
+| Two container tests run their nodes without the race detector | The assertions are the same, but races in the container runtime's nodes go unseen there |
+| A restarted keeper has 5 s to catch up, and a roster is not retired if a fault comes within 5 s (`84c19a9`, `e5bb54e`) | Each widens the wait for keepers a little, for a real cause |
+| An upgrade's outcome that a restore forgot is no longer the last good one; a wave that an operator waived and promoted is not checked | Right: every copy is gone, and a promotion opens a wave. 7496711 had neither check |
+
+Every row of the two lists of faults found in 7496711 (wrong answers, and identities, paths and hosts) was mapped to a Go test, mostly by the tests' names.
+The units' limits and the stop signal at a shutdown had none, and now have. Still with none: a real ION or HDTN node, Firefox itself (only its rule for certificates), the package's `postrm`, and the 2% bound on what small datagrams cost.
+
+### After the last fixes
+
+Eight more runs, on `cda2e0c`, broke none of the five promises: 1,611 operations, 21,733 reads, 2,997 starts and 1,006 hooks, under 321 faults with 145 lost disks. Two went from 7496711, back, and up again.
+`55826a8` and `e83acf3` changed the product after that, and no run of this check has them.
+
+One run found a small fault, which is **not mended**. A scheduled job that is purged and deployed again can run once at that moment, off its schedule.
+The leader still remembers when it first looked at the old schedule (`scheduledAt`), and takes a time since then for a missed one.
+
+| Late change to a test or the simulator's checker | Verdict |
+|---|---|
+| After an override, an older start or a repeated hook is allowed (`d8dad8d`), and a removal's outcome may have been true (`3d13c91`) | **More than 7496711 allowed, and of Ordered.** It is the stated limit of an override. The first needs every keeper silent or emptied, ends when one is back, and is tested both ways |
+| A ground replica that restarted counts as away while it cannot read a peer; a fetch that a restore erased is not awaited | Right. Every copy is gone in both |
+| A deploy that was lost before its answer may have run under a number given again (`2eed712`) | Right: every copy of that intent was lost. It has no test of its neighbours |
+| A damaged copy on a machine excuses a wait once two controllers lack theirs (`7671446`) | Right, and for availability only. It is wider than its cause, since damage of any age and to any release counts |
+| The test of going back in mid-rollout holds the app first (`f54ec7a`) | **Weaker on the way back.** The fault is in 7496711's controllers, which cannot be mended, and the changelog has the step. Both upgrades still run with no hold |
+| A test's webhook takes only namespaced objects | As strict |

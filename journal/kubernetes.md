@@ -17,7 +17,7 @@ and would delete copies that others made. Deleting needs both the inventory and 
 - **Jobs cannot be changed**, and the first version changed theirs by itself: the registry's address differs between machines, and the variables' Secret is renamed at each deploy.
   A Job now carries one hash of what was asked and one of what was applied.
 - **A StatefulSet does not recover from a revert**: its controller waits on the broken pod. Nobody is there to delete it, so the runtime does.
-- A misspelt field in a server-side apply is answered with 500, so 500 counts against the release, where 503 does not.
+- A misspelt field in a server-side apply is answered with 500, and so is a webhook that is down. At first every 500 failed the release; now the words decide.
 
 ## The client
 Apply, get, delete and one list need discovery and a kubeconfig, which is about 400 lines. client-go was not built or measured. Both runtimes together, with kubectl's YAML parser:

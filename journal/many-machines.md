@@ -2,7 +2,7 @@
 
 **Problem.** The scheduler was tuned in a simulator that models patches, disks and links. Its figures count only if real processes agree.
 
-They do. `deep-ops` on 197 machines gave the same routine p99 as the simulator, and a mean 2.4 minutes higher ([figures](../docs/real-runs.md)).
+They do. `deep-ops` on 197 machines gave the same routine p99 as the simulator, and a mean 2.4 minutes higher ([figures](measurements.md)).
 We expected the ground's single event loop to fall behind at 100 times real time. Its leader used about one core, and the slowest save
 took 3.5 wall seconds. On fresh draws of `day-small` real runs beat the simulator (means of 16, 35 and 15 against 25, 40 and 23, at an
 earlier commit), and on `day-small` itself (17.0 against 24.7). Real links carried 9% fewer bytes there. The cause was the
@@ -50,4 +50,4 @@ A ground replica's disk, and the time to replace many replicas one at a time. Fo
 
 ## Against the first delivery, before the runs alternated
 At c042610 and `--speed 100`, with old and new overlapping on one 8-core machine, three draws of `day-small` gave means of 16.4, 34.7 and 14.6,
-against 392, 373 and a run that never delivered some pairs. The alternating runs in [real-runs.md](../docs/real-runs.md) replace these.
+against 392, 373 and a run that never delivered some pairs. The alternating runs in [real-runs.md](measurements.md) replace these.

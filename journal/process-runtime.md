@@ -1,5 +1,7 @@
 # Apps that outlive their agent
 
+Logs and memory limits have since moved to [a shim for each instance](shim.md).
+
 ## The problem
 An agent must be able to crash or be upgraded without touching its apps, keep their logs bounded, and stay small. Apps must not run as root.
 

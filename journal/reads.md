@@ -22,3 +22,26 @@ The client could wait for one replica to time out and then try the next. A froze
 to be under 3 s, and a submission that copies 4 GB to a second replica takes far longer. So the client leaves the first attempt
 running and adds another after 0.7 s, which request ids make safe. At 100 submissions a second the longest wait was 58 ms with the
 leader killed and 1.65 s with it frozen, which is about what the LAN takes to notice silence.
+
+## Every console open
+`TestReadsWithEveryConsoleOpen` once gave a p99 of 109 to 131 ms, and we feared a regression. It was the machine's load. Run side by side three times, at loads of 30 to 100,
+7496711 gave 146, 103 and 145 ms, and today's program 49, 30 and 81. The ground used 39 to 43 s of processor then, and 44 to 49 s now for 2.2 times the reads, since the page also asks for alerts.
+
+## Every call on a tenfold fleet
+`TestEveryCallOnATenfoldFleet` times 39 API calls and 39 commands on 200 apps with 2,200 generations, and on ten times both. These are medians of seven, in ms, at a load of 30.
+The other 31 calls took under 1.5 times as long, and each under 20 ms.
+
+| Call | Small | Tenfold | Why |
+|---|---|---|---|
+| Whole status | 9.5 | 87 | Ten times the rows |
+| Backup | 35 | 259 | Ten times the bytes |
+| An audit search with no match | 8.0 | 60 | It reads the log, a short turn at a time |
+| Replicas | 3.6 | 18 | Each replica looks for every release |
+| Clusters, alerts, queue | 2.4 to 2.8 | 5.8 to 6.9 | They sum over every pair |
+| Status of one cluster | 2.5 | 4.2 | Ten times the rows |
+
+A command adds 20 to 40 ms for starting, and the test sees its end only to 20 ms. Only `status` (41 and 203 ms) and `history` (43 and 187 ms), which print everything, stood out.
+We changed `replicas` to sort only what is lacking (26 ms before, in a run at a higher load), and the pairs' shares of a quota to be remembered, which made no difference that we could measure.
+
+The worst gap was found by reading, since this fleet has no such state: while a cluster was offered a new epoch, each of its reports had the ground search every app's whole history
+for a purge. The search is now remembered. Not timed: `init`, `restore`, `import`, `login`, `site`, the nodes and the lab, vouching, downloads, watches, and changes to single sign-on.

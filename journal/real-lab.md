@@ -81,7 +81,7 @@ Link bytes agreed, at 16 MB. A difference of 8 minutes is 5 seconds of wall time
 verifying 1.2 GB, which the speed multiplies; it was not profiled.
 
 A second try took all 19 apps of three small clusters through the whole day, with two replicas each, and agreed with the simulator to about a minute
-in the mean ([figures](../docs/real-runs.md#on-one-machine)). It used 67 GB for 3.4 GB of archives: three ground replicas, three controllers a cluster, and
+in the mean ([figures](measurements.md#runs-on-real-processes)). It used 67 GB for 3.4 GB of archives: three ground replicas, three controllers a cluster, and
 a store and two or three unpacked releases on each replica's machine. It ended seven fleet hours later than the simulator's run, because one broken release
 was reported failed a minute after its window had closed.
 

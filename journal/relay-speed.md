@@ -43,3 +43,21 @@ with the shipments that list them, restart in 0.24 to 0.37 s. Both are kept.
 
 Reading the load path found a leak. Claims were indexed only for clusters in the charter at hand, so those for a cluster named by a
 later one were never released by a recall.
+
+## Forwarding
+Every figure above is of a relay that only accepts. With eight clusters behind it, all on real sockets and disks, the first run moved 3,100 bundles of 1 kB a second.
+
+| Found | Change | Bundles a second, at a load of 27 to 37 |
+|---|---|---|
+| A contact that never closes, at 2 GB/s, had more room than an int64. It counted as full, so every queue was a whole booking. (The benchmark's jobs were also dated 1970, and so taken for a silent cluster's pile.) | The room is capped | 27,000 |
+| A piece waited up to ten seconds at the relay, for the next booking | A durable piece joins its open last hop's queue at once | 28,500 |
+| I took the relay for the limit. It was the ground, booking 400,000 patches | The benchmark's ground only sends, as in the runs above | 41,500 |
+| A block encoded for each bundle, a scan of all callbacks for each, a booking every three seconds | Once for a run; only the lost; the gap grows with the patches held | Within the noise: 35,000 to 37,000, when accepting alone gave 56,000 |
+
+Passing pieces on at once saves three seconds in the test's two hops. It did not move `day-small` (20.9 to 21.0 minutes on 16 draws), and `drift` went from 24.8 to 25.5, which we took for noise and did not trace.
+On 8-core virtual machines, where the ten nodes share the cores, it gave 23,000 to 34,000 before the last row.
+
+I expected a quiet machine to give 50,000. Alternating on one, three runs each, it gave 20,500 to 27,800 before the last row (da3984e) and 31,200 to 32,400 after (65014d4).
+
+What is left is spread thin over one loop: `pwrite`, `pread`, the cipher, and cache misses in tables of 400,000 patches. No part is over an eighth.
+Keeping a segment's tail in memory would save both system calls, about 15%. It was not built, since it changes when a full disk is noticed.

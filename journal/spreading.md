@@ -50,7 +50,7 @@ chain in two, and the halves then shared one uplink. In one process, 45 machines
 - A slow machine still slows all behind it.
 
 ## On separate computers
-105 virtual machines of one core, with two nodes on each, gave 2.31 for 1 GB ([figures](../docs/real-runs.md#one-release-onto-many-machines)).
+105 virtual machines of one core, with two nodes on each, gave 2.31 for 1 GB ([figures](measurements.md#one-release-onto-many-machines)).
 Even the first machine took 77.6 s, against 46.3 s alone, and no agent left its place. So the length of the chains explains at most the
 other 30 s. Two agents and the network's tunnel shared each core, and the lab's pacing makes up for only 10 ms of delay; either could be the cause,
 as could the disks. Neither logs nor load were kept, so it is not known. Here, nine hosts pinned to a core each, with no tunnel and data in memory, gave 1.02.

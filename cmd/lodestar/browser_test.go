@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"lodestar/internal/platform/tooltest"
 )
 
 // browser is an operator at the console, who has a keyboard and no mouse.
@@ -31,7 +34,8 @@ func (s *station) variable(name string) (value string) {
 }
 
 // browse opens the first replica's console. A script's error, or anything that
-// the content security policy refuses, fails the test.
+// the content security policy refuses, fails the test. The last view is saved
+// in $LODESTAR_SCREENSHOTS, if that is set.
 func (s *station) browse(chromium string) browser {
 	t := s.t
 	options := []chromedp.ExecAllocatorOption{
@@ -55,6 +59,12 @@ func (s *station) browse(chromium string) browser {
 		}
 	}))
 	b := browser{t, ctx}
+	t.Cleanup(func() {
+		if dir := os.Getenv("LODESTAR_SCREENSHOTS"); dir != "" {
+			picture, _ := chromedp.Run(ctx, chromedp.CaptureScreenshot())
+			write(t, filepath.Join(dir, t.Name()+".png"), string(picture))
+		}
+	})
 	b.do(chromedp.Navigate(strings.Split(s.variable("LODESTAR_ADDR"), ",")[0]))
 	return b
 }
@@ -101,7 +111,7 @@ func (b browser) keys(keys string) {
 // tabTo presses Tab until it reaches an enabled control whose name begins with label.
 func (b browser) tabTo(label string) {
 	b.t.Helper()
-	named := fmt.Sprintf(`(e => e.matches('a, button, input, select, summary') && !e.matches(':disabled') &&
+	named := fmt.Sprintf(`(e => e.matches('a, button, input, select, textarea, summary') && !e.matches(':disabled') &&
 		(e.ariaLabel ?? (e.labels?.[0] ?? e).innerText).trim().startsWith(%q))`, label)
 	b.until(`[...(document.querySelector('dialog[open]') ?? document).querySelectorAll('*')].some(` + named + `)`)
 	for range 200 {
@@ -150,4 +160,32 @@ func (b browser) goTo(key, title string) {
 	b.tabTo("Keys")
 	b.keys("g" + key)
 	b.until(fmt.Sprintf(`document.querySelector('main[aria-busy=false] h1')?.innerText === %q`, title))
+}
+
+// lacks checks that a text is not on the page now.
+func (b browser) lacks(text string) {
+	b.t.Helper()
+	if page := evaluate[string](b, "document.body.innerText"); strings.Contains(page, text) {
+		b.t.Errorf("the page says %q:\n%s", text, page)
+	}
+}
+
+// visit follows a link to a page of the console.
+func (b browser) visit(address string) {
+	b.t.Helper()
+	evaluate[string](b, fmt.Sprintf("location.hash = %q", "#/"+address))
+}
+
+// ticked checks which clusters a dialog has chosen.
+func (b browser) ticked(clusters string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf(`[...document.querySelectorAll('dialog .boxes :checked')].map(box => box.value).join() === %q`, clusters))
+}
+
+// console signs the admin in.
+func (s *station) console() browser {
+	s.t.Helper()
+	b := s.browse(tooltest.Path(s.t, "chromium"))
+	b.signIn(s.variable("LODESTAR_TOKEN"))
+	return b
 }

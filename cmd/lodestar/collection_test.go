@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lodestar/internal/config"
-	"lodestar/internal/tooltest"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/tooltest"
 )
 
 func (s *station) node(target string) config.Node {

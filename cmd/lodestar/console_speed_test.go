@@ -10,8 +10,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"lodestar/internal/api"
-	"lodestar/internal/tooltest"
+	"lodestar/api"
+	"lodestar/internal/platform/tooltest"
 )
 
 // timePage gives the medians of five visits, in milliseconds: from following a
@@ -87,9 +87,10 @@ func TestReadsWithEveryConsoleOpen(t *testing.T) {
 	m.settle()
 	m.day(m.scenario.Ops[:waiting], true)
 
+	before := m.processorTime()
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	defer cancel()
-	waits := make([][]time.Duration, operators)
+	waits := make([][]time.Duration, 2*operators)
 	var working sync.WaitGroup
 	for i := range operators {
 		client := m.dial(true)
@@ -103,6 +104,14 @@ func TestReadsWithEveryConsoleOpen(t *testing.T) {
 				waits[i] = append(waits[i], between.Sub(asked), time.Since(between))
 			}
 		})
+		// The page asks for its alerts again after each deploy.
+		working.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(deployEvery) {
+				asked := time.Now()
+				must(client.Alerts(t.Context()))
+				waits[operators+i] = append(waits[operators+i], time.Since(asked))
+			}
+		})
 		time.Sleep(30 * time.Second / operators)
 	}
 	for i := waiting; ctx.Err() == nil; i++ {
@@ -112,7 +121,7 @@ func TestReadsWithEveryConsoleOpen(t *testing.T) {
 	working.Wait()
 	all := slices.Sorted(slices.Values(slices.Concat(waits...)))
 	p99 := all[len(all)*99/100]
-	if t.Logf("%d reads, p50 %v, p99 %v", len(all), all[len(all)/2], p99); p99 > 100*time.Millisecond {
+	if t.Logf("%d reads, p50 %v, p99 %v; the ground used %v of processor", len(all), all[len(all)/2], p99, m.processorTime()-before); p99 > 100*time.Millisecond {
 		t.Fail()
 	}
 }

@@ -13,26 +13,32 @@ import (
 
 	"github.com/chromedp/chromedp/kb"
 
-	"lodestar/internal/api"
-	"lodestar/internal/config"
+	"lodestar/api"
 	"lodestar/internal/lab/family"
-	"lodestar/internal/tooltest"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/tooltest"
 )
 
 // markup would add an element, if any page took text for HTML.
 const markup = `<marquee>hi</marquee>`
 
+// zipOf packs a directory's files.
+func zipOf(t *testing.T, dir string) string {
+	t.Helper()
+	file := must(os.Create(dir + ".zip"))
+	defer file.Close()
+	archive := zip.NewWriter(file)
+	if err := archive.AddFS(os.DirFS(dir)); err != nil || archive.Close() != nil {
+		t.Fatal("writing the archive: ", err)
+	}
+	return file.Name()
+}
+
 // chooseApp gives the deploy page an app that script wrote.
 func (b browser) chooseApp(app string) {
 	b.t.Helper()
-	file := must(os.Create(filepath.Join(filepath.Dir(app), "hello.zip")))
-	defer file.Close()
-	archive := zip.NewWriter(file)
-	if err := archive.AddFS(os.DirFS(filepath.Join(filepath.Dir(app), "files"))); err != nil || archive.Close() != nil {
-		b.t.Fatal("writing the archive: ", err)
-	}
 	b.choose("spec", app)
-	b.choose("archive", file.Name())
+	b.choose("archive", zipOf(b.t, filepath.Join(filepath.Dir(app), "files")))
 	b.sees("app.yaml: the app hello", "B, release")
 }
 
@@ -187,7 +193,7 @@ func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 	}
 	for _, path := range []string{"specs", "archives"} {
 		const post = `.then(({upload}) => upload(path, new File([''], 'x'))).catch(error => error.kind)`
-		if kind := evaluate[string](b, `(path => import('/web/api.js')`+post+`)('`+path+`')`); kind != string(api.Forbidden) {
+		if kind := evaluate[string](b, `(path => import('/web/upload.js')`+post+`)('`+path+`')`); kind != string(api.Forbidden) {
 			t.Errorf("a viewer's post to %s gave %q", path, kind)
 		}
 	}
@@ -230,7 +236,7 @@ func TestConsoleArrowsReachEveryLineOfALongGrid(t *testing.T) {
 func TestConsoleMarksOverdueReports(t *testing.T) {
 	t.Parallel()
 	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
-	clusters := month{station: s, client: s.client(), fleet: must(config.Open(s.dir, must(config.ReadRoster(s.dir)).Fleet, nil))}
+	clusters := month{station: s, client: s.client(), fleet: must(config.Open(s.dir, must(config.ReadCharter(s.dir)).Fleet, nil))}
 	clusters.deploys = map[string]api.Submission{"hello": tinyDeploy(t, clusters.client, "hello", "one", "moon", "mars")}
 	clusters.settle()
 	b := s.browse(chromium)
@@ -240,7 +246,7 @@ func TestConsoleMarksOverdueReports(t *testing.T) {
 	s.killGround(0)
 	s.clock.Epoch = s.clock.Epoch.Add(3 * 24 * time.Hour)
 	s.startGround(0)
-	b.sees("Clusters reporting on time 0 of 2", "its report is overdue")
+	b.sees("Clusters reporting on time 0 of 2", "Its report is overdue")
 	b.goTo("a", "Apps")
 	b.until(`document.querySelector('.cell.overdue')?.innerText.includes('3d!')`)
 }
@@ -250,7 +256,8 @@ func TestConsoleSingleSignOn(t *testing.T) {
 	chromium := tooltest.Path(t, "chromium")
 	var claims atomic.Value
 	claims.Store(`"aud": "lodestar", "groups": ["flight"]`)
-	issuer, certificate := identityProvider(t, &claims)
+	provider := newIdentityProvider(t, &claims)
+	issuer, certificate := provider.issuer, provider.certificate
 	s := newStation(t).with("SSL_CERT_FILE=" + certificate)
 	s.killGround(0)
 	s.startGround(0)

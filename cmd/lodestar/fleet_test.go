@@ -8,13 +8,13 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 )
 
-func (in *installation) apply(fleet string) {
+func (in *installation) apply(fleet string, flags ...string) {
 	in.t.Helper()
 	in.init(fleet)
-	in.operate("fleet", "apply", in.out)
+	in.operate(append([]string{"fleet", "apply", in.out}, flags...)...)
 }
 
 // refusal runs a command that must exit with a status, and say why.
@@ -54,6 +54,9 @@ func TestMachinesAreAddedRetiredAndEnlistedWithNoRestart(t *testing.T) {
 
 	in.operate("machines", "retire", "mars", "2")
 	shows("[up up upretired] 2")
+	if printed := in.operate("clusters"); !strings.Contains(printed, " 2/3 ") {
+		t.Errorf("a retired machine counts as up:\n%s", printed)
+	}
 	in.operate("machines", "enlist", "mars", "2")
 	shows("[up up up] 3")
 
@@ -70,7 +73,7 @@ func TestMachinesAreAddedRetiredAndEnlistedWithNoRestart(t *testing.T) {
 func TestRelaysClustersAndQuotasChangeWhileTheFleetRuns(t *testing.T) {
 	t.Parallel()
 	in, fleet, plan := newInstallation(t)
-	in.clock.Speed = 100 // emptied controllers wait before they plead
+	in.clock.Speed = 100 // emptied controllers wait before they request an epoch
 	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
 	in.deploy(1, "mars", 1)
 
@@ -86,7 +89,7 @@ func TestRelaysClustersAndQuotasChangeWhileTheFleetRuns(t *testing.T) {
 	in.running["relay/orbiter"].interrupt().exits(0)
 	write(t, plan, alwaysOn([2]int{1, 4}, [2]int{3, 4}))
 	fleet = regexp.MustCompile(`- \{name: orbiter.*\n`).ReplaceAllString(fleet, "")
-	in.apply(fleet)
+	in.apply(fleet, "--retire", "orbiter")
 	in.deploy(3, "mars", 1)
 	if relays := ask[[]api.Relay](in, "relays"); len(relays) != 1 || relays[0].Name != "lander" || relays[0].AsOf == nil {
 		t.Errorf("the relays are %+v", relays)
@@ -105,7 +108,7 @@ func TestRelaysClustersAndQuotasChangeWhileTheFleetRuns(t *testing.T) {
 	in.deploy(4, "mars", 1)
 
 	write(t, plan, alwaysOn([2]int{1, 4}))
-	in.apply(fleet[:strings.Index(fleet, "clusters:")])
+	in.apply(fleet[:strings.Index(fleet, "clusters:")], "--retire", "mars")
 	in.refusal(2, "no cluster named", "deploy", "-f", writeApp(t, 5), "--cluster", "mars")
 	if !alive(instancesOf(in.computers, 4)[0]) {
 		t.Error("the retired cluster stopped its app")

@@ -16,12 +16,12 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/spec"
 )
 
 // pinnedMonth runs each replica by one of the first three command lines.
@@ -182,11 +182,7 @@ func (m *month) playRound(program []string, round []deploy) (wall, busiest time.
 	}
 	m.awaitHealthy()
 
-	var before [3]time.Duration
-	for i, replica := range m.ground {
-		before[i] = processorTime(replica.PID)
-	}
-	began := time.Now()
+	used, began := m.watchProcessors(), time.Now()
 	var commands []command
 	for _, d := range round {
 		commands = append(commands, launch(t, program, m.env,
@@ -204,12 +200,23 @@ func (m *month) playRound(program []string, round []deploy) (wall, busiest time.
 		})
 		patched += slices.MaxFunc(journeys, func(a, b api.Journey) int { return cmp.Compare(a.Forecast.Bytes, b.Forecast.Bytes) }).Forecast.Bytes
 	}
-	wall = time.Since(began)
-	for i, replica := range m.ground {
-		busiest = max(busiest, processorTime(replica.PID)-before[i])
-	}
+	wall, busiest = time.Since(began), used()
 	t.Logf("%s: saved in %.1f s, and %.1f MB of patches made in %.1f s", describeMix(round), saved.Seconds(), float64(patched)/1e6, wall.Seconds())
 	return wall, busiest
+}
+
+// watchProcessors gives the most processor time that any replica has used since the call.
+func (m *month) watchProcessors() func() time.Duration {
+	var before [3]time.Duration
+	for i, replica := range m.ground {
+		before[i] = processorTime(replica.PID)
+	}
+	return func() (busiest time.Duration) {
+		for i, replica := range m.ground {
+			busiest = max(busiest, processorTime(replica.PID)-before[i])
+		}
+		return busiest
+	}
 }
 
 // preinstall has some clusters run a directory. They report it before it is

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/config"
+	"lodestar/api"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/family"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/spec"
 )
 
 // station is a fleet as init writes it, with no lab: the ground, a cluster moon
@@ -34,6 +34,11 @@ func addresses() string { return fmt.Sprintf("[%s, %s, %s]", loopback(), loopbac
 
 func newStation(t *testing.T) *station {
 	t.Helper()
+	return newStationOf(t, "1MB")
+}
+
+func newStationOf(t *testing.T, quota string) *station {
+	t.Helper()
 	home := t.TempDir()
 	var plan string
 	for _, link := range []string{"1 2", "2 1", "1 3", "3 1"} {
@@ -42,9 +47,9 @@ func newStation(t *testing.T) *station {
 	write(t, filepath.Join(home, "contacts.ionrc"), plan)
 	write(t, filepath.Join(home, "fleet.yaml"), fmt.Sprintf(`ground: {node: 1, addresses: %s}
 clusters:
-  - {name: moon, node: 2, machines: 1, quota: 1MB, labels: {ring: canary}, addresses: %s}
-  - {name: mars, node: 3, machines: 1, quota: 1MB, labels: {ring: main}, addresses: %s}
-`, addresses(), addresses(), addresses()))
+  - {name: moon, node: 2, machines: 1, quota: %[4]s, labels: {ring: canary}, addresses: %[2]s}
+  - {name: mars, node: 3, machines: 1, quota: %[4]s, labels: {ring: main}, addresses: %[3]s}
+`, addresses(), addresses(), addresses(), quota))
 	// Reports are most of a minute apart in fleet time.
 	return install(t, home, 100)
 }
@@ -134,7 +139,7 @@ func tinyDeploy(t *testing.T, client *api.Client, app, content string, clusters 
 	artifact := must(release.Open(t.Context(), filepath.Dir(write(t, filepath.Join(t.TempDir(), "file"), content))))
 	defer artifact.Close()
 	submission := api.Submission{Action: api.Deploy, App: app, Targets: api.Targets{Clusters: clusters}, Release: artifact.ID(), Spec: spec.DefaultApp()}
-	submission.Spec.Command = []string{"./file"}
+	submission.Spec.Command = []string{"cat", "file"}
 	must(client.Deploy(t.Context(), submission, artifact, nil))
 	return submission
 }
@@ -268,7 +273,7 @@ func TestAGroundRestoredFromAnOldBackupGoesOn(t *testing.T) {
 	if saved.Generation < 1_000_000 {
 		t.Fatalf("generation %d may have been used", saved.Generation)
 	}
-	s.run("wait hello", 0, "running", saved.Release[:12])
+	s.run("wait hello -o json", 0, "running", saved.Release)
 	s.run("deploy --cluster moon -f "+writeApp(t, 3), 0)
 	s.run("wait hello", 0, "running")
 	eventually(t, "every replica's copy of the releases", func() bool { return !strings.Contains(s.run("replicas", 0), "false") })
@@ -301,5 +306,25 @@ func TestARetriedPlanIsToldItsChangesAndWarningsAgain(t *testing.T) {
 	again := must(s.client().ApplyPlan(t.Context(), plan))
 	if !again.Applied || len(first.Changes) == 0 || !slices.Equal(again.Changes, first.Changes) || !slices.Equal(again.Warnings, first.Warnings) {
 		t.Fatalf("the first answer was %+v, and the second %+v", first, again)
+	}
+}
+
+func TestRacingChangesOfTheFleetAreEachAppliedOnce(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	const racers = 6
+	var group sync.WaitGroup
+	// Each is sent twice, as by a client that has tired of waiting for one replica.
+	for i := range 2 * racers {
+		plan := api.NewPlan{Name: "plan", RequestID: fmt.Sprint("racer-", i/2), File: fmt.Appendf(nil, "a contact +0 +720000 1 2 %d\na range +0 +720000 1 2 0\n", 50000+i/2)}
+		group.Go(func() {
+			if told, err := s.client().ApplyPlan(t.Context(), plan); err != nil || !told.Applied {
+				t.Errorf("%s: %+v, %v", plan.RequestID, told, err)
+			}
+		})
+	}
+	group.Wait()
+	if audit := s.run("audit", 0); strings.Count(audit, "amend-fleet") != racers {
+		t.Fatal(audit)
 	}
 }

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/config"
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/node/config"
 )
 
 // installation follows docs/install.md: no lab, and a directory for each computer.

@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"lodestar/internal/cli"
+	"lodestar/internal/operator/cli"
 )
 
 func main() {

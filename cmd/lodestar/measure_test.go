@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/artifact"
-	"lodestar/internal/release"
-	"lodestar/internal/tooltest"
+	"lodestar/internal/platform/tooltest"
 )
 
 // measuring skips a test that takes a figure for the docs, unless it was asked for.

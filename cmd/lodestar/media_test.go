@@ -18,7 +18,8 @@ func carriedApp(t *testing.T, version int) string {
 func TestMediaGoBothWaysWithNoLink(t *testing.T) {
 	t.Parallel()
 	home := t.TempDir()
-	write(t, filepath.Join(home, "contacts.ionrc"), "a contact +8000000 +8000600 1 2 100000\na contact +8000000 +8000600 2 1 100000\na range +8000000 +8000600 1 2 1\n")
+	// The nodes can reach each other, and would find that out if the link were not metered.
+	write(t, filepath.Join(home, "contacts.ionrc"), "#metered 1 2\n#metered 2 1\na contact +8000000 +8000600 1 2 100000\na contact +8000000 +8000600 2 1 100000\na range +8000000 +8000600 1 2 1\n")
 	write(t, filepath.Join(home, "fleet.yaml"), fmt.Sprintf("ground: {node: 1, addresses: %s}\nclusters: [{name: moon, node: 2, machines: 1, quota: 1MB, addresses: %s}]\n", addresses(), addresses()))
 	s := install(t, home, 100)
 	controller := func(index int) string { return " --config " + s.config(fmt.Sprint("cluster/moon/controller/", index)) }

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/tooltest"
+	"lodestar/internal/platform/tooltest"
 )
 
 // nearStation runs a ground and a cluster, moon, that are joined by a fast link.

@@ -14,13 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lodestar/internal/api"
-	"lodestar/internal/config"
-	"lodestar/internal/digest"
-	"lodestar/internal/keys"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // month is a real ground with the fleet, the plan and the apps of deep-ops. It
@@ -62,7 +63,7 @@ func prepareMonth(t *testing.T) *month {
 	write(t, filepath.Join(home, "contacts.ionrc"), plan.String())
 	m.station = prepare(t, home, 1)
 	m.client = m.station.client()
-	m.fleet = must(config.Open(m.dir, must(config.ReadRoster(m.dir)).Fleet, nil))
+	m.fleet = must(config.Open(m.dir, must(config.ReadCharter(m.dir)).Fleet, nil))
 	return m
 }
 
@@ -95,7 +96,7 @@ func (m *month) report(alsoHeld map[string]digest.Short) {
 	m.reports++
 	reports := map[string]*message.Report{}
 	for _, cluster := range m.fleet.Fleet.Clusters {
-		reports[cluster.Name] = &message.Report{Epoch: 1, Index: m.reports, Time: time.Now().Unix(), Machines: 200}
+		reports[cluster.Name] = &message.Report{Epoch: 1, Index: m.reports, Time: time.Now().Unix(), Machines: 200, PatchFormat: patch.Version}
 		if release, ok := alsoHeld[cluster.Name]; ok {
 			reports[cluster.Name].Held = []digest.Short{release}
 		}
@@ -109,7 +110,7 @@ func (m *month) report(alsoHeld map[string]digest.Short) {
 	}
 	var notices [][]byte
 	for _, cluster := range m.fleet.Fleet.Clusters {
-		notices = append(notices, message.Seal(message.Notice{
+		notices = append(notices, message.Sign(message.Notice{
 			Slot:  message.Slot{Kind: message.KindReport, From: cluster.Node, To: m.fleet.Fleet.Ground.Node},
 			Stamp: message.Stamp{Epoch: 1, Count: m.reports}, Body: wire.Encode(reports[cluster.Name]),
 		}, keys.NewRing(m.fleet.Authority.Private(cluster.Site), m.fleet.Charter)))

@@ -38,6 +38,18 @@ func (s *station) letAppsIn() {
 	}
 }
 
+func (s *station) keepsOffItsDisks(secrets ...string) {
+	_ = filepath.WalkDir(filepath.Join(s.dir, "ground"), func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		for _, secret := range secrets {
+			if bytes.Contains(data, []byte(secret)) {
+				s.t.Errorf("%s holds %s", path, secret)
+			}
+		}
+		return nil
+	})
+}
+
 // script writes an app that runs a shell script, with more lines of spec.
 func script(t *testing.T, text, more string) string {
 	t.Helper()
@@ -59,12 +71,7 @@ func TestACanaryFailsAndIsRolledBack(t *testing.T) {
 	s.run("wait hello --cluster moon", 0, "running")
 	s.run("wait hello --timeout 100ms", 5)
 	s.run("logs hello --cluster moon --wait", 0, "at tycho, with a key of 26")
-	_ = filepath.WalkDir(filepath.Join(s.dir, "ground"), func(path string, _ fs.DirEntry, _ error) error {
-		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(secret)) {
-			t.Errorf("%s holds the secret", path)
-		}
-		return nil
-	})
+	s.keepsOffItsDisks(secret)
 
 	s.run("deploy --cluster moon,mars --wave ring=canary -f "+script(t, `printf 'boom \033[2J\n'; exit 1`, ""), 0, "after wave 1")
 	s.run("wait hello --generation 2", 4, "halted: it failed on moon")
@@ -144,7 +151,8 @@ func TestThePlanAndTheFleetChangeWhileRunning(t *testing.T) {
 	write(t, file, edited)
 	write(t, filepath.Join(s.dir, "..", "contacts.ionrc"), text)
 	s.init()
-	s.run("fleet apply "+s.dir, 0, "add cluster titan", "retire cluster mars", "moon: quota 2 MB, from 1 MB", "no planned contact reaches titan")
+	s.run("fleet apply "+s.dir, 3, "--retire mars")
+	s.run("fleet apply --retire mars "+s.dir, 0, "add cluster titan", "retire cluster mars", "moon: quota 2 MB, from 1 MB", "no planned contact reaches titan")
 	s.run("fleet apply "+s.dir, 0, "Nothing changes")
 	s.run("clusters", 0, "titan")
 	s.run("deploy --cluster moon -f "+writeApp(t, 1), 0)
@@ -162,8 +170,17 @@ func TestThePlanAndTheFleetChangeWhileRunning(t *testing.T) {
 	s.run("wait hello", 0, "running")
 }
 
-// identityProvider approves every device at once, with the claims that it is given.
-func identityProvider(t *testing.T, claims *atomic.Value) (issuer, certificate string) {
+// identityProvider approves every device, with the claims that it is given.
+type identityProvider struct {
+	issuer, certificate string
+	// slowUntil is when its person approves, in Unix milliseconds.
+	slowUntil atomic.Int64
+	// withdrawn takes the key that it signs with off its list.
+	withdrawn atomic.Bool
+}
+
+func newIdentityProvider(t *testing.T, claims *atomic.Value) *identityProvider {
+	p := &identityProvider{}
 	key := must(rsa.GenerateKey(rand.Reader, 2048))
 	keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -174,22 +191,30 @@ func identityProvider(t *testing.T, claims *atomic.Value) (issuer, certificate s
 			"/device":                           {"device_code": "d", "user_code": "ABCD", "verification_uri": self, "interval": 1, "expires_in": 600},
 			"/token":                            {"access_token": "a", "id_token": oidctest.SignIDToken(key, "k", oidc.RS256, signed)},
 		}[r.URL.Path]
-		if !ok {
+		w.Header().Set("Content-Type", "application/json")
+		switch {
+		case r.URL.Path == "/token" && time.Now().UnixMilli() < p.slowUntil.Load():
+			w.WriteHeader(http.StatusBadRequest)
+			answer = map[string]any{"error": "authorization_pending"}
+		case !ok && p.withdrawn.Load():
+			answer = map[string]any{"keys": []any{}}
+		case !ok:
 			keys.ServeHTTP(w, r)
 			return
 		}
-		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
 	t.Cleanup(server.Close)
-	return server.URL, write(t, filepath.Join(t.TempDir(), "idp.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	p.issuer, p.certificate = server.URL, write(t, filepath.Join(t.TempDir(), "idp.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	return p
 }
 
 func TestSingleSignOn(t *testing.T) {
 	t.Parallel()
 	var claims atomic.Value
 	claims.Store(`"aud": "lodestar", "groups": ["flight"]`)
-	issuer, certificate := identityProvider(t, &claims)
+	provider := newIdentityProvider(t, &claims)
+	issuer, certificate := provider.issuer, provider.certificate
 	s := newStation(t).with("SSL_CERT_FILE=" + certificate)
 	for index := range s.ground {
 		s.killGround(index)

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/api"
-	"lodestar/internal/image/imagetest"
-	"lodestar/internal/spec"
+	"lodestar/api"
+	"lodestar/internal/content/image/imagetest"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestRootContainersAndKubernetesAppsNeedAPermission(t *testing.T) {

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"crypto/rand"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,12 +12,13 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/api"
-	"lodestar/internal/config"
+	"lodestar/api"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/node/config"
 )
 
-// releasedEnv names the program of the last release; docs/upgrade.md builds it.
+// releasedEnv names the program of the last release; .ci/run builds it.
 const releasedEnv = "LODESTAR_RELEASED"
 
 func releasedProgram(t *testing.T) string {
@@ -83,39 +87,126 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 		in.reinstall(current, replica)
 		works("the ground is new up to " + replica)
 	}
-	url := func(replica string) string { return "https://" + in.node(replica).Listen.Plus(config.APIPort).String() }
-	in.refusal(3, "replica 2 does not say which program", "deploy", "-f", upgrade, "--cluster", "ground", "--addr", url("ground/0"))
-	in.refusal(2, "no cluster named", "deploy", "-f", upgrade, "--cluster", "ground", "--addr", url("ground/2"))
-	in.refusal(3, "a privileged role needs all three", "token", "create", "root", "--role", "deployer", "--privileged", "--addr", url("ground/0"))
+	in.program = current
+	in.refusal(3, "replica 2 runs an older version", "levels", "raise", "ground", "--addr", "https://"+in.node("ground/0").Listen.Plus(config.APIPort).String())
 	in.reinstall(released, "ground/0")
 	works("a replica that went back")
 	in.reinstall(current, "ground/0", "ground/2")
 	in.reinstall(released, "relay/orbiter")
 	works("only the ground is new")
-	relayIsNew := func(isNew bool) func() bool {
-		return func() bool {
-			return !slices.ContainsFunc(three("ground"), func(replica string) bool {
-				relays := ask[[]api.Relay](in, "relays", "--addr", url(replica))
-				return relays[0].AsOf == nil || (relays[0].Version != "") != isNew
-			})
-		}
-	}
 	in.program = current
-	eventually(t, "word of the relay's version", relayIsNew(false))
-	in.refusal(3, "relay orbiter runs a version", "deploy", "-f", upgrade, "--cluster", "orbiter")
-	in.reinstall(current, "relay/orbiter")
-	eventually(t, "word of the relay's version", relayIsNew(true))
-	self("deploy", "-f", upgrade, "--cluster", "ground,orbiter,mars", "--wave", "ground", "--wave", "orbiter")
-	works("all upgraded over the links")
-	in.operate("rollback", "hello", "--cluster", "mars", "--to", "1")
+	in.refusal(3, "the level of mars cannot be raised", "levels", "raise", "ground", "mars")
+	in.operate("levels", "raise", "ground")
+	works("a raised ground, which serves released sites")
+	self("deploy", "-f", upgrade, "--cluster", "mars")
+	in.raise("mars")
+	works("ciphertext through a released relay")
+	in.operate("rollback", "hello", "--cluster", "mars")
 	in.operate("wait", "hello")
 
 	in.running["ground/0"].interrupt().exits(0)
-	must(0, os.RemoveAll(filepath.Join(in.node("ground/0").Data, "program")))
 	in.program = released
 	in.start("ground/0")
-	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 2") {
+	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 3") {
 		t.Errorf("a released replica met the newer ledger with: %s", why)
+	}
+}
+
+// raise waits until the sites have reported their programs, and raises their levels.
+func (in *installation) raise(sites ...string) {
+	in.t.Helper()
+	eventually(in.t, "word of the programs", func() bool {
+		return !slices.ContainsFunc(ask[[]api.SiteLevel](in, "levels"), func(l api.SiteLevel) bool { return slices.Contains(sites, l.Site) && l.Obstacle != "" })
+	})
+	// Each replica hears of a relay's program for itself, so one may still refuse.
+	eventually(in.t, "the raise", func() bool {
+		raise := launch(in.t, []string{in.program}, environment(in.out), append([]string{"levels", "raise"}, sites...)...)
+		<-raise.Done
+		return raise.Status.ExitStatus() == 0
+	})
+}
+
+// holds reports whether any file under dir has some text in it.
+func holds(dir, text string) (found bool) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		found = found || bytes.Contains(data, []byte(text))
+		return nil
+	})
+	return found
+}
+
+func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
+	t.Parallel()
+	released, current := releasedProgram(t), must(os.Executable())
+	in, _, _ := newInstallationOf(t, released)
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	self := func(args ...string) {
+		t.Helper()
+		in.operate(append(args, "--cluster", "ground,orbiter,mars")...)
+		in.operate("wait", "lodestar")
+	}
+	// relayReads deploys a version, and says which of its env and its files the relay's disk shows.
+	version := 0
+	relayReads := func() [2]bool {
+		t.Helper()
+		version++
+		app, env, filler := writeApp(t, version), rand.Text(), make([]byte, 100_000)
+		rand.Read(filler)
+		write(t, filepath.Join(filepath.Dir(app), "files", "filler"), string(filler))
+		write(t, app, strings.Replace(string(must(os.ReadFile(app))), "spec: {", "spec: {env: {URL: x"+env+"}, ", 1))
+		in.operate("deploy", "-f", app, "--cluster", "mars")
+		in.operate("wait", "hello", "--generation", strconv.Itoa(version))
+		in.awaitInstances(version, 1)
+		relay := in.node("relay/orbiter").Data
+		return [2]bool{holds(relay, env), holds(relay, string(filler[50_000:50_032]))}
+	}
+	upgrade := writeUpgrade(t, "new", "")
+
+	self("deploy", "-f", upgrade)
+	if reads := relayReads(); !reads[0] || !reads[1] {
+		t.Fatalf("before the raise, the relay's disk shows only %v", reads)
+	}
+	t.Log("Every site goes back, on data that this version wrote, and comes forward again.")
+	self("remove", "lodestar")
+	relayReads()
+	self("deploy", "-f", upgrade)
+
+	in.program = current
+	if listed := in.operate("clusters"); !strings.Contains(listed, "not encrypted") {
+		t.Errorf("before the raise, the clusters are listed as: %s", listed)
+	}
+	in.raise("ground", "orbiter", "mars")
+	if reads := relayReads(); reads[0] || reads[1] || ask[[]api.Cluster](in, "clusters")[0].Unencrypted {
+		t.Fatalf("after the raise, the relay's disk shows %v", reads)
+	}
+	for _, site := range []string{"ground", "orbiter", "mars"} {
+		in.refusal(3, "cannot go back", "remove", "lodestar", "--cluster", site)
+	}
+
+	t.Log("The released program is sent as if it were an upgrade.")
+	in.operate("deploy", "-f", writeUpgrade(t, "old", fmt.Sprintf(`exec %q "$@"`, released)), "--cluster", "orbiter")
+	start(t, environment(in.out), "wait", "lodestar", "--cluster", "orbiter").exits(4)
+	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 1") {
+		t.Errorf("the ground says only: %s", why)
+	}
+
+	t.Log("Nodes are wiped. They run the released program, and upgrade again.")
+	in.program = released
+	for _, nodes := range [][]string{{"cluster/mars/controller/1"}, {"cluster/mars/machine/0"}, three("cluster/mars/controller")} {
+		for _, node := range nodes {
+			in.running[node].interrupt().exits(0)
+			must(0, release.Remove(in.node(node).Data))
+		}
+		for _, node := range nodes {
+			in.start(node)
+		}
+		for _, node := range nodes {
+			eventually(t, node+" to upgrade again", func() bool { return markOf(in.running[node].PID) == "new" && stage.Health(in.node(node)).Ready })
+		}
+	}
+	if reads := relayReads(); reads[0] || reads[1] {
+		t.Fatalf("after the wipes, the relay's disk shows %v", reads)
 	}
 }
 

@@ -14,9 +14,10 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"lodestar/internal/image/imagetest"
-	"lodestar/internal/kube/kubetest"
+	"lodestar/internal/content/image/imagetest"
 	"lodestar/internal/lab/family"
+	"lodestar/internal/platform/tooltest"
+	"lodestar/internal/runtime/kube/kubetest"
 )
 
 // operator runs commands against a lab that is up.
@@ -27,8 +28,23 @@ type operator struct {
 }
 
 func operateLab(t *testing.T, app string, env []string, flags ...string) operator {
+	return operateLabOf(t, must(os.Executable()), app, env, flags...)
+}
+
+// withoutRaceDetector builds the program for a test that ships a real one, which
+// would otherwise take minutes to code and decode.
+func withoutRaceDetector(t *testing.T) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "lodestar")
+	compiler := launch(t, []string{tooltest.Path(t, "go")}, nil, "build", "-buildvcs=false", "-o", path)
+	<-compiler.Done // with a cold cache and two cores, this outlasts the usual patience
+	compiler.exits(0)
+	return path
+}
+
+func operateLabOf(t *testing.T, program, app string, env []string, flags ...string) operator {
 	o := operator{t: t, dir: t.TempDir(), app: app}
-	lab := start(t, env, append([]string{"lab", "up", faults, "--speed", "100", "--dir", o.dir}, flags...)...)
+	lab := launch(t, []string{program}, env, append([]string{"lab", "up", faults, "--speed", "100", "--dir", o.dir}, flags...)...)
 	eventually(t, "the env file", func() bool { return exists(filepath.Join(o.dir, "env")) || lab.Gone() })
 	return o
 }
@@ -43,6 +59,16 @@ func (o operator) says(status int, want string, args ...string) {
 	if got := o.run(status, args...); !strings.Contains(got, want) {
 		o.t.Fatalf("%v printed no %q:\n%s", args, want, got)
 	}
+}
+
+// logs waits until the app's log has a text. An agent that has just restarted may not be in reach yet.
+func (o operator) logs(want string) {
+	o.t.Helper()
+	eventually(o.t, want, func() bool {
+		c := start(o.t, environment(o.dir), "logs", o.app, "--cluster", "mars", "--wait")
+		<-c.Done
+		return c.Status == 0 && strings.Contains(c.printed(), want)
+	})
 }
 
 // settles runs a command that makes a generation, and waits for its outcome.
@@ -91,7 +117,7 @@ func fetch(url string) string {
 func TestAContainersWholeLife(t *testing.T) {
 	t.Parallel()
 	shell := imagetest.Shell(t)
-	o := operateLab(t, "web", []string{"TOKEN=of-the-agent"})
+	o := operateLabOf(t, withoutRaceDetector(t), "web", []string{"TOKEN=of-the-agent"})
 	const serve = `echo "$(cat /version) $(id -u) $GREETING $KEY$TOKEN $LODESTAR_INSTANCE" >/tmp/index.html
 echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0.0.1:$PORT -h /tmp & wait`
 	version := func(name, script string, docker bool) string {
@@ -102,7 +128,6 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 		archive := imagetest.Layout(built)
 		if docker {
 			archive = built.Docker()
-			// Under the race detector, the ground takes minutes to compress a program.
 			archive["0/layer.tar"] = imagetest.Zstd(shell)
 		}
 		return o.file(imagetest.Files{"web.tar": archive.Tar(), "key": []byte("sesame")}, `runtime: container, artifact: web.tar, health: {http: /},
@@ -212,7 +237,7 @@ func TestAKubernetesAppsWholeLife(t *testing.T) {
 	first := runs("1")
 
 	o.restartAgents()
-	o.says(0, "applied Deployment default/web", "logs", "shop", "--cluster", "mars", "--wait")
+	o.logs("applied Deployment default/web")
 	if runs("1") != first {
 		t.Error("the pods did not outlive the agent")
 	}

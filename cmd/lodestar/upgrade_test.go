@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/release"
 )
 
 // writeUpgrade writes an upgrade whose program is a script, which stays small

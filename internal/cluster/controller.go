@@ -1,9 +1,12 @@
 // Package cluster is the controller: it decides what runs on a cluster's
 // machines, and tells the ground.
 //
-// The log holds what is wanted of each app (record.go). The agents say what is
-// so (machines.go). Whenever either changes, the leader takes that app one step
-// (rollout.go), by a commit or by orders.
+// The keepers hold what is known to have happened to each app (value.go), and
+// that alone says what may start (permit.go). The log holds the leader's working
+// copy, with what waits (record.go). The agents say what is so (machines.go).
+// Whenever any of these changes, the leader takes that app one step (rollout.go).
+//
+// It runs on one loop, starts no process itself, and shares only messages with the ground.
 package cluster
 
 import (
@@ -12,18 +15,21 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/intake"
+	"lodestar/internal/cluster/keeper"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // commitRetry is in wall time.
@@ -33,20 +39,21 @@ const commitRetry = time.Second
 type Config struct {
 	Loop loop.Loop
 	// KV is shared with the node, and has had replica.Init if the group is new.
-	KV    disk.KV
-	Net   lan.Net
-	Depot depot.Cluster
+	KV disk.KV
+	// Member must hold a place among the voters.
+	Member *Member
+	Depot  depot.Cluster
 	// Node is this controller's store-and-forward node, not yet activated.
 	Node   *custody.Node
 	Ground contact.Node
-	// Index is 0, 1 or 2.
-	Index int
 	// Machines counts the cluster's agents, which are numbered from 0.
 	Machines int
 	// PatchFormat is the newest patch format that Depot applies.
 	PatchFormat uint8
 	// Version is that of this program.
 	Version string
+	// Keys counts the signing keys that this controller holds.
+	Keys uint32
 	// Unseal opens a secret that was sealed to this cluster.
 	Unseal func(label string, sealed []byte) ([]byte, error)
 }
@@ -54,8 +61,13 @@ type Config struct {
 // uplink is the part of the store-and-forward node that a controller uses.
 type uplink interface {
 	Activate(epoch, term uint64)
+	OnHigherEpoch(heard func(epoch uint64))
 	Deactivate()
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
+	PostPart(key string, body []byte, handed func())
+	WithdrawPart(key string)
+	CanSendParts() bool
+	AnswerTime() time.Duration
 	PostLazily(kind message.Kind, to contact.Node, key string, body []byte)
 	Withdraw(kind message.Kind, to contact.Node, key string)
 	Handle(kind message.Kind, receive func(notice message.Notice, done func()))
@@ -74,19 +86,29 @@ type Controller struct {
 	config Config
 	loop   loop.Loop
 	group  *replica.Group
+	keeper *keeper.Keeper
+	// net names controllers by place, and place is this one's.
+	net    lan.Net
+	place  int
 	node   uplink
 	intake arrivals
 	broken error
 	// heard is the highest epoch of the ground's notices.
 	heard uint64
+	// level is the site's.
+	level level.Level
 
 	apps     map[string]*app
 	sorted   []*app // by name
 	machines []machine
 	// chartered is the newest size heard here. early holds the agents in reach
 	// that are not yet among the machines.
-	chartered size
+	chartered known.Size
 	early     map[int]bool
+	// copies holds the computers that are kept out, by the node that each claims to be.
+	copies map[string]sighting
+	// successes holds the tickets that other clusters have sent in this reign.
+	successes map[contact.Node][]message.Ticket
 	// seq numbers greetings and orders.
 	seq uint64
 
@@ -95,22 +117,31 @@ type Controller struct {
 	// reign changes with the role, which voids callbacks from before.
 	reign      int
 	reignBegan time.Duration
-	// mustered is true once every machine in reach has answered in this reign.
-	mustered bool
-	dirty    []*app
+	// established is true once the keepers have recorded that this controller leads.
+	established bool
+	// recording is canRecord as the apps last acted on it.
+	recording bool
+	// machinesHeard is true once every machine in reach has answered in this reign.
+	machinesHeard bool
+	dirty         []*app
 	// wake makes every app take a step. An app that waits for a time sets it.
 	wake *loop.Alarm
 
-	holdings *holdings
-	reporter *reporter
-	recovery *recovery
-	desk     *desk
+	holdings   *holdings
+	reporter   *reporter
+	recovery   *recovery
+	membership *membership
+	controls   *controls
 }
 
 // app is one app's record, and what the leader knows besides.
 type app struct {
 	name   string
 	record *record
+	// known is the app's value as it was last recorded in this reign. agreed is the
+	// record that was last found level with it.
+	known  known.App
+	agreed *record
 	// slots holds what each machine last said, amended by the orders since.
 	slots    map[int]*slot
 	inOrder  []*slot // the same, by machine, or nil once they have changed
@@ -119,11 +150,11 @@ type app struct {
 	dirty, committing bool
 	// progressed is when the generation began or last proved an instance.
 	progressed time.Duration
+	// scheduledAt is when this leader first looked at a job's schedule, since the removal scheduledAfter.
+	scheduledAt    time.Time
+	scheduledAfter uint64
 	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
 	burstEnds time.Duration
-	// witnessed is the highest generation that any machine has told of, which
-	// outlasts that machine's disk.
-	witnessed uint64
 }
 
 // New starts a controller, with its replica group and its intake. Call it on
@@ -135,27 +166,35 @@ func New(config Config) (*Controller, error) {
 }
 
 func start(config Config, node uplink, newIntake func(changed func()) arrivals) (*Controller, error) {
-	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: config.Net, Index: config.Index})
+	member := config.Member
+	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.net, Index: member.place})
 	if err != nil {
 		return nil, err
 	}
 	c := &Controller{
-		config: config, loop: config.Loop, group: group, node: node,
-		apps: map[string]*app{}, machines: make([]machine, config.Machines), early: map[int]bool{},
+		config: config, loop: config.Loop, group: group, node: node, keeper: member.keeper, net: member.net, place: member.place, copies: map[string]sighting{},
+		apps: map[string]*app{}, machines: make([]machine, config.Machines), early: map[int]bool{}, successes: map[contact.Node][]message.Ticket{},
 	}
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)
+	c.membership = newMembership(c)
+	member.controller = c
+	c.grow(c.keeper.Site().Size.Machines)
+	for _, name := range c.keeper.Apps() {
+		c.app(name)
+	}
 	c.intake = newIntake(c.holdings.now)
-	group.Register(appsTag, (*ledger)(c))
-	c.desk = newDesk(c)
+	group.Register(appsTag, (*appLog)(c))
+	c.controls = newControls(c)
 	group.Start()
 	if c.broken != nil {
 		return nil, c.broken
 	}
 	group.Watch(c.watch)
-	config.Net.Handle(lan.Agents, (*agents)(c))
+	c.net.Handle(lan.Agents, (*agents)(c))
 	handle(c, message.KindIntent, c.receiveIntent)
 	handle(c, message.KindReceipt, c.receiveReceipt)
+	c.node.Handle(message.KindSuccess, c.receiveSuccess)
 	return c, nil
 }
 
@@ -170,7 +209,7 @@ func handle[T any](c *Controller, kind message.Kind, receive func(body T, done f
 		case err != nil || notice.Slot.From != c.config.Ground:
 			c.loop.Log().Warn("dropping a notice", "kind", kind, "from", notice.Slot.From, "error", err)
 			done()
-		case c.role == order.Leader || kind == message.KindEpoch:
+		case c.established || kind == message.KindEpoch:
 			if notice.Stamp.Epoch > c.heard {
 				c.heard = notice.Stamp.Epoch
 				c.reporter.changed(c.heard > replica.FirstEpoch)
@@ -190,9 +229,8 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
-	if c.recovery.hearOfEpoch(receipt.Epoch); c.role != order.Leader {
-		return
-	}
+	c.recovery.hearOf(known.Position{Epoch: receipt.Epoch, Term: receipt.Term, Index: receipt.Index})
+	c.reporter.overrideHeard = receipt.Override
 	open := 1
 	finish := func() {
 		if open--; open == 0 {
@@ -200,43 +238,83 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 		}
 	}
 	for _, a := range c.sorted {
-		if len(a.record.Outcomes)+len(a.record.Logs) > 0 {
+		if r := a.record; len(r.Outcomes)+len(r.Logs) > 0 || receipt.Unlist && r.purgedForGood() && r.listed(c.heard) {
 			open++
-			c.request(a, func(r *record) bool { return r.confirm(receipt, c.fence.Epoch) }, finish)
+			c.request(a, func(r *record) bool { return r.confirm(receipt, c.fence.Epoch, c.heard) }, finish)
 		}
 	}
-	c.desk.confirm(receipt.Answers, finish)
+	c.controls.hearOfFiles(receipt)
+	c.controls.confirm(receipt.Answers, finish)
 }
 
 func (c *Controller) watch(status replica.Status) {
-	status = c.recovery.discount(status)
 	fence := order.Fence{Epoch: status.Epoch, Term: status.Term}
-	c.recovery.watch(status)
 	switch {
 	case status.Leading && c.broken == nil:
 		if c.role != order.Leader || c.fence != fence {
 			c.become(order.Leader, fence)
-			c.node.Activate(fence.Epoch, fence.Term)
-			c.commitSize()
 		}
-	case c.role == order.Leader || c.role == order.Caretaker && led(status):
+	case c.role == order.Leader || c.role == order.Leaderless && led(status):
 		c.become(order.Follower, order.Fence{})
 	}
+	c.recovery.soon()
 	c.holdings.now()
 }
 
-func led(status replica.Status) bool {
-	return status.Phase == replica.Running && status.Leader != replica.NoLeader
+// takeOffice is called just as the keepers have recorded every value.
+func (c *Controller) takeOffice() {
+	c.established = true
+	for _, name := range c.keeper.Apps() {
+		c.app(name)
+	}
+	for _, a := range c.sorted {
+		a.known, a.agreed = c.keeper.App(a.name), nil
+	}
+	c.node.Activate(c.fence.Epoch, c.fence.Term)
+	c.controls.markSeeded()
+	c.commitSize()
+	c.membership.soon()
+	c.reporter.changed(true)
+	c.touchAll()
 }
 
+// keeperChanged follows each change of an app's value, or with "" any other news
+// from the keepers.
+func (c *Controller) keeperChanged(name string) {
+	if name == "" {
+		c.grow(c.keeper.Site().Size.Machines)
+		c.recovery.soon()
+		c.membership.soon()
+		c.controls.review()
+		if recording := c.canRecord(); recording != c.recording {
+			c.recording = recording
+			c.wake.Within(0)
+		}
+		c.reporter.review()
+		return
+	}
+	a := c.app(name)
+	for _, s := range a.slots { // what was refused may now be allowed
+		s.permitted, s.hookPermitted = 0, 0
+	}
+	c.holdings.soon()
+	c.touch(a)
+}
+
+// SetLevel takes up the site's level from a charter.
+func (c *Controller) SetLevel(site level.Level) { c.level = site }
+
 func (c *Controller) become(role order.Role, fence order.Fence) {
-	if c.role == order.Leader {
+	if c.established {
+		c.recovery.endEpochRequest()
 		c.node.Deactivate()
 	}
-	c.role, c.fence, c.mustered, c.reignBegan = role, fence, false, c.loop.Elapsed()
+	c.role, c.fence, c.established, c.machinesHeard, c.reignBegan = role, fence, false, false, c.loop.Elapsed()
 	c.reign++
+	clear(c.successes)
 	c.reporter.reset()
-	c.desk.errands = nil
+	c.membership.soon()
+	c.controls.oneOffs = nil
 	for _, a := range c.sorted {
 		a.slots, a.inOrder, a.requests, a.committing, a.progressed = map[int]*slot{}, nil, nil, false, c.loop.Elapsed()
 	}
@@ -263,7 +341,7 @@ func (c *Controller) app(name string) *app {
 func (c *Controller) recorded(a *app, previous *record) {
 	r := a.record
 	c.holdings.soon()
-	if c.role != order.Leader {
+	if !c.established {
 		return
 	}
 	if r.Phase.inProgress() && !previous.Phase.inProgress() {
@@ -300,8 +378,8 @@ func (c *Controller) touchAll() {
 	for _, a := range c.sorted {
 		c.touch(a)
 	}
-	if c.role != order.Follower && c.ready() {
-		c.desk.work()
+	if c.role != order.Follower && c.ready() && c.established {
+		c.controls.work()
 	}
 }
 

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // ErrNotLeader means that another controller must be asked.
@@ -25,7 +26,7 @@ type Instance struct {
 // Status is the cluster as it is now. Without a leader, any controller that
 // has waited long enough for one answers, and leading is false.
 func (c *Controller) Status() (report message.Report, instances []Instance, leading bool, err error) {
-	if c.role == order.Follower || !c.mustered {
+	if c.role == order.Follower || !c.machinesHeard {
 		return report, nil, false, ErrNotLeader
 	}
 	report = c.report()
@@ -46,40 +47,59 @@ func (c *Controller) Status() (report message.Report, instances []Instance, lead
 			instances = append(instances, instance)
 		}
 	}
-	return report, instances, c.role == order.Leader, nil
+	return report, instances, c.established, nil
 }
 
 // Hold stops an app's rollouts, or every app's if app is empty, until it is
 // called with no reason. Instances are still healed.
 func (c *Controller) Hold(app, reason string, done func(error)) {
 	switch {
-	case c.role != order.Leader:
-		done(ErrNotLeader)
+	case !c.established:
+		done(c.notEstablished())
 	case app != "" && c.apps[app] == nil:
 		done(fmt.Errorf("this cluster has no app %q", app))
 	default:
-		c.command(deskCommand{Hold: &hold{App: app, Reason: truncate(reason, longestNote)}}, done)
+		c.command(controlsCommand{Hold: &hold{App: app, Reason: truncate(reason, longestNote)}}, done)
 	}
 }
 
 // Assign drains, retires or enlists a machine.
 func (c *Controller) Assign(machine int, action message.Action, done func(error)) {
 	switch {
-	case c.role != order.Leader:
-		done(ErrNotLeader)
+	case !c.established:
+		done(c.notEstablished())
 	case machine < 0 || machine >= len(c.machines):
 		done(fmt.Errorf("this cluster's machines are 0 to %d", len(c.machines)-1))
 	default:
-		c.command(deskCommand{Duty: &duty{Machine: machine, Action: action}}, done)
+		c.command(controlsCommand{Duty: &known.Duty{Machine: machine, Action: action}}, done)
 	}
 }
 
-func (c *Controller) command(command deskCommand, done func(error)) {
-	c.group.Propose(deskTag, order.Encode(command), func(_ any, err error) {
-		if err != nil { // it is no refusal, and the next leader may take it
-			err = errors.Join(ErrNotLeader, err)
+// notEstablished refuses a change, with the reason if asking elsewhere would not help.
+func (c *Controller) notEstablished() error {
+	if c.role == order.Leader && c.machinesHeard && !c.canRecord() {
+		return errors.New(c.problems()[0])
+	}
+	return ErrNotLeader
+}
+
+func (c *Controller) command(command controlsCommand, done func(error)) {
+	if !c.canRecord() {
+		done(c.notEstablished())
+		return
+	}
+	command.Recorded = true
+	c.controls.record(command, func(err error) {
+		if err != nil {
+			done(err)
+			return
 		}
-		done(err)
+		c.group.Propose(controlsTag, command.encode(), func(_ any, err error) {
+			if err != nil { // it is no refusal, and the next leader may take it
+				err = errors.Join(ErrNotLeader, err)
+			}
+			done(err)
+		})
 	})
 }
 
@@ -88,8 +108,8 @@ func (c *Controller) command(command deskCommand, done func(error)) {
 // the current one. done is not called if this controller stops leading first.
 func (c *Controller) Revert(app string, generation uint64, reason string, done func(error)) {
 	a := c.apps[app]
-	if c.role != order.Leader {
-		done(ErrNotLeader)
+	if !c.established {
+		done(c.notEstablished())
 		return
 	} else if a == nil {
 		done(fmt.Errorf("this cluster has no app %q", app))

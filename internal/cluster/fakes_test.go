@@ -5,15 +5,16 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
-	"lodestar/internal/agent"
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 const groundNode contact.Node = 1
@@ -31,6 +32,8 @@ type inbound struct {
 	notice message.Notice
 	done   bool
 }
+
+func (n *fakeNode) OnHigherEpoch(func(uint64)) {}
 
 func (n *fakeNode) Activate(_, _ uint64) {
 	n.active = true
@@ -56,6 +59,11 @@ func (n *fakeNode) Post(kind message.Kind, _ contact.Node, key string, body []by
 	}
 }
 
+func (n *fakeNode) PostPart(string, []byte, func()) {}
+func (n *fakeNode) WithdrawPart(string)             {}
+func (n *fakeNode) CanSendParts() bool              { return true }
+func (n *fakeNode) AnswerTime() time.Duration       { return time.Hour }
+
 func (n *fakeNode) PostLazily(kind message.Kind, to contact.Node, key string, body []byte) {
 	n.Post(kind, to, key, body)
 }
@@ -71,8 +79,10 @@ func (n *fakeNode) Handle(kind message.Kind, receive func(message.Notice, func()
 	n.handlers[kind] = receive
 }
 
-func (s *site) tell(kind message.Kind, body any) {
-	in := &inbound{notice: message.Notice{Slot: message.Slot{Kind: kind, From: groundNode}, Body: wire.Encode(body)}}
+func (s *site) tell(kind message.Kind, body any) { s.tellFrom(groundNode, kind, body) }
+
+func (s *site) tellFrom(from contact.Node, kind message.Kind, body any) {
+	in := &inbound{notice: message.Notice{Slot: message.Slot{Kind: kind, From: from}, Body: wire.Encode(body)}}
 	s.inbox = append(s.inbox, in)
 	for _, c := range s.controllers {
 		if c.Process() != nil {
@@ -88,6 +98,8 @@ type member struct {
 	whole, damaged map[digest.Sum]bool
 	full, hung     bool
 	watcher        func()
+	// room is how many releases fit, or 0 for any number.
+	room int
 }
 
 func (m *member) wipe() {
@@ -132,8 +144,8 @@ func (m *member) Fetch(release digest.Sum, done func(error)) {
 	m.Process().After(200*time.Millisecond, func() {
 		switch {
 		case m.hung:
-		case m.full:
-			done(errors.New("no space left on device"))
+		case m.full, m.room > 0 && len(m.whole) >= m.room:
+			done(syscall.ENOSPC)
 		case m.Reachable() && slices.ContainsFunc(m.site.members, func(o *member) bool { return o.Reachable() && o.whole[release] }):
 			m.put(release)
 			done(nil)
@@ -152,7 +164,7 @@ func (m *member) Retain(releases []digest.Sum) {
 }
 
 // program is a pretended process. Its environment says how it behaves: APP is
-// "sick" or "crash", and HOOK is "fail" or "slow".
+// "sick", "crash" or "spoil", which no later version survives, and HOOK is "fail" or "slow".
 type program struct {
 	agent.Instance
 	machine int
@@ -162,11 +174,18 @@ type program struct {
 // fakeRuntime outlives its agents, as a machine's processes do.
 type fakeRuntime struct {
 	*member
-	index    int
-	programs map[string]*program
-	events   func(agent.Event)
-	data     map[string]bool
-	services map[string]string
+	agent       *agent.Agent
+	index       int
+	name        string
+	programs    map[string]*program
+	events      func(agent.Event)
+	data        map[string]bool
+	tags        map[string]uint64
+	undeletable bool
+	copied      bool
+	services    map[string]string
+	// firstCheck is how long a new agent takes to find a survivor healthy.
+	firstCheck time.Duration
 }
 
 func (r *fakeRuntime) Retain([]digest.Sum) {}
@@ -176,7 +195,11 @@ func (r *fakeRuntime) Watch(events func(agent.Event)) (survivors []agent.Instanc
 	for _, id := range slices.Sorted(maps.Keys(r.programs)) {
 		survivors = append(survivors, r.programs[id].Instance)
 		if r.programs[id].healthy {
-			r.emit(agent.Event{ID: id, Healthy: true})
+			r.Process().After(r.firstCheck, func() {
+				if r.programs[id] != nil {
+					events(agent.Event{ID: id, Healthy: true})
+				}
+			})
 		}
 	}
 	return survivors
@@ -203,6 +226,9 @@ func (r *fakeRuntime) Start(instance agent.Instance) {
 		r.exit(p.ID, 20*time.Minute, "")
 	case p.Hook:
 		r.exit(p.ID, time.Second, "")
+	case behaviour == "spoil" || r.data[p.App+" is spoilt"]:
+		r.data[p.App+" is spoilt"] = true
+		r.exit(p.ID, time.Second, "cannot open the data"+strings.Repeat(", and so on", 100)+": it has a newer schema")
 	case behaviour == "crash":
 		r.exit(p.ID, time.Second, "exit status 1")
 	case behaviour != "sick":
@@ -232,9 +258,17 @@ func (r *fakeRuntime) Tail(_ string, _ bool, limit int, done func([]byte, int64)
 }
 
 func (r *fakeRuntime) Purge(app string, done func(error)) {
+	if r.undeletable && r.data[app] {
+		r.Process().Post(func() { done(errors.New("operation not permitted")) })
+		return
+	}
 	delete(r.data, app)
 	r.Process().Post(func() { done(nil) })
 }
+
+func (r *fakeRuntime) All() map[string]uint64 { return r.tags }
+
+func (r *fakeRuntime) Set(app string, since uint64) { r.tags[app] = since }
 
 // powerOff ends the machine's programs too.
 func (r *fakeRuntime) powerOff() {

@@ -2,11 +2,12 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestReconnectionDisturbsNothing(t *testing.T) {
@@ -81,14 +82,12 @@ func TestLeaderDiesAtEachStepOfARollout(t *testing.T) {
 
 func TestAgentThatFreezesBeforeAHookNeverRunsItLate(t *testing.T) {
 	s := installed(t, 4)
-	frozen := intent(2, "b")
-	frozen.Spec.Hooks.OnUnknown = spec.Continue
-	s.deploy(frozen)
+	s.deploy(intent(2, "b"))
 	a := s.leader().apps[web]
 	s.await("permit", func() bool { return a.record.Hook != nil && a.slots[a.record.Hook.Machine].hookPermitted != 0 })
 	host := s.machines[a.record.Hook.Machine]
 	host.Pause()
-	s.expect(2, message.Running)
+	s.expect(2, message.Failed)
 	contains(t, s.outcomes[2].Note, "unknown")
 	s.deploy(intent(3, "c"))
 	s.expectWaiting(3, message.ForHook)
@@ -199,7 +198,8 @@ func TestGenerationDisplacedBeforeItStartedNeverStarts(t *testing.T) {
 	s.deploy(intent(3, "c", "HOOK=slow"))
 	s.machines[0].Host.Start()
 	s.expect(3, message.Running)
-	equal(t, "starts", len(s.starts), 6)
+	equal(t, "it started", slices.ContainsFunc(s.starts, func(p *program) bool { return p.Release == releaseOf("b") }), false)
+	equal(t, "starts, of which one is the good release's during the hook", len(s.starts), 7)
 }
 
 func TestMachineThatDiedUnderAHookDoesNotBringTheOldReleaseBack(t *testing.T) {
@@ -210,7 +210,13 @@ func TestMachineThatDiedUnderAHookDoesNotBringTheOldReleaseBack(t *testing.T) {
 	s.Run(time.Minute)
 	host := s.machines[s.hooks[1].machine]
 	host.powerOff()
+	s.Run(time.Hour)
+	equal(t, "the lost replica is replaced meanwhile", s.running(), "a a a")
+	contains(t, s.status().Note, "may still be running the hook")
+	s.ask(message.Request{ID: 1, Action: message.Retire, Machine: host.index})
 	s.expect(2, message.Running)
+	contains(t, s.outcomes[2].Note, "unknown")
+	s.ask(message.Request{ID: 2, Action: message.Enlist, Machine: host.index})
 	s.deploy(intent(3, "c", "HOOK=slow"))
 	host.Host.Start()
 	s.Run(5 * time.Minute)
@@ -223,6 +229,7 @@ func TestMachineThatMissedARemovalDoesNotBringTheAppBack(t *testing.T) {
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
 	s.expect(2, message.Removed)
 	for _, m := range s.machines[1:] {
+		s.Run(10 * time.Minute)
 		m.powerOff()
 	}
 	s.Run(time.Minute)
@@ -319,6 +326,7 @@ func TestWrongClocksChangeNothing(t *testing.T) {
 func TestDrawnFaults(t *testing.T) {
 	for seed := range uint64(80) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t, seed, 5)
 			random := s.NewRand("faults")
 			span := func() time.Duration { return time.Duration(random.ExpFloat64() * float64(time.Second<<random.IntN(9))) }
@@ -331,7 +339,10 @@ func TestDrawnFaults(t *testing.T) {
 					s.strike(random.IntN(len(s.members)), random.IntN(4), span())
 				}
 			}
-			s.Run(3 * time.Hour)
+			if s.Run(3 * time.Hour); len(s.report.Problems) > 0 {
+				contains(t, s.report.Problems[0], "with an empty disk") // nothing else may need the ground
+				s.answer(message.Floor{Generation: last - 1})
+			}
 			s.install(intent(last, "z"))
 			s.expectRunning("z z z")
 		})

@@ -6,11 +6,11 @@ import (
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 func (s *site) follower() *controllerHost {
-	return s.controllers[(s.leader().config.Index+1)%len(s.controllers)]
+	return s.controllers[(s.leader().place+1)%len(s.controllers)]
 }
 
 func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
@@ -33,19 +33,19 @@ func TestDecisionFromAnOldRecordIsNotApplied(t *testing.T) {
 	equal(t, "generation", s.leader().apps[web].record.Generation, 2)
 }
 
-func TestLeaderThatIsCutOffPermitsNothing(t *testing.T) {
+func TestControllerThatIsCutOffFromTheKeepersPermitsNothing(t *testing.T) {
 	s := installed(t, 3)
 	leader, host := s.leader(), s.host(0)
-	for _, c := range s.controllers {
-		if c != leader {
-			world.Cut(c.Host, leader.Host)
-			world.Cut(c.Host, host.Host)
+	for _, m := range s.members {
+		if m != leader.member && m != host.member {
+			world.Cut(m.Host, leader.Host)
+			world.Cut(m.Host, host.Host)
 		}
 	}
 	host.Kill()
 	clear(host.programs)
 	host.Host.Start()
-	s.Run(time.Minute)
+	s.Run(time.Hour)
 	equal(t, "instances", len(host.programs), 0)
 }
 

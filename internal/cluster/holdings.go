@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/digest"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
 )
 
 // All three controllers build each release from the same pieces, so one that
@@ -27,14 +29,17 @@ const (
 	lastCopyRetry  = time.Hour
 )
 
-// news is what controllers tell each other, whole, whenever it changes.
-type news struct {
+// peerState is what controllers tell each other, whole, whenever it changes.
+type peerState struct {
 	// Held lists the whole releases that the sender has its own reason to keep.
 	Held []digest.Sum `cbor:"1,keyasint,omitempty"`
-	// Adrift is true if it has had no leader for long.
-	Adrift bool `cbor:"2,keyasint,omitempty"`
-	// Epoch is one that the sender found its own log to be older than.
+	// Recovering is true if it has been in trouble for long enough to request an epoch.
+	Recovering bool `cbor:"2,keyasint,omitempty"`
+	// Epoch is one that release 7496711 found its own log to be older than.
 	Epoch uint64 `cbor:"3,keyasint,omitempty"`
+	// Leaderless is true while the sender has that role.
+	Leaderless bool        `cbor:"30,keyasint,omitempty"`
+	Level      level.Level `cbor:"31,keyasint,omitempty"`
 }
 
 // holdings keeps the right releases on this controller.
@@ -42,8 +47,9 @@ type holdings struct {
 	c      *Controller
 	alarm  *loop.Alarm
 	stale  bool
-	own    news
-	peers  [lan.Replicas]*news // nil while out of reach
+	own    peerState
+	peers  [lan.Replicas]*peerState  // nil while out of reach
+	levels [lan.Replicas]level.Level // as last heard
 	copies map[digest.Sum]*copying
 
 	retained []digest.Sum
@@ -60,7 +66,7 @@ type copying struct {
 }
 
 func newHoldings(c *Controller) *holdings {
-	h := &holdings{c: c, copies: map[digest.Sum]*copying{}}
+	h := &holdings{c: c, own: peerState{Level: level.Top}, copies: map[digest.Sum]*copying{}}
 	h.alarm = loop.NewAlarm(c.loop, h.review)
 	c.config.Depot.Watch(func() {
 		h.now()
@@ -70,7 +76,7 @@ func newHoldings(c *Controller) *holdings {
 			}
 		}
 	})
-	c.config.Net.Handle(lan.Controllers, h)
+	c.net.Handle(lan.Controllers, h)
 	return h
 }
 
@@ -91,14 +97,14 @@ func (h *holdings) refresh() {
 
 func (h *holdings) Up(peer lan.Peer) {
 	if !peer.Machine {
-		h.c.config.Net.Send(peer, lan.Controllers, order.Encode(h.own))
+		h.c.net.Send(peer, lan.Controllers, order.Encode(h.own))
 	}
 }
 
 func (h *holdings) Down(peer lan.Peer) { h.hear(peer, nil) }
 
 func (h *holdings) Receive(peer lan.Peer, data []byte) {
-	heard, err := order.Decode[news](data)
+	heard, err := order.Decode[peerState](data)
 	if err != nil {
 		h.c.loop.Log().Warn("dropping a message", "from", peer, "error", err)
 		return
@@ -106,7 +112,7 @@ func (h *holdings) Receive(peer lan.Peer, data []byte) {
 	h.hear(peer, &heard)
 }
 
-func (h *holdings) hear(peer lan.Peer, heard *news) {
+func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 	if peer.Machine {
 		return
 	}
@@ -117,9 +123,12 @@ func (h *holdings) hear(peer lan.Peer, heard *news) {
 		}
 	}
 	if h.peers[peer.Index] = heard; heard != nil {
-		h.c.recovery.hearOfEpoch(heard.Epoch)
+		h.levels[peer.Index] = heard.Level
+		h.c.recovery.hearOf(known.Position{Epoch: heard.Epoch})
 	}
-	h.c.recovery.review()
+	h.c.recovery.soon()
+	h.c.membership.soon()
+	h.c.keeper.Review()
 	if heard == nil || slices.ContainsFunc(heard.Held, h.lacks) {
 		h.now()
 	} else {
@@ -132,13 +141,13 @@ func (h *holdings) lacks(release digest.Sum) bool {
 	return !retained || h.copies[release] != nil || !h.c.config.Depot.Has(release)
 }
 
-func (h *holdings) announce(own news) {
-	if own.Adrift == h.own.Adrift && own.Epoch == h.own.Epoch && slices.Equal(own.Held, h.own.Held) {
+func (h *holdings) announce(own peerState) {
+	if own.Recovering == h.own.Recovering && own.Leaderless == h.own.Leaderless && slices.Equal(own.Held, h.own.Held) {
 		return
 	}
 	h.own = own
 	for index := range lan.Replicas {
-		if index != h.c.config.Index {
+		if index != h.c.place {
 			h.Up(lan.Replica(index))
 		}
 	}
@@ -151,24 +160,24 @@ func (h *holdings) review() {
 	h.alarm.Stop()
 	damaged := c.config.Depot.Damaged()
 	releases := c.config.Depot.Releases()
-	whole, known := make(map[digest.Sum]bool, len(releases)), make(map[digest.Short]digest.Sum, len(releases))
+	whole, names := make(map[digest.Sum]bool, len(releases)), make(map[digest.Short]digest.Sum, len(releases))
 	for _, release := range releases {
-		whole[release], known[release.Short()] = true, release
+		whole[release], names[release.Short()] = true, release
 	}
 	for _, d := range damaged {
-		known[d.Release.Short()] = d.Release
+		names[d.Release.Short()] = d.Release
 	}
 	elsewhere := make(map[digest.Sum]bool, len(releases))
 	for _, peer := range h.peers {
 		if peer != nil {
 			for _, release := range peer.Held {
-				elsewhere[release], known[release.Short()] = true, release
+				elsewhere[release], names[release.Short()] = true, release
 			}
 		}
 	}
-	wanted := h.wanted(known)
+	wanted := h.wanted(names)
 	own := slices.DeleteFunc(sortedSums(wanted), func(release digest.Sum) bool { return !whole[release] })
-	h.announce(news{Held: own, Adrift: h.own.Adrift, Epoch: h.own.Epoch})
+	h.announce(peerState{Held: own, Recovering: h.own.Recovering, Leaderless: h.own.Leaderless, Level: level.Top})
 	if c.group.Status().Phase != replica.Running || c.broken != nil {
 		return // the records may be old, so they must not decide what is deleted
 	}
@@ -216,10 +225,10 @@ func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
 
 // wanted maps each release that this controller must keep to whether the site
 // should have a copy of it somewhere already.
-func (h *holdings) wanted(known map[digest.Short]digest.Sum) map[digest.Sum]bool {
-	wanted := make(map[digest.Sum]bool, len(known))
+func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool {
+	wanted := make(map[digest.Sum]bool, len(names))
 	keep := func(short digest.Short) bool {
-		release, ok := known[short]
+		release, ok := names[short]
 		if ok {
 			wanted[release] = true
 		}
@@ -229,13 +238,17 @@ func (h *holdings) wanted(known map[digest.Short]digest.Sum) map[digest.Sum]bool
 		wanted[release] = false
 	}
 	for _, a := range h.c.sorted {
-		for _, intent := range a.record.Waiting {
+		for _, intent := range message.Kept(a.record.Waiting, h.c.config.Depot.Has) {
 			wanted[intent.Release] = wanted[intent.Release] || intent.Generation <= a.record.Floor.Generation
 		}
 	}
 	for _, a := range h.c.sorted {
 		r := a.record
-		for _, version := range []*order.Version{r.target(), r.Good} {
+		versions := []*order.Version{r.target(), r.Good}
+		if value := h.c.keeper.App(a.name); value.Begun.Generation > r.Generation { // the log has yet to catch up
+			versions = append(versions, value.Begun.Version, value.Verdict.Good)
+		}
+		for _, version := range versions {
 			if version != nil {
 				wanted[version.Release] = true
 			}
@@ -286,14 +299,15 @@ func (h *holdings) copy(release digest.Sum) {
 
 func (h *holdings) publish(held []digest.Short, damage []message.Damage) {
 	built := slices.ContainsFunc(held, func(release digest.Short) bool {
-		_, known := slices.BinarySearch(h.held, release)
-		return !known
+		_, told := slices.BinarySearch(h.held, release)
+		return !told
 	})
 	hurt := !slices.EqualFunc(damage, h.damage, func(x, y message.Damage) bool {
 		return x.Release == y.Release && slices.Equal(x.Chunks, y.Chunks)
 	})
 	if built || hurt || len(held) != len(h.held) {
 		h.held, h.damage = held, damage
-		h.c.reporter.changed(built || hurt)
+		// A release that has been built is told with the outcome that soon follows.
+		h.c.reporter.changed(hurt)
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"slices"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-// startHook fetches the release on every chosen machine, and names one of them
-// in the log as the hook's. Only then may the hook start.
+// startHook fetches the release on every chosen machine, and claims the hook
+// for one of them. Only then may the hook start. The keepers hold the claim first,
+// so a later leader that finds no claim knows that the hook has not run.
 func (c *Controller) startHook(a *app, slots []*slot) {
 	r := a.record
 	if r.Generation <= r.Floor.Generation {
@@ -17,7 +20,7 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 			if r.Generation <= r.Floor.Settled {
 				r.Phase = rolling
 			} else {
-				r.loseHook("the controllers lost their log", c.now())
+				r.loseHook("the cluster lost its record of it", c.now())
 			}
 		})
 		return
@@ -33,7 +36,7 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 	withData := slices.ContainsFunc(chosen, func(s *slot) bool { return s.DataSince != 0 })
 	for _, s := range chosen {
 		if s.Fetched && !s.Hook.State.Open() && (s.DataSince != 0) == withData {
-			hook := &openHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation}
+			hook := &openHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation, Generation: r.Generation}
 			c.change(a, func(r *record) { r.Hook = hook })
 			return
 		}
@@ -43,15 +46,17 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 // followHook sees an open hook to its end. It reports whether it committed.
 func (c *Controller) followHook(a *app) bool {
 	r := a.record
-	hook, wanted := *r.Hook, r.Phase == hooking
-	if hook.Machine >= len(c.machines) || c.desk.retired(hook.Machine) && !c.machines[hook.Machine].present {
+	hook, wanted := *r.Hook, a.known.May().Hook == r.Hook.ID
+	silent := !c.canAnswerFor(hook.Machine, hook.Incarnation)
+	if hook.Machine >= len(c.machines) || c.controls.retired(hook.Machine) && silent {
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
 		return true
 	}
 	m := &c.machines[hook.Machine]
-	if !m.present {
-		if wanted && c.passed(m.since, c.grace()) {
-			// The hook stays open, since the machine may only be cut off.
+	if silent {
+		// The claim stays open, since the machine may only be cut off. So the
+		// generation can fail now, but it cannot go on.
+		if r.Phase == hooking && r.Version.Spec.Hooks.OnUnknown != spec.Continue && c.passed(m.since, c.grace()) {
 			c.change(a, func(r *record) { r.loseHook(fmt.Sprintf("machine %d went silent", hook.Machine), c.now()) })
 		}
 		return a.committing
@@ -60,14 +65,14 @@ func (c *Controller) followHook(a *app) bool {
 	switch {
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
-	case s.Hook.ID == hook.ID && wanted && !c.behind(r, nil):
-		c.permit(a, s, r.Version, s.Hook.Ask, &s.hookPermitted, r.Generation)
+	case s.Hook.ID == hook.ID && wanted:
+		c.permitHook(a, s, r.Version)
 	case s.Hook.State.Open():
-	case m.incarnation != hook.Incarnation || r.Generation <= r.Floor.Generation:
+	case m.incarnation != hook.Incarnation:
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
-	case !wanted:
+	case c.claim(a).Generation < r.Generation:
 		c.closeHook(a, order.HookStatus{State: order.HookDeclined})
-	default:
+	default: // one that is not wanted is then called off, so that the agent itself declines it
 		ordered := order.Hook{ID: hook.ID, Generation: r.Generation, Version: *r.Version, Rollback: r.Rollback}
 		if r.Good != nil {
 			ordered.Previous = r.Good.Release
@@ -79,26 +84,33 @@ func (c *Controller) followHook(a *app) bool {
 
 // cancelStrayHooks calls off the hooks that wait for a permit which will not come.
 func (c *Controller) cancelStrayHooks(a *app, slots []*slot) {
-	r := a.record
 	for _, s := range slots {
-		wanted := r.Phase == hooking && r.Hook != nil && r.Hook.ID == s.Hook.ID && !c.behind(r, nil)
-		if s.Hook.State == order.HookPending && !wanted && s.acknowledged() {
+		if s.Hook.State == order.HookPending && a.known.May().Hook != s.Hook.ID && s.acknowledged() {
 			c.order(a, s, order.Order{CancelHook: true})
 		}
 	}
 }
 
+// claim is the open hook's.
+func (c *Controller) claim(a *app) known.Claim {
+	return a.known.Claims[slices.IndexFunc(a.known.Claims, func(claim known.Claim) bool { return claim.ID == a.record.Hook.ID })]
+}
+
 func (c *Controller) closeHook(a *app, status order.HookStatus) {
 	c.change(a, func(r *record) {
 		machine := r.Hook.Machine
-		if r.Hook = nil; r.Phase != hooking {
+		r.closed = c.claim(a)
+		if r.closed.State = known.Spent; status.State == order.HookDeclined {
+			r.closed.State = known.Declined
+		}
+		if r.Hook = nil; r.Phase != hooking || r.closed.Generation != r.Generation {
 			return
 		}
 		switch status.State {
 		case order.HookSucceeded:
 			r.Phase = rolling
 		case order.HookFailed:
-			c.fail(r, "the hook", machine, status.Failure)
+			c.fail(r, r.hookName(), machine, status.Failure)
 		case order.HookLost:
 			r.loseHook(fmt.Sprintf("machine %d lost track of it", machine), c.now())
 		default: // declined, so it can go to another machine
@@ -114,11 +126,15 @@ func (c *Controller) fail(r *record, what string, machine int, failure *order.Fa
 	if failure == nil {
 		failure = &order.Failure{Problem: "it failed"}
 	}
-	if len(failure.Tail) > 0 {
+	c.keepLog(r, machine, failure)
+	r.fail(fmt.Sprintf("%s on machine %d: %s", what, machine, failure.Problem), c.now())
+}
+
+func (c *Controller) keepLog(r *record, machine int, failure *order.Failure) {
+	if failure != nil && len(failure.Tail) > 0 {
 		r.addLog(message.Log{
 			ID: c.loop.Rand().Uint32(), App: r.App, Generation: r.Generation, Machine: machine,
 			Tail: failure.Tail, Dropped: failure.Dropped,
 		})
 	}
-	r.fail(fmt.Sprintf("%s on machine %d: %s", what, machine, failure.Problem), c.now())
 }

@@ -5,21 +5,24 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/disk"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 )
 
 const appsTag replica.Tag = "apps"
 
 const appPrefix = "app/"
 
-// ledger is the controller as a replicated machine. The leader works out each
+// mostServed keeps a commit of the largest intents within one command.
+const mostServed = 32
+
+// appLog is the controller as a replicated machine. The leader works out each
 // change, and a command is just an app's next record. So controllers of
 // different versions cannot disagree about what a command means.
-type ledger Controller
+type appLog Controller
 
-func (l *ledger) Load(state disk.Reader) {
+func (l *appLog) Load(state disk.Reader) {
 	c := (*Controller)(l)
 	for _, a := range c.sorted {
 		a.record = &record{App: a.name}
@@ -30,13 +33,14 @@ func (l *ledger) Load(state disk.Reader) {
 			c.unreadable(err)
 			return false
 		}
+		c.gather(state, &r, nil)
 		c.app(r.App).record = &r
 		return true
 	})
 	c.holdings.soon()
 }
 
-func (l *ledger) Apply(tx replica.Tx, index uint64, command []byte) any {
+func (l *appLog) Apply(tx replica.Tx, index uint64, command []byte) any {
 	c := (*Controller)(l)
 	next, err := order.Decode[record](command)
 	if err != nil {
@@ -53,12 +57,12 @@ func (l *ledger) Apply(tx replica.Tx, index uint64, command []byte) any {
 		}
 	}
 	previous := a.record
-	a.store(tx, &next)
+	c.store(tx, a, &next)
 	c.recorded(a, previous)
 	return true
 }
 
-func (l *ledger) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
+func (l *appLog) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
 	c := (*Controller)(l)
 	for _, floor := range readOwn[message.Epoch](c, note).Floors {
 		a := c.app(floor.App)
@@ -69,13 +73,8 @@ func (l *ledger) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
 		for i := range next.Outcomes {
 			next.Outcomes[i].Index = 1 // any report of the new epoch carries it
 		}
-		a.store(tx, next)
+		c.store(tx, a, next.packed(a.record))
 	}
-}
-
-func (a *app) store(tx replica.Tx, next *record) {
-	a.record = next
-	tx.Set(appPrefix+a.name, order.Encode(next))
 }
 
 // unreadable puts a controller out of work when a newer version has written
@@ -109,8 +108,11 @@ func (c *Controller) change(a *app, decide func(r *record)) {
 
 // serve commits the queued requests, and reports whether they changed anything.
 func (c *Controller) serve(a *app) bool {
-	requests, next, changed := a.requests, a.record.clone(), false
-	a.requests = nil
+	count := min(len(a.requests), mostServed)
+	requests, next, changed := a.requests[:count:count], a.record.clone(), false
+	if a.requests = a.requests[count:]; len(a.requests) > 0 {
+		c.touch(a)
+	}
 	for _, r := range requests {
 		changed = r.edit(next) || changed
 	}
@@ -128,12 +130,30 @@ func (c *Controller) serve(a *app) bool {
 	return true
 }
 
-// commit proposes an app's next record. The app does nothing until that is over.
+// commit has the keepers record an app's next record, and then proposes it. The
+// app does nothing until that is over.
 func (c *Controller) commit(a *app, next *record, requests []request) {
+	next.Recorded = true
+	decided := next.withHomes(next.extend(a.known))
+	if decided.Equal(a.known) {
+		c.propose(a, next, requests)
+		return
+	}
+	decided = decided.Merge(a.known.Tidy())
+	c.recordValue(a, decided, func() {
+		if a.known.Equal(decided) {
+			c.propose(a, next, requests)
+		} else { // the keepers knew more than the decision was made on
+			a.requests = append(requests, a.requests...)
+		}
+	})
+}
+
+func (c *Controller) propose(a *app, next *record, requests []request) {
 	next.Revision++
 	a.committing = true
 	reign := c.reign
-	c.group.Propose(appsTag, order.Encode(next), func(result any, err error) {
+	c.group.Propose(appsTag, order.Encode(next.packed(a.record)), func(result any, err error) {
 		if reign != c.reign {
 			return
 		}

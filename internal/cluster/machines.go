@@ -3,13 +3,14 @@ package cluster
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/digest"
-	"lodestar/internal/lan"
-	"lodestar/internal/spec"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
 )
 
 const (
@@ -37,6 +38,15 @@ type machine struct {
 	slots          []*slot
 	host           string
 	labels         map[string]string
+	// level is the last that it told, if told is set.
+	level level.Level
+	told  bool
+	// architecture is the last that it told.
+	architecture spec.Architectures
+	// copied is set while its agent runs on data that was last used elsewhere.
+	copied bool
+	// answer gathers an answer to a Hello that takes several messages.
+	answer *order.FromAgent
 	// services holds the addresses that it has been told in this session.
 	services map[string][]string
 }
@@ -50,6 +60,8 @@ type slot struct {
 	sent uint64
 	// permitted and hookPermitted are the last asks that were answered.
 	permitted, hookPermitted uint64
+	// purged is the last purge that was ordered.
+	purged uint64
 	// ordered is when the slot was last given a release to get.
 	ordered      time.Duration
 	shunnedUntil time.Duration
@@ -74,7 +86,7 @@ func (h *agents) Up(peer lan.Peer) {
 func (h *agents) Down(peer lan.Peer) {
 	if c := (*Controller)(h); h.knows(peer) {
 		m := &c.machines[peer.Index]
-		m.up, m.present, m.since = false, false, c.loop.Elapsed()
+		m.up, m.present, m.since, m.answer = false, false, c.loop.Elapsed(), nil
 		c.machinesChanged()
 	} else if peer.Machine {
 		delete(c.early, peer.Index)
@@ -88,21 +100,38 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		c.loop.Log().Warn("dropping a message", "from", peer, "error", err)
 		return
 	}
-	c.recovery.hearOfEpoch(news.Epoch)
+	c.recovery.hearOf(known.Position{Epoch: news.Epoch, Term: news.Term})
 	m := &c.machines[peer.Index]
+	if first := m.answer; first != nil {
+		first.Slots, first.More = append(first.Slots, news.Slots...), news.More
+		news, m.answer = *first, nil
+	}
+	if news.More {
+		m.answer = &news
+		return
+	}
 	if c.role != order.Follower && news.Hello == m.greeting {
-		m.present, m.heard, m.incarnation = true, true, news.Incarnation
+		m.present, m.heard, m.incarnation, m.level, m.told = true, true, news.Incarnation, news.Level, true
+		m.architecture, m.copied = news.Architecture, news.Copied
 		for _, s := range m.slots {
 			delete(c.apps[s.App].slots, peer.Index)
 			c.apps[s.App].inOrder = nil
 		}
 		m.slots, m.host, m.labels, m.services = nil, news.Host, news.Labels, nil
+		c.controls.machineReturned(peer.Index)
 		c.machinesChanged()
 	} else if !m.present || news.Hello != 0 {
 		return
 	}
+	if news.Host != "" && news.Host != m.host {
+		m.host = news.Host
+		c.machinesChanged()
+	}
 	if news.Tail != nil {
-		c.desk.hear(peer.Index, *news.Tail)
+		c.controls.hear(peer.Index, *news.Tail)
+	}
+	if news.File != nil {
+		c.controls.hearFile(peer.Index, *news.File)
 	}
 	for _, status := range news.Slots {
 		if spec.CheckAppName(status.App) == nil {
@@ -113,6 +142,8 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 
 func (c *Controller) machinesChanged() {
 	c.touchAll()
+	c.keeper.Review()
+	c.recovery.soon()
 	c.reporter.changed(false)
 }
 
@@ -123,7 +154,7 @@ func (c *Controller) greet(index int) {
 }
 
 func (c *Controller) send(index int, m order.ToAgent) {
-	c.config.Net.Send(lan.Machine(index), lan.Agents, order.Encode(m))
+	c.net.Send(lan.Machine(index), lan.Agents, order.Encode(m))
 }
 
 func (c *Controller) observe(a *app, index int, status order.Slot) {
@@ -135,9 +166,6 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		status.Detail = s.Detail
 	} else if status.Detail == nil && status.Version != 0 {
 		status.Detail = c.spellOut(a, status.Version)
-	}
-	if status.Good == nil && status.Settled.Good == s.Settled.Good {
-		status.Good = s.Good
 	}
 	if status.Phase == order.Proven && s.Phase != order.Proven {
 		a.progressed = c.loop.Elapsed()
@@ -151,15 +179,19 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}
-	s.Slot, a.witnessed = status, max(a.witnessed, status.Generation)
+	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) {
+		c.reporter.changed(false)
+	}
+	s.Slot = status
 	c.touch(a)
 }
 
 // spellOut finds a version that a machine took up without an order from here.
 func (c *Controller) spellOut(a *app, id digest.Short) *order.Version {
-	for _, s := range c.present(a) {
-		if s.Version == id && s.Detail != nil {
-			return s.Detail
+	value := c.keeper.App(a.name)
+	for _, version := range []*order.Version{value.Begun.Version, value.Verdict.Good} {
+		if version = value.Restarted(version); idOf(version) == id {
+			return version
 		}
 	}
 	return nil
@@ -184,16 +216,18 @@ func (c *Controller) present(a *app) []*slot {
 
 // ready reports whether the controller has heard enough of the machines to act.
 func (c *Controller) ready() bool {
-	if c.mustered {
+	if c.machinesHeard {
 		return true
 	}
-	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.up && !m.present }) && !c.passed(c.reignBegan, c.wall(doubt)) {
+	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.up && !m.present }) && !c.passed(c.reignBegan, c.wall(hiccup)) {
 		return false
 	}
 	if slices.ContainsFunc(c.machines, func(m machine) bool { return !m.up && m.since == 0 }) && !c.passed(0, c.wall(bootWait)) {
 		return false
 	}
-	c.mustered = true
+	c.machinesHeard = true
+	c.keeper.Review()
+	c.membership.soon()
 	c.reporter.changed(true)
 	return true
 }
@@ -217,7 +251,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		s.Version, s.Detail = o.Run.ID, o.Run
 	}
 	if o.Settled != nil {
-		s.Settled, s.Good = *o.Settled, o.Run
+		s.Settled = *o.Settled
 	}
 	if o.Stop || o.Settled != nil || o.Fetch != nil {
 		s.Fetch, s.Fetched, s.FetchStuck = 0, false, ""
@@ -229,52 +263,10 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		s.Hook = order.HookStatus{ID: o.Hook.ID, State: order.HookPending}
 	}
 	if o.Purge {
-		s.DataSince = 0
+		s.DataSince, s.Busy = 0, true
 	}
 	c.send(s.machine, order.ToAgent{Order: &o})
 }
 
 // acknowledged reports whether the agent has seen every order for the slot.
 func (s *slot) acknowledged() bool { return s.Ack >= s.sent }
-
-// permit answers an ask. A leader first makes sure that it still leads, and
-// that the app has not moved on meanwhile.
-func (c *Controller) permit(a *app, s *slot, version *order.Version, ask uint64, answered *uint64, generation uint64) {
-	if ask == 0 || ask == *answered || version == nil {
-		return
-	}
-	*answered = ask
-	env, err := version.Spec.Unseal(a.name, c.config.Unseal)
-	if err != nil {
-		c.loop.Log().Error("cannot permit a start", "app", a.name, "error", err)
-		return
-	}
-	homes := a.record.Homes
-	if homes == nil {
-		homes = s.Settled.Homes
-	}
-	if replica := slices.Index(homes, s.machine); version.Spec.Stateful && replica >= 0 {
-		env["LODESTAR_REPLICA"] = strconv.Itoa(replica)
-	}
-	c.publish(s.machine, version)
-	permit := order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: generation, Env: env}}
-	if version.ID != s.Version && ask == s.Ask {
-		permit.Permit.Instead, permit.Permit.Env = version, nil
-	}
-	if c.role == order.Caretaker {
-		c.send(s.machine, permit)
-		return
-	}
-	reign, revision := c.reign, a.record.Revision
-	c.group.Barrier(func(err error) {
-		if err == nil && reign == c.reign && revision == a.record.Revision && !a.committing {
-			c.send(s.machine, permit)
-			return
-		}
-		if *answered = 0; err == nil {
-			c.touch(a)
-		} else {
-			c.wake.Within(c.wall(commitRetry))
-		}
-	})
-}

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func (s *site) ask(request message.Request) message.Answer {
@@ -100,6 +100,40 @@ func TestCrewsHoldSurvivesAPowerCut(t *testing.T) {
 		equal(t, "release", s.crew(func(c *Controller, done func(error)) { c.Hold(app, "", done) }), nil)
 		s.expect(2, message.Running)
 	}
+}
+
+func TestCrewsHoldKeepsNoBrokenInstance(t *testing.T) {
+	for _, behaviour := range []string{"APP=sick", "APP=crash"} {
+		s := installed(t, 3)
+		s.deploy(intent(2, "b", behaviour))
+		s.await("the first new instance", func() bool { return len(s.starts) > 3 })
+		equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+		s.deploy(intent(3, "c"))
+		s.expect(2, message.Failed)
+		s.expectWaiting(3, message.ForCrew)
+		s.expectRunning("a a a")
+	}
+}
+
+func TestCrewsHoldStopsAHealthyRolloutWhereItIs(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b"))
+	s.await("the first new instance", func() bool { return len(s.starts) > 3 })
+	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+	s.Run(time.Hour)
+	s.expectRunning("a a b")
+}
+
+func TestCrewsHoldLetsARolloutWithNothingLeftToChangeEnd(t *testing.T) {
+	s := installed(t, 4)
+	s.deploy(intent(2, "b"))
+	s.await("the last new instance", func() bool { return len(s.starts) == 6 })
+	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+	s.expect(2, message.Running)
+	equal(t, "starts", len(s.starts), 6)
+	s.host(0).powerOff()
+	s.Run(time.Hour)
+	s.expectRunning("b b b")
 }
 
 func TestCrewsRevert(t *testing.T) {
@@ -211,7 +245,6 @@ func TestStatefulReplicasStayWithTheirData(t *testing.T) {
 		c.wipe()
 	}
 	s.startAll()
-	s.answer(message.Floor{Generation: 2, Settled: 2})
 	s.Run(time.Hour)
 	equal(t, "after the controllers lost everything", numbers(), "0=0 1=1 2=2 ")
 	s.expectRunning("2 2 2")

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/agent"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // outside is a Kubernetes cluster, which the odd machines reach.

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/spec"
 )
 
-// doubt is how long, in wall time, a machine must have been down before a
+// hiccup is how long, in wall time, a machine must have been down before a
 // rollout may end with fewer replicas for lack of it.
-const doubt = 10 * time.Second
+const hiccup = 10 * time.Second
 
 // grace is how long a machine may be down before its instances are replaced
 // and its hook is given up. It covers a reboot.
-func (c *Controller) grace() time.Duration { return 2*time.Minute + c.wall(doubt) }
+func (c *Controller) grace() time.Duration { return 2*time.Minute + c.wall(hiccup) }
 
 // placement is where a version should run now.
 type placement struct {
@@ -23,6 +23,11 @@ type placement struct {
 	chosen, spare []*slot
 	// short is true if there are fewer machines in reach than replicas.
 	short bool
+}
+
+// proven reports whether every chosen machine has proven a version.
+func (p placement) proven(version *order.Version) bool {
+	return !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != version.ID || s.Phase != order.Proven })
 }
 
 // How well a machine suits a version, best first.
@@ -67,7 +72,7 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 	switch {
 	case version.Spec.Stateful:
 		homes := a.record.Homes[:min(replicas, len(a.record.Homes))]
-		machines = slices.DeleteFunc(slices.Clone(homes), func(index int) bool { return !c.atHand(index) || c.desk.retired(index) })
+		machines = slices.DeleteFunc(slices.Clone(homes), func(index int) bool { return !c.originalAtHand(index) || c.controls.retired(index) })
 	case version.Spec.Replicas == spec.All:
 		machines, replicas = c.best(a, version, len(c.machines), nil), len(c.machines)
 	default:
@@ -96,8 +101,9 @@ func (c *Controller) eligible(a *app, version *order.Version, index int) bool {
 	clashes := func(s *slot) bool {
 		return s.App != a.name && s.Detail != nil && s.Detail.Spec.Port == version.Spec.Port
 	}
-	return !c.desk.excused(index) && spec.Selects(version.Spec.Machines, m.labels) &&
-		(version.Spec.Port == 0 || !slices.ContainsFunc(m.slots, clashes))
+	// One below the site's level would misread the spec, so it gets only the upgrade.
+	return !c.controls.excused(index) && (!m.told || m.level >= c.level || a.name == spec.SelfApp) && spec.Selects(version.Spec.Machines, m.labels) &&
+		(!version.Spec.Stateful || !m.copied) && (version.Spec.Port == 0 || !slices.ContainsFunc(m.slots, clashes))
 }
 
 // best lists up to count machines in reach, best first. Instances stay where
@@ -108,8 +114,8 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	consider := func(index int, s *slot) {
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
-			unequipped := rank(c.machines[index].labels[version.Spec.Runtime.Label()] == "")
-			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), rank(s.Version == 0), rank(s.DataSince == 0), c.machines[index].load()})
+			unequipped := oneIf(c.machines[index].labels[version.Spec.Runtime.Label()] == "")
+			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
 	for _, s := range c.present(a) {
@@ -134,22 +140,15 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	return machines
 }
 
-// settleHomes gives each stateful replica a machine for good, in the log, before
+// settleHomes gives each stateful replica a machine for good, before
 // it first starts. It reports whether it committed.
 func (c *Controller) settleHomes(a *app, version *order.Version, slots []*slot) bool {
 	if !version.Spec.Stateful {
 		return false
 	}
 	homes := slices.Clone(a.record.Homes)
-	if homes == nil { // machines remember them for controllers that have not
-		for _, s := range slots {
-			if s.Settled.Generation > a.record.Purged && len(s.Settled.Homes) > len(homes) {
-				homes = slices.Clone(s.Settled.Homes)
-			}
-		}
-	}
 	for replica := range int(version.Spec.Replicas) {
-		if replica < len(homes) && homes[replica] < len(c.machines) && !c.desk.retired(homes[replica]) {
+		if replica < len(homes) && homes[replica] < len(c.machines) && !c.controls.retired(homes[replica]) {
 			continue
 		}
 		found := c.best(a, version, 1, homes)
@@ -167,8 +166,8 @@ func (c *Controller) settleHomes(a *app, version *order.Version, slots []*slot) 
 	return a.committing
 }
 
-func rank(worse bool) int {
-	if worse {
+func oneIf(yes bool) int {
+	if yes {
 		return 1
 	}
 	return 0
@@ -176,7 +175,7 @@ func rank(worse bool) int {
 
 func (m *machine) load() (apps int) {
 	for _, s := range m.slots {
-		apps += rank(s.Version != 0 || s.Fetch != 0)
+		apps += oneIf(s.Version != 0 || s.Fetch != 0)
 	}
 	return apps
 }
@@ -186,22 +185,47 @@ func (m *machine) load() (apps int) {
 func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int {
 	missing, absent := int(version.Spec.Replicas), 0
 	for _, s := range slots {
-		missing -= rank(s.Version != 0)
+		missing -= oneIf(s.Version != 0)
 	}
 	if missing <= 0 || a.record.Phase.inProgress() {
 		return 0
 	}
 	for index, m := range c.machines {
 		mayHold := !m.heard || a.slots[index] != nil && a.slots[index].Version != 0
-		absent += rank(!m.present && mayHold && !c.desk.excused(index) && !c.passed(m.since, c.grace()))
+		absent += oneIf(!m.present && mayHold && !c.controls.excused(index) && !c.passed(m.since, c.grace()))
 	}
 	return min(missing, absent)
+}
+
+// restarting counts the agents that have lately left with an unproven instance of a
+// version. Taken for lost, each would hand its turn to the next machine, so all would
+// try a broken version, or the rollout would end without it. A version of Lodestar
+// itself restarts its agents, and so is waited for longer.
+func (c *Controller) restarting(a *app, version *order.Version) (away int) {
+	patience := c.wall(hiccup)
+	if version.Spec.Runtime == spec.Self {
+		patience = c.grace()
+	} else if a.record.Phase != rolling {
+		return 0
+	}
+	for index, m := range c.machines {
+		s := a.slots[index]
+		away += oneIf(!m.present && s != nil && s.Version == version.ID && s.Phase != order.Proven && !c.passed(m.since, patience))
+	}
+	return away
+}
+
+// unchecked reports whether an instance may only look unhealthy because its agent has
+// just restarted, and has yet to check it.
+func (c *Controller) unchecked(s *slot) bool {
+	since := c.machines[s.machine].since
+	return s.Phase == order.Unhealthy && since != 0 && !c.passed(since, c.wall(hiccup))
 }
 
 // absencesCertain reports whether every machine out of reach has been so for
 // longer than a hiccup.
 func (c *Controller) absencesCertain() bool {
 	return !slices.ContainsFunc(c.machines, func(m machine) bool {
-		return !m.present && (m.up || !c.passed(m.since, c.wall(doubt)))
+		return !m.present && (m.up || !c.passed(m.since, c.wall(hiccup)))
 	})
 }

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"strings"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // phase is how far an app's current generation has come.
@@ -47,10 +48,10 @@ func (p phase) inProgress() bool { return p.state() == message.RollingOut }
 
 // Bounds on a record.
 const (
-	mostWaiting = 32
+	mostWaiting = 128
 	mostRecent  = 8
 	mostLogs    = 4
-	longestNote = 200
+	longestNote = 600
 )
 
 // record is all that the log holds about one app. Where its instances run is
@@ -74,7 +75,7 @@ type record struct {
 	// Passed is true once any machine has proven the generation's version.
 	Passed bool `cbor:"28,keyasint,omitempty"`
 	// Version is the generation's own. Good is the last that was proven on all
-	// its replicas.
+	// its replicas, or on any if none was.
 	Version *order.Version `cbor:"10,keyasint,omitempty"`
 	Good    *order.Version `cbor:"11,keyasint,omitempty"`
 	// Settled is the newest generation with an outcome other than superseded.
@@ -108,12 +109,36 @@ type record struct {
 	Restart uint64 `cbor:"23,keyasint,omitempty"`
 	// Homes holds the machine of each stateful replica.
 	Homes []int `cbor:"24,keyasint,omitempty"`
+
+	// Recorded is false if release 7496711 wrote this, without the keepers.
+	Recorded bool `cbor:"30,keyasint,omitempty"`
+	// Unlisted is the ground's epoch in which it confirmed the app's purge.
+	Unlisted uint64 `cbor:"31,keyasint,omitempty"`
+
+	// Apart lists the waiting generations whose intents are stored by themselves, and
+	// Added holds those of them that are new. Both are set only on the way to the log.
+	Apart []uint64         `cbor:"32,keyasint,omitempty"`
+	Added []message.Intent `cbor:"33,keyasint,omitempty"`
+
+	// Confirmed is the last receipt's that dropped an outcome.
+	Confirmed known.Position `cbor:"34,keyasint,omitzero"`
+
+	Wave waveTicket `cbor:"85,keyasint,omitzero"`
+
+	// inline counts the waiting intents that are stored in the record itself.
+	inline int
+	// replaced lists the waiting generations that this change gives another intent.
+	replaced []uint64
+	// closed is the claim that this change closes. Only the keepers store it.
+	closed known.Claim
 }
 
 type openHook struct {
 	ID          uint64 `cbor:"1,keyasint"`
 	Machine     int    `cbor:"2,keyasint"`
 	Incarnation uint64 `cbor:"3,keyasint"`
+	// Generation is 0 for the record's own.
+	Generation uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 type outcome struct {
@@ -150,14 +175,40 @@ func byGeneration(intent message.Intent, generation uint64) int {
 	return cmp.Compare(intent.Generation, generation)
 }
 
-// accept files an intent, and reports whether it was news.
+// accept files an intent and the purge that it names, and reports whether either was news.
 func (r *record) accept(intent message.Intent, now int64) bool {
-	at, known := slices.BinarySearchFunc(r.Waiting, intent.Generation, byGeneration)
-	if known && intent.Revision > r.Waiting[at].Revision {
+	if intent.Generation == r.Generation && r.Unlisted != 0 { // the ground has forgotten it
+		r.Unlisted = 0
+		r.conclude(message.Outcome{Generation: r.Generation, State: r.Phase.state(), Time: now})
+		return true
+	}
+	if intent.Spec.Job && intent.Spec.Schedule == "" {
+		intent.Spec = intent.Spec.AsRun()
+	}
+	news := r.file(intent, now)
+	// A required generation after the purge comes first, and names it too.
+	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
+		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep}
+		if at, waiting := slices.BinarySearchFunc(r.Waiting, purge, byGeneration); waiting && (r.Waiting[at].Paused || r.Waiting[at].NotBefore != 0) {
+			named.Revision = r.Waiting[at].Revision + 1 // it has been released since
+		}
+		news = r.file(named, now) || news
+	}
+	return news
+}
+
+func (r *record) file(intent message.Intent, now int64) bool {
+	at, filed := slices.BinarySearchFunc(r.Waiting, intent.Generation, byGeneration)
+	// A ground that has lost an intent may give its number again, and no longer has its
+	// release. If a replay brings the lost one back, the report makes the ground send its own again.
+	if filed && intent.Hash() != r.Waiting[at].Hash() {
+		r.Waiting, r.replaced, filed = slices.Delete(r.Waiting, at, at+1), append(r.replaced, intent.Generation), false
+	}
+	if filed && intent.Revision > r.Waiting[at].Revision {
 		r.Waiting[at] = intent
 		return true
 	}
-	if known || intent.Generation <= r.Generation || intent.Generation < r.Floor.Generation {
+	if filed || intent.Generation <= r.Generation || intent.Generation < r.Floor.Generation && !intent.Purge {
 		return false
 	}
 	if intent.Generation > r.newest() {
@@ -193,9 +244,9 @@ func (r *record) skip(now int64, chosen func(message.Intent) bool) {
 }
 
 func (r *record) conclude(o message.Outcome) {
-	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(known outcome) bool { return known.Outcome.Generation == o.Generation })
-	at, _ := slices.BinarySearchFunc(r.Outcomes, o.Generation, func(known outcome, generation uint64) int {
-		return cmp.Compare(known.Outcome.Generation, generation)
+	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(other outcome) bool { return other.Outcome.Generation == o.Generation })
+	at, _ := slices.BinarySearchFunc(r.Outcomes, o.Generation, func(other outcome, generation uint64) int {
+		return cmp.Compare(other.Outcome.Generation, generation)
 	})
 	r.Outcomes = slices.Insert(r.Outcomes, at, outcome{Outcome: o})
 }
@@ -210,11 +261,19 @@ func (r *record) begin(intent message.Intent, now int64) {
 	}
 	r.skip(now, func(w message.Intent) bool { return w.Generation < intent.Generation })
 	r.Waiting = r.Waiting[1:]
-	r.Generation, r.Intent, r.Note = intent.Generation, intent.Hash(), ""
+	r.noteWave(intent, now)
+	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
 	r.Required, r.Rollback, r.Passed = intent.Required, intent.Rollback, false
+	// After an override, the cluster may have forgotten a purge that the ground no longer
+	// sends. This generation would start on its data. Data made since has a later tag, and stays.
+	if intent.Purged > r.Purged {
+		if r.Purged = intent.Purged; r.Proven <= r.Purged {
+			r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
+		}
+	}
 	switch {
 	case intent.Remove:
-		r.Phase, r.Version, r.Good, r.Prior, r.Proven = removing, nil, nil, nil, 0
+		r.Phase, r.Version, r.Good, r.Prior, r.Proven, r.PriorProven = removing, nil, nil, nil, 0, 0
 		if len(r.Waiting) == 0 {
 			r.Recent = nil
 		}
@@ -237,9 +296,16 @@ func (r *record) roll(version *order.Version) {
 	}
 }
 
+func (r *record) hookName() string {
+	if r.Version.Spec.Job {
+		return "the job"
+	}
+	return "the hook"
+}
+
 // loseHook moves on from a hook whose outcome nobody knows.
 func (r *record) loseHook(why string, now int64) {
-	note := "the hook's outcome is unknown: " + why
+	note := r.hookName() + "'s outcome is unknown: " + why
 	if r.Version.Spec.Hooks.OnUnknown == spec.Continue {
 		r.Phase, r.Note = rolling, note
 	} else {
@@ -256,6 +322,11 @@ func (r *record) fail(note string, now int64) {
 	}
 }
 
+// finish settles a generation whose instances have all reached its target.
+func (r *record) finish(now int64) {
+	r.settle(map[phase]phase{rolling: running, reverting: failed, removing: removed}[r.Phase], now)
+}
+
 func (r *record) settle(p phase, now int64) {
 	r.Phase, r.Settled, r.SettledIntent, r.SettledState = p, r.Generation, r.Intent, p.state()
 	if p == removed {
@@ -267,7 +338,7 @@ func (r *record) settle(p phase, now int64) {
 		}
 		r.Good, r.Proven = r.Version, r.Generation
 	}
-	r.conclude(message.Outcome{Generation: r.Generation, State: p.state(), Time: now, Note: r.Note})
+	r.conclude(message.Outcome{Generation: r.Generation, State: p.state(), Time: now, Note: r.Note, Intent: r.Intent})
 }
 
 func (r *record) addLog(log message.Log) {
@@ -275,39 +346,31 @@ func (r *record) addLog(log message.Log) {
 }
 
 // confirm drops what a receipt confirms, and reports whether there was any.
-func (r *record) confirm(receipt message.Receipt, epoch uint64) bool {
+func (r *record) confirm(receipt message.Receipt, epoch, groundEpoch uint64) bool {
 	before := len(r.Outcomes) + len(r.Logs)
 	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(o outcome) bool {
 		return receipt.Epoch == epoch && o.Index != 0 && o.Index <= receipt.Index
 	})
+	if len(r.Outcomes)+len(r.Logs) < before {
+		r.Confirmed = known.Position{Epoch: epoch, Index: receipt.Index}
+	}
 	r.Logs = slices.DeleteFunc(r.Logs, func(log message.Log) bool { return slices.Contains(receipt.Logs, log.ID) })
+	if receipt.Unlist && r.purgedForGood() && r.listed(groundEpoch) {
+		r.Unlisted = max(1, groundEpoch)
+		return true
+	}
 	return len(r.Outcomes)+len(r.Logs) < before
 }
 
-// adopt takes up a generation that a machine saw settle and the log has lost.
-func (r *record) adopt(settled order.Settled, good *order.Version, now int64) {
-	if settled.Generation < r.Generation {
-		r.Settled, r.SettledIntent, r.SettledState = settled.Generation, settled.Intent, settled.State
-		if r.Version != nil {
-			r.Good = good
-		}
-		return
-	}
-	r.skip(now, func(w message.Intent) bool { return w.Generation < settled.Generation })
-	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool { return w.Generation == settled.Generation })
-	r.Generation, r.Intent, r.Version, r.Good = settled.Generation, settled.Intent, good, good
-	r.Required, r.Protected, r.Note = false, false, ""
-	if r.Homes = settled.Homes; good != nil {
-		r.Restart = good.Restart
-	}
-	switch {
-	case settled.State == message.Removed:
-		r.settle(removed, now)
-	case settled.State == message.Running && good != nil:
-		r.settle(running, now)
-	default:
-		r.settle(failed, now)
-	}
+// purgedForGood reports whether nothing is left of the app, not even news.
+func (r *record) purgedForGood() bool {
+	return r.Phase == removed && r.Purged == r.Generation && len(r.Waiting)+len(r.Outcomes)+len(r.Logs) == 0
+}
+
+// listed reports whether reports must name the app. A ground that has been
+// restored since it confirmed a purge may have forgotten it.
+func (r *record) listed(groundEpoch uint64) bool {
+	return r.newest() > 0 && (!r.purgedForGood() || r.Unlisted < max(1, groundEpoch))
 }
 
 // restart makes every instance differ from its version, once for each request.
@@ -324,7 +387,12 @@ func (r *record) restart(request uint64) bool {
 	return true
 }
 
-// truncate cuts text to at most limit bytes of valid UTF-8, which CBOR requires.
+// truncate cuts a text in its middle: an error begins with what failed, and ends with why.
 func truncate(text string, limit int) string {
-	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
+	const gap = " … "
+	if len(text) > limit {
+		half := (limit - len(gap)) / 2
+		text = text[:half] + gap + text[len(text)-half:]
+	}
+	return strings.ToValidUTF8(text, "")
 }

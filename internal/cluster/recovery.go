@@ -4,139 +4,203 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/dtn/contact"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 )
 
-// How long a controller goes without a leader before it lets machines restart
-// their apps, and then before it asks the ground for a new epoch.
+// How long, in wall time, a controller goes without a leader before it answers
+// the machines itself, and before it begins a new epoch with a peer.
 const (
-	careAfter  = 2 * time.Minute
-	pleadAfter = 10 * time.Minute
+	leaderlessAfter = 3 * time.Second
+	reformAfter     = 10 * time.Second
+	// reformRetry gives a new epoch time to begin, or to lapse.
+	reformRetry = 20 * time.Second
 )
 
-// recovery looks after a cluster whose group cannot run.
+// recovery gives the cluster a leader whose log is level with what the keepers know.
 type recovery struct {
 	c     *Controller
-	timer loop.Timer
-	// nonce is set while this controller pleads. It is never stored, so an
-	// answer counts only if the cluster has had no leader since the plea.
-	nonce  uint64
-	answer *message.Epoch
-	// partners have been adrift, and in reach, ever since the plea. Without one,
-	// the other two may have gone on past the answer's floor.
-	partners []int
+	alarm *loop.Alarm
+	// troubled is set, with since, while there is no such leader, or it needs a declaration.
+	troubled bool
+	since    time.Duration
+	// paired is set, with pairedSince, while a peer has no leader either and the keepers can record.
+	paired      bool
+	pairedSince time.Duration
+	// busy is set while the keepers are being asked. Nothing is tried before restUntil.
+	busy      bool
+	restUntil time.Duration
+	// marked is the last position of this controller's own that the keepers recorded.
+	marked       known.Position
+	epochRequest epochRequest
 }
 
 func newRecovery(c *Controller) *recovery {
 	r := &recovery{c: c}
-	handle(c, message.KindEpoch, func(epoch message.Epoch, done func()) {
-		// The ground may answer one plea again, and its answers may cross.
-		if r.nonce != 0 && epoch.Nonce == r.nonce && (r.answer == nil || epoch.Epoch >= r.answer.Epoch) {
-			r.answer = &epoch
-			r.review()
+	r.alarm = loop.NewAlarm(c.loop, r.review)
+	handle(c, message.KindEpoch, r.hearAnswer)
+	// A receipt cannot tell of a copy's epoch once the ground has been restored or vouched for.
+	c.node.OnHigherEpoch(func(epoch uint64) {
+		if c.established {
+			r.hearOf(known.Position{Epoch: epoch})
 		}
-		done()
 	})
 	return r
 }
 
-func (r *recovery) watch(status replica.Status) {
-	c := r.c
-	switch {
-	case led(status) && r.timer != nil:
-		r.timer.Stop()
-		r.timer = nil
-		r.setAdrift(false)
-	case !led(status) && r.timer == nil:
-		r.timer = c.loop.After(careAfter+c.wall(doubt), func() {
-			c.become(order.Caretaker, order.Fence{})
-			r.timer = c.loop.After(pleadAfter, func() { r.setAdrift(true) })
-		})
+func (r *recovery) soon() { r.alarm.Within(0) }
+
+// passed reports whether a moment has come, and otherwise looks again when it has.
+func (r *recovery) passed(moment time.Duration) bool {
+	left := moment - r.c.loop.Elapsed()
+	if left > 0 {
+		r.alarm.Within(left)
+	}
+	return left <= 0
+}
+
+func led(status replica.Status) bool {
+	return status.Phase == replica.Running && status.Leader != replica.NoLeader
+}
+
+func (c *Controller) position() known.Position {
+	status := c.group.Status()
+	return known.Position{Epoch: status.Epoch, Term: status.Term, Index: status.Applied}
+}
+
+// wentBack reports whether some leader has been where this one's log has not. The
+// ground and the agents would then ignore this one, so it needs a new epoch.
+func (r *recovery) wentBack() bool {
+	own, seen := r.c.position(), r.c.keeper.Site().Log
+	shared := seen.Epoch == own.Epoch && seen.Term == own.Term && (r.marked.Epoch != own.Epoch || r.marked.Term != own.Term)
+	return own.Merge(seen) != own || shared
+}
+
+// hearOf takes word from an agent, a peer or the ground of how far a log has come.
+func (r *recovery) hearOf(position known.Position) {
+	if seen := r.c.keeper.Site().Log; seen.Merge(position) != seen && r.c.position().Merge(position) != r.c.position() {
+		r.c.keeper.Record(known.Value{Site: &known.Site{Log: position}}, r.soon)
 	}
 }
 
-func (r *recovery) setAdrift(adrift bool) {
-	own := r.c.holdings.own
-	own.Adrift = adrift
-	r.c.holdings.announce(own)
-	r.review()
-}
-
-// hearOfEpoch takes word of an epoch that has had a leader. Old and empty disks
-// together can revive an earlier one, which machines and the ground then ignore.
-func (r *recovery) hearOfEpoch(epoch uint64) {
-	c, own := r.c, r.c.holdings.own
-	if status := c.group.Status(); epoch > max(own.Epoch, status.Epoch) {
-		own.Epoch = epoch
-		c.holdings.announce(own)
-		c.watch(status)
-	}
-}
-
-// discount counts a group of an epoch that has been passed as having no leader.
-func (r *recovery) discount(status replica.Status) replica.Status {
-	if newer := r.c.holdings.own.Epoch; status.Epoch < newer {
-		status.Leading, status.Leader, status.HighestEpoch = false, replica.NoLeader, max(status.HighestEpoch, newer)
-	}
-	return status
-}
-
-// review makes the first of the controllers adrift plead. One alone may just be
-// cut off from a sound group, so it pleads afresh once a second is adrift too.
 func (r *recovery) review() {
-	c := r.c
-	var adrift []int
-	for index, peer := range c.holdings.peers {
-		if peer != nil && peer.Adrift {
-			adrift = append(adrift, index)
-		}
+	c, status := r.c, r.c.group.Status()
+	if c.established && r.wentBack() {
+		c.become(order.Leader, c.fence)
 	}
-	r.partners = slices.DeleteFunc(r.partners, func(index int) bool { return !slices.Contains(adrift, index) })
-	pleads := c.holdings.own.Adrift && (len(adrift) == 0 || adrift[0] > c.config.Index)
-	if r.nonce != 0 && (!pleads || len(r.partners) == 0 && len(adrift) > 0) {
-		r.endPlea()
+	sound := c.established || c.role == order.Follower && led(status)
+	// A leader can lose its read quorum in office, to keepers that return empty.
+	read, _ := c.keeper.Quorums()
+	troubled := !sound || c.established && !read && !c.trustsLog() && c.keeper.Fences(c.keeper.Moment())
+	if r.troubled != troubled {
+		r.troubled, r.since, r.restUntil = troubled, c.loop.Elapsed(), 0
 	}
-	if pleads && r.nonce == 0 {
-		c.loop.Log().Warn("the controllers cannot form a group; asking the ground for a new epoch")
-		status := r.discount(c.group.Status())
-		r.nonce, r.partners = c.loop.Rand().Uint64()|1, adrift
-		c.node.Activate(status.HighestEpoch, status.Term)
-		c.reporter.changed(true)
+	if r.troubled && c.role == order.Follower && r.passed(r.since+c.wall(leaderlessAfter)) {
+		c.become(order.Leaderless, order.Fence{})
 	}
-	if r.answer != nil && len(r.partners) > 0 && c.group.Reform(r.answer.Epoch, order.Encode(r.answer)) == nil {
-		r.awaitReform(r.nonce)
+	r.reviewEpochRequest()
+	switch {
+	case sound, r.busy, c.broken != nil, !r.passed(r.restUntil):
+	case c.role == order.Leader:
+		r.establish()
+	case r.stuck():
+		r.reform(r.stuck)
 	}
 }
 
-// awaitReform pleads afresh if a reform comes to nothing, since one that is cut off
-// may have used up its epoch's number.
-func (r *recovery) awaitReform(nonce uint64) {
-	c := r.c
-	c.loop.After(time.Minute+c.wall(2*doubt), func() {
+// stuck reports whether this controller and a peer have long been unable to form
+// a group. They take turns, so that one epoch is enough. The time counts from when
+// they could first have gone on, since the third is often only a moment behind.
+func (r *recovery) stuck() bool {
+	c, status := r.c, r.c.group.Status()
+	_, write := c.keeper.Quorums()
+	paired := write && slices.ContainsFunc(c.holdings.peers[:], func(peer *peerState) bool { return peer != nil && peer.Leaderless })
+	if paired && !r.paired && c.votersKeep() {
+		r.pairedSince = c.loop.Elapsed()
+	}
+	r.paired = paired
+	return c.role == order.Leaderless && paired && status.Phase != replica.CatchingUp && !status.Stalled &&
+		r.passed(max(r.since, r.pairedSince-c.wall(leaderlessAfter))+c.wall(reformAfter)*time.Duration(2+c.place)/2)
+}
+
+// votersKeep is false once a voter has been given up as a keeper, and so is not expected back.
+func (c *Controller) votersKeep() bool {
+	site := c.keeper.Site()
+	return !slices.ContainsFunc([]int{0, 1, 2}, func(place int) bool { return !site.Keeps(lan.Replica(site.Voters.Holder(place))) })
+}
+
+// ask has the keepers record some news, while nothing else is tried.
+func (r *recovery) ask(news known.Site, done func()) {
+	r.busy = true
+	r.c.keeper.Record(known.Value{Site: &news}, func() {
+		r.busy = false
+		r.soon()
+		done()
+	})
+}
+
+// establish lets a leader act, once the keepers have recorded that it leads.
+func (r *recovery) establish() {
+	c, reign := r.c, r.c.reign
+	leads := func() bool { return reign == c.reign }
+	r.ask(known.Site{}, func() {
 		switch {
-		case r.nonce != nonce:
-		case c.group.Status().Phase == replica.CatchingUp:
-			r.awaitReform(nonce)
+		case !leads():
+		case r.wentBack():
+			// A leader that was deposed meanwhile would find the same.
+			r.restUntil = c.loop.Elapsed() + c.wall(commitRetry)
+			c.group.Barrier(func(err error) {
+				if err == nil && leads() && !r.busy {
+					r.reform(leads)
+				}
+			})
 		default:
-			r.endPlea()
-			r.review()
+			r.marked = c.position()
+			r.ask(c.controls.seed(r.marked), func() {
+				if leads() && !r.wentBack() {
+					r.endEpochRequest()
+					c.takeOffice()
+				}
+			})
 		}
 	})
 }
 
-func (r *recovery) endPlea() {
-	r.nonce, r.answer, r.partners = 0, nil, nil
-	r.c.node.Deactivate()
+// reform begins a new epoch from the best log in reach. Whatever that lacks is
+// with the keepers, or is sent again by the ground.
+func (r *recovery) reform(needed func() bool) {
+	c := r.c
+	r.ask(known.Site{}, func() {
+		if !needed() {
+			return
+		}
+		epoch := max(c.keeper.Site().Log.Epoch, c.group.Status().HighestEpoch, replica.FirstEpoch) + 1
+		r.ask(known.Site{Log: known.Position{Epoch: epoch}}, func() {
+			r.restUntil = c.loop.Elapsed() + c.wall(reformRetry)
+			if err := c.group.Reform(c.keeper.Site().Log.Epoch, order.Encode(message.Epoch{})); err != nil {
+				c.loop.Log().Warn("cannot begin a new epoch", "error", err)
+			}
+		})
+	})
 }
 
-func (r *recovery) plead(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
-	if c := r.c; r.nonce != 0 {
-		plea := message.Plea{Nonce: r.nonce, Epoch: r.discount(c.group.Status()).HighestEpoch, Report: c.report()}
-		post(message.KindPlea, c.config.Ground, keyOf(r.nonce), wire.Encode(plea))
+// mark has the keepers record how far the log has come, so that no report bears
+// a position that a later leader could fall short of unawares.
+func (r *recovery) mark(done func()) {
+	c, position := r.c, r.c.position()
+	if position == r.marked || !c.canRecord() {
+		done()
+		return
 	}
+	reign := c.reign
+	c.keeper.Record(known.Value{Site: &known.Site{Log: position}}, func() {
+		if reign == c.reign {
+			r.marked = r.marked.Merge(position)
+			done()
+		}
+	})
 }

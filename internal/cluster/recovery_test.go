@@ -1,37 +1,102 @@
 package cluster
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-// answer gives the plea a new epoch.
+// answer gives the cluster's epoch requests the ground's declaration, until one is used.
 func (s *site) answer(floor message.Floor) {
 	s.t.Helper()
-	s.await("plea", func() bool { return s.plea.Nonce != 0 })
 	floor.App = web
-	epoch := message.Epoch{Nonce: s.plea.Nonce, Epoch: max(s.plea.Epoch, s.report.Epoch) + 1, Floors: []message.Floor{floor}}
-	s.tell(message.KindEpoch, epoch)
-	s.await("new epoch", func() bool { return s.report.Epoch == epoch.Epoch })
-	s.plea = message.Plea{}
+	for range 3 {
+		s.await("epoch request", func() bool { return s.epochRequest.Nonce != 0 })
+		epoch := message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: max(s.epochRequest.Epoch, s.report.Epoch) + 1, Floors: []message.Floor{floor}, Keepers: s.report.Keepers}
+		s.epochRequest = message.EpochRequest{}
+		s.tell(message.KindEpoch, epoch)
+		if s.RunUntil(time.Hour, func() bool { return s.report.Epoch >= epoch.Epoch }) {
+			return
+		}
+	}
+	s.t.Fatalf("no new epoch; the epoch request is %+v", s.epochRequest)
+}
+
+// wipeControllers empties all three, which must then recover with no word from the ground.
+func (s *site) wipeControllers() {
+	s.t.Helper()
+	passed := s.report.Epoch
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.await("a new epoch", func() bool { return s.report.Epoch > passed })
+	equal(s.t, "it requested an epoch", s.epochRequest.Nonce != 0, false)
 }
 
 func TestPowerCutWithOneControllerDeadForGood(t *testing.T) {
-	s := installed(t, 4)
-	s.powerCut()
-	for _, m := range s.members[1:] {
-		m.Start()
+	for machines := 1; machines <= 7; machines++ {
+		s := installed(t, machines)
+		s.controllers[0].PowerOff()
+		s.Run(10 * time.Minute)
+		s.powerCut()
+		for _, m := range s.members[1:] {
+			m.Start()
+		}
+		s.Run(time.Minute)
+		equal(t, fmt.Sprint("instances on ", machines, " machines"), len(s.instances(web)), min(machines, 3))
+		s.install(intent(2, "b"))
+		equal(t, "hooks, and an epoch request", fmt.Sprint(len(s.hooks), s.epochRequest.Nonce), "2 0")
 	}
+}
+
+func TestLeaderInOfficeRequestsAnEpochWhenItsKeepersReturnEmpty(t *testing.T) {
+	s := installed(t, 5)
+	s.powerOffMachines()
+	for _, m := range s.machines {
+		m.wipe()
+	}
+	s.Run(time.Minute)
+	for _, c := range s.controllers {
+		c.Pause()
+	}
+	s.startAll()
+	for _, c := range s.controllers {
+		s.After(time.Second, c.Resume)
+	}
+	s.answer(message.Floor{Generation: 1, Settled: 1})
 	s.Run(time.Hour)
 	s.expectRunning("a a a")
-	equal(t, "the plea shows health", s.plea.Report.Apps[0].Healthy, 3)
-	equal(t, "the plea names the dead", s.plea.Report.ControllersDown.Has(0), true)
+}
 
-	s.tell(message.KindEpoch, message.Epoch{Nonce: s.plea.Nonce + 1, Epoch: 9})
+func TestControllerWithAnOldRosterDoesNotDeclareOverASoundCluster(t *testing.T) {
+	s := installed(t, 4)
+	s.controllers[2].SetSplit(true)
+	s.machines[3].Partition()
+	s.await("epoch request", func() bool { return s.epochRequest.Nonce != 0 })
+	s.machines[3].Heal()
+	world.Cut(s.machines[3].Host, s.controllers[2].Host)
+	s.Run(time.Hour)
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 2}}, Keepers: s.report.Keepers})
+	s.Run(time.Hour)
+	s.install(intent(2, "b"))
+	equal(t, "the epoch, and hooks", fmt.Sprint(s.report.Epoch, len(s.hooks)), "1 2")
+}
+
+func TestReplayedAnswerDeclaresNothing(t *testing.T) {
+	s := installed(t, 3)
+	s.powerCut()
+	for _, m := range s.members {
+		m.wipe()
+	}
+	s.startAll()
+	s.await("epoch request", func() bool { return s.epochRequest.Nonce != 0 })
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce + 1, Epoch: 9, Keepers: s.report.Keepers})
 	s.Run(time.Hour)
 	equal(t, "the epoch after a replayed answer", s.report.Epoch, 1)
 
@@ -45,27 +110,36 @@ func TestPowerCutWithOneControllerDeadForGood(t *testing.T) {
 	equal(t, "hooks above it", len(s.hooks), 2)
 }
 
-func TestAnswerToALonePleaIsNotUsedOnceTheOthersHaveGoneOn(t *testing.T) {
+func TestAnswerToALoneEpochRequestIsNotUsedOnceTheOthersHaveGoneOn(t *testing.T) {
 	s := installed(t, 3)
-	s.controllers[0].SetSplit(true)
-	s.await("plea", func() bool { return s.plea.Nonce != 0 })
-	lone := s.plea.Nonce
-	s.tell(message.KindEpoch, message.Epoch{Nonce: lone, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1, Settled: 1}}})
+	lone := s.controllers[0]
+	for _, m := range s.members[1:] {
+		world.Cut(m.Host, lone.Host)
+	}
+	s.await("epoch request", func() bool { return s.epochRequest.Nonce != 0 })
+	first := s.epochRequest.Nonce
+	s.tell(message.KindEpoch, message.Epoch{Nonce: first, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1, Settled: 1}}, Keepers: s.report.Keepers})
 	s.install(intent(2, "b"))
 	s.Run(time.Minute)
 
-	s.controllers[1].Kill()
-	s.controllers[2].wipe()
-	s.controllers[2].Start()
-	s.controllers[0].SetSplit(false)
+	s.powerOffMachines()
+	for _, m := range s.members[1:] {
+		m.wipe()
+		m.Start()
+		world.Mend(m.Host, lone.Host)
+	}
 	s.Run(time.Hour)
-	equal(t, "the epoch", s.controllers[0].Replica().Epoch, 1)
-	equal(t, "it has pleaded again", s.plea.Nonce != lone, true)
+	s.expectRunning("")
+	equal(t, "it has requested an epoch again", s.epochRequest.Nonce != first, true)
 	s.answer(message.Floor{Generation: 2, Settled: 2})
-	s.deploy(intent(2, "b"))
-	s.Run(time.Hour)
-	s.expectRunning("b b b")
+	s.install(intent(2, "b"))
 	equal(t, "hooks", len(s.hooks), 2)
+}
+
+func (s *site) powerOffMachines() {
+	for _, m := range s.machines {
+		m.powerOff()
+	}
 }
 
 func TestControllersThatLostEverythingLearnFromTheMachines(t *testing.T) {
@@ -75,11 +149,7 @@ func TestControllersThatLostEverythingLearnFromTheMachines(t *testing.T) {
 	s.expect(2, message.Failed)
 	s.Run(time.Minute)
 	starts := len(s.starts)
-	for _, c := range s.controllers {
-		c.wipe()
-	}
-	s.startAll()
-	s.answer(message.Floor{Generation: 2, Settled: 1})
+	s.wipeControllers()
 	s.deploy(broken)
 	s.Run(time.Hour)
 	s.expect(2, message.Failed)
@@ -96,13 +166,7 @@ func TestRolloutThatFailsAfterTheLogWasLostStillTurnsBack(t *testing.T) {
 	broken.Spec.Hooks.OnUnknown = spec.Continue
 	s.deploy(broken)
 	s.Run(time.Minute)
-	for _, c := range s.controllers {
-		c.wipe()
-	}
-	s.startAll()
-	s.deploy(broken)
-	s.answer(message.Floor{Generation: 2, Settled: 1})
-	s.build(broken.Release)
+	s.wipeControllers()
 	s.expect(2, message.Failed)
 	s.expectRunning("a a a")
 }
@@ -136,7 +200,7 @@ func TestClusterThatLostEveryDiskTurnsBackToWhatTheGroundSaw(t *testing.T) {
 	s.answer(message.Floor{Generation: 2, Settled: 1, Good: new(intent(1, "a"))})
 	s.deploy(intent(2, "b"))
 	s.expect(2, message.Failed)
-	contains(t, s.outcomes[2].Note, "the controllers lost their log")
+	contains(t, s.outcomes[2].Note, "the cluster lost its record")
 	equal(t, "what it asks for", s.report.Damage[0].Release, releaseOf("a"))
 	s.build(releaseOf("a"))
 	s.Run(5 * time.Minute)
@@ -147,6 +211,7 @@ func TestRemovalOutlivesTheLog(t *testing.T) {
 	s := installed(t, 4)
 	for _, m := range s.machines[:3] {
 		m.powerOff()
+		s.Run(10 * time.Minute)
 	}
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
 	s.expect(2, message.Removed)
@@ -159,7 +224,7 @@ func TestRemovalOutlivesTheLog(t *testing.T) {
 }
 
 func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
-	s := installed(t, 3)
+	s := installed(t, 1)
 	for _, c := range s.controllers {
 		c.wipe()
 	}
@@ -169,7 +234,7 @@ func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
 	required.Required = true
 	s.deploy(required)
 	s.expectWaiting(2, message.ForDecision)
-	s.expectRunning("a a a")
+	s.expectRunning("a")
 	s.install(intent(3, "c"))
 }
 
@@ -202,7 +267,7 @@ func TestOtherMachinesKeepAnOnlyReplicaFromGoingBack(t *testing.T) {
 		old := host.Disk().Snapshot()
 		s.deploy(single(2, "b"))
 		s.await("the new instance", func() bool { return s.running() == "b" })
-		s.Run(time.Second + time.Duration(rank(settled))*time.Minute)
+		s.Run(time.Second + time.Duration(oneIf(settled))*time.Minute)
 		s.powerCut()
 		for _, c := range s.controllers {
 			c.wipe()
@@ -213,59 +278,163 @@ func TestOtherMachinesKeepAnOnlyReplicaFromGoingBack(t *testing.T) {
 		s.Run(time.Hour)
 		equal(t, "the last start's generation", s.starts[len(s.starts)-1].Generation, 2)
 
-		s.answer(message.Floor{Generation: 2, Settled: uint64(1 + rank(settled))})
-		again := single(2, "b")
-		again.Spec.Hooks.OnUnknown = spec.Continue
-		s.install(again)
+		s.install(single(2, "b"))
+		s.Run(time.Hour)
 		s.expectRunning("b")
 	}
 }
 
-func TestRestartTakesTheNumberOfAHookThatTheLogShowsAsRunning(t *testing.T) {
-	s := installed(t, 3)
-	s.deploy(intent(2, "b", "HOOK=slow"))
-	s.Run(time.Minute)
-	disks := []world.Snapshot{s.controllers[1].Disk().Snapshot(), s.controllers[2].Disk().Snapshot()}
-	s.await("the first new instance", func() bool { return len(s.starts) == 4 })
-	s.powerCut()
-	for i, c := range s.controllers[1:] {
-		c.Disk().Restore(disks[i])
-		c.Start()
-	}
-	for index, m := range s.machines {
-		if index != s.starts[3].machine && index != s.hooks[1].machine {
-			m.Host.Start()
+func TestAnyTwoDisksMayGoBackAtAnyMomentOfARollout(t *testing.T) {
+	for seed := range uint64(80) {
+		s := newSite(t, seed, 3)
+		s.install(intent(1, "a"))
+		random := s.NewRand("faults")
+		victims := random.Perm(len(s.members))[:2]
+		old := []world.Snapshot{s.members[victims[0]].Disk().Snapshot(), s.members[victims[1]].Disk().Snapshot()}
+		next := intent(2, "b")
+		next.Spec.Hooks.OnUnknown = spec.Continue
+		s.deploy(next)
+		s.Run(time.Duration(random.Float64() * float64(time.Second<<random.IntN(6))))
+		s.powerCut()
+		for i, victim := range victims {
+			if s.members[victim].Disk().Restore(old[i]); random.IntN(2) == 0 {
+				s.members[victim].wipe()
+			}
 		}
+		s.startAll()
+		s.Run(time.Minute)
+		s.install(next)
+		s.install(intent(3, "c"))
+		equal(t, fmt.Sprint("an epoch request with seed ", seed), s.epochRequest.Nonce, 0)
+	}
+}
+
+func TestNothingStartsUntilANewerGenerationIsRuledOut(t *testing.T) {
+	s := installed(t, 3)
+	late := []*member{s.controllers[2].member, s.machines[2].member}
+	s.controllers[2].PowerOff()
+	s.machines[2].powerOff()
+	s.install(intent(2, "b"))
+	s.powerCut()
+	for _, m := range late {
+		m.Start()
 	}
 	s.Run(time.Hour)
-	s.expectRunning("a a")
-	equal(t, "the number that they restarted under", s.starts[4].Generation, 2)
+	s.expectRunning("")
+	contains(t, s.epochRequest.Report.Problems[0], "silent: controller 0, controller 1, machine 0, machine 1")
+	s.startAll()
+	s.Run(10 * time.Minute)
+	s.expectRunning("b b b")
 }
 
-func TestPowerCutInMidRolloutWithNoLeaderAfterIt(t *testing.T) {
-	for setting, want := range map[string]string{"APP=well": "b b b", "APP=sick": "a a b"} {
-		s := installed(t, 3)
-		s.deploy(intent(2, "b", setting))
-		s.await("the first new instance", func() bool { return len(s.starts) == 4 })
-		s.Run(time.Second)
-		s.powerCut()
-		for _, m := range s.members[1:] {
-			m.Start()
-		}
-		s.Run(10 * time.Minute)
-		s.expectRunning(want)
+func TestCrewsOverrideGoesOnWithThoseInReach(t *testing.T) {
+	s := installed(t, 4)
+	s.leader().Override("nothing is wrong", func(err error) { contains(t, err.Error(), "nothing to override") })
+	s.powerCut()
+	for _, m := range s.members[1:4] {
+		m.Start()
 	}
+	s.Run(time.Hour)
+	s.expectRunning("")
+	s.controllers[1].Override("the other rack burned", func(err error) { equal(t, "the refusal", err, nil) })
+	s.install(intent(2, "b"))
+	s.expectRunning("b")
+	equal(t, "what the ground is told", s.report.Override.Reason, "the other rack burned")
+	s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Override: s.report.Override.Time})
+	s.startAll()
+	s.Run(2 * time.Hour)
+	s.expectRunning("b b b")
+	equal(t, "once it has heard", s.report.Override.Reason, "")
 }
 
-func TestControllersThatReviveAnOldEpochAskForANewOne(t *testing.T) {
-	s := installed(t, 3)
+func TestRestartsNeedNoLeader(t *testing.T) {
+	s := installed(t, 4)
+	s.controllers[0].PowerOff()
+	s.controllers[1].PowerOff()
+	host := s.host(0)
+	host.powerOff()
+	host.Host.Start()
+	s.Run(time.Minute)
+	s.expectRunning("a a a")
+}
+
+func TestIntentThatCannotBeRecordedDoesNotStopRestarts(t *testing.T) {
+	s := installed(t, 5)
+	s.follower().PowerOff()
+	s.Run(time.Second)
+	host := s.host(0)
+	for _, m := range slices.DeleteFunc(slices.Clone(s.machines), func(m *fakeRuntime) bool { return m == host })[:3] {
+		m.Partition()
+	}
+	s.Run(time.Minute)
+	s.deploy(intent(2, "b"))
+	host.exit(s.instances(web)[0].ID, time.Minute, "exit status 1")
+	s.Run(time.Hour)
+	equal(t, "instances on the machine where one crashed", len(host.programs), 1)
+	contains(t, s.status().Note, "nothing new may begin")
+	for _, m := range s.machines {
+		m.Heal()
+	}
+	s.expect(2, message.Running)
+}
+
+func TestRetiredMachineDoesNotRestartAReplicaThatHasMoved(t *testing.T) {
+	s := newSite(t, 1, 4)
+	stateful := intent(1, "a")
+	stateful.Spec.Stateful = true
+	s.install(stateful)
+	host := s.host(0)
+	host.powerOff()
+	s.ask(message.Request{ID: 1, Action: message.Retire, Machine: host.index})
+	s.Run(time.Hour)
+	s.controllers[0].PowerOff()
+	s.controllers[1].PowerOff()
+	host.Host.Start()
+	s.Run(time.Hour)
+	s.expectRunning("a a a")
+}
+
+func TestKeepersThatFallSilentAreReplaced(t *testing.T) {
+	s := installed(t, 20)
+	s.Run(time.Hour)
+	for range 4 {
+		keepers := s.report.Keepers.Machines.Members()
+		equal(t, "machines that are keepers", len(keepers), mostMachineKeepers)
+		for _, index := range keepers[:3] {
+			s.machines[index].powerOff()
+		}
+		s.Run(2 * time.Hour)
+	}
+	s.wipeControllers()
+	s.install(intent(2, "b"))
+}
+
+func TestHoldsAndRetirementsOutliveTheLog(t *testing.T) {
+	s := installed(t, 4)
+	s.leader().Hold(web, "an experiment", func(error) {})
+	s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 3})
+	s.wipeControllers()
+	s.deploy(intent(2, "b"))
+	s.expectWaiting(2, message.ForCrew)
+	equal(t, "retired", s.report.Retired.Has(3), true)
+}
+
+func TestOutcomesOutliveTheLog(t *testing.T) {
+	s := installed(t, 4)
+	s.install(intent(2, "b"))
+	s.install(intent(3, "c"))
+	clear(s.outcomes)
+	s.wipeControllers()
+	equal(t, "generation 2", s.outcomes[2].State, message.Running)
+}
+
+func TestControllersThatReviveAnOldEpochBeginANewOne(t *testing.T) {
+	s := installed(t, 4)
 	var old []world.Snapshot
 	for _, c := range s.controllers {
 		old = append(old, c.Disk().Snapshot())
-		c.wipe()
 	}
-	s.startAll()
-	s.answer(message.Floor{Generation: 1, Settled: 1})
+	s.wipeControllers()
 	s.install(intent(2, "b"))
 	passed := s.report.Epoch
 
@@ -274,10 +443,173 @@ func TestControllersThatReviveAnOldEpochAskForANewOne(t *testing.T) {
 		c.Disk().Restore(old[index])
 	}
 	s.startAll()
-	s.answer(message.Floor{Generation: 2, Settled: 2})
 	s.deploy(intent(2, "b"))
 	s.install(intent(3, "c"))
 	s.expectRunning("c c c")
 	equal(t, "the epoch is a new one", s.report.Epoch > passed, true)
 	equal(t, "hooks", len(s.hooks), 3)
+}
+
+func TestControllersThatAreFoundedTwiceLearnFromTheMachines(t *testing.T) {
+	s := installed(t, 3)
+	s.install(intent(2, "b"))
+	for _, c := range s.controllers {
+		c.founded = false
+	}
+	s.wipeControllers()
+	s.deploy(intent(2, "b"))
+	s.install(intent(3, "c"))
+	equal(t, "hooks", len(s.hooks), 3)
+}
+
+func TestWordOfACopyOfTheControllersBeginsANewEpoch(t *testing.T) {
+	s := installed(t, 3)
+	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().fence.Term + 3})
+	s.await("a new epoch", func() bool { return s.report.Epoch > 1 })
+	s.install(intent(2, "b"))
+}
+
+func TestMachineThatMissedARemovalRestartsNothingUnasked(t *testing.T) {
+	for _, frozen := range []bool{true, false} {
+		s := installed(t, 3)
+		host := s.host(0)
+		if host.Partition(); frozen {
+			host.Pause()
+		}
+		s.Run(time.Minute)
+		s.send(message.Intent{App: web, Generation: 2, Remove: true})
+		s.expect(2, message.Removed)
+		for _, c := range s.controllers {
+			c.PowerOff()
+		}
+		// One that was frozen knows that it may have missed something. The other must ask.
+		if host.Resume(); !frozen {
+			host.Heal()
+		}
+		host.exit(s.instances(web)[0].ID, time.Second, "exit status 1")
+		s.Run(time.Hour)
+		s.expectRunning("")
+	}
+}
+
+func TestPowerCutWhileTheFirstRosterIsMadeNeedsNoGround(t *testing.T) {
+	for after := time.Duration(0); after < 250*time.Millisecond; after += 2 * time.Millisecond {
+		s := newSite(t, uint64(after), 1)
+		s.powerCut()
+		for _, c := range s.controllers {
+			c.wipe()
+			c.founded = false
+		}
+		s.machines[0].wipe()
+		s.report = message.Report{}
+		s.startAll()
+		s.Run(after)
+		s.powerCut()
+		for _, c := range s.controllers {
+			c.founded = false // its marker is still there, unless it has been used
+		}
+		s.startAll()
+		s.Run(time.Minute)
+		s.install(intent(1, "a"))
+		s.Run(time.Hour)
+		equal(t, fmt.Sprint("hooks and keepers, after a cut at ", after), fmt.Sprint(len(s.hooks), s.report.Keepers.Machines.Members()), "1 [0]")
+	}
+}
+
+func TestFailureReturnsToAFirstReleaseThatOnlySomeReplicasHadProven(t *testing.T) {
+	s := newSite(t, 1, 3)
+	first := intent(1, "a")
+	first.Spec.Rollout.MinHealthy = spec.Duration(time.Minute)
+	s.deploy(first)
+	s.await("an instance", func() bool { return s.running() != "" })
+	survivor := s.host(0)
+	for _, m := range s.machines {
+		if m != survivor {
+			m.powerOff()
+			m.wipe()
+		}
+	}
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.Run(time.Hour)
+	s.answer(message.Floor{Generation: 2})
+	broken := intent(2, "b", "APP=sick")
+	broken.Spec.Hooks.OnUnknown = spec.Continue
+	s.deploy(broken)
+	s.expect(2, message.Failed)
+	s.expectRunning("a a a")
+}
+
+func TestClusterRequestsAnEpochSoonOnlyIfNobodyIsSilent(t *testing.T) {
+	for _, silent := range []int{0, 1} {
+		s := installed(t, 3)
+		s.powerCut()
+		for _, m := range s.members[:len(s.members)-silent] {
+			m.wipe()
+			m.Start()
+		}
+		s.Run(requestEpochAfter / 2)
+		equal(t, fmt.Sprint("an epoch request with ", silent, " silent"), s.epochRequest.Nonce != 0, silent == 0)
+	}
+}
+
+func TestControllersThatHealWithinSecondsKeepTheirEpoch(t *testing.T) {
+	s := installed(t, 4)
+	for _, c := range s.controllers {
+		c.Kill()
+		c.Partition()
+		c.Start()
+	}
+	s.Run(25 * time.Minute)
+	for _, c := range s.controllers {
+		c.Heal()
+		s.Run(3 * time.Second)
+	}
+	s.install(intent(2, "b"))
+	equal(t, "the epoch", s.report.Epoch, 1)
+}
+
+func TestOverrideWithEveryDiskEmptyRestsOnTheGroundsAnswer(t *testing.T) {
+	s := installed(t, 4)
+	s.powerCut()
+	for _, m := range s.members[:4] {
+		m.wipe()
+		m.Start()
+	}
+	s.await("epoch request", func() bool { return s.epochRequest.Nonce != 0 })
+	s.Run(time.Hour)
+	override := func() (err error) {
+		s.controllers[0].Override("the other rack burned", func(refusal error) { err = refusal })
+		s.Run(time.Minute)
+		return err
+	}
+	contains(t, fmt.Sprint(override()), "once the ground has answered")
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1, Settled: 1}}, Keepers: s.report.Keepers})
+	s.Run(time.Hour)
+	equal(t, "the epoch, with too few to declare", s.report.Epoch, 1)
+	equal(t, "the refusal", override(), nil)
+	s.install(intent(1, "a"))
+	s.await("an instance", func() bool { return s.running() == "a" })
+	equal(t, "hooks, and what the ground is told", fmt.Sprint(len(s.hooks), " ", s.report.Override.Reason), "1 the other rack burned")
+}
+
+func TestFounderWithAFullDiskDoesNotHoldUpTheOtherTwo(t *testing.T) {
+	s := installed(t, 4)
+	s.controllers[2].wipe()
+	s.controllers[1].PowerOff()
+	s.controllers[0].Kill()
+	s.controllers[0].Start()
+	s.controllers[2].Start()
+	s.Run(5 * time.Second)
+	s.controllers[0].Disk().SetFull(true)
+	s.Run(time.Minute)
+	s.controllers[1].Start()
+	s.Run(time.Minute)
+	s.install(intent(2, "b"))
+	s.controllers[0].Disk().SetFull(false)
+	s.Run(time.Hour)
+	s.controllers[1].PowerOff()
+	s.install(intent(3, "c"))
 }

@@ -1,18 +1,17 @@
 package cluster
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"time"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // How long a report waits for further changes.
@@ -30,6 +29,10 @@ type reporter struct {
 	urgent bool
 	// logs and answers are the IDs of those posted.
 	logs, answers []uint64
+	// problems are the cluster's as last seen, and troubles all that the last report had.
+	problems, troubles []string
+	// overrideHeard is the time of the last override that the ground has confirmed.
+	overrideHeard int64
 }
 
 func newReporter(c *Controller) *reporter {
@@ -59,25 +62,63 @@ func (r *reporter) changed(urgent bool) {
 	}
 }
 
+// review schedules a report if the cluster's problems have changed.
+func (r *reporter) review() {
+	if r.c.role == order.Follower {
+		return
+	}
+	if problems := r.c.problems(); !slices.Equal(problems, r.problems) {
+		r.problems = problems
+		r.changed(false)
+	}
+}
+
 func (r *reporter) post() {
 	c := r.c
-	if c.role == order.Follower || !c.mustered {
-		return
+	switch {
+	case c.role == order.Follower || !c.machinesHeard:
+	case !c.established:
+		c.recovery.requestEpoch(r.poster(nil))
+	case slices.ContainsFunc(c.sorted, (*app).lagging):
+		r.alarm.Within(urgentDelay)
+	default:
+		// Should the keepers fall silent meanwhile, the report goes without them.
+		r.alarm.Within(lazyDelay)
+		c.recovery.mark(r.postReport)
 	}
-	c.holdings.refresh()
-	post := c.node.PostLazily
-	if r.urgent {
-		post = c.node.Post
+}
+
+// lagging reports whether the log has yet to take something that is recorded.
+func (a *app) lagging() bool {
+	return a.record.Generation < a.known.Begun.Generation || a.record.Settled < a.known.Settled.Generation
+}
+
+// poster says how to post now. A trouble that has come or gone is urgent.
+func (r *reporter) poster(troubles []string) func(kind message.Kind, to contact.Node, key string, body []byte) {
+	post := r.c.node.PostLazily
+	if r.urgent || !slices.Equal(troubles, r.troubles) {
+		post = r.c.node.Post
 	}
-	r.urgent = false
+	r.urgent, r.troubles = false, troubles
 	r.alarm.Stop()
 	r.alarm.Within(quietDelay)
-	if c.role == order.Caretaker {
-		c.recovery.plead(post)
-		return
-	}
+	return post
+}
+
+func (r *reporter) postReport() {
+	c := r.c
+	c.holdings.refresh()
 	report := c.report()
+	troubles := slices.Clone(report.Problems)
+	for _, status := range report.Apps {
+		if status.Stuck || status.Runs.Failing || status.State.Settled() && status.Note != "" {
+			troubles = append(troubles, status.App)
+		}
+	}
+	post := r.poster(troubles)
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
+	c.recovery.requestEpoch(post)
+	c.postSuccesses()
 	logs := map[uint64]message.Log{}
 	for _, a := range c.sorted {
 		for _, log := range a.record.Logs {
@@ -85,7 +126,7 @@ func (r *reporter) post() {
 		}
 	}
 	r.logs = repost(c, message.KindLog, r.logs, logs)
-	r.answers = repost(c, message.KindAnswer, r.answers, c.desk.answers)
+	r.answers = repost(c, message.KindAnswer, r.answers, c.controls.answers)
 }
 
 // repost posts what is newly open and withdraws what no longer is. It returns
@@ -108,24 +149,33 @@ func repost[T any](c *Controller, kind message.Kind, posted []uint64, open map[u
 func keyOf(id uint64) string { return strconv.FormatUint(id, 36) }
 
 func (c *Controller) report() message.Report {
-	status := c.group.Status()
+	position := c.position()
+	if c.established {
+		position = c.recovery.marked
+	}
 	report := message.Report{
-		Epoch: status.Epoch, Index: status.Applied, Time: c.now(), Machines: len(c.machines),
+		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: len(c.machines),
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
+		Keys: c.config.Keys, Keepers: c.keepers(), Problems: c.problems(), Level: level.Top,
+	}
+	if override := c.keeper.Site().Override; override.Time != c.reporter.overrideHeard {
+		report.Override = override
 	}
 	for index, m := range c.machines {
-		if !m.present && !c.desk.retired(index) {
+		if !m.present && !c.controls.retired(index) {
 			report.Down.Add(index)
 		}
-	}
-	c.desk.describe(&report)
-	for index, peer := range c.holdings.peers {
-		if peer == nil && index != c.config.Index {
-			report.ControllersDown.Add(index)
+		if m.told && !c.controls.retired(index) {
+			report.Level, report.Architectures = min(report.Level, m.level), report.Architectures|m.architecture
 		}
 	}
+	c.controls.describe(&report)
+	c.describeControllers(&report)
 	for _, a := range c.sorted {
-		if a.record.newest() > 0 {
+		if confirmed := a.record.Confirmed; confirmed.Epoch == report.Epoch {
+			report.Confirmed = max(report.Confirmed, confirmed.Index)
+		}
+		if a.record.listed(c.heard) {
 			report.Apps = append(report.Apps, c.status(a))
 		}
 		for _, log := range a.record.Logs {
@@ -133,58 +183,4 @@ func (c *Controller) report() message.Report {
 		}
 	}
 	return report
-}
-
-func (c *Controller) status(a *app) message.AppStatus {
-	r, slots := a.record, c.present(a)
-	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.desk.state.Holds[a.name]}
-	target := r.target()
-	if r.Phase.inProgress() && c.behind(r, slots) && highest(slots) < r.Generation {
-		// It had no effect before the log was lost, and now never will.
-		status.Generation, status.Intent, status.State, target = r.Settled, r.SettledIntent, r.SettledState, r.Good
-	}
-	if target != nil {
-		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
-		if target.Spec.Replicas == spec.All {
-			status.Replicas = 0
-			for index := range c.machines {
-				status.Replicas += rank(c.eligible(a, target, index))
-			}
-		}
-		for _, s := range slots {
-			status.Healthy += rank(s.Phase >= order.Healthy && (s.Version == target.ID || !r.Phase.inProgress()))
-		}
-	}
-	if r.Phase.inProgress() {
-		status.Note = cmp.Or(stuck(slots), r.Note)
-	} else if status.Healthy < status.Replicas {
-		status.Note = stuck(slots)
-	}
-	if r.Phase.inProgress() && r.target() != nil && !r.target().Spec.Stateful && len(c.best(a, r.target(), 1, nil)) == 0 {
-		status.Note = "no machine in reach has the spec's labels and port free, and is not drained"
-	}
-	for _, intent := range r.Waiting {
-		waiting := message.Waiting{Generation: intent.Generation, Revision: intent.Revision, Reason: message.ForRollout}
-		if reason, waits := c.obstacle(a, r, intent); waits {
-			waiting.Reason = reason
-		}
-		if waiting.Reason == message.ForRelease {
-			arrived, total := c.intake.Progress(a.name)
-			waiting.Percent = uint8(100 * arrived / max(1, total))
-		}
-		status.Waiting = append(status.Waiting, waiting)
-	}
-	for _, o := range r.Outcomes {
-		status.Outcomes = append(status.Outcomes, o.Outcome)
-	}
-	return status
-}
-
-func stuck(slots []*slot) string {
-	for _, s := range slots {
-		if problem := cmp.Or(s.Stuck, s.FetchStuck); problem != "" {
-			return truncate(fmt.Sprintf("machine %d cannot take the release: %s", s.machine, problem), longestNote)
-		}
-	}
-	return ""
 }

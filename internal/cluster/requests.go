@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -17,71 +18,108 @@ const (
 	leastShare = 512
 )
 
-// errand is a request that the leader has in hand.
-type errand struct {
+// oneOff is a request that the leader has in hand.
+type oneOff struct {
 	message.Request
 	done  func()
 	begun bool
+	// restarting is set once a restart is on record.
+	restarting bool
 	// A request for logs is answered once no machine owes one.
 	answer message.Answer
 	owing  []int
+	fetch  *fetch
 }
 
-func (d *desk) receive(request message.Request, done func()) {
-	if d.served(request.ID) {
+func (d *controls) receive(request message.Request, done func()) {
+	if _, unconfirmed := d.answers[request.ID]; unconfirmed {
 		done()
 		return
 	}
-	d.errands = append(d.errands, &errand{Request: request, done: done})
+	// A ground that was restored since it confirmed the answer would wait for good. Any
+	// other no longer awaits one, and passes over this.
+	if d.served(request.ID) {
+		lost := message.Answer{ID: request.ID, Time: d.c.now(), Problem: "it was answered before, and the ground has lost that answer"}
+		d.propose(controlsCommand{Answer: &lost, Again: true}, done)
+		return
+	}
+	if e := d.oneOff(request.ID); e != nil && e.Action == message.Fetch {
+		e.done = done // the ground has repeated it
+		return
+	}
+	d.oneOffs = append(d.oneOffs, &oneOff{Request: request, done: done})
 	d.c.wake.Within(0)
 }
 
-// work begins the errands that waited for the machines to be heard.
-func (d *desk) work() {
-	for _, e := range slices.Clone(d.errands) {
-		if !e.begun {
+func (d *controls) oneOff(id uint64) *oneOff {
+	if at := slices.IndexFunc(d.oneOffs, func(e *oneOff) bool { return e.ID == id }); at >= 0 {
+		return d.oneOffs[at]
+	}
+	return nil
+}
+
+// work begins the one-offs that waited for the machines to be heard. A log that has yet
+// to learn an app from the keepers would answer that it has never run.
+func (d *controls) work() {
+	for _, e := range slices.Clone(d.oneOffs) {
+		var logged uint64
+		if a := d.c.apps[e.App]; a != nil {
+			logged = a.record.Generation
+		}
+		switch {
+		case e.begun:
+		case logged < d.c.keeper.App(e.App).Begun.Generation:
+			d.c.wake.Within(d.c.wall(time.Second))
+		default:
 			e.begun = true
 			d.begin(e)
 		}
 	}
 }
 
-func (d *desk) begin(e *errand) {
-	a := d.c.apps[e.App]
+func (d *controls) begin(e *oneOff) {
+	a, ofMachine := d.c.apps[e.App], e.Action >= message.Drain && e.Action <= message.Enlist
 	switch {
-	case e.Action < message.ReadLogs || e.Action > message.Enlist:
+	case e.Action < message.ReadLogs || e.Action > message.Fetch:
 		d.finish(e, nil, "this cluster's version does not know that request")
-	case e.Action >= message.Drain && (e.Machine < 0 || e.Machine >= len(d.c.machines)):
+	case ofMachine && (e.Machine < 0 || e.Machine >= len(d.c.machines)):
 		d.finish(e, nil, fmt.Sprintf("the cluster has no machine %d", e.Machine))
-	case e.Action >= message.Drain:
-		d.finish(e, &duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, "")
+	case ofMachine:
+		duty := &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}
+		d.record(controlsCommand{Duty: duty}, func(error) { d.finish(e, duty, "") })
 	case a == nil || a.record.Generation == 0:
 		d.finish(e, nil, "the app has never run on this cluster")
+	case e.Action == message.Fetch:
+		d.locate(e, a)
 	case e.Action == message.ReadLogs:
+		e.Hook = e.Hook || a.record.Version != nil && a.record.Version.Spec.Job
 		d.read(e, a)
-	case e.ID <= d.state.Floor:
-		d.finish(e, nil, "the controllers lost their log, so it may have been done already; ask again if it was not")
+	case a.record.target() != nil && a.record.target().Spec.Job:
+		d.finish(e, nil, "a job has no instance to restart; deploy it again to run it again")
+	case e.ID <= d.c.keeper.Site().Request:
+		d.finish(e, nil, "the cluster lost its record, so it may have been done already; ask again if it was not")
 	case a.record.target() == nil || a.record.Phase == held:
 		d.finish(e, nil, "the app is not running a good release")
 	default:
-		d.c.request(a, func(r *record) bool { return r.restart(e.ID) }, func() { d.finish(e, nil, "") })
+		d.c.request(a, func(r *record) bool { return r.restart(e.ID) }, func() { e.restarting = true; d.c.touch(a) })
 	}
 }
 
-func (d *desk) finish(e *errand, change *duty, problem string) {
-	at := slices.Index(d.errands, e)
+func (d *controls) finish(e *oneOff, change *known.Duty, problem string) {
+	at := slices.Index(d.oneOffs, e)
 	if at < 0 {
 		return
 	}
-	d.errands = slices.Delete(d.errands, at, at+1)
+	d.oneOffs = slices.Delete(d.oneOffs, at, at+1)
+	d.endFetch(e)
 	e.answer.ID, e.answer.Time, e.answer.Problem = e.ID, d.c.now(), cmp.Or(problem, e.answer.Problem)
 	slices.SortFunc(e.answer.Logs, func(x, y message.Log) int { return x.Machine - y.Machine })
-	d.propose(deskCommand{Answer: &e.answer, Duty: change}, e.done)
+	d.propose(controlsCommand{Answer: &e.answer, Duty: change, Recorded: change != nil}, e.done)
 }
 
 // read asks machines for their logs. If the budget is too small for all, those
 // in trouble come first.
-func (d *desk) read(e *errand, a *app) {
+func (d *controls) read(e *oneOff, a *app) {
 	c := d.c
 	slots := slices.DeleteFunc(c.present(a), func(s *slot) bool {
 		return e.Machine != message.AnyMachine && s.machine != e.Machine || s.DataSince == 0 || e.Hook && s.Hook.ID == 0
@@ -106,12 +144,12 @@ func (d *desk) read(e *errand, a *app) {
 	c.loop.After(c.wall(readWait), func() { d.finish(e, nil, fmt.Sprintf("machines %v did not answer", e.owing)) })
 }
 
-func (d *desk) hear(machine int, tail order.Tail) {
-	at := slices.IndexFunc(d.errands, func(e *errand) bool { return e.ID == tail.Request && slices.Contains(e.owing, machine) })
+func (d *controls) hear(machine int, tail order.Tail) {
+	at := slices.IndexFunc(d.oneOffs, func(e *oneOff) bool { return e.ID == tail.Request && slices.Contains(e.owing, machine) })
 	if at < 0 {
 		return
 	}
-	e := d.errands[at]
+	e := d.oneOffs[at]
 	e.answer.Logs = append(e.answer.Logs, message.Log{
 		App: e.App, Generation: d.c.slot(d.c.apps[e.App], machine).Generation, Machine: machine, Tail: tail.Text, Dropped: tail.Dropped,
 	})

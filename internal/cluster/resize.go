@@ -4,28 +4,23 @@ import (
 	"maps"
 	"slices"
 
-	"lodestar/internal/cluster/order"
-	"lodestar/internal/lan"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/lan"
 )
-
-// size is how many machines one of the ground's charters gives the cluster. It
-// goes through the log: a controller that did not know of a machine would take
-// its hook and its data for lost.
-type size struct {
-	Charter  uint64 `cbor:"1,keyasint"`
-	Machines int    `cbor:"2,keyasint"`
-}
 
 // Resize takes up a charter's count of machines. A lower one counts from the
 // next start, and only down to Config.Machines.
 func (c *Controller) Resize(charter uint64, machines int) {
-	c.chartered = size{Charter: charter, Machines: machines}
+	c.chartered = known.Size{Charter: charter, Machines: machines}
 	c.commitSize()
 }
 
+// commitSize tells every controller and keeper: one that did not know of a machine
+// would take its hook and its data for lost.
 func (c *Controller) commitSize() {
-	if next, last := c.chartered, c.desk.state.Size; c.role == order.Leader && next.Machines > 0 && next.Machines != last.Machines && next.Charter > last.Charter {
-		c.desk.propose(deskCommand{Size: &next}, func() {})
+	if next, last := c.chartered, c.controls.state.Size; c.established && next.Machines > 0 && next.Machines != last.Machines && next.Charter > last.Charter {
+		c.keeper.Record(known.Value{Site: &known.Site{Size: next}}, func() {})
+		c.controls.propose(controlsCommand{Size: &next}, func() {})
 	}
 }
 

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/cluster/order"
-	"lodestar/internal/digest"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-// hookOver leaves generation 3's hook running on the machine that tries generation 2.
+// hookOver leaves generation 3's hook running while a machine tries generation 2.
 func hookOver(t *testing.T, machines int, trial message.Intent) (*site, message.Intent) {
 	s := newSite(t, 1, machines)
 	s.install(intent(1, "a"))
@@ -21,7 +19,6 @@ func hookOver(t *testing.T, machines int, trial message.Intent) (*site, message.
 	next.Rollback, next.Spec.Hooks.OnUnknown = true, spec.Continue
 	s.deploy(next)
 	s.await("the hook", func() bool { return len(s.hooks) == 3 })
-	equal(t, "the hook's machine", s.hooks[2].machine, s.starts[machines].machine)
 	s.Run(time.Second)
 	return s, next
 }
@@ -35,21 +32,36 @@ func (s *site) expectNoStart(release string, generation uint64) {
 	}
 }
 
-func TestPowerCutUnderAHookBringsBackTheGoodReleaseAlone(t *testing.T) {
-	for _, lost := range []bool{false, true} {
+func TestPowerCutUnderAHookNeverBringsBackTheDisplacedVersion(t *testing.T) {
+	// A lost log takes the waiting intent with it, until the ground sends that again.
+	for lost, want := range map[bool]string{false: "c c c", true: "a a a"} {
 		s, next := hookOver(t, 3, intent(2, "b", "APP=sick"))
 		s.powerCut()
-		for _, c := range s.controllers[:3*rank(lost)] {
+		for _, c := range s.controllers[:3*oneIf(lost)] {
 			c.wipe()
 		}
 		for _, m := range s.members[1:] {
 			m.Start()
 		}
 		s.Run(time.Hour)
-		s.expectRunning("a a a")
-		s.answer(message.Floor{Generation: 3, Settled: 1})
+		s.expectRunning(want)
 		s.install(next)
 		s.expectNoStart("b", 3)
+	}
+}
+
+func TestPowerCutInMidRolloutWithOneControllerDeadAfterIt(t *testing.T) {
+	for setting, want := range map[string]string{"APP=well": "b b b", "APP=sick": "a a a"} {
+		s := installed(t, 3)
+		s.deploy(intent(2, "b", setting))
+		s.await("the first new instance", func() bool { return len(s.starts) == 4 })
+		s.Run(time.Second)
+		s.powerCut()
+		for _, m := range s.members[1:] {
+			m.Start()
+		}
+		s.Run(10 * time.Minute)
+		s.expectRunning(want)
 	}
 }
 
@@ -105,7 +117,7 @@ func TestAnOldLogDoesNotRestartADisplacedVersion(t *testing.T) {
 	s.expectNoStart("b", 3)
 }
 
-func TestARelearnedGoodVersionRestartsUnderTheNewestNumberSeen(t *testing.T) {
+func TestTheGoodVersionRestartsUnderTheNewestNumberSeen(t *testing.T) {
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	s.Run(time.Minute)
@@ -118,31 +130,12 @@ func TestARelearnedGoodVersionRestartsUnderTheNewestNumberSeen(t *testing.T) {
 	}
 	s.startAll()
 	s.answer(message.Floor{Generation: 2, Settled: 1})
-	s.expect(1, message.Running)
 	host.powerOff()
 	host.Disk().Restore(old)
 	s.startAll()
 	s.Run(time.Hour)
 	s.expectRunning("a")
 	equal(t, "the number that it restarted under", s.starts[len(s.starts)-1].Generation, 2)
-}
-
-// Older agents report no OrderedBy, and the log must stand in for it.
-func TestAnOlderAgentsDisplacedVersionIsNoPioneer(t *testing.T) {
-	version := func(id digest.Short) *order.Version { return &order.Version{ID: id} }
-	settled := order.Settled{Generation: 1, State: message.Running, Good: 10}
-	slots := []*slot{
-		{Slot: order.Slot{Generation: 3, Settled: settled, Version: 20, Detail: version(20), Ran: true}},
-		{Slot: order.Slot{Generation: 1, Settled: settled, Version: 10, Detail: version(10), Ran: true}},
-	}
-	r := &record{Generation: 3, Phase: hooking, Version: version(30), Good: version(10), Settled: 1}
-	p := pastOf(&app{record: r}, slots)
-	_, allowed := p.allows(slots[0])
-	equal(t, "the displaced version may start", allowed, false)
-	equal(t, "the pioneer", p.pioneer(slots), slots[1])
-
-	slots[0].Generation = 2
-	equal(t, "the pioneer, if the hook ran elsewhere", pastOf(&app{record: r}, slots).pioneer(slots), slots[0])
 }
 
 func TestPowerCutAtTheInstantOfAStartForgetsNoNumber(t *testing.T) {
@@ -160,7 +153,30 @@ func TestPowerCutAtTheInstantOfAStartForgetsNoNumber(t *testing.T) {
 			c.wipe()
 		}
 		s.startAll()
+		s.answer(message.Floor{Generation: 2, Settled: 1})
 		s.Run(time.Hour)
 		equal(t, "the number that it restarted under", s.starts[len(s.starts)-1].Generation, 2)
 	}
+}
+
+func TestStuckRolloutKeepsNoSurplusOfTheGoodRelease(t *testing.T) {
+	s := newSite(t, 1, 3)
+	single := func(generation uint64, release string) message.Intent {
+		one := intent(generation, release)
+		one.Spec.Replicas, one.Spec.Hooks = 1, spec.Hooks{}
+		return one
+	}
+	s.install(single(1, "a"))
+	first := s.host(0)
+	first.Partition()
+	s.Run(10 * time.Minute)
+	s.expectRunning("a a")
+	for _, m := range s.machines {
+		m.full = true
+	}
+	s.deploy(single(2, "b"))
+	s.Run(time.Minute)
+	first.Heal()
+	s.Run(time.Hour)
+	s.expectRunning("a")
 }

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // secondChance is how long a surplus instance of an unproven version, as a power
@@ -16,24 +18,25 @@ const secondChance = 30 * time.Second
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
 func (c *Controller) step(a *app) {
-	if c.role == order.Follower || c.broken != nil || a.committing {
+	if c.role == order.Follower || c.broken != nil {
 		return
 	}
-	if c.role == order.Leader && c.mustered {
+	if !c.established || a.committing && !c.canRecord() {
+		c.ready()
+		c.permitRestarts(a, c.publishAll(a))
+		return
+	}
+	if a.committing || c.agree(a) {
+		return
+	}
+	if c.machinesHeard {
 		c.mark(a)
 	}
 	if len(a.requests) > 0 && c.serve(a) || !c.ready() {
 		return
 	}
-	r, slots := a.record, c.present(a)
-	for _, s := range slots {
-		c.publish(s.machine, s.Detail)
-	}
-	if c.role == order.Caretaker {
-		c.permitRestarts(a, slots)
-		return
-	}
-	if c.relearn(a, slots) || r.Hook != nil && c.followHook(a) {
+	r, slots := a.record, c.publishAll(a)
+	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
 	c.cancelStrayHooks(a, slots)
@@ -41,24 +44,26 @@ func (c *Controller) step(a *app) {
 		c.change(a, func(r *record) { r.begin(intent, c.now()) })
 		return
 	}
-	if r.Phase == unborn || c.behind(r, slots) {
-		c.permitRestarts(a, slots)
+	if r.Phase == unborn || r.behind() {
 		return
 	}
 	for _, s := range slots {
-		if s.DataSince != 0 && s.DataSince < r.Purged {
+		// While a purge is the newest generation, data of unknown age is older.
+		if s.DataSince != 0 && s.DataSince < r.Purged || r.Phase == removing && r.Purged == r.Generation && s.purged < r.Purged {
+			s.purged = r.Purged
 			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}
 	}
-	if r.Phase.inProgress() && r.target() != nil {
-		c.callWitnesses(a, slots, func(s *slot) bool { return s.Generation == r.Generation }, nil)
-	}
+	c.answerRestarts(a, slots)
 	switch target := r.target(); {
-	case r.Phase.inProgress() && r.Phase != reverting && c.desk.holds(a.name):
-		c.permitRestarts(a, slots)
+	case c.keepFallback(a, slots):
+	// The crew's hold must not keep a broken instance in a good one's place.
+	case r.Phase == rolling && c.failBroken(a, slots):
+	case r.Phase.inProgress() && r.Phase != reverting && c.controls.holds(a.name) && !c.rolledOut(a, slots):
+		c.heal(a, slots)
 	case (r.Phase == hooking || r.Phase == rolling) && c.failUnreadable(a):
 	case r.Phase == hooking:
-		c.permitRestarts(a, slots)
+		c.heal(a, slots)
 		if r.Hook == nil {
 			c.startHook(a, slots)
 		}
@@ -66,9 +71,39 @@ func (c *Controller) step(a *app) {
 		c.hold(a, slots)
 	case target == nil:
 		c.empty(a, slots)
+	case target.Spec.Job:
+		c.tendJob(a, target, slots)
 	default:
 		c.converge(a, target, slots)
 	}
+}
+
+// publishAll keeps the addresses that an app uses up to date, and returns its slots in reach.
+func (c *Controller) publishAll(a *app) []*slot {
+	slots := c.present(a)
+	for _, s := range slots {
+		c.publish(s.machine, s.Detail)
+	}
+	return slots
+}
+
+// keepFallback gives an app with no good version the one that a displaced rollout
+// has proven on some machine. Otherwise a failure would stop an instance that has
+// served for hours, and leave nothing. It reports whether it committed.
+func (c *Controller) keepFallback(a *app, slots []*slot) bool {
+	r := a.record
+	if r.Good != nil || r.Phase != hooking && r.Phase != rolling {
+		return false
+	}
+	for _, s := range slots {
+		// Anything older has failed, or was removed.
+		displaced := s.OrderedBy > max(a.known.Verdict.Generation, r.Purged) && s.OrderedBy < r.Generation
+		if displaced && s.Phase == order.Proven && s.Detail != nil {
+			c.change(a, func(r *record) { r.Good, r.Proven = s.Detail, s.OrderedBy })
+			return true
+		}
+	}
+	return false
 }
 
 // failUnreadable fails a generation whose secrets this cluster cannot open,
@@ -81,23 +116,67 @@ func (c *Controller) failUnreadable(a *app) bool {
 	return err != nil
 }
 
+// failBroken fails a generation if an instance of its version has failed.
+func (c *Controller) failBroken(a *app, slots []*slot) bool {
+	s := failing(slots, a.record.Version)
+	if s != nil {
+		c.change(a, func(r *record) { c.fail(r, "the instance", s.machine, s.Failure) })
+	}
+	return s != nil
+}
+
+func failing(slots []*slot, version *order.Version) *slot {
+	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.Version == version.ID && s.Failure != nil }); at >= 0 {
+		return slots[at]
+	}
+	return nil
+}
+
+// rolledOut reports whether a rollout has proven every replica, and has nothing left to
+// start or stop. If the crew's hold kept it from ending, each replica that is lost
+// would come back with the release before, however long the new one had served.
+func (c *Controller) rolledOut(a *app, slots []*slot) bool {
+	r := a.record
+	if r.Phase != rolling || r.Version == nil || r.Version.Spec.Job {
+		return false
+	}
+	p := c.choose(a, r.Version, slots)
+	return len(p.chosen) > 0 && !p.short && len(p.spare) == 0 && p.proven(r.Version)
+}
+
+// heal keeps the last good version at its count of replicas, while a hook takes long or
+// the crew holds a rollout.
+func (c *Controller) heal(a *app, slots []*slot) {
+	good := a.record.Good
+	if c.permitRestarts(a, slots); good == nil || good.Spec.Job || a.record.Version.Spec.Rollout.OnFailure == spec.Hold || !c.passed(a.progressed, c.grace()) {
+		return
+	}
+	p := c.choose(a, good, slots)
+	for _, s := range p.chosen {
+		if s.Version == 0 {
+			c.order(a, s, order.Order{Run: good})
+		}
+	}
+	if !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase < order.Healthy }) {
+		for _, s := range p.spare {
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+}
+
 // hold leaves each machine with what it has, under the failed generation's number.
 func (c *Controller) hold(a *app, slots []*slot) {
 	for _, s := range slots {
-		if s.Detail != nil && s.VersionGeneration() < a.record.Generation {
+		if s.Detail != nil && s.OrderedBy < a.record.Generation {
 			c.order(a, s, order.Order{Run: s.Detail})
 		}
 	}
 	c.permitRestarts(a, slots)
 }
 
-// empty stops every instance. At least one machine must be in reach, to
-// remember that it was done.
+// empty stops every instance.
 func (c *Controller) empty(a *app, slots []*slot) {
 	r := a.record
-	if first := slices.IndexFunc(c.machines, func(m machine) bool { return m.present }); len(slots) == 0 && first >= 0 && r.Phase.inProgress() {
-		slots = append(slots, c.slot(a, first))
-	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: message.Failed, Homes: r.Homes}
 	if r.Phase == removing || r.Phase == removed {
 		settled.State = message.Removed
@@ -107,26 +186,33 @@ func (c *Controller) empty(a *app, slots []*slot) {
 			c.order(a, s, order.Order{Stop: true, Settled: &settled})
 		}
 	}
-	if r.Phase.inProgress() && len(slots) > 0 && !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) {
+	blocked := slices.IndexFunc(slots, func(s *slot) bool { return s.PurgeFailed })
+	switch {
+	case !r.Phase.inProgress():
+	case blocked >= 0 && c.passed(a.progressed, c.grace()):
+		// The machine goes on trying, and starts nothing on the data meanwhile.
+		c.change(a, func(r *record) {
+			r.Note = cmp.Or(r.Note, truncate(fmt.Sprintf("machine %d %s", slots[blocked].machine, slots[blocked].Stuck), longestNote))
+			r.settle(failed, c.now())
+		})
+	case !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) && c.anyPresent():
 		c.finish(a)
 	}
 }
 
+func (c *Controller) anyPresent() bool {
+	return slices.ContainsFunc(c.machines, func(m machine) bool { return m.present })
+}
+
 func (c *Controller) finish(a *app) {
-	outcome := map[phase]phase{rolling: running, reverting: failed, removing: removed}[a.record.Phase]
-	c.change(a, func(r *record) { r.settle(outcome, c.now()) })
+	c.change(a, func(r *record) { r.finish(c.now()) })
 }
 
 // converge moves the instances to the target version, a few at a time.
 func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	r := a.record
-	failing := slices.IndexFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Failure != nil })
-	if failing >= 0 && r.Phase == rolling {
-		c.change(a, func(r *record) { c.fail(r, "the instance", slots[failing].machine, slots[failing].Failure) })
-		return
-	}
 	// If the last good one fails too, or is lost, nothing better is to be had.
-	if r.Phase == reverting && (failing >= 0 || stuck(slots) != "" && c.passed(a.progressed, c.grace())) {
+	if r.Phase == reverting && (failing(slots, target) != nil || stuck(slots) != "" && c.passed(a.progressed, c.grace())) {
 		c.finish(a)
 		return
 	}
@@ -139,7 +225,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		return
 	}
 	switch {
-	case r.Phase != rolling || r.Passed || r.Good == nil || r.Good.ID == target.ID:
+	case r.Phase != rolling || r.Passed || r.Good == nil || r.Good.Spec.Job || r.Good.ID == target.ID:
 		c.replace(a, target, p.chosen, slots, len(p.chosen))
 	case slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven }):
 		c.change(a, func(r *record) { r.Passed = true })
@@ -147,31 +233,48 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	default:
 		c.try(a, target, p.chosen, slots)
 	}
-	proven := !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven })
+	proven := p.proven(target)
+	surplus := surplusOf(r.Good, slots)
 	for _, s := range p.spare {
-		if proven || s.Phase < order.Healthy || r.Phase != rolling && s.Version != target.ID {
+		if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID {
+			surplus -= oneIf(extra && s.Phase >= order.Healthy)
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
 	for _, s := range p.chosen {
 		if s.Version == target.ID {
-			c.permit(a, s, target, s.Ask, &s.permitted, r.Generation)
+			c.permitStart(a, s)
 		}
 		// An instance that can stay counts only once its machine has answered.
 		if s.Version == target.ID && s.Generation < r.Generation {
 			c.order(a, s, order.Order{Run: target})
 		}
 	}
-	lingering := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == 0 && s.Busy || s.Version != 0 && !s.acknowledged() })
-	if r.Phase.inProgress() && proven && !lingering && (!p.short || c.absencesCertain()) {
+	lingering := slices.ContainsFunc(slots, func(s *slot) bool {
+		return s.Version == 0 && s.Busy && !s.PurgeFailed || s.Version != 0 && !s.acknowledged()
+	})
+	if r.Phase.inProgress() && proven && !lingering && c.restarting(a, target) == 0 && (!p.short || c.absencesCertain()) {
 		c.finish(a)
 	}
+}
+
+// surplusOf counts a version's healthy instances beyond its replicas. Restarts with no
+// leader can leave some, which would stay for as long as a rollout is stuck.
+func surplusOf(version *order.Version, slots []*slot) (surplus int) {
+	if version == nil || version.Spec.Replicas == spec.All {
+		return 0
+	}
+	for _, s := range slots {
+		surplus += oneIf(s.Version == version.ID && s.Phase >= order.Healthy)
+	}
+	return surplus - int(version.Spec.Replicas)
 }
 
 // try gives an unproven version to no more machines than can be spared. Other
 // replicas that are lost meanwhile come back with the last good version.
 func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
-	good, most := a.record.Good, target.Spec.Rollout.MaxUnavailable
+	away := c.restarting(a, target)
+	good, most := a.record.Good, target.Spec.Rollout.Batch(len(chosen)+away)-away
 	c.replace(a, target, chosen, slots, most)
 	proving := slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Healthy })
 	if proving || target.Spec.Rollout.OnFailure == spec.Hold {
@@ -179,16 +282,16 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 	}
 	missing := int(good.Spec.Replicas)
 	for _, s := range slots {
-		missing -= rank(s.Version != 0)
+		missing -= oneIf(s.Version != 0)
 	}
 	for _, s := range chosen {
 		switch {
 		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(s.ordered, secondChance)):
 			most--
 		case s.Version == good.ID:
-			c.permit(a, s, good, s.Ask, &s.permitted, a.record.Generation)
+			c.permitStart(a, s)
 		case s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.eligible(a, good, s.machine):
-			missing -= rank(s.Version == 0)
+			missing -= oneIf(s.Version == 0)
 			c.order(a, s, order.Order{Run: good})
 		}
 	}
@@ -197,18 +300,30 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 // replace gives the target to as many chosen machines as can be spared, until
 // most of them have it.
 func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slot, most int) {
-	spareable := target.Spec.Rollout.MaxUnavailable - len(chosen)
+	away := c.restarting(a, target)
+	spareable := target.Spec.Rollout.Batch(len(chosen)+away) - len(chosen) - away
 	for _, s := range slots {
-		spareable += rank(s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID)
+		spareable += oneIf(s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID)
+		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
+		spareable += oneIf(target.Spec.Runtime == spec.Self && s.Version == target.ID && s.Failure != nil && s.Phase < order.Healthy)
+	}
+	// Even a first upgrade of Lodestar takes an agent down, although its slot was empty.
+	if target.Spec.Runtime == spec.Self && a.record.Phase == rolling {
+		turns := target.Spec.Rollout.Batch(len(chosen)+away) - away
+		for _, s := range chosen {
+			turns += oneIf(s.Version == target.ID && s.Phase == order.Proven)
+		}
+		most = min(most, turns)
 	}
 	for _, s := range chosen {
-		most -= rank(s.Version == target.ID)
+		most -= oneIf(s.Version == target.ID)
 	}
 	var serving []*slot
-	for _, s := range chosen {
+	// An instance that has only just started may be all that is left, so idle machines go first.
+	for _, s := range slices.SortedStableFunc(slices.Values(chosen), func(x, y *slot) int { return oneIf(x.Phase != order.Idle) - oneIf(y.Phase != order.Idle) }) {
 		switch {
 		case s.Version == target.ID:
-		case s.Phase < order.Healthy && most > 0: // nothing is lost by replacing it
+		case s.Phase < order.Healthy && most > 0 && !c.unchecked(s): // nothing is lost by replacing it
 			c.order(a, s, order.Order{Run: target})
 			most--
 		default:
@@ -218,7 +333,7 @@ func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slo
 	}
 	// What a displaced rollout left behind goes before the last good version.
 	if good := a.record.Good; good != nil {
-		slices.SortStableFunc(serving, func(x, y *slot) int { return rank(x.Version == good.ID) - rank(y.Version == good.ID) })
+		slices.SortStableFunc(serving, func(x, y *slot) int { return oneIf(x.Version == good.ID) - oneIf(y.Version == good.ID) })
 	}
 	for _, s := range serving {
 		if s.Fetched && spareable > 0 && most > 0 {
@@ -238,17 +353,16 @@ func (c *Controller) prefetch(a *app, s *slot, version *order.Version) {
 // It comes before the next generation can begin.
 func (c *Controller) mark(a *app) {
 	r, target, slots := a.record, a.record.target(), c.present(a)
-	if r.Phase != running && r.Phase != failed || target == nil || c.behind(r, slots) {
+	if r.Phase != running && r.Phase != failed || target == nil || r.behind() {
 		return
 	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID, Homes: r.Homes}
 	for _, s := range slots {
-		marked := s.Good != nil && s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
+		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
 		if s.Version == target.ID && !marked {
 			c.order(a, s, order.Order{Run: target, Settled: &settled})
-		} else if s.Version == 0 && s.Fetch != 0 {
+		} else if s.Version == 0 && s.Fetch != 0 && (!scheduled(target) || s.Fetch != target.Release.Short()) {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
-	c.callWitnesses(a, slots, func(s *slot) bool { return s.Settled.Generation == r.Generation }, &settled)
 }

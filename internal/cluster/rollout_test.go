@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func installed(t *testing.T, machines int) *site {

@@ -6,7 +6,8 @@ import (
 	"strconv"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // needsMet reports whether every app that an intent needs has run at its generation.
@@ -52,6 +53,32 @@ func (c *Controller) publish(index int, version *order.Version) {
 		m.services[name] = addresses
 		c.send(index, order.ToAgent{Service: &order.Service{App: name, Addresses: addresses}})
 	}
+}
+
+// addServices gives a start one address of each app that it uses, for programs
+// that take it as an argument. Kubernetes has its own way, and would replace its
+// pods whenever a variable changed.
+func (c *Controller) addServices(env map[string]string, user spec.App) {
+	for _, name := range user.Uses() {
+		variable, addresses := spec.ServiceVariable(name), c.addresses(name)
+		if len(addresses) > 0 && user.Runtime != spec.Kubernetes && user.Env[variable]+env[variable] == "" {
+			env[variable] = addresses[0]
+		}
+	}
+}
+
+// needsUp reports whether each service that a spec needs has a healthy instance.
+func (c *Controller) needsUp(user spec.App) bool {
+	for name := range user.Needs {
+		other := c.apps[name]
+		if other == nil || other.record.target() == nil || other.record.target().Spec.Job {
+			continue
+		}
+		if !slices.ContainsFunc(c.present(other), func(s *slot) bool { return s.Phase >= order.Healthy }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Controller) addresses(name string) (addresses []string) {

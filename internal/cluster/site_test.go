@@ -9,15 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/agent"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 const web = "web"
@@ -34,14 +35,19 @@ type site struct {
 	outside outside
 
 	inbox []*inbound
+	// success is the latest that any other cluster was told.
+	success message.Success
 	// What the ground has heard.
-	report   message.Report
-	plea     message.Plea
-	logs     map[string]message.Log
-	answers  map[uint64]message.Answer
-	outcomes map[uint64]message.Outcome
+	report       message.Report
+	epochRequest message.EpochRequest
+	logs         map[string]message.Log
+	answers      map[uint64]message.Answer
+	outcomes     map[uint64]message.Outcome
 
 	starts, hooks []*program
+	// runs are when a scheduled job started.
+	runs   []time.Duration
+	skewed bool
 	// settled is the newest generation of each app that has been reported settled.
 	settled map[string]uint64
 	// fewest is the least number of healthy instances since it was last set.
@@ -55,7 +61,9 @@ type controllerHost struct {
 	founded bool
 }
 
-func newSite(t *testing.T, seed uint64, machines int) *site {
+func newSite(t *testing.T, seed uint64, machines int) *site { return newSiteWith(t, seed, machines, 0) }
+
+func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *site {
 	s := &site{
 		World: world.New(seed), t: t, answers: map[uint64]message.Answer{},
 		logs: map[string]message.Log{}, outcomes: map[uint64]message.Outcome{}, settled: map[string]uint64{},
@@ -68,13 +76,13 @@ func newSite(t *testing.T, seed uint64, machines int) *site {
 		s.members = append(s.members, &member{site: s, whole: map[digest.Sum]bool{}, damaged: map[digest.Sum]bool{}})
 		return s.members[len(s.members)-1]
 	}
-	for index := range lan.Replicas {
-		c := &controllerHost{member: join()}
+	for index := range lan.Replicas + standbys {
+		c := &controllerHost{member: join(), founded: index >= lan.Replicas}
 		c.Host = network.Add(lan.Replica(index), func(p *world.Process) { s.bootController(c, index, p) })
 		s.controllers = append(s.controllers, c)
 	}
 	for index := range machines {
-		m := &fakeRuntime{member: join(), index: index, programs: map[string]*program{}, data: map[string]bool{}, services: map[string]string{}}
+		m := &fakeRuntime{member: join(), index: index, name: fmt.Sprint("m", index), programs: map[string]*program{}, data: map[string]bool{}, tags: map[string]uint64{}, services: map[string]string{}}
 		m.Host = network.Add(lan.Machine(index), func(p *world.Process) { s.bootAgent(m, p) })
 		s.machines = append(s.machines, m)
 	}
@@ -89,9 +97,19 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 		replica.Init(p.KV())
 	}
 	c.node = &fakeNode{site: s, process: p, handlers: map[message.Kind]func(message.Notice, func()){}}
-	config := Config{Loop: p, KV: p.KV(), Net: p.Net(), Depot: c.member, Ground: groundNode, Index: index, Machines: len(s.machines)}
-	config.Unseal = unseal
-	var err error
+	restart := func() {
+		s.After(0, c.Kill)
+		s.After(time.Second, c.Start)
+	}
+	joined, err := Join(MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Restart: restart})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	if _, votes := joined.Place(); !votes {
+		c.Controller = &Controller{}
+		return
+	}
+	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines), Unseal: unseal}
 	if c.Controller, err = start(config, c.node, func(func()) arrivals { return c.node }); err != nil {
 		s.t.Fatal(err)
 	}
@@ -99,13 +117,24 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 
 func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 	config := agent.Config{
-		Loop: p, KV: p.KV(), Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
-		Host: fmt.Sprint("m", m.index), Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
+		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
+		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m},
 	}
+	config.AskMachines = func(machines []int, app string, done func(known.App)) {
+		var value known.App
+		for _, index := range machines {
+			if other := s.machines[index]; world.Connected(m.Host, other.Host) {
+				value = value.Merge(other.agent.Known(app))
+			}
+		}
+		p.Post(func() { done(value) })
+	}
+	config.Copied, config.Claim = m.copied, func() { m.copied = false }
 	m.equip(&config)
-	if _, err := agent.New(config); err != nil {
+	var err error
+	if m.agent, err = agent.New(config); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -143,11 +172,13 @@ func decode[T any](s *site, body []byte) T {
 
 func (s *site) hear(kind message.Kind, key string, body []byte) {
 	switch kind {
-	case message.KindPlea:
-		s.plea = decode[message.Plea](s, body)
+	case message.KindEpochRequest:
+		s.epochRequest = decode[message.EpochRequest](s, body)
 	case message.KindAnswer:
 		answer := decode[message.Answer](s, body)
 		s.answers[answer.ID] = answer
+	case message.KindSuccess:
+		s.success = decode[message.Success](s, body)
 	case message.KindLog:
 		s.logs[key] = decode[message.Log](s, body)
 	default:
@@ -175,6 +206,10 @@ func (s *site) started(p *program) {
 	}
 	if !p.Hook {
 		s.starts = append(s.starts, p)
+		return
+	}
+	if p.Spec.Schedule != "" {
+		s.ranOnSchedule(p)
 		return
 	}
 	for _, earlier := range slices.Concat(s.hooks, s.starts) {

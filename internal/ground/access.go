@@ -6,67 +6,89 @@ import (
 	"slices"
 	"strings"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 )
 
 // Authenticate finds whom a token stands for. A revocation that was saved
-// before the call counts.
+// before the call counts. If a known token is refused, the caller has only its name.
 func (g *Ground) Authenticate(token string, done func(api.Caller, error)) {
 	g.read(func(err error) {
 		if err != nil {
 			done(api.Caller{}, err)
 			return
 		}
-		done(g.Recognise(token))
+		verdict := g.Judge(digest.Of([]byte(token)))
+		if verdict.Refusal != nil {
+			err = verdict.Refusal
+		}
+		done(verdict.Caller, err)
 	})
 }
 
-// Recognise is Authenticate by this replica's disk alone, which may be old or
-// empty. It serves only what must work while the group is down.
-func (g *Ground) Recognise(token string) (api.Caller, error) {
-	hash := digest.Of([]byte(token))
+// Verdict is what one replica's disk, which may be old or empty, says of a token.
+type Verdict struct {
+	// Epoch and Applied say how new the disk is.
+	Epoch   uint64     `json:"epoch"`
+	Applied uint64     `json:"applied"`
+	Caller  api.Caller `json:"caller"`
+	Refusal *api.Error `json:"refusal,omitempty"`
+}
+
+// Judge gives this replica's verdict on the token with a hash.
+func (g *Ground) Judge(hash digest.Sum) Verdict {
+	state := g.group.Status()
+	verdict := Verdict{Epoch: state.Epoch, Applied: state.Applied}
+	refuse := func(name, format string) Verdict {
+		verdict.Caller, verdict.Refusal = api.Caller{Name: name}, api.Errorf(api.Unauthenticated, format, name)
+		return verdict
+	}
 	known, session, now := g.ledger.Token(hash), g.ledger.Session(hash), g.config.Node.Now().Unix()
 	switch {
-	case token == "":
-		return api.Caller{}, api.Errorf(api.Unauthenticated, "no token was given: set LODESTAR_TOKEN, or run `lodestar login`")
+	case hash == digest.Of(nil):
+		verdict.Refusal = api.Errorf(api.Unauthenticated, "no token was given: set LODESTAR_TOKEN, or run `lodestar login`")
 	case g.ledger.Fleet() == nil && hash == g.config.AdminToken:
-		return api.Administrator(ledger.FirstAdmin), nil
+		verdict.Caller = api.Administrator(ledger.FirstAdmin)
 	case session != nil:
-		if member := g.ledger.Member(*session); session.Expires >= now && len(member.Grants) > 0 {
-			return member, nil
+		if verdict.Caller = g.ledger.Member(*session); session.Expires < now || session.Closed || len(verdict.Caller.Grants) == 0 {
+			return refuse(session.Name, "the session of %s has ended: run `lodestar login --sso`")
 		}
-		return api.Caller{}, api.Errorf(api.Unauthenticated, "the session of %s has ended: run `lodestar login --sso`", session.Name)
 	case known == nil:
-		return api.Caller{}, api.Errorf(api.Unauthenticated, "the token is not known; it may have been revoked")
+		verdict.Refusal = api.Errorf(api.Unauthenticated, "the token is not known; it may have been revoked")
 	case known.Expires != 0 && known.Expires < now:
-		return api.Caller{}, api.Errorf(api.Unauthenticated, "the token of %s has expired", known.Name)
+		return refuse(known.Name, "the token of %s has expired")
+	case known.Suspended:
+		return refuse(known.Name, "the token of %s is suspended, since the ground was restored; ask an admin for `lodestar token resume`")
+	default:
+		verdict.Caller = known.Caller()
 	}
-	return known.Caller(), nil
+	return verdict
 }
 
 var operatorName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]*$`)
 
+const longestLife = 1000 * 365 * 24 * 3600
+
 // CreateToken registers an operator's token.
-func (g *Ground) CreateToken(caller api.Caller, wish api.NewToken, done func(error)) {
-	token := ledger.Token{Name: wish.Name, Grants: wish.Grants}
-	err := checkGrants(wish.Grants)
+func (g *Ground) CreateToken(caller api.Caller, input api.NewToken, done func(error)) {
+	token := ledger.Token{Name: input.Name, Grants: input.Grants}
+	err := checkGrants(input.Grants)
 	switch {
-	case len(wish.Name) > 128 || !operatorName.MatchString(wish.Name):
-		err = api.Errorf(api.Invalid, "an operator's name has up to 128 letters, digits and . _ @ + -, unlike %q", wish.Name)
-	case token.Hash.UnmarshalText([]byte(wish.Hash)) != nil:
+	case len(input.Name) > 128 || !operatorName.MatchString(input.Name):
+		err = api.Errorf(api.Invalid, "an operator's name has up to 128 letters, digits and . _ @ + -, unlike %q", input.Name)
+	case token.Hash.UnmarshalText([]byte(input.Hash)) != nil:
 		err = api.Errorf(api.Invalid, "the token's hash must be a SHA-256 in hex")
-	case wish.LifeSeconds < 0:
-		err = api.Errorf(api.Invalid, "a token's life cannot be negative")
-	case wish.LifeSeconds > 0:
-		token.Expires = g.config.Node.Now().Unix() + wish.LifeSeconds
+	case input.LifeSeconds < 0 || input.LifeSeconds > longestLife:
+		err = api.Errorf(api.Invalid, "a token's life must be from 0 to 1000 years")
+	case input.LifeSeconds > 0:
+		token.Expires = g.config.Node.Now().Unix() + input.LifeSeconds
 	}
 	if err != nil {
 		g.loop.Post(func() { done(err) })
 		return
 	}
-	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, wish.RequestID, wish), Issue: &token}, func(_ uint64, err error) { done(err) })
+	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, input.RequestID, input), Issue: &token}, func(_ uint64, err error) { done(err) })
 }
 
 func checkGrants(grants []api.Grant) error {
@@ -84,6 +106,15 @@ func checkGrants(grants []api.Grant) error {
 // RevokeToken ends an operator's token.
 func (g *Ground) RevokeToken(caller api.Caller, name, requestID string, done func(error)) {
 	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, requestID, name), Revoke: &name}, func(_ uint64, err error) { done(err) })
+}
+
+// ResumeTokens lets suspended tokens be used again.
+func (g *Ground) ResumeTokens(caller api.Caller, input api.Resumption, done func(error)) {
+	if input.All == (len(input.Names) > 0) {
+		g.loop.Post(func() { done(api.Errorf(api.Invalid, "name the tokens to resume, or ask for all")) })
+		return
+	}
+	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, input.RequestID, input), Resume: &input}, func(_ uint64, err error) { done(err) })
 }
 
 // SetSignOn replaces the settings of single sign-on.
@@ -111,5 +142,16 @@ func checkSignOn(settings api.SignOn) error {
 // OpenSession gives a token to someone whose ID token has been verified.
 func (g *Ground) OpenSession(session ledger.Session, done func(error)) {
 	caller := api.Caller{Name: session.Name}
-	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, session.Hash.String(), session), Open: &session}, func(_ uint64, err error) { done(err) })
+	g.read(func(err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case g.ledger.SignOnSuspended():
+			refusal := api.Errorf(api.Forbidden, "single sign-on is suspended, since the ground was restored; ask an admin for `lodestar token resume --all`")
+			g.AuditRefusal(caller, Attempt{Action: "sign-on"}, refusal, func(error) { done(refusal) })
+		default:
+			command := ledger.Command{Caller: &caller, Request: ledger.NewRequest(caller, session.Hash.String(), session), Open: &session}
+			g.propose(command, func(_ uint64, err error) { done(err) })
+		}
+	})
 }

@@ -3,47 +3,88 @@ package ground
 import (
 	"bytes"
 	"cmp"
-	"strings"
+	"fmt"
 
-	"lodestar/internal/api"
-	"lodestar/internal/dtn/contact"
+	"lodestar/api"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // ApplyPlan replaces the contact plan, and sends it to every node.
-func (g *Ground) ApplyPlan(caller api.Caller, wish api.NewPlan, done func(api.Amendment, error)) {
-	now := g.config.Node.Now()
-	g.amend(caller, ledger.NewRequest(caller, wish.RequestID, wish), wish.DryRun, done, func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-		plan, err := contact.Parse(wish.Name, wish.File, cmp.Or(wish.Epoch, now))
-		if err != nil {
-			return amend.Draft{}, api.Errorf(api.Invalid, "%v", err)
+func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.Amendment, error)) {
+	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
+		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
+		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
+		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+			plan, epoch, err := amend.ReadPlan(input, charter, last)
+			if err != nil {
+				return amend.Draft{}, err
+			}
+			draft, err := amend.Plan(fleet, charter, plan, now)
+			draft.Epoch = epoch
+			return draft, err
 		}
-		return amend.Plan(fleet, charter, plan, now)
 	})
 }
 
 // ApplyFleet replaces the sites, their keys, quotas and labels.
-func (g *Ground) ApplyFleet(caller api.Caller, wish api.NewFleet, done func(api.Amendment, error)) {
-	now := g.config.Node.Now()
-	g.amend(caller, ledger.NewRequest(caller, wish.RequestID, wish), wish.DryRun, done, func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-		members, err := wire.Decode[[]message.Member](wish.Members)
-		if err != nil {
-			return amend.Draft{}, api.Errorf(api.Invalid, "the fleet's keys cannot be read: %v", err)
+func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api.Amendment, error)) {
+	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
+		now, facts, elsewhere, unconfirmed := g.config.Node.Now(), g.facts(), g.elsewhere(), g.unconfirmed()
+		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+			members, err := wire.Decode[[]message.Member](input.Members)
+			switch {
+			case err != nil:
+				return amend.Draft{}, api.Errorf(api.Invalid, "the fleet's keys cannot be read: %v", err)
+			case elsewhere && !input.MoveGround:
+				return amend.Draft{}, api.Errorf(api.Conflict, elsewhereText)
+			case !g.config.Keys.Holds(message.Charter{Members: members}.Ground().Keys):
+				return amend.Draft{}, api.Errorf(api.Conflict,
+					"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.config.Index)
+			}
+			draft, err := amend.Fleet(fleet, charter, input, members, facts, now)
+			if err == nil && elsewhere {
+				draft.Changes = append(draft.Changes, "this ground takes the fleet over")
+				draft.Warnings = append(draft.Warnings, "the ground that was backed up must never run again")
+			} else if err == nil && unconfirmed {
+				draft.Changes = append(draft.Changes, "confirm the fleet after a vouching")
+			}
+			return draft, err
 		}
-		if !g.config.Keys.Holds(message.Charter{Members: members}.Ground().Keys) {
-			return amend.Draft{}, api.Errorf(api.Conflict,
-				"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.config.Index)
-		}
-		return amend.Fleet(fleet, charter, wish.Fleet, members, now)
 	})
 }
 
-// amend commits what draft, which runs off the loop, makes of the present fleet.
-func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, done func(api.Amendment, error), draft func(spec.Fleet, message.Charter) (amend.Draft, error)) {
+func (g *Ground) facts() amend.Facts {
+	facts := amend.Facts{Keys: map[string]uint32{}, Rollouts: map[string][]string{}}
+	for _, site := range g.ledger.Sites() {
+		report, _ := site.Latest()
+		facts.Keys[site.Name] = report.Keys
+		for _, rollout := range g.ledger.WaitingOn(site.Name) {
+			facts.Rollouts[site.Name] = append(facts.Rollouts[site.Name], fmt.Sprintf("generation %d of %s", rollout.Generation, rollout.App))
+		}
+	}
+	for _, use := range g.config.Node.Relays() {
+		report, _ := wire.Decode[message.Report](use.Status) // it may have sent none yet
+		facts.Keys[g.ledger.Fleet().Name(use.Node)] = report.Keys
+	}
+	return facts
+}
+
+// drafter runs off the loop.
+type drafter func(spec.Fleet, message.Charter) (amend.Draft, error)
+
+// amend commits what a drafter makes of the present fleet. prepare reads a current ledger.
+func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, done func(api.Amendment, error), prepare func() drafter) {
+	redrafting(request, done, func(request ledger.Request, done func(api.Amendment, error)) {
+		g.amendOnce(caller, request, dryRun, done, prepare)
+	})
+}
+
+func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun bool, done func(api.Amendment, error), prepare func() drafter) {
 	g.read(func(err error) {
 		if refusal := caller.CheckAdmin(); err == nil && refusal != nil {
 			err = refusal
@@ -57,7 +98,11 @@ func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, d
 		// After a restore, nodes may hold charters that the ledger has forgotten.
 		version := max(present.Version, adopted.Version, g.ledger.Reformed()) + 1
 		var next amend.Draft
+		draft, notice, reformed := prepare(), g.notice(), g.ledger.Reformed()
 		g.loop.Go(func() { next, err = draft(fleet.Spec, present) }, func() {
+			if err == nil && !next.Whole && notice != "" {
+				err = api.Errorf(api.Conflict, "%s", notice)
+			}
 			if earlier, retry := g.ledger.Answered(request); retry {
 				if earlier.Amended != nil {
 					next.Amendment = *earlier.Amended
@@ -69,11 +114,18 @@ func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, d
 				done(next.Amendment, err)
 				return
 			}
-			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: summary(next.Changes), Told: next.Amendment}
+			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks}
+			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
+				amendment.Home, amendment.AppliedIn = g.config.Addresses, reformed
+			}
 			if !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {
 				next.Charter.Version, amendment.Charter = version, &next.Charter
 			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Amend: &amendment}, func(_ uint64, err error) {
+				// Another attempt at this request may have reached the log first.
+				if saved, _ := g.ledger.Answered(request); saved.Amended != nil {
+					next.Amendment = *saved.Amended
+				}
 				next.Applied = err == nil
 				done(next.Amendment, err)
 			})
@@ -81,10 +133,17 @@ func (g *Ground) amend(caller api.Caller, request ledger.Request, dryRun bool, d
 	})
 }
 
-func summary(changes []string) string {
-	const most = 20
-	if len(changes) > most {
-		changes = append(changes[:most:most], "...")
-	}
-	return strings.Join(changes, "; ")
+// RaiseLevels has some sites sent the newest formats from now on.
+func (g *Ground) RaiseLevels(caller api.Caller, input api.Raise, done func(api.Amendment, error)) {
+	Read(g, caller, status.View.Levels, func(levels []api.SiteLevel, err error) {
+		if err != nil {
+			done(api.Amendment{}, err)
+			return
+		}
+		g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
+			return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+				return amend.Raise(fleet, charter, input, levels)
+			}
+		})
+	})
 }

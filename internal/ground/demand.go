@@ -1,23 +1,52 @@
 package ground
 
 import (
+	"cmp"
 	"maps"
-	"reflect"
 	"slices"
+	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
-	"lodestar/internal/message"
-	"lodestar/internal/patch"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // demands tells the planner of each change in what a pair needs or holds.
 type demands struct {
 	ledger *ledger.Ledger
 	set    func(planner.Demand)
-	told   map[ledger.Change]planner.Demand
+	told   map[ledger.Change]told
+	clock  clock
+	// reviewAt has review called by some time.
+	reviewAt func(time.Time)
+}
+
+// told is a pair's last demand, and what it was made from.
+type told struct {
+	planner.Demand
+	generation, report uint64
+	rewrites           int
+	// postponed is set if later steps have been left out since.
+	postponed bool
+}
+
+// review takes up what has been deferred for long enough.
+func (d *demands) review() {
+	for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
+		switch last := d.told[key]; {
+		// One that is further off than any delay may have been set by a clock that was ahead.
+		case last.postponed && last.Until.After(d.clock.Now()) && last.Until.Sub(d.clock.Now()) <= mostBatchDelay:
+			d.reviewAt(last.Until)
+		case !last.Until.IsZero():
+			d.tell(key)
+		}
+	}
 }
 
 func (d *demands) update(change ledger.Change) {
@@ -33,19 +62,33 @@ func (d *demands) update(change ledger.Change) {
 		if pair.Cluster == spec.GroundName {
 			continue // it has its releases already
 		}
-		key, demand := ledger.Change{Cluster: pair.Cluster, App: pair.App}, d.of(pair)
-		if !reflect.DeepEqual(d.told[key], demand) {
-			d.told[key] = demand
-			d.set(demand)
+		key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
+		if last := d.told[key]; change.App != "" && d.postpone(pair, &last) {
+			d.hand(key, last)
+		} else {
+			d.tell(key)
 		}
 	}
 }
 
+// tell makes a pair's demand anew.
+func (d *demands) tell(key ledger.Change) {
+	if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil {
+		d.hand(key, told{d.of(pair), pair.Newest().Generation, pair.Site().Report.Index, pair.Rewrites(), false})
+	}
+}
+
+func (d *demands) hand(key ledger.Change, next told) {
+	if d.told[key] = next; !next.Until.IsZero() {
+		d.reviewAt(next.Until)
+	}
+	d.set(next.Demand)
+}
+
 func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
-	if format := pair.Site().Report.PatchFormat; format != 0 {
-		demand.Plain = format < patch.Version
-	}
+	demand.Encrypted = d.ledger.Fleet().Encrypts(pair.Cluster, pair.App)
+	demand.Format = patchFormat(d.ledger.Fleet().Level(pair.Cluster), version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
 	var removal uint64
 	for _, step := range pair.Steps {
 		if step.Removes() {
@@ -53,16 +96,7 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		}
 	}
 	needed := pair.Needed()
-	for _, step := range pair.Steps {
-		need := slices.ContainsFunc(needed, func(s ledger.Step) bool { return s.Generation == step.Generation })
-		if step.Release.IsZero() || (step.Generation < removal && !need) {
-			continue
-		}
-		demand.Team = step.Team
-		demand.Intents = append(demand.Intents, planner.Intent{
-			Release: step.Release, Priority: step.Priority, Saved: api.Unix(step.Saved), Needed: need, Open: pair.Open(step),
-		})
-	}
+	d.addIntents(&demand, pair, needed, removal)
 	// A removal on its way may delete any release, unless a required
 	// generation holds it up.
 	doomed := removal > pair.Reported().Generation && needed[0].Generation >= removal
@@ -70,6 +104,9 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		if holding.Carried || (holding.Whole && !doomed) {
 			demand.Held = append(demand.Held, holding.Release)
 		}
+	}
+	if good, lost := d.ledger.LostGood(pair); lost {
+		demand.Intents = append(demand.Intents, planner.Intent{Release: good.Release, Priority: good.Priority, Saved: api.Unix(good.Saved), Needed: true, Open: true})
 	}
 	for _, damage := range pair.Site().Report.Damage {
 		current := damage.Release.Short() == pair.Reported().Release
@@ -84,4 +121,62 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		}
 	}
 	return demand
+}
+
+// lendsFor is how long a superseded intent passes on its urgency. After a winter,
+// nearly every app would otherwise be as urgent as today's fix.
+const lendsFor = 14 * 24 * 60 * 60
+
+func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, needed []*ledger.Step, removal uint64) {
+	holdings := make(map[digest.Sum]ledger.Holding, len(pair.Holdings))
+	for _, holding := range pair.Holdings {
+		if holdings[holding.Release] = holding; holding.Gone && !holding.Release.IsZero() {
+			demand.Gone = append(demand.Gone, holding.Release)
+		}
+	}
+	wait, now := d.deferralOf(pair), pair.Newest().Saved
+	demand.Batched, demand.Passed = wait.batched, max(removal, pair.Reported().Generation)
+	demand.Intents = make([]planner.Intent, 0, len(pair.Steps))
+	// What is left out adds its bytes to the next intent.
+	var work depot.Work
+	for i, step := range pair.Steps {
+		need, open := step.Among(needed), pair.Open(step)
+		if step.Release.IsZero() || (step.Generation < removal && !need) {
+			continue
+		}
+		holding, held := holdings[step.Release]
+		work = depot.Work{Changed: min(work.Changed+holding.Added, step.Size), Guess: min(work.Guess+cmp.Or(holding.Guess, holding.Added), step.Size)}
+		if !need && now-step.Saved > lendsFor {
+			step.Priority = max(step.Priority, message.Routine)
+		}
+		inBatch := wait.batched && step.Action == api.Deploy && step.Priority != message.Urgent && !step.Required && !pair.EndsBatch(i) &&
+			(!need || i == len(pair.Steps)-1 && !wait.until.IsZero())
+		intent := planner.Intent{
+			Generation: step.Generation, Release: step.Release, Priority: step.Priority, Saved: api.Unix(step.Saved), Needed: need, Open: open,
+			Rollback: step.Action != api.Deploy, Size: step.Size, Work: work, AfterGap: wait.batched || pair.FollowsGap(i),
+		}
+		if open && (wait.all || inBatch) {
+			if need {
+				demand.Until, demand.Deferred = wait.until, work.Guess
+			}
+			if inBatch && held && !holding.Gone {
+				demand.Skipped = append(demand.Skipped, intent)
+			}
+			continue
+		}
+		if !held {
+			demand.Gone = append(demand.Gone, step.Release)
+		}
+		demand.Team, demand.Intents, work = step.Team, append(demand.Intents, intent), depot.Work{}
+	}
+}
+
+// patchFormat is the newest that a site is sure to read. Until its level is raised
+// it may go back to an older program, whatever it last reported. One that has
+// not reported may run any, unless it must read encrypted patches anyway.
+func patchFormat(at level.Level, reported version.Number, encrypted bool) version.Number {
+	if at < level.Second || reported == version.First || reported == 0 && !encrypted {
+		return version.First
+	}
+	return version.Second
 }

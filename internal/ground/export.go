@@ -4,19 +4,21 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Cargo is what a cluster lacks, for carried media.
 type Cargo struct {
-	// Notices are its intents, sealed.
+	// Notices are its intents, signed.
 	Notices [][]byte
 	// Releases are those that they need.
 	Releases []digest.Sum
+	// Seal seals the key of the media to the cluster. It is nil if they go in the clear.
+	Seal func(label string, secret []byte) ([]byte, error)
 }
 
 // Export lists what a cluster lacks. The links then leave those releases out,
@@ -33,7 +35,7 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 		if site := g.ledger.Site(cluster); site != nil && !site.Bare {
 			for _, pair := range site.Pairs() {
 				if caller.May(api.Deployer, pair.App, cluster) {
-					g.load(&cargo, pair)
+					g.addCargo(&cargo, pair)
 					carry.Generations[pair.App] = pair.Newest().Generation
 				}
 			}
@@ -47,19 +49,22 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 	})
 }
 
-func (g *Ground) load(cargo *Cargo, pair *ledger.Pair) {
+func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet, state := g.ledger.Fleet(), g.group.Status()
 	for _, step := range pair.Needed() {
-		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && pair.Open(step) {
+		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && pair.Open(*step) {
 			cargo.Releases = append(cargo.Releases, step.Release)
+			if to := fleet.Node(pair.Cluster); fleet.Encrypts(pair.Cluster, pair.App) {
+				cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
+			}
 		}
-		if pair.Begun(step) {
+		if pair.Begun(*step) {
 			continue
 		}
-		cargo.Notices = append(cargo.Notices, message.Seal(message.Notice{
-			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: intentKey(pair, step)},
+		cargo.Notices = append(cargo.Notices, message.Sign(message.Notice{
+			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: g.outbox.intentKey(pair, step.Generation)},
 			Stamp: message.Stamp{Epoch: state.Epoch, Term: state.Term},
-			Body:  wire.Encode(g.ledger.Intent(pair, step)),
+			Body:  wire.Encode(g.ledger.Intent(pair, *step)),
 		}, g.config.Keys))
 	}
 }

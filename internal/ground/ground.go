@@ -1,30 +1,34 @@
 // Package ground is one ground replica: it saves operators' intents, offers
 // them to the clusters, and keeps what the clusters report.
 //
+// It joins the ledger, the planner and the status views to the replica's group,
+// depot and store-and-forward node. It checks what it can before the log, but
+// only the ledger decides, and only the leader's node transmits.
+//
 // Its methods are called on the node's loop, and their callbacks run there. An
 // error of kind api.Unavailable means: ask again, with the same request id.
 package ground
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // retryAfter is the wall time before a replica repeats what its group failed.
@@ -38,6 +42,8 @@ type Config struct {
 	Net   lan.Net
 	Index int // 0, 1 or 2
 	Depot depot.Ground
+	// Files holds the parts of fetched files.
+	Files disk.Blobs
 	// Node is this replica's store-and-forward node, not yet activated.
 	Node *custody.Node
 	// Keys are the ground's, the same that Node signs with.
@@ -46,30 +52,40 @@ type Config struct {
 	// installation. The ledger takes them up once, and has its own from then on.
 	Fleet      spec.Fleet
 	AdminToken digest.Sum
+	// History has the fingerprints of that fleet and those before it, the oldest first.
+	History []digest.Short
+	// Addresses are where the three replicas listen.
+	Addresses []string
 	// Version is that of this program. CheckPeers, if set, blocks, and fails
-	// unless all three replicas are known to read the ledger's second format.
+	// unless all three replicas are known to have a level.
 	Version    string
-	CheckPeers func() error
+	CheckPeers func(level.Level) error
+	// Open, if set, blocks, and gives the files of a release in the Depot.
+	Open func(digest.Sum) (*release.Manifest, release.Source, error)
 }
 
 // Keys is the part of a keys.Ring that the ground uses.
 type Keys interface {
 	message.Trust
 	Seal(to contact.Node, label string, secret []byte) ([]byte, error)
+	Unseal(label string, sealed []byte) ([]byte, error)
+	PatchKey(plain digest.Sum) message.PatchKey
+	Fingerprint(data []byte) digest.Short
 	Holds(public message.PublicKeys) bool
 }
 
 // Ground is one of the three replicas.
 type Ground struct {
-	config  Config
-	loop    loop.Loop
-	group   *replica.Group
-	ledger  *ledger.Ledger
-	planner *planner.Planner
-	view    status.View
-	demands demands
-	outbox  outbox
-	stock   *stock
+	config    Config
+	loop      loop.Loop
+	group     *replica.Group
+	ledger    *ledger.Ledger
+	planner   *planner.Planner
+	view      status.View
+	demands   demands
+	outbox    outbox
+	retention *retention
+	files     *files
 	// relays reviews their status, and reporting is set while one is being committed.
 	relays    *loop.Alarm
 	reporting bool
@@ -79,6 +95,9 @@ type Ground struct {
 	founding bool
 	changes  map[ledger.Change]bool
 	watchers []*watcher
+	peers    peerNews
+	// questions are the reads that wait for their turn.
+	questions []func()
 }
 
 type watcher struct{ changed func(cluster, app string) }
@@ -94,18 +113,27 @@ func New(config Config) (*Ground, error) {
 	if err := ledger.CheckFormat(group.Register(ledger.Tag, g.ledger)); err != nil {
 		return nil, err
 	}
-	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node})
-	g.view = status.View{Ledger: g.ledger, Planner: g.planner, Network: config.Node}
-	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]planner.Demand{}}
-	g.outbox = outbox{ledger: g.ledger, node: config.Node, posted: map[ledger.Change][]slot{}}
-	g.stock = newStock(g)
+	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node, KeyFor: config.Keys.PatchKey})
+	g.files = newFiles(g)
+	g.view = status.View{
+		Ledger: g.ledger, Planner: g.planner, Network: config.Node, Group: group, Notice: g.notice, Mute: g.elsewhere,
+		Started: func() time.Time { return config.Node.Now().Add(-g.loop.Elapsed()).Round(time.Minute) },
+		Noted:   g.noted, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts,
+	}
+	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]told{}, clock: config.Node}
+	reviewer := loop.NewAlarm(g.loop, g.demands.review)
+	// The clock may be corrected meanwhile.
+	g.demands.reviewAt = func(at time.Time) { reviewer.Within(min(at.Sub(config.Node.Now()), reviewGap)) }
+	g.outbox = outbox{ledger: g.ledger, node: config.Node, alias: config.Keys.Alias, arrived: g.files.arrived}
+	g.outbox.forget()
+	g.retention = newRetention(g)
 	g.relays = loop.NewAlarm(g.loop, g.reviewRelays)
 	config.Node.OnStatus(func() { g.relays.Within(0) })
 	g.listen()
 	group.Start()
 	group.Watch(func(replica.Status) {
 		g.flush()
-		g.stock.retry()
+		g.retention.retry()
 	})
 	return g, nil
 }
@@ -123,11 +151,18 @@ func (g *Ground) Watch(changed func(cluster, app string)) (stop func()) {
 // Replica is this replica's view of its group.
 func (g *Ground) Replica() replica.Status { return g.group.Status() }
 
+// Serving reports whether this replica runs, and knows a leader.
+func (g *Ground) Serving() bool {
+	state := g.group.Status()
+	return state.Phase == replica.Running && state.Leader != replica.NoLeader
+}
+
 func (g *Ground) note(change ledger.Change) {
 	if len(g.changes) == 0 {
 		g.loop.Post(g.flush)
 	}
 	g.changes[change] = true
+	g.view.Changed(change)
 }
 
 // flush brings the planner, the node and the watchers up to date with the ledger.
@@ -140,9 +175,12 @@ func (g *Ground) flush() {
 	changes := g.takeChanges()
 	for _, change := range changes {
 		g.demands.update(change)
-		g.stock.update(change)
+		g.retention.update(change)
 	}
 	activated := g.lead(state)
+	if activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" }) {
+		g.files.changed()
+	}
 	if g.ledger.Upgraded() && (activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" })) {
 		g.relays.Within(0)
 	}
@@ -174,7 +212,7 @@ func (g *Ground) takeChanges() []ledger.Change {
 // has just been activated.
 func (g *Ground) lead(state replica.Status) bool {
 	var leading message.Stamp
-	if state.Leading && g.ledger.Fleet() != nil {
+	if state.Leading && g.ledger.Fleet() != nil && !g.elsewhere() {
 		leading = message.Stamp{Epoch: state.Epoch, Term: state.Term}
 	}
 	if leading == g.leading {
@@ -183,7 +221,7 @@ func (g *Ground) lead(state replica.Status) bool {
 	if g.leading != (message.Stamp{}) {
 		g.planner.Lead(false)
 		g.config.Node.Deactivate()
-		clear(g.outbox.posted)
+		g.outbox.forget()
 	}
 	if g.leading = leading; leading == (message.Stamp{}) {
 		return false
@@ -191,96 +229,4 @@ func (g *Ground) lead(state replica.Status) bool {
 	g.config.Node.Activate(leading.Epoch, leading.Term)
 	g.planner.Lead(true)
 	return true
-}
-
-func (g *Ground) found(done func(error)) {
-	founding := ledger.Founding{Fleet: g.config.Fleet, AdminToken: g.config.AdminToken, Charter: g.config.Node.Charter()}
-	g.propose(ledger.Command{Found: &founding}, func(_ uint64, err error) { done(err) })
-}
-
-// propose commits a command, and gives the number that it made or its refusal.
-func (g *Ground) propose(command ledger.Command, done func(uint64, error)) {
-	novelty := command.Novelty()
-	if novelty == "" {
-		g.commit(command, done)
-		return
-	}
-	g.checkPeers(func(err error) {
-		if err != nil {
-			done(0, api.Errorf(api.Conflict, "%s needs all three ground replicas up and upgraded: %v", novelty, err))
-			return
-		}
-		g.commit(command, done)
-	})
-}
-
-// checkPeers fails unless every replica is known to read the ledger's second format.
-func (g *Ground) checkPeers(done func(error)) {
-	if g.ledger.Upgraded() || g.config.CheckPeers == nil {
-		done(nil)
-		return
-	}
-	var err error
-	g.loop.Go(func() { err = g.config.CheckPeers() }, func() { done(err) })
-}
-
-func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
-	command.Time = g.config.Node.Now().Unix()
-	g.group.Propose(ledger.Tag, command.Encode(), func(result any, err error) {
-		if err != nil {
-			done(0, g.unavailable(err))
-			return
-		}
-		g.flush()
-		done(outcome(result.(ledger.Result)))
-	})
-}
-
-func outcome(result ledger.Result) (uint64, error) {
-	if result.Refusal != nil {
-		return 0, result.Refusal
-	}
-	return result.Number, nil
-}
-
-// read calls done once this replica knows all that was saved before the call.
-func (g *Ground) read(done func(error)) {
-	g.group.Barrier(func(err error) {
-		switch {
-		case err != nil:
-			done(g.unavailable(err))
-		case g.ledger.Fleet() == nil:
-			g.found(done)
-		default:
-			g.flush()
-			done(nil)
-		}
-	})
-}
-
-func (g *Ground) unavailable(err error) error {
-	if errors.Is(err, replica.ErrTooLarge) {
-		return api.Errorf(api.Invalid, "%v", err)
-	}
-	if state := g.group.Status(); state.Phase == replica.Waiting {
-		return api.Errorf(api.Unavailable, "ground replica %d cannot trust its disk until it has heard from both the others; see `lodestar replicas`", g.config.Index)
-	}
-	return api.Errorf(api.Unavailable, "ground replica %d: %v", g.config.Index, err)
-}
-
-// Read answers a question from a view that holds everything saved before the call.
-func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, error), done func(T, error)) {
-	g.read(func(err error) {
-		if err != nil {
-			var none T
-			done(none, err)
-			return
-		}
-		done(question(g.view.For(caller)))
-	})
-}
-
-// Status is a linearizable read, in order of app and then cluster.
-func (g *Ground) Status(caller api.Caller, query api.Query, done func([]api.Status, error)) {
-	Read(g, caller, func(view status.View) ([]api.Status, error) { return view.Status(query) }, done)
 }

@@ -1,16 +1,21 @@
 package ground
 
 import (
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // listen puts what the clusters send through the log.
 func (g *Ground) listen() {
 	handle(g, message.KindReport, func(heard *ledger.Heard[message.Report]) (ledger.Command, bool) {
+		// No report counts until the cluster has heard of the ground's new epoch, and only
+		// the receipt may be there to tell it. One that was lost would hide the cluster for good.
+		if heard.Body.Heard < g.ledger.Reformed() {
+			g.outbox.repeatReceipt(heard.Cluster)
+		}
 		return ledger.Command{Report: heard}, g.ledger.IsNews(*heard)
 	})
 	handle(g, message.KindLog, func(heard *ledger.Heard[message.Log]) (ledger.Command, bool) {
@@ -19,8 +24,8 @@ func (g *Ground) listen() {
 	handle(g, message.KindAnswer, func(heard *ledger.Heard[message.Answer]) (ledger.Command, bool) {
 		return ledger.Command{Answer: heard}, true
 	})
-	handle(g, message.KindPlea, func(heard *ledger.Heard[message.Plea]) (ledger.Command, bool) {
-		return g.ledger.PleaCommand(heard), true
+	handle(g, message.KindEpochRequest, func(heard *ledger.Heard[message.EpochRequest]) (ledger.Command, bool) {
+		return g.ledger.EpochRequestCommand(heard), true
 	})
 }
 
@@ -33,7 +38,7 @@ func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard
 			done()
 			return
 		}
-		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body})
+		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: len(notice.Encrypted) == 0})
 		if !news || g.ledger.Site(cluster) == nil {
 			done()
 			return

@@ -8,14 +8,15 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // poster is the part of the store-and-forward node that the outbox drives.
 type poster interface {
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
+	PostWithPriority(kind message.Kind, to contact.Node, key string, body []byte, priority message.Priority)
 	Withdraw(kind message.Kind, to contact.Node, key string)
 }
 
@@ -24,8 +25,31 @@ type poster interface {
 type outbox struct {
 	ledger *ledger.Ledger
 	node   poster
+	alias  func(name string) string
+	// arrived is what this replica has of a cluster's files.
+	arrived func(*ledger.Site) []message.Arrived
 	// posted holds the slots in use for each pair, each cluster, and the fleet.
 	posted map[ledger.Change][]slot
+	// offers holds each pair's intents.
+	offers map[ledger.Change]offers
+}
+
+// offers are the intents that are posted for a pair, oldest first.
+type offers struct {
+	list []offer
+	// rewrites is the pair's count when they were.
+	rewrites int
+}
+
+type offer struct {
+	slot
+	generation uint64
+	priority   message.Priority
+}
+
+// forget is for when the node has withdrawn everything.
+func (o *outbox) forget() {
+	o.posted, o.offers = map[ledger.Change][]slot{}, map[ledger.Change]offers{}
 }
 
 type slot struct {
@@ -42,10 +66,10 @@ type notice struct {
 func (o *outbox) update(change ledger.Change) {
 	switch {
 	case change.App != "":
-		o.replace(change, o.intents(o.ledger.Pair(change.Cluster, change.App)))
+		o.updatePair(change, false)
 	case change.Cluster != "":
 		if site := o.ledger.Site(change.Cluster); site != nil {
-			o.updateSite(site)
+			o.updateSite(site, false)
 		}
 	default:
 		o.updateAll()
@@ -55,7 +79,7 @@ func (o *outbox) update(change ledger.Change) {
 func (o *outbox) updateAll() {
 	var charters []notice
 	if fleet := o.ledger.Fleet(); fleet.Chartered {
-		charters = append(charters, notice{slot{message.KindCharter, message.Everyone, ""}, fleet.Charter})
+		charters = append(charters, notice{slot: slot{message.KindCharter, message.Everyone, ""}, body: fleet.Charter})
 	}
 	o.replace(ledger.Change{}, charters)
 	for _, owner := range slices.SortedFunc(maps.Keys(o.posted), compareChanges) {
@@ -63,8 +87,13 @@ func (o *outbox) updateAll() {
 			o.replace(owner, nil)
 		}
 	}
+	for _, owner := range slices.SortedFunc(maps.Keys(o.offers), compareChanges) {
+		if o.ledger.Pair(owner.Cluster, owner.App) == nil {
+			o.updatePair(owner, true)
+		}
+	}
 	for _, site := range o.ledger.Sites() {
-		o.updateSite(site)
+		o.updateSite(site, true)
 	}
 }
 
@@ -72,46 +101,111 @@ func compareChanges(a, b ledger.Change) int {
 	return cmp.Or(cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.App, b.App))
 }
 
-func (o *outbox) updateSite(site *ledger.Site) {
+func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 	to := o.ledger.Fleet().Node(site.Name)
 	var notices []notice
 	if receipt, wanted := o.ledger.Receipt(site); wanted {
-		notices = append(notices, notice{slot{message.KindReceipt, to, ""}, receipt})
+		receipt.Files = o.arrived(site)
+		notices = append(notices, notice{slot: slot{message.KindReceipt, to, ""}, body: receipt})
 	}
 	for _, offer := range site.Offers {
-		notices = append(notices, notice{slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, o.ledger.Epoch(site, offer)})
+		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: o.ledger.Epoch(site, offer)})
 	}
-	for _, request := range site.Errands {
-		notices = append(notices, notice{slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, request})
+	for _, request := range site.OneOffs {
+		notices = append(notices, notice{slot: slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, body: request})
 	}
 	o.replace(ledger.Change{Cluster: site.Name}, notices)
 	for _, pair := range site.Pairs() {
-		o.replace(ledger.Change{Cluster: site.Name, App: pair.App}, o.intents(pair))
+		o.updatePair(ledger.Change{Cluster: site.Name, App: pair.App}, afresh)
 	}
 }
 
-func (o *outbox) intents(pair *ledger.Pair) (notices []notice) {
-	if pair == nil || pair.Cluster == spec.GroundName {
-		return nil
+// repeatReceipt has a posted receipt stamped anew, so that every hop takes it for news.
+func (o *outbox) repeatReceipt(cluster string) {
+	site := o.ledger.Site(cluster)
+	if site == nil {
+		return
 	}
-	for _, step := range pair.Unsent() {
-		notices = append(notices, notice{slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), intentKey(pair, step)}, o.ledger.Intent(pair, step)})
+	receipt := slot{message.KindReceipt, o.ledger.Fleet().Node(cluster), ""}
+	if slices.Contains(o.posted[ledger.Change{Cluster: cluster}], receipt) {
+		o.node.Withdraw(receipt.kind, receipt.to, receipt.key)
+		o.updateSite(site, false)
 	}
-	return notices
 }
 
-func intentKey(pair *ledger.Pair, step ledger.Step) string {
-	return pair.App + "/" + strconv.FormatUint(step.Generation, 10)
+// updatePair posts only the intents that are new or may have changed, unless afresh is set.
+func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
+	before, now := o.offers[owner], offers{}
+	var reminders []notice
+	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
+		unchanged := before.list
+		if now.rewrites = pair.Rewrites(); afresh || now.rewrites != before.rewrites || pair.Site().Bare {
+			unchanged = nil
+		}
+		now.list = o.postIntents(pair, unchanged)
+		if reminder, asked := o.ledger.Reminder(pair); asked {
+			reminders = append(reminders, notice{slot{message.KindEpoch, o.ledger.Fleet().Node(pair.Cluster), ""}, reminder})
+		}
+	}
+	o.replace(owner, reminders)
+	for _, old := range before.list {
+		if current, _ := findOffer(now.list, old.generation); current.slot != old.slot {
+			o.node.Withdraw(old.kind, old.to, old.key)
+		}
+	}
+	if delete(o.offers, owner); len(now.list) > 0 {
+		o.offers[owner] = now
+	}
+}
+
+func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
+	steps := o.ledger.Offered(pair)
+	list := make([]offer, len(steps))
+	// A later intent may have to wait for an earlier one, which so takes its priority.
+	priority, later := message.Bulk, pair.Steps
+	for i, step := range slices.Backward(steps) {
+		for ; len(later) > 0 && later[len(later)-1].Generation >= step.Generation; later = later[:len(later)-1] {
+			priority = min(priority, later[len(later)-1].Priority)
+		}
+		list[i] = offer{generation: step.Generation, priority: priority}
+	}
+	for i, step := range steps {
+		next := &list[i]
+		if posted, ok := findOffer(unchanged, step.Generation); ok && posted.priority == next.priority {
+			next.slot = posted.slot
+			continue
+		}
+		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, step.Generation)}
+		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Intent(pair, *step)), next.priority)
+	}
+	return list
+}
+
+func findOffer(list []offer, generation uint64) (offer, bool) {
+	if at, found := slices.BinarySearchFunc(list, generation, func(o offer, g uint64) int { return cmp.Compare(o.generation, g) }); found {
+		return list[at], true
+	}
+	return offer{}, false
+}
+
+// intentKey names an intent's slot, which relays can read.
+func (o *outbox) intentKey(pair *ledger.Pair, generation uint64) string {
+	key := pair.App + "/" + strconv.FormatUint(generation, 10)
+	if o.ledger.Fleet().Encrypts(pair.Cluster, pair.App) {
+		return o.alias(pair.Cluster + "/" + key)
+	}
+	return key
 }
 
 func (o *outbox) replace(owner ledger.Change, notices []notice) {
 	var slots []slot
+	current := make(map[slot]bool, len(notices))
 	for _, n := range notices {
 		o.node.Post(n.kind, n.to, n.key, wire.Encode(n.body))
-		slots = append(slots, n.slot)
+		slots, current[n.slot] = append(slots, n.slot), true
 	}
 	for _, old := range o.posted[owner] {
-		if !slices.Contains(slots, old) {
+		if !current[old] {
 			o.node.Withdraw(old.kind, old.to, old.key)
 		}
 	}

@@ -4,23 +4,45 @@ import (
 	"io"
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/replica"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/wire"
 )
 
 // Health is this replica's account of itself. It is healthy once it runs, has
-// a leader, can write, and holds every release.
+// a leader, has room to write, and holds every release.
 func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
 		Index: g.config.Index, Phase: state.Phase.String(), Leader: state.Leader, WaitingFor: state.WaitingFor,
-		Epoch: state.Epoch, Lacking: len(g.stock.lacking()), Stalled: state.Stalled, Version: g.config.Version,
+		Epoch: state.Epoch, Lacking: len(g.retention.lacking()), Stalled: state.Stalled, Version: g.config.Version,
 	}
-	health.Healthy = state.Phase == replica.Running && state.Leader != replica.NoLeader && !state.Stalled && health.Lacking == 0
+	room := g.config.Depot.Room()
+	health.DiskFree, health.DiskSize = room.Free, room.Size
+	_, health.Short = g.spare()
+	health.Healthy = g.Serving() && !state.Stalled && !health.Short && health.Lacking == 0
 	return health
+}
+
+// Account is Health with the ledger's digest, for comparing the replicas.
+func (g *Ground) Account() api.Replica {
+	account := g.Health()
+	account.Notice, account.Copy = g.notice(), g.copyOf(g.config.Index)
+	account.Applied, account.Digest = g.group.Status().Applied, g.Digest()
+	return account
+}
+
+// Digest sums up the ledger.
+func (g *Ground) Digest() string { return g.ledger.Digest().String() }
+
+// Steps counts the generations that the ledger has in memory, for each cluster.
+func (g *Ground) Steps() (steps int) {
+	for _, pair := range g.ledger.Touched(ledger.Change{}) {
+		steps += len(pair.Steps)
+	}
+	return steps
 }
 
 // Vouch makes a group that cannot prove its log whole go on from the best log
@@ -38,7 +60,9 @@ func (g *Ground) Vouch(caller api.Caller) error {
 	}
 	// A backup knows nothing of the epochs since, but the clock has passed them.
 	epoch := max(state.HighestEpoch+1, uint64(max(now, 0)))
-	if err := g.group.Reform(epoch, wire.Encode(ledger.Vouching{By: caller.Name, Time: now})); err != nil {
+	// Of two logs, one has each revocation. One alone, or a backup, may lack any.
+	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: state.Holders < 2}
+	if err := g.group.Reform(epoch, wire.Encode(vouching)); err != nil {
 		return api.Errorf(api.Conflict, "%v: start a second replica, with an empty data directory if need be", err)
 	}
 	return nil
@@ -52,7 +76,7 @@ func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(releases []dig
 			done(nil, err)
 			return
 		}
-		releases := slices.DeleteFunc(g.stock.wanted(), func(release digest.Sum) bool { return !g.config.Depot.Has(release) })
+		releases := slices.DeleteFunc(g.retention.wanted(), func(release digest.Sum) bool { return !g.config.Depot.Has(release) })
 		g.group.Backup(w, func(err error) { done(releases, err) })
 	})
 }

@@ -1,42 +1,80 @@
 package ground
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/depot"
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
 )
 
 // Submit saves a generation. A deploy's release must be in some replica's depot.
 func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(api.Saved, error)) {
-	request := ledger.NewRequest(caller, submission.RequestID, submission)
+	redrafting(ledger.NewRequest(caller, submission.RequestID, submission), done, func(request ledger.Request, done func(api.Saved, error)) {
+		g.submit(caller, submission, request, done)
+	})
+}
+
+func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
 	g.consider(caller, submission, request, done, func(submit ledger.Submit) {
-		g.secure(submit, func(submit ledger.Submit, err error) {
+		if refusal := g.checkRoom(submission, 0); refusal != nil && submit.Refused == nil {
+			submit.Refused = refusal
+			for _, release := range submission.AllReleases() {
+				g.config.Depot.Disown(release)
+			}
+		}
+		save := func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
-			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
-		})
+			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, g.config.Node.Now().Unix()))
+			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, withDearest(submit, done)))
+		}
+		inTurn(submit, submit.Submission.AllReleases(), save, g.secure)
 	})
+}
+
+// withDearest adds the files that were guessed to cost the most, for targets whose patches are not made yet.
+func withDearest(submit ledger.Submit, done func(api.Saved, error)) func(api.Saved, error) {
+	return func(saved api.Saved, err error) {
+		for i := range saved.Clusters {
+			if forecast := &saved.Clusters[i].Forecast; forecast.Estimated {
+				forecast.Dearest = status.Costs(submit.Dearest)
+			}
+		}
+		done(saved, err)
+	}
 }
 
 // Try answers as Submit would, and saves nothing. The release need not be here.
 func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, error)) {
+	redrafting(ledger.NewRequest(caller, trial.Submission.RequestID, trial.Submission), done, func(request ledger.Request, done func(api.Saved, error)) {
+		g.try(caller, trial, request, done)
+	})
+}
+
+func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request, done func(api.Saved, error)) {
 	submission := trial.Submission
-	request := ledger.NewRequest(caller, submission.RequestID, submission)
 	g.consider(caller, submission, request, done, func(submit ledger.Submit) {
+		submit.Refused = cmp.Or(submit.Refused, g.checkRoom(submission, min(max(trial.Missing, 0), release.MaxSize)))
 		quote := func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
-			draft, refusal := g.ledger.Draft(caller, submit, g.config.Node.Now().Unix())
+			now := g.config.Node.Now().Unix()
+			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, now))
+			draft, refusal := g.ledger.Draft(caller, submit, now)
 			switch {
 			case refusal == nil:
-				done(g.view.For(caller).Quote(submission.App, draft), nil)
+				withDearest(submit, done)(g.view.For(caller).Quote(submission.App, draft), nil)
 			case trial.Earnest:
 				submit.Refused = refusal
 				g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
@@ -44,14 +82,29 @@ func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, er
 				done(api.Saved{}, refusal)
 			}
 		}
-		if submission.Action == api.Deploy && g.config.Depot.Has(submission.Release) {
-			g.measure(submit, quote)
+		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing}}, trial.Further...)
+		inTurn(submit, submit.Submission.AllReleases(), quote, func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
+			if submission.Action == api.Deploy && g.config.Depot.Has(id) {
+				g.measure(submit, id, done)
+				return
+			}
+			// What the ground lacks is new to every base, and most often all that is.
+			told := sizes[max(slices.IndexFunc(sizes, func(s api.Sizes) bool { return s.Release == id }), 0)]
+			size := min(max(told.Size, 0), release.MaxSize)
+			submit.Measured(id, depot.Measured{Size: size, Added: slices.Repeat([]int64{min(max(told.Missing, 0), size)}, len(submit.Measure.Bases))})
+			done(submit, nil)
+		})
+	})
+}
+
+// inTurn takes a submission through a step for each of some releases, until one fails.
+func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit, error), step func(ledger.Submit, digest.Sum, func(ledger.Submit, error))) {
+	step(submit, releases[0], func(submit ledger.Submit, err error) {
+		if err != nil || len(releases) == 1 {
+			done(submit, err)
 			return
 		}
-		// What the ground lacks is new to every base, and most often all that is.
-		submit.Measure.Size = max(trial.Size, 0)
-		submit.Measure.Added = slices.Repeat([]int64{min(max(trial.Missing, 0), submit.Measure.Size)}, len(submit.Measure.Bases))
-		quote(submit, nil)
+		inTurn(submit, releases[1:], done, step)
 	})
 }
 
@@ -71,21 +124,36 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			g.saved(caller, submission.App, done)(outcome(earlier))
 			return
 		}
-		submit := ledger.Submit{Submission: submission}
-		clusters, _ := g.ledger.Targets(submission)
-		// The ledger does not check this, since its log may hold deploys from before the rule.
-		submit.Refused = caller.CheckPrivilege(submission.App, submission.Spec, clusters)
+		// A target that is unknown now is refused even if the fleet gains it before the
+		// command is applied: nothing would have been checked, or sealed, for it.
+		clusters, unnamed := g.ledger.Targets(submission)
+		if submission.Reuses() && unnamed == nil {
+			submission, unnamed = g.ledger.Reuse(submission, clusters)
+		}
+		if !g.ledger.Raised() {
+			submission.Sources = nil
+		}
+		submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission)}
+		// The ledger does not check these, since its log may hold deploys from before the rules.
+		submit.Refused = cmp.Or(
+			caller.Check(api.Deployer, submission.App, clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
+			g.ledger.CheckLevels(submission, clusters), g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
 		if submit.Specs, err = g.resolve(submission, clusters); err != nil {
 			done(api.Saved{}, err)
 			return
 		}
 		for _, cluster := range clusters {
+			var base digest.Sum
 			if pair := g.ledger.Pair(cluster, submission.App); pair != nil {
-				if base, ok := pair.Base(); ok && !slices.Contains(submit.Measure.Bases, base) {
-					submit.Measure.Bases = append(submit.Measure.Bases, base)
+				if base, _ = pair.Base(); len(pair.Steps) > 1 && g.away(cluster) {
+					submit.Away = append(submit.Away, cluster)
 				}
 			}
+			if !slices.Contains(submit.Measure.Bases, base) {
+				submit.Measure.Bases = append(submit.Measure.Bases, base)
+			}
 		}
+		submit.Hearing = g.hearing(submit, clusters)
 		g.admit(submit, clusters, func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
@@ -94,6 +162,27 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			next(submit)
 		})
 	})
+}
+
+// hearing finds the clusters that can open their waves for each other, and draws their ticket.
+func (g *Ground) hearing(submit ledger.Submit, clusters []string) *ledger.Hearing {
+	now := g.config.Node.Now()
+	hearing := g.ledger.Hearing(submit, clusters, func(from, to contact.Node) bool {
+		_, planned := g.config.Node.Arrival(from, to, now)
+		return planned
+	})
+	if hearing != nil {
+		for i := range hearing.Ticket {
+			hearing.Ticket[i] = byte(g.loop.Rand().Uint32())
+		}
+	}
+	return hearing
+}
+
+func (g *Ground) away(cluster string) bool {
+	fleet, now := g.ledger.Fleet(), g.config.Node.Now()
+	arrives, planned := g.config.Node.Arrival(fleet.Spec.Ground.Node, fleet.Node(cluster), now)
+	return !planned || arrives.Sub(now) > ledger.LongAbsence
 }
 
 func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error)) func(uint64, error) {
@@ -108,76 +197,50 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 
 // secure puts a deploy's release on a majority, as it must be before its
 // intent enters the log.
-func (g *Ground) secure(submit ledger.Submit, done func(ledger.Submit, error)) {
+func (g *Ground) secure(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
 	if submit.Submission.Action != api.Deploy || submit.Refused != nil {
 		done(submit, nil)
 		return
 	}
-	release := submit.Submission.Release
-	g.config.Depot.Secure(release, func(err error) {
-		switch {
-		case errors.Is(err, depot.ErrAbsent):
-			done(submit, api.Errorf(api.Incomplete, "the ground does not have release %s; upload it first", release.Short()))
-		case err != nil:
-			done(submit, api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", release.Short(), err))
-		default:
-			g.measure(submit, done)
-		}
-	})
-}
-
-func (g *Ground) measure(submit ledger.Submit, done func(ledger.Submit, error)) {
-	g.config.Depot.Measure(submit.Submission.Release, submit.Measure.Bases, func(size int64, added []int64, err error) {
-		if err != nil {
-			done(submit, api.Errorf(api.Unavailable, "measuring release %s: %v", submit.Submission.Release.Short(), err))
-			return
-		}
-		submit.Measure.Size, submit.Measure.Added = size, added
-		done(submit, nil)
-	})
-}
-
-// Steer pauses, resumes or hastens a generation, or opens its next wave.
-func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.Saved, error)) {
-	if err := steering.Validate(); err != nil {
-		g.loop.Post(func() { done(api.Saved{}, err) })
+	secure := func(then func()) {
+		g.config.Depot.Secure(id, func(err error) {
+			switch {
+			case errors.Is(err, depot.ErrAbsent):
+				done(submit, api.Errorf(api.Incomplete, "the ground does not have release %s; upload it first", id.Short()))
+			case err != nil:
+				done(submit, api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", id.Short(), err))
+			default:
+				then()
+			}
+		})
+	}
+	if !g.config.Depot.Has(id) {
+		secure(func() { g.measure(submit, id, done) })
 		return
 	}
-	request := ledger.NewRequest(caller, steering.RequestID, steering)
-	g.read(func(err error) {
-		if err != nil {
-			done(api.Saved{}, err)
-			return
+	// A release that is here is measured while it is copied. Whichever ends last answers.
+	var measured ledger.Submit
+	var failure error
+	left := 2
+	end := func() {
+		if left--; left == 0 {
+			done(measured, failure)
 		}
-		command, refusal := g.ledger.Pin(caller, steering)
-		if _, repeated := g.ledger.Answered(request); refusal != nil && !repeated {
-			done(api.Saved{}, refusal)
-			return
-		}
-		command.Request = request
-		g.propose(command, g.saved(caller, steering.App, done))
+	}
+	secure(end)
+	g.measure(submit, id, func(submit ledger.Submit, err error) {
+		measured, failure = submit, err
+		end()
 	})
 }
 
-// Ask saves a one-off request.
-func (g *Ground) Ask(caller api.Caller, oneOff api.OneOff, done func(api.Request, error)) {
-	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, oneOff.RequestID, oneOff), Ask: &oneOff}, func(id uint64, err error) {
+func (g *Ground) measure(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
+	g.config.Depot.Measure(id, submit.Measure.Bases, func(measured depot.Measured, err error) {
 		if err != nil {
-			done(api.Request{}, err)
+			done(submit, api.Errorf(api.Unavailable, "measuring release %s: %v", id.Short(), err))
 			return
 		}
-		done(g.view.For(caller).Request(id), nil)
-	})
-}
-
-// operate commits an operator's command that needs no preparing.
-func (g *Ground) operate(caller api.Caller, command ledger.Command, done func(uint64, error)) {
-	g.read(func(err error) {
-		if err != nil {
-			done(0, err)
-			return
-		}
-		command.Caller = &caller
-		g.propose(command, done)
+		submit.Measured(id, measured)
+		g.inspect(submit, id, done)
 	})
 }

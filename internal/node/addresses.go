@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // How long a lookup is kept, on the wall clock.

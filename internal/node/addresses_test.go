@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestAddressesFollowTheCharterUnlessThereIsARadio(t *testing.T) {

@@ -1,16 +1,17 @@
 package node
 
 import (
-	"lodestar/internal/config"
-	"lodestar/internal/disk/blobs"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/gateway"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/udp"
-	"lodestar/internal/keys"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/disk/blobs"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // watchedTrust keeps the rest of a process in step with the adopted charter.
@@ -49,7 +50,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, watchedTrust{p.ring, p}, p.loop
 	settings.Links = links
 	node := custody.New(settings)
-	p.probes = append(p.probes, func(r *reading) { r.addLinks(node, links, p.secrets.Site.Node) })
+	p.probes = append(p.probes, func(r *reading) { r.addLinks(node, links, p.secrets.Site.Node, p.loop.Elapsed()) })
 	return node, nil
 }
 
@@ -80,6 +81,8 @@ func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Li
 		return links, nil
 	}
 	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host}
+	p.onCharter = append(p.onCharter, func(newer message.Charter) { charter = newer })
+	settings.Level = func(peer contact.Node) level.Level { return charter.Level(peer) }
 	for _, g := range p.Gateways {
 		settings.Gateways = append(settings.Gateways,
 			gateway.Gateway{Simple: g.Protocol == spec.STCP, Connect: string(g.Connect), Listen: string(g.Listen), Peers: g.Peers})

@@ -6,20 +6,21 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"lodestar/internal/agent"
-	"lodestar/internal/config"
-	"lodestar/internal/depot"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/depot"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/loop"
-	"lodestar/internal/replica"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
 )
 
 // HealthPath answers with a Health: 200 if it is ready, and otherwise 503.
@@ -30,6 +31,8 @@ type Health struct {
 	Ready   bool   `json:"ready"`
 	Leading bool   `json:"leading"`
 	Problem string `json:"problem,omitempty"`
+	// Copy is the address of a second computer that tries to start as this node.
+	Copy string `json:"copy,omitempty"`
 }
 
 // reading is one look at a node. It is taken only when someone asks, so an
@@ -143,7 +146,7 @@ func (r *reading) addAgent(a *agent.Agent) {
 	r.gauge("instances", "Instances on this machine.", float64(a.Instances()))
 }
 
-func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.Node) {
+func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.Node, uptime time.Duration) {
 	charter, now := node.Charter(), links.Now()
 	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(charter.Version))
 	for _, peer := range node.Plan().Neighbours(self) {
@@ -154,18 +157,21 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		stats := links.Stats(peer)
 		for purpose, bytes := range map[string]int64{
 			"payload": stats.Payload, "spare": stats.Spare, "sized_repair": stats.SizedRepair,
-			"idle_repair": stats.IdleRepair, "repeats": stats.Repeats, "acks": stats.Acks,
+			"idle_repair": stats.IdleRepair, "repeats": stats.Repeats, "acks": stats.Acks, "probes": stats.Probes,
 		} {
 			r.add(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent, headers included.", float64(bytes), "peer", member.Name, "purpose", purpose)
 		}
 		next, planned := node.Plan().Next(self, peer, now)
-		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now)), "peer", member.Name)
+		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now) || links.Room(peer) > 0), "peer", member.Name)
 	}
 	// Over a one-way link, a site hears one that it cannot transmit to.
 	for _, member := range charter.Members {
+		silence := uptime
 		if heard := links.Heard(member.Node); !heard.IsZero() {
-			r.heard = true
-			r.gauge("link_silence_seconds", "Time since the peer was last heard.", now.Sub(heard).Seconds(), "peer", member.Name)
+			r.heard, silence = true, now.Sub(heard)
+		} else if !slices.Contains(node.Plan().Neighbours(member.Node), self) {
+			continue
 		}
+		r.gauge("link_silence_seconds", "Time since the peer was last heard, or else since this node started.", silence.Seconds(), "peer", member.Name)
 	}
 }

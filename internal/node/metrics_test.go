@@ -1,16 +1,20 @@
 package node
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestASiteHearsANeighbourThatItCannotTransmitTo(t *testing.T) {
@@ -32,10 +36,17 @@ func TestASiteHearsANeighbourThatItCannotTransmitTo(t *testing.T) {
 			node.Activate(1, 1)
 			heard[site.Name] = func() bool {
 				var r reading
-				r.addLinks(node, links, site.Node)
+				r.addLinks(node, links, site.Node, p.Elapsed())
+				silent := slices.ContainsFunc(r.metrics, func(m prometheus.Metric) bool { return strings.Contains(m.Desc().String(), "link_silence_seconds") })
+				if silent != (site.Node == 2) {
+					t.Errorf("at %v, %s has a link_silence_seconds: %v", w.Now(), site.Name, silent)
+				}
 				return r.heard
 			}
 		}).Start()
+	}
+	if w.Run(time.Second); heard["moon"]() {
+		t.Fatal("moon has heard the ground before their contact")
 	}
 	w.Run(10 * time.Minute)
 	if !heard["moon"]() || heard["ground"]() {

@@ -1,37 +1,39 @@
 // Package node runs one role as a real process: it opens the disks and sockets
-// that the role's logic runs on, and serves its metrics and health.
+// that the role's logic runs on, and serves its metrics and health. It only wires
+// parts together: whatever decides for a role belongs where the simulator runs it too.
 package node
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"lodestar/internal/config"
-	"lodestar/internal/keys"
-	"lodestar/internal/loop/realloop"
-	"lodestar/internal/message"
-	"lodestar/internal/upgrade"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop/realloop"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/runtime/upgrade"
 )
 
 // process is what every role is built from.
 type process struct {
 	config.Node
-	secrets config.Secrets
-	ring    *keys.Ring // nil on an agent
-	tls     *tls.Config
-	host    Host
-	keeper  *upgrade.Keeper
-	log     *slog.Logger
-	loop    *realloop.Loop
+	secrets  config.Secrets
+	ring     *keys.Ring // nil on an agent
+	tls      *tls.Config
+	host     Host
+	upgrader *upgrade.Upgrader
+	copies   copies
+	log      *slog.Logger
+	loop     *realloop.Loop
 	// fail stops the node, from any goroutine.
 	fail    context.CancelCauseFunc
 	closers []io.Closer
@@ -39,6 +41,10 @@ type process struct {
 	probes []func(*reading)
 	// onCharter are told of each charter that is adopted, on the loop.
 	onCharter []func(message.Charter)
+	// onCopy, if set, hears on the loop of a second computer with a member's identity.
+	onCopy func(peer lan.Peer, host string)
+	// voters is nil outside a cluster.
+	voters atomic.Pointer[known.Voters]
 }
 
 // Run runs a node until ctx ends. Its log goes to logs as lines of key=value,
@@ -54,13 +60,17 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if p.tls, err = p.secrets.Identity.MutualTLS(); err != nil {
 		return err
 	}
-	if p.keeper, err = upgrade.Boot(ctx, p.dataPath("program"), p.log, logs); ctx.Err() != nil {
+	// Another node's data may hold another program, so this comes before Boot.
+	if _, err := p.CheckData(p.secrets.Owner); err != nil {
+		return err
+	}
+	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, logs); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	if err = p.run(ctx); errors.Is(err, upgrade.ErrRestart) {
-		return p.keeper.Restart()
+		return p.upgrader.Restart()
 	}
 	return err
 }
@@ -88,6 +98,9 @@ func (p *process) start(ctx context.Context) error {
 	if err := p.lockData(); err != nil {
 		return err
 	}
+	if err := p.keepOutCopy(ctx); err != nil {
+		return err
+	}
 	startRole := map[config.Role]func(context.Context) error{
 		config.Ground: p.startGround, config.Relay: p.startRelay, config.Controller: p.startController, config.Agent: p.startAgent,
 	}[p.Role]
@@ -95,22 +108,6 @@ func (p *process) start(ctx context.Context) error {
 		return err
 	}
 	return p.serveMetrics()
-}
-
-// lockData keeps a second process out of the data directory.
-func (p *process) lockData() error {
-	if err := os.MkdirAll(p.Data, 0o755); err != nil {
-		return err
-	}
-	dir, err := os.Open(p.Data)
-	if err != nil {
-		return err
-	}
-	p.closeLater(dir)
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another process is using %s: %w", p.Data, err)
-	}
-	return nil
 }
 
 func (p *process) closeLater(closer io.Closer) { p.closers = append(p.closers, closer) }
@@ -126,7 +123,7 @@ func (p *process) close() (err error) {
 // supervisor. The damaged state is set aside as it opens.
 func (p *process) restart(damage error) {
 	p.log.Error("the stored state is damaged; starting again without it", "error", damage)
-	p.log.Error("cannot start again", "error", p.keeper.Restart())
+	p.log.Error("cannot start again", "error", p.upgrader.Restart())
 	os.Exit(1)
 }
 

@@ -7,18 +7,25 @@ import (
 	"log/slog"
 	"time"
 
-	"lodestar/internal/config"
-	"lodestar/internal/depot/ondisk"
-	"lodestar/internal/disk/pebblekv"
+	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/ground/backup"
-	"lodestar/internal/loop/realloop"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/disk/pebblekv"
+	"lodestar/internal/platform/loop/realloop"
 )
 
 // Restore loads a backup into a stopped ground replica that has no state.
 func Restore(ctx context.Context, node config.Node, file io.ReadSeeker) (err error) {
 	p := &process{Node: node, host: RealHost{}}
 	p.loop = realloop.New(realloop.Config{Now: time.Now, Speed: 1, Log: slog.New(slog.DiscardHandler)})
-	defer func() { err = errors.Join(err, p.close()) }()
+	if p.secrets, err = node.Secrets(); err != nil {
+		return err
+	}
+	if _, err := p.CheckData(p.secrets.Owner); err != nil {
+		return err
+	}
+	user := p.nodeUser()
+	defer func() { err = errors.Join(err, p.close(), p.giveData(user)) }()
 	if err := p.lockData(); err != nil {
 		return err
 	}
@@ -34,7 +41,7 @@ func Restore(ctx context.Context, node config.Node, file io.ReadSeeker) (err err
 		return err
 	}
 	p.closeLater(depot)
-	if err := backup.Restore(file, kv, depot); err != nil {
+	if err := backup.Restore(file, kv, depot, p.secrets.Site.BelongsTo); err != nil {
 		return err
 	}
 	err = errors.New("the restore ended before its state was on disk")

@@ -2,40 +2,45 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net/http"
 	"os"
 	"runtime"
+	"slices"
 
-	"lodestar/internal/agent"
 	"lodestar/internal/cluster"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/agent/datatag"
 	"lodestar/internal/cluster/crew"
-	"lodestar/internal/cluster/intake"
-	"lodestar/internal/config"
-	"lodestar/internal/console"
-	"lodestar/internal/depot/ondisk"
-	"lodestar/internal/disk/filekv"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/content/media"
+	"lodestar/internal/content/patch"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
+	"lodestar/internal/ground/alerter"
 	"lodestar/internal/ground/server"
-	"lodestar/internal/media"
-	"lodestar/internal/message"
-	"lodestar/internal/patch"
-	"lodestar/internal/spec"
-	"lodestar/internal/upgrade"
+	"lodestar/internal/node/config"
+	"lodestar/internal/node/follow"
+	"lodestar/internal/platform/disk/blobs"
+	"lodestar/internal/platform/disk/filekv"
+	"lodestar/internal/platform/footprint"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/upgrade"
 )
 
 func (p *process) startRelay(ctx context.Context) error {
-	roster, err := config.ReadRoster(p.Dir)
+	installed, err := config.ReadCharter(p.Dir)
 	if err != nil {
 		return err
 	}
-	kv, err := p.openKV()
+	kv, err := p.openKV(installed.Charter)
 	if err != nil {
 		return err
 	}
-	node, err := p.startCustody(roster.Charter, custody.Config{KV: kv})
+	node, err := p.startCustody(installed.Charter, custody.Config{KV: kv})
 	if err != nil {
 		return err
 	}
@@ -43,31 +48,31 @@ func (p *process) startRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := upgrade.NewRelay(p.loop, p.keeper, node, depot, Version())
+	self, err := upgrade.NewRelay(p.loop, p.upgrader, node, depot, Version())
 	if err != nil {
 		return err
 	}
-	self.Needed = intake.New(p.loop, node, self, func() {}).Needed
-	self.Step() // before the first stock is taken, and the first piece
+	self.Keys = uint32(len(p.secrets.Site.Signing))
+	self.Copy = p.copies.seen
 	p.allowUpgrades(ctx, depot)
-	go p.keeper.Follow(ctx, 0, nil, func() (upgrade.Want, bool) { return onLoop(ctx, p, self.Step) })
-	return nil
+	follow.Relay(p.upgrader, self, node)
+	return p.serveContent(http.NotFoundHandler())
 }
 
 // openReplica opens what a ground replica and a controller both need.
-func (p *process) openReplica(ctx context.Context) (roster config.Roster, parts custody.Config, err error) {
-	if roster, err = config.ReadRoster(p.Dir); err != nil {
-		return roster, parts, err
+func (p *process) openReplica(ctx context.Context) (installed config.CharterFile, parts custody.Config, err error) {
+	if installed, err = config.ReadCharter(p.Dir); err != nil {
+		return installed, parts, err
 	}
-	if parts.KV, err = p.openKV(); err != nil {
-		return roster, parts, err
+	if parts.KV, err = p.openKV(installed.Charter); err != nil {
+		return installed, parts, err
 	}
 	parts.LAN, err = p.joinSite(ctx)
-	return roster, parts, err
+	return installed, parts, err
 }
 
 func (p *process) startGround(ctx context.Context) error {
-	roster, parts, err := p.openReplica(ctx)
+	installed, parts, err := p.openReplica(ctx)
 	if err != nil {
 		return err
 	}
@@ -77,90 +82,124 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	p.closeLater(depot)
 	parts.Patches = depot
-	node, err := p.startCustody(roster.Charter, parts)
+	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
 		return err
 	}
-	group := p.group()
+	files, err := blobs.Open(p.dataPath("fetched"), p.loop)
+	if err != nil {
+		return err
+	}
+	var addresses []string
+	for _, address := range p.Replicas {
+		addresses = append(addresses, address.String())
+	}
+	group := p.group(ctx)
 	g, err := ground.New(ground.Config{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
-		Keys: p.ring, Fleet: roster.Fleet, AdminToken: p.secrets.AdminToken,
-		Version: Version(), CheckPeers: func() error { return group.Check(ctx) },
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node,
+		Open: depot.Files, History: installed.History, Addresses: addresses,
+		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
+		Version: Version(), CheckPeers: group.Check,
 	})
 	if err != nil {
 		return err
 	}
 	p.probes = append(p.probes, func(r *reading) {
-		if lacking := g.Health().Lacking; lacking > 0 {
-			r.backlog = fmt.Sprintf("%d releases have yet to be copied here", lacking)
+		health := g.Health()
+		if health.Lacking > 0 {
+			r.backlog = fmt.Sprintf("%d releases have yet to be copied here", health.Lacking)
 		}
+		r.gauge("disk_free_bytes", "What is free on the disk that holds the releases.", float64(health.DiskFree))
+		r.gauge("disk_size_bytes", "The size of that disk.", float64(health.DiskSize))
+		r.gauge("disk_short", "Whether little is free beyond what is held back for urgent deploys.", oneIf(health.Short))
 		r.addReplica(g.Replica())
 		r.addDepot(depot)
+		r.addFleet(g)
 	})
+	alerts, peers := alerter.Alerter{Loop: p.loop, Ground: g, Log: p.log}, slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)
+	go alerts.Run(ctx)
+	go alerts.Compare(ctx, p.siteClient(), peers)
+	p.onCopy = func(peer lan.Peer, host string) { g.NoteCopy(peer.Index, host) }
 	p.allowUpgrades(ctx, depot.Depot)
-	go p.keeper.Follow(ctx, p.Index, group, func() (upgrade.Want, bool) { return p.groundProgram(ctx, g, depot.Depot, group) })
-	desk, routes := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}, http.NewServeMux()
-	routes.Handle("GET "+upgrade.StatusPath, p.keeper)
+	follow.Ground(p.upgrader, p.Index, group, g, depot, Version())
+	exchange, routes := media.Exchange{Loop: p.loop, Node: node, KV: parts.KV}, http.NewServeMux()
+	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
-	routes.Handle("GET "+media.NoticesPath, desk)
-	if err := p.serveContent(routes); err != nil {
-		return err
-	}
+	routes.Handle("GET "+media.NoticesPath, exchange)
+	routes.Handle("GET "+alerter.AccountPath, alerts)
 	gather := func(ctx context.Context, site string) (media.Label, error) {
 		return media.Gather(ctx, p.siteClient(), p.ReplicaURLs(), site)
 	}
-	// Operators prove themselves by token, not by certificate.
-	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
-	return p.serve(p.Listen.Plus(config.APIPort), public, console.Handler(server.New(server.Config{
+	return p.serveAPI(server.Config{
 		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,
-		Media: server.Media{Gather: gather, Inject: desk.Inject, Load: depot.Load},
-	})))
+		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load},
+		Peers: server.Peers{Client: p.siteClient(), URLs: peers}, CheckPass: p.secrets.Site.CheckPass,
+	}, routes)
 }
 
 func (p *process) startController(ctx context.Context) error {
-	roster, parts, err := p.openReplica(ctx)
+	installed, parts, err := p.openReplica(ctx)
 	if err != nil {
 		return err
 	}
+	member, err := cluster.Join(cluster.MemberConfig{
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas),
+		Restart: func() { p.fail(upgrade.ErrRestart) }, OnSite: func(site known.Site) { p.setVoters(site.Voters) },
+	})
+	if err != nil {
+		return err
+	}
+	place, votes := member.Place()
+	if !votes {
+		return p.standBy(ctx, member)
+	}
+	parts.LAN = member.Net()
 	depot, err := p.openDepot()
 	if err != nil {
 		return err
 	}
-	node, err := p.startCustody(roster.Charter, parts)
+	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
 		return err
 	}
 	controller, err := cluster.New(cluster.Config{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Node: node,
-		Ground: roster.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
+		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Node: node,
+		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
+		Keys: uint32(len(p.secrets.Site.Signing)),
 	})
 	if err != nil {
 		return err
 	}
 	resize := func(charter message.Charter) {
 		self, _ := charter.Member(p.secrets.Site.Node)
+		controller.SetLevel(self.Level)
 		controller.Resize(charter.Version, self.Machines)
 	}
 	resize(node.Charter())
+	p.onCopy = controller.NoteCopy
 	p.onCharter = append(p.onCharter, resize)
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
-	desk := media.Desk{Loop: p.loop, Node: node, KV: parts.KV}
-	go media.Inbox{Data: p.Data, Depot: depot, Inject: desk.Inject, Log: p.log}.Run(ctx)
+	exchange := media.Exchange{Loop: p.loop, Node: node, KV: parts.KV}
+	go media.Inbox{Data: p.Data, Depot: depot, Unseal: p.ring.Unseal, Inject: exchange.Inject, Log: p.log}.Run(ctx)
 	p.allowUpgrades(ctx, depot)
-	go p.keeper.Follow(ctx, p.Index, p.group(), func() (upgrade.Want, bool) {
-		return onLoop(ctx, p, func() (upgrade.Want, bool) { return clusterProgram(controller) })
-	})
+	follow.Controller(p.upgrader, place, p.group(ctx), controller)
 	routes := http.NewServeMux()
-	routes.Handle("GET "+upgrade.StatusPath, p.keeper)
+	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
-	routes.Handle("GET "+media.NoticesPath, desk)
+	routes.Handle("GET "+media.NoticesPath, exchange)
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }
 
+// keeperReserve lets a machine with a full disk record a rollback.
+const keeperReserve = 1 << 20
+
 func (p *process) startAgent(ctx context.Context) error {
 	// The machine's cores are its apps'.
 	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0)))
+	if err := p.claimData(p.whoseInstances); err != nil {
+		return err
+	}
 	kv, err := filekv.Open(p.loop, p.dataPath("kv"))
 	if err != nil {
 		return err
@@ -170,7 +209,7 @@ func (p *process) startAgent(ctx context.Context) error {
 		return err
 	}
 	p.allowUpgrades(ctx, depot)
-	self, err := upgrade.NewRuntime(ctx, p.loop, p.keeper, p.group())
+	self, err := upgrade.NewRuntime(p.upgrader, p.group(ctx))
 	if err != nil {
 		return err
 	}
@@ -178,20 +217,32 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	keeperKV, err := filekv.Open(p.loop, p.dataPath("known"))
+	if err != nil {
+		return err
+	}
+	keeperKV.Reserve(keeperReserve)
 	parts := agent.Config{
-		Loop: p.loop, KV: kv, Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
-		Host: p.reachedAt(), Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self},
+		Loop: p.loop, KV: kv, Known: keeperKV, AskMachines: p.askMachines(ctx), OnVoters: p.setVoters, Freezes: countFreezes(ctx), Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
+		Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
 	}
 	if err := p.addRuntimes(ctx, &parts, depot); err != nil {
+		return err
+	}
+	if parts.Tags, err = datatag.Open(p.loop, p.dataPath("apps")); err != nil {
+		return err
+	}
+	if err := p.checkOrigin(&parts); err != nil {
 		return err
 	}
 	a, err := agent.New(parts)
 	if err != nil {
 		return err
 	}
+	self.Cleared = a.Cleared
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
-	go shrinkWhenIdle(ctx)
-	return p.serveContent(depot.Handler())
+	go footprint.ShrinkWhenIdle(ctx)
+	return p.serveContent(p.withKnown(a, depot.Handler()))
 }
 
 // reachedAt is the name by which other machines reach an agent's apps.

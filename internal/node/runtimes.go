@@ -4,25 +4,37 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 
-	"lodestar/internal/agent"
-	"lodestar/internal/agent/container"
-	"lodestar/internal/agent/kubernetes"
-	agentprocess "lodestar/internal/agent/process"
-	"lodestar/internal/depot/ondisk"
-	"lodestar/internal/spec"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/container"
+	"lodestar/internal/runtime/datafile"
+	"lodestar/internal/runtime/kubernetes"
+	agentprocess "lodestar/internal/runtime/process"
 )
+
+const appsDir = "apps"
+
+// StopApps stops the processes and containers that an agent has left running.
+func StopApps(settings config.Node) error {
+	return agentprocess.StopAll(filepath.Join(settings.Data, appsDir))
+}
 
 // addRuntimes gives an agent the runtimes for apps, and labels it with those
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
-	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath("apps"), Install: depot.Install, User: p.AppUser, Hidden: p.Private()}
+	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Read: depot.Read, User: p.AppUser, Hidden: p.Private()}
+	agentprocess.ReapInherited()
 	processes, err := agentprocess.New(shared)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, processes.Close)
 	config.Runtimes[spec.Process], config.Publish = processes, processes.Publish
+	config.Files = datafile.Open(processes.Path("data"), processes.Path("fetched"))
 	if config.Runtimes[spec.Container], err = container.New(shared, processes); err != nil {
 		return err
 	}

@@ -7,35 +7,42 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"time"
 
-	"lodestar/internal/config"
-	"lodestar/internal/depot/ondisk"
-	"lodestar/internal/disk"
-	"lodestar/internal/disk/pebblekv"
-	"lodestar/internal/keys"
-	"lodestar/internal/lan"
-	"lodestar/internal/lan/tlsnet"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/disk/pebblekv"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/lan/tlsnet"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-func (p *process) dataPath(name string) string { return filepath.Join(p.Data, name) }
-
 // openKV opens a relay's or a replica's state, and founds a new replica's group.
-func (p *process) openKV() (disk.KV, error) {
+func (p *process) openKV(charter message.Charter) (disk.KV, error) {
 	kv, err := pebblekv.Open(p.loop, p.dataPath("kv"), pebblekv.Options{Small: p.Role != config.Ground, OnDamage: p.restart})
 	if err != nil {
 		return nil, err
 	}
 	p.closeLater(kv)
+	if err := p.claimData(func() string { return p.whoseKV(kv, charter) }); err != nil {
+		return nil, err
+	}
 	return kv, replica.UseMarker(p.loop, p.Data, kv)
 }
 
 // joinSite keeps sessions with the site's other members.
 func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 	settings := tlsnet.Config{Self: p.Peer(), Dial: p.host.Dial, TLS: p.tls, Identify: keys.PeerOf}
+	settings.OnCopy = func(peer lan.Peer, host string) {
+		if p.onCopy != nil {
+			p.onCopy(peer, host)
+		}
+	}
 	for _, address := range p.Replicas {
 		settings.Replicas = append(settings.Replicas, address.String())
 	}
@@ -49,7 +56,7 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 
 func (p *process) depotConfig() ondisk.Config {
 	return ondisk.Config{
-		Dir: p.dataPath("depot"), Loop: p.loop, Self: p.Peer(), Machines: p.MachineCount, URL: p.contentURL,
+		Dir: p.dataPath("depot"), Loop: p.loop, Self: p.place(), Machines: p.MachineCount, URL: p.contentURL,
 		Client: p.siteClient(),
 	}
 }
@@ -61,11 +68,24 @@ func (p *process) siteClient() *http.Client {
 	}}
 }
 
-// contentURL is empty for a member whose address is unknown.
+func (p *process) setVoters(voters known.Voters) { p.voters.Store(&voters) }
+
+// place is this node as its site's replicas know it: a controller goes by its
+// place among the voters.
+func (p *process) place() lan.Peer {
+	if voters := p.voters.Load(); voters != nil && p.Role == config.Controller {
+		return lan.Replica(voters.Place(p.Index))
+	}
+	return p.Peer()
+}
+
+// contentURL takes a controller by its place. It is empty for a member whose address is unknown.
 func (p *process) contentURL(peer lan.Peer) string {
 	addresses := p.Replicas
-	if peer.Machine {
+	if voters := p.voters.Load(); peer.Machine {
 		addresses = p.Machines
+	} else if voters != nil {
+		peer.Index = voters.Holder(peer.Index)
 	}
 	if peer.Index < 0 || peer.Index >= len(addresses) {
 		return ""
@@ -75,7 +95,10 @@ func (p *process) contentURL(peer lan.Peer) string {
 
 // serveContent lets the site's other members fetch from this one's depot.
 func (p *process) serveContent(depot http.Handler) error {
-	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, depot)
+	routes := http.NewServeMux()
+	routes.Handle("/", depot)
+	routes.HandleFunc("GET "+processPath, p.serveProcess)
+	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, routes)
 }
 
 // serve answers HTTP until the node stops, under TLS unless secure is nil. A

@@ -2,6 +2,7 @@ package crew
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -15,8 +16,8 @@ import (
 	"time"
 
 	"lodestar/internal/cluster"
-	"lodestar/internal/exit"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/wait"
 )
 
 const (
@@ -50,16 +51,25 @@ func Ask(ctx context.Context, controllers []string, secure *tls.Config, command 
 func askLeader(ctx context.Context, client *http.Client, controllers []string, command Command) (Status, error) {
 	for began := time.Now(); ; {
 		var failures []error
+		var leaderless *Status
 		for index, address := range controllers {
 			status, err := ask(ctx, client, address, command)
+			// One that is cut off from a sound group answers too.
+			if err == nil && !status.Leading && command.Verb == Look {
+				leaderless = cmp.Or(leaderless, &status)
+				continue
+			}
 			if _, refused := errors.AsType[refusal](err); err == nil || refused {
 				return status, err
 			}
 			failures = append(failures, fmt.Errorf("controller %d: %w", index, err))
 		}
+		if leaderless != nil {
+			return *leaderless, nil
+		}
 		err := errors.Join(failures...)
 		if !errors.Is(err, cluster.ErrNotLeader) || time.Since(began) > electionWait || !wait.For(ctx, electionPoll) {
-			return Status{}, fmt.Errorf("no controller could answer; without a leader, one gives the status after about two minutes\n%w", err)
+			return Status{}, fmt.Errorf("no controller could answer; a change needs a leader\n%w", err)
 		}
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"lodestar/internal/cluster"
-	"lodestar/internal/keys"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
 )
 
 // Prefix is where a controller serves the crew, under the site's mutual TLS.
@@ -26,13 +26,14 @@ type Verb string
 
 // The verbs.
 const (
-	Look    Verb = "status"
-	Hold    Verb = "hold"
-	Release Verb = "release"
-	Revert  Verb = "revert"
-	Drain   Verb = "drain"
-	Retire  Verb = "retire"
-	Enlist  Verb = "enlist"
+	Look     Verb = "status"
+	Hold     Verb = "hold"
+	Release  Verb = "release"
+	Revert   Verb = "revert"
+	Drain    Verb = "drain"
+	Retire   Verb = "retire"
+	Enlist   Verb = "enlist"
+	Override Verb = "override"
 )
 
 // Command is one thing that the crew asks. The answer to each is the Status.
@@ -80,6 +81,11 @@ func Handler(l loop.Loop, controller *cluster.Controller) http.Handler {
 	})
 }
 
+// Standby serves the crew on a controller that stands by, which sends them on.
+func Standby() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { respond(w, Status{}, cluster.ErrNotLeader) })
+}
+
 func obey(controller *cluster.Controller, command Command, done func(error)) {
 	duties := map[Verb]message.Action{Drain: message.Drain, Retire: message.Retire, Enlist: message.Enlist}
 	switch command.Verb {
@@ -89,6 +95,8 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 		controller.Hold(command.App, command.Reason, done)
 	case Release:
 		controller.Hold(command.App, "", done)
+	case Override:
+		controller.Override(command.Reason, done)
 	case Revert:
 		controller.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster"
-	"lodestar/internal/lan"
-	"lodestar/internal/message"
 )
 
 // Status is a cluster as it is now.
@@ -13,15 +11,24 @@ type Status struct {
 	Time time.Time `json:"time"`
 	// Leading is false if the controllers have no leader. The generations may
 	// then be out of date.
-	Leading         bool               `json:"leading"`
-	Hold            string             `json:"hold,omitempty"`
-	Machines        int                `json:"machines"`
-	Down            []int              `json:"down,omitempty"`
-	Drained         []int              `json:"drained,omitempty"`
-	Retired         []int              `json:"retired,omitempty"`
-	ControllersDown []int              `json:"controllersDown,omitempty"`
-	Apps            []App              `json:"apps"`
-	Instances       []cluster.Instance `json:"instances"`
+	Leading         bool   `json:"leading"`
+	Hold            string `json:"hold,omitempty"`
+	Machines        int    `json:"machines"`
+	Down            []int  `json:"down,omitempty"`
+	Drained         []int  `json:"drained,omitempty"`
+	Retired         []int  `json:"retired,omitempty"`
+	ControllersDown []int  `json:"controllersDown,omitempty"`
+	// Keepers names the nodes that hold what the cluster has done.
+	Keepers   Keepers            `json:"keepers"`
+	Problems  []string           `json:"problems,omitempty"`
+	Apps      []App              `json:"apps"`
+	Instances []cluster.Instance `json:"instances"`
+}
+
+// Keepers are by number.
+type Keepers struct {
+	Controllers []int `json:"controllers,omitempty"`
+	Machines    []int `json:"machines,omitempty"`
 }
 
 // App is one app's newest generation that has begun.
@@ -47,8 +54,8 @@ func statusOf(controller *cluster.Controller) (Status, error) {
 	report, instances, leading, err := controller.Status()
 	status := Status{
 		Time: time.Unix(report.Time, 0).UTC(), Leading: leading, Hold: report.Hold, Machines: report.Machines,
-		Down: members(report.Down, report.Machines), Drained: members(report.Drained, report.Machines),
-		Retired: members(report.Retired, report.Machines), ControllersDown: members(report.ControllersDown, lan.Replicas),
+		Down: report.Down.Members(), Drained: report.Drained.Members(), Retired: report.Retired.Members(), ControllersDown: report.ControllersDown.Members(),
+		Keepers: Keepers{Controllers: report.Keepers.Controllers.Members(), Machines: report.Keepers.Machines.Members()}, Problems: report.Problems,
 		Apps: []App{}, Instances: append([]cluster.Instance{}, instances...),
 	}
 	for _, reported := range report.Apps {
@@ -68,13 +75,4 @@ func statusOf(controller *cluster.Controller) (Status, error) {
 		status.Apps = append(status.Apps, app)
 	}
 	return status, err
-}
-
-func members(set message.Bitmap, size int) (numbers []int) {
-	for number := range size {
-		if set.Has(number) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
 }

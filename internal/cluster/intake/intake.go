@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/custody"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -32,13 +32,21 @@ type Intake struct {
 	changed func()
 	alarm   *loop.Alarm
 
-	applying map[digest.Sum]message.Patch
-	// resting patches failed, and are not tried again before the time given.
-	resting map[digest.Sum]rest
+	applying map[use]message.Patch
+	// resting patches were tried, and are not tried again before the time given.
+	resting map[use]rest
 	needed  []digest.Sum
 	// surveyed is nil when it is out of date.
 	surveyed *survey
 }
+
+// use tells apart the patches with one id, which the same change to several apps can have.
+type use struct {
+	patch  digest.Sum
+	target digest.Short
+}
+
+func useOf(patch message.Patch) use { return use{patch.ID, patch.Target} }
 
 type rest struct {
 	until    time.Duration
@@ -48,7 +56,7 @@ type rest struct {
 
 // New starts an intake, which calls changed when Needed has changed.
 func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
-	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[digest.Sum]message.Patch{}, resting: map[digest.Sum]rest{}}
+	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[use]message.Patch{}, resting: map[use]rest{}}
 	in.alarm = loop.NewAlarm(l, in.step)
 	soon := func() {
 		in.surveyed = nil
@@ -83,7 +91,7 @@ func (in *Intake) Progress(app string) (arrived, total int64) {
 		}
 		for _, patch := range job.Patches {
 			bytes := patch.Size
-			if in.survey().waiting[patch.ID] {
+			if in.survey().waiting[useOf(patch)] {
 				bytes, _ = in.node.Received(patch.ID)
 			}
 			arrived, total = arrived+bytes, total+patch.Size
@@ -97,7 +105,9 @@ type survey struct {
 	held, keep map[digest.Short]bool
 	// waiting patches still have work to do. A step whose target was built and
 	// then collected has none, if the goals beyond it are here.
-	waiting map[digest.Sum]bool
+	waiting map[use]bool
+	// unbuilt are their ids.
+	unbuilt map[digest.Sum]bool
 }
 
 func (in *Intake) survey() *survey {
@@ -108,7 +118,7 @@ func (in *Intake) survey() *survey {
 }
 
 func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
-	s := &survey{held: map[digest.Short]bool{}, keep: map[digest.Short]bool{}, waiting: map[digest.Sum]bool{}}
+	s := &survey{held: map[digest.Short]bool{}, keep: map[digest.Short]bool{}, waiting: map[use]bool{}, unbuilt: map[digest.Sum]bool{}}
 	for _, release := range releases {
 		s.held[release.Short()] = true
 	}
@@ -118,9 +128,11 @@ func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
 			if !based[patch.Target] || job.Goal && k == len(job.Patches)-1 {
 				wanted[patch.Target], s.keep[patch.Target] = true, true
 			}
-			s.waiting[patch.ID] = s.waiting[patch.ID] || wanted[patch.Target] && !s.held[patch.Target]
+			if wanted[patch.Target] && !s.held[patch.Target] {
+				s.waiting[useOf(patch)], s.unbuilt[patch.ID] = true, true
+			}
 			for _, base := range patch.Bases {
-				if based[base] = true; s.waiting[patch.ID] {
+				if based[base] = true; s.waiting[useOf(patch)] {
 					wanted[base], s.keep[base] = true, true
 				}
 			}
@@ -134,17 +146,17 @@ func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
 }
 
 func (in *Intake) step() {
-	held, waiting := in.survey().held, in.survey().waiting
+	held, waiting, unbuilt := in.survey().held, in.survey().waiting, in.survey().unbuilt
 	jobs := slices.Clone(in.node.Shipment().Jobs)
 	slices.SortStableFunc(jobs, func(a, b message.Job) int { return int(a.Priority) - int(b.Priority) })
 	for _, job := range jobs {
 		for _, patch := range job.Patches {
-			if _, busy := in.applying[patch.ID]; busy {
+			if _, busy := in.applying[useOf(patch)]; busy {
 				continue
 			}
-			in.node.SetBuilt(patch.ID, !waiting[patch.ID])
+			in.node.SetBuilt(patch.ID, !unbuilt[patch.ID])
 			// Urgent work does not wait behind a large patch that is applying.
-			if room := len(in.applying) < maxApplying || job.Priority == message.Urgent && len(in.applying) <= maxApplying; room && waiting[patch.ID] && in.ready(patch, held) {
+			if room := len(in.applying) < maxApplying || job.Priority == message.Urgent && len(in.applying) <= maxApplying; room && waiting[useOf(patch)] && in.ready(patch, held) {
 				in.apply(patch)
 			}
 		}
@@ -161,7 +173,7 @@ func (in *Intake) step() {
 }
 
 func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
-	resting := in.resting[patch.ID]
+	resting := in.resting[useOf(patch)]
 	if wait := resting.until - in.loop.Elapsed(); wait > 0 {
 		in.alarm.Within(wait)
 		return false
@@ -171,12 +183,12 @@ func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
 }
 
 func (in *Intake) apply(patch message.Patch) {
-	in.applying[patch.ID] = patch
+	in.applying[useOf(patch)] = patch
 	in.store.Apply(patch, in.node.Reader(patch), func(err error) {
-		delete(in.applying, patch.ID)
+		delete(in.applying, useOf(patch))
 		in.surveyed = nil
 		in.alarm.Within(0)
-		resting := in.resting[patch.ID]
+		resting := in.resting[useOf(patch)]
 		resting.until = in.loop.Elapsed() + loop.Wall(in.loop, retryGap)<<min(resting.failures, 6)
 		resting.failures++
 		if err != nil {
@@ -187,6 +199,6 @@ func (in *Intake) apply(patch message.Patch) {
 				in.node.Reject(patch.ID)
 			}
 		}
-		in.resting[patch.ID] = resting
+		in.resting[useOf(patch)] = resting
 	})
 }

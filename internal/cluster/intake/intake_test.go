@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 )
 
 func TestWhatWaitsAndWhatIsKept(t *testing.T) {
@@ -31,7 +31,7 @@ func TestWhatWaitsAndWhatIsKept(t *testing.T) {
 		s := surveyOf(shipment, releases)
 		var waiting, keep string
 		for _, name := range []string{"a", "b", "c", "d"} {
-			if s.waiting[id(name)] {
+			if s.unbuilt[id(name)] {
 				waiting += name
 			}
 			if s.keep[id(name).Short()] && s.held[id(name).Short()] {
@@ -41,5 +41,16 @@ func TestWhatWaitsAndWhatIsKept(t *testing.T) {
 		if waiting != c.waiting || keep != c.keep {
 			t.Errorf("holding %q with goals %q: %q wait and %q are kept, not %q and %q", c.held, c.goals, waiting, keep, c.waiting, c.keep)
 		}
+	}
+}
+
+func TestOnePatchServesEachAppThatHasIt(t *testing.T) {
+	id := func(name string) digest.Sum { return digest.Of([]byte(name)) }
+	nav := message.Patch{ID: id("change"), Target: id("nav 2").Short(), Bases: []digest.Short{id("nav 1").Short()}}
+	air := message.Patch{ID: id("change"), Target: id("air 2").Short(), Bases: []digest.Short{id("air 1").Short()}}
+	shipment := message.Shipment{Jobs: []message.Job{{Goal: true, Patches: []message.Patch{nav}}, {Goal: true, Patches: []message.Patch{air}}}}
+	s := surveyOf(shipment, []digest.Sum{id("nav 1"), id("nav 2"), id("air 1")})
+	if s.waiting[useOf(nav)] || !s.waiting[useOf(air)] || !s.unbuilt[id("change")] {
+		t.Fatalf("%v wait, and %v are unbuilt", s.waiting, s.unbuilt)
 	}
 }

@@ -9,10 +9,11 @@ import (
 	"cmp"
 	"fmt"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 const format = 1
@@ -68,11 +69,14 @@ func (f Fence) Compare(other Fence) int {
 
 // ToAgent is one message from a controller. One field is set.
 type ToAgent struct {
-	Hello   *Hello   `cbor:"1,keyasint,omitempty"`
-	Order   *Order   `cbor:"2,keyasint,omitempty"`
-	Permit  *Permit  `cbor:"3,keyasint,omitempty"`
-	Service *Service `cbor:"4,keyasint,omitempty"`
-	Read    *Read    `cbor:"5,keyasint,omitempty"`
+	Hello    *Hello    `cbor:"1,keyasint,omitempty"`
+	Order    *Order    `cbor:"2,keyasint,omitempty"`
+	Permit   *Permit   `cbor:"3,keyasint,omitempty"`
+	Service  *Service  `cbor:"4,keyasint,omitempty"`
+	Read     *Read     `cbor:"5,keyasint,omitempty"`
+	ReadFile *ReadFile `cbor:"95,keyasint,omitempty"`
+	// Enlist tells an agent on copied data that it is now the machine.
+	Enlist bool `cbor:"33,keyasint,omitempty"`
 }
 
 // Service lists the host:port of each of an app's healthy instances.
@@ -99,12 +103,12 @@ type Tail struct {
 // Role is what a controller is to the agents.
 type Role uint8
 
-// A leader gives orders. A caretaker has long had no leader, and can only
-// permit restarts. A follower hears nothing from the agents.
+// A leader gives orders. One that is leaderless only answers asks. A follower
+// hears nothing from the agents.
 const (
 	Follower Role = iota
 	Leader
-	Caretaker
+	Leaderless
 )
 
 // Hello says that a controller's role has changed, or a session has begun.
@@ -136,8 +140,7 @@ type Order struct {
 	PurgedBy uint64 `cbor:"11,keyasint,omitempty"`
 }
 
-// Settled is the outcome of a generation. Machines remember it, so that
-// controllers that lost their disks can learn it again.
+// Settled is the outcome of a generation, which tells a machine what to keep.
 type Settled struct {
 	Generation uint64        `cbor:"1,keyasint"`
 	Intent     digest.Short  `cbor:"2,keyasint"`
@@ -172,9 +175,12 @@ type Permit struct {
 	Generation uint64 `cbor:"3,keyasint,omitempty"`
 	// Env adds the secrets, and a stateful replica's number.
 	Env map[string]string `cbor:"4,keyasint,omitempty"`
-	// Instead refuses the start, and names a newer version that another machine
-	// has proven. It is how a cluster with no leader converges.
+	// Instead refuses the start, and names a version that may start.
 	Instead *Version `cbor:"5,keyasint,omitempty"`
+	// Purge is the app's last. Older data must go before the start.
+	Purge uint64 `cbor:"30,keyasint,omitempty"`
+	// Kept says that the keepers were asked, as release 7496711 does not.
+	Kept bool `cbor:"31,keyasint,omitempty"`
 }
 
 // FromAgent is one message from an agent: all its slots, one that changed, or a log.
@@ -184,12 +190,24 @@ type FromAgent struct {
 	// Hello is the Seq of the Hello that is answered.
 	Hello uint64 `cbor:"2,keyasint,omitempty"`
 	Slots []Slot `cbor:"3,keyasint,omitempty"`
-	// Host and Labels describe the machine, in the answer to a Hello.
+	// Host and Labels describe the machine, in the answer to a Hello. Host comes
+	// with later news too, since a machine can be renamed.
 	Host   string            `cbor:"4,keyasint,omitempty"`
 	Labels map[string]string `cbor:"5,keyasint,omitempty"`
 	Tail   *Tail             `cbor:"6,keyasint,omitempty"`
-	// Epoch, sent alone, refuses a leader of an older one.
+	// Epoch and Term, sent alone, refuse a leader from before them.
 	Epoch uint64 `cbor:"7,keyasint,omitempty"`
+	Term  uint64 `cbor:"30,keyasint,omitempty"`
+	// More says that the answer to a Hello goes on in the next message.
+	More bool `cbor:"31,keyasint,omitempty"`
+	// Level is the agent's, in the answer to a Hello.
+	Level level.Level `cbor:"32,keyasint,omitempty"`
+	// Copied says, in the answer to a Hello, that the agent's data was last used
+	// elsewhere. The machine may still be running there.
+	Copied bool `cbor:"33,keyasint,omitempty"`
+	// Architecture is the machine's, in the answer to a Hello.
+	Architecture spec.Architectures `cbor:"90,keyasint,omitempty"`
+	File         *File              `cbor:"95,keyasint,omitempty"`
 }
 
 // Phase is how far a slot's version has come.
@@ -216,7 +234,8 @@ type Slot struct {
 	Version digest.Short `cbor:"5,keyasint,omitempty"`
 	Detail  *Version     `cbor:"6,keyasint,omitempty"`
 	Phase   Phase        `cbor:"7,keyasint,omitempty"`
-	// Busy is true while any instance is alive, even one that is being stopped.
+	// Busy is true while any instance is alive, even one that is being stopped, and
+	// until a purge is done.
 	Busy bool `cbor:"8,keyasint,omitempty"`
 	// Ask is set while the version waits for a permit.
 	Ask  uint64 `cbor:"9,keyasint,omitempty"`
@@ -224,7 +243,7 @@ type Slot struct {
 	// Failure is set from when the version misses its deadline, or keeps
 	// crashing, until it is proven.
 	Failure *Failure `cbor:"11,keyasint,omitempty"`
-	// Stuck says why the machine cannot get the version's files.
+	// Stuck says why the machine cannot get the version's files, or finish a removal.
 	Stuck string `cbor:"12,keyasint,omitempty"`
 	// Fetch is the release that was asked for ahead.
 	Fetch      digest.Short `cbor:"13,keyasint,omitempty"`
@@ -236,21 +255,19 @@ type Slot struct {
 	DataSince uint64 `cbor:"17,keyasint,omitempty"`
 	// Ran is true if the version has started here since it was ordered.
 	Ran bool `cbor:"18,keyasint,omitempty"`
-	// Good spells out Settled.Good, in the answer to a Hello.
+	// Good spells out Settled.Good for release 7496711, in the answer to a Hello.
 	Good *Version `cbor:"19,keyasint,omitempty"`
 	// OrderedBy is the newest generation that ordered or permitted Version. A
-	// hook raises Generation past it. Older agents leave it 0.
+	// hook raises Generation past it.
 	OrderedBy uint64 `cbor:"20,keyasint,omitempty"`
+	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
+	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
 }
-
-// VersionGeneration is the generation that the slot's version belongs to, as far
-// as its agent can tell.
-func (s *Slot) VersionGeneration() uint64 { return cmp.Or(s.OrderedBy, s.Generation) }
 
 // Displaced reports whether a later generation's hook has run over a version
 // that the machine never saw settle. A start would bear that generation's number.
 func (s *Slot) Displaced() bool {
-	return s.VersionGeneration() < s.Generation && s.Version != s.Settled.Good
+	return s.OrderedBy < s.Generation && s.Version != s.Settled.Good
 }
 
 // Failure is why an instance or a hook failed, and its last words.

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 func TestNewerFormatIsRefused(t *testing.T) {

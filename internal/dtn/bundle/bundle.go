@@ -1,5 +1,6 @@
 // Package bundle reads and writes Bundle Protocol version 7 (RFC 9171), and the
-// custody block and signal of CCSDS 734.6-O-1.
+// custody block and signal of CCSDS 734.6-O-1. It knows the formats alone,
+// and nothing of what Lodestar puts in them.
 package bundle
 
 import (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/wire"
 )
 
 const planVersion = 1

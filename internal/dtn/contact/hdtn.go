@@ -2,16 +2,23 @@ package contact
 
 import (
 	"bytes"
+	"cmp"
+	"container/heap"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
 // unlimitedRate stands in for HDTN's rate of 0, since every link is paced. It
 // is 1 Gbit/s.
 const unlimitedRate = 125_000_000
+
+// unixFrom is the least start that is a Unix time: the year 2001, or as an
+// offset 31 years. HDTN is told which by a flag, so its files do not say.
+const unixFrom = 1e9
 
 // hdtnContact takes numbers with or without quotes, as HDTN does.
 type hdtnContact struct {
@@ -36,19 +43,28 @@ func readHDTN(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 		return nil, nil, &ParseError{Cause: errors.New(`"contacts" must be a list`)}
 	}
 
+	entries, entryLines := make([]hdtnContact, len(file.Contacts)), make([]int, len(file.Contacts))
+	offset, unix := 0, false
+	for i, raw := range file.Contacts {
+		offset += max(bytes.Index(text[offset:], raw), 0)
+		entryLines[i] = lines.at(offset)
+		offset = min(offset+len(raw), len(text))
+		if err := json.Unmarshal(raw, &entries[i]); err != nil {
+			return nil, nil, &ParseError{Line: entryLines[i], Cause: fmt.Errorf("a contact is an object of numbers: %w", err)}
+		}
+		if start, err := entries[i].Start.Float64(); err == nil && start >= unixFrom {
+			unix, epoch = true, Dawn
+		}
+	}
+
 	var contacts []located
 	var metered []Link
-	offset := 0
-	for _, raw := range file.Contacts {
-		offset += max(bytes.Index(text[offset:], raw), 0)
-		line := lines.at(offset)
-		offset = min(offset+len(raw), len(text))
-
-		var entry hdtnContact
-		if err := json.Unmarshal(raw, &entry); err != nil {
-			return nil, nil, &ParseError{Line: line, Cause: fmt.Errorf("a contact is an object of numbers: %w", err)}
-		}
+	for i, entry := range entries {
+		line := entryLines[i]
 		c, err := entry.contact(epoch)
+		if err == nil && unix && c.End.Unix() < unixFrom {
+			err = errors.New("its times are offsets from the epoch, and other contacts have Unix times")
+		}
 		if err != nil {
 			return nil, nil, &ParseError{Line: line, Cause: err}
 		}
@@ -59,7 +75,59 @@ func readHDTN(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 			metered = append(metered, c.Link())
 		}
 	}
-	return contacts, metered, nil
+	return flatten(contacts), metered, nil
+}
+
+// flatten resolves overlaps, which HDTN allows: a link is open throughout all
+// its contacts, as the fastest of those that are open says.
+func flatten(contacts []located) (flat []located) {
+	slices.SortStableFunc(contacts, func(a, b located) int {
+		return cmp.Or(a.Link().Compare(b.Link()), a.Start.Compare(b.Start))
+	})
+	for len(contacts) > 0 {
+		n, end := 1, contacts[0].End
+		for ; n < len(contacts) && contacts[n].Link() == contacts[0].Link() && contacts[n].Start.Before(end); n++ {
+			end = later(end, contacts[n].End)
+		}
+		flat, contacts = append(flat, flattenOverlapping(contacts[:n], end)...), contacts[n:]
+	}
+	return flat
+}
+
+// flattenOverlapping takes contacts in order of start, which leave no gap until end.
+func flattenOverlapping(contacts []located, end time.Time) (flat []located) {
+	var open fastestFirst
+	for t := contacts[0].Start; t.Before(end); {
+		for ; len(contacts) > 0 && !contacts[0].Start.After(t); contacts = contacts[1:] {
+			heap.Push(&open, contacts[0])
+		}
+		for !open[0].End.After(t) {
+			heap.Pop(&open)
+		}
+		c := open[0]
+		if c.Start = t; len(contacts) > 0 && contacts[0].Start.Before(c.End) {
+			c.End = contacts[0].Start
+		}
+		if last := len(flat) - 1; last >= 0 && flat[last].Rate == c.Rate && flat[last].Delay == c.Delay {
+			flat[last].End = c.End
+		} else {
+			flat = append(flat, c)
+		}
+		t = c.End
+	}
+	return flat
+}
+
+type fastestFirst []located
+
+func (h fastestFirst) Len() int           { return len(h) }
+func (h fastestFirst) Less(i, j int) bool { return h[i].Rate > h[j].Rate }
+func (h fastestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *fastestFirst) Push(c any)        { *h = append(*h, c.(located)) }
+func (h *fastestFirst) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }
 
 func (h hdtnContact) contact(epoch time.Time) (Contact, error) {
@@ -88,6 +156,13 @@ func (h hdtnContact) contact(epoch time.Time) (Contact, error) {
 	}
 	if bits := number("rateBitsPerSec", h.Bits); bits > 0 {
 		c.Rate = int64(min(bits/8, 2*MaxRate))
+	}
+	switch {
+	case failure != nil:
+	case c.Start.Equal(Forever):
+		failure = errors.New(`"startTime" is past the year 2200: it must be seconds after the epoch, or Unix seconds`)
+	case !c.Start.Before(c.End):
+		failure = errors.New("the start must be before the end")
 	}
 	return c, failure
 }

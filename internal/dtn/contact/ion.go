@@ -21,6 +21,10 @@ var (
 // meteredMark starts a line that ION takes for a comment.
 const meteredMark = "#metered"
 
+// unexpected stands for the rate of a contact with a confidence of 0. Later lines
+// may still change it, and the plan leaves it out.
+const unexpected = -1
+
 type ionReader struct {
 	reference time.Time
 	line      int
@@ -28,6 +32,8 @@ type ionReader struct {
 	contacts  map[Link][]located
 	ranges    map[Link][]Contact // only the times and the delay are set
 	metered   []Link
+	// foreign is set within an ionstart section that is not ionadmin's.
+	foreign bool
 }
 
 func readION(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
@@ -43,7 +49,13 @@ func readION(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 	}
 	var all []located
 	for _, link := range r.links {
+		// A file for several hosts gives each of them the same contacts.
+		seen := map[Contact]bool{}
 		for _, c := range r.contacts[link] {
+			if c.Rate == unexpected || seen[c.normal()] {
+				continue
+			}
+			seen[c.normal()] = true
 			delay, ok := r.delay(c.Contact)
 			if !ok {
 				cause := fmt.Errorf("no range gives this contact's delay: add `a range START END %d %d SECONDS`", c.From, c.To)
@@ -79,7 +91,10 @@ func (r *ionReader) delay(c Contact) (time.Duration, bool) {
 }
 
 func (r *ionReader) command(line string) error {
-	line, marked := strings.CutPrefix(strings.ToLower(strings.TrimSpace(line)), meteredMark+" ")
+	line, marked := strings.CutPrefix(strings.ToLower(strings.Join(strings.Fields(line), " ")), meteredMark+" ")
+	if mark := strings.Fields(line); len(mark) >= 3 && mark[0] == "##" && (mark[1] == "begin" || mark[1] == "end") {
+		r.foreign = mark[1] == "begin" && mark[2] != "ionadmin" && strings.HasSuffix(mark[2], "admin")
+	}
 	line, _, _ = strings.Cut(line, "#")
 	words := strings.Fields(line)
 	args := &ionArguments{words: words, reference: r.reference}
@@ -117,7 +132,7 @@ func (r *ionReader) command(line string) error {
 		link, matches := args.selection(verb)
 		r.ranges[link] = slices.DeleteFunc(r.ranges[link], matches)
 	default:
-		if n < 2 || !slices.Contains(ionObjects, words[1]) {
+		if !r.foreign && (n < 2 || !slices.Contains(ionObjects, words[1])) {
 			return fmt.Errorf("unknown command %.40q: expected `a contact` or `a range`", verb)
 		}
 	}
@@ -198,8 +213,8 @@ func (a *ionArguments) number(what string) float64 {
 	return n
 }
 
-// rate reads a rate and the confidence that may follow it. Every contact is
-// planned on alike, since any of them may fail.
+// rate reads a rate and the confidence that may follow it. Every contact with
+// any confidence is planned on alike, since any of them may fail.
 func (a *ionArguments) rate() int64 {
 	// 32.000 is thirty-two thousand to much of the world.
 	if len(a.words) > 0 && strings.Contains(a.words[0], ".") {
@@ -207,8 +222,13 @@ func (a *ionArguments) rate() int64 {
 	}
 	rate := a.number("rate in bytes a second")
 	if len(a.words) > 0 {
-		if confidence := a.number("confidence"); confidence == 0 || confidence > 1 {
-			a.fail(fmt.Errorf("the confidence after the rate must be above 0 and at most 1, not %v", confidence))
+		// In "32 000", the zeros are a part of the rate.
+		word := a.words[0]
+		switch confidence := a.number("confidence"); {
+		case confidence > 1 || len(word) == 3 && !strings.Contains(word, "."):
+			a.fail(fmt.Errorf("the confidence after the rate must be from 0 to 1, not %.40q", word))
+		case confidence == 0:
+			return unexpected
 		}
 	}
 	return int64(min(rate, 2*MaxRate))
@@ -241,7 +261,11 @@ func (a *ionArguments) time() time.Time {
 }
 
 func (a *ionArguments) window() Contact {
+	relative := len(a.words) > 0 && strings.HasPrefix(a.words[0], "+")
 	start, end, link := a.time(), a.time(), a.link()
+	if relative && start.Sub(a.reference).Seconds() >= unixFrom {
+		a.fail(errors.New("the start is over 30 years after the epoch; write a Unix time as yyyy/mm/dd-hh:mm:ss"))
+	}
 	if !start.Before(end) {
 		a.fail(errors.New("the start must be before the end"))
 	}

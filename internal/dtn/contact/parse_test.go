@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +28,15 @@ a contact +0 +99999999999 3 2 500
 a contact +0 0 3 1 500
 a range +0 +10 2 3 7
 a range +0 +10 3 2 9
+a contact +20 +30 3 1 500 0.0
 a scheme ipn 'ipnfw' 'ipnadminep'
+## end ionadmin
+## begin ipnadmin
+a service 7 telemetry
+## end ipnadmin
+## begin ionadmin second-host
+a contact +0 +99999999999 3 2 500
+## end ionadmin second-host
 `
 
 const hdtnSample = `{"contacts": [
@@ -59,6 +68,23 @@ func TestEverySpellingGivesTheSamePlan(t *testing.T) {
 	}
 }
 
+func TestHDTNContactsMayOverlapAndHaveUnixTimes(t *testing.T) {
+	want := []Contact{
+		{1, 2, second(0), second(20), 1, 0}, {1, 2, second(20), second(30), 5, 0}, {1, 2, second(30), second(150), 1, 0},
+		{1, 2, second(150), second(160), 1, 0},
+	}
+	for _, base := range []int64{0, epoch.Unix()} {
+		var entries []string
+		for _, c := range [][3]int64{{50, 150, 8}, {0, 100, 8}, {20, 30, 40}, {22, 24, 16}, {0, 100, 8}, {150, 160, 8}} {
+			entries = append(entries, fmt.Sprintf(`{"source": 1, "dest": 2, "startTime": %d, "endTime": %d, "rateBitsPerSec": %d, "owlt": 0}`, base+c[0], base+c[1], c[2]))
+		}
+		p, err := Parse("plan", []byte(`{"contacts": [`+strings.Join(entries, ",")+"]}"), epoch)
+		if err != nil || !slices.Equal(p.Schedule().Contacts, want) {
+			t.Errorf("counting from %d gives %v, %v", base, p, err)
+		}
+	}
+}
+
 func TestMistakesNameTheirLine(t *testing.T) {
 	const ranged = "a range +0 +900 1 2 3\n"
 	for text, want := range map[string]string{
@@ -71,6 +97,9 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		ranged + "a contact +0 +9 1 2 32k":                             `plan:2: "32k" is not a rate`,
 		ranged + "a contact +0 +9 1 2 32.000":                          `plan:2: "32.000" is not a rate`,
 		ranged + "a contact +0 +9 1 2 32 000":                          "plan:2: the confidence",
+		ranged + "a contact +1893456000 +1893457000 1 2 3":             "plan:2: the start is over 30 years",
+		"## begin bpadmin\n## end bpadmin\na contcat":                  "plan:3: unknown command",
+		strings.Replace(hdtnSample, `3600`, `1893456000`, 1):           "plan:2: its times are offsets",
 		ranged + "a contact +0 +9 1 2 0":                               "plan:2: the contact from 1 to 2 at 2030-01-01T00:00:00Z: its rate",
 		ranged + "a contact +0 +9 1 2 3\na contact +5 +20 1 2 3":       "plan:3: the contact from 1 to 2 at 2030-01-01T00:00:05Z: it overlaps",
 		"a range +0 +9 2 1 3\na contact +0 +9 1 2 3":                   "plan:2: no range",
@@ -93,4 +122,14 @@ func FuzzParse(f *testing.F) {
 			checkUsable(t, p)
 		}
 	})
+}
+
+func TestTabsAndZonesChangeNothing(t *testing.T) {
+	const text = "a contact 2030/01/01-00:00:00 2030/01/01-01:00:00 1 2 500\n" +
+		"a contact 2030-01-01T05:30:00+05:30 2030-01-01T06:30:00+05:30 1 2 500\n" +
+		"a range 2030/01/01-00:00:00 2030/01/01-01:00:00 1 2 7\n#metered\t1\t2\n"
+	plan, err := Parse("plan", []byte(text), Dawn)
+	if err != nil || len(plan.Schedule().Contacts) != 1 || !plan.Metered(1, 2) {
+		t.Fatalf("got %+v, %v", plan, err)
+	}
 }

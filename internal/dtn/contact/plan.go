@@ -1,5 +1,6 @@
 // Package contact holds the contact plan: when each link is open, how fast it
-// is and how long its delay, and the routes that follow from that.
+// is and how long its delay, and the routes that follow from that. It reads no
+// clock, and keeps no state: what a link really does is for its user to learn.
 package contact
 
 import (

@@ -2,93 +2,131 @@ package custody
 
 import (
 	"slices"
+	"time"
 
-	"lodestar/internal/message"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
 )
 
-// Custody of a piece for a cluster ends in three ways only: the next custodian
-// accepts it, the cluster has it, or the ground recalls it. The piece then
-// stays as cache.
-
-// stillBound reports whether custody of a piece is worth taking.
-func (n *Node) stillBound(p *patch, to bound, index int) bool {
-	cluster := n.sites[to.Cluster]
-	switch {
-	case cluster == nil:
-		// It may be in a charter that is still on its way.
-		return true
-	case recalled(p, cluster, to):
-		return false
-	default:
-		return cluster == n.self || !cluster.has[p.short].has(index)
-	}
-}
-
-func recalled(p *patch, cluster *site, to bound) bool {
-	if _, wanted := p.wanted[cluster.Node]; cluster.seenShipment.Compare(cluster.shipped) <= 0 {
-		return !wanted && cluster.shipped.Compare(to.Stamp) > 0
-	}
-	_, listed := cluster.has[p.short]
-	return !listed && cluster.seenShipment.Compare(to.Stamp) > 0
-}
-
-// handOver ends this node's custody of a piece that a neighbour has accepted.
-func (n *Node) handOver(peer *site, f *flight) {
-	if len(f.patch.claims) == 0 {
-		return
-	}
-	one := spans{{f.index, f.index + 1}}
-	for _, to := range f.bound {
-		if cluster := n.sites[to.Cluster]; cluster != nil {
-			n.release(f.patch, cluster, one)
-		}
-	}
-	if peer.Role == message.Cluster {
-		n.release(f.patch, peer, one)
-	}
-}
+// Custody of a piece for a cluster ends in four ways only: the next custodian
+// accepts it, the cluster has it, the ground recalls it, or the cluster is presumed
+// to have it. The piece then stays as cache, and the ground keeps it regardless.
 
 // releaseDelivered ends custody of what a cluster has, or no longer needs.
-func (n *Node) releaseDelivered(cluster *site) {
-	for _, p := range sortedValues(cluster.owed) {
-		k := slices.IndexFunc(p.claims, func(c claim) bool { return c.Cluster == cluster.Node })
+func (n *Node) releaseDelivered(cluster *fleet.Site) {
+	for _, p := range n.hold.OwedTo(cluster.Node) {
+		k := slices.IndexFunc(p.Claims, func(c pieces.Claim) bool { return c.Cluster == cluster.Node })
 		switch {
 		case k < 0:
-			delete(cluster.owed, p.short)
-		case recalled(p, cluster, p.claims[k].bound):
-			n.release(p, cluster, whole(p.count))
+		case fleet.Recalled(p, cluster, p.Claims[k].Bound):
+			n.hold.Release(p, cluster.Node, span.Whole(p.Count))
 		default:
-			n.release(p, cluster, cluster.has[p.short])
+			n.hold.Release(p, cluster.Node, cluster.Has[p.Short].Or(cluster.Presumed(p)))
 		}
 	}
 }
 
-func (n *Node) release(p *patch, cluster *site, pieces spans) {
-	for k, c := range p.claims {
-		if rest := c.pieces; c.Cluster == cluster.Node {
-			if rest = rest.minus(pieces); !slices.Equal(rest, c.pieces) {
-				p.claims[k].pieces = rest
-				n.claimsChanged(p)
-				n.postStock(true)
+// unlistedLife is how long a claim waits for a shipment that lists its patch.
+const unlistedLife = 12 * time.Hour
+
+// claimKey names a claim.
+type claimKey struct {
+	patch   digest.Short
+	cluster contact.Node
+}
+
+// shortOfRoom reports whether this is a relay that is two thirds full of custody.
+func (n *Node) shortOfRoom() bool {
+	return n.fleet.Self.Role == message.Relay && n.hold.Pinned > n.fleet.Self.Capacity()/3*2
+}
+
+// releaseUnlisted takes for recalled what no shipment has listed for long. A claim's stamp
+// is only its sender's word, and one that no later shipment passes would fill the relay for
+// good. A shipment travels ahead of its pieces, so one that has not come by now lists none.
+func (n *Node) releaseUnlisted() {
+	known, now := n.unlisted, n.loop.Elapsed()
+	if n.unlisted = nil; !n.shortOfRoom() {
+		return
+	}
+	n.unlisted = map[claimKey]time.Duration{}
+	for _, p := range n.hold.All() {
+		for _, c := range slices.Clone(p.Claims) {
+			key := claimKey{p.Short, c.Cluster}
+			since, seen := known[key]
+			switch _, wanted := p.Wanted[c.Cluster]; {
+			case wanted:
+			case !seen:
+				n.unlisted[key] = now
+			case now-since < unlistedLife:
+				n.unlisted[key] = since
+			default:
+				n.hold.Release(p, c.Cluster, span.Whole(p.Count))
 			}
+		}
+	}
+}
+
+// presumeAfter is how long an answer must be overdue before a piece is presumed
+// delivered. By then idle time has had the chance to repeat it.
+const presumeAfter = 4 * time.Hour
+
+// presumeDelivered frees a relay that is short of room from custody for a cluster that
+// does not answer. It is done no sooner, since a wrong presumption costs a window.
+// Urgent pieces are presumed only if the others were not enough.
+func (n *Node) presumeDelivered(cluster *peer) {
+	for _, best := range []message.Priority{message.Routine, message.Urgent} {
+		if cluster.Role != message.Cluster || !n.shortOfRoom() {
 			return
 		}
+		for f := range cluster.channel.Sendings {
+			priority, wanted := f.Patch.Wanted[cluster.Node]
+			if wanted && priority >= best && !f.Arrives.IsZero() && f.Missed.IsZero() && n.links.Now().Sub(n.fleet.AnswerDue(cluster.Site, f.Arrives)) > presumeAfter {
+				cluster.Presume(f.Patch.Short, span.One(f.Index), priority, f.Arrives)
+			}
+		}
+		n.releaseDelivered(cluster.Site)
 	}
 }
 
-// claimsChanged brings the counts, the index and the disk up to date.
-func (n *Node) claimsChanged(p *patch) {
-	for _, c := range p.claims {
-		if cluster := n.sites[c.Cluster]; cluster != nil && len(c.pieces) > 0 {
-			cluster.owed[p.short] = p
-		} else if cluster != nil {
-			delete(cluster.owed, p.short)
-		}
+// piecesGap is how soon part of a patch is passed on. A whole one goes at once.
+const piecesGap = 10 * time.Second
+
+// holder is the node as its store sees it.
+type holder struct{ *Node }
+
+func (h holder) Capacity() int64 { return h.fleet.Self.Capacity() }
+
+func (h holder) Lacks(cluster contact.Node, p *pieces.Patch) span.Set {
+	return h.fleet.Lacks(h.fleet.Sites[cluster], p)
+}
+
+func (h holder) StillBound(p *pieces.Patch, to pieces.Bound, index int) bool {
+	return h.fleet.StillBound(p, to, index)
+}
+
+func (h holder) Shrank() { h.postInventory(true) }
+
+func (h holder) Landed(fresh []*pieces.Arrival, completed bool) {
+	for _, a := range fresh {
+		h.passOn(a)
 	}
-	p.claims = slices.DeleteFunc(p.claims, func(c claim) bool { return len(c.pieces) == 0 })
-	pinned := p.space(p.claims.all())
-	n.hold.pinned += pinned - p.pinned
-	p.pinned = pinned
-	n.hold.unsaved[p.short] = p
-	n.saveSoon()
+	h.postInventory(true)
+	h.news.Within(piecesGap)
+	if completed {
+		h.changed(h.fleet.Self)
+		h.onPieces()
+	}
+}
+
+func (h holder) Damaged(p *pieces.Patch) {
+	if h.fleet.Self == h.fleet.Ground {
+		h.loop.Post(func() { h.onMissing(p.ID) })
+		return
+	}
+	h.postInventory(false)
+	h.siblings.askForOffers()
 }

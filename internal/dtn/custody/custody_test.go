@@ -8,8 +8,9 @@ import (
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -29,12 +30,12 @@ func TestAPatchRunsWithNoRoundTripAndCustodyIsThenReleased(t *testing.T) {
 	patch := net.patch(20 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
 	net.runUntil(59)
-	if pinned := net.nodes[2].hold.pinned; pinned < patch.Size {
+	if pinned := net.nodes[2].hold.Pinned; pinned < patch.Size {
 		t.Fatalf("the relay has custody of %d bytes, not the whole patch", pinned)
 	}
 	net.mustArrive(10, patch, 65)
 	net.runUntil(600)
-	if pinned, again := net.nodes[2].hold.pinned, net.count(2, sentAgain)+net.count(10, sentAgain); pinned != 0 || again != 0 {
+	if pinned, again := net.nodes[2].hold.Pinned, net.count(2, sentAgain)+net.count(10, sentAgain); pinned != 0 || again != 0 {
 		t.Fatalf("%d bytes are still in custody, and %d were sent again", pinned, again)
 	}
 }
@@ -51,7 +52,7 @@ func TestLostSignalsCauseNoResendAndStrandNothing(t *testing.T) {
 			net.ship(10, net.job("a", message.Bulk, patch))
 			net.mustArrive(10, patch, 430)
 			net.runUntil(700)
-			if pinned, again := net.nodes[2].hold.pinned, net.count(2, sentAgain)+net.count(10, sentAgain); pinned != 0 || again != 0 {
+			if pinned, again := net.nodes[2].hold.Pinned, net.count(2, sentAgain)+net.count(10, sentAgain); pinned != 0 || again != 0 {
 				t.Fatalf("%d bytes are still in custody, and %d were sent again", pinned, again)
 			}
 		})
@@ -105,13 +106,13 @@ func TestAcceptedCustodySurvivesPowerLoss(t *testing.T) {
 	checked := 0
 	for step := range 40 {
 		relay := net.nodes[2]
-		seen := relay.sites[ground].accepts.count()
-		net.RunUntil(time.Minute, func() bool { return relay.sites[ground].accepts.count() > seen+step%3 })
+		seen := relay.peers[ground].channel.Accepts.Count()
+		net.RunUntil(time.Minute, func() bool { return relay.peers[ground].channel.Accepts.Count() > seen+step%3 })
 		before, _ := relay.Received(patch.ID)
 		net.hosts[2].PowerOff()
 		net.hosts[2].Start()
-		if after, _ := net.nodes[2].Received(patch.ID); after < before || before > 0 && net.nodes[2].hold.pinned < before {
-			t.Fatalf("the relay accepted %d bytes, and has %d after losing power, %d in custody", before, after, net.nodes[2].hold.pinned)
+		if after, _ := net.nodes[2].Received(patch.ID); after < before || before > 0 && net.nodes[2].hold.Pinned < before {
+			t.Fatalf("the relay accepted %d bytes, and has %d after losing power, %d in custody", before, after, net.nodes[2].hold.Pinned)
 		}
 		if before > 0 && before < patch.Size {
 			checked++
@@ -129,13 +130,13 @@ func TestAOneWayLinkWorksThroughAnotherWayBack(t *testing.T) {
 		window{a: 2, b: 3, start: 62, end: 64, forwardOnly: true}, window{a: 3, b: 1, start: 70, end: 80, forwardOnly: true}))
 	random := net.NewRand("loss")
 	net.drop = func(_, _ contact.Node, b bundle.Bundle) bool {
-		return b.Destination.Service == pieceService && net.Now() < time.Hour && random.IntN(10) == 0
+		return b.Destination.Service == transfer.PieceService && net.Now() < time.Hour && random.IntN(10) == 0
 	}
 	patch := net.patch(20 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
 	net.mustArrive(10, patch, 150)
 	net.runUntil(400)
-	if pinned := net.nodes[2].hold.pinned; pinned != 0 {
+	if pinned := net.nodes[2].hold.Pinned; pinned != 0 {
 		t.Fatalf("%d bytes are still in custody", pinned)
 	}
 }
@@ -176,7 +177,7 @@ func TestBulkCannotFillARelay(t *testing.T) {
 	net.ship(10, append(jobs, net.job("b", message.Urgent, urgent))...)
 	net.mustArrive(10, urgent, 61)
 	net.RunUntil(24*time.Hour, func() bool {
-		if used := net.nodes[2].hold.used; used > storage {
+		if used := net.nodes[2].hold.Used; used > storage {
 			t.Fatalf("the relay holds %d bytes", used)
 		}
 		return net.has(10, bulk)
@@ -188,11 +189,11 @@ func TestARecallFreesARelay(t *testing.T) {
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 41}, {a: 2, b: 10, start: 60, end: 70}})
 	net.ship(10, net.job("a", message.Routine, net.patch(20*mb)))
 	net.runUntil(20)
-	pinned := net.nodes[2].hold.pinned
+	pinned := net.nodes[2].hold.Pinned
 	net.ship(10)
 	net.runUntil(80)
-	if pinned == 0 || net.nodes[2].hold.pinned != 0 || len(net.arrived[10]) != 0 {
-		t.Fatalf("custody went from %d to %d bytes, and %d pieces were delivered", pinned, net.nodes[2].hold.pinned, len(net.arrived[10]))
+	if pinned == 0 || net.nodes[2].hold.Pinned != 0 || len(net.arrived[10]) != 0 {
+		t.Fatalf("custody went from %d to %d bytes, and %d pieces were delivered", pinned, net.nodes[2].hold.Pinned, len(net.arrived[10]))
 	}
 }
 
@@ -234,7 +235,7 @@ func TestRelaysForgetWithdrawnNotices(t *testing.T) {
 		net.nodes[ground].Post(message.KindIntent, 10, fmt.Sprint(k), []byte(fmt.Sprint(k)))
 		net.Run(2 * time.Hour)
 	}
-	held := len(net.nodes[2].notices.routes[route{ground, 10}].slots)
+	held := len(net.nodes[2].Carry(10))
 	if net.got(10) != "0 1 2 3 4 5 6 7" || held != 1 {
 		t.Fatalf("the cluster got %q, and the relay holds %d notices", net.got(10), held)
 	}
@@ -266,8 +267,8 @@ func TestARelayCannotForgeAlterOrRedirect(t *testing.T) {
 	}
 	net.runUntil(60)
 	relay := net.nodes[2]
-	forged := message.Seal(message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: ground, To: 10}, Body: []byte("forged")}, relay.config.Trust)
-	own := message.Seal(message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: 2, To: 10}, Body: []byte("own")}, relay.config.Trust)
+	forged := message.Sign(message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: ground, To: 10}, Body: []byte("forged")}, relay.config.Trust)
+	own := message.Sign(message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: 2, To: 10}, Body: []byte("own")}, relay.config.Trust)
 	for _, err := range []error{net.nodes[10].Inject(forged), net.nodes[10].Inject(own), net.nodes[11].Inject(relay.Carry(10)[0])} {
 		if err == nil {
 			t.Error("a forged or redirected notice was taken")
@@ -277,8 +278,8 @@ func TestARelayCannotForgeAlterOrRedirect(t *testing.T) {
 		t.Fatalf("altered bundles gave %d bytes and the notices %q", got, net.got(10)+net.got(11))
 	}
 	net.mustArrive(10, patch, 150)
-	for _, sealed := range relay.Carry(10) {
-		if err := net.nodes[10].Inject(sealed); err != nil {
+	for _, signed := range relay.Carry(10) {
+		if err := net.nodes[10].Inject(signed); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -310,7 +311,7 @@ func TestTheOutlookNamesTheWindow(t *testing.T) {
 	patch := net.patch(80 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
 	outlook, _ := net.nodes[ground].Outlook(10, "a")
-	quote := net.nodes[ground].Quote("b", []Guess{{Cluster: 10, Priority: message.Urgent, Bytes: 50 * mb}})[0]
+	quote := net.nodes[ground].Quote([]Guess{{App: "b", Cluster: 10, Priority: message.Urgent, Bytes: 50 * mb}})[0]
 	net.mustArrive(10, patch, 200)
 	if off := outlook.Arrives.Sub(net.nodes[ground].Now()).Abs(); off > 2*time.Minute || len(outlook.Route) != 2 || outlook.Bytes != patch.Size {
 		t.Fatalf("the outlook was %+v, which is off by %v", outlook, off)
@@ -321,20 +322,20 @@ func TestTheOutlookNamesTheWindow(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add(uint8(noticeService), []byte{}, []byte{0x83, 1, 0x40, 0x40})
-	f.Add(uint8(pieceService), []byte{0xa0}, message.Piece{Size: 1, Data: []byte{1}}.Encode())
-	f.Add(uint8(pieceService), []byte{0xa0}, message.Piece{Size: 1 << 62}.Encode())
+	f.Add(uint8(transfer.NoticeService), []byte{}, []byte{0x83, 1, 0x40, 0x40})
+	f.Add(uint8(transfer.PieceService), []byte{0xa0}, message.Piece{Size: 1, Data: []byte{1}}.Encode())
+	f.Add(uint8(transfer.PieceService), []byte{0xa0}, message.Piece{Size: 1 << 62}.Encode())
 	f.Fuzz(func(t *testing.T, service uint8, block, payload []byte) {
 		net := newNetwork(t, 10*mb, chain()[:2])
 		relay := net.nodes[2]
-		b := net.nodes[ground].envelope(relay.self, uint64(service%3), 1, relay.Now())
+		b := bundle.Bundle{Source: bundle.IPN(ground, 0), Destination: bundle.IPN(relayNode, uint64(service%3)), Created: 1, Lifetime: bundle.Forever, CRC: bundle.CRC16}
 		b.SetCustody(bundle.Custody{Number: 1, Series: 1, Custodian: bundle.IPN(ground, 0)})
-		b.SetBlock(pieceBlockType, block)
+		b.SetBlock(transfer.PieceBlockType, block)
 		b.Payload = payload
 		linkUser{relay}.Receive(ground, b.Encode())
 		net.Run(2 * time.Hour)
-		if relay.hold.used > 10*mb || net.got(10) != "" {
-			t.Fatalf("the relay holds %d bytes, and the cluster got %q", relay.hold.used, net.got(10))
+		if relay.hold.Used > 10*mb || net.got(10) != "" {
+			t.Fatalf("the relay holds %d bytes, and the cluster got %q", relay.hold.Used, net.got(10))
 		}
 	})
 }
@@ -400,5 +401,19 @@ func TestOneTeamsFloodDoesNotCrowdOutAnother(t *testing.T) {
 		if got := net.has(10, lone.Patches[0]); got != wanted || !net.has(10, jobs[5].Patches[0]) {
 			t.Errorf("in team %s, the lone job's arrival in the first window is %v", team, got)
 		}
+	}
+}
+
+func TestAnOpenLastHopTakesEachPieceAsItComes(t *testing.T) {
+	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 30}, {a: 2, b: 10, start: 1, end: 30}})
+	patch := net.patch(20 * message.PieceSize)
+	net.ship(10, net.job("a", message.Routine, patch))
+	for !net.has(2, patch) {
+		net.Run(100 * time.Millisecond)
+	}
+	lastHop := net.nodes[2].peers[10].Contact
+	crossing := lastHop.TimeFor(message.PieceSize) + lastHop.Delay
+	if net.Run(crossing + time.Second); !net.has(10, patch) {
+		t.Errorf("the last piece takes %v to cross, and a second later it has not come", crossing)
 	}
 }

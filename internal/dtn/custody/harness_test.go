@@ -1,21 +1,22 @@
 package custody
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/units"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // In these tests the ground is node 1, relays are 2 to 9, and clusters 10 up.
@@ -50,6 +51,7 @@ type window struct {
 	start, end  float64
 	delay       time.Duration
 	forwardOnly bool
+	metered     bool
 }
 
 func minutes(m float64) time.Duration { return time.Duration(m * float64(time.Minute)) }
@@ -98,6 +100,9 @@ func planOf(t *testing.T, windows []window) *contact.Plan {
 	var schedule contact.Schedule
 	for _, w := range windows {
 		c := contact.Contact{From: w.a, To: w.b, Start: world.Epoch.Add(minutes(w.start)), End: world.Epoch.Add(minutes(w.end)), Rate: testRate, Delay: max(w.delay, 3*time.Second)}
+		if w.metered {
+			schedule.Metered = append(schedule.Metered, contact.Link{From: w.a, To: w.b})
+		}
 		if schedule.Contacts = append(schedule.Contacts, c); !w.forwardOnly {
 			c.From, c.To = c.To, c.From
 			schedule.Contacts = append(schedule.Contacts, c)
@@ -130,7 +135,7 @@ func (net *network) boot(p *world.Process, site spec.Site, charter message.Chart
 			done()
 		})
 	}
-	if n.self.Role != message.Relay {
+	if n.fleet.Self.Role != message.Relay {
 		n.Activate(1, uint64(net.Now()/time.Second)+1)
 	}
 }
@@ -206,17 +211,22 @@ type radio struct {
 	busy    map[contact.Node]bool
 }
 
-func (r *radio) Start(user link.User)          { r.user = user }
-func (r *radio) SetActive(active bool)         { r.active = active }
-func (r *radio) Cancel(contact.Node, uint64)   {}
-func (r *radio) Now() time.Time                { return r.process.Now() }
-func (r *radio) Heard(contact.Node) time.Time  { return time.Time{} }
-func (r *radio) Goodput(contact.Node) float64  { return 1 }
-func (r *radio) Room(peer contact.Node) int64  { return r.open[peer].Volume(r.Now()) }
-func (r *radio) Stats(contact.Node) link.Stats { return link.Stats{} }
-func (r *radio) Wake(peer contact.Node)        { r.process.Post(func() { r.send(peer) }) }
+func (r *radio) Start(user link.User)                       { r.user = user }
+func (r *radio) SetActive(active bool)                      { r.active = active }
+func (r *radio) Cancel(contact.Node, uint64)                {}
+func (r *radio) Now() time.Time                             { return r.process.Now() }
+func (r *radio) TrustedNow() time.Time                      { return r.Now() }
+func (r *radio) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
+func (r *radio) Heard(contact.Node) time.Time               { return time.Time{} }
+func (r *radio) Goodput(contact.Node) float64               { return 1 }
+func (r *radio) Room(peer contact.Node) int64               { return r.open[peer].Volume(r.Now()) }
+func (r *radio) Stats(contact.Node) link.Stats              { return link.Stats{} }
+func (r *radio) Wake(peer contact.Node)                     { r.process.Post(func() { r.send(peer) }) }
 
 func (r *radio) SetPlan(plan *contact.Plan) {
+	if r.plan != nil && bytes.Equal(plan.Encode(), r.plan.Encode()) {
+		return
+	}
 	r.plan = plan
 	for _, peer := range plan.Neighbours(r.self) {
 		r.process.Post(func() { r.await(plan, peer) })

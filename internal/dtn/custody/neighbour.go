@@ -4,156 +4,164 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
+	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/platform/loop"
 )
 
-const (
-	// closingTime is how long before a contact's end the last news is sent.
-	closingTime = 20 * time.Second
-	// refreshGap is how often news is sent in a contact that lasts longer.
-	refreshGap = time.Hour
-	// nearby is the longest delay at which it pays to wait for a neighbour's
-	// stock before sending pieces. It may have got them from another relay.
-	nearby = 30 * time.Second
-	// stockWait is how long past the delay that wait lasts.
-	stockWait = 4 * time.Second
-)
+// inventoryWait is how long past the delay a metered contact waits for a nearby
+// neighbour's inventory before it carries pieces. It may have got them from another relay.
+const inventoryWait = 4 * time.Second
 
-// neighbour is the state of the link to one site.
-type neighbour struct {
-	open    bool
-	contact contact.Contact
-	// atEdge is set as the contact opens, and from shortly before its end.
-	atEdge bool
+// peer is a site, and the state of this node's link to it.
+type peer struct {
+	*fleet.Site
+	channel *transfer.Channel
 	// quietUntil holds pieces back at the start of a contact.
 	quietUntil time.Duration
 
-	notices [urgencies][]*notice
-	queue
-	flights
-	signals
+	schedule.Queue
+	fresh                bool
+	plannedAt, life, gap time.Duration
+	// planned is the region's count of changes when the queue was made.
+	planned  uint64
+	crowding crowding
 
 	closing, wake *loop.Alarm
 }
 
-func (n *Node) initNeighbour(peer *site) {
-	peer.closing = loop.NewAlarm(n.loop, func() {
-		left := peer.contact.End.Sub(n.Now())
-		if peer.atEdge = left < 2*closingTime; !peer.atEdge {
-			peer.closing.Within(min(left-closingTime, refreshGap))
+func (n *Node) newPeer(s *fleet.Site) *peer {
+	p := &peer{Site: s, channel: transfer.NewChannel(&n.endpoint, s)}
+	p.closing = loop.NewAlarm(n.loop, func() {
+		left := p.Contact.End.Sub(n.links.Now())
+		if p.AtEdge = left < 2*transfer.ClosingTime; !p.AtEdge {
+			p.closing.Within(min(left-transfer.ClosingTime, fleet.RefreshGap))
 		}
-		n.sayEverything(peer)
+		n.presumeDelivered(p)
+		n.hold.TrimIdle()
+		if n.shortOfRoom() {
+			n.review.Within(fleet.RefreshGap)
+		}
+		n.sayEverything(p)
 	})
-	peer.wake = loop.NewAlarm(n.loop, func() { n.links.Wake(peer.Node) })
-	peer.signalAlarm = loop.NewAlarm(n.loop, func() { n.signalNow(peer) })
-	peer.repeatAlarm = loop.NewAlarm(n.loop, func() { n.repeatNotices(peer) })
+	p.wake = loop.NewAlarm(n.loop, func() { n.links.Wake(p.Node) })
+	return p
 }
 
-func (n *Node) openContact(peer *site, c contact.Contact) {
-	peer.open, peer.contact, peer.atEdge = true, c, true
-	now := n.Now()
-	if back, ok := n.nextContact(peer, n.self, now); ok && back.Delay <= nearby && !back.Start.After(now.Add(stockWait)) {
-		peer.quietUntil = n.loop.Elapsed() + back.Delay + stockWait
+func (n *Node) openContact(peer *peer, c contact.Contact) {
+	peer.Open, peer.Contact, peer.AtEdge = true, c, true
+	peer.Luck = n.loop.Rand().Float64()
+	now := n.links.Now()
+	back, ok := n.fleet.NextContact(peer.Site, n.fleet.Self, now)
+	if ok && n.fleet.Plan.Metered(n.fleet.Self.Node, peer.Node) && back.Delay <= fleet.Nearby && !back.Start.After(now.Add(inventoryWait)) {
+		peer.quietUntil = n.loop.Elapsed() + back.Delay + inventoryWait
 	}
-	peer.fresh = false
-	n.changed(peer)
-	n.repeatCharter(peer)
-	n.repeatNotices(peer)
+	n.startAfresh(peer)
+	n.changed(peer.Site)
+	n.flood.RepeatCharter(peer.Site)
+	peer.channel.Opened()
 	n.sayEverything(peer)
 	// A report may follow its callback by a commit or two.
-	n.loop.After(closingTime/2, func() { peer.atEdge = peer.open && peer.contact.End.Sub(n.Now()) <= closingTime })
+	n.loop.After(transfer.ClosingTime/2, func() { peer.AtEdge = peer.Open && peer.Contact.End.Sub(n.links.Now()) <= transfer.ClosingTime })
+	n.awaitClosing(peer)
+}
+
+func (n *Node) awaitClosing(peer *peer) {
 	peer.closing.Stop()
-	peer.closing.Within(min(max(closingTime, c.End.Sub(now)-closingTime), refreshGap))
+	peer.closing.Within(min(max(transfer.ClosingTime, peer.Contact.End.Sub(n.links.Now())-transfer.ClosingTime), fleet.RefreshGap))
 }
 
 // sayEverything sends the news that would otherwise wait for a later contact.
-func (n *Node) sayEverything(peer *site) {
+func (n *Node) sayEverything(peer *peer) {
 	for _, f := range n.onContact {
 		f()
 	}
-	n.postStock(false)
-	for _, p := range n.outbox.unsealed {
-		if n.useful(p.slot, peer) {
-			p.lazy, p.parked = false, false
-		}
-	}
-	n.flush()
-	n.signalNow(peer)
+	n.postInventory(false)
+	n.flood.Hurry(peer.Site)
+	peer.channel.SignalNow()
 }
 
-func (n *Node) closeContact(peer *site) {
-	if !peer.open {
+func (n *Node) closeContact(peer *peer) {
+	if !peer.Open {
 		return
 	}
-	peer.open, peer.atEdge, peer.parcels = false, false, nil
-	for _, alarm := range []*loop.Alarm{peer.closing, peer.wake, peer.repeatAlarm} {
-		alarm.Stop()
-	}
-	n.changed(peer)
+	peer.Open, peer.AtEdge, peer.Parcels = false, false, nil
+	peer.closing.Stop()
+	peer.wake.Stop()
+	peer.channel.Closed()
+	n.changed(peer.Site)
 	n.siblings.offerSoon()
 }
 
 // linkUser is the node as its links see it.
 type linkUser struct{ *Node }
 
-// peer returns a site that this node may transmit to. One outside the plan is
-// a neighbour too once the link has found it.
-func (u linkUser) peer(node contact.Node) *site {
-	peer := u.sites[node]
-	if peer != nil && peer.reaches == nil {
-		peer.reaches = u.reachableFrom(peer)
-		peer.reaches[u.ground.Node] = peer.Role != message.Cluster
-		u.neighbours = append(u.neighbours[:len(u.neighbours):len(u.neighbours)], peer)
-		u.offerAll(peer)
-	}
-	return peer
-}
-
 func (u linkUser) Opened(node contact.Node, c contact.Contact) {
-	if peer := u.peer(node); peer != nil && u.active() {
+	peer := u.peers[node]
+	if u.opened[node] = c; peer == nil {
+		return
+	}
+	if u.fleet.Meet(peer.Site) {
+		u.flood.OfferAll(peer.Site)
+	}
+	if u.active() {
 		u.openContact(peer, c)
 	}
 }
 
+func (u linkUser) Revised(node contact.Node, c contact.Contact) {
+	u.opened[node] = c
+	u.noteSurvey(node)
+	if peer := u.peers[node]; peer != nil && peer.Open {
+		moved := !c.End.Equal(peer.Contact.End)
+		if peer.Contact = c; moved {
+			u.awaitClosing(peer)
+		}
+		u.changed(peer.Site)
+	}
+}
+
 func (u linkUser) Closed(node contact.Node) {
-	if peer := u.sites[node]; peer != nil {
+	delete(u.opened, node)
+	u.noteSurvey(node)
+	if peer := u.peers[node]; peer != nil {
 		u.closeContact(peer)
 	}
 }
 
 func (u linkUser) Next(node contact.Node, worst link.Class) (link.Outgoing, bool) {
-	peer := u.sites[node]
-	if peer == nil || !peer.open {
+	peer := u.peers[node]
+	if peer == nil || !peer.Open {
 		return link.Outgoing{}, false
 	}
-	if out, ok := u.nextSignal(peer); ok {
+	if out, ok := peer.channel.NextSignal(); ok {
 		return out, true
 	}
-	if held := u.nextNotice(peer); held != nil {
-		return u.frame(peer, u.launch(peer, &flight{notice: held, class: link.Control}))
-	}
-	if worst == link.Control {
-		return link.Outgoing{}, false
-	}
-	if wait := peer.quietUntil - u.loop.Elapsed(); wait > 0 {
-		peer.wake.Within(wait)
-		return link.Outgoing{}, false
-	}
-	for f := u.nextPiece(peer, worst); f != nil; f = u.nextPiece(peer, worst) {
-		if out, ok := u.frame(peer, u.launch(peer, f)); ok {
-			return out, true
+	for class := link.Control; class <= worst; class++ {
+		for held := u.flood.Next(peer.Site, class); held != nil; held = u.flood.Next(peer.Site, class) {
+			f := peer.channel.Launch(&transfer.Flight{Notice: held, Precedence: class})
+			if out, ok := peer.channel.Frame(f); ok {
+				return out, true
+			}
+			peer.channel.Drop(f)
 		}
-		u.dropFlight(peer, f)
+		for f := u.nextPiece(peer, class); f != nil; f = u.nextPiece(peer, class) {
+			if out, ok := peer.channel.Frame(peer.channel.Launch(f)); ok {
+				return out, true
+			}
+			peer.channel.Drop(f)
+		}
 	}
 	return link.Outgoing{}, false
 }
 
 func (u linkUser) Again(node contact.Node, tag uint64) (link.Outgoing, bool) {
-	if peer := u.sites[node]; peer != nil {
-		if f := peer.flight(tag); f != nil {
-			if out, ok := u.frame(peer, f); ok {
+	if peer := u.peers[node]; peer != nil {
+		if f := peer.channel.Flight(tag); f != nil {
+			if out, ok := peer.channel.Frame(f); ok {
+				peer.channel.Repairing(f)
 				return out, true
 			}
 			u.Lost(node, tag)
@@ -163,24 +171,32 @@ func (u linkUser) Again(node contact.Node, tag uint64) (link.Outgoing, bool) {
 }
 
 func (u linkUser) Sent(node contact.Node, tag uint64, arrives time.Time) {
-	if peer := u.sites[node]; peer != nil {
-		if f := peer.flight(tag); f != nil {
-			u.sent(peer, f, arrives)
+	if peer := u.peers[node]; peer != nil {
+		if f := peer.channel.Flight(tag); f != nil {
+			if peer.channel.Sent(f, arrives); f.Patch != nil {
+				u.siblings.shareFlight(peer.Site, &f.Sending)
+				if u.config.ObserveSent != nil {
+					u.config.ObserveSent(node, f.Patch.ID, f.Index, arrives)
+				}
+			}
 		}
 	}
 }
 
 func (u linkUser) Lost(node contact.Node, tag uint64) {
-	if peer := u.sites[node]; peer != nil {
-		if f := peer.flight(tag); f != nil {
-			u.lost(peer, f)
+	if peer := u.peers[node]; peer != nil {
+		if f := peer.channel.Flight(tag); f != nil {
+			peer.channel.Lost(f)
 		}
 	}
 }
 
 func (u linkUser) Receive(node contact.Node, data []byte) {
-	if peer := u.sites[node]; peer != nil {
-		if err := u.receive(peer, data); err != nil {
+	if peer := u.peers[node]; peer != nil {
+		piece := func(rawBlock, encoded []byte, answer func(bool)) error {
+			return u.receivePieceFrom(peer.Site, rawBlock, encoded, answer)
+		}
+		if err := peer.channel.Receive(data, piece); err != nil {
 			u.loop.Log().Warn("dropped a bundle", "from", peer.Name, "error", err)
 		}
 	}

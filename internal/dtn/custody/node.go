@@ -1,27 +1,28 @@
 // Package custody is the store-and-forward node that runs at every site.
 //
-// It floods signed notices, carries pieces hop by hop under custody, and
-// decides what each contact carries. At the ground and in a cluster each of
-// the three replicas runs one: all of them receive, and one transmits.
+// It joins the parts: flood for notices, pieces for storage, transfer for each
+// hop, and schedule for what each contact carries. At the ground and in a cluster
+// each of the three replicas runs one: all of them receive, and one transmits.
 //
 // Nodes act on state, not on events. The ground's shipments say what each
-// cluster wants, and every site's stock says what it holds. Whatever is wanted
+// cluster wants, and every site's inventory says what it holds. Whatever is wanted
 // and not held gets sent, whether it was never sent, lost, damaged or wiped.
 package custody
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"time"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 )
 
 // Config is what a node is made of.
@@ -36,7 +37,7 @@ type Config struct {
 	// Blobs holds pieces. The ground has none.
 	Blobs disk.Blobs
 	// Patches is where the ground reads pieces. Other roles have none.
-	Patches PieceSource
+	Patches pieces.Source
 	// LAN reaches the site's other replicas. A relay has none.
 	LAN lan.Net
 	// Links is the convergence layer. The node starts it, gives it the plan,
@@ -48,11 +49,6 @@ type Config struct {
 	Observe func(Arrived)
 	// ObserveSent, if set, is told of every piece that has left.
 	ObserveSent func(to contact.Node, patch digest.Sum, index int, arrives time.Time)
-}
-
-// PieceSource is the part of the ground's depot that the node reads.
-type PieceSource interface {
-	Piece(patch digest.Sum, index int) (message.Piece, bool)
 }
 
 // Arrived describes a piece that came over a link.
@@ -74,20 +70,28 @@ type Node struct {
 	loop   loop.Loop
 	links  link.Links
 
-	fleet
-	notices noticeStore
-	outbox  outbox
-	hold    hold
+	fleet    *fleet.Fleet
+	flood    *flood.Flood
+	hold     *pieces.Store
+	endpoint transfer.Endpoint
+	peers    map[contact.Node]*peer
+	// opened holds the links' open contacts, even to nodes that no charter has named yet.
+	opened   map[contact.Node]contact.Contact
+	regions  map[*fleet.Region]*regionState
+	receipts receipts
+	// news tells the queues of pieces that have arrived.
+	news *loop.Alarm
+	// unlisted has, since when, the claims that no shipment lists. review looks for them after contacts.
+	unlisted map[claimKey]time.Duration
+	review   *loop.Alarm
 	// siblings is nil on a relay.
 	siblings *siblings
 
-	// incarnation is drawn at each activation, and is zero while inactive.
-	incarnation uint32
-	onContact   []func()
-	onPieces    func()
-	onStatus    func()
-	onMissing   func(patch digest.Sum)
-	onRejected  func(cluster contact.Node, patches []digest.Short)
+	onContact  []func()
+	onPieces   func()
+	onStatus   func()
+	onMissing  func(patch digest.Sum)
+	onRejected func(cluster contact.Node, patches []digest.Short)
 }
 
 // New starts a node. A relay transmits at once; a replica after Activate.
@@ -96,20 +100,31 @@ func New(config Config) *Node {
 		config.DecodePlan = contact.Decode
 	}
 	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onMissing: func(digest.Sum) {}}
-	n.sites = map[contact.Node]*site{}
-	n.notices = newNoticeStore()
-	n.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(n.loop, n.flush), retry: loop.NewAlarm(n.loop, n.retry)}
-	n.hold = hold{patches: map[digest.Short]*patch{}, unsaved: map[digest.Short]*patch{}, scrubber: loop.NewAlarm(n.loop, n.scrub)}
-	n.hold.news = loop.NewAlarm(n.loop, func() { n.changed(n.self) })
-	n.links = config.Links
+	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
+	n.opened = map[contact.Node]contact.Contact{}
+	n.news = loop.NewAlarm(n.loop, func() { n.changed(n.fleet.Self) })
+	n.review = loop.NewAlarm(n.loop, n.releaseUnlisted)
+	n.flood = flood.New(flood.Config{
+		Loop: n.loop, KV: config.KV, Trust: config.Trust, Fleet: n.fleet, Links: n.links,
+		Act: n.actOn, Share: func(held *flood.Notice) { n.siblings.share(held) }, Lifted: func() { n.siblings.shareLift() },
+	})
+	n.endpoint = transfer.Endpoint{
+		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood,
+		Changed: n.changed, Routed: func() { n.postInventory(true) },
+	}
 	n.adopt(config.Charter)
-	n.loadPieces()
-	n.loadNotices()
+	n.hold = pieces.Open(pieces.Config{Role: n.fleet.Self.Role, Loop: n.loop, KV: config.KV, Blobs: config.Blobs, Source: config.Patches}, holder{n})
+	n.endpoint.Store = n.hold
+	n.flood.Load()
+	n.flood.LoadParts(n.hold)
+	if n.fleet.Self.Role == message.Relay && n.hold.Len() > 0 {
+		n.fleet.Restarts.Add(n.loop.Now()) // its own, which has made it forget the others
+	}
 	n.links.Start(linkUser{n})
 	if config.LAN != nil {
 		n.siblings = newSiblings(n)
 	}
-	if n.self.Role == message.Relay {
+	if n.fleet.Self.Role == message.Relay {
 		n.Activate(0, 0)
 	}
 	return n
@@ -120,19 +135,15 @@ func New(config Config) *Node {
 // whatever is still open.
 func (n *Node) Activate(epoch, term uint64) {
 	n.Deactivate()
-	n.incarnation = n.loop.Rand().Uint32() | 1
-	n.outbox.stamp.Epoch, n.outbox.stamp.Term = epoch, term
-	n.outbox.activated = n.loop.Elapsed()
+	n.endpoint.Incarnation = n.loop.Rand().Uint32() | 1
 	n.links.SetActive(true)
-	for _, peer := range n.neighbours {
-		n.offerAll(peer)
-	}
-	for _, cluster := range n.clusters {
+	n.flood.Activate(epoch, term)
+	for _, cluster := range n.fleet.Clusters {
 		n.postShipment(cluster, false)
 	}
-	n.postStock(false)
+	n.postInventory(false)
 	n.siblings.askForOffers()
-	n.loop.Post(n.deliverAll)
+	n.loop.Post(n.flood.DeliverAll)
 }
 
 // Deactivate stops transmitting, and withdraws all that this replica posted.
@@ -141,37 +152,20 @@ func (n *Node) Deactivate() {
 		return
 	}
 	n.links.SetActive(false)
-	n.incarnation = 0
-	for _, slot := range sortedSlots(n.outbox.posted) {
-		n.Withdraw(slot.Kind, slot.To, slot.Key)
-	}
-	for _, peer := range n.neighbours {
-		n.closeContact(peer)
-		n.orphanFlights(peer)
+	n.endpoint.Incarnation = 0
+	n.flood.Deactivate()
+	clear(n.opened)
+	for _, s := range n.fleet.Neighbours {
+		n.closeContact(n.peers[s.Node])
+		n.peers[s.Node].channel.Orphan()
 	}
 }
 
-func (n *Node) active() bool { return n.incarnation != 0 }
+func (n *Node) active() bool { return n.endpoint.Incarnation != 0 }
 
 // OnContact registers a callback for the start of each outgoing contact, and
 // for shortly before its end: the moments to post a fresh report.
 func (n *Node) OnContact(f func()) { n.onContact = append(n.onContact, f) }
 
-// Now is fleet time, corrected from the neighbours' clocks.
-func (n *Node) Now() time.Time { return n.links.Now() }
-
-// sortedValues lists a map's values in order of key, so that effects repeat.
-func sortedValues[K cmp.Ordered, V any](m map[K]V) []V {
-	values := make([]V, 0, len(m))
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		values = append(values, m[key])
-	}
-	return values
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
+// Now is fleet time. It expires tokens and fires schedules, so no relay can move it.
+func (n *Node) Now() time.Time { return n.links.TrustedNow() }

@@ -5,55 +5,21 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/schedule"
 )
 
-// Hop is one step of a booked route.
-type Hop struct {
-	From, To        contact.Node
-	Leaves, Arrives time.Time
-}
-
-// Place is how much of a job one site holds, or has been sent.
-type Place struct {
-	Node          contact.Node
-	Held, Sending int64
-	// AsOf is when the site last said what it holds.
-	AsOf time.Time
-}
-
-// Load is what one contact is booked to carry.
-type Load struct {
-	Contact contact.Contact
-	Cargo   []Cargo
-}
-
-// Cargo is one job's share of a contact.
-type Cargo struct {
-	Cluster  contact.Node
-	App      string
-	Priority message.Priority
-	Bytes    int64
-}
-
 // Loads lists the coming contacts that have bookings, in order of start.
-func (n *Node) Loads() (loads []Load) {
-	seen := map[*region]bool{}
-	for _, cluster := range n.clusters {
-		if seen[cluster.region] {
+func (n *Node) Loads() (loads []schedule.Load) {
+	seen := map[*fleet.Region]bool{}
+	for _, cluster := range n.fleet.Clusters {
+		if seen[cluster.Region] {
 			continue
 		}
-		seen[cluster.region] = true
-		b := n.recentBooking(cluster.region)
-		for _, l := range b.lanes {
-			for _, s := range l.slots {
-				if len(s.cargo) > 0 && s.contact.End.After(b.made) {
-					loads = append(loads, Load{Contact: s.contact, Cargo: s.cargo})
-				}
-			}
-		}
+		seen[cluster.Region] = true
+		loads = append(loads, n.recentBooking(cluster.Region).Loads()...)
 	}
-	slices.SortStableFunc(loads, func(a, b Load) int { return a.Contact.Start.Compare(b.Contact.Start) })
+	slices.SortStableFunc(loads, func(a, b schedule.Load) int { return a.Contact.Start.Compare(b.Contact.Start) })
 	return loads
 }
 
@@ -68,103 +34,75 @@ type RelayUse struct {
 
 // Relays lists every relay that the ground has heard from.
 func (n *Node) Relays() (uses []RelayUse) {
-	for _, relay := range n.relays {
-		if !relay.stockAt.IsZero() {
+	for _, relay := range n.fleet.Relays {
+		if !relay.InventoryAt.IsZero() {
 			uses = append(uses, RelayUse{
-				Node: relay.Node, Custody: relay.custody, Cached: relay.cached, Reserved: relay.reserved, Status: relay.status, AsOf: relay.stockAt,
+				Node: relay.Node, Custody: relay.Custody, Cached: relay.Cached, Reserved: relay.Reserved, Status: relay.Status, AsOf: relay.InventoryAt,
 			})
 		}
 	}
 	return uses
 }
 
-// Outlook is how and when an app's patches should reach a cluster.
-type Outlook struct {
-	// Arrives is zero if no planned contact can carry them. It is in the past
-	// if they should be there, and word of that has not come back.
-	Arrives time.Time
-	// Bytes are those not yet known to be on the cluster.
-	Bytes int64
-	// Route is the way that the last piece takes.
-	Route  []Hop
-	Places []Place
-	// Delays is set only by Quote, on the first of its clusters in each region.
-	Delays []Delay
-}
-
 // outlookLife is how old a booking may be when it is read for a forecast.
 const outlookLife = time.Minute
 
-func (n *Node) recentBooking(r *region) *booking {
-	if b := r.booking; b != nil && (b.changes == r.changes && n.Now().Sub(b.made).Abs() < 10*outlookLife || n.Now().Sub(b.made).Abs() < outlookLife) {
+func (n *Node) recentBooking(r *fleet.Region) *schedule.Booking {
+	state := n.state(r)
+	if b := state.booking; b != nil && (state.bookedAt == state.changes && n.links.Now().Sub(b.Made).Abs() < 10*outlookLife || n.links.Now().Sub(b.Made).Abs() < outlookLife) {
 		return b
 	}
-	return n.book(r, nil)
+	return n.remember(r, schedule.Book(n.input(r), nil))
 }
 
 // Outlook covers an app's shipped patches. It is false if there are none.
-func (n *Node) Outlook(to contact.Node, app string) (Outlook, bool) {
-	cluster := n.sites[to]
+func (n *Node) Outlook(to contact.Node, app string) (schedule.Outlook, bool) {
+	cluster := n.fleet.Sites[to]
 	if cluster == nil {
-		return Outlook{}, false
+		return schedule.Outlook{}, false
 	}
-	jobs := cluster.jobsOf(app)
+	jobs := cluster.JobsOf(app)
 	if len(jobs) == 0 {
-		return Outlook{}, false
+		return schedule.Outlook{}, false
 	}
-	b := n.recentBooking(cluster.region)
-	if b.outcomes[jobs[0]] == nil {
-		b = n.book(cluster.region, nil)
+	b := n.recentBooking(cluster.Region)
+	if !b.Covers(jobs[0]) {
+		b = n.remember(cluster.Region, schedule.Book(n.input(cluster.Region), nil))
 	}
-	return b.outlook(cluster, jobs), true
+	return b.Outlook(cluster, jobs), true
 }
 
 // Route is the soonest way to a site for a notice that leaves at a given time.
-func (n *Node) Route(to contact.Node, leaving time.Time) (route []Hop) {
-	for _, c := range n.routes(n.self.Node, to, leaving).Path(to) {
-		leaves := later(leaving, c.Start)
+func (n *Node) Route(to contact.Node, leaving time.Time) (route []schedule.Hop) {
+	for _, c := range n.fleet.Routes(n.fleet.Self.Node, to, leaving).Path(to) {
+		leaves := fleet.Later(leaving, c.Start)
 		leaving = leaves.Add(c.Delay)
-		route = append(route, Hop{From: c.From, To: c.To, Leaves: leaves, Arrives: leaving})
+		route = append(route, schedule.Hop{From: c.From, To: c.To, Leaves: leaves, Arrives: leaving})
 	}
 	return route
 }
 
-func (d *demand) jobsOf(app string) []*job {
-	return slices.DeleteFunc(slices.Clone(d.jobs), func(j *job) bool { return j.app != app })
-}
-
-func (b *booking) outlook(cluster *site, jobs []*job) (result Outlook) {
-	last := &outcome{arrives: -never}
-	for _, j := range jobs {
-		if b.outcomes[j].arrives > last.arrives {
-			last = b.outcomes[j]
-		}
+// Setback is how much later a route would end if any one of its windows that are
+// still to close carried nothing. With no route it takes that of a notice which
+// leaves now. It is false if no window can fail, or none would follow.
+func (n *Node) Setback(to contact.Node, route []schedule.Hop) (worst time.Duration, ok bool) {
+	now := n.links.Now()
+	if len(route) == 0 {
+		route = n.Route(to, now)
 	}
-	switch last.arrives {
-	case -never:
-		result.Arrives = cluster.knownAt
-	case never:
-	default:
-		result.Arrives, result.Route = b.time(last.arrives), last.route
-	}
-	for _, s := range append(slices.DeleteFunc(slices.Clone(cluster.region.relays), func(s *site) bool { return s == cluster }), cluster) {
-		place := Place{Node: s.Node, AsOf: s.knownAt}
-		for _, j := range jobs {
-			for _, p := range j.patches {
-				place.Held += bytesOf(p.size, s.has[p.short])
-				for _, c := range b.flying[p.short] {
-					if c.stop.site == s {
-						place.Sending += bytesOf(p.size, c.pieces.minus(s.has[p.short]))
-					}
-				}
-				if s == cluster {
-					result.Bytes += bytesOf(p.size, b.node.lacks(cluster, p))
-				}
-			}
+	for _, hop := range route {
+		window, planned := n.fleet.Plan.Next(hop.From, hop.To, hop.Leaves)
+		if !planned || window.End.Before(now) || !window.End.Before(contact.Forever) {
+			continue
 		}
-		if place.Held+place.Sending > 0 {
-			result.Places = append(result.Places, place)
+		arrives, follows := n.fleet.Arrival(hop.From, to, window.End)
+		if !follows {
+			return 0, false
 		}
+		// The bytes take as long in the later window as in the booked one.
+		last := route[len(route)-1]
+		final, _ := n.fleet.Plan.Next(last.From, last.To, last.Leaves)
+		worst, ok = max(worst, arrives.Sub(fleet.Later(final.Start, now).Add(final.Delay))), true
 	}
-	return result
+	return worst, ok
 }

@@ -1,11 +1,12 @@
 package custody
 
 import (
-	"slices"
-	"time"
-
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
 )
 
 // Guess is a patch for one cluster that is not made yet.
@@ -13,71 +14,50 @@ type Guess struct {
 	Cluster  contact.Node
 	Priority message.Priority
 	Bytes    int64
+	App      string
 }
 
-// Delay is how much later a job would arrive.
-type Delay struct {
-	Cluster contact.Node
-	App     string
-	By      time.Duration
-}
-
-// noticeableDelay is more than two bookings differ by merely from their age.
-const noticeableDelay = 2 * time.Minute
-
-// Quote gives, for each guess, the outlook of an app's shipped patches and that
-// one. Guesses are for different clusters and are booked together, once in each
-// region. Those of one size are taken to be one patch.
-func (n *Node) Quote(app string, guesses []Guess) []Outlook {
-	outlooks, extras := make([]Outlook, len(guesses)), make([]*job, len(guesses))
-	patches, byRegion := map[int64]*patch{}, map[*region][]*job{}
+// Quote gives, for each guess, the outlook of its app's shipped patches and that
+// one. Guesses are for different pairs and are booked together, once in each
+// region. Those of one app and size are taken to be one patch.
+func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
+	outlooks, extras := make([]schedule.Outlook, len(guesses)), make([]*fleet.Job, len(guesses))
+	type content struct {
+		app  string
+		size int64
+	}
+	patches, byRegion := map[content]*pieces.Patch{}, map[*fleet.Region][]*fleet.Job{}
 	for i, guess := range guesses {
-		cluster := n.sites[guess.Cluster]
+		cluster := n.fleet.Sites[guess.Cluster]
 		if cluster == nil {
 			outlooks[i].Bytes = guess.Bytes
 			continue
 		}
 		size := min(max(guess.Bytes, 0), message.MaxPatchSize)
-		if patches[size] == nil {
-			patches[size] = &patch{size: size, count: message.PieceCount(size), held: whole(message.PieceCount(size))}
+		same := content{guess.App, size}
+		if patches[same] == nil {
+			patches[same] = &pieces.Patch{Size: size, Count: message.PieceCount(size), Held: span.Whole(message.PieceCount(size))}
 		}
-		extras[i] = &job{cluster: cluster, app: app, priority: guess.Priority, since: n.Now(), patches: []*patch{patches[size]}}
-		if shipped := cluster.jobsOf(app); len(shipped) > 0 {
-			extras[i].team = shipped[0].team
+		extras[i] = &fleet.Job{Cluster: cluster, App: guess.App, Priority: guess.Priority, Since: n.links.Now(), Patches: []*pieces.Patch{patches[same]}}
+		if shipped := cluster.JobsOf(guess.App); len(shipped) > 0 {
+			extras[i].Team = shipped[0].Team
 		}
-		byRegion[cluster.region] = append(byRegion[cluster.region], extras[i])
+		byRegion[cluster.Region] = append(byRegion[cluster.Region], extras[i])
 	}
-	booked := map[*region]*booking{}
+	booked := map[*fleet.Region]*schedule.Booking{}
 	for i, extra := range extras {
 		if extra == nil {
 			continue
 		}
-		var delays []Delay
-		r := extra.cluster.region
+		var delays []schedule.Delay
+		r := extra.Cluster.Region
 		if booked[r] == nil {
 			before := n.recentBooking(r)
-			booked[r] = n.book(r, byRegion[r])
-			delays = booked[r].delaysSince(before, r, byRegion[r])
+			booked[r] = schedule.Book(n.input(r), byRegion[r])
+			delays = booked[r].DelaysSince(before, byRegion[r])
 		}
-		outlooks[i] = booked[r].outlook(extra.cluster, append(extra.cluster.jobsOf(app), extra))
+		outlooks[i] = booked[r].Outlook(extra.Cluster, append(extra.Cluster.JobsOf(extra.App), extra))
 		outlooks[i].Delays = delays
 	}
 	return outlooks
-}
-
-// delaysSince leaves out the jobs that the extra ones follow.
-func (b *booking) delaysSince(before *booking, r *region, extras []*job) (delays []Delay) {
-	for _, cluster := range r.clusters {
-		own := slices.IndexFunc(extras, func(j *job) bool { return j.cluster == cluster })
-		for _, j := range cluster.jobs {
-			was, is := before.outcomes[j], b.outcomes[j]
-			if was == nil || was.arrives == -never || is.arrives == never || own >= 0 && j.app == extras[own].app {
-				continue
-			}
-			if by := b.time(is.arrives).Sub(before.time(was.arrives)); by > noticeableDelay {
-				delays = append(delays, Delay{Cluster: cluster.Node, App: j.app, By: by.Round(time.Second)})
-			}
-		}
-	}
-	return delays
 }

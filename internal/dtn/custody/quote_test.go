@@ -4,14 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/message"
+	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/protocol/message"
 )
 
 func TestADeploysClustersShareTheTrunkInAQuote(t *testing.T) {
 	net := newNetwork(t, ample, append(chain(), repeated(120, 12, window{a: 2, b: 11, start: 60, end: 70})...))
 	late := func(second int64) (count int) {
 		node := net.nodes[ground]
-		for _, outlook := range node.Quote("a", []Guess{{10, message.Routine, 40 * mb}, {11, message.Routine, second}}) {
+		for _, outlook := range node.Quote([]Guess{{10, message.Routine, 40 * mb, "a"}, {11, message.Routine, second, "a"}}) {
 			if outlook.Arrives.Sub(node.Now()) > 2*time.Hour {
 				count++
 			}
@@ -25,10 +26,33 @@ func TestADeploysClustersShareTheTrunkInAQuote(t *testing.T) {
 
 func TestEachClusterThatSharesAHopHasItInItsRoute(t *testing.T) {
 	net := newNetwork(t, ample, append(chain(), repeated(120, 12, window{a: 2, b: 11, start: 60, end: 70})...))
-	guesses := []Guess{{10, message.Routine, mb}, {11, message.Routine, mb}, {2, message.Bulk, mb}}
-	for i, outlook := range net.nodes[ground].Quote("a", guesses) {
+	guesses := []Guess{{10, message.Routine, mb, "a"}, {11, message.Routine, mb, "a"}, {2, message.Bulk, mb, "a"}}
+	for i, outlook := range net.nodes[ground].Quote(guesses) {
 		if route := outlook.Route; len(route) == 0 || route[0].From != ground || route[len(route)-1].To != guesses[i].Cluster {
 			t.Errorf("the route to %d is %+v", guesses[i].Cluster, route)
 		}
+	}
+}
+
+func TestAQuoteKnowsItsRiskAndWhatItWaitsBehind(t *testing.T) {
+	net := newNetwork(t, ample, chain())
+	node := net.nodes[ground]
+	net.ship(10, net.job("a", message.Bulk, net.patch(20*mb)))
+	quote := node.Quote([]Guess{{10, message.Urgent, mb, "a"}})[0]
+	if quote.Earlier != 20*mb || quote.Bytes != 21*mb {
+		t.Errorf("%d of %d bytes are said to be of earlier versions", quote.Earlier, quote.Bytes)
+	}
+	for _, route := range [][]schedule.Hop{quote.Route, nil} {
+		if setback, ok := node.Setback(10, route); !ok || setback != 2*time.Hour {
+			t.Errorf("a failed window is said to cost %v (%v)", setback, ok)
+		}
+	}
+}
+
+func TestSeveralAppsOfOneClusterAreQuotedTogether(t *testing.T) {
+	net := newNetwork(t, ample, chain())
+	outlooks := net.nodes[ground].Quote([]Guess{{10, message.Routine, 2 * mb, "a"}, {10, message.Urgent, 2 * mb, "b"}})
+	if !outlooks[1].Arrives.Before(outlooks[0].Arrives) || outlooks[1].Arrives.IsZero() {
+		t.Errorf("the routine one arrives at %v, and the urgent one at %v", outlooks[0].Arrives, outlooks[1].Arrives)
 	}
 }

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // hashAside is the size from which a piece takes long enough to hash that it is
@@ -21,7 +24,7 @@ type receipts struct {
 	unchecked []*receipt
 	// Bundles come in runs with one block, which is decoded once.
 	rawBlock []byte
-	block    pieceBlock
+	block    transfer.PieceBlock
 }
 
 // receipt is a piece that has come. Its id is zero if it proves none.
@@ -29,14 +32,14 @@ type receipt struct {
 	encoded []byte
 	piece   message.Piece
 	id      digest.Sum
-	block   pieceBlock
+	block   transfer.PieceBlock
 	done    func(stored bool)
 
-	from    *site
+	from    *fleet.Site
 	checked bool
 }
 
-func newReceipt(encoded []byte, block pieceBlock, done func(stored bool)) (*receipt, error) {
+func newReceipt(encoded []byte, block transfer.PieceBlock, done func(stored bool)) (*receipt, error) {
 	piece, err := message.ParsePiece(encoded)
 	return &receipt{encoded: encoded, piece: piece, block: block, done: done}, err
 }
@@ -48,10 +51,10 @@ func (r *receipt) prove() {
 }
 
 // receivePieceFrom answers later, unless the piece proves to be malformed.
-func (n *Node) receivePieceFrom(peer *site, rawBlock, encoded []byte, answer func(accept bool)) error {
-	in := &n.hold.receipts
+func (n *Node) receivePieceFrom(peer *fleet.Site, rawBlock, encoded []byte, answer func(accept bool)) error {
+	in := &n.receipts
 	if in.rawBlock == nil || !bytes.Equal(rawBlock, in.rawBlock) {
-		block, err := wire.Decode[pieceBlock](rawBlock)
+		block, err := wire.Decode[transfer.PieceBlock](rawBlock)
 		if err != nil {
 			return err
 		}
@@ -82,7 +85,7 @@ func (n *Node) takeFromLink(r *receipt) {
 	arrived, err := n.take(r)
 	if arrived.Refused {
 		r.done(false)
-		n.postStock(true)
+		n.postInventory(true)
 	} else if err != nil {
 		n.loop.Log().Warn("dropped a bundle", "from", r.from.Name, "error", err)
 		return
@@ -93,7 +96,7 @@ func (n *Node) takeFromLink(r *receipt) {
 }
 
 // receivePiece checks and stores a piece. Unless it fails, it calls done later.
-func (n *Node) receivePiece(encoded []byte, block pieceBlock, done func(stored bool)) (Arrived, error) {
+func (n *Node) receivePiece(encoded []byte, block transfer.PieceBlock, done func(stored bool)) (Arrived, error) {
 	r, err := newReceipt(encoded, block, done)
 	if err != nil {
 		return Arrived{}, err
@@ -102,33 +105,35 @@ func (n *Node) receivePiece(encoded []byte, block pieceBlock, done func(stored b
 	return n.take(r)
 }
 
+// take names a piece by what its proof hashes to, and never by its sender's word. So
+// a relay cannot put other bytes into a patch that a shipment lists.
 func (n *Node) take(r *receipt) (_ Arrived, err error) {
 	block := r.block
-	if r.id.IsZero() || n.self == n.ground || len(block.Bound) > maxBound {
+	if r.id.IsZero() || n.fleet.Self == n.fleet.Ground || len(block.Bound) > transfer.MaxBound {
 		return Arrived{}, errors.New("the piece is malformed, or not for this site")
 	}
-	p := n.patch(r.id, r.piece.Size)
+	p := n.hold.Patch(r.id, r.piece.Size)
 	if p == nil {
 		return Arrived{}, errors.New("the piece's patch has another's short id")
 	}
-	if n.self.Role == message.Cluster {
+	if n.fleet.Self.Role == message.Cluster {
 		block.Bound = n.ownBound(block.Bound)
 	}
 	index := int(r.piece.Index)
-	arrived := Arrived{Patch: r.id, Index: index, Bytes: message.PieceLen(p.size, index), Spare: block.Class == link.Spare}
-	arrived.Again, err = n.store(&arrival{patch: p, index: index, bound: block.Bound, done: r.done}, r.encoded, block.priority())
+	arrived := Arrived{Patch: r.id, Index: index, Bytes: message.PieceLen(p.Size, index), Spare: block.Class == link.Spare}
+	arrived.Again, err = n.hold.Keep(&pieces.Arrival{Patch: p, Index: index, Bound: block.Bound, Done: r.done}, r.encoded, block.Priority())
 	arrived.Refused = err != nil
-	n.tidy(p)
+	n.hold.Tidy(p)
 	return arrived, err
 }
 
 // ownBound makes a cluster keep a piece until a newer shipment leaves it out.
-func (n *Node) ownBound(given []bound) []bound {
-	own := bound{Cluster: n.self.Node, Stamp: n.self.shipped}
+func (n *Node) ownBound(given []pieces.Bound) []pieces.Bound {
+	own := pieces.Bound{Cluster: n.fleet.Self.Node, Stamp: n.fleet.Self.Shipped}
 	for _, to := range given {
 		if to.Cluster == own.Cluster {
 			own = to
 		}
 	}
-	return []bound{own}
+	return []pieces.Bound{own}
 }

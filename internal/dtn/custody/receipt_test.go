@@ -4,7 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"lodestar/internal/message"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
 )
 
 // The world finishes work off the loop in a drawn order.
@@ -26,7 +27,7 @@ func TestPiecesHashedOffTheLoopAreTakenInOrder(t *testing.T) {
 	for _, arrived := range net.arrived[relayNode] {
 		got = append(got, arrived.Bytes)
 	}
-	if accepts := relay.ground.accepts; !slices.Equal(got, want) || !slices.Equal(accepts, spans{{0, 50}, {51, 100}}) {
+	if accepts := relay.peers[ground].channel.Accepts; !slices.Equal(got, want) || !slices.Equal(accepts, span.Whole(100).Without(50)) {
 		t.Fatalf("it took pieces of %v bytes, and accepted %v", got, accepts)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -14,28 +12,31 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/disk/blobs"
-	"lodestar/internal/disk/pebblekv"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/dtn/udp"
-	"lodestar/internal/keys"
-	"lodestar/internal/loop"
-	"lodestar/internal/loop/realloop"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/platform/disk/blobs"
+	"lodestar/internal/platform/disk/pebblekv"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/loop/realloop"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // closedLinks never opens a contact.
 type closedLinks struct{ link.Links }
 
-func (closedLinks) Start(link.User)       {}
-func (closedLinks) SetPlan(*contact.Plan) {}
-func (closedLinks) SetActive(bool)        {}
-func (closedLinks) Now() time.Time        { return time.Now() }
+func (closedLinks) Start(link.User)                            {}
+func (closedLinks) SetPlan(*contact.Plan)                      {}
+func (closedLinks) SetActive(bool)                             {}
+func (closedLinks) TrustedNow() time.Time                      { return time.Now() }
+func (closedLinks) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
+func (closedLinks) Now() time.Time                             { return time.Now() }
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -82,19 +83,19 @@ func benchFleet() (spec.Fleet, keys.Authority) {
 	return fleet, keys.SeededAuthority(1)
 }
 
-// startRelay runs a relay on a real loop and disk, until stop is called.
-func startRelay(dir string, plan *contact.Plan, links func(loop.Loop) link.Links) (relay *Node, stop func()) {
+// startSite runs a node on a real loop and disk, until stop is called.
+func startSite(site spec.Site, dir string, plan *contact.Plan, links func(loop.Loop) link.Links) (node *Node, stop func()) {
 	fleet, authority := benchFleet()
 	l := newLoop()
 	charter := authority.Charter(fleet, plan.Encode())
 	kv := must(pebblekv.Open(l, filepath.Join(dir, "kv"), pebblekv.Options{Small: true, OnDamage: func(err error) { panic(err) }}))
 	pieces := must(blobs.Open(filepath.Join(dir, "blobs"), l))
-	relay = New(Config{
-		Self: relayNode, Charter: charter, Trust: keys.NewRing(authority.Private(fleet.Relays[0].Site), charter),
+	node = New(Config{
+		Self: site.Node, Charter: charter, Trust: keys.NewRing(authority.Private(site), charter),
 		Loop: l, KV: kv, Blobs: pieces, Links: links(l),
 	})
 	stopLoop := runLoop(l)
-	return relay, func() {
+	return node, func() {
 		stopLoop()
 		must(0, kv.Close())
 		must(0, pieces.Close())
@@ -102,34 +103,39 @@ func startRelay(dir string, plan *contact.Plan, links func(loop.Loop) link.Links
 }
 
 func startLoneRelay(dir string) (relay *Node, stop func()) {
-	return startRelay(dir, new(contact.Plan), func(loop.Loop) link.Links { return closedLinks{} })
+	fleet, _ := benchFleet()
+	return startSite(fleet.Relays[0].Site, dir, new(contact.Plan), func(loop.Loop) link.Links { return closedLinks{} })
 }
 
-func pieceBundle(number int, piece message.Piece, to bound) []byte {
+func pieceBundle(number int, piece message.Piece, to pieces.Bound) []byte {
 	b := bundle.Bundle{
-		Destination: bundle.IPN(relayNode, pieceService), Source: bundle.IPN(ground, pieceService),
+		Destination: bundle.IPN(relayNode, transfer.PieceService), Source: bundle.IPN(ground, transfer.PieceService),
 		Created: 1, Sequence: uint64(number), Lifetime: bundle.Forever, Flags: bundle.NoFragment, CRC: bundle.CRC16,
 	}
-	b.SetCustody(bundle.Custody{Number: uint64(number), Series: 1, Custodian: bundle.IPN(ground, adminService)})
-	b.SetBlock(pieceBlockType, wire.Encode(pieceBlock{Class: link.Routine, Bound: []bound{to}}))
+	b.SetCustody(bundle.Custody{Number: uint64(number), Series: 1, Custodian: bundle.IPN(ground, transfer.AdminService)})
+	b.SetBlock(transfer.PieceBlockType, wire.Encode(transfer.PieceBlock{Class: link.Routine, Bound: []pieces.Bound{to}}))
 	b.Payload = piece.Encode()
 	return b.Encode()
 }
 
-func boundBy(shipment int) bound {
-	return bound{Cluster: contact.Node(firstCluster + shipment%benchClusters), Stamp: message.Stamp{Epoch: 1, Term: 1, Count: uint64(shipment)}}
+func boundBy(shipment int) pieces.Bound {
+	return pieces.Bound{Cluster: contact.Node(firstCluster + shipment%benchClusters), Stamp: message.Stamp{Epoch: 1, Term: 1, Count: uint64(shipment)}}
 }
 
 // wholePatch is a bundle that holds a patch of its own, which is the most work
 // for a relay. Each shipment accounts for a hundred.
 func wholePatch(number int, data []byte) []byte {
+	return pieceBundle(number, onlyPiece(number, data), boundBy(number/100))
+}
+
+func onlyPiece(number int, data []byte) message.Piece {
 	binary.BigEndian.PutUint64(data, uint64(number))
-	return pieceBundle(number, message.Piece{Size: int64(len(data)), Data: data}, boundBy(number/100))
+	return message.Piece{Size: int64(len(data)), Data: data}
 }
 
 // awaitCustody returns once so many patches have come, and the last is synced.
 func awaitCustody(relay *Node, patches int) {
-	await(relay.loop, func() bool { return len(relay.hold.patches) == patches && !relay.hold.syncing })
+	await(relay.loop, func() bool { return relay.hold.Len() == patches && relay.hold.Idle() })
 }
 
 // feed hands a relay so many bundles.
@@ -172,15 +178,20 @@ func feedShipments(relay *Node, patches, pieces int) {
 		}
 		return pieceBundle(number, tree.Piece(number%pieces, data), boundBy(patch))
 	})
+	postShipments(relay, shipments, patches)
+	awaitCustody(relay, patches)
+}
+
+// postShipments hands a relay one for each cluster, newer than any of so many patches' bounds.
+func postShipments(relay *Node, shipments []message.Shipment, patches int) {
 	fleet, authority := benchFleet()
 	ring := keys.NewRing(authority.Private(fleet.Ground), authority.Charter(fleet, new(contact.Plan).Encode()))
 	for i, shipment := range shipments {
 		to := boundBy(patches*benchClusters + i)
 		slot := message.Slot{Kind: message.KindShipment, From: ground, To: to.Cluster}
-		sealed := message.Seal(message.Notice{Slot: slot, Stamp: to.Stamp, Body: wire.Encode(shipment)}, ring)
-		relay.loop.Post(func() { must(relay.receiveNotice(sealed, relay.ground)) })
+		signed := message.Sign(message.Notice{Slot: slot, Stamp: to.Stamp, Body: wire.Encode(shipment)}, ring)
+		relay.loop.Post(func() { must(relay.flood.Receive(signed, relay.fleet.Ground)) })
 	}
-	awaitCustody(relay, patches)
 }
 
 // source is a ground that sends numbered bundles as fast as its link takes them.
@@ -214,10 +225,11 @@ func (s *source) Lost(peer contact.Node, tag uint64) {
 	s.links.Wake(peer)
 }
 
-func (*source) Receive(contact.Node, []byte)         {}
-func (*source) Sent(contact.Node, uint64, time.Time) {}
-func (*source) Opened(contact.Node, contact.Contact) {}
-func (*source) Closed(contact.Node)                  {}
+func (*source) Receive(contact.Node, []byte)          {}
+func (*source) Sent(contact.Node, uint64, time.Time)  {}
+func (*source) Revised(contact.Node, contact.Contact) {}
+func (*source) Opened(contact.Node, contact.Contact)  {}
+func (*source) Closed(contact.Node)                   {}
 
 var bundleSizes = []int{1000, message.PieceSize}
 
@@ -239,64 +251,30 @@ func BenchmarkRelayAcceptsCustody(b *testing.B) {
 	}
 }
 
-// The link is planned at 16 gigabits, so that the relay sets the pace.
-func BenchmarkRelayAcceptsCustodyOverUDP(b *testing.B) {
-	const rate = 2e9
-	plan := must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{
-		contact.Always(ground, relayNode, rate, 0), contact.Always(relayNode, ground, rate, 0),
-	}}))
-	for _, size := range bundleSizes {
-		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
-			conns := map[contact.Node]udp.Conn{ground: must(udp.Listen("127.0.0.1:0")), relayNode: must(udp.Listen("127.0.0.1:0"))}
-			open := func(l loop.Loop, self contact.Node) link.Links {
-				links := udp.Open(l, link.Config{Self: self, Ground: ground, Plan: plan}, udp.Config{
-					Conn: conns[self], Keys: func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
-					Addresses: func(peer contact.Node) []netip.AddrPort {
-						return []netip.AddrPort{conns[peer].LocalAddr().(*net.UDPAddr).AddrPort()}
-					},
-				})
-				b.Cleanup(func() { must(0, links.Close()) })
-				return links
-			}
-			relay, stop := startRelay(b.TempDir(), plan, func(l loop.Loop) link.Links { return open(l, relayNode) })
-			defer stop()
-			l := newLoop()
-			s := &source{links: open(l, ground), data: make([]byte, size), count: b.N}
-			s.links.Start(s)
-			s.links.SetActive(true)
-			timeBundles(b, size, func() {
-				defer runLoop(l)()
-				awaitCustody(relay, b.N)
-			})
-			b.ReportMetric(float64(s.links.Stats(relayNode).Total())/float64(b.N*size), "sent/byte")
-		})
-	}
-}
-
 // A restart lasts until the relay's loop has done all that starting gave it.
 // Patches of 50 pieces are about the mean of deep-ops, and those of one the worst.
 func BenchmarkRelayRestartsWithAMillionBundles(b *testing.B) {
 	const count = 1_000_000
-	for _, pieces := range []int{50, 1} {
-		b.Run(fmt.Sprint(count/pieces, "patches"), func(b *testing.B) {
+	for _, each := range []int{50, 1} {
+		b.Run(fmt.Sprint(count/each, "patches"), func(b *testing.B) {
 			dir := b.TempDir()
 			relay, stop := startLoneRelay(dir)
-			if pieces == 1 {
+			if each == 1 {
 				feedWholePatches(relay, count, 1000)
 			} else {
-				feedShipments(relay, count/pieces, pieces)
+				feedShipments(relay, count/each, each)
 			}
 			stop()
-			pinned := relay.hold.pinned
+			pinned := relay.hold.Pinned
 			for b.Loop() {
 				b.StopTimer()
 				debug.FreeOSMemory() // a new process has no heap to reuse
 				b.StartTimer()
 				relay, stop := startLoneRelay(dir)
-				awaitCustody(relay, count/pieces)
+				awaitCustody(relay, count/each)
 				b.StopTimer()
-				if stop(); relay.hold.pinned != pinned || pinned < count*pieceOverhead {
-					b.Fatalf("the relay had custody of %d bytes, and has %d", pinned, relay.hold.pinned)
+				if stop(); relay.hold.Pinned != pinned || pinned < count*pieces.Overhead {
+					b.Fatalf("the relay had custody of %d bytes, and has %d", pinned, relay.hold.Pinned)
 				}
 				b.StartTimer()
 			}

@@ -2,14 +2,16 @@ package custody
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
@@ -31,7 +33,7 @@ func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
 				net.nodes[ground].Post(message.KindIntent, 10, "a", []byte("intent"))
 				net.mustArrive(10, patch, 320)
 				net.runUntil(700)
-				if pinned := net.nodes[2].hold.pinned; cuts != 5 || pinned != 0 || len(net.delivered[10]) == 0 {
+				if pinned := net.nodes[2].hold.Pinned; cuts != 5 || pinned != 0 || len(net.delivered[10]) == 0 {
 					t.Fatalf("after %d cuts, %d bytes are still in custody and the cluster got %q", cuts, pinned, net.got(10))
 				}
 			})
@@ -102,10 +104,10 @@ func TestARecallFreesARestartedRelayOfALaterClustersPieces(t *testing.T) {
 	net.hosts[2].PowerOff()
 	net.hosts[2].Start()
 	net.runUntil(31)
-	pinned := net.nodes[2].hold.pinned
+	pinned := net.nodes[2].hold.Pinned
 	net.ship(11)
-	if net.runUntil(80); pinned == 0 || net.nodes[2].hold.pinned != 0 {
-		t.Fatalf("custody went from %d to %d bytes", pinned, net.nodes[2].hold.pinned)
+	if net.runUntil(80); pinned == 0 || net.nodes[2].hold.Pinned != 0 {
+		t.Fatalf("custody went from %d to %d bytes", pinned, net.nodes[2].hold.Pinned)
 	}
 }
 
@@ -118,4 +120,48 @@ func TestDamageIsFoundEarlyEvenIfTheClaimsWentWithIt(t *testing.T) {
 	net.hosts[2].Disk().DamageKV()
 	net.hosts[2].Start()
 	net.mustArrive(10, patch, 210)
+}
+
+func TestASiteRecoversFromACopyThatSignedWithHigherStamps(t *testing.T) {
+	for _, c := range []struct {
+		from, to contact.Node
+		kind     message.Kind
+	}{{ground, 10, message.KindIntent}, {10, ground, message.KindReport}} {
+		// The copy's word reaches the far end, and the near relay forgets it.
+		net := newNetwork(t, ample, repeated(60, 40, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 3, start: 20, end: 30}, window{a: 3, b: 10, start: 40, end: 50}))
+		net.nodes[c.from].Activate(1, 1<<30)
+		net.nodes[c.from].Post(c.kind, c.to, "", []byte("copy"))
+		net.runUntil(235)
+		near := net.hosts[map[contact.Node]contact.Node{ground: 2, 10: 3}[c.from]]
+		near.PowerOff()
+		near.Disk().Wipe()
+		near.Start()
+		for round, patience := range []int{12, 4} {
+			// The second round is a restart, which must not have to learn it again.
+			net.hosts[c.from].PowerOff()
+			net.hosts[c.from].Start()
+			word := fmt.Sprint("real", round)
+			for hour := 0; !strings.Contains(net.got(c.to), word); hour++ {
+				if hour > patience {
+					t.Fatalf("node %d has only got %q", c.to, net.got(c.to))
+				}
+				net.nodes[c.from].Post(c.kind, c.to, "", fmt.Append(nil, word, hour))
+				net.Run(time.Hour)
+			}
+		}
+	}
+}
+
+func TestASiteThatIsAddedWhileItsWindowIsOpenIsServed(t *testing.T) {
+	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 60}, {a: 2, b: 10, start: 10, end: 60}})
+	whole := net.nodes[ground].Charter()
+	without := whole
+	without.Members = slices.DeleteFunc(slices.Clone(whole.Members), func(m message.Member) bool { return m.Node == 10 })
+	without.Version, whole.Version = whole.Version+1, whole.Version+2
+	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(without))
+	net.runUntil(20)
+	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(whole))
+	patch := net.patch(mb)
+	net.ship(10, net.job("a", message.Routine, patch))
+	net.mustArrive(10, patch, 25)
 }

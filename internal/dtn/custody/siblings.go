@@ -4,13 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -27,7 +32,7 @@ type siblings struct {
 	node *Node
 	up   [lan.Replicas]bool
 	// offers is what each has said that it holds, less what was asked for.
-	offers [lan.Replicas][]holding
+	offers [lan.Replicas][]fleet.Holding
 	// pulling is set while a sibling owes an answer.
 	pulling    [lan.Replicas]bool
 	unshared   []sharedFlight
@@ -39,11 +44,16 @@ type siblingMessage struct {
 	Notice  []byte         `cbor:"1,keyasint,omitempty"`
 	Flights []sharedFlight `cbor:"2,keyasint,omitempty"`
 	// AskForOffer is answered with Offer, and Pull with pieces and then Pulled.
-	AskForOffer bool      `cbor:"3,keyasint,omitempty"`
-	Offer       []holding `cbor:"4,keyasint,omitempty"`
-	Pull        []holding `cbor:"5,keyasint,omitempty"`
-	Piece       []byte    `cbor:"6,keyasint,omitempty"`
-	Pulled      bool      `cbor:"7,keyasint,omitempty"`
+	AskForOffer bool            `cbor:"3,keyasint,omitempty"`
+	Offer       []fleet.Holding `cbor:"4,keyasint,omitempty"`
+	Pull        []fleet.Holding `cbor:"5,keyasint,omitempty"`
+	Piece       []byte          `cbor:"6,keyasint,omitempty"`
+	Pulled      bool            `cbor:"7,keyasint,omitempty"`
+	Lift        uint64          `cbor:"8,keyasint,omitempty"`
+	// Surveys is all of the leader's, for any replica to show.
+	Surveys *map[contact.Node]contact.Survey `cbor:"55,keyasint,omitempty"`
+	// Restarts is for a replica that has been down.
+	Restarts fleet.Restarts `cbor:"56,keyasint,omitzero"`
 }
 
 type sharedFlight struct {
@@ -53,7 +63,7 @@ type sharedFlight struct {
 	Size    int64
 	Index   int
 	Class   link.Class
-	Bound   []bound
+	Bound   []pieces.Bound
 	Arrives int64
 }
 
@@ -80,18 +90,30 @@ func (s *siblings) broadcast(m siblingMessage) {
 	}
 }
 
-func (s *siblings) share(held *notice) {
+func (s *siblings) share(held *flood.Notice) {
 	if s != nil {
-		s.broadcast(siblingMessage{Notice: held.sealed})
+		s.broadcast(siblingMessage{Notice: held.Signed})
 	}
 }
 
-func shared(to *site, f *flight) sharedFlight {
-	return sharedFlight{To: to.Node, Patch: f.patch.id, Size: f.patch.size, Index: f.index, Class: f.class, Bound: f.bound, Arrives: f.arrives.UnixMilli()}
+func (s *siblings) shareLift() {
+	if s != nil {
+		s.broadcast(siblingMessage{Lift: s.node.flood.Lift()})
+	}
+}
+
+func (s *siblings) shareSurveys() {
+	if s != nil {
+		s.broadcast(siblingMessage{Surveys: &s.node.fleet.Self.Surveys})
+	}
+}
+
+func shared(to *fleet.Site, f *fleet.Sending) sharedFlight {
+	return sharedFlight{To: to.Node, Patch: f.Patch.ID, Size: f.Patch.Size, Index: f.Index, Class: f.Class, Bound: f.Bound, Arrives: f.Arrives.UnixMilli()}
 }
 
 // shareFlight spares the next leader from sending a piece again.
-func (s *siblings) shareFlight(to *site, f *flight) {
+func (s *siblings) shareFlight(to *fleet.Site, f *fleet.Sending) {
 	if s != nil {
 		s.unshared = append(s.unshared, shared(to, f))
 		s.shareAlarm.Within(5 * time.Second)
@@ -99,7 +121,7 @@ func (s *siblings) shareFlight(to *site, f *flight) {
 }
 
 func (s *siblings) askForOffers() {
-	if s != nil && s.node.self.Role == message.Cluster {
+	if s != nil && s.node.fleet.Self.Role == message.Cluster {
 		s.broadcast(siblingMessage{AskForOffer: true})
 	}
 }
@@ -108,15 +130,15 @@ func (s *siblings) askForOffers() {
 func (s *siblings) offerSoon() {
 	if s != nil && len(s.offer()) > 0 {
 		s.askForOffers()
-		s.offerAlarm.Within(nearby)
+		s.offerAlarm.Within(fleet.Nearby)
 	}
 }
 
-func (s *siblings) offer() (holdings []holding) {
-	if s.node.self.Role == message.Cluster {
-		for _, p := range sortedValues(s.node.hold.patches) {
-			if !p.built {
-				holdings = append(holdings, holding{Patch: p.short, Pieces: p.held.runs()})
+func (s *siblings) offer() (holdings []fleet.Holding) {
+	if s.node.fleet.Self.Role == message.Cluster {
+		for _, p := range s.node.hold.All() {
+			if !p.Built {
+				holdings = append(holdings, fleet.Holding{Patch: p.Short, Pieces: p.Held.Runs()})
 			}
 		}
 	}
@@ -130,17 +152,22 @@ func (s *siblings) Up(peer lan.Peer) {
 	}
 	n := s.node
 	s.up[peer.Index] = true
-	notices := n.notices.all()
-	slices.SortStableFunc(notices, func(a, b *notice) int { return urgency(a.Slot.Kind) - urgency(b.Slot.Kind) })
-	for _, held := range notices {
-		if held.Slot.From != n.self.Node || held.Slot.Kind == message.KindCharter {
-			s.send(peer, siblingMessage{Notice: held.sealed})
-		}
+	for _, signed := range n.flood.ForSibling() {
+		s.send(peer, siblingMessage{Notice: signed})
+	}
+	if lift := n.flood.Lift(); lift > 0 {
+		s.send(peer, siblingMessage{Lift: lift})
+	}
+	if n.active() && len(n.fleet.Self.Surveys) > 0 {
+		s.shareSurveys()
+	}
+	if n.fleet.Restarts.Count > 0 {
+		s.send(peer, siblingMessage{Restarts: n.fleet.Restarts})
 	}
 	var flying []sharedFlight
-	for _, to := range n.neighbours {
-		for _, f := range slices.Concat(to.landed, to.underWay()) {
-			if f.patch != nil && !f.arrives.IsZero() && n.active() {
+	for _, to := range n.fleet.Neighbours {
+		for _, f := range slices.AppendSeq(slices.Clone(to.Landed), n.peers[to.Node].channel.Sendings) {
+			if !f.Arrives.IsZero() && n.active() {
 				flying = append(flying, shared(to, f))
 			}
 		}
@@ -169,9 +196,9 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 	}
 	switch {
 	case m.Notice != nil:
-		_, err = n.receiveNotice(m.Notice, nil)
+		_, err = n.flood.Receive(m.Notice, nil)
 	case m.Piece != nil:
-		_, err = n.receivePiece(m.Piece, pieceBlock{Bound: []bound{{Cluster: n.self.Node, Stamp: n.self.shipped}}}, func(bool) {})
+		_, err = n.receivePiece(m.Piece, transfer.PieceBlock{Bound: []pieces.Bound{{Cluster: n.fleet.Self.Node, Stamp: n.fleet.Self.Shipped}}}, func(bool) {})
 		if err != nil {
 			s.offers[peer.Index] = nil
 		}
@@ -181,6 +208,16 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 		s.offers[peer.Index] = m.Offer
 	case m.Pull != nil:
 		s.serve(peer, m.Pull)
+	case m.Lift > 0:
+		n.flood.SetLift(m.Lift)
+	case m.Surveys != nil:
+		if !n.active() {
+			n.fleet.Self.Surveys = *m.Surveys
+		}
+	case m.Restarts.Count > 0:
+		if now := n.links.Now(); m.Restarts.At(now) > n.fleet.Restarts.At(now) {
+			n.fleet.Restarts = m.Restarts
+		}
 	case m.Pulled:
 		s.pulling[peer.Index] = false
 	default:
@@ -195,12 +232,13 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 func (s *siblings) inherit(flying []sharedFlight) {
 	n := s.node
 	for _, one := range flying {
-		to, p := n.sites[one.To], n.patch(one.Patch, one.Size)
+		to, p := n.peers[one.To], n.hold.Patch(one.Patch, one.Size)
 		if to == nil || p == nil {
 			continue
 		}
-		n.launch(to, &flight{patch: p, index: one.Index, class: one.Class, bound: one.Bound, arrives: time.UnixMilli(one.Arrives), orphan: true})
-		n.tidy(p)
+		sent := fleet.Sending{Patch: p, Index: one.Index, Class: one.Class, Bound: one.Bound, Arrives: time.UnixMilli(one.Arrives)}
+		to.channel.Launch(&transfer.Flight{Sending: sent, Precedence: one.Class, Orphan: true})
+		n.hold.Tidy(p)
 	}
 }
 
@@ -208,27 +246,27 @@ func (s *siblings) inherit(flying []sharedFlight) {
 func (s *siblings) pull(peer lan.Peer) {
 	for offers := &s.offers[peer.Index]; len(*offers) > 0 && !s.pulling[peer.Index]; {
 		offer := &(*offers)[0]
-		var lacking spans
-		if p := s.node.hold.patches[offer.Patch]; p != nil && !p.built && len(p.wanted) > 0 {
-			lacking = offer.Pieces.spans().minus(p.held).minus(p.arriving)
+		var lacking span.Set
+		if p := s.node.hold.Find(offer.Patch); p != nil && !p.Built && len(p.Wanted) > 0 {
+			lacking = p.Unheld(offer.Pieces.Set())
 		}
 		if len(lacking) == 0 {
 			*offers = (*offers)[1:]
 			continue
 		}
-		ask := spans{{lacking[0].lo, min(lacking[0].hi, lacking[0].lo+pullWindow)}}
-		offer.Pieces = lacking.minus(ask).runs()
+		ask := span.Set{{Lo: lacking[0].Lo, Hi: min(lacking[0].Hi, lacking[0].Lo+pullWindow)}}
+		offer.Pieces = lacking.Minus(ask).Runs()
 		s.pulling[peer.Index] = true
-		s.send(peer, siblingMessage{Pull: []holding{{Patch: offer.Patch, Pieces: ask.runs()}}})
+		s.send(peer, siblingMessage{Pull: []fleet.Holding{{Patch: offer.Patch, Pieces: ask.Runs()}}})
 	}
 }
 
-func (s *siblings) serve(peer lan.Peer, asked []holding) {
+func (s *siblings) serve(peer lan.Peer, asked []fleet.Holding) {
 	for _, h := range asked {
-		if p := s.node.hold.patches[h.Patch]; p != nil {
-			for _, r := range h.Pieces.spans().and(p.held) {
-				for index := r.lo; index < r.hi; index++ {
-					if encoded, ok := s.node.read(p, index); ok {
+		if p := s.node.hold.Find(h.Patch); p != nil {
+			for _, r := range h.Pieces.Set().And(p.Held) {
+				for index := r.Lo; index < r.Hi; index++ {
+					if encoded, ok := s.node.hold.Read(p, index); ok {
 						s.send(peer, siblingMessage{Piece: encoded})
 					}
 				}

@@ -2,12 +2,10 @@ package custody
 
 import (
 	"testing"
-	"time"
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/dtn/link"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 func TestASmallPatchOutlastsALongLinksLateStart(t *testing.T) {
@@ -18,19 +16,23 @@ func TestASmallPatchOutlastsALongLinksLateStart(t *testing.T) {
 	net.mustArrive(10, patch, 70)
 }
 
-func TestASlowPieceIsTakenBackOnlyIfOthersPassIt(t *testing.T) {
-	net := newNetwork(t, ample, chain())
-	named := net.patch(2 * mb)
-	net.ship(10, net.job("a", message.Urgent, named))
-	n := net.nodes[ground]
-	relay, p := n.sites[2], n.hold.patches[named.ID.Short()]
-	spare := n.launch(relay, &flight{patch: p, class: link.Spare})
-	spare.created = spare.created.Add(-5 * time.Minute)
-	if n.expedite(relay); spare.over {
-		t.Fatal("a spare copy was taken back while the link was sending it")
-	}
-	n.launch(relay, &flight{patch: p, index: 1, class: link.Bulk})
-	if n.expedite(relay); !spare.over {
-		t.Fatal("an urgent piece still waits behind bulk")
+// The urgent patch is booked by relay 2, which then dies. Bulk work fills the trunk to relay 3.
+func TestAnUrgentPatchIsCopiedAheadOfBulkOnceRelaysHaveFailed(t *testing.T) {
+	for _, c := range []struct{ restarted, metered, want bool }{{restarted: true, want: true}, {restarted: true, metered: true}, {}} {
+		net := newNetwork(t, 1<<40, repeated(300, 4,
+			window{a: 1, b: 2, start: 1, end: 11}, window{a: 1, b: 3, start: 20, end: 30, metered: c.metered},
+			window{a: 2, b: 10, start: 60, end: 70}, window{a: 3, b: 10, start: 90, end: 100}, window{a: 3, b: 11, start: 90, end: 200}))
+		if net.runUntil(250); c.restarted {
+			net.hosts[2].Kill()
+			net.hosts[2].Start()
+		}
+		fix := net.patch(2 * mb)
+		net.ship(10, net.job("a", message.Urgent, fix))
+		net.ship(11, net.job("b", message.Bulk, net.patch(200*mb)))
+		net.runUntil(340)
+		net.hosts[2].Kill()
+		if net.runUntil(400); net.has(10, fix) != c.want {
+			t.Errorf("%+v: arrived %v", c, !c.want)
+		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 func twoRelays() []window {
@@ -29,7 +29,7 @@ func TestRelaysAreDestinationsAndShareAPatchWithTheClusterBehindThem(t *testing.
 	if crossed := net.count(2, func(a Arrived) bool { return !a.Spare }); crossed != shared.Size+own.Size {
 		t.Errorf("%d bytes crossed the trunk, for patches of %d", crossed, shared.Size+own.Size)
 	}
-	if near, far := net.nodes[2].hold.pinned, net.nodes[3].hold.pinned; near+far != 0 {
+	if near, far := net.nodes[2].hold.Pinned, net.nodes[3].hold.Pinned; near+far != 0 {
 		t.Errorf("the relays still have custody of %d and %d bytes", near, far)
 	}
 }
@@ -57,8 +57,8 @@ func TestAReservationWaitsForCustodyAndThenHolds(t *testing.T) {
 	net.ship(10, net.job("a", message.Routine, patch))
 	net.runUntil(40)
 	relay := net.nodes[2]
-	if pinned := relay.hold.pinned; relay.Reserve(reserved) || relay.hold.pinned != pinned {
-		t.Fatalf("a reservation displaced custody, which went from %d to %d bytes", pinned, relay.hold.pinned)
+	if pinned := relay.hold.Pinned; relay.Reserve(reserved) || relay.hold.Pinned != pinned {
+		t.Fatalf("a reservation displaced custody, which went from %d to %d bytes", pinned, relay.hold.Pinned)
 	}
 	relay.SetStatus([]byte("well"))
 	net.runUntil(110)
@@ -66,8 +66,8 @@ func TestAReservationWaitsForCustodyAndThenHolds(t *testing.T) {
 		t.Fatal("there is no room, though the cluster has taken the pieces")
 	}
 	for minute := 110.0; !net.has(10, patch); minute++ {
-		if net.runUntil(minute); relay.hold.used > storage-reserved || minute > 1400 {
-			t.Fatalf("at minute %v, pieces take %d bytes", minute, relay.hold.used)
+		if net.runUntil(minute); relay.hold.Used > storage-reserved || minute > 1400 {
+			t.Fatalf("at minute %v, pieces take %d bytes", minute, relay.hold.Used)
 		}
 	}
 	if heard := net.nodes[ground].Relays()[0]; heard.Reserved != reserved || string(heard.Status) != "well" {
@@ -80,7 +80,7 @@ func TestARelayTakesIntentsOnlyFromTheGround(t *testing.T) {
 	for _, forger := range []contact.Node{2, 10} {
 		for _, from := range []contact.Node{ground, forger} {
 			notice := message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: from, To: 3}, Body: []byte("forged")}
-			if net.nodes[3].Inject(message.Seal(notice, net.nodes[forger].config.Trust)) == nil {
+			if net.nodes[3].Inject(message.Sign(notice, net.nodes[forger].config.Trust)) == nil {
 				t.Errorf("node %d passed off an intent as node %d's", forger, from)
 			}
 		}

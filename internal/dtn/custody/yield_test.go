@@ -3,7 +3,7 @@ package custody
 import (
 	"testing"
 
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // Each window of ten minutes carries 60 MB.
@@ -35,4 +35,13 @@ func TestAJobGivesUpNothingThatWouldCostItAWindow(t *testing.T) {
 		net.ship(10, net.job("a", message.Urgent, urgent), net.job("b", message.Routine, net.patch(30*mb)))
 		net.mustArrive(10, urgent, c.byMinute)
 	}
+}
+
+// The second job of app a is of no use without the first, which cannot end in this window.
+func TestAJobThatBuildsOnOneThatYieldsYieldsToo(t *testing.T) {
+	net := newNetwork(t, ample, repeated(120, 4, window{a: 1, b: 10, start: 1, end: 11}))
+	other := net.patch(44 * mb)
+	first, second := net.job("a", message.Urgent, net.patch(62*mb)), net.job("a", message.Urgent, net.patch(8*mb))
+	net.ship(10, first, second, net.job("b", message.Routine, other))
+	net.mustArrive(10, other, 12)
 }

@@ -13,7 +13,8 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
 )
 
 // Gateway is another bundle node, and the neighbours that lie behind it.
@@ -39,6 +40,8 @@ type Config struct {
 	Keys     link.Keys
 	Gateways []Gateway
 	Network  Network
+	// Level says which formats a peer reads.
+	Level func(peer contact.Node) level.Level
 }
 
 // Links sends each peer's bundles through its gateway, or else over the direct

@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"net"
 	"testing"
 	"time"
@@ -11,7 +13,8 @@ import (
 	"lodestar/internal/dtn/gateway"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/tcpcl"
-	"lodestar/internal/loop/looptest"
+	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/protocol/level"
 )
 
 func must[T any](value T, err error) T {
@@ -24,7 +27,10 @@ func must[T any](value T, err error) T {
 // pipes is a network on which the test answers every call.
 type pipes chan net.Conn
 
-func (pipes) Listen(string) (net.Listener, error) { return nil, net.ErrClosed }
+func (p pipes) Listen(string) (net.Listener, error) { return p, nil }
+func (p pipes) Accept() (net.Conn, error)           { return <-p, nil }
+func (pipes) Close() error                          { return nil }
+func (pipes) Addr() net.Addr                        { return nil }
 func (p pipes) Dial(context.Context, string, string) (net.Conn, error) {
 	near, far := net.Pipe()
 	p <- far
@@ -60,17 +66,22 @@ func (s *site) Receive(_ contact.Node, data []byte) {
 func (s *site) Lost(_ contact.Node, tag uint64)                { s.lost = append(s.lost, tag) }
 func (s *site) Opened(contact.Node, contact.Contact)           { s.open = true }
 func (s *site) Closed(contact.Node)                            { s.open = false }
+func (*site) Revised(contact.Node, contact.Contact)            {}
 func (*site) Sent(contact.Node, uint64, time.Time)             {}
 func (*site) Again(contact.Node, uint64) (link.Outgoing, bool) { return link.Outgoing{}, false }
 
 const rate = 100_000
 
 func start(t *testing.T, lp looptest.Loop, self contact.Node) *site {
+	return startWith(t, lp, self, gateway.Gateway{Connect: "relay:4556", Peers: []contact.Node{3 - self}})
+}
+
+func startWith(t *testing.T, lp looptest.Loop, self contact.Node, g gateway.Gateway) *site {
 	plan := must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{contact.Always(1, 2, rate, 0), contact.Always(2, 1, rate, 0)}}))
 	s := &site{calls: make(pipes, 100)}
 	s.Links = gateway.New(lp, link.New(lp, link.Config{Self: self, Ground: 1, Plan: plan}, &s.radio), gateway.Config{
 		Self: self, Plan: plan, Network: s.calls, Keys: func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
-		Gateways: []gateway.Gateway{{Connect: "relay:4556", Peers: []contact.Node{3 - self}}},
+		Gateways: []gateway.Gateway{g}, Level: func(contact.Node) level.Level { return level.Top },
 	})
 	t.Cleanup(func() { s.Close() })
 	s.Start(s)
@@ -109,7 +120,7 @@ func TestARelayCanAddBlocksButForgeNothing(t *testing.T) {
 		func(b *bundle.Bundle) {
 			b.SetBlock(bundle.HopCountBlock, []byte{0x82, 9, 1}) // one hop of nine
 			b.SetCustody(bundle.Custody{Number: 1, Series: 1})
-			b.PayloadCRC = bundle.CRC16
+			b.CRC, b.PayloadCRC = bundle.CRC32, bundle.CRC16
 		},
 	}
 	a.queue(len(alterations), 100)
@@ -150,5 +161,53 @@ func TestABrokenConnectionLosesWhatWasUnacknowledgedAndIsRedialled(t *testing.T)
 	lp.Await(func() bool { return !a.open })
 	if _, err := session.Receive(); err == nil {
 		t.Error("an inactive replica stays connected")
+	}
+}
+
+func TestTheTriesOfALargeBundleAddUp(t *testing.T) {
+	lp := looptest.New(t, 1000)
+	a, b := start(t, lp, 1), start(t, lp, 2)
+	payload := make([]byte, 3_000_000)
+	must(rand.Read(payload))
+	// Each try is 13 bundles, so none of them arrives whole.
+	for try := range uint64(20) {
+		one := bundle.Bundle{Source: bundle.IPN(uint32(1), 1), Destination: bundle.IPN(uint32(2), 1), Created: 1, Sequence: 1 << try, Payload: payload}
+		a.waiting = append(a.waiting, link.Outgoing{Tag: try + 1, Bytes: one.Encode()})
+	}
+	count := 0
+	go relay(a, b, func(b *bundle.Bundle) {
+		if count++; count%7 == 0 || len(b.Encode()) > 270_000 {
+			b.Payload = nil
+		}
+	})
+	lp.Await(func() bool { return len(b.received) > 0 })
+	if !bytes.Equal(b.received[0].Payload, payload) {
+		t.Error("the payload changed")
+	}
+}
+
+func TestProbesEndNoSession(t *testing.T) {
+	lp := looptest.New(t, 1)
+	a := startWith(t, lp, 1, gateway.Gateway{Listen: ":4556", Peers: []contact.Node{2}})
+	call := func() net.Conn {
+		near, far := net.Pipe()
+		a.calls <- far
+		return near
+	}
+	session := must(tcpcl.Open(call(), "ipn:9.0", true))
+	lp.Await(func() bool { return a.open })
+	lingering := call()
+	for range 20 {
+		call().Close()
+		defer call().Close()
+	}
+	if _, err := lingering.Read(make([]byte, 1)); err == nil {
+		t.Fatal("silent connections have no bound")
+	}
+	a.queue(1, 100)
+	a.Wake(2)
+	lp.Await(func() bool { return len(a.waiting) == 0 })
+	if _, err := session.Receive(); err != nil {
+		t.Errorf("the session has ended: %v", err)
 	}
 }

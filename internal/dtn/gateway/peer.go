@@ -5,13 +5,15 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
 )
 
 // Service is the ipn service number between which wrapped bundles travel.
@@ -38,6 +40,9 @@ type peer struct {
 	window      contact.Contact
 	free        time.Duration // when the contact will have carried all it was given
 	tracked     map[uint64]*line
+	// rest is the parts of a bundle that have yet to be handed over.
+	rest   []link.Outgoing
+	joiner joiner
 }
 
 func newPeer(t *trunk, node contact.Node) *peer {
@@ -48,7 +53,7 @@ func newPeer(t *trunk, node contact.Node) *peer {
 
 func (p *peer) forget() {
 	clear(p.tracked)
-	p.stale = p.open
+	p.stale, p.rest = p.open, nil
 	p.alarm.Within(0)
 }
 
@@ -96,27 +101,45 @@ func (p *peer) sendNext() {
 	if l.waiting == lineDepth {
 		return
 	}
+	if len(p.rest) == 0 && !p.take(l) {
+		return
+	}
+	p.alarm.Within(0)
+	p.free = max(p.free, now) + p.window.TimeFor(int64(len(p.rest[0].Bytes)))
+	p.hand(l, p.rest[0])
+	p.rest = p.rest[1:]
+}
+
+// take asks the user for a bundle, and reports whether there is one to hand over.
+func (p *peer) take(l *line) bool {
 	worst := link.Spare
 	if p.config.Plan.Metered(p.config.Self, p.node) {
 		worst = link.Bulk
 	}
 	out, ok := p.user.Next(p.node, worst)
 	if !ok {
-		return
+		return false
 	}
-	p.alarm.Within(0)
-	p.free = max(p.free, now) + p.window.TimeFor(int64(len(out.Bytes)))
-	p.hand(l, out)
-}
-
-func (p *peer) hand(l *line, out link.Outgoing) {
+	if len(out.Bytes) <= maxWhole || p.config.Level(p.node) < level.Second {
+		p.rest = []link.Outgoing{out}
+	} else {
+		for _, payload := range split(out.Bytes) {
+			p.rest = append(p.rest, link.Outgoing{Tag: out.Tag, Class: out.Class, Bytes: payload})
+		}
+		// A gateway that loses every so many must not lose the same ones each time.
+		p.loop.Rand().Shuffle(len(p.rest), reflect.Swapper(p.rest))
+	}
 	if len(p.tracked) >= maxTracked {
 		clear(p.tracked)
 	}
 	if out.Tag != 0 {
 		p.tracked[out.Tag] = l
-		p.user.Sent(p.node, out.Tag, p.freeAt().Add(p.window.Delay))
+		p.user.Sent(p.node, out.Tag, p.freeAt().Add(p.window.TimeFor(int64(len(out.Bytes)))+p.window.Delay))
 	}
+	return len(p.rest) > 0
+}
+
+func (p *peer) hand(l *line, out link.Outgoing) {
 	data, err := p.wrap(out.Bytes)
 	if err != nil {
 		p.complain(err)
@@ -138,7 +161,7 @@ func (p *peer) hand(l *line, out link.Outgoing) {
 		}
 	}
 	l.waiting++
-	l.outbox <- parcel{data: data, written: func() { p.loop.Post(written) }, retry: func() { p.loop.Post(retry) }}
+	l.outbox <- handover{data: data, written: func() { p.loop.Post(written) }, retry: func() { p.loop.Post(retry) }}
 }
 
 func (p *peer) key() ([]byte, error) {
@@ -158,6 +181,7 @@ func (p *peer) wrap(inner []byte) ([]byte, error) {
 	}
 	p.sequence++
 	b := bundle.Bundle{
+		CRC:   bundle.CRC16, // ION writes every primary block anew with this one
 		Flags: bundle.NoFragment, Destination: bundle.IPN(p.node, Service), Source: bundle.IPN(p.config.Self, Service),
 		Created: bundle.Time(p.Now()), Sequence: uint64(p.sequence), Lifetime: bundle.Forever, Payload: inner,
 	}
@@ -172,6 +196,8 @@ func protection(signer contact.Node) bundle.Integrity {
 	return bundle.Integrity{Source: bundle.IPN(signer, 0), Targets: []uint64{bundle.PayloadNumber}, Digest: bundle.SHA256, Scope: bundle.ScopeAll}
 }
 
+// unwrap takes only what the peer signed, addresses included. Anyone can reach a
+// gateway, and could otherwise forge a custody signal, or turn a bundle back on its sender.
 func (p *peer) unwrap(b bundle.Bundle) error {
 	key, err := p.key()
 	if err != nil {
@@ -179,14 +205,20 @@ func (p *peer) unwrap(b bundle.Bundle) error {
 	}
 	want := protection(p.node)
 	got, err := b.Verify(want.Source, key)
+	if err != nil {
+		// The integrity block covers the primary block's CRC, which a relay may have changed.
+		b.CRC = map[bundle.CRC]bundle.CRC{bundle.CRC16: bundle.CRC32, bundle.CRC32: bundle.CRC16}[b.CRC]
+		got, err = b.Verify(want.Source, key)
+	}
 	if err == nil && (got.Scope != want.Scope || !slices.Equal(got.Targets, want.Targets)) {
 		err = errors.New("the integrity block does not cover the payload and the addresses")
 	}
 	if err != nil {
 		return fmt.Errorf("it delivered a bundle that node %d did not sign: %w", p.node, err)
 	}
-	if p.heard = p.Now(); p.user != nil {
-		p.user.Receive(p.node, b.Payload)
+	p.heard = p.Now()
+	if whole := p.joiner.add(b.Payload); whole != nil && p.user != nil {
+		p.user.Receive(p.node, whole)
 	}
 	return nil
 }

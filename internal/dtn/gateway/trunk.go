@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/tcpcl"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/wait"
 )
 
 // These are wall times.
@@ -19,12 +21,8 @@ const (
 	complaintEvery        = time.Minute
 )
 
-const (
-	// maxAccepted bounds the connections to one listener, and so their memory.
-	maxAccepted = 8
-	// lineDepth is how many bundles wait for a connection, in each direction.
-	lineDepth = 4
-)
+// lineDepth is how many bundles wait for a connection, in each direction.
+const lineDepth = 4
 
 // trunk is the connections to one gateway. Its fields belong to the loop.
 type trunk struct {
@@ -36,12 +34,12 @@ type trunk struct {
 
 // line is the sending side of a session.
 type line struct {
-	outbox  chan parcel
+	outbox  chan handover
 	waiting int
 }
 
-// parcel is a signed bundle. Its functions may be called from any goroutine.
-type parcel struct {
+// handover is a signed bundle. Its functions may be called from any goroutine.
+type handover struct {
 	data           []byte
 	written, retry func()
 }
@@ -90,7 +88,7 @@ func (t *trunk) dial(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.serve(ctx, conn, true)
+	return t.serve(ctx, conn, true, func() {})
 }
 
 func (t *trunk) listen(ctx context.Context) error {
@@ -100,22 +98,29 @@ func (t *trunk) listen(ctx context.Context) error {
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	// The oldest connection makes way, so that dead ones cannot lock the gateway out.
-	var accepted []net.Conn
+	var all callers
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err
 		}
-		if accepted = append(accepted, conn); len(accepted) > maxAccepted {
-			accepted[0].Close()
-			accepted = accepted[1:]
-		}
-		go func() { t.report(ctx, t.serve(ctx, conn, false)) }()
+		c := all.admit(conn)
+		go func() {
+			err := t.serve(ctx, conn, false, func() { all.heard(c) })
+			// A load balancer's probe hangs up without a word, and is no failure.
+			if spoke := all.leave(c); spoke || !hungUp(err) {
+				t.report(ctx, err)
+			}
+		}()
 	}
 }
 
-func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool) (err error) {
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, net.ErrClosed)
+}
+
+// serve calls spoke whenever the other end shows that it is a bundle node.
+func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, spoke func()) (err error) {
 	session := tcpcl.Simple(conn)
 	if !t.Simple {
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
@@ -123,12 +128,13 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool) (err err
 		if stop(); err != nil {
 			return err
 		}
+		spoke()
 	}
 	defer context.AfterFunc(ctx, func() { session.Close() })()
 
 	// Anyone can connect, so bundles go out that way only if there is no other.
 	if dialled || t.Connect == "" {
-		l := &line{outbox: make(chan parcel, lineDepth)}
+		l := &line{outbox: make(chan handover, lineDepth)}
 		go t.write(ctx, session, l.outbox)
 		t.post(ctx, func() {
 			t.lines = append(t.lines, l)
@@ -140,10 +146,10 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool) (err err
 			t.wakeAll()
 		})
 	}
-	return t.read(ctx, session)
+	return t.read(ctx, session, spoke)
 }
 
-func (t *trunk) write(ctx context.Context, session tcpcl.Session, outbox <-chan parcel) {
+func (t *trunk) write(ctx context.Context, session tcpcl.Session, outbox <-chan handover) {
 	for {
 		select {
 		case <-t.ctx.Done():
@@ -160,13 +166,14 @@ func (t *trunk) write(ctx context.Context, session tcpcl.Session, outbox <-chan 
 	}
 }
 
-func (t *trunk) read(ctx context.Context, session tcpcl.Session) error {
+func (t *trunk) read(ctx context.Context, session tcpcl.Session, spoke func()) error {
 	waiting := make(chan struct{}, lineDepth)
 	for {
 		data, err := session.Receive()
 		if err != nil {
 			return err
 		}
+		spoke()
 		select {
 		case <-ctx.Done():
 			return nil

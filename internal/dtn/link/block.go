@@ -7,12 +7,12 @@ import (
 
 const (
 	// maxSources leaves room for parity in the code, and holds a full piece.
-	maxSources = 190
+	maxSources = 226
 	// partSize is the most of one bundle that one block takes.
 	partSize = maxSources*maxSymbol - 16
 	// maxCuts is how many times more parts the weather may call for.
 	maxCuts  = 4
-	maxParts = maxCuts * (MaxBundle/partSize + 1)
+	maxParts = 252 // the most that the first release reads
 	// packSize is how far small bundles are gathered into one block.
 	packSize = 64 << 10
 	// keepSize is the largest block whose bytes are kept until it is acknowledged.
@@ -29,6 +29,11 @@ type item struct {
 	unsent    int // blocks whose first pass has not left
 	unsettled int // blocks not yet acknowledged
 	cancelled bool
+}
+
+// begun reports whether the receiver has said that it has any of the bundle.
+func (it *item) begun() bool {
+	return slices.ContainsFunc(it.blocks, func(part *block) bool { return part.begun })
 }
 
 // pass is why a block's pending symbols are to be sent.
@@ -57,13 +62,22 @@ type block struct {
 	part, parts int
 	whole       *content // nil while the user must be asked again
 
+	// The receiver has said that it has all of it, or some.
+	arrived, begun bool
+
 	queue   *queue // nil while nothing is pending
 	pass    pass
 	pending symbolSet
 	missing symbolSet // pending again, copies more times
 	copies  int
-	gap     int           // if not 0, its symbols leave alone, this many slots apart
-	ready   time.Duration // and the next no sooner than this
+	// needed is how many symbols the last repeat was for, and vain how many in a
+	// row have brought none.
+	needed, vain int
+	// start is the symbol that a repeat begins at. It is drawn, so that no symbol
+	// keeps falling in a dead stretch that comes with every window.
+	start int
+	gap   int           // if not 0, its symbols leave alone, this many slots apart
+	ready time.Duration // and the next no sooner than this
 
 	bare      bool    // it has no sized parity, and relies on an answer
 	rounds    float64 // its share of each round that its first pass was in, summed
@@ -107,11 +121,19 @@ func (b *block) spacing() int {
 	return int(float64(b.shape.sources)/b.rounds + 0.01)
 }
 
+// next is the pending symbols to send first.
+func (b *block) next() (first, count int) {
+	if rest := b.pending.without(symbolRange(0, b.start)); rest != (symbolSet{}) {
+		return rest.firstRange()
+	}
+	return b.pending.firstRange()
+}
+
 // addParity makes up to n further parity symbols pending.
 func (b *block) addParity(n int) {
 	next := b.shape.sources + b.parity
 	n = min(max(n, 0), codeLength-next)
-	b.pending = b.pending.with(span(next, n))
+	b.pending = b.pending.with(symbolRange(next, n))
 	b.parity += n
 }
 

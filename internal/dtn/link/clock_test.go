@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/loop"
 )
 
 const year = 365 * 24 * time.Hour
@@ -74,4 +76,107 @@ func TestDatagramsThatWaitedOutAPauseMoveNoClock(t *testing.T) {
 	stations[1].host.Resume()
 	r.Run(time.Second)
 	expectRightClocks(r, stations)
+}
+
+func TestAnySetOfWrongClocksRecovers(t *testing.T) {
+	skews := []time.Duration{0, contact.Dawn.Sub(world.Epoch), year + time.Hour, 2 * time.Hour, -7 * time.Minute}
+	for n := range 125 {
+		set := []time.Duration{skews[n%5], skews[n/5%5], skews[n/25]}
+		if !slices.Contains(set, 0) {
+			continue
+		}
+		t.Run(fmt.Sprint(set), func(t *testing.T) {
+			r, stations := chain(t)
+			for i, s := range stations {
+				s.host.Kill()
+				s.host.Skew(set[i])
+				s.host.Start()
+			}
+			r.Run(36 * time.Hour)
+			expectRightClocks(r, stations)
+		})
+	}
+}
+
+func TestRelaysCannotMoveTheTrustedTime(t *testing.T) {
+	r := newRig(t, 1, contact.Schedule{Period: 6 * time.Hour, Contacts: slices.Concat(
+		bothWays(ground, 2, 0, time.Hour, slowest, near), bothWays(ground, 3, 0, time.Hour, slowest, near),
+	)}, emulator.Weather{})
+	stations := []*station{r.station(ground, true), r.station(2, true), r.station(3, true)}
+	for _, s := range stations[1:] {
+		s.host.Kill()
+		s.host.Skew(year)
+		s.host.Start()
+	}
+	for range 24 * 60 * 6 {
+		if r.Run(10 * time.Second); !stations[0].links.TrustedNow().Equal(at(r.Now())) {
+			t.Fatalf("at %v the ground's clock shows %v", r.Now(), stations[0].links.TrustedNow())
+		}
+	}
+	expectRightClocks(r, stations)
+	if off := stations[1].links.TrustedNow().Sub(at(r.Now())); off.Abs() > 3*time.Second {
+		t.Errorf("a relay that hears the ground is %v off", off)
+	}
+}
+
+// The cluster first hears the ground after its clock has stepped, and so sees no step.
+func TestAClockThatTheGroundHasDisownedIsNotTrusted(t *testing.T) {
+	r := newRig(t, 1, contact.Schedule{Contacts: slices.Concat(
+		bothWays(ground, relay, 0, time.Hour, slowest, near), bothWays(ground, cluster, 2*time.Hour, time.Hour, slowest, near),
+	)}, emulator.Weather{})
+	stations := []*station{r.station(ground, true), r.station(relay, true), r.station(cluster, true)}
+	r.Run(90 * time.Minute)
+	stations[0].host.Skew(12 * time.Minute)
+	for range 2 * 60 {
+		if r.Run(time.Minute); !stations[2].links.TrustedNow().Equal(at(r.Now())) {
+			t.Fatalf("at %v the cluster's clock shows %v", r.Now(), stations[2].links.TrustedNow())
+		}
+	}
+}
+
+func TestAClockThatIsSetBackAgainstAllOthersIsNotTrusted(t *testing.T) {
+	r, stations := chain(t)
+	r.Run(6 * time.Hour)
+	for _, skew := range []time.Duration{-12 * time.Minute, 0} {
+		stations[0].host.Skew(skew)
+		for range 12 * 6 {
+			if r.Run(10 * time.Minute); !stations[0].links.TrustedNow().Equal(at(r.Now())) {
+				t.Fatalf("at %v the ground's clock shows %v", r.Now(), stations[0].links.TrustedNow())
+			}
+		}
+	}
+}
+
+// dozing is a process whose steady clock has stood still for a while.
+type dozing struct {
+	*world.Process
+	slept *time.Duration
+}
+
+func (d dozing) Elapsed() time.Duration { return d.Process.Elapsed() - *d.slept }
+
+func TestANodeThatSleptKeepsItsRightClock(t *testing.T) {
+	for _, kernelKnows := range []bool{true, false} {
+		r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), emulator.Weather{})
+		var slept time.Duration
+		r.configure = func(p *world.Process, config *link.Config) loop.Loop {
+			if config.Self == ground {
+				return p
+			}
+			if kernelKnows {
+				config.Slept = func() time.Duration { return slept }
+			}
+			return dozing{p, &slept}
+		}
+		a, b := r.pair()
+		r.Run(time.Hour)
+		b.host.Pause()
+		r.Run(40 * time.Minute)
+		slept = 40 * time.Minute
+		b.host.Resume()
+		if b.links.Now(); !kernelKnows {
+			r.Run(5 * time.Hour) // it takes a neighbour to tell a sleep from a step
+		}
+		expectRightClocks(r, []*station{a, b})
+	}
 }

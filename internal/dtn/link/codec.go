@@ -9,8 +9,8 @@ import (
 	"fmt"
 	"time"
 
-	"lodestar/internal/cursor"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/cursor"
 )
 
 // Keys gives the secret that this node shares with a peer, if it knows the peer.
@@ -118,7 +118,7 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	run, read := &c.run, c.run.readBody
 	if brief {
 		full := c.latest[route.From]
-		run.incarnation, run.stamp, run.floor, run.train = full.incarnation, full.stamp, full.floor, denseTrain
+		run.incarnation, run.stamp, run.oldest, run.train = full.incarnation, full.stamp, full.oldest, denseTrain
 		run.sequence = full.sequence + uint64(int16(in.Fixed(2)-full.sequence))
 		read = run.readSymbol
 	} else {

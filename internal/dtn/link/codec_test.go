@@ -45,7 +45,7 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		bundle := randomBytes(random, 1+random.IntN(partSize>>random.IntN(12)))
 		sent := wholeCode(bundle)
-		datagrams, s := sealer.Seal(sent), stream{hoard: new(hoard)}
+		datagrams, s := sealer.Seal(sent), stream{buffer: new(buffer)}
 		opener.latest[1] = *sent
 		var got [][]byte
 		for _, i := range random.Perm(codeLength)[:sent.lanes[0].shape.sources] {
@@ -53,9 +53,9 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 			if err != nil || len(got) > 0 {
 				t.Fatalf("seed %d: %v, or complete too soon", seed, err)
 			}
-			got = s.add(&run.lanes[0], span(run.lanes[0].first, 1))
+			got = s.add(&run.lanes[0], symbolRange(run.lanes[0].first, 1))
 		}
-		if len(got) != 1 || !bytes.Equal(got[0], bundle) || s.hoard.bytes != 0 {
+		if len(got) != 1 || !bytes.Equal(got[0], bundle) || s.buffer.bytes != 0 {
 			t.Fatalf("seed %d: %d bytes were not restored", seed, len(bundle))
 		}
 	}
@@ -63,15 +63,15 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 
 func TestDatagramsFitTheMTUAndTheirCharge(t *testing.T) {
 	run := wholeCode(make([]byte, maxSources*maxSymbol-5))
-	run.From, run.To, run.sequence, run.floor = math.MaxUint32, math.MaxUint32-1, maxSequence/2, maxSequence/2
-	run.lanes[0].block = run.floor + maxBlocks - 1
+	run.From, run.To, run.sequence, run.oldest = math.MaxUint32, math.MaxUint32-1, maxSequence/2, maxSequence/2
+	run.lanes[0].block = run.oldest + maxBlocks - 1
 	sealer, _ := codecs(run.From, run.To)
 	run.idle = true
 	total, largest := int64(0), 0
 	for _, d := range sealer.Seal(run) {
 		total, largest = total+int64(len(d)+Headers), max(largest, len(d)+Headers)
 	}
-	if total != run.Bytes(run.Count) || largest != MTU {
+	if total != run.Bytes(run.Count) || largest != fullSize {
 		t.Errorf("%d bytes were charged as %d; the largest datagram has %d", total, run.Bytes(run.Count), largest)
 	}
 }
@@ -116,18 +116,18 @@ func TestARetiredPeerIsSoonShutOut(t *testing.T) {
 
 func TestLongAcknowledgementsAreSplitAndSurviveTheWire(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	s := stream{hoard: new(hoard), incarnation: 9, next: 1 << 30, floor: 1000}
+	s := stream{buffer: new(buffer), incarnation: 9, next: 1 << 30, oldest: 1000}
 	for block := range uint64(3000) {
 		for range random.IntN(3) * random.IntN(100) {
-			s.add(&lane{block: s.floor + block, shape: shape{maxSources, 1}, whole: &content{parts: 1}}, span(random.IntN(250), 1+random.IntN(6)))
+			s.add(&lane{block: s.oldest + block, shape: shape{maxSources, 1}, whole: &content{parts: 1}}, symbolRange(random.IntN(250), 1+random.IntN(6)))
 		}
 	}
 	sealer, opener := codecs(1, 2)
-	next := s.floor
+	next := s.oldest
 	for _, a := range s.acks(channel{20, 3}) {
 		datagram := sealer.Seal(&Run{From: 1, To: 2, Count: 1, status: &status{ack: a}})[0]
 		run, _, err := opener.open(datagram)
-		if err != nil || !reflect.DeepEqual(run.status.ack, a) || len(datagram)+Headers > MTU || a.base != next || a.final != (a.top == s.top()) {
+		if err != nil || !reflect.DeepEqual(run.status.ack, a) || len(datagram)+Headers > fullSize || a.base != next || a.final != (a.top == s.top()) {
 			t.Fatalf("the acknowledgement from block %d, of %d bytes: %v", a.base, len(datagram), err)
 		}
 		next = a.top
@@ -135,12 +135,12 @@ func TestLongAcknowledgementsAreSplitAndSurviveTheWire(t *testing.T) {
 }
 
 func TestUnfinishedBlocksHaveBoundedMemory(t *testing.T) {
-	s := stream{hoard: new(hoard)}
+	s := stream{buffer: new(buffer)}
 	for block := range uint64(7000) { // 22 minutes at 10 Mbit/s
-		s.add(&lane{block: block, shape: shape{maxSources, maxSymbol}}, span(0, 100))
+		s.add(&lane{block: block, shape: shape{maxSources, maxSymbol}}, symbolRange(0, 100))
 	}
-	if first := s.acks(channel{})[0].holes[0]; s.hoard.bytes > hoardLimit || first.absent < 6000 {
-		t.Errorf("%d bytes are held, and %d blocks reported absent", s.hoard.bytes, first.absent)
+	if first := s.acks(channel{})[0].holes[0]; s.buffer.bytes > bufferLimit || first.absent < 6000 {
+		t.Errorf("%d bytes are held, and %d blocks reported absent", s.buffer.bytes, first.absent)
 	}
 }
 
@@ -168,7 +168,7 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 		return chance
 	}
 	for _, sources := range []int{2, 10, 100, maxSources} {
-		parity := parityTables{}.need(c, sources, 1000)
+		parity := parityTables{}.need(c, sources, 1000, false, false)
 		if fails(sources+parity, parity) > residual || fails(sources+parity-1, parity-1) < residual {
 			t.Errorf("%d sources get %d parity", sources, parity)
 		}
@@ -178,14 +178,15 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 // probe is a radio that drops everything, and a user with endless work.
 type probe struct{ received, tags uint64 }
 
-func (*probe) Transmit(*Run)                        {}
-func (*probe) Behind() bool                         { return false }
-func (*probe) Timing() Timing                       { return Timing{Lead: time.Second} }
-func (p *probe) Receive(contact.Node, []byte)       { p.received++ }
-func (*probe) Sent(contact.Node, uint64, time.Time) {}
-func (*probe) Lost(contact.Node, uint64)            {}
-func (*probe) Opened(contact.Node, contact.Contact) {}
-func (*probe) Closed(contact.Node)                  {}
+func (*probe) Transmit(*Run)                         {}
+func (*probe) Behind() bool                          { return false }
+func (*probe) Timing() Timing                        { return Timing{Lead: time.Second} }
+func (p *probe) Receive(contact.Node, []byte)        { p.received++ }
+func (*probe) Sent(contact.Node, uint64, time.Time)  {}
+func (*probe) Lost(contact.Node, uint64)             {}
+func (*probe) Opened(contact.Node, contact.Contact)  {}
+func (*probe) Revised(contact.Node, contact.Contact) {}
+func (*probe) Closed(contact.Node)                   {}
 func (*probe) Again(_ contact.Node, tag uint64) (Outgoing, bool) {
 	return Outgoing{Tag: tag, Phantom: 70_000}, true
 }
@@ -272,7 +273,7 @@ func TestASenderKeepsFewBytesOfWhatIsInFlight(t *testing.T) {
 func FuzzDatagrams(f *testing.F) {
 	_, l, _ := probed()
 	a := &ack{incarnation: l.peer(1).sender.incarnation, heard: 100, channel: channel{9, 2}, top: 3, final: true,
-		holes: []hole{{block: 0, missing: span(3, 4)}, {block: 1, absent: 1}}}
+		holes: []hole{{block: 0, missing: symbolRange(3, 4)}, {block: 1, absent: 1}}}
 	symbols := wholeCode(make([]byte, 20))
 	f.Add(symbols.appendBody(nil, 0), symbols.appendBody(nil, 9), (&Run{Count: 1, status: &status{top: 4, ack: a}}).appendBody(nil, 0))
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
@@ -286,8 +287,8 @@ func FuzzDatagrams(f *testing.F) {
 			}
 			w.Run(2 * time.Second)
 		}
-		if l.hoard.bytes < 0 || l.hoard.bytes > hoardLimit {
-			t.Errorf("%d bytes are held", l.hoard.bytes)
+		if l.buffer.bytes < 0 || l.buffer.bytes > bufferLimit {
+			t.Errorf("%d bytes are held", l.buffer.bytes)
 		}
 	})
 }

@@ -4,20 +4,24 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"time"
 
-	"lodestar/internal/cursor"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/cursor"
 )
 
 // A datagram, where "n" is an unsigned varint:
 //
 //	clear:   version 1 | from n | to n | incarnation 7 | sequence n
-//	sealed:  flags 1 | stamp 4 | floor n | symbol or status
+//	sealed:  flags 1 | stamp 4 | oldest n | symbol or status
 //	tag:     12
 //
 //	symbol:  block n | sources-1 1 | index 1 | bytes
-//	status:  top-floor n | options 1 | ack, if any
-//	ack:     incarnation 7 | heard n | loss 1 | burst 1 | base n | top-base n | holes
+//	status:  top-oldest n | options 1 | an ack, or else any hearsay and gauge
+//	hearsay: owner n | Unix milliseconds n | 2*seconds old+doubted n
+//	gauge:   disowned n
+//	ack:     incarnation 7 | heard n | loss 1 | burst 1 | base n | top-base n | any alive 1 and reading | holes
+//	reading: heard-until n | until-from n | lost n | milliseconds n
 //	hole:    blocks skipped n | 2*absent n
 //	    or:  blocks skipped n | 2*spans+1 n | each span's first 1 and count-1 1
 //
@@ -28,9 +32,12 @@ import (
 //	sealed:  block n | sources-1 1 | index 1 | bytes
 //	tag:     12
 const (
-	// MTU bounds a datagram with its Headers: those of IPv4 and UDP.
+	// MTU bounds a datagram that is received, with its Headers: those of IPv4 and UDP.
 	MTU     = 1500
 	Headers = 28
+	// fullSize bounds one that is sent. With IPv6's longer header that is 1,280
+	// bytes, which every path carries, so no round trip is needed to find out.
+	fullSize = 1260
 
 	datagramVersion = 1
 	briefMark       = 0x80
@@ -38,13 +45,15 @@ const (
 	incarnationSize = 7
 	tagSize         = 12
 	maxSequence     = 1 << 40 // the nonce has five bytes for it
-	maxSymbol       = 1417    // what the longest headers leave
+	longestHeaders  = 83
+	maxSymbol       = fullSize - longestHeaders
 )
 
 const (
 	flagStatus = 1 << iota
 	flagIdle
 	flagDense
+	flagGauging
 )
 
 const (
@@ -52,6 +61,9 @@ const (
 	optionAck
 	optionFinal
 	optionSilent
+	optionHearsay
+	optionGauge // with optionAck, a reading
+	optionAlive
 )
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
@@ -80,7 +92,7 @@ func (r *Run) briefOverhead() int {
 // fullExtra is the most that a full header of the run adds to that.
 func (r *Run) fullExtra() int {
 	last := r.sequence + uint64(max(r.Count, 1)) - 1
-	return incarnationSize + varintSize(last) - 2 + 1 + 4 + varintSize(r.floor)
+	return incarnationSize + varintSize(last) - 2 + 1 + 4 + varintSize(r.oldest)
 }
 
 func (r *Run) laneSize(i int) int {
@@ -117,11 +129,11 @@ func (r *Run) appendClear(out []byte, i int) []byte {
 
 func (r *Run) appendBody(out []byte, i int) []byte {
 	if !r.brief(i) {
-		out = append(out, bit(r.status != nil, flagStatus)|bit(r.idle && i == r.Count-1, flagIdle)|bit(r.dense(i), flagDense))
-		out = appendVarints(binary.BigEndian.AppendUint32(out, r.stamp), r.floor)
+		out = append(out, bit(r.status != nil, flagStatus)|bit(r.idle && i == r.Count-1, flagIdle)|bit(r.dense(i), flagDense)|bit(r.gauging, flagGauging))
+		out = appendVarints(binary.BigEndian.AppendUint32(out, r.stamp), r.oldest)
 	}
 	if r.status != nil {
-		return r.status.append(out, r.floor)
+		return r.status.append(out, r.oldest)
 	}
 	l := r.lanes[i%len(r.lanes)]
 	index := l.first + i/len(r.lanes)
@@ -129,15 +141,28 @@ func (r *Run) appendBody(out []byte, i int) []byte {
 	return appendSymbol(out, l.whole.flatten(l.shape), l.shape, index)
 }
 
-func (s *status) append(out []byte, floor uint64) []byte {
+func (s *status) append(out []byte, oldest uint64) []byte {
 	a := s.ack
-	out = appendVarints(out, s.top-floor)
+	out = appendVarints(out, s.top-oldest)
 	if a == nil {
-		return append(out, bit(s.poll, optionPoll))
+		out = append(out, bit(s.poll, optionPoll)|bit(s.hearsay != nil, optionHearsay)|bit(s.gauge != nil, optionGauge))
+		if h := s.hearsay; h != nil {
+			out = appendVarints(out, uint64(h.owner), uint64(max(h.shows.UnixMilli(), 0)), 2*uint64(h.age/time.Second)+uint64(bit(h.doubted, 1)))
+		}
+		if s.gauge != nil {
+			out = appendVarints(out, s.gauge.disowned)
+		}
+		return out
 	}
-	out = append(out, bit(s.poll, optionPoll)|optionAck|bit(a.final, optionFinal)|bit(a.silent, optionSilent))
+	out = append(out, bit(s.poll, optionPoll)|optionAck|bit(a.final, optionFinal)|bit(a.silent, optionSilent)|bit(a.reading != nil, optionGauge)|bit(a.alive > 0, optionAlive))
 	out = appendVarints(appendIncarnation(out, a.incarnation), a.heard)
 	out = appendVarints(append(out, a.channel.level, a.channel.burst), a.base, a.top-a.base)
+	if a.alive > 0 {
+		out = append(out, a.alive)
+	}
+	if r := a.reading; r != nil {
+		out = appendVarints(out, a.heard-r.until, r.until-r.from, r.lost, uint64(r.took.Milliseconds()))
+	}
 	next := a.base
 	for _, h := range a.holes {
 		out = h.append(appendVarints(out, h.block-next))
@@ -152,9 +177,9 @@ func (h hole) append(out []byte) []byte {
 	}
 	var spans []byte
 	for rest := h.missing; rest != (symbolSet{}); {
-		first, count := rest.firstSpan()
+		first, count := rest.firstRange()
 		spans = append(spans, byte(first), byte(count-1))
-		rest = rest.without(span(first, count))
+		rest = rest.without(symbolRange(first, count))
 	}
 	return append(appendVarints(out, uint64(len(spans)+1)), spans...)
 }
@@ -176,28 +201,36 @@ func readRoute(c *cursor.Cursor) contact.Link {
 func (r *Run) readBody(body []byte) bool {
 	c := cursor.Over(body)
 	flags := c.Fixed(1)
-	r.stamp, r.floor = uint32(c.Fixed(4)), c.Varint(maxSequence)
-	r.idle = flags&flagIdle != 0
+	r.stamp, r.oldest = uint32(c.Fixed(4)), c.Varint(maxSequence)
+	r.idle, r.gauging = flags&flagIdle != 0, flags&flagGauging != 0
 	if flags&flagDense != 0 {
 		r.train = denseTrain
 	}
 	if flags&flagStatus == 0 {
 		return r.readSymbol(c.Rest())
 	}
-	r.status = &status{top: r.floor + c.Varint(maxBlocks)}
+	r.status = &status{top: r.oldest + c.Varint(maxBlocks)}
 	options := c.Fixed(1)
 	r.status.poll = options&optionPoll != 0
 	if options&optionAck != 0 {
 		r.status.ack = readAck(&c, options)
+		return !c.Failed()
+	}
+	if options&optionHearsay != 0 {
+		owner, shows, age := c.Varint(math.MaxUint32), c.Varint(math.MaxUint32*1000), c.Varint(2*uint64(voteLife/time.Second)+1)
+		r.status.hearsay = &hearsay{contact.Node(owner), time.UnixMilli(int64(shows)), time.Duration(age/2) * time.Second, age%2 == 1}
+	}
+	if options&optionGauge != 0 {
+		r.status.gauge = &gauge{disowned: c.Varint(maxSequence)}
 	}
 	return !c.Failed()
 }
 
 func (r *Run) readSymbol(body []byte) bool {
 	c := cursor.Over(body)
-	number, sources, index := c.Varint(r.floor+maxBlocks), int(c.Fixed(1))+1, int(c.Fixed(1))
+	number, sources, index := c.Varint(r.oldest+maxBlocks), int(c.Fixed(1))+1, int(c.Fixed(1))
 	r.lanes = append(r.lanes, lane{block: number, shape: shape{sources, c.Len()}, first: index, symbol: c.Rest()})
-	return c.Len() > 0 && c.Len() <= maxSymbol
+	return c.Len() > 0 && c.Len() <= MTU-longestHeaders
 }
 
 func readAck(c *cursor.Cursor, options uint64) *ack {
@@ -207,6 +240,15 @@ func readAck(c *cursor.Cursor, options uint64) *ack {
 	c.Require(a.channel.level > 0 && a.channel.burst > 0)
 	a.base = c.Varint(maxSequence)
 	a.top = a.base + c.Varint(maxBlocks+1)
+	if options&optionAlive != 0 {
+		a.alive = c.Byte()
+	}
+	if options&optionGauge != 0 {
+		r := &reading{until: a.heard - c.Varint(a.heard)}
+		r.from = r.until - c.Varint(r.until)
+		r.lost, r.took = c.Varint(r.until-r.from), time.Duration(c.Varint(maxSequence))*time.Millisecond
+		a.reading = r
+	}
 	for next := a.base; c.Len() > 0; {
 		h := hole{block: next + c.Varint(maxBlocks)}
 		kind := c.Varint(2*maxBlocks + 2)
@@ -214,7 +256,7 @@ func readAck(c *cursor.Cursor, options uint64) *ack {
 			h.absent = kind / 2
 		}
 		for spans := kind % 2 * (kind / 2); spans > 0 && !c.Failed(); spans-- {
-			h.missing = h.missing.with(span(int(c.Fixed(1)), int(c.Fixed(1))+1))
+			h.missing = h.missing.with(symbolRange(int(c.Fixed(1)), int(c.Fixed(1))+1))
 		}
 		next = h.block + max(h.absent, 1)
 		c.Require(kind > 1 && next <= a.top)

@@ -1,15 +1,13 @@
 package link
 
 import (
+	"slices"
 	"time"
 
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 const (
-	// tailPause is the wait, after the last bare block, before a status shows the
-	// receiver where the stream ended.
-	tailPause = 2 * time.Second
 	// answerSlack is added to the time that an acknowledgement should take.
 	answerSlack = 10 * time.Second
 )
@@ -19,6 +17,7 @@ type feedback struct {
 	probing  *loop.Alarm
 	statuses []*status
 	greeting bool
+	toldTime bool
 
 	awaited  mark
 	due      time.Duration // of the answer to awaited; 0 if none is expected
@@ -26,7 +25,9 @@ type feedback struct {
 	progress uint64        // the most that an answer has heard
 	patience time.Duration // doubles with each unanswered probe
 	bareSent bool          // since the last tail
-	tailAt   time.Duration
+	// tailAt is when a status shows the receiver where the bare blocks ended.
+	tailAt  time.Duration
+	hurried bool // an urgent block has gone bare since the last poll
 }
 
 // report queues acknowledgements, in place of older ones that have not left.
@@ -37,7 +38,16 @@ func (s *sender) report(acks []*ack) {
 		s.statuses = append(s.statuses, &status{ack: a})
 	}
 	s.statuses[0].poll = poll
+	s.tellTime()
 	s.pumpSoon()
+}
+
+// tellTime queues a status that can carry hearsay, if there is any.
+func (s *sender) tellTime() {
+	if s.clock.tell(s.node, s.free) != nil {
+		s.statuses, s.toldTime = append(s.statuses, &status{}), true
+		s.pumpSoon()
+	}
 }
 
 func (s *sender) probe(poll bool) {
@@ -66,7 +76,9 @@ func (s *sender) nextStatus() *status {
 
 func (s *sender) statusRun(st *status) *Run {
 	run := s.newRun()
-	st.top = s.top()
+	if st.top = s.top(); st.ack == nil {
+		st.hearsay = s.clock.tell(s.node, s.free)
+	}
 	run.status, run.idle = st, s.idle()
 	s.sequence++
 	return run
@@ -80,7 +92,7 @@ func (s *sender) expectAck(m mark) {
 	}
 	sent := s.timeAt(m.left)
 	answered := sent.Add(s.window.Delay + lazyAck(s.window.Delay))
-	back, ok := s.plan.Next(s.node, s.self, answered)
+	back, ok := s.wayBack(answered)
 	if !ok {
 		return
 	}
@@ -91,7 +103,7 @@ func (s *sender) expectAck(m mark) {
 
 func (s *sender) wentIdle() {
 	if s.bareSent {
-		s.bareSent, s.tailAt = false, s.free+s.lead()+tailPause
+		s.bareSent, s.tailAt = false, s.free+s.lead()+2*quickAck(s.window.Delay)
 		s.probing.Within(s.tailAt - s.loop.Elapsed())
 	}
 }
@@ -110,6 +122,7 @@ func (s *sender) probeIfDue() {
 	if s.due != 0 && now >= s.due {
 		s.due, s.overdue = 0, true
 		s.protect()
+		s.reviewSoon()
 		s.probe(true)
 		s.expectAck(mark{s.sequence, now})
 		s.patience = min(2*s.patience+time.Minute, time.Hour)
@@ -136,15 +149,20 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 	if a.incarnation != s.incarnation {
 		a = &ack{final: a.final, silent: a.silent} // the peer has heard nothing of this stream
 	}
+	if a.reading != nil && s.sending() {
+		s.pacer.read(a.reading)
+	}
 	e := evidence{heard: a.heard}
 	if a.silent {
 		e.horizon = arrived - s.roundTrip(arrived) - answerSlack - s.timing.Jitter
 	}
+	var whole []*block
+	callbacks := len(s.callbacks)
 	holes, end := a.holes, min(a.top, s.top())
 	if a.final {
 		end = s.top()
 	}
-	for number := max(a.base, s.floor); number < end; number++ {
+	for number := max(a.base, s.oldest); number < end; number++ {
 		for len(holes) > 0 && holes[0].block+max(holes[0].absent, 1) <= number {
 			holes = holes[1:]
 		}
@@ -155,7 +173,19 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 		case len(holes) > 0 && holes[0].block <= number:
 			s.lacks(b, holes[0], e)
 		default:
-			s.settle(b)
+			if s.arrived(b); b.shape.sources > spacedSources {
+				s.misses = 0
+			}
+			whole = append(whole, b)
+		}
+	}
+	s.backOff(len(s.callbacks) > callbacks)
+	// A receiver that restarts forgets the parts that it had, so they are settled together.
+	for _, b := range whole {
+		if parts := b.items[0].blocks; s.block(b.number) == b && !slices.ContainsFunc(parts, func(part *block) bool { return !part.arrived }) {
+			for _, part := range parts {
+				s.settle(part)
+			}
 		}
 	}
 
@@ -171,6 +201,11 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 	}
 }
 
+// heardAll reports whether a run acknowledges the last datagram that was sent.
+func (s *sender) heardAll(run *Run) bool {
+	return s != nil && run.status != nil && run.status.ack != nil && run.status.ack.incarnation == s.incarnation && run.status.ack.heard == s.sequence
+}
+
 // roundTrip is the delay there and back, for an answer that has just come.
 func (s *sender) roundTrip(arrived time.Duration) time.Duration {
 	t := s.timeAt(arrived)
@@ -181,12 +216,15 @@ func (s *sender) roundTrip(arrived time.Duration) time.Duration {
 
 func (s *sender) lacks(b *block, h hole, e evidence) {
 	needs := b.shape.sources
+	b.arrived, b.begun = false, h.absent == 0
 	if h.absent == 0 {
 		needs = h.missing.count()
 	}
 	switch {
 	case b.queue != nil && b.pass != idlePass, !e.covers(b.last), needs <= b.idleSent && !e.covers(b.lastExtra):
 		// Enough may be on the way.
+	case h.absent > 0 && s.choppy() && b.items[0].begun():
+		s.requeue(b, symbolRange(0, b.shape.sources))
 	case h.absent > 0:
 		s.abandon(b)
 	default:

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 // Config says where a node stands in the network.
@@ -15,6 +15,8 @@ type Config struct {
 	// Plan may be nil until SetPlan.
 	Plan   *contact.Plan
 	Repair Repair
+	// Slept, unless nil, is how long the machine has been suspended in all.
+	Slept func() time.Duration
 }
 
 // Repair is how lost datagrams are made good. Nodes use Adaptive; the others
@@ -46,7 +48,7 @@ type Layer struct {
 	replan  *loop.Alarm
 	clock   clock
 	parity  parityTables
-	hoard   hoard
+	buffer  buffer
 }
 
 var _ Links = (*Layer)(nil)
@@ -62,16 +64,18 @@ func New(lp loop.Loop, config Config, radio Radio) *Layer {
 		l.plan = new(contact.Plan)
 	}
 	origin := lp.Now().Round(0).Add(-lp.Elapsed())
-	l.clock = clock{layer: l, tolerance: stampError + l.timing.Jitter, own: witness{origin: origin}, origin: origin}
-	l.replan = loop.NewAlarm(lp, l.followPlan)
+	l.clock = clock{layer: l, tolerance: stampError + l.timing.Jitter, own: witness{origin: origin}, origin: origin, slept: config.Slept}
+	if config.Slept == nil {
+		l.clock.slept = func() time.Duration { return 0 }
+	}
+	l.clock.sleptSoFar = l.clock.slept()
+	l.replan = loop.NewAlarm(lp, l.reviewAll)
 	return l
 }
 
 func (l *Layer) replanSoon() { l.replan.Within(0) }
 
-// followPlan opens and closes windows, and sleeps until the next change. It
-// also wakes hourly, in case the clock has stepped.
-func (l *Layer) followPlan() {
+func (l *Layer) reviewAll() {
 	if l.user == nil {
 		return
 	}
@@ -79,20 +83,8 @@ func (l *Layer) followPlan() {
 		l.peer(node)
 	}
 	for _, p := range l.ordered {
-		l.replan.Within(p.followPlan())
+		p.review()
 	}
-	if !l.active && !l.anyOpen() {
-		l.replan.Stop()
-	}
-}
-
-func (l *Layer) anyOpen() bool {
-	for _, p := range l.ordered {
-		if p.open {
-			return true
-		}
-	}
-	return false
 }
 
 func (l *Layer) peer(node contact.Node) *peer {
@@ -115,6 +107,14 @@ func (l *Layer) nearest(from, to contact.Node, t time.Time) (contact.Contact, bo
 		return last, true
 	}
 	return next, ahead
+}
+
+// heardIn finds the planned contact that best explains hearing a peer at t, and
+// how far outside it the datagram left.
+func (l *Layer) heardIn(from contact.Node, t time.Time) (contact.Contact, time.Duration) {
+	c, _ := l.nearest(from, l.self, t)
+	c, _ = l.nearest(from, l.self, t.Add(-c.Delay))
+	return c, outside(c, t.Add(-c.Delay))
 }
 
 // timeAt converts a steady time to the corrected clock's.
@@ -169,6 +169,9 @@ func (l *Layer) Cancel(node contact.Node, tag uint64) {
 // Now implements Links.
 func (l *Layer) Now() time.Time { return l.clock.now() }
 
+// TrustedNow implements Links.
+func (l *Layer) TrustedNow() time.Time { return l.clock.trusted() }
+
 // Heard implements Links.
 func (l *Layer) Heard(node contact.Node) time.Time {
 	if p := l.peers[node]; p != nil && p.receiver.current != nil {
@@ -180,6 +183,9 @@ func (l *Layer) Heard(node contact.Node) time.Time {
 // Goodput implements Links.
 func (l *Layer) Goodput(node contact.Node) float64 {
 	c, ok := l.nearest(l.self, node, l.Now())
+	if p := l.peers[node]; p != nil && p.open {
+		c = p.window
+	}
 	if !ok {
 		return 0
 	}
@@ -192,7 +198,20 @@ func (l *Layer) Room(node contact.Node) int64 {
 	if p == nil || !p.sending() {
 		return 0
 	}
-	return int64(max(p.slotsLeft()-float64(p.sender.backlog(Bulk)), 0) * MTU * p.goodput(p.window))
+	const endless = 1 << 60 // a fast contact that never closes holds more than an int64
+	return int64(min(max(p.slotsLeft()-float64(p.sender.backlog(Bulk)), 0)*fullSize*p.goodput(p.window), endless))
+}
+
+// Survey implements Links.
+func (l *Layer) Survey(node contact.Node) (survey contact.Survey, strays bool) {
+	if p := l.peers[node]; p != nil {
+		survey = p.surveyor.survey()
+		if p.open && p.inPlan() && p.pacer.measured && survey.Speed == 0 {
+			survey.Speed = int(100 * p.pacer.rate / p.pacer.planned)
+		}
+		return survey, p.strays() || survey.Kept < survey.Planned
+	}
+	return survey, false
 }
 
 // Stats implements Links.

@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"lodestar/internal/lab/emulator"
 )
 
-func TestEverythingArrivesOnceInAnyWeather(t *testing.T) {
+func TestEverythingArrivesInAnyWeather(t *testing.T) {
 	for seed := range uint64(200) {
 		r := newRig(t, seed, contact.Schedule{}, emulator.Weather{})
 		random := r.NewRand("test")
@@ -31,11 +32,19 @@ func TestEverythingArrivesOnceInAnyWeather(t *testing.T) {
 			class := link.Class(random.IntN(5))
 			r.After(time.Duration(random.IntN(900))*time.Second, func() { a.send(relay, class, 1, size) })
 		}
-		r.Run(10 * 24 * time.Hour)
-		if len(b.received) != bundles || b.twice > 0 {
-			t.Fatalf("seed %d: %d of %d bundles arrived, and %d twice", seed, len(b.received), bundles, b.twice)
+		r.RunUntil(10*24*time.Hour, func() bool { return len(b.received) == bundles })
+		r.Run(7 * time.Hour)
+		// Only what was given back, as when a contact broke off, can come twice.
+		for _, tag := range a.lost {
+			b.again[tag]--
 		}
-		if got, want := a.links.Stats(relay).Total(), r.radio.Bytes()[contact.Link{From: ground, To: relay}]; got != want {
+		maps.DeleteFunc(b.again, func(_ uint64, unexplained int) bool { return unexplained <= 0 })
+		if len(b.received) != bundles || len(b.again) > 0 {
+			t.Fatalf("seed %d: %d of %d bundles arrived, and these again: %v", seed, len(b.received), bundles, b.again)
+		}
+		// The radio takes no probe of a closed link, and drops some of what a trial sends.
+		stats := a.links.Stats(relay)
+		if got, want := stats.Total(), r.radio.Bytes()[contact.Link{From: ground, To: relay}]; got < want || got-stats.Probes > want+want/20 {
 			t.Fatalf("seed %d: the node sent %d bytes, and %d fell within windows", seed, got, want)
 		}
 	}
@@ -46,7 +55,7 @@ func TestAnIdleLinkSendsOneHelloAWindow(t *testing.T) {
 	a, b := r.pair()
 	r.Run(24 * time.Hour)
 	for _, stats := range []link.Stats{a.links.Stats(relay), b.links.Stats(ground)} {
-		if stats.Total() > 4*80 || stats.Acks == 0 {
+		if stats.Total()-stats.Probes > 4*80 || stats.Acks == 0 || stats.Probes > 24*12*60 {
 			t.Errorf("four windows cost %+v", stats)
 		}
 	}

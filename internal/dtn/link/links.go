@@ -1,8 +1,9 @@
 // Package link is the convergence layer: it carries bundles to a node's
-// neighbours, in the windows and at the rates of the contact plan.
+// neighbours. It starts from the contact plan, and follows what links really do.
 //
 // It pulls work from its User, so that the choice of what to send is made as
-// late as possible. Bundles may arrive in any order, and more than once.
+// late as possible. Bundles may arrive in any order, and more than once. It never
+// looks inside one, stores nothing, and promises no delivery: that is custody's job.
 package link
 
 import (
@@ -60,6 +61,8 @@ type User interface {
 	// A bundle that is unfinished at Closed goes on in the next, unless cancelled.
 	Opened(peer contact.Node, c contact.Contact)
 	Closed(peer contact.Node)
+	// Revised says that the open contact's rate, or its expected end, has changed.
+	Revised(peer contact.Node, c contact.Contact)
 }
 
 // Links are a node's links to all its peers. Use them on the loop. No method
@@ -77,8 +80,12 @@ type Links interface {
 	Wake(peer contact.Node)
 	// Cancel forgets a bundle that was accepted or is no longer wanted.
 	Cancel(peer contact.Node, tag uint64)
-	// Now is this node's clock, corrected from its neighbours'.
+	// Now is the time that contacts follow: this node's clock, corrected from
+	// its neighbours'.
 	Now() time.Time
+	// TrustedNow is the time for all else. No relay can move it, unless the
+	// node's own clock has been reset.
+	TrustedNow() time.Time
 	// Heard is when a peer was last heard, by Now. It is zero if it never was.
 	Heard(peer contact.Node) time.Time
 	// Goodput is the share of a busy contact's rate that carries bundles.
@@ -86,6 +93,9 @@ type Links interface {
 	// Room is how many more bytes of bundles can finish in the open contact,
 	// after those already taken. It is 0 if no contact is open.
 	Room(peer contact.Node) int64
+	// Survey is what the link to a peer has really done, and whether that was
+	// other than planned.
+	Survey(peer contact.Node) (survey contact.Survey, strays bool)
 	// Stats counts what this process has sent to a peer.
 	Stats(peer contact.Node) Stats
 }
@@ -97,10 +107,11 @@ type Stats struct {
 	SizedRepair int64 // parity and copies, sized from the measured loss
 	IdleRepair  int64 // further parity, sent when there was nothing else
 	Repeats     int64 // selective repeat
-	Acks        int64 // acknowledgements, hellos and probes
+	Acks        int64 // acknowledgements, hellos and polls
+	Probes      int64 // sent while no contact was open
 }
 
 // Total is all the bytes sent.
 func (s Stats) Total() int64 {
-	return s.Payload + s.Spare + s.SizedRepair + s.IdleRepair + s.Repeats + s.Acks
+	return s.Payload + s.Spare + s.SizedRepair + s.IdleRepair + s.Repeats + s.Acks + s.Probes
 }

@@ -67,23 +67,29 @@ const (
 	// residual is the chance of losing a block that sized repair aims for. On a
 	// long link that costs a window, and a large release is thousands of blocks.
 	residual = 1e-5
+	// soonResidual replaces it where a lost block costs only minutes.
+	soonResidual = 1e-2
 	// copyResidual is the same for a block of one datagram, which stands alone
 	// and whose every parity symbol is a whole copy.
 	copyResidual = 1e-4
+	// backResidual replaces that on a short link's way back, which has the status budget.
+	// So few datagrams measure it that its loss is taken for two or three times the truth.
+	backResidual = 1e-3
 )
 
 // parityTables remembers how much parity each size of block needs.
 type parityTables map[parityKey]*[codeLength]uint8
 
 type parityKey struct {
-	channel channel
-	spacing int
+	channel    channel
+	spacing    int
+	soon, back bool
 }
 
 // need is the parity for a block whose symbols leave spacing datagrams apart.
 // It may be more than the code has.
-func (t parityTables) need(c channel, sources, spacing int) int {
-	key := parityKey{c, min(max(spacing, 1), 8*int(c.burst))}
+func (t parityTables) need(c channel, sources, spacing int, soon, back bool) int {
+	key := parityKey{c, min(max(spacing, 1), 8*int(c.burst)), soon, back}
 	table := t[key]
 	if table == nil {
 		table = key.table()
@@ -104,8 +110,13 @@ func (k parityKey) table() *[codeLength]uint8 {
 	table, covered := new([codeLength]uint8), 0
 	for n := 1; n <= codeLength; n++ {
 		worst, tail, aim := n, 0.0, residual
-		if covered == 0 {
+		switch {
+		case covered == 0 && k.back:
+			aim = backResidual
+		case covered == 0:
 			aim = copyResidual
+		case k.soon:
+			aim = soonResidual
 		}
 		for lost := n; lost >= 0; lost-- {
 			good[lost], bad[lost] = good[lost]*(1-fades)+bad[lost]*(1-staysFaded), 0

@@ -4,44 +4,43 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
-const (
-	// A node whose plan has run out says hello this often, to every neighbour
-	// that it ever had. It is half of the shortest usual window.
-	beaconEvery = 5 * time.Minute
-	// answerFor is how long it transmits to a neighbour that it has just heard.
-	answerFor = 10 * time.Minute
-	// burstBytes bounds what one turn of the loop sends to one peer.
-	burstBytes = 4 << 20
-)
+// burstBytes bounds what one turn of the loop sends to one peer.
+const burstBytes = 4 << 20
 
 // peer is both directions of one link. Its durations are times on the loop's
 // steady clock.
 type peer struct {
 	*Layer
-	node     contact.Node
-	receiver receiver
-	sender   *sender // nil until this spell of activity has used the link
-	channel  channel // what the peer last said of the way there
-	stats    Stats
+	node       contact.Node
+	receiver   receiver
+	sender     *sender // nil until this spell of activity has used the link
+	channel    channel // what the peer last said of the way there
+	aliveThere uint8   // and of its dropouts
+	stats      Stats
 
-	open       bool // the user was told so
-	stale      bool // and activity has changed since
-	window     contact.Contact
-	improvised contact.Contact
-	closes     time.Duration
-	free       time.Duration // when the radio will have sent all that it was given
-	train      int
-	nextBeacon time.Duration
-	pumping    *loop.Alarm
+	reach
+	pacer    pacer
+	surveyor surveyor
+
+	soon  bool // a repeat could soon follow the open contact
+	back  bool // it is the slower way of a short link
+	open  bool // the user was told so
+	stale bool // and the contact must close, if only to open again
+	// window is the open contact at its present pace, and told what the user knows of it.
+	window, told       contact.Contact
+	closes             time.Duration
+	free               time.Duration // when the radio will have sent all that it was given
+	train              int
+	pumping, reviewing *loop.Alarm
 }
 
 func newPeer(l *Layer, node contact.Node) *peer {
 	p := &peer{Layer: l, node: node, channel: new(meter).estimate()}
-	p.pumping = loop.NewAlarm(l.loop, p.pump)
-	p.receiver = receiver{peer: p}
+	p.pumping, p.reviewing = loop.NewAlarm(l.loop, p.pump), loop.NewAlarm(l.loop, p.review)
+	p.receiver, p.pacer, p.surveyor = receiver{peer: p}, pacer{peer: p}, surveyor{peer: p}
 	p.receiver.alarm = loop.NewAlarm(l.loop, p.receiver.ackIfDue)
 	return p
 }
@@ -52,72 +51,7 @@ func (p *peer) forget() {
 	if p.sender != nil {
 		p.sender.probing.Stop()
 	}
-	p.sender, p.stale = nil, p.open
-}
-
-// followPlan returns how long the link will stay as it now is.
-func (p *peer) followPlan() time.Duration {
-	now := p.Now()
-	c, planned := p.plan.Next(p.self, p.node, now)
-	if !planned {
-		c = p.improvised
-	}
-	open := p.active && c.Open(now)
-	if p.open && (p.stale || !open || c != p.window) {
-		p.close()
-		return 0 // the user may have changed anything
-	}
-	switch {
-	case open:
-		p.closes = p.loop.Elapsed() + c.End.Sub(now) - p.timing.Guard
-		if !p.open {
-			p.begin(c)
-		}
-		return min(c.End.Sub(now), time.Hour)
-	case planned && c.Start.After(now):
-		return min(c.Start.Sub(now), time.Hour)
-	case p.active && p.planRanOut(now):
-		return p.beacon(now)
-	}
-	return time.Hour
-}
-
-func (p *peer) planRanOut(now time.Time) bool {
-	for _, node := range p.plan.Neighbours(p.self) {
-		if _, planned := p.plan.Next(p.self, node, now); planned {
-			return false
-		}
-	}
-	return true
-}
-
-func (p *peer) beacon(now time.Time) time.Duration {
-	last, known := p.plan.Previous(p.self, p.node, now)
-	if !known {
-		return time.Hour
-	}
-	if elapsed := p.loop.Elapsed(); elapsed >= p.nextBeacon {
-		p.window, p.free, p.nextBeacon = last, elapsed, elapsed+beaconEvery
-		p.ensureSender()
-		p.transmit(p.sender.statusRun(&status{}), &p.stats.Acks)
-	}
-	return p.nextBeacon - p.loop.Elapsed()
-}
-
-// improvise answers a peer that was heard outside the plan, if the plan has no
-// more contacts to it. The rate and the delay are the last ones known.
-func (p *peer) improvise() {
-	now := p.Now()
-	if _, planned := p.plan.Next(p.self, p.node, now); planned || p.improvised.Open(now) {
-		return
-	}
-	heard, _ := p.nearest(p.node, p.self, now)
-	last, known := p.plan.Previous(p.self, p.node, now)
-	if known && !p.clock.fits(heard, now.Add(-heard.Delay)) {
-		last.Start, last.End = now, now.Add(answerFor)
-		p.improvised = last
-		p.replanSoon()
-	}
+	p.sender, p.stale, p.found = nil, p.open, false
 }
 
 func (p *peer) ensureSender() {
@@ -127,11 +61,16 @@ func (p *peer) ensureSender() {
 }
 
 func (p *peer) begin(c contact.Contact) {
-	p.open, p.window = true, c
+	p.ensureSender()
+	p.pacer.opened(c.Rate, p.surveyor.survey().Expect(c).Rate)
+	c.Rate = int64(p.pacer.rate)
+	p.open, p.window, p.told, p.soon = true, c, c, p.repeatsSoon(c)
+	p.back = c.Delay <= shortDelay && !p.leads()
+	p.began, p.answered, p.polls = p.loop.Elapsed(), p.justHeard(), 0
+	p.closes = p.began + c.End.Sub(p.Now()) - p.timing.Guard
 	if _, answers := p.nearest(p.node, p.self, c.Start); !answers {
 		p.channel = new(meter).estimate().worse() // it will never be measured
 	}
-	p.ensureSender()
 	p.sender.opened()
 	p.receiver.opened()
 	p.pumpSoon()
@@ -139,7 +78,8 @@ func (p *peer) begin(c contact.Contact) {
 }
 
 func (p *peer) close() {
-	p.open, p.stale = false, false
+	p.surveyor.ended(p.Now())
+	p.open, p.stale, p.ended = false, false, p.loop.Elapsed()
 	if p.sender != nil {
 		p.sender.closed()
 	}
@@ -147,7 +87,7 @@ func (p *peer) close() {
 }
 
 // slot is how long the radio takes over a full datagram.
-func (p *peer) slot() time.Duration { return max(p.window.TimeFor(MTU), 1) }
+func (p *peer) slot() time.Duration { return max(p.window.TimeFor(fullSize), 1) }
 
 func (p *peer) slotsLeft() float64 {
 	return float64(p.closes-max(p.free, p.loop.Elapsed())) / float64(p.slot())
@@ -163,14 +103,22 @@ func (p *peer) pump() {
 		return
 	}
 	s, now := p.sender, p.loop.Elapsed()
-	if s.sequence > maxSequence/2 { // a new incarnation has nonces to spare
+	// A nonce that is used twice breaks the cipher. It is the incarnation and the sequence
+	// number, so a new incarnation is drawn long before the numbers run out.
+	if s.sequence > maxSequence/2 {
 		p.forget()
-		p.replanSoon()
+		p.reviewSoon()
 		return
 	}
 	defer s.notify()
 	if p.free < now {
 		p.free, p.train = now, 0
+	}
+	if p.free < now+p.lead() && p.free+p.slot() <= p.closes {
+		// It goes first, when a radio that is being overrun has the most room.
+		if gauge := p.pacer.nextGauge(); gauge != nil {
+			p.transmit(s.statusRun(gauge), &p.stats.Acks)
+		}
 	}
 	for horizon := now + p.lead(); p.sender == s && p.free+p.slot() <= p.closes; {
 		if p.free >= horizon {
@@ -203,14 +151,15 @@ func (p *peer) transmit(run *Run, account *int64) {
 		*account += bytes
 	}
 	p.train += run.Count
-	p.free += p.window.TimeFor(bytes) + 1
+	takes := p.window.TimeFor(bytes) + 1
+	p.free, p.pacer.busy, p.pacer.bytes = p.free+takes, p.pacer.busy+takes, p.pacer.bytes+bytes
 	p.radio.Transmit(run)
 }
 
 func (p *peer) hear(run *Run, first, end int, arrived time.Duration) bool {
 	fresh := p.receiver.hear(run, first, end, arrived)
-	if fresh && p.active && !p.open {
-		p.improvise()
+	if fresh && p.active && p.loop.Elapsed()-arrived < answerSlack+p.timing.Jitter {
+		p.noticed(run)
 	}
 	return fresh
 }

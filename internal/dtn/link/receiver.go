@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 const (
@@ -12,19 +12,28 @@ const (
 	// their replays are recognised.
 	maxStreams = 256
 
-	// quickAck is the wait when the sender has asked, or has stopped short. It
-	// lets reordered datagrams land.
-	quickAck = time.Second
-	// promptAck is the wait after a loss on a short link that is still busy.
-	promptAck = 20 * time.Second
 	// closingAck is the wait in the last closingTime of a short link's window,
 	// which lets the sender do without parity almost to the end.
 	closingAck, closingTime = 5 * time.Second, 90 * time.Second
 	// repeatAck is the wait before a last word on holes is said again.
 	repeatAck = 5 * time.Second
+	// silentAfter is how long a peer that should be heard may not be.
+	silentAfter = 20 * time.Second
 	// ackBytes of a short link are acknowledged at once, to keep its sender going.
 	ackBytes = 16 << 20
 )
+
+// quickAck is the wait when the sender has asked, or has stopped short. It lets
+// reordered datagrams land.
+func quickAck(delay time.Duration) time.Duration {
+	return min(max(delay/4, time.Second/4), time.Second)
+}
+
+// promptAck is the wait after a loss on a short link that is still busy. Over a
+// few seconds' delay the way back is scarce, and a repeat slow in any case.
+func promptAck(delay time.Duration) time.Duration {
+	return min(max(5*delay-4*time.Second, time.Second), silentAfter)
+}
 
 // lazyAck is the wait when nothing is amiss, on a link with a delay.
 func lazyAck(delay time.Duration) time.Duration {
@@ -34,13 +43,19 @@ func lazyAck(delay time.Duration) time.Duration {
 // receiver hears a peer, and decides when to acknowledge.
 type receiver struct {
 	*peer
-	streams []*stream
-	current *stream // the one heard last
-	meter   meter
-	heard   time.Duration
-	delay   time.Duration // of the peer's contact
-	resting bool          // the peer said that it had no more to send
-	stamp   uint32
+	streams  []*stream
+	current  *stream // the one heard last
+	meter    meter
+	gauges   gaugeLog
+	heard    time.Duration
+	delay    time.Duration // of the peer's contact
+	resting  bool          // the peer said that it had no more to send
+	stamp    uint32
+	dropouts dropoutMeter
+
+	// unheeded counts the contacts that have opened on holes since oldest last rose.
+	unheeded int
+	oldest   uint64
 
 	alarm      *loop.Alarm
 	owed       bool
@@ -53,26 +68,43 @@ type receiver struct {
 func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 	s := r.stream(run.incarnation)
 	late := run.sequence+uint64(first) < s.next
-	skipped, ok := s.admit(run.sequence+uint64(first), end-first, run.dense(first), &r.meter)
+	m := &r.meter
+	if arrived-r.heard > lazyAck(0)+r.timing.Jitter && !late {
+		m = new(meter) // the gap is probes of a link that was closed
+	}
+	skipped, ok := s.admit(run.sequence+uint64(first), end-first, run.dense(first), m)
 	if !ok {
 		return false
 	}
+	if pause := arrived - r.heard; skipped > 0 && !r.resting && pause > dropout+r.timing.Jitter/4 {
+		r.gauges = gaugeLog{} // no rate can be read across it
+		r.dropouts.count(end-first, skipped, pause, arrived)
+	} else {
+		r.dropouts.count(end-first, 0, 0, arrived)
+	}
+	s.received, s.gauging = s.received+uint64(end-first), s.gauging || run.gauging
+	if !late && run.status != nil && run.status.gauge != nil {
+		r.gauges.add(s, run.sequence, run.status.gauge, arrived, &r.meter)
+	}
 	if !late {
-		if run.stamp != r.stamp || s != r.current {
-			r.clock.observe(r.node, run.stamp, arrived)
-			c, _ := r.nearest(r.node, r.self, r.timeAt(arrived-r.delay))
+		if run.stamp != r.stamp || s != r.current || run.status != nil {
+			r.clock.observe(run, run.dense(first), arrived)
+			c, _ := r.heardIn(r.node, r.timeAt(arrived))
 			r.stamp, r.delay = run.stamp, c.Delay
+			if r.sending() && !r.sender.toldTime {
+				r.sender.tellTime()
+			}
 		}
 		r.current, r.heard, r.resting, r.silence = s, arrived, run.idle && end == run.Count, 0
 	}
 	r.unreported += end - first
-	s.raise(run.floor)
+	s.raise(run.oldest)
 
 	var bundles [][]byte
 	for i := range run.lanes {
 		l := &run.lanes[i]
 		if from, until := run.share(i, first), run.share(i, end); from < until {
-			bundles = append(bundles, s.add(l, span(l.first+from, until-from))...)
+			bundles = append(bundles, s.add(l, symbolRange(l.first+from, until-from))...)
 		}
 	}
 	if run.status != nil {
@@ -83,13 +115,17 @@ func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 		r.user.Receive(r.node, bundle)
 	}
 	if run.status != nil && run.status.ack != nil {
-		r.channel = run.status.ack.channel
+		r.channel, r.aliveThere = run.status.ack.channel, run.status.ack.alive
 		if r.sender != nil {
 			r.sender.acknowledged(run.status.ack, arrived)
 		}
 	}
 	return true
 }
+
+func (r *receiver) hearsGauges() bool { return r.current != nil && r.current.gauging }
+
+func (r *receiver) hearsFirstRelease() bool { return r.current != nil && !r.current.gauging }
 
 func (r *receiver) stream(incarnation uint64) *stream {
 	if r.current != nil && r.current.incarnation == incarnation {
@@ -104,7 +140,7 @@ func (r *receiver) stream(incarnation uint64) *stream {
 			s.forget()
 		}
 	}
-	s := &stream{hoard: &r.hoard, incarnation: incarnation}
+	s := &stream{buffer: &r.buffer, incarnation: incarnation}
 	r.streams = append(r.streams[max(len(r.streams)+1-maxStreams, 0):], s)
 	return s
 }
@@ -112,18 +148,18 @@ func (r *receiver) stream(incarnation uint64) *stream {
 func (r *receiver) scheduleAck(run *Run, s *stream, skipped uint64) {
 	symbols := run.status == nil
 	switch {
-	case r.unreported > ackBytes/MTU && r.delay <= shortDelay:
+	case r.unreported > ackBytes/fullSize && r.delay <= shortDelay:
 		r.ackWithin(0)
 	case !symbols && run.status.poll:
-		r.ackWithin(quickAck)
+		r.ackWithin(quickAck(r.delay))
 	case (r.resting && (symbols || skipped > 0) || skipped > outageGap) && s.hasHoles():
-		r.ackWithin(quickAck)
+		r.ackWithin(quickAck(r.delay))
 	case !symbols && (skipped == 0 || r.resting):
 		// An acknowledgement is not acknowledged.
 	case r.delay <= shortDelay && r.closes-r.loop.Elapsed() < closingTime:
-		r.ackWithin(closingAck)
+		r.ackWithin(min(closingAck, promptAck(r.delay)))
 	case skipped > 0 && r.delay <= shortDelay:
-		r.ackWithin(promptAck)
+		r.ackWithin(promptAck(r.delay))
 	case !r.owed:
 		r.ackWithin(lazyAck(r.delay))
 	}
@@ -134,14 +170,19 @@ func (r *receiver) scheduleAck(run *Run, s *stream, skipped uint64) {
 func (r *receiver) ackWithin(d time.Duration) {
 	r.owed, r.repeated = true, false
 	if r.sending() {
-		last := r.closes - r.loop.Elapsed() - r.lead() - quickAck - r.slot()
-		r.alarm.Within(min(d, max(last, quickAck)))
+		last := r.closes - r.loop.Elapsed() - r.lead() - time.Second - r.slot()
+		r.alarm.Within(min(d, max(last, quickAck(r.delay))))
 	}
 }
 
 // opened sends the hello, which is an acknowledgement.
 func (r *receiver) opened() {
 	r.alarm.Stop()
+	if s := r.current; s != nil && s.hasHoles() && s.oldest == r.oldest {
+		r.unheeded++
+	} else if r.unheeded = 0; s != nil {
+		r.oldest = s.oldest
+	}
 	r.owed, r.repeated, r.silence = true, false, 0
 	r.ackIfDue()
 }
@@ -156,7 +197,7 @@ func (r *receiver) ackIfDue() {
 	}
 	if expecting && wait <= 0 {
 		r.silence = min(max(2*r.silence, lazyAck(r.delay)), time.Hour)
-		wait = r.silence
+		wait = r.vary(r.silence)
 	}
 	if expecting {
 		r.alarm.Within(max(wait, lazyAck(r.delay)))
@@ -170,13 +211,23 @@ func (r *receiver) acknowledge() {
 	}
 	acks := s.acks(r.meter.estimate())
 	for _, a := range acks {
+		if s.gauging {
+			a.alive = r.dropouts.share(r.loop.Elapsed())
+		}
 		a.silent = r.loop.Elapsed()-r.heard >= answerSlack+r.timing.Jitter
+	}
+	if reading := r.gauges.reading; reading != nil && r.gauges.seen[0].incarnation == s.incarnation {
+		acks[0].reading, r.gauges.reading = reading, nil
 	}
 	r.sender.report(acks)
 	r.owed, r.unreported = false, 0
 	// While symbols flow, the next acknowledgement repeats this one.
 	flowing := !r.resting && r.loop.Elapsed()-r.heard < repeatAck
-	if !flowing && !r.repeated && s.hasHoles() {
+	switch {
+	case acks[0].alive > 0 && s.top() > s.oldest, r.unheeded > 1 && s.hasHoles():
+		// The way back may be dead most of the time too.
+		r.ackWithin(r.vary(min(max(r.window.End.Sub(r.window.Start)/100, repeatAck), lazyAck(0))))
+	case !flowing && !r.repeated && s.hasHoles():
 		r.ackWithin(repeatAck)
 		r.repeated = true
 	}
@@ -192,7 +243,7 @@ func (r *receiver) untilSilent() (wait time.Duration, expecting bool) {
 	if !ok {
 		return 0, false
 	}
-	patience := promptAck + r.timing.Jitter
+	patience := silentAfter + r.timing.Jitter
 	first := c.Start.Add(c.Delay)
 	if r.current == nil || r.timeAt(r.heard).Before(first.Add(-r.clock.tolerance)) {
 		return first.Add(patience).Sub(now), true

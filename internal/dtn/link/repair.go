@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -12,9 +13,14 @@ const (
 	minDepth, maxDepth = 4, 32
 	interleaveTime     = 2 * time.Minute
 
+	// Where a repeat can follow within soonRepeat, less interleaving and parity pay.
+	soonRepeat = 5 * time.Minute
+
 	// spacedSources is the largest block whose symbols leave one at a time, with
 	// other traffic or silence between them. One fade could take all of it.
 	spacedSources = 12
+	// bareSources is the largest block that goes without parity.
+	bareSources = 190
 	// copyPause is the least time between the copies of a one-datagram block.
 	copyPause = time.Second / 2
 
@@ -23,7 +29,7 @@ const (
 	shortDelay = 30 * time.Second
 	// bareInFlight is the most left unacknowledged on such a link. The receiver
 	// can hold all of it, so a link that is slower than planned does not collapse.
-	bareInFlight = hoardLimit * 3 / 4
+	bareInFlight = bufferLimit * 3 / 4
 )
 
 // answersInTime reports whether selective repeat alone would do, for what
@@ -33,21 +39,35 @@ func (p *peer) answersInTime(c contact.Contact, t time.Time, hearing bool) bool 
 	if p.repair != Adaptive {
 		return p.repair == RepeatOnly
 	}
-	back, ok := p.plan.Next(p.node, p.self, t.Add(c.Delay))
+	back, ok := p.wayBack(t.Add(c.Delay))
 	if !ok || !back.Open(t.Add(c.Delay)) || max(c.Delay, back.Delay) > shortDelay {
 		return false
 	}
 	roundTrip := c.Delay + back.Delay
-	needs := roundTrip + 3*closingAck + p.timing.Lead + c.TimeFor(codeLength*MTU)
+	needs := roundTrip + 3*min(closingAck, promptAck(c.Delay)) + p.timing.Lead + c.TimeFor(codeLength*fullSize)
 	if !hearing {
 		needs += 2 * (lazyAck(c.Delay) + p.timing.Jitter)
 	}
 	return c.Open(t.Add(needs)) && back.Open(t.Add(needs)) && c.TimeFor(bareInFlight-ackBytes) > 2*roundTrip
 }
 
+// repeatsSoon reports whether a block that is lost at a contact's end costs only minutes.
+func (p *peer) repeatsSoon(c contact.Contact) bool {
+	back, answers := p.plan.Next(p.node, p.self, c.End.Add(c.Delay))
+	again, repeats := p.plan.Next(p.self, p.node, later(back.Start, c.End.Add(c.Delay)).Add(back.Delay))
+	return answers && repeats && later(again.Start, back.Start).Sub(c.End)+c.Delay+back.Delay < soonRepeat
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// need is the parity for a block whose symbols leave spacing datagrams apart.
+func (p *peer) need(c channel, sources, spacing int) int {
+	return p.parity.need(c, sources, spacing, p.soon, p.back)
+}
+
 // goesBare decides whether the next block is sent without parity.
 func (s *sender) goesBare() bool {
-	if s.repair == Adaptive && s.overdue {
+	if s.repair == Adaptive && s.overdue || s.alive(1) < 1 {
 		return false
 	}
 	hearing := s.receiver.current != nil && s.free-s.receiver.heard < lazyAck(s.window.Delay)+answerSlack
@@ -61,14 +81,21 @@ func (s *sender) stalled() bool {
 
 // depth is how many of a queue's lanes to interleave.
 func (s *sender) depth(q *queue) int {
-	if q.lanes[0].bare && q != &s.extra {
+	if q.lanes[0].bare && q != &s.extra && q != &s.cover {
 		return 1
 	}
 	return s.codedDepth(s.window)
 }
 
 func (p *peer) codedDepth(c contact.Contact) int {
-	inTime := int(min(max(interleaveTime, c.Delay/4)/max(c.TimeFor(maxSources*MTU), 1), maxDepth))
+	if p.choppy() {
+		return maxDepth
+	}
+	span := max(interleaveTime, c.Delay/4)
+	if p.soon {
+		span = min(span, c.End.Sub(c.Start)/4)
+	}
+	inTime := int(min(span/max(c.TimeFor(maxSources*fullSize), 1), maxDepth))
 	return max(min(4*int(p.channel.burst), inTime), minDepth)
 }
 
@@ -90,6 +117,9 @@ func (s *sender) pause(b *block) time.Duration {
 	if b.shape.sources == 1 {
 		pause = max(pause, copyPause)
 	}
+	if b.vain > 0 || s.alive(b.shape.sources) < 1 {
+		pause = s.vary(pause)
+	}
 	return min(pause, (s.closes-s.free)/time.Duration(s.slotsFor([]*block{b})+2))
 }
 
@@ -98,15 +128,22 @@ func (s *sender) pause(b *block) time.Duration {
 // that is more than its size alone needs.
 func (s *sender) partsFor(class Class, size int) int {
 	parts := max((size+partSize-1)/partSize, 1)
-	if size < packSize || s.goesBare() {
+	switch {
+	case size < packSize:
 		return parts
+	case s.choppy():
+		return min(parts*maxCuts, maxParts)
+	case s.goesBare():
+		// It will need room for parity after all, should no answer come.
+		return (size + bareSources*maxSymbol - 1) / (bareSources * maxSymbol)
 	}
-	for most := parts * maxCuts; parts < most; parts *= 2 {
-		spacing := s.codedDepth(s.window)
-		if len(s.queues[class].lanes) == 0 {
-			spacing = min(spacing, parts)
+	for most := min(parts*maxCuts, maxParts); 2*parts <= most; parts *= 2 {
+		spacing, weather := s.codedDepth(s.window), s.channel
+		if beside := len(s.queues[class].lanes); beside < spacing/2 {
+			// The link may well fall idle, and then wants room for more parity.
+			spacing, weather = min(spacing, beside+parts), weather.worse()
 		}
-		if sources := shapeFor(size / parts).sources; sources+s.parity.need(s.channel, sources, spacing) <= codeLength {
+		if sources := shapeFor(size / parts).sources; sources+s.need(weather, sources, spacing) <= codeLength {
 			break
 		}
 	}
@@ -123,13 +160,18 @@ func (s *sender) queueIdleRepair(b *block) {
 	if b.shape.sources <= spacedSources && (b.bare || b.class == Control) {
 		return
 	}
-	weather := s.channel.worse()
+	need := s.need(s.channel.worse(), b.shape.sources, b.spacing())
 	if b.bare {
-		weather = s.channel
+		// It only saves a round trip, so it need not outlast the longest fade.
+		need = min(s.need(s.channel, b.shape.sources, b.spacing()), max(b.shape.sources*3/8, 2*spacedSources))
 	}
-	b.addParity(s.parity.need(weather, b.shape.sources, b.spacing()) - b.parity)
-	if b.pending != (symbolSet{}) {
-		b.pass = idlePass
+	b.addParity(need - b.parity)
+	if b.pending == (symbolSet{}) {
+		return
+	}
+	if b.pass = idlePass; b.bare && b.class == Urgent {
+		s.cover.add(b)
+	} else {
 		s.extra.add(b)
 	}
 }
@@ -139,15 +181,23 @@ func (s *sender) queueIdleRepair(b *block) {
 func (s *sender) requeue(b *block, missing symbolSet) {
 	b.dequeue()
 	b.pass, b.pending, b.gap, b.idleSent, b.copies = repeatPass, missing, 0, 0, 0
-	if b.bare = s.repair == RepeatOnly || s.sending() && s.goesBare(); !b.bare {
+	if b.vain++; missing.count() != b.needed || s.repair != Adaptive {
+		b.needed, b.vain = missing.count(), 0
+	}
+	stuck := b.vain > 2 || b.vain > 0 && !s.converses(s.Now())
+	if b.bare = s.repair == RepeatOnly || !stuck && s.sending() && s.goesBare(); !b.bare {
 		b.gap = s.gapFor(missing.count())
-		need := s.parity.need(s.channel, min(missing.count(), maxSources), b.gap)
-		if b.shape.sources+b.parity+need <= codeLength {
+		need := s.need(s.channel, min(missing.count(), maxSources), b.gap)
+		switch {
+		case stuck || s.alive(missing.count()) < 1:
+			s.outlast(b, missing)
+		case b.shape.sources+b.parity+need <= codeLength:
 			b.addParity(need)
-		} else {
-			b.missing, b.copies = missing, s.parity.need(s.channel, 1, max(b.gap, missing.count()))
+		default:
+			b.missing, b.copies = missing, s.need(s.channel, 1, max(b.gap, missing.count()))
 		}
 	}
+	b.start = s.loop.Rand().IntN(codeLength)
 	// A few symbols that complete a bundle must not starve until the window closes.
 	class := b.class
 	if class < Spare && b.pending.count() <= maxSources/4 {
@@ -172,7 +222,7 @@ func (s *sender) protect() {
 		b.parity -= b.pending.count()
 		b.dequeue()
 		b.gap = s.gapFor(b.shape.sources)
-		b.addParity(s.parity.need(s.channel, b.shape.sources, b.spacing()) - b.parity)
+		b.addParity(s.need(s.channel, b.shape.sources, b.spacing()) - b.parity)
 		if b.pending != (symbolSet{}) {
 			b.pass = sizedPass
 			s.queues[b.class].add(b)
@@ -181,10 +231,13 @@ func (s *sender) protect() {
 }
 
 func (p *peer) goodput(c contact.Contact) float64 {
-	const framing = 0.968 // a full datagram's share of symbol
+	const framing = 0.961 // a full datagram's share of symbol
+	if p.choppy() {
+		return framing * p.alive(maxSources) / 2
+	}
 	if p.answersInTime(c, c.Start, true) {
 		return framing * (1 - p.channel.loss())
 	}
-	parity := min(p.parity.need(p.channel, maxSources, p.codedDepth(c)), codeLength-maxSources)
+	parity := min(p.need(p.channel, maxSources, p.codedDepth(c)), codeLength-maxSources)
 	return framing * maxSources / float64(maxSources+parity)
 }

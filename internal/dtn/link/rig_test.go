@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/loop"
 )
 
 const (
@@ -47,6 +48,8 @@ type rig struct {
 	radio  *emulator.Radio
 	repair link.Repair
 	tags   uint64
+	// configure, if set, may change a node's settings and give it another loop.
+	configure func(*world.Process, *link.Config) loop.Loop
 }
 
 func newRig(t testing.TB, seed uint64, s contact.Schedule, weather emulator.Weather) *rig {
@@ -71,16 +74,22 @@ type station struct {
 	lost     []uint64
 	received map[uint64]time.Duration
 	twice    int
+	again    map[uint64]int // by bundle
 	events   []string
+	revised  contact.Contact
 }
 
 func (r *rig) station(node contact.Node, active bool) *station {
 	s := &station{
 		rig: r, waiting: map[contact.Node]*[link.Spare + 1][]link.Outgoing{}, given: map[uint64]link.Outgoing{},
-		sent: map[uint64]time.Time{}, received: map[uint64]time.Duration{},
+		sent: map[uint64]time.Time{}, received: map[uint64]time.Duration{}, again: map[uint64]int{},
 	}
 	s.host = r.NewHost(fmt.Sprint(node, active), func(p *world.Process) {
-		s.links = r.radio.Attach(p, link.Config{Self: node, Ground: ground, Plan: r.plan, Repair: r.repair})
+		config, lp := link.Config{Self: node, Ground: ground, Plan: r.plan, Repair: r.repair}, loop.Loop(p)
+		if r.configure != nil {
+			lp = r.configure(p, &config)
+		}
+		s.links = r.radio.AttachOn(lp, p, config)
 		s.links.Start(s)
 		s.links.SetActive(active)
 	})
@@ -126,6 +135,7 @@ func (s *station) Receive(_ contact.Node, bundle []byte) {
 	tag := binary.BigEndian.Uint64(bundle)
 	if _, had := s.received[tag]; had {
 		s.twice++
+		s.again[tag]++
 	} else {
 		s.received[tag] = s.rig.Now()
 	}
@@ -139,6 +149,7 @@ func (s *station) Lost(peer contact.Node, tag uint64) {
 }
 
 func (s *station) Opened(peer contact.Node, _ contact.Contact) { s.event("opened", peer) }
+func (s *station) Revised(_ contact.Node, c contact.Contact)   { s.revised = c }
 func (s *station) Closed(peer contact.Node)                    { s.event("closed", peer) }
 
 func (s *station) event(what string, peer contact.Node) {

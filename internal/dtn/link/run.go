@@ -15,9 +15,10 @@ type Run struct {
 	incarnation uint64
 	sequence    uint64 // of the first datagram
 	stamp       uint32 // the sender's own clock, in Unix seconds
-	floor       uint64 // the sender has finished with every block below it
+	oldest      uint64 // the sender has finished with every block below it
 	train       int    // datagrams sent without a pause, just before the first
 	idle        bool   // the sender has nothing to follow the last
+	gauging     bool   // the sender knows gauges and readings, which the first release does not
 
 	// A run is one status, or else datagram i is from lane i % len(lanes).
 	status *status
@@ -53,6 +54,9 @@ type status struct {
 	top  uint64 // the sender's next block
 	poll bool   // an acknowledgement is wanted soon
 	ack  *ack
+	// Without an ack, it may have these, which an older release skips.
+	hearsay *hearsay
+	gauge   *gauge
 }
 
 // ack is a receiver's whole knowledge of the blocks from base until top, so a
@@ -62,8 +66,10 @@ type ack struct {
 	heard       uint64 // one more than the highest sequence number
 	channel     channel
 	base, top   uint64
-	final       bool // nothing was heard of any block from top on
-	silent      bool // nothing at all has been heard for a while
+	final       bool  // nothing was heard of any block from top on
+	silent      bool  // nothing at all has been heard for a while
+	alive       uint8 // the share of the time, in 256ths, if the link keeps dropping out
+	reading     *reading
 	holes       []hole
 }
 
@@ -101,7 +107,7 @@ func (r *Run) share(lane, n int) int { return (n + len(r.lanes) - 1 - lane) / le
 // Bytes is the size of the run's first n datagrams, with IP and UDP headers.
 func (r *Run) Bytes(n int) int64 {
 	if r.status != nil {
-		return int64(n * (r.briefOverhead() + r.fullExtra() + len(r.status.append(nil, r.floor))))
+		return int64(n * (r.briefOverhead() + r.fullExtra() + len(r.status.append(nil, r.oldest))))
 	}
 	total := n*r.briefOverhead() + r.fullCount(n)*r.fullExtra()
 	for i := range r.lanes {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 // sender is one incarnation's stream of blocks to a peer.
@@ -13,17 +13,21 @@ type sender struct {
 	*peer
 	incarnation uint64
 	sequence    uint64 // of the next datagram
-	floor       uint64
-	blocks      []*block // from floor on; nil once finished with
+	oldest      uint64
+	blocks      []*block // from oldest on; nil once finished with
 	inFlight    int      // their bytes
 	items       map[uint64]*item
 
 	queues [Spare + 1]queue
 	extra  queue // idle repair, which ranks between Bulk and Spare
+	cover  queue // that of bare urgent blocks, which ranks before Routine
 	dry    Class // the user has nothing in the classes below this
 	batch  batch
 
-	notices []notice
+	callbacks []callback
+	// untold are the items that callbacks will say are lost.
+	untold []*item
+	misses int // answers that have given bundles back, since a large block arrived
 	feedback
 }
 
@@ -34,9 +38,9 @@ type batch struct {
 	size    int
 }
 
-// notice is a call of Sent, or else of Lost, put off until the sender's state
+// callback is a call of Sent, or else of Lost, put off until the sender's state
 // is whole, since the user may call back.
-type notice struct {
+type callback struct {
 	item    *item
 	lost    bool
 	arrives time.Duration
@@ -50,9 +54,9 @@ func newSender(p *peer) *sender {
 }
 
 func (s *sender) notify() {
-	notices := s.notices
-	s.notices = nil
-	for _, n := range notices {
+	callbacks := s.callbacks
+	s.callbacks, s.untold = nil, nil
+	for _, n := range callbacks {
 		switch {
 		case s.sender != s || n.item.cancelled || n.item.tag == 0:
 		case n.lost:
@@ -144,7 +148,7 @@ func (s *sender) sealBatch() {
 		}
 		b.shape = shapeFor(size)
 		b.setContent(bundles)
-		b.pending = span(0, b.shape.sources)
+		b.pending = symbolRange(0, b.shape.sources)
 		if !bare {
 			b.gap = s.gapFor(b.shape.sources)
 		}
@@ -153,21 +157,21 @@ func (s *sender) sealBatch() {
 	}
 	// With no acknowledgements, old blocks are forgotten. Custody has its own timers.
 	for len(s.blocks) > maxBlocks {
-		if oldest := s.blocks[0]; oldest.queue != nil && oldest.pass == firstPass {
-			s.abandon(oldest)
+		if b := s.blocks[0]; b.queue != nil && b.pass == firstPass {
+			s.abandon(b)
 		} else {
-			s.settle(oldest)
+			s.settle(b)
 		}
 	}
 }
 
-func (s *sender) top() uint64 { return s.floor + uint64(len(s.blocks)) }
+func (s *sender) top() uint64 { return s.oldest + uint64(len(s.blocks)) }
 
 func (s *sender) block(number uint64) *block {
-	if number < s.floor || number >= s.top() {
+	if number < s.oldest || number >= s.top() {
 		return nil
 	}
-	return s.blocks[number-s.floor]
+	return s.blocks[number-s.oldest]
 }
 
 // load makes sure of a block's bytes. The user may cancel anything meanwhile.
@@ -196,10 +200,10 @@ func (s *sender) drop(b *block) {
 		return
 	}
 	b.dequeue()
-	b.whole, s.blocks[b.number-s.floor] = nil, nil
+	b.whole, s.blocks[b.number-s.oldest] = nil, nil
 	s.inFlight -= b.shape.size()
 	for len(s.blocks) > 0 && s.blocks[0] == nil {
-		s.blocks, s.floor = s.blocks[1:], s.floor+1
+		s.blocks, s.oldest = s.blocks[1:], s.oldest+1
 	}
 }
 
@@ -209,11 +213,18 @@ func (s *sender) untrack(it *item) {
 	}
 }
 
-// settle finishes with a block that has arrived.
-func (s *sender) settle(b *block) {
+// arrived stops sending a block.
+func (s *sender) arrived(b *block) {
 	if b.queue != nil && b.pass == firstPass {
 		s.firstPassLeft(b)
 	}
+	b.dequeue()
+	b.unload()
+	b.arrived, b.begun, b.bare = true, true, false
+}
+
+// settle finishes with a block that needs no more repair.
+func (s *sender) settle(b *block) {
 	s.drop(b)
 	for _, it := range b.items {
 		if it.unsettled--; it.unsettled == 0 {
@@ -232,14 +243,26 @@ func (s *sender) abandon(b *block) {
 			s.drop(part)
 		}
 		s.untrack(it)
-		s.notices = append(s.notices, notice{item: it, lost: true})
+		s.callbacks, s.untold = append(s.callbacks, callback{item: it, lost: true}), append(s.untold, it)
+	}
+}
+
+// giveBack is for a contact that has ended unannounced: the user may have a sooner way
+// for what is unacknowledged. What the peer is known to have begun stays, or a
+// link whose contacts are shorter than a bundle would never finish one.
+func (s *sender) giveBack() {
+	defer s.notify()
+	for _, b := range slices.Clone(s.blocks) {
+		if b != nil && !b.items[0].begun() {
+			s.abandon(b)
+		}
 	}
 }
 
 func (s *sender) cancel(tag uint64) {
-	for _, n := range s.notices {
-		if n.lost && n.item.tag == tag {
-			n.item.cancelled = true
+	for _, it := range s.untold {
+		if it.tag == tag {
+			it.cancelled = true
 		}
 	}
 	it := s.items[tag]
@@ -261,7 +284,7 @@ func (s *sender) cancel(tag uint64) {
 func (s *sender) firstPassLeft(b *block) {
 	for _, it := range b.items {
 		if it.unsent--; it.unsent == 0 {
-			s.notices = append(s.notices, notice{item: it, arrives: b.last.left + s.window.Delay})
+			s.callbacks = append(s.callbacks, callback{item: it, arrives: b.last.left + s.window.Delay})
 		}
 	}
 }
@@ -274,7 +297,7 @@ func (s *sender) opened() {
 
 func (s *sender) closed() {
 	s.probing.Stop()
-	for _, b := range slices.Concat(s.extra.lanes, s.extra.spaced) {
+	for _, b := range slices.Concat(s.extra.lanes, s.extra.spaced, s.cover.lanes, s.cover.spaced) {
 		b.dequeue()
 		b.unload()
 	}

@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// hoardLimit bounds the bytes of all the blocks that wait for repair.
-	hoardLimit = 128 << 20
+	// bufferLimit bounds the bytes of all the blocks that wait for repair.
+	bufferLimit = 128 << 20
 	// maxGaps is how many gaps a late datagram may still fill.
 	maxGaps = 64
 )
 
-// hoard is the unfinished blocks and bundles from all peers, oldest first.
-type hoard struct {
+// buffer is the unfinished blocks and bundles from all peers, oldest first.
+type buffer struct {
 	list  list.List
 	bytes int
 }
@@ -25,24 +25,26 @@ type holding struct {
 	evict func()
 }
 
-func (h *hoard) hold(bytes int, evict func()) *list.Element {
-	for h.bytes += bytes; h.bytes > hoardLimit && h.list.Len() > 0; {
+func (h *buffer) hold(bytes int, evict func()) *list.Element {
+	for h.bytes += bytes; h.bytes > bufferLimit && h.list.Len() > 0; {
 		h.list.Front().Value.(holding).evict()
 	}
 	return h.list.PushBack(holding{bytes, evict})
 }
 
-func (h *hoard) release(e *list.Element) { h.bytes -= h.list.Remove(e).(holding).bytes }
+func (h *buffer) release(e *list.Element) { h.bytes -= h.list.Remove(e).(holding).bytes }
 
 // stream is what has been heard from one incarnation of a peer.
 type stream struct {
-	hoard       *hoard
+	buffer      *buffer
 	incarnation uint64
 	next        uint64 // one more than the highest sequence number
+	received    uint64
+	gauging     bool
 	gaps        []gap
 
-	floor      uint64
-	blocks     []*partial // from floor on: nil if unheard of, or complete
+	oldest     uint64
+	blocks     []*partial // from oldest on: nil if unheard of, or complete
 	assemblies []*assembly
 }
 
@@ -105,18 +107,18 @@ func (s *stream) admitLate(sequence uint64, m *meter) bool {
 	return true
 }
 
-// raise forgets the blocks below the sender's floor.
-func (s *stream) raise(floor uint64) {
-	if floor <= s.floor {
+// raise forgets the blocks that the sender has finished with.
+func (s *stream) raise(oldest uint64) {
+	if oldest <= s.oldest {
 		return
 	}
-	passed := min(floor-s.floor, uint64(len(s.blocks)))
+	passed := min(oldest-s.oldest, uint64(len(s.blocks)))
 	for i := range passed {
-		s.set(s.floor+i, nil)
+		s.set(s.oldest+i, nil)
 	}
-	s.blocks, s.floor = s.blocks[passed:], floor
+	s.blocks, s.oldest = s.blocks[passed:], oldest
 	for _, a := range slices.Clone(s.assemblies) {
-		if a.first+uint64(len(a.chunks)) <= floor {
+		if a.first+uint64(len(a.chunks)) <= oldest {
 			s.disband(a)
 		}
 	}
@@ -125,12 +127,12 @@ func (s *stream) raise(floor uint64) {
 // forget lets go of the blocks, but still recognises replays. If the stream
 // turns out to be alive, its sender learns that they are absent.
 func (s *stream) forget() {
-	floor := s.floor
+	oldest := s.oldest
 	s.raise(math.MaxUint64)
-	s.floor, s.blocks = floor, nil
+	s.oldest, s.blocks = oldest, nil
 }
 
-func (s *stream) top() uint64 { return s.floor + uint64(len(s.blocks)) }
+func (s *stream) top() uint64 { return s.oldest + uint64(len(s.blocks)) }
 
 func (s *stream) extend(top uint64) {
 	if top > s.top() {
@@ -139,10 +141,10 @@ func (s *stream) extend(top uint64) {
 }
 
 func (s *stream) set(number uint64, p *partial) {
-	if old := s.blocks[number-s.floor]; old != nil && old != complete {
-		s.hoard.release(old.held)
+	if old := s.blocks[number-s.oldest]; old != nil && old != complete {
+		s.buffer.release(old.held)
 	}
-	s.blocks[number-s.floor] = p
+	s.blocks[number-s.oldest] = p
 }
 
 func (s *stream) hasHoles() bool {
@@ -151,16 +153,16 @@ func (s *stream) hasHoles() bool {
 
 // add takes a lane's symbols, and returns the bundles that they complete.
 func (s *stream) add(l *lane, symbols symbolSet) [][]byte {
-	if l.block < s.floor {
+	if l.block < s.oldest {
 		return nil
 	}
 	s.extend(l.block + 1)
-	p := s.blocks[l.block-s.floor]
+	p := s.blocks[l.block-s.oldest]
 	if p == nil {
 		const bookkeeping = 256
 		number := l.block
 		p = &partial{shape: l.shape}
-		p.held = s.hoard.hold(l.shape.size()+bookkeeping, func() { s.set(number, nil) })
+		p.held = s.buffer.hold(l.shape.size()+bookkeeping, func() { s.set(number, nil) })
 		s.set(number, p)
 	}
 	if p == complete || p.shape != l.shape {
@@ -206,7 +208,7 @@ func (s *stream) assemble(number uint64, whole *content, shape shape) [][]byte {
 		a = s.assemblies[i]
 	} else {
 		a = &assembly{first: first, chunks: make([][]byte, whole.parts), missing: whole.parts}
-		a.held = s.hoard.hold(whole.parts*shape.size(), func() { s.disband(a) })
+		a.held = s.buffer.hold(whole.parts*shape.size(), func() { s.disband(a) })
 		s.assemblies = append(s.assemblies, a)
 	}
 	if whole.parts != len(a.chunks) {
@@ -221,26 +223,26 @@ func (s *stream) assemble(number uint64, whole *content, shape shape) [][]byte {
 }
 
 func (s *stream) disband(a *assembly) {
-	s.hoard.release(a.held)
+	s.buffer.release(a.held)
 	s.assemblies = slices.DeleteFunc(s.assemblies, func(other *assembly) bool { return other == a })
 }
 
 // acks describes the stream, in as many datagrams as that takes.
 func (s *stream) acks(c channel) []*ack {
-	const holeRoom = 1000
+	const holeRoom = 800
 	fresh := func(base uint64) *ack {
 		return &ack{incarnation: s.incarnation, heard: s.next, channel: c, base: base}
 	}
-	a, size := fresh(s.floor), 0
+	a, size := fresh(s.oldest), 0
 	var acks []*ack
 	for i, p := range s.blocks {
 		if p == complete {
 			continue
 		}
-		h := hole{block: s.floor + uint64(i), absent: 1}
+		h := hole{block: s.oldest + uint64(i), absent: 1}
 		if p != nil {
 			h.absent = 0
-			h.missing = span(0, p.shape.sources).without(p.have).lowestN(p.shape.sources - p.have.count())
+			h.missing = symbolRange(0, p.shape.sources).without(p.have).lowestN(p.shape.sources - p.have.count())
 		} else if n := len(a.holes); n > 0 && i > 0 && s.blocks[i-1] == nil {
 			a.holes[n-1].absent++
 			continue

@@ -9,8 +9,8 @@ const codeLength = 256
 // source count are its own bytes, and the rest are parity.
 type symbolSet [codeLength / 64]uint64
 
-// span is the set of count symbols from first on.
-func span(first, count int) (s symbolSet) {
+// symbolRange is the set of count symbols from first on.
+func symbolRange(first, count int) (s symbolSet) {
 	below := func(n int) uint64 { return 1<<max(n, 0) - 1 }
 	for word := first / 64; word < len(s) && word*64 < first+count; word++ {
 		s[word] = below(first+count-word*64) &^ below(first-word*64)
@@ -42,17 +42,17 @@ func (s symbolSet) lowest() int {
 	return codeLength
 }
 
-// firstSpan finds the lowest stretch of consecutive members.
-func (s symbolSet) firstSpan() (first, count int) {
+// firstRange finds the lowest stretch of consecutive members.
+func (s symbolSet) firstRange() (first, count int) {
 	first = s.lowest()
-	return first, span(first, codeLength).without(s).lowest() - first
+	return first, symbolRange(first, codeLength).without(s).lowest() - first
 }
 
 // lowestN keeps the n least members.
 func (s symbolSet) lowestN(n int) (kept symbolSet) {
 	for n > 0 && s != (symbolSet{}) {
-		first, count := s.firstSpan()
-		taken := span(first, min(count, n))
+		first, count := s.firstRange()
+		taken := symbolRange(first, min(count, n))
 		kept, s, n = kept.with(taken), s.without(taken), n-count
 	}
 	return kept

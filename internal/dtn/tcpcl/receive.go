@@ -114,7 +114,10 @@ func (s *session) Receive() ([]byte, error) {
 			_, reason := s.in.uint(1), s.in.uint(1)
 			return nil, errors.Join(fmt.Errorf("the other node ended the session, with reason %d", reason), s.end([]byte{sessTerm, termReply, byte(reason)}))
 		default:
-			reason := map[bool]byte{true: rejectUnexpected, false: rejectUnknown}[kind == sessInit]
+			reason := byte(rejectUnknown)
+			if kind == sessInit {
+				reason = rejectUnexpected
+			}
 			return nil, errors.Join(fmt.Errorf("the other node sent message type %d", kind), s.end([]byte{msgReject, reason, byte(kind)}))
 		}
 	}

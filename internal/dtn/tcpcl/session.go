@@ -1,5 +1,6 @@
 // Package tcpcl carries bundles over a stream, by TCPCL version 4 (RFC 9174,
-// without TLS) or by ION's simple STCP.
+// without TLS) or by ION's simple STCP. It never looks inside a bundle, and
+// believes nothing that the other node says of itself.
 package tcpcl
 
 import (
@@ -35,7 +36,8 @@ const (
 	magic   = "dtn!"
 	version = 4
 
-	keepalive = 30 * time.Second
+	// longestInterval is between keepalives.
+	longestInterval = 30 * time.Second
 	// patience is how long a greeting or a write may take.
 	patience   = time.Minute
 	maxSegment = 1 << 20
@@ -112,7 +114,7 @@ func (s *session) greet(self string, dialled bool) error {
 	if err := s.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
 		return err
 	}
-	hello := message(sessInit, uint16(keepalive/time.Second), uint64(maxSegment), uint64(MaxBundle), uint16(len(self)), []byte(self), uint32(0))
+	hello := message(sessInit, uint16(longestInterval/time.Second), uint64(maxSegment), uint64(MaxBundle), uint16(len(self)), []byte(self), uint32(0))
 	exchange := func(ours []byte, theirs func() error) error {
 		if dialled {
 			if err := s.write(ours); err != nil {
@@ -147,7 +149,7 @@ func (s *session) readInit() error {
 	if kind := s.in.uint(1); s.in.err == nil && kind != sessInit {
 		return fmt.Errorf("the other node sent message type %d, not SESS_INIT", kind)
 	}
-	s.interval = min(time.Duration(s.in.uint(2))*time.Second, keepalive)
+	s.interval = min(time.Duration(s.in.uint(2))*time.Second, longestInterval)
 	s.segmentMRU, s.transferMRU = min(s.in.uint(8), maxSegment), s.in.uint(8)
 	s.in.skip(s.in.uint(2)) // its node id, which proves nothing without TLS
 	if understood := s.in.extensions(0); s.in.err == nil && (!understood || s.segmentMRU == 0) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/tooltest"
+	"lodestar/internal/platform/tooltest"
 )
 
 // Port is where Wireshark expects bundles, over UDP or TCP.

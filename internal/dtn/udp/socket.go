@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -17,6 +19,8 @@ import (
 const (
 	// socketBuffer holds a quarter of a second of a gigabit link.
 	socketBuffer = 32 << 20
+	// leastBuffer holds a busy machine's stall of 0.3 s on a link of 100 Mbit/s.
+	leastBuffer = 4 << 20
 	// maxTrain is how many full datagrams the kernel takes, or gives, in one call.
 	maxTrain = 44
 )
@@ -49,6 +53,24 @@ func Listen(address string) (Conn, error) {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
+}
+
+// shortBuffer says so if the system has given a socket too little room for what arrives.
+func shortBuffer(conn Conn) error {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return nil
+	}
+	size := 2 * socketBuffer
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
+	}
+	// The kernel doubles what it was asked for, to cover its own bookkeeping.
+	if size /= 2; err != nil || size >= leastBuffer {
+		return err
+	}
+	return fmt.Errorf("net.core.rmem_max allows %d kB; run `sysctl -w net.core.rmem_max=%d` and restart the node", size/1000, socketBuffer)
 }
 
 // Socket moves datagrams in trains. One goroutine may read while others write.

@@ -1,4 +1,5 @@
-// Package udp runs the link layer on a real socket.
+// Package udp runs the link layer on a real socket. It only moves datagrams:
+// what to send, and when, is for package link, which the simulator runs too.
 package udp
 
 import (
@@ -10,10 +11,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 // These are wall times, which cover a busy machine's scheduling at any speed.
@@ -73,11 +75,24 @@ func Open(lp loop.Loop, node link.Config, config Config) *Links {
 		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
 		outbound: make(chan batch, 2*outboundRuns),
 	}
+	if err := shortBuffer(config.Conn); err != nil {
+		lp.Log().Warn("the socket's buffer is small, so a fast link will lose datagrams", "error", err)
+	}
 	l.open, l.end = context.WithCancel(context.Background())
+	node.Slept = func() time.Duration { return loop.Wall(lp, slept()) }
 	l.Layer = link.New(lp, node, radio{l})
 	go l.read()
 	go l.write()
 	return l
+}
+
+// slept is how long the machine has been suspended since it booted.
+func slept() time.Duration {
+	var withSleep, without unix.Timespec
+	if errors.Join(unix.ClockGettime(unix.CLOCK_MONOTONIC, &without), unix.ClockGettime(unix.CLOCK_BOOTTIME, &withSleep)) != nil {
+		return 0
+	}
+	return time.Duration(withSleep.Nano() - without.Nano())
 }
 
 // Close closes the socket. Call it once, from any goroutine.

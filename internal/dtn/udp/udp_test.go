@@ -3,10 +3,12 @@ package udp_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +17,7 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/udp"
 	"lodestar/internal/lab/emulator"
-	"lodestar/internal/loop/realloop"
+	"lodestar/internal/platform/loop/realloop"
 )
 
 // courier sends a list of bundles, again if they are Lost, and passes on what
@@ -47,6 +49,7 @@ func (c *courier) Lost(peer contact.Node, tag uint64) {
 
 func (c *courier) Receive(_ contact.Node, bundle []byte) { c.received <- bundle }
 func (*courier) Sent(contact.Node, uint64, time.Time)    {}
+func (*courier) Revised(contact.Node, contact.Contact)   {}
 func (*courier) Opened(contact.Node, contact.Contact)    {}
 func (*courier) Closed(contact.Node)                     {}
 
@@ -169,5 +172,18 @@ func BenchmarkLink(b *testing.B) {
 				b.ReportMetric(float64(total)/1e4/took.Seconds(), "MB/s")
 			}
 		})
+	}
+}
+
+func TestASmallReceiveBufferIsMentioned(t *testing.T) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err = errors.Join(err, conn.SetReadBuffer(100_000)); err != nil {
+		t.Fatal(err)
+	}
+	var log strings.Builder
+	lp := realloop.New(realloop.Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	defer udp.Open(lp, link.Config{Self: 1}, udp.Config{Conn: conn}).Close()
+	if !strings.Contains(log.String(), "rmem_max allows 100 kB") {
+		t.Errorf("the log has %q", log.String())
 	}
 }

@@ -5,19 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/units"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-var roleNames = map[message.Role]string{message.Ground: "ground", message.Relay: "relay", message.Cluster: "cluster"}
-
 // Fleet drafts the replacement of the sites and their keys. The plan stays.
-func Fleet(old spec.Fleet, charter message.Charter, fleet spec.Fleet, members []message.Member, now time.Time) (Draft, error) {
+func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members []message.Member, facts Facts, now time.Time) (Draft, error) {
+	fleet := input.Fleet
 	draft := newDraft(fleet, charter)
-	draft.Charter.Members = members
+	draft.Charter.Members, draft.Whole = members, true
+	draft.Charter.KeepLevels(charter)
 	if err := fleet.Validate(); err != nil {
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -25,16 +25,8 @@ func Fleet(old spec.Fleet, charter message.Charter, fleet spec.Fleet, members []
 		return Draft{}, api.Errorf(api.Invalid, "the keys are not those of this fleet; run init again")
 	}
 	for _, member := range members {
-		if err := draft.compareMember(charter, member); err != nil {
+		if err := draft.compareMember(charter, member, input, facts); err != nil {
 			return Draft{}, err
-		}
-	}
-	for _, was := range charter.Members {
-		if _, stays := draft.Charter.Member(was.Node); !stays {
-			draft.change("retire %s %s", roleNames[was.Role], was.Name)
-			if was.Role == message.Cluster {
-				draft.warn("%s goes on running its apps, but the ground will neither hear nor steer it", was.Name)
-			}
 		}
 	}
 	for _, cluster := range fleet.Clusters {
@@ -47,27 +39,38 @@ func Fleet(old spec.Fleet, charter message.Charter, fleet spec.Fleet, members []
 	if err != nil {
 		return Draft{}, err
 	}
+	if err := draft.retire(charter, plan, input, facts, now); err != nil {
+		return Draft{}, err
+	}
+	if err := draft.checkLineage(input, charter.Fingerprint(old)); err != nil {
+		return Draft{}, err
+	}
 	draft.checkReach(plan, now)
 	return draft, nil
 }
 
-func (d *Draft) compareMember(old message.Charter, member message.Member) error {
+func (d *Draft) compareMember(old message.Charter, member message.Member, input api.NewFleet, facts Facts) error {
+	if slices.Contains(old.Retired, member.Node) {
+		return api.Errorf(api.Conflict, "node %d was retired, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, member.Name)
+	}
 	at := slices.IndexFunc(old.Members, func(m message.Member) bool { return m.Node == member.Node || m.Name == member.Name })
 	if at < 0 {
-		d.change("add %s %s", roleNames[member.Role], member.Name)
+		d.change("add %s %s", member.Role, member.Name)
 		return nil
 	}
 	was := old.Members[at]
 	switch {
 	case was.Node != member.Node || was.Name != member.Name || was.Role != member.Role:
-		return api.Errorf(api.Conflict, "%s %s is node %d, and a site keeps its name, number and role; retire it first", roleNames[was.Role], was.Name, was.Node)
+		return api.Errorf(api.Conflict, "%s %s is node %d, and a site keeps its name, number and role; retire it first", was.Role, was.Name, was.Node)
 	case member.Keys.Version < was.Keys.Version:
 		return api.Errorf(api.Conflict, "%s has key version %d, and a replaced key cannot come back", was.Name, was.Keys.Version)
 	case member.Keys.Exchange != was.Keys.Exchange:
 		return api.Errorf(api.Conflict, "the keys of %s come from another authority; run init in the fleet's own directory", was.Name)
 	case member.Keys.Version > was.Keys.Version:
 		d.change("%s: key version %d, from %d", was.Name, member.Keys.Version, was.Keys.Version)
-		d.warn("every node of %s must have its new keys file by now, or what it signs is refused", was.Name)
+		if err := d.checkKey(member, input, facts); err != nil {
+			return err
+		}
 	}
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // horizon is how far ahead two plans are compared, since one may repeat for ever.
@@ -24,6 +24,9 @@ type Draft struct {
 	api.Amendment
 	Fleet   spec.Fleet
 	Charter message.Charter
+	// Epoch is a new plan's. Whole is set if the fleet was applied, and not only its plan or levels.
+	Epoch time.Time
+	Whole bool
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

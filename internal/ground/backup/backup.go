@@ -8,18 +8,22 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
-	"lodestar/internal/disk"
-	"lodestar/internal/media"
-	"lodestar/internal/replica"
+	"lodestar/internal/content/media"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 )
 
 // Check reads a whole backup, and counts its releases.
 func Check(ctx context.Context, r io.Reader) (releases int, err error) {
-	if err := replica.Restore(nowhere{}, r); err != nil {
+	if err := replica.Restore(sieve{}, r); err != nil {
 		return 0, err
 	}
-	_, contents, err := media.Check(ctx, r, func(media.Label) error { return nil })
+	_, contents, err := media.Check(ctx, r, media.Any)
 	if err != nil {
 		return 0, fmt.Errorf("the backup's releases: %w", err)
 	}
@@ -33,10 +37,14 @@ type Depot interface {
 
 // Restore loads a backup into the empty KV and the depot of a stopped replica.
 // The state goes last, so that a restore that fails can be repeated. The caller
-// syncs the KV.
-func Restore(file io.ReadSeeker, kv disk.KV, depot Depot) error {
-	if err := replica.Restore(nowhere{}, file); err != nil {
+// syncs the KV. ours says whether a charter is that of the replica's fleet.
+func Restore(file io.ReadSeeker, kv disk.KV, depot Depot, ours func(message.Charter) bool) error {
+	state := sieve{}
+	if err := replica.Restore(state, file); err != nil {
 		return err
+	}
+	if charter, ok := ledger.CharterIn(state); ok && !ours(charter) {
+		return exit.BadInput.Errorf("this backup is of another fleet than the replica's keys")
 	}
 	releases, err := media.NewReader(file)
 	if err == nil {
@@ -52,11 +60,19 @@ func Restore(file io.ReadSeeker, kv disk.KV, depot Depot) error {
 	return replica.Restore(kv, file)
 }
 
-// nowhere is a KV that stays empty.
-type nowhere struct{}
+// sieve is a KV that keeps only what says which fleet a backup is of.
+type sieve map[string][]byte
 
-func (nowhere) Get(string) ([]byte, bool)                          { return nil, false }
-func (nowhere) Scan(string, func(string, []byte) bool)             {}
-func (nowhere) ScanFrom(string, string, func(string, []byte) bool) {}
-func (nowhere) Write(*disk.Batch)                                  {}
-func (nowhere) Sync(func())                                        {}
+func (s sieve) Get(key string) ([]byte, bool) { value, ok := s[key]; return value, ok }
+
+func (s sieve) Write(batch *disk.Batch) {
+	for _, change := range batch.Changes {
+		if change.Key == replica.MetaKey || strings.HasSuffix(change.Key, ledger.CharterKey) {
+			s[change.Key] = change.Value
+		}
+	}
+}
+
+func (sieve) Scan(string, func(string, []byte) bool)             {}
+func (sieve) ScanFrom(string, string, func(string, []byte) bool) {}
+func (sieve) Sync(func())                                        {}

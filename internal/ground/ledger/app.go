@@ -4,10 +4,11 @@ import (
 	"iter"
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // offered is how many of an app's latest releases the ground keeps for
@@ -24,6 +25,10 @@ type App struct {
 	Offered []digest.Sum `cbor:"4,keyasint,omitempty"`
 	// Upgrades are the latest, from which the size of the next patch is guessed.
 	Upgrades []Upgrade `cbor:"5,keyasint,omitempty"`
+	// Failures name the latest releases, each with its spec, that failed on any cluster.
+	Failures []digest.Short `cbor:"40,keyasint,omitempty"`
+	// Versioned is set once a deploy has had a metadata.version.
+	Versioned bool `cbor:"90,keyasint,omitempty"`
 
 	pairs map[string]*Pair
 }
@@ -33,18 +38,71 @@ type Upgrade struct {
 	Base   digest.Sum `cbor:"1,keyasint"`
 	Target digest.Sum `cbor:"2,keyasint"`
 	Added  int64      `cbor:"3,keyasint"`
+	// Guess is what its patch was thought to take, if anything.
+	Guess int64 `cbor:"85,keyasint,omitempty"`
 }
 
 // Releases lists those that the ground must keep for the app.
 func (a *App) Releases() []digest.Sum {
-	releases := slices.Clone(a.Offered)
-	for _, pair := range a.pairs {
-		for _, holding := range pair.Holdings {
-			releases = append(releases, holding.Release)
+	return slices.Compact(slices.SortedFunc(a.EachRelease, digest.Sum.Compare))
+}
+
+// EachRelease yields Releases in any order, and some more than once.
+func (a *App) EachRelease(yield func(digest.Sum) bool) {
+	for _, release := range a.Offered {
+		if !yield(release) {
+			return
 		}
 	}
-	slices.SortFunc(releases, digest.Sum.Compare)
-	return slices.Compact(releases)
+	for _, pair := range a.pairs {
+		for _, holding := range pair.Holdings {
+			if !holding.Gone && !yield(holding.Release) {
+				return
+			}
+		}
+	}
+}
+
+// A purged app can be rolled back for purgeGrace seconds. Its releases stay a
+// day longer, so that replicas whose clocks differ still have what one accepts.
+const purgeGrace, purgeSlack = 14 * 24 * 60 * 60, 24 * 60 * 60
+
+// purged is when the app's last purge was saved, if every cluster has reported its own.
+func (l *Ledger) purged(app *App) (saved int64, ok bool) {
+	for _, pair := range app.pairs {
+		step := pair.Newest()
+		if !step.Purge || step.Outcome.State != message.Removed {
+			return 0, false
+		}
+		saved = max(saved, step.Saved)
+	}
+	return saved, len(app.pairs) > 0 && l.Raised()
+}
+
+// Expiry is the Unix time from which the ground need keep no release of a purged app.
+func (l *Ledger) Expiry(app *App) (at int64, ok bool) {
+	saved, ok := l.purged(app)
+	return saved + purgeGrace + purgeSlack, ok
+}
+
+func (l *Ledger) expired(app *App, now int64) bool {
+	saved, ok := l.purged(app)
+	return ok && now >= saved+purgeGrace
+}
+
+// forgetReleases records that an expired app's releases may have gone.
+func (u *update) forgetReleases(app *App) {
+	app.Offered, app.Upgrades = nil, nil
+	for _, pair := range sorted.Values(app.pairs) {
+		pair.forgetReleases()
+		u.savePair(pair)
+	}
+}
+
+func (p *Pair) forgetReleases() {
+	for i := range p.Holdings {
+		p.Holdings[i].Gone = true
+	}
 }
 
 func (a *App) offer(release digest.Sum, measure Measure) {
@@ -54,7 +112,8 @@ func (a *App) offer(release digest.Sum, measure Measure) {
 		return
 	}
 	if least := slices.Min(measure.Added); least > 0 {
-		a.Upgrades = lastOf(append(a.Upgrades, Upgrade{measure.Bases[slices.Index(measure.Added, least)], release, least}), offered)
+		base := measure.Bases[slices.Index(measure.Added, least)]
+		a.Upgrades = lastOf(append(a.Upgrades, Upgrade{base, release, least, measure.guessFrom(base)}), offered)
 	}
 }
 
@@ -62,7 +121,7 @@ func (a *App) offer(release digest.Sum, measure Measure) {
 func (l *Ledger) App(name string) *App { return l.apps[name] }
 
 // Apps lists them in order of name.
-func (l *Ledger) Apps() []*App { return sorted(l.apps) }
+func (l *Ledger) Apps() []*App { return sorted.Values(l.apps) }
 
 func (u *update) saveApp(app *App) {
 	u.apps[app.Name] = app
@@ -85,6 +144,11 @@ type Generation struct {
 	Spec  spec.App            `cbor:"10,keyasint,omitzero"`
 	Specs map[string]spec.App `cbor:"11,keyasint,omitempty"`
 	Waves *Waves              `cbor:"12,keyasint,omitzero"`
+	// Fingerprints are those of its secrets, by name, and Sources are its submission's. No rule reads them.
+	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
+	Sources      map[string]digest.Sum   `cbor:"87,keyasint,omitempty"`
+	// Version is a deploy's metadata.version.
+	Version string `cbor:"90,keyasint,omitempty"`
 }
 
 // SpecOn is how a deploy runs on one of its clusters.

@@ -3,12 +3,12 @@ package ledger
 import (
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
-	"lodestar/internal/lan"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/units"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // A bare site is a relay or the ground. It runs no app but Lodestar itself, for
@@ -65,6 +65,8 @@ type Standing struct {
 	// Current has begun, and Good was the last to prove itself.
 	Current, Good message.Intent
 	Waiting       []message.Intent
+	// Floor may have begun since the backup that the ledger came from, so nothing older does.
+	Floor uint64
 	// Releases are all that the site may hold.
 	Releases []digest.Sum
 }
@@ -72,8 +74,16 @@ type Standing struct {
 // Standing lets the ground follow its own pair with no state beside the ledger.
 func (l *Ledger) Standing(pair *Pair) Standing {
 	s := Standing{Index: pair.site.Report.Index, Status: pair.Reported()}
+	// A restore makes status unknown, but keeps outcomes. A good program that began
+	// again as new would be given up if one replica's trial of it failed.
+	if last, _ := l.lastOutcome(pair); last.Generation > s.Status.Generation {
+		s.Status = message.AppStatus{App: pair.App, Generation: last.Generation, Intent: last.Hash, State: last.Outcome.State, Note: last.Outcome.Note, Replicas: lan.Replicas}
+	}
 	for step := range l.past(pair) {
-		if step.Generation > s.Status.Generation {
+		if s.Floor == 0 && step.Generation <= l.meta.Jumped && step.wasFree(pair.site) {
+			s.Floor = step.Generation
+		}
+		if step.Generation > s.Status.Generation && step.Generation >= s.Floor {
 			s.Waiting = slices.Insert(s.Waiting, 0, l.Intent(pair, step))
 		} else if step.Generation == s.Status.Generation {
 			s.Current = l.Intent(pair, step)
@@ -91,4 +101,9 @@ func (l *Ledger) Standing(pair *Pair) Standing {
 		}
 	}
 	return s
+}
+
+// wasFree reports whether nothing but earlier generations can have kept a bare site from beginning a step.
+func (s Step) wasFree(site *Site) bool {
+	return (!s.HeldBack() || s.Revision > 0) && (s.NotBefore == 0 || site.Moment != nil && s.NotBefore <= site.Moment.Received)
 }

@@ -3,21 +3,22 @@ package ledger_test
 import (
 	"testing"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-func withRelay(t *testing.T) *lt.Desk {
-	d, fleet := lt.New(), lt.Fleet()
+func withRelay(t *testing.T) *lt.Fixture {
+	d, fleet := lt.NewAt(level.First), lt.Fleet()
 	fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "orbiter", Node: 9}, Storage: 8 * lt.Size}}
 	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}}), 0)
 	return d
 }
 
-func upgrade(d *lt.Desk, version int, size int64, site string) ledger.Result {
+func upgrade(d *lt.Fixture, version int, size int64, site string) ledger.Result {
 	submission := lt.Deploy(version, site)
 	submission.App, submission.Spec.Runtime = spec.SelfApp, spec.Self
 	return d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: submission, Measure: ledger.Measure{Size: size}, Bare: true}})
@@ -54,7 +55,7 @@ func TestTheLedgerStaysReadableByOlderReplicasUntilABareSiteIsUpgraded(t *testin
 }
 
 func TestTheGroundsStandingFollowsItsReports(t *testing.T) {
-	d := lt.New()
+	d := lt.NewAt(level.First)
 	hear := func(generation uint64, state message.State) {
 		d.Hear(spec.GroundName, message.Report{Apps: []message.AppStatus{{App: spec.SelfApp, Generation: generation, State: state}}})
 	}

@@ -14,6 +14,15 @@ type Carry struct {
 	Until int64 `cbor:"3,keyasint"`
 }
 
+// clockSlack is how many seconds the replicas' clocks may differ by, with none wrong.
+const clockSlack = 60
+
+// underWay reports whether a time lies within an export's journey. One before the export
+// shows that a clock was wrong, and the links would stay idle for as long as its error.
+func (p *Pair) underWay(now int64) bool {
+	return now >= p.CarriedFrom-clockSlack && now <= p.CarriedUntil
+}
+
 func (u *update) carry() Result {
 	site := u.sites[u.Carry.Cluster]
 	if site == nil || site.Bare {
@@ -24,8 +33,11 @@ func (u *update) carry() Result {
 			continue
 		}
 		pair.Carried, pair.CarriedUntil = pair.Newest().Generation, u.Carry.Until
+		if u.Raised() {
+			pair.CarriedFrom = u.Time
+		}
 		for i, holding := range pair.Holdings {
-			if slices.ContainsFunc(pair.Needed(), func(s Step) bool { return s.Release == holding.Release }) {
+			if slices.ContainsFunc(pair.Needed(), func(s *Step) bool { return s.Release == holding.Release }) {
 				pair.Holdings[i].Carried = true
 			}
 		}

@@ -1,19 +1,18 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
-	"iter"
-	"net/url"
+	"strings"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Command is one entry of the ground's log. It has exactly one operation.
 type Command struct {
-	Format uint8 `cbor:"1,keyasint"`
+	Format Format `cbor:"1,keyasint"`
 	// Time is the proposer's, in Unix seconds.
 	Time int64 `cbor:"2,keyasint"`
 
@@ -31,53 +30,39 @@ type Command struct {
 	Configure *api.SignOn   `cbor:"12,keyasint,omitzero"`
 	Open      *Session      `cbor:"13,keyasint,omitzero"`
 	// Backup only leaves its entry in the audit log.
-	Backup bool `cbor:"14,keyasint,omitempty"`
+	Backup bool            `cbor:"14,keyasint,omitempty"`
+	Resume *api.Resumption `cbor:"40,keyasint,omitzero"`
+	Claims *api.Claims     `cbor:"85,keyasint,omitzero"`
 
-	Found  *Founding              `cbor:"20,keyasint,omitzero"`
-	Report *Heard[message.Report] `cbor:"21,keyasint,omitzero"`
-	Log    *Heard[message.Log]    `cbor:"22,keyasint,omitzero"`
-	Plea   *Heard[message.Plea]   `cbor:"23,keyasint,omitzero"`
-	Answer *Heard[message.Answer] `cbor:"24,keyasint,omitzero"`
-	// Again has the Plea answered although it was before.
+	Found        *Founding                    `cbor:"20,keyasint,omitzero"`
+	Report       *Heard[message.Report]       `cbor:"21,keyasint,omitzero"`
+	Log          *Heard[message.Log]          `cbor:"22,keyasint,omitzero"`
+	EpochRequest *Heard[message.EpochRequest] `cbor:"23,keyasint,omitzero"`
+	Answer       *Heard[message.Answer]       `cbor:"24,keyasint,omitzero"`
+	// Again has the EpochRequest answered although it was before.
 	Again bool `cbor:"25,keyasint,omitempty"`
+
+	// Alerting is an operator's if it has a Caller.
+	Alerting *Alerting `cbor:"60,keyasint,omitzero"`
+	// Fetched is the ground's own answer to a fetch.
+	Fetched *Heard[message.Answer] `cbor:"95,keyasint,omitempty"`
+	// Discard is the ID of a fetch.
+	Discard *uint64 `cbor:"96,keyasint,omitempty"`
 }
 
 // Encode gives the command's form in the log.
 func (c Command) Encode() []byte {
-	if c.Format = firstFormat; c.Novelty() != "" {
-		c.Format = secondFormat
-	}
+	c.Format = c.Needs().Format
 	return wire.Encode(c)
 }
 
-// Request identifies an operator's request across retries.
-type Request struct {
-	Key digest.Sum `cbor:"1,keyasint"`
-	// Content tells a retry from another request under the same id.
-	Content digest.Short `cbor:"2,keyasint"`
-}
-
-// NewRequest is zero if there is no id. Each caller has ids of its own.
-func NewRequest(caller api.Caller, id string, content any) Request {
-	if id == "" {
-		return Request{}
-	}
-	return Request{Key: digest.Of(wire.Encode([]string{caller.Name, id})), Content: digest.Of(wire.Encode(content)).Short()}
-}
-
-type answer struct {
-	Content digest.Short `cbor:"1,keyasint"`
-	Result  Result       `cbor:"2,keyasint"`
-}
-
-// Answered returns the result that a request has had. Refusals are kept too, or
-// a copy still under way could be saved after its caller was told otherwise.
-func (l *Ledger) Answered(request Request) (Result, bool) {
-	earlier, ok := get[answer](l.state, answerPrefix+request.Key.String())
-	if ok && earlier.Content != request.Content {
-		return Result{Refusal: api.Errorf(api.Conflict, "this request id was already used for a different request")}, true
-	}
-	return earlier.Result, ok
+// Refusal is the command that audits what an operator was refused outside the
+// ledger. It takes the form of a submission, which every format can record.
+func Refusal(caller api.Caller, request Request, action, app string, refusal *api.Error) Command {
+	noCluster := api.Targets{Labels: map[string]string{"": ""}}
+	submission := api.Submission{Action: api.Action(action), App: api.Excerpt(app), Targets: noCluster}
+	refusal = api.Errorf(refusal.Kind, "%s", api.Excerpt(refusal.Message))
+	return Command{Caller: &api.Caller{Name: caller.Name}, Request: request, Submit: &Submit{Submission: submission, Refused: refusal}}
 }
 
 func (u *update) operate() Result {
@@ -94,7 +79,10 @@ func (u *update) operate() Result {
 		entry.Generation = result.Number
 	}
 	entry.By = u.Caller.Name
-	u.audit(entry)
+	// The proposer drafts an overtaken command again, and the operator is told only of that.
+	if result.Refusal == nil || !Overtaken(result.Refusal) || !u.Raised() {
+		u.audit(entry)
+	}
 	if !u.Request.Key.IsZero() {
 		u.put(answerPrefix+u.Request.Key.String(), answer{u.Request.Content, result})
 	}
@@ -123,23 +111,34 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return u.administer(u.issue), api.AuditEntry{Action: "create-token", Detail: u.Issue.Name + ": " + api.GrantText(u.Issue.Grants)}
 	case u.Revoke != nil:
 		return u.administer(u.revoke), api.AuditEntry{Action: "revoke-token", Detail: *u.Revoke}
+	case u.Resume != nil:
+		return u.administer(u.resume), api.AuditEntry{Action: "resume-token", Detail: cmp.Or(strings.Join(u.Resume.Names, ", "), "all")}
 	case u.Ask != nil:
 		clusters, _ := u.fleet.Select(u.Ask.Targets)
 		entry := api.AuditEntry{Action: u.Ask.Action, App: u.Ask.App, Clusters: clusters}
 		if u.Ask.Machine != nil {
 			entry.Detail = fmt.Sprintf("machine %d", *u.Ask.Machine)
 		}
+		if u.Ask.Path != "" {
+			entry.Detail = strings.TrimSpace(fmt.Sprintf("%q %s", u.Ask.Path, entry.Detail))
+		}
 		return u.ask(), entry
+	case u.Discard != nil:
+		return u.discardFiles()
 	case u.Configure != nil:
 		return u.administer(u.setSignOn), api.AuditEntry{Action: "set-sign-on", Detail: fmt.Sprintf("issuer %q, groups %v", u.Configure.Provider.Issuer, u.Configure.Groups)}
 	case u.Open != nil:
 		return u.openSession(), api.AuditEntry{Action: "sign-on", Detail: api.GrantText(u.Member(*u.Open).Grants)}
+	case u.Alerting != nil:
+		return u.changeWebhooks()
+	case u.Command.Claims != nil:
+		return u.claim()
 	case u.Backup:
 		return Result{Refusal: u.Caller.CheckAdmin()}, api.AuditEntry{Action: "backup"}
 	case u.Amend != nil:
 		return u.administer(u.amend), api.AuditEntry{Action: "amend-fleet", Detail: u.Amend.Summary}
 	}
-	panic("ledger: an operator's command has no operation")
+	return Result{Refusal: api.Errorf(api.Invalid, "the request has no operation")}, api.AuditEntry{}
 }
 
 func (u *update) administer(operation func() *api.Error) Result {
@@ -157,29 +156,13 @@ func (u *update) record() {
 		u.report()
 	case u.Log != nil:
 		u.log()
-	case u.Plea != nil:
-		u.plea()
+	case u.EpochRequest != nil:
+		u.epochRequest()
+	case u.Fetched != nil:
+		u.takeFile()
 	case u.Answer != nil:
 		u.reply()
-	default:
-		panic("ledger: a command has no operation")
+	case u.Alerting != nil:
+		u.noteAlerts()
 	}
-}
-
-func (u *update) audit(entry api.AuditEntry) {
-	u.meta.Audited++
-	u.saveMeta()
-	entry.Number, entry.Time = u.meta.Audited, api.Unix(u.Time)
-	u.put(auditOf("")+newestFirst(entry.Number), entry)
-	if entry.App != "" {
-		u.put(auditOf(entry.App)+newestFirst(entry.Number), entry)
-	}
-}
-
-// auditOf escapes the name, since a refused request may hold any.
-func auditOf(app string) string { return auditPrefix + url.PathEscape(app) + "/" }
-
-// Audit yields the audit log, or one app's entries, newest first from a number down.
-func (l *Ledger) Audit(app string, from uint64) iter.Seq[api.AuditEntry] {
-	return scan[api.AuditEntry](l.state, auditOf(app), newestFirst(from))
 }

@@ -4,45 +4,46 @@ import (
 	"slices"
 	"testing"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
-func plea(d *lt.Desk, nonce, count uint64) ledger.Command {
-	return d.PleaCommand(&ledger.Heard[message.Plea]{Cluster: "a", Stamp: message.Stamp{Count: count}, Body: message.Plea{Nonce: nonce}})
+func epochRequest(d *lt.Fixture, nonce, count uint64) ledger.Command {
+	return d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Stamp: message.Stamp{Count: count}, Body: message.EpochRequest{Nonce: nonce}})
 }
 
 func offered(site *ledger.Site, nonce uint64) bool {
 	return slices.ContainsFunc(site.Offers, func(offer ledger.Offer) bool { return offer.Epoch.Nonce == nonce })
 }
 
-func TestARepeatedPleaIsAnsweredUnlessItsOfferStands(t *testing.T) {
-	d := lt.New()
-	d.Do(plea(d, 100, 1))
-	d.Do(plea(d, 100, 2))
+func TestARepeatedEpochRequestIsAnsweredUnlessItsOfferStands(t *testing.T) {
+	d := lt.NewAt(level.First)
+	d.Do(epochRequest(d, 100, 1))
+	d.Do(epochRequest(d, 100, 2))
 	equal(t, "offers", len(d.Site("a").Offers), 1)
 	for late := range uint64(10) {
-		d.Do(plea(d, 1+late, 1))
+		d.Do(epochRequest(d, 1+late, 1))
 	}
 	equal(t, "its offer stands", offered(d.Site("a"), 100), false)
 	d.Load(d.State)
-	d.Do(ledger.Command{Plea: plea(d, 100, 3).Plea})
+	d.Do(ledger.Command{EpochRequest: epochRequest(d, 100, 3).EpochRequest})
 	equal(t, "an older proposer's command answers it", offered(d.Site("a"), 100), false)
 	equal(t, "older replicas are kept out already", d.Upgraded(), false)
-	d.Do(plea(d, 100, 4))
+	d.Do(epochRequest(d, 100, 4))
 	equal(t, "older replicas are kept out", d.Upgraded(), true)
 	equal(t, "it is answered again", offered(d.Site("a"), 100), true)
 }
 
-func TestAReplayedPleaChangesNothing(t *testing.T) {
+func TestAReplayedEpochRequestChangesNothing(t *testing.T) {
 	d := lt.New()
 	hear := func() {
 		for nonce := range uint64(10) {
-			d.Do(plea(d, 1+nonce, 1))
-			d.Do(plea(d, 1+nonce, 2))
+			d.Do(epochRequest(d, 1+nonce, 1))
+			d.Do(epochRequest(d, 1+nonce, 2))
 		}
 	}
 	hear()
@@ -66,7 +67,7 @@ func TestOnlyACommandThatOlderReplicasWouldMisreadKeepsThemOut(t *testing.T) {
 			"a group":   {Configure: &api.SignOn{Groups: map[string][]api.Grant{"ops": grants}}},
 			"a charter": {Amend: &ledger.Amendment{Fleet: lt.New().Fleet().Spec, Charter: &message.Charter{Members: []message.Member{{Machines: machines}}}}},
 		} {
-			d := lt.New()
+			d := lt.NewAt(level.First)
 			command.Caller = &api.Caller{Name: "nobody"}
 			d.Do(command)
 			equal(t, name+" that is refused upgrades the ledger", d.Upgraded(), false)
@@ -86,8 +87,26 @@ func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
 	d.Report("a", 1, message.Running, 1)
 	d.Report("a", 3, message.RollingOut, 1, 3)
 	equal(t, "generation 2", d.Pair("a", lt.App).Steps[1].Outcome.State, message.Superseded)
-	d.Do(plea(d, 5, 1))
+	d.Do(epochRequest(d, 5, 1))
 	floor := d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0]
 	equal(t, "reported", floor.Reported, 3)
 	equal(t, "settled", floor.Settled, 1)
+}
+
+func TestAPurgeIsNamedByLaterIntentsAndThenByFloors(t *testing.T) {
+	d := lt.New()
+	purge := lt.Act(api.Remove, "a")
+	purge.Purge = true
+	for _, submission := range []api.Submission{lt.Deploy(1, "a"), purge, lt.Deploy(2, "a"), lt.Deploy(3, "a")} {
+		d.Submit(submission)
+	}
+	pair := d.Pair("a", lt.App)
+	equal(t, "the newest intent's", d.Intent(pair, pair.Newest()).LastPurge, 2)
+	equal(t, "the purge seen done, at first", d.Intent(pair, pair.Newest()).Purged, 0)
+	d.Report("a", 2, message.Removed)
+	pair = d.Pair("a", lt.App)
+	equal(t, "the purge seen done", d.Intent(pair, pair.Newest()).Purged, 2)
+	d.Report("a", 4, message.Running, 3)
+	d.Do(epochRequest(d, 5, 1))
+	equal(t, "the floor's", d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0].Purge, 2)
 }

@@ -4,13 +4,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/yamlfile"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Fleet is the sites, with their quotas and labels.
@@ -21,9 +23,21 @@ type Fleet struct {
 	Charter  message.Charter `cbor:"3,keyasint"`
 	// Chartered is set once the charter is not the one from installation.
 	Chartered bool `cbor:"4,keyasint,omitempty"`
+	Remarks
 
 	clusters, bare map[string]spec.Cluster
 	names          map[contact.Node]string
+	levels         map[string]level.Level
+}
+
+// Remarks are what the next proposer needs to know of a fleet.
+type Remarks struct {
+	// PlanEpoch is what the last plan's relative times counted from, if that is known.
+	PlanEpoch time.Time `cbor:"46,keyasint,omitzero"`
+	// Home is where the ground's replicas listened when the fleet was last applied,
+	// and AppliedIn the epoch of the last vouching before that.
+	Home      []string `cbor:"47,keyasint,omitempty"`
+	AppliedIn uint64   `cbor:"48,keyasint,omitempty"`
 }
 
 func (f Fleet) indexed() *Fleet {
@@ -35,6 +49,10 @@ func (f Fleet) indexed() *Fleet {
 		f.names[site.Node] = site.Name
 	}
 	f.names[f.Spec.Ground.Node] = spec.GroundName
+	f.levels = map[string]level.Level{}
+	for _, member := range f.Charter.Members {
+		f.levels[member.Name] = member.Level
+	}
 	f.indexBare()
 	return &f
 }
@@ -110,15 +128,13 @@ type Founding struct {
 	Fleet      spec.Fleet      `cbor:"1,keyasint"`
 	AdminToken digest.Sum      `cbor:"2,keyasint"`
 	Charter    message.Charter `cbor:"3,keyasint"`
+	Remarks
 }
 
 func (u *update) found() {
-	if u.fleet != nil {
-		return
-	}
 	u.saveMeta()
-	u.saveFleet(Fleet{Spec: u.Found.Fleet, Charter: u.Found.Charter})
-	u.saveToken(Token{Name: FirstAdmin, Hash: u.Found.AdminToken, Grants: []api.Grant{{Role: api.Admin}}})
+	u.saveFleet(Fleet{Spec: u.Found.Fleet, Charter: u.Found.Charter, Remarks: u.Found.Remarks})
+	u.addToken(Token{Name: FirstAdmin, Hash: u.Found.AdminToken, Grants: []api.Grant{{Role: api.Admin}}})
 }
 
 // Amendment replaces the fleet, its charter, or both.
@@ -130,14 +146,18 @@ type Amendment struct {
 	Summary  string           `cbor:"4,keyasint,omitempty"`
 	// Told is kept for a retry, which would find nothing left to change.
 	Told api.Amendment `cbor:"5,keyasint,omitzero"`
+	Remarks
 }
 
 func (u *update) amend() *api.Error {
 	if u.Amend.Revision != u.fleet.Revision {
-		return api.Errorf(api.Conflict, "someone else changed the fleet meanwhile; look again, and repeat the change")
+		return errAmendmentOvertaken
 	}
-	next := Fleet{Spec: u.Amend.Fleet, Revision: u.fleet.Revision + 1, Charter: u.fleet.Charter, Chartered: u.fleet.Chartered}
+	next := Fleet{Spec: u.Amend.Fleet, Revision: u.fleet.Revision + 1, Charter: u.fleet.Charter, Chartered: u.fleet.Chartered, Remarks: u.Amend.Remarks}
 	if u.Amend.Charter != nil {
+		if refusal := u.raiseLevels(*u.Amend.Charter); refusal != nil {
+			return refusal
+		}
 		next.Charter, next.Chartered = *u.Amend.Charter, true
 	}
 	u.saveFleet(next)
@@ -148,13 +168,14 @@ func (u *update) amend() *api.Error {
 func (u *update) saveFleet(fleet Fleet) {
 	u.fleet = fleet.indexed()
 	u.put(fleetKey, fleet)
+	var unblocked []Rollout
 	for _, site := range u.Sites() {
 		if _, stays := u.fleet.Cluster(site.Name); stays {
 			continue
 		}
+		unblocked = append(unblocked, u.WaitingOn(site.Name)...)
 		for _, pair := range site.Pairs() {
-			delete(u.apps[pair.App].pairs, site.Name)
-			u.tx.Delete(pairPrefix + site.Name + "/" + pair.App)
+			u.deletePair(pair)
 		}
 		delete(u.sites, site.Name)
 		u.tx.Delete(sitePrefix + site.Name)
@@ -163,6 +184,11 @@ func (u *update) saveFleet(fleet Fleet) {
 		if u.sites[cluster.Name] == nil {
 			u.sites[cluster.Name] = &Site{Name: cluster.Name, pairs: map[string]*Pair{}}
 			u.saveSite(u.sites[cluster.Name])
+		}
+	}
+	for _, rollout := range unblocked {
+		if u.Raised() {
+			u.advance(rollout.App, rollout.Generation)
 		}
 	}
 	u.changed(Change{})

@@ -3,32 +3,23 @@
 //
 // Every decision, from a generation's number to a refusal for quota, is made
 // inside the state machine, so all replicas make the same one. History stays
-// on disk; only what is still in play is held in memory.
+// on disk; only what is still in play is held in memory. It reads no
+// clock, depot or link: whatever a rule needs of those comes in the command.
 package ledger
 
 import (
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
-	"lodestar/internal/replica"
-	"lodestar/internal/wire"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/wire"
 )
 
 // Tag is the ledger's state machine in the ground's group.
 const Tag replica.Tag = "ledger"
-
-// The versions of the ledger's records and commands. The second is written only
-// once a command needs it, so until then older replicas can join.
-const (
-	firstFormat  = 1
-	secondFormat = 2
-	format       = secondFormat
-)
 
 // The key space. Numbers in keys are inverted, so that scans go newest first.
 const (
@@ -39,28 +30,31 @@ const (
 	generationPrefix = "gen/"     // APP/NUMBER
 	stepPrefix       = "step/"    // APP/CLUSTER/NUMBER
 	pairPrefix       = "pair/"    // CLUSTER/APP
+	pagePrefix       = "page/"    // CLUSTER/APP/LIST and index
 	sitePrefix       = "site/"    // CLUSTER
 	logPrefix        = "log/"     // APP/CLUSTER/NUMBER/ID
 	answerPrefix     = "request/" // hash of the caller and the request id
 	auditPrefix      = "audit/"   // APP/NUMBER, and /NUMBER for the whole log
 	tokenPrefix      = "token/"   // NAME
 	sessionPrefix    = "session/" // HASH
-	errandPrefix     = "errand/"  // ID
+	oneOffPrefix     = "errand/"  // ID
 	replyPrefix      = "reply/"   // ID/CLUSTER
 )
 
 func newestFirst(number uint64) string { return fmt.Sprintf("%016x", math.MaxUint64-number) }
 
 type meta struct {
-	Format uint8 `cbor:"1,keyasint"`
+	Format Format `cbor:"1,keyasint"`
 	// Audited counts the audit log's entries.
 	Audited uint64 `cbor:"2,keyasint,omitempty"`
 	// Reformed is the epoch of the last restore or vouching, if there was one.
-	// Every later generation is above Floor.
+	// Every later generation and one-off is above Jumped.
 	Reformed uint64 `cbor:"3,keyasint,omitempty"`
-	Floor    uint64 `cbor:"4,keyasint,omitempty"`
-	// Errands is the ID of the latest one-off.
-	Errands uint64 `cbor:"5,keyasint,omitempty"`
+	Jumped   uint64 `cbor:"4,keyasint,omitempty"`
+	// OneOffs is the ID of the latest one-off.
+	OneOffs uint64 `cbor:"5,keyasint,omitempty"`
+	// SignOnSuspended is as Token.Suspended, for the settings of single sign-on.
+	SignOnSuspended bool `cbor:"46,keyasint,omitempty"`
 }
 
 // Change names what a command touched: one app on a cluster, the whole cluster
@@ -77,8 +71,10 @@ type Ledger struct {
 	apps     map[string]*App
 	sites    map[string]*Site
 	tokens   map[string]*Token
+	claims   map[string]api.Claim
 	signOn   api.SignOn
 	sessions map[digest.Sum]*Session
+	digest   stateDigest
 }
 
 // New returns an empty ledger. changed is called from inside commands, so it
@@ -87,8 +83,8 @@ func New(changed func(Change)) *Ledger { return &Ledger{changed: changed} }
 
 // CheckFormat refuses a key space that a newer version wrote.
 func CheckFormat(state disk.Reader) error {
-	if stored, _ := get[meta](state, metaKey); stored.Format > format {
-		return fmt.Errorf("the ground's ledger has format %d, and this version reads up to %d", stored.Format, format)
+	if stored, _ := get[meta](state, metaKey); stored.Format > topFormat {
+		return fmt.Errorf("the ground's ledger has format %d, and this version reads up to %d", stored.Format, topFormat)
 	}
 	return nil
 }
@@ -112,10 +108,15 @@ func (l *Ledger) Load(state disk.Reader) {
 		l.sites[site.Name] = &site
 	}
 	for pair := range scan[Pair](state, pairPrefix, "") {
+		l.loadPages(&pair)
 		l.index(&pair)
 	}
 	for token := range scan[Token](state, tokenPrefix, "") {
 		l.tokens[token.Name] = &token
+	}
+	l.claims = map[string]api.Claim{}
+	for claim := range scan[api.Claim](state, claimPrefix, "") {
+		l.claims[claim.App] = claim
 	}
 	l.signOn, _ = get[api.SignOn](state, signOnKey)
 	l.sessions = map[digest.Sum]*Session{}
@@ -132,24 +133,39 @@ type Result struct {
 	Refusal *api.Error `cbor:"2,keyasint,omitzero"`
 	// Amended is what an amendment changed.
 	Amended *api.Amendment `cbor:"3,keyasint,omitzero"`
+	// Fault is a mistake of the program's that kept the command from having any effect.
+	Fault error `cbor:"-"`
 }
 
-// Apply implements replica.Machine. It returns a Result.
+// Apply implements replica.Machine. It returns a Result, whatever the command holds.
 func (l *Ledger) Apply(tx replica.Tx, _ uint64, data []byte) any {
-	command := must(wire.Decode[Command](data))
-	if command.Format > format {
+	command, err := wire.DecodeOwn[Command](data)
+	if command.Format > topFormat {
 		// Skipping it would leave this replica silently different from the others.
-		panic(fmt.Sprintf("the ground's log holds a command of format %d, and this version reads up to %d", command.Format, format))
+		panic(fmt.Sprintf("the ground's log holds a command of format %d, and this version reads up to %d", command.Format, topFormat))
 	}
-	u := &update{Ledger: l, tx: tx, Command: command}
 	var result Result
-	if command.Caller != nil {
+	if err == nil {
+		err = l.transact(tx, func(tx replica.Tx) { result = (&update{Ledger: l, tx: tx, Command: command}).apply() })
+	}
+	if err != nil {
+		return Result{Refusal: api.Errorf(api.Internal, "the ground could not apply this, and saved nothing; its log says why"), Fault: err}
+	}
+	return result
+}
+
+func (u *update) apply() (result Result) {
+	switch {
+	case u.Found != nil && u.fleet != nil:
+		// A second founding must not raise the level of the first.
+		return result
+	case u.Caller != nil:
 		result = u.operate()
-	} else {
+	default:
 		u.record()
 	}
-	if result.Refusal == nil && command.Format > max(u.meta.Format, firstFormat) {
-		u.meta.Format = command.Format
+	if result.Refusal == nil && u.Command.Format > u.Ledger.Format() {
+		u.meta.Format = u.Command.Format
 		u.saveMeta()
 	}
 	return result
@@ -170,37 +186,4 @@ func (u *update) put(key string, value any) { u.tx.Set(key, wire.Encode(value)) 
 func (u *update) saveMeta() {
 	u.meta.Format = max(u.meta.Format, firstFormat)
 	u.put(metaKey, u.meta)
-}
-
-func get[T any](state disk.Reader, key string) (value T, ok bool) {
-	data, ok := state.Get(key)
-	if !ok {
-		return value, false
-	}
-	return must(wire.Decode[T](data)), true
-}
-
-// scan yields the records under a prefix, from the key prefix+start on.
-func scan[T any](state disk.Reader, prefix, start string) func(yield func(T) bool) {
-	return func(yield func(T) bool) {
-		state.Scan(prefix, func(key string, data []byte) bool {
-			return key[len(prefix):] < start || yield(must(wire.Decode[T](data)))
-		})
-	}
-}
-
-// must is for bytes that the ledger wrote itself, which the disk has checked.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(fmt.Sprintf("ledger: %v", err))
-	}
-	return value
-}
-
-func sorted[V any](byName map[string]V) []V {
-	values := make([]V, 0, len(byName))
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		values = append(values, byName[name])
-	}
-	return values
 }

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 func (u *update) log() {

@@ -1,11 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 )
 
 // Step is one generation on one cluster. Times are Unix seconds.
@@ -36,11 +37,34 @@ type Step struct {
 	Revision  uint32 `cbor:"17,keyasint,omitempty"`
 	Revised   int64  `cbor:"18,keyasint,omitempty"`
 	NotBefore int64  `cbor:"19,keyasint,omitempty"`
+	// Wave is its intent's. Follows is set while it has a gate, or may yet be given one.
+	Wave    message.Wave `cbor:"86,keyasint,omitzero"`
+	Follows bool         `cbor:"87,keyasint,omitempty"`
 
 	Team string `cbor:"21,keyasint,omitempty"`
+	// Version is its Origin's.
+	Version string `cbor:"90,keyasint,omitempty"`
 
 	// Outcome has no state until the cluster has reported one.
 	Outcome message.Outcome `cbor:"20,keyasint,omitzero"`
+	// Lost marks one that counts as superseded, though it may have run. Clashed
+	// marks one whose number the cluster had given to another intent.
+	Lost    bool `cbor:"46,keyasint,omitempty"`
+	Clashed bool `cbor:"47,keyasint,omitempty"`
+	// Needs is set if its spec waits for other apps.
+	Needs bool `cbor:"40,keyasint,omitempty"`
+}
+
+func (s Step) clashes(status message.AppStatus) bool {
+	return status.Generation == s.Generation && status.Intent != 0 && status.Intent != s.Hash
+}
+
+func (s Step) compare(generation uint64) int { return cmp.Compare(s.Generation, generation) }
+
+// Among reports whether the step is one of some, which are in order.
+func (s Step) Among(steps []*Step) bool {
+	_, found := slices.BinarySearchFunc(steps, s.Generation, func(step *Step, generation uint64) int { return cmp.Compare(step.Generation, generation) })
+	return found
 }
 
 // Removes reports whether the step stops the app.
@@ -62,7 +86,7 @@ type Pair struct {
 	Cluster string `cbor:"1,keyasint"`
 	App     string `cbor:"2,keyasint"`
 	// Steps go from the last one that was reported running or removed to the
-	// newest. There is always one.
+	// newest, but for those that are Spilled. There is always one.
 	Steps []Step `cbor:"3,keyasint"`
 	// Holdings are the releases that the cluster may hold, oldest first.
 	Holdings []Holding `cbor:"4,keyasint,omitempty"`
@@ -72,10 +96,22 @@ type Pair struct {
 	// a report that lacks it is taken to be from before the import.
 	Carried      uint64 `cbor:"6,keyasint,omitempty"`
 	CarriedUntil int64  `cbor:"7,keyasint,omitempty"`
+	// CarriedFrom is when it was exported, by the same clock.
+	CarriedFrom int64 `cbor:"86,keyasint,omitempty"`
 	// ShownBefore is the generation shown when a vouch last cleared Shown.
 	ShownBefore uint64 `cbor:"8,keyasint,omitempty"`
+	// Unlisted is set while reports leave the app out, its purge being confirmed.
+	Unlisted bool `cbor:"40,keyasint,omitempty"`
+	// Purged is the last purge that the cluster has reported done.
+	Purged  uint64  `cbor:"41,keyasint,omitempty"`
+	Spilled Spilled `cbor:"85,keyasint,omitzero"`
+	Pages   pages   `cbor:"87,keyasint,omitzero"`
 
-	site *Site
+	site     *Site
+	rewrites int
+	purges   purgeSearch
+	// knownShare is Share, or zero if that has not been worked out since the pair changed.
+	knownShare int64
 }
 
 // Sighting is a reported status whose generation never goes back.
@@ -95,7 +131,13 @@ func (p *Pair) Site() *Site { return p.site }
 
 // Reported is what the cluster's latest report says of the app. After a loss
 // of state there, it can be behind Shown, or empty.
-func (p *Pair) Reported() message.AppStatus { return statusOf(p.site.Report, p.App) }
+func (p *Pair) Reported() message.AppStatus {
+	if p.Unlisted {
+		purge := p.Steps[0]
+		return message.AppStatus{App: p.App, Generation: purge.Generation, Intent: purge.Hash, State: message.Removed}
+	}
+	return statusOf(p.site.Report, p.App)
+}
 
 // Open reports whether the cluster has yet to report the step, or a newer
 // one, settled.
@@ -115,16 +157,16 @@ func (p *Pair) Arrived(step Step) bool {
 // Confirmed reports whether a report has shown that the cluster has the step's intent.
 func (p *Pair) Confirmed(step Step) bool {
 	return p.Begun(step) || slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
-		return w.Generation == step.Generation && w.Revision >= step.Revision
+		return w.Generation == step.Generation && w.Revision >= step.Revision && w.Is(step.Hash)
 	})
 }
 
 // Needed lists the steps that the cluster must be able to run, oldest first:
 // the newest, the newest that may begin at once, and every binding one.
-func (p *Pair) Needed() []Step {
-	var needed []Step
-	ready := false
-	for _, step := range slices.Backward(p.Steps) {
+func (p *Pair) Needed() []*Step {
+	needed, ready := make([]*Step, 0, len(p.Steps)), false
+	for i := range slices.Backward(p.Steps) {
+		step := &p.Steps[i]
 		if len(needed) == 0 || step.binding() || (!ready && !step.deferred() && !step.Settled()) {
 			needed = append(needed, step)
 		}
@@ -134,18 +176,18 @@ func (p *Pair) Needed() []Step {
 	return needed
 }
 
-// mostPosted bounds the open intents of one pair that travel besides those needed.
-const mostPosted = 8
-
 // Unsent lists the steps whose intents the cluster is not known to have, oldest
 // first. An older deploy is among them, since it can run while the release of a
-// newer one is on its way, unless something since has undone it.
-func (p *Pair) Unsent() []Step {
-	var unsent []Step
-	needed, undone := p.Needed(), false
-	for i, step := range slices.Backward(p.Steps) {
-		useful := !undone && !step.Settled() && !step.Abandoned && i >= len(p.Steps)-mostPosted
-		if !p.Arrived(step) && (useful || slices.ContainsFunc(needed, func(s Step) bool { return s.Generation == step.Generation })) {
+// newer one is on its way, unless something since has undone it. It stops
+// travelling once it is no longer recent, and one at least as urgent has followed.
+func (p *Pair) Unsent() []*Step {
+	unsent, needed, undone := make([]*Step, 0, len(p.Steps)), p.Needed(), false
+	best := message.Bulk
+	for i := range slices.Backward(p.Steps) {
+		step := &p.Steps[i]
+		useful := !undone && !step.Settled() && !step.Abandoned && (p.recent(i, recentSteps) || p.EndsBatch(i) || step.Priority < best)
+		best = min(best, step.Priority)
+		if (useful || step.Among(needed)) && !p.Arrived(*step) {
 			unsent = append(unsent, step)
 		}
 		undone = undone || step.Action != api.Deploy
@@ -154,18 +196,31 @@ func (p *Pair) Unsent() []Step {
 	return unsent
 }
 
-func (p *Pair) step(generation uint64) *Step {
+// Piled counts the steps that no later one can supersede yet: those that are
+// binding, and the others that are staged or held.
+func (p *Pair) Piled() (binding, deferred int) {
 	for i := range p.Steps {
-		if p.Steps[i].Generation == generation {
-			return &p.Steps[i]
+		if step := &p.Steps[i]; step.binding() {
+			binding++
+		} else if step.deferred() && !step.Settled() {
+			deferred++
 		}
+	}
+	return binding, deferred
+}
+
+func (p *Pair) step(generation uint64) *Step {
+	if i, found := slices.BinarySearchFunc(p.Steps, generation, Step.compare); found {
+		return &p.Steps[i]
 	}
 	return nil
 }
 
 func (p *Pair) clone() *Pair {
 	clone := *p
-	clone.Steps, clone.Holdings = slices.Clone(p.Steps), slices.Clone(p.Holdings)
+	clone.knownShare = 0
+	// Each is about to gain one.
+	clone.Steps, clone.Holdings = append(make([]Step, 0, len(p.Steps)+1), p.Steps...), append(make([]Holding, 0, len(p.Holdings)+1), p.Holdings...)
 	return &clone
 }
 
@@ -189,7 +244,15 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Required: step.Required, After: step.After, Keep: step.Keep,
 		Rollback: step.Action != api.Deploy && !step.Removes(), LastGood: step.LastGood,
 		Remove: step.Removes(), Purge: step.Purge,
-		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore,
+		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave,
+	}
+	for i := range pair.Steps {
+		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {
+			intent.LastPurge = earlier.Generation
+		}
+	}
+	if pair.Purged < step.Generation {
+		intent.Purged = pair.Purged
 	}
 	if pair.site.Bare {
 		intent.Size = step.Size
@@ -216,12 +279,6 @@ func (l *Ledger) index(pair *Pair) {
 	pair.site = l.sites[pair.Cluster]
 	pair.site.pairs[pair.App] = pair
 	l.apps[pair.App].pairs[pair.Cluster] = pair
-}
-
-func (u *update) savePair(pair *Pair) {
-	u.index(pair)
-	u.put(pairPrefix+pair.Cluster+"/"+pair.App, pair)
-	u.changed(Change{pair.Cluster, pair.App})
 }
 
 func (u *update) saveStep(pair *Pair, step Step) {

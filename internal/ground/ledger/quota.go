@@ -3,15 +3,29 @@ package ledger
 import (
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
-	"lodestar/internal/units"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
 )
 
-// mostCopies bounds an app's share, in its largest release. A cluster holds the
-// last good release, the rollback target, the newest built, and the one that
-// it is receiving, however many generations are in flight.
-const mostCopies = 4
+// baseCopies is how many releases of an app a cluster holds, however many
+// generations are in flight: the last good release, the rollback target, the
+// newest built, and the one that it is receiving.
+const baseCopies = 4
+
+// copies is baseCopies, and the further ones kept for generations that must wait.
+func (p *Pair) copies() int64 {
+	var kept int64
+	var keeping message.Keeping
+	for i := range slices.Backward(p.Steps) {
+		step := &p.Steps[i]
+		if !step.Settled() && !step.Abandoned && !step.Release.IsZero() && keeping.Keeps(step.Required || step.pinned(), step.HeldBack(), true) {
+			kept++
+		}
+	}
+	return baseCopies + p.Spilled.Pinned + max(kept-1, 0)
+}
 
 // Holding is a release that a cluster holds, or may come to hold.
 type Holding struct {
@@ -23,6 +37,11 @@ type Holding struct {
 	// Whole is set if the latest report lists it, and Carried if it was exported.
 	Whole   bool `cbor:"4,keyasint,omitempty"`
 	Carried bool `cbor:"5,keyasint,omitempty"`
+	// Gone is set if the ground need not keep it. With no Release, it stands for a
+	// run of spilled steps' releases.
+	Gone bool `cbor:"85,keyasint,omitempty"`
+	// Guess is of its patch from the holding before it, or zero if none was made.
+	Guess int64 `cbor:"86,keyasint,omitempty"`
 }
 
 // Present reports whether the cluster needs no bytes for it.
@@ -33,11 +52,20 @@ type Measure struct {
 	Size  int64        `cbor:"1,keyasint"`
 	Bases []digest.Sum `cbor:"2,keyasint,omitempty"`
 	Added []int64      `cbor:"3,keyasint,omitempty"`
+	// Guesses are of the patches from Bases, of which a zero one stands for none.
+	Guesses []int64 `cbor:"85,keyasint,omitempty"`
+}
+
+func (m Measure) guessFrom(base digest.Sum) int64 {
+	if at := slices.Index(m.Bases, base); at >= 0 && at < len(m.Guesses) {
+		return m.Guesses[at]
+	}
+	return 0
 }
 
 // Base is the release against which the pair's next one is measured.
 func (p *Pair) Base() (digest.Sum, bool) {
-	if len(p.Holdings) == 0 {
+	if len(p.Holdings) == 0 || p.Holdings[len(p.Holdings)-1].Gone {
 		return digest.Sum{}, false
 	}
 	return p.Holdings[len(p.Holdings)-1].Release, true
@@ -46,18 +74,20 @@ func (p *Pair) Base() (digest.Sum, bool) {
 // Holding finds a release that the cluster may hold.
 func (p *Pair) Holding(release digest.Sum) (Holding, bool) {
 	at := slices.IndexFunc(p.Holdings, func(h Holding) bool { return h.Release == release })
-	if at < 0 {
+	if at < 0 || release.IsZero() {
 		return Holding{}, false
 	}
 	return p.Holdings[at], true
 }
 
 func (p *Pair) hold(release digest.Sum, measure Measure) {
-	if _, held := p.Holding(release); held {
+	if at := slices.IndexFunc(p.Holdings, func(h Holding) bool { return h.Release == release }); at >= 0 {
+		p.Holdings[at].Gone = false
 		return
 	}
 	holding := Holding{Release: release, Size: measure.Size, Added: measure.Size}
-	if base, ok := p.Base(); ok {
+	base, ok := p.Base()
+	if holding.Guess = measure.guessFrom(base); ok {
 		if at := slices.Index(measure.Bases, base); at >= 0 {
 			holding.Added = measure.Added[at]
 		}
@@ -70,8 +100,14 @@ func (p *Pair) hold(release digest.Sum, measure Measure) {
 func (p *Pair) release() {
 	var kept []Holding
 	var skipped int64
+	named := p.named()
 	for _, holding := range p.Holdings {
-		if !holding.Present() && !p.wants(holding.Release) {
+		if holding.Release.IsZero() && p.Spilled.Unsettled != 0 {
+			holding.Added += skipped
+			kept, skipped = append(kept, holding), 0
+			continue
+		}
+		if !holding.Present() && !named[holding.Release.Short()] {
 			skipped += holding.Added
 			continue
 		}
@@ -83,14 +119,30 @@ func (p *Pair) release() {
 	p.Holdings = kept
 }
 
-func (p *Pair) wants(release digest.Sum) bool {
-	return slices.Contains(p.Newest().Keep, release.Short()) ||
-		slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Release == release })
+// named holds the releases that the pair's steps run, or the newest one keeps.
+func (p *Pair) named() map[digest.Short]bool {
+	named := make(map[digest.Short]bool, len(p.Steps))
+	for _, release := range p.Newest().Keep {
+		named[release] = true
+	}
+	for _, step := range p.Steps {
+		if !step.Release.IsZero() {
+			named[step.Release.Short()] = true
+		}
+	}
+	return named
 }
 
 // Share is how much of its cluster's quota the app takes: the chunks of every
 // holding, and as much again to receive those that have not arrived.
 func (p *Pair) Share() int64 {
+	if p.knownShare == 0 {
+		p.knownShare = p.share(p.copies())
+	}
+	return p.knownShare
+}
+
+func (p *Pair) share(copies int64) int64 {
 	var total, largest int64
 	for _, holding := range p.Holdings {
 		total += holding.Added
@@ -99,7 +151,7 @@ func (p *Pair) Share() int64 {
 		}
 		largest = max(largest, holding.Size)
 	}
-	return min(total, mostCopies*largest)
+	return min(total, copies*largest)
 }
 
 // Used is how much of the cluster's quota is taken.
@@ -114,11 +166,17 @@ func (s *Site) Used() (used int64) {
 // nothing always fits, even under a quota that has been lowered.
 func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 	cluster, _ := l.fleet.Cluster(next.Cluster)
-	var before int64
-	if pair := l.Pair(next.Cluster, next.App); pair != nil {
-		before = pair.Share()
+	share := (*Pair).Share
+	if !l.Raised() {
+		share = func(p *Pair) int64 { return p.share(baseCopies) }
 	}
-	free, more := int64(cluster.Quota)-next.site.Used(), next.Share()-before
+	free, more := int64(cluster.Quota), share(next)
+	for _, pair := range next.site.pairs {
+		taken := share(pair)
+		if free -= taken; pair.App == next.App {
+			more -= taken
+		}
+	}
 	if more > 0 && more > free {
 		return 0, api.Errorf(api.OverQuota,
 			"%s is over the quota of %s: a release of %s needs %s more (%d bytes, with room to receive it), and %s of %s is free (%d bytes)",

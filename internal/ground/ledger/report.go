@@ -3,13 +3,11 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Heard is a verified notice from a cluster.
@@ -17,6 +15,8 @@ type Heard[Body any] struct {
 	Cluster string        `cbor:"1,keyasint"`
 	Stamp   message.Stamp `cbor:"2,keyasint"`
 	Body    Body          `cbor:"3,keyasint"`
+	// Clear is set if it came unencrypted, as from a program of the first level.
+	Clear bool `cbor:"21,keyasint,omitempty"`
 }
 
 // IsNews reports whether a report would change anything. After a restore, only
@@ -35,13 +35,20 @@ func (u *update) report() {
 		return
 	}
 	site, report := u.sites[u.Report.Cluster], tidied(u.Report.Body)
-	if site.Adrift != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Adrift.Moment.Observed) {
-		site.Adrift = nil
+	if site.Recovering != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Recovering.Moment.Observed) {
+		site.Recovering = nil
 	}
-	previous := site.Moment
-	if report.Epoch != site.Report.Epoch {
+	previous, newEpoch := site.Moment, report.Epoch != site.Report.Epoch
+	if newEpoch {
 		site.Logs = nil
 	}
+	if at := report.Override.Time; u.Raised() && at != 0 && at != site.Override {
+		site.Override = at
+		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
+	}
+	forgotten := u.noticeLoss(site, report)
+	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
+	wentBack := u.Raised() && !newEpoch && report.Confirmed > site.Report.Index
 	site.Report, site.Stamp, site.Moment = report, u.Report.Stamp, &Moment{Observed: report.Time, Received: u.Time}
 	site.Offers = slices.DeleteFunc(site.Offers, func(offer Offer) bool {
 		return report.Epoch >= offer.Epoch.Epoch || u.Time > offer.Made+offerLife
@@ -49,9 +56,16 @@ func (u *update) report() {
 	u.saveSite(site)
 	for _, pair := range site.Pairs() {
 		before := wire.Encode(pair)
-		settled := u.settle(pair)
+		last := pair.Steps[0]
+		pair.Unlisted = u.Raised() && last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""
+		u.unspill(pair)
+		settled := u.settle(pair, newEpoch && previous != nil || wentBack, forgotten[pair.App])
 		pair.show(previous)
-		pair.takeStock(u.Time)
+		pair.takeInventory(u.Time)
+		if u.Raised() {
+			u.reclaim(pair)
+			pair.spill(false)
+		}
 		if !bytes.Equal(before, wire.Encode(pair)) {
 			u.savePair(pair)
 		}
@@ -64,53 +78,61 @@ func (u *update) report() {
 	}
 }
 
-// outrun keeps the app's counter above any generation that a cluster has seen.
-func (u *update) outrun(status message.AppStatus) {
-	seen := status.Generation
-	for _, waiting := range status.Waiting {
-		seen = max(seen, waiting.Generation)
-	}
-	// Only a restore can explain it, and no honest count comes near wrapping.
-	if u.meta.Reformed == 0 || seen > math.MaxUint64>>11 || spec.CheckAppName(status.App) != nil {
-		return
-	}
-	app := u.apps[status.App]
-	if app == nil {
-		app = &App{Name: status.App, pairs: map[string]*Pair{}}
-	}
-	if seen > max(app.Newest, app.Seen) {
-		app.Seen = seen
-		u.saveApp(app)
-	}
-}
-
 // settle records the outcomes that the latest report gives or implies, and
-// returns their generations.
-func (u *update) settle(pair *Pair) (generations []uint64) {
+// returns their generations. gap is set if either side may have lost outcomes.
+// If the ledger has forgotten generations, they may be those of other intents.
+func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) {
 	status := pair.Reported()
+	if forgotten {
+		status.Outcomes = slices.DeleteFunc(slices.Clone(status.Outcomes), func(o message.Outcome) bool { return o.Generation != status.Generation })
+	}
 	for i := range pair.Steps {
 		step := &pair.Steps[i]
 		outcome, ok := outcomeOf(*step, status, pair.site.Report.Time)
-		if !ok || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
+		if !ok || step.Clashed && u.Raised() || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
 			continue
 		}
+		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)
+		seen := pair.Shown != nil && pair.Shown.Status.Generation == step.Generation
+		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.Jumped)
+		step.Clashed = step.clashes(status)
+		if u.Raised() && outcome.Intent != 0 && outcome.Intent != step.Hash {
+			outcome.State, outcome.Note, step.Clashed = message.Superseded, anotherIntent, true
+		}
+		outcome.Intent = 0
 		step.Outcome = outcome
+		if outcome.State == message.Failed && u.Raised() {
+			u.noteFailure(pair, *step)
+		}
+		if step.Purge && outcome.State != message.Failed {
+			u.purgeFiles(pair.site, pair.App, *step)
+		}
+		if step.Purge && outcome.State == message.Removed && !step.Clashed && u.Raised() {
+			pair.Purged = max(pair.Purged, step.Generation)
+		}
 		u.saveStep(pair, *step)
 		generations = append(generations, step.Generation)
 	}
+	for i := range pair.Steps {
+		u.noticeOpening(pair, &pair.Steps[i])
+	}
 	for i, step := range slices.Backward(pair.Steps) {
 		if step.Outcome.State == message.Running || step.Outcome.State == message.Removed {
-			pair.Steps = pair.Steps[i:]
+			if pair.Steps = pair.Steps[i:]; step.Generation > pair.Spilled.Newest {
+				pair.Spilled = Spilled{}
+			}
 			break
 		}
 	}
 	return generations
 }
 
+const anotherIntent = "the cluster applied a different intent with this number"
+
 func outcomeOf(step Step, status message.AppStatus, observed int64) (message.Outcome, bool) {
 	outcome := message.Outcome{Generation: step.Generation, State: message.Superseded, Time: observed}
-	if status.Generation == step.Generation && status.Intent != 0 && status.Intent != step.Hash {
-		outcome.Note = "the cluster applied a different intent with this number"
+	if step.clashes(status) {
+		outcome.Note = anotherIntent
 		return outcome, true
 	}
 	if at := slices.IndexFunc(status.Outcomes, func(o message.Outcome) bool { return o.Generation == step.Generation }); at >= 0 {
@@ -144,9 +166,9 @@ func (p *Pair) show(previous *Moment) {
 	}
 }
 
-func (p *Pair) takeStock(now int64) {
-	if now > p.CarriedUntil || p.Reported().Generation >= p.Carried {
-		p.Carried, p.CarriedUntil = 0, 0
+func (p *Pair) takeInventory(now int64) {
+	if !p.underWay(now) || p.Reported().Generation >= p.Carried {
+		p.Carried, p.CarriedFrom, p.CarriedUntil = 0, 0, 0
 	}
 	for i := range p.Holdings {
 		holding := &p.Holdings[i]
@@ -165,16 +187,24 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 		// An empty one tells the cluster of the ground's new epoch.
 		return receipt, l.meta.Reformed != 0
 	}
-	receipt = message.Receipt{Epoch: site.Report.Epoch, Index: site.Report.Index}
+	// It always stands, so that controllers which revive an earlier epoch, or
+	// which a copy has spoken for, find out.
+	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: l.Raised(), Override: site.Override}
+	if site.Stamp.Epoch == site.Report.Epoch {
+		receipt.Term = site.Stamp.Term
+	}
 	for _, id := range site.Report.Logs {
 		if slices.Contains(site.Logs, id) {
 			receipt.Logs = append(receipt.Logs, id)
 		}
 	}
-	receipt.Answers = slices.DeleteFunc(slices.Clone(site.Report.Answers), site.awaits)
-	if len(receipt.Logs)+len(receipt.Answers) > 0 || slices.ContainsFunc(site.Report.Apps, func(s message.AppStatus) bool { return len(s.Outcomes) > 0 }) {
-		return receipt, true
+	for _, id := range site.Report.Answers {
+		if !site.awaits(id) {
+			receipt.Answers = append(receipt.Answers, id)
+		}
 	}
-	// This one stands, so that controllers which revive an earlier epoch find out.
-	return message.Receipt{Epoch: site.Report.Epoch}, site.Report.Epoch > replica.FirstEpoch
+	if len(receipt.Logs)+len(receipt.Answers) > 0 || slices.ContainsFunc(site.Report.Apps, func(s message.AppStatus) bool { return len(s.Outcomes) > 0 }) {
+		receipt.Index = site.Report.Index
+	}
+	return receipt, true
 }

@@ -9,15 +9,15 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
-func outcome(d *lt.Desk, cluster string, generation uint64) message.State {
+func outcome(d *lt.Fixture, cluster string, generation uint64) message.State {
 	step, _ := d.Step(cluster, lt.App, generation)
 	return step.Outcome.State
 }
@@ -71,19 +71,19 @@ func TestReceipts(t *testing.T) {
 	d.Do(ledger.Command{Log: &ledger.Heard[message.Log]{Cluster: "a", Body: message.Log{ID: 8, App: lt.App, Generation: 1}}})
 	receipt, wanted := d.Receipt(d.Site("a"))
 	equal(t, "wanted", wanted, true)
-	equal(t, "receipt", receipt, message.Receipt{Epoch: 1, Index: 1, Logs: []uint32{8}})
+	equal(t, "receipt", receipt, message.Receipt{Epoch: 1, Index: 1, Logs: []uint32{8}, Unlist: true})
 	d.Report("a", 1, message.Failed)
-	_, wanted = d.Receipt(d.Site("a"))
-	equal(t, "wanted once confirmed", wanted, false)
+	receipt, _ = d.Receipt(d.Site("a"))
+	equal(t, "what stands once all is confirmed", receipt, message.Receipt{Epoch: 1, Unlist: true})
 }
 
-func TestEachPleaGetsOneEpoch(t *testing.T) {
+func TestEachEpochRequestGetsOneEpoch(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
 	d.Submit(required(lt.Deploy(2, "a")))
 	for _, nonce := range []uint64{5, 5, 6} {
-		d.Do(ledger.Command{Plea: &ledger.Heard[message.Plea]{Cluster: "a", Body: message.Plea{Nonce: nonce}}})
+		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: nonce}}})
 	}
 	offers := d.Site("a").Offers
 	equal(t, "offers", len(offers), 2)
@@ -116,18 +116,18 @@ func TestARestoredGroundReusesNoGenerationAndShowsNoOldReport(t *testing.T) {
 		t.Fatal("a report from before the cluster heard of the restore must not show")
 	}
 	d.Report("a", 9_000_000, message.Running)
-	saved(t, d.Submit(lt.Deploy(4, "a")), 9_000_001)
+	saved(t, d.Submit(lt.Deploy(4, "a")), 10_000_001)
 }
 
-func TestAVouchLetsNoLowerGenerationShowAndAnswersPleasAgain(t *testing.T) {
+func TestAVouchLetsNoLowerGenerationShowAndAnswersEpochRequestsAgain(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(2, "a"))
 	d.Report("a", 2, message.Running, 2)
-	plea := ledger.Command{Plea: &ledger.Heard[message.Plea]{Cluster: "a", Body: message.Plea{Nonce: 5}}}
-	d.Do(plea)
+	epochRequest := ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 5}}}
+	d.Do(epochRequest)
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
-	d.Do(plea)
+	d.Do(epochRequest)
 	equal(t, "offers", len(d.Site("a").Offers), 1)
 
 	d.Report("a", 1, message.Running, 1)
@@ -147,6 +147,19 @@ func TestAnExportIsTrustedUntilItShouldHaveArrived(t *testing.T) {
 		t.Fatal("the links should leave out what is being carried")
 	}
 	d.Now = d.Now.Add(2 * time.Hour)
+	d.Hear("a", message.Report{})
+	if pair := d.Pair("a", lt.App); pair.Holdings[0].Present() || len(pair.Unsent()) == 0 {
+		t.Fatal("the links should carry what never arrived")
+	}
+}
+
+func TestAnExportByAClockThatWasAheadIsNotWaitedFor(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	right := d.Now
+	d.Now = right.Add(400 * time.Hour)
+	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 1}, Until: d.Now.Add(time.Hour).Unix()}})
+	d.Now = right.Add(2 * time.Hour)
 	d.Hear("a", message.Report{})
 	if pair := d.Pair("a", lt.App); pair.Holdings[0].Present() || len(pair.Unsent()) == 0 {
 		t.Fatal("the links should carry what never arrived")
@@ -205,8 +218,6 @@ func TestAPromotionThatRacesAnOpeningOpensNoFurtherWave(t *testing.T) {
 	underWay, _ := d.Pin(lt.Admin, api.Steering{Verb: api.NextWave, App: lt.App})
 	d.Report("a", 1, message.Running, 1)
 	refused(t, d.Do(underWay), api.Conflict, "wave 2 of generation 1")
-	underWay.Steer.Wave = 0 // as a replica of an older version reads it
-	refused(t, d.Do(underWay), api.Forbidden, "on c")
 	refused(t, promote(2), api.Conflict, "open already")
 	refused(t, promote(0), api.Conflict, "on c, name it with --wave 3")
 	equal(t, "paused", newest(d, "c").Paused, true)
@@ -247,8 +258,14 @@ func TestAnyHistoryKeepsThePromises(t *testing.T) {
 				lt.Act(api.Rollback, "a"), lt.Act(api.Remove, "a"), lt.Act(api.Cancel), {},
 			}).Draw(t, "submission")
 			generation, state := rapid.Uint64Range(0, last).Draw(t, "reported"), message.State(rapid.IntRange(1, 4).Draw(t, "state"))
+			// A cluster reports only what it was sent. Anything else shows that the ledger went back.
+			if sent, ok := steady.StepBefore("a", lt.App, generation+1); ok {
+				generation = sent.Generation
+			} else {
+				generation = 0
+			}
 			usedBefore := steady.Site("a").Used()
-			for _, d := range []*lt.Desk{restarting, steady} {
+			for _, d := range []*lt.Fixture{restarting, steady} {
 				if submission.Action == "" {
 					d.Report("a", generation, state, version)
 				} else if result := d.SubmitAs(lt.Admin, submission, size, size/2); d == steady && result.Refusal == nil {

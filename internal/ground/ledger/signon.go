@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 )
 
 // sessionLife is how many seconds a sign-on lasts.
@@ -19,10 +19,15 @@ type Session struct {
 	Groups  []string   `cbor:"3,keyasint"`
 	Issuer  string     `cbor:"4,keyasint"`
 	Expires int64      `cbor:"5,keyasint,omitempty"`
+	// Closed is set once it may no longer be used, whatever the settings become.
+	Closed bool `cbor:"46,keyasint,omitempty"`
 }
 
 // SignOn is the settings of single sign-on.
 func (l *Ledger) SignOn() api.SignOn { return l.signOn }
+
+// SignOnSuspended reports whether those settings may be older than an admin's last change.
+func (l *Ledger) SignOnSuspended() bool { return l.meta.SignOnSuspended }
 
 // Session finds one by its token's hash, or returns nil.
 func (l *Ledger) Session(hash digest.Sum) *Session { return l.sessions[hash] }
@@ -42,6 +47,10 @@ func (u *update) setSignOn() *api.Error {
 	if u.Configure.Revision != u.signOn.Revision {
 		return api.Errorf(api.Conflict, "someone else changed single sign-on meanwhile; repeat the change")
 	}
+	if was, is := u.signOn.Provider, u.Configure.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID {
+		u.closeSessions(func(*Session) bool { return true })
+	}
+	u.meta.SignOnSuspended = false
 	u.signOn = *u.Configure
 	u.signOn.Revision++
 	u.put(signOnKey, u.signOn)
@@ -72,4 +81,13 @@ func (u *update) endSessions(over func(*Session) bool) (ended bool) {
 		}
 	}
 	return ended
+}
+
+func (u *update) closeSessions(chosen func(*Session) bool) {
+	for hash, session := range u.sessions {
+		if chosen(session) {
+			session.Closed = true
+			u.put(sessionPrefix+hash.String(), session)
+		}
+	}
 }

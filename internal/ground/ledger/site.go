@@ -4,8 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Moment is when a report was observed, by the cluster's clock, and when it
@@ -24,38 +25,45 @@ type Site struct {
 	Stamp  message.Stamp  `cbor:"4,keyasint,omitzero"`
 	// Logs are the IDs of the latest logs that have arrived.
 	Logs []uint32 `cbor:"5,keyasint,omitempty"`
-	// Offers answer the latest pleas, until reports show that they are not needed.
+	// Offers answer the latest epoch requests, until reports show that they are not needed.
 	Offers []Offer `cbor:"6,keyasint,omitempty"`
-	// Issued is the highest epoch ever offered, and Pleas the latest nonces.
-	Issued uint64   `cbor:"7,keyasint,omitempty"`
-	Pleas  []uint64 `cbor:"8,keyasint,omitempty"`
-	// Copies tell a proposer a repeat from a replay. Older replicas keep none, so
-	// no command's effect may depend on them.
-	Copies []Pleading `cbor:"12,keyasint,omitempty"`
-	// Errands are the one-offs that it has yet to answer.
-	Errands []message.Request `cbor:"9,keyasint,omitempty"`
-	// Adrift is from its latest plea, until it reports again.
-	Adrift *Adrift `cbor:"10,keyasint,omitzero"`
+	// Issued is the highest epoch ever offered, and EpochRequests the latest nonces.
+	Issued        uint64   `cbor:"7,keyasint,omitempty"`
+	EpochRequests []uint64 `cbor:"8,keyasint,omitempty"`
+	// Copies tell a proposer a repeat from a replay. A ledger may have been
+	// stored without them, so no command's effect may depend on them.
+	Copies []HeardRequest `cbor:"12,keyasint,omitempty"`
+	// OneOffs are the one-offs that it has yet to answer.
+	OneOffs []message.Request `cbor:"9,keyasint,omitempty"`
+	// Recovering is from its latest epoch request, until it reports again.
+	Recovering *Recovering `cbor:"10,keyasint,omitzero"`
 	// Bare is set for a relay or the ground.
 	Bare bool `cbor:"11,keyasint,omitempty"`
+	// RaisedUnder is the deploy of Lodestar that ran when the site's level was
+	// raised, or 0 for the installed program.
+	RaisedUnder uint64 `cbor:"21,keyasint,omitempty"`
+	// Override is the time of the crew's last one that was audited.
+	Override int64 `cbor:"40,keyasint,omitempty"`
+	// Fetched are its latest files, the oldest first.
+	Fetched []KeptFile `cbor:"96,keyasint,omitempty"`
 
 	pairs map[string]*Pair
 }
 
-// How many of a cluster's log IDs and plea nonces are remembered.
+// How many of a cluster's log IDs and epoch request nonces are remembered.
 const (
-	rememberedLogs  = 256
-	rememberedPleas = 32
+	rememberedLogs          = 256
+	rememberedEpochRequests = 32
 )
 
 // Site is nil for a cluster that is not in the fleet.
 func (l *Ledger) Site(cluster string) *Site { return l.sites[cluster] }
 
 // Sites lists the clusters in order of name.
-func (l *Ledger) Sites() []*Site { return sorted(l.sites) }
+func (l *Ledger) Sites() []*Site { return sorted.Values(l.sites) }
 
 // Pairs lists the cluster's apps, in order of name.
-func (s *Site) Pairs() []*Pair { return sorted(s.pairs) }
+func (s *Site) Pairs() []*Pair { return sorted.Values(s.pairs) }
 
 // tidied makes a report safe to search and to count from.
 func tidied(report message.Report) message.Report {

@@ -1,9 +1,13 @@
 package ledger
 
 import (
-	"lodestar/internal/api"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Submit is a submission, with what its proposer found out for the state machine.
@@ -16,6 +20,35 @@ type Submit struct {
 	Refused *api.Error `cbor:"4,keyasint,omitzero"`
 	// Bare is set if the targets include a relay or the ground.
 	Bare bool `cbor:"10,keyasint,omitempty"`
+	// Away are the targets that the plan does not reach within LongAbsence.
+	Away []string `cbor:"85,keyasint,omitempty"`
+	// Dearest is for the proposer's answer, and stays out of the log.
+	Dearest []depot.Cost `cbor:"-"`
+	// Fingerprints becomes Generation.Fingerprints.
+	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
+	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
+	// Further measures the submission's releases after the first.
+	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
+}
+
+// Measured records the size of one of a deploy's releases, and what it adds to each of Measure.Bases.
+func (s *Submit) Measured(release digest.Sum, m depot.Measured) {
+	measure := Measure{Size: m.Size, Bases: s.Measure.Bases, Added: m.Added, Guesses: m.Guesses}
+	if release == s.Submission.Release {
+		s.Measure, s.Dearest = measure, m.Dearest
+		return
+	}
+	if s.Further == nil {
+		s.Further = map[digest.Short]Measure{}
+	}
+	s.Further[release.Short()] = measure
+}
+
+func (s *Submit) measureOf(release digest.Sum) Measure {
+	if release == s.Submission.Release {
+		return s.Measure
+	}
+	return s.Further[release.Short()]
 }
 
 // Draft is the effect that a submission would have.
@@ -50,12 +83,16 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		return Draft{}, api.Errorf(api.Conflict, "the newest generation of %s is %d, not %d", submission.App, app.Newest, *want)
 	}
 	draft := Draft{Generation: Generation{
-		Number: max(app.Newest, app.Seen, l.meta.Floor) + 1, Action: submission.Action, By: caller.Name, Saved: now,
+		Number: max(app.Newest, app.Seen, l.meta.Jumped) + 1, Action: submission.Action, By: caller.Name, Saved: now,
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
-		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs,
+		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
+		Fingerprints: submit.Fingerprints, Sources: submission.Sources,
 	}}
 	if draft.Generation.Waves, refusal = l.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
+	}
+	if draft.Generation.Waves != nil {
+		draft.Generation.Waves.Hearing = submit.Hearing
 	}
 	for _, cluster := range clusters {
 		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster)
@@ -73,7 +110,9 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 		return l.fleet.SelectFor(submission.App, submission.Targets)
 	}
 	return l.running(submission.App, submission.Targets, func(pair *Pair) bool {
-		return submission.Action != api.Cancel || !pair.Begun(pair.Newest())
+		// A rollback or removal that waits on one cluster must not get the others' cancellation refused.
+		newest := pair.Newest()
+		return submission.Action != api.Cancel || !pair.Begun(newest) && (newest.Action == api.Deploy || !l.Raised())
 	})
 }
 
@@ -103,34 +142,44 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	submission := submit.Submission
 	pair = &Pair{Cluster: cluster, App: submission.App, site: l.siteFor(cluster)}
 	if current := l.Pair(cluster, submission.App); current != nil {
-		pair = current.clone()
+		if pair = current.clone(); l.expired(l.apps[pair.App], generation.Saved) {
+			pair.forgetReleases()
+		}
 	}
 	step, origin := Step{}, generation
 	switch submission.Action {
 	case api.Deploy:
-		if _, resolved := submit.Specs[cluster]; submit.Specs != nil && !resolved {
-			return nil, 0, api.Errorf(api.Conflict, "the fleet changed during the deploy; repeat it")
+		if _, resolved := submit.Specs[cluster]; submit.Specs != nil && !resolved || submission.ReleaseFor(cluster).IsZero() && len(submission.Releases) > 0 {
+			return nil, 0, errDeployOvertaken
 		}
-		step = Step{Origin: generation.Number, Release: submission.Release, Size: submit.Measure.Size}
+		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
+		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 	case api.Rollback, api.Cancel:
-		if step, refusal = l.restoration(pair, submission); refusal != nil {
+		if step, refusal = l.restoration(pair, submission, generation.Saved); refusal != nil {
 			return nil, 0, refusal
 		}
 		origin, _ = l.Generation(pair.App, step.Origin)
 		submit.Measure = Measure{Size: step.Size}
 	case api.Remove:
 	}
+	if refusal = l.checkRetreat(pair, step); refusal != nil {
+		return nil, 0, refusal
+	}
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
+	step.Wave, step.Follows = l.firstWave(generation.Waves, cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team = origin.Spec.Team
+	step.Team, step.Needs = origin.Spec.Team, l.Raised() && len(origin.Spec.Needs) > 0
+	if step.Origin != 0 {
+		step.Version = origin.Version
+	}
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	// Anyone who may deploy may turn back at once to what the cluster keeps.
 	_, held := pair.Holding(step.Release)
-	retreat := step.Action == api.Rollback && (held || step.LastGood)
+	retreat := step.Action == api.Rollback && (held || step.LastGood || step.Removes())
 	if step.Priority == message.Urgent && !retreat {
 		if refusal = caller.CheckUrgent(pair.App, cluster); refusal != nil {
 			return nil, 0, refusal
@@ -142,6 +191,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
 	if !step.Release.IsZero() {
 		pair.hold(step.Release, submit.Measure)
+	}
+	if l.Raised() {
+		pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
 	}
 	quotaLeft, refusal = l.fits(pair)
 	return pair, quotaLeft, refusal
@@ -167,6 +219,9 @@ func (p *Pair) append(step Step, submission api.Submission) *api.Error {
 }
 
 func (u *update) submit() Result {
+	if !u.Raised() {
+		u.Submit.Measure.Guesses = nil
+	}
 	draft, refusal := u.Draft(*u.Caller, *u.Submit, u.Time)
 	if refusal != nil {
 		return Result{Refusal: refusal}
@@ -176,9 +231,14 @@ func (u *update) submit() Result {
 	if app == nil {
 		app = &App{Name: submission.App, pairs: map[string]*Pair{}}
 	}
-	app.Newest = draft.Generation.Number
+	if u.expired(app, u.Time) {
+		u.forgetReleases(app)
+	}
+	app.Newest, app.Versioned = draft.Generation.Number, app.Versioned || submission.Version != ""
 	if submission.Action == api.Deploy {
-		app.offer(submission.Release, u.Submit.Measure)
+		for _, release := range submission.AllReleases() {
+			app.offer(release, u.Submit.measureOf(release))
+		}
 	}
 	u.saveApp(app)
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)
@@ -187,8 +247,13 @@ func (u *update) submit() Result {
 			u.sites[pair.Cluster] = pair.site
 			u.saveSite(pair.site)
 		}
+		u.saveStep(pair, pair.Newest())
+		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !submission.Abandon {
+			u.storePair(pair, stored)
+			continue
+		}
 		for _, step := range pair.Steps {
-			if step.Generation == app.Newest || (submission.Abandon && step.Abandoned) {
+			if step.Abandoned {
 				u.saveStep(pair, step)
 			}
 		}

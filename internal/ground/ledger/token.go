@@ -3,8 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/sorted"
 )
 
 // FirstAdmin names the token that init makes.
@@ -18,13 +19,15 @@ type Token struct {
 	Created int64       `cbor:"4,keyasint,omitempty"`
 	// Expires is in Unix seconds, or zero for never.
 	Expires int64 `cbor:"5,keyasint,omitempty"`
+	// Suspended is set once the ledger may have forgotten its revocation.
+	Suspended bool `cbor:"46,keyasint,omitempty"`
 }
 
 // Caller is who the token stands for.
 func (t *Token) Caller() api.Caller { return api.Caller{Name: t.Name, Grants: t.Grants} }
 
 // Tokens lists them in order of name.
-func (l *Ledger) Tokens() []*Token { return sorted(l.tokens) }
+func (l *Ledger) Tokens() []*Token { return sorted.Values(l.tokens) }
 
 // Token finds one by its hash, or returns nil.
 func (l *Ledger) Token(hash digest.Sum) *Token {
@@ -40,12 +43,16 @@ func (u *update) issue() *api.Error {
 	if u.tokens[u.Issue.Name] != nil || u.Token(u.Issue.Hash) != nil {
 		return api.Errorf(api.Conflict, "%s already has a token; revoke it first", u.Issue.Name)
 	}
-	u.saveToken(*u.Issue)
+	u.addToken(*u.Issue)
 	return nil
 }
 
-func (u *update) saveToken(token Token) {
+func (u *update) addToken(token Token) {
 	token.Created = u.Time
+	u.saveToken(token)
+}
+
+func (u *update) saveToken(token Token) {
 	u.tokens[token.Name] = &token
 	u.put(tokenPrefix+token.Name, token)
 }
@@ -63,5 +70,34 @@ func (u *update) revoke() *api.Error {
 	}
 	delete(u.tokens, name)
 	u.tx.Delete(tokenPrefix + name)
+	return nil
+}
+
+// suspend stops every token and session but one operator's, and single sign-on.
+func (u *update) suspend(spared string) {
+	for _, token := range u.Tokens() {
+		if token.Name != spared {
+			token.Suspended = true
+			u.saveToken(*token)
+		}
+	}
+	u.closeSessions(func(s *Session) bool { return s.Name != spared })
+	u.meta.SignOnSuspended = u.signOn.Provider.Issuer != ""
+	u.saveMeta()
+}
+
+func (u *update) resume() *api.Error {
+	names := u.Resume.Names
+	if at := slices.IndexFunc(names, func(name string) bool { return u.tokens[name] == nil }); at >= 0 {
+		return api.Errorf(api.NotFound, "there is no token named %s", names[at])
+	}
+	for _, token := range u.Tokens() {
+		if u.Resume.All || slices.Contains(names, token.Name) {
+			token.Suspended = false
+			u.saveToken(*token)
+		}
+	}
+	u.meta.SignOnSuspended = u.meta.SignOnSuspended && !u.Resume.All
+	u.saveMeta()
 	return nil
 }

@@ -1,13 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
-	"lodestar/internal/api"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
 )
 
 // Waves is a generation's order of clusters, and how far it has come.
@@ -17,6 +14,8 @@ type Waves struct {
 	Open     int  `cbor:"2,keyasint"`
 	Manual   bool `cbor:"3,keyasint,omitempty"`
 	Tolerate int  `cbor:"4,keyasint,omitempty"`
+	// Hearing is nil if only the ground opens them.
+	Hearing *Hearing `cbor:"85,keyasint,omitzero"`
 }
 
 // Of numbers a cluster's wave from 1. It is 0 for a generation without waves.
@@ -28,13 +27,13 @@ func (w *Waves) Of(cluster string) int {
 }
 
 // draftWaves divides the targets. Those that no wave names come last.
-func (l *Ledger) draftWaves(app string, wish *api.Waves, clusters []string) (*Waves, *api.Error) {
-	if wish == nil {
+func (l *Ledger) draftWaves(app string, input *api.Waves, clusters []string) (*Waves, *api.Error) {
+	if input == nil {
 		return nil, nil
 	}
-	waves := &Waves{Open: 1, Manual: wish.Manual, Tolerate: wish.Tolerate}
+	waves := &Waves{Open: 1, Manual: input.Manual, Tolerate: input.Tolerate}
 	rest := slices.Clone(clusters)
-	for i, targets := range wish.First {
+	for i, targets := range input.First {
 		picked, refusal := l.fleet.SelectFor(app, targets)
 		if refusal != nil {
 			return nil, refusal
@@ -61,20 +60,25 @@ type Progress struct {
 	Failed, Silent []string
 	// Skipped are the silent ones that never will, having passed the generation.
 	Skipped []string
+	// Retired are those that left the fleet before they reported, and hold up nothing.
+	Retired []string
 	// Proven is set once a cluster of the latest open wave has succeeded.
 	Proven bool
 }
 
 // Progress reads the outcomes of a generation that has waves.
 func (l *Ledger) Progress(app string, generation Generation) Progress {
-	return progress(generation, func(cluster string) (Step, bool) { return l.Step(cluster, app, generation.Number) })
-}
-
-func progress(generation Generation, stepOn func(cluster string) (Step, bool)) (p Progress) {
+	var p Progress
 	for _, wave := range generation.Waves.Clusters[:generation.Waves.Open] {
+		provenBefore, heard := p.Proven, false
 		p.Proven = false
 		for _, cluster := range wave {
-			switch step, _ := stepOn(cluster); step.Outcome.State {
+			step, _ := l.Step(cluster, app, generation.Number)
+			if pair := l.Pair(cluster, app); l.Raised() && !step.Settled() && (pair == nil || !pair.awaits(step.Generation)) {
+				p.Retired = append(p.Retired, cluster)
+				continue
+			}
+			switch heard = true; step.Outcome.State {
 			case message.Running, message.Removed:
 				p.Proven = true
 			case message.Failed:
@@ -85,8 +89,32 @@ func progress(generation Generation, stepOn func(cluster string) (Step, bool)) (
 				p.Silent = append(p.Silent, cluster)
 			}
 		}
+		// A wave that was retired whole proves nothing, and needs no proof of its own.
+		p.Proven = p.Proven || !heard && provenBefore
 	}
 	return p
+}
+
+// Rollout is one generation of an app.
+type Rollout struct {
+	App        string
+	Generation uint64
+}
+
+// WaitingOn lists the rollouts that have a wave waiting for a cluster's report.
+func (l *Ledger) WaitingOn(cluster string) (rollouts []Rollout) {
+	for _, pair := range l.Touched(Change{Cluster: cluster}) {
+		for _, step := range pair.Steps {
+			if step.Settled() {
+				continue
+			}
+			generation, _ := l.Generation(pair.App, step.Generation)
+			if waves := generation.Waves; waves != nil && max(waves.Of(cluster), waves.Open) < len(waves.Clusters) {
+				rollouts = append(rollouts, Rollout{pair.App, step.Generation})
+			}
+		}
+	}
+	return rollouts
 }
 
 // advance opens a generation's next wave if its reports allow.
@@ -96,11 +124,12 @@ func (u *update) advance(app string, number uint64) {
 	if waves == nil || waves.Manual || waves.Open == len(waves.Clusters) {
 		return
 	}
-	so := progress(generation, func(cluster string) (Step, bool) { return get[Step](u.tx, stepsOf(cluster, app)+newestFirst(number)) })
+	so := u.Progress(app, generation)
 	if so.Proven && len(so.Failed) == 0 && len(so.Silent) <= waves.Tolerate {
 		u.openWave(app, generation)
 		return
 	}
+	u.regate(app, generation, false)
 	// What the later waves wait for has changed.
 	for _, cluster := range slices.Concat(waves.Clusters[waves.Open:]...) {
 		u.changed(Change{cluster, app})
@@ -109,127 +138,14 @@ func (u *update) advance(app string, number uint64) {
 
 func (u *update) openWave(app string, generation Generation) {
 	for _, cluster := range generation.Waves.Clusters[generation.Waves.Open] {
-		u.revise(u.Pair(cluster, app), generation.Number, func(step *Step) { step.Queued = false })
+		u.revise(u.Pair(cluster, app), generation.Number, func(step *Step) { step.Queued, step.Wave.Gate = false, nil })
 	}
 	generation.Waves.Open++
 	u.put(generationKey(app, generation.Number), generation)
-}
-
-// revise changes whether a step may begin, unless it has begun or been passed.
-func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool {
-	if pair == nil {
-		return false
+	// The wave may have been retired whole, or have opened by itself and reported first.
+	if u.Raised() {
+		u.advance(app, generation.Number)
+		generation, _ = get[Generation](u.tx, generationKey(app, generation.Number))
+		u.regate(app, generation, true)
 	}
-	step := pair.step(generation)
-	if step == nil || pair.Begun(*step) {
-		return false
-	}
-	held := step.HeldBack()
-	if change(step); step.HeldBack() != held {
-		step.Revision, step.Revised = step.Revision+1, u.Time
-	}
-	u.saveStep(pair, *step)
-	u.savePair(pair)
-	return true
-}
-
-func (u *update) steer() Result {
-	order := *u.Steer
-	app := u.apps[order.App]
-	if app == nil {
-		return Result{Refusal: api.Errorf(api.NotFound, "there is no app named %s", order.App)}
-	}
-	if order.Generation == 0 {
-		order.Generation = app.Newest
-	}
-	generation, ok := u.Generation(order.App, order.Generation)
-	if !ok {
-		return Result{Refusal: api.Errorf(api.NotFound, "%s has no generation %d", order.App, order.Generation)}
-	}
-	steer := u.steerSteps
-	if order.Verb == api.NextWave {
-		steer = u.steerWaves
-	}
-	return Result{Number: generation.Number, Refusal: steer(order, generation)}
-}
-
-func (u *update) steerWaves(order api.Steering, generation Generation) *api.Error {
-	waves := generation.Waves
-	if waves == nil || waves.Open == len(waves.Clusters) {
-		return api.Errorf(api.Conflict, "generation %d of %s has no wave waiting", generation.Number, order.App)
-	}
-	if refusal := cmp.Or(waves.checkNext(order), u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open])); refusal != nil {
-		return refusal
-	}
-	u.openWave(order.App, generation)
-	return nil
-}
-
-// checkNext refuses an order that names a wave other than the next.
-func (w *Waves) checkNext(order api.Steering) *api.Error {
-	switch next := w.Open + 1; {
-	case order.Wave != 0 && order.Wave < next:
-		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open already", order.Wave, order.Generation, order.App)
-	case order.Wave > next:
-		return api.Errorf(api.Conflict, "the next wave of generation %d of %s is %d, not %d", order.Generation, order.App, next, order.Wave)
-	}
-	return nil
-}
-
-// Pin makes the command for an order. A promotion is made to name its generation
-// and wave, and one that may mean another than the next is refused. Other
-// refusals are left to the log.
-func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error) {
-	command, app := Command{Caller: &caller, Steer: &order}, l.apps[order.App]
-	if order.Verb != api.NextWave || app == nil {
-		return command, nil
-	}
-	order.Generation = cmp.Or(order.Generation, app.Newest)
-	generation, _ := l.Generation(order.App, order.Generation)
-	waves := generation.Waves
-	// A replica of an older version ignores the wave's number. It refuses all the
-	// same if another wave is next by then, since the caller has rights to this one alone.
-	switch {
-	case waves == nil || waves.Open == len(waves.Clusters):
-		caller.Grants = nil
-		return command, nil
-	case caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]) != nil:
-		caller.Grants, order.Wave = nil, 0
-		return command, nil
-	case order.Wave == 0 && !waves.Manual && waves.Open > 1:
-		return command, api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
-			waves.Open, order.Generation, order.App, waves.Open+1, strings.Join(waves.Clusters[waves.Open], ", "))
-	}
-	caller.Grants = []api.Grant{{Role: api.Admin, Apps: []string{order.App}, Clusters: waves.Clusters[waves.Open]}}
-	order.Wave = cmp.Or(order.Wave, waves.Open+1)
-	return command, waves.checkNext(order)
-}
-
-func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
-	// Until there are bare sites, an older replica may be here, and it refuses their names.
-	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.Upgraded())
-	if refusal != nil {
-		return refusal
-	}
-	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !slices.Contains(generation.Clusters, c) })
-	if refusal := u.Caller.Check(api.Deployer, order.App, clusters); refusal != nil {
-		return refusal
-	}
-	change := func(step *Step) { step.Paused = order.Verb == api.Pause }
-	if order.Verb == api.Reprioritise {
-		change = func(step *Step) { step.Priority = *order.Priority }
-		for _, cluster := range clusters {
-			if refusal := u.Caller.CheckUrgent(order.App, cluster); refusal != nil && *order.Priority == message.Urgent {
-				return refusal
-			}
-		}
-	}
-	changed := false
-	for _, cluster := range clusters {
-		changed = u.revise(u.Pair(cluster, order.App), generation.Number, change) || changed
-	}
-	if !changed {
-		return api.Errorf(api.Conflict, "generation %d of %s is not waiting for any of those clusters", generation.Number, order.App)
-	}
-	return nil
 }

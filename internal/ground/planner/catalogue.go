@@ -1,15 +1,17 @@
 package planner
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/wire"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -43,10 +45,23 @@ type edge struct {
 	Merged bool `cbor:"6,keyasint,omitempty"`
 	// Plain patches are whole chunks, which every version can apply.
 	Plain bool `cbor:"7,keyasint,omitempty"`
+	// Format is what a cluster must read to apply it. Zero suits every cluster.
+	Format version.Number `cbor:"8,keyasint,omitempty"`
+	// Hurried patches would be smaller at the best effort.
+	Hurried bool `cbor:"85,keyasint,omitempty"`
+	// Dearest are the files that cost the most.
+	Dearest []depot.Cost `cbor:"86,keyasint,omitempty"`
+	// PatchKey stores Patch.Key, which the patch's own encoding leaves out.
+	PatchKey message.PatchKey `cbor:"21,keyasint,omitzero"`
 
 	// used is when a shipment was last seen to list it.
 	used time.Duration
+	// added is when this replica learnt of it.
+	added time.Duration
 }
+
+// answer is the best patch that was built for an order's key.
+func (c *catalogue) answer(key string) *edge { return cmp.Or(c.byKey[key+betterSuffix], c.byKey[key]) }
 
 // borrows reports whether the patch draws on other apps' releases.
 func (e *edge) borrows() bool {
@@ -95,7 +110,7 @@ func (m machine) Apply(tx replica.Tx, _ uint64, data []byte) any {
 func (machine) NewEpoch(replica.Tx, uint64, []byte) {}
 
 func (p *Planner) add(e *edge) {
-	e.used = p.loop.Elapsed()
+	e.used, e.added, e.Patch.Key = p.loop.Elapsed(), p.loop.Elapsed(), e.PatchKey
 	p.byKey[e.Key] = e
 	p.byTarget[e.Patch.Target] = append(p.byTarget[e.Patch.Target], e)
 	p.sweeper.Within(min(e.life(), sweepGap))
@@ -115,6 +130,9 @@ func (p *Planner) forget(e *edge) {
 		delete(p.byTarget, target)
 	}
 	p.replanFor(target)
+	if e.Merged && p.loop.Elapsed()-e.added < mergedLife {
+		p.sweeper.Within(0) // Others like it are being made faster than they expire.
+	}
 	p.sweeper.Within(mergedLife)
 }
 
@@ -144,8 +162,14 @@ func (p *Planner) fetch(id digest.Sum) {
 	})
 }
 
-func (p *Planner) keys(chosen func(*edge) bool) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.byKey)), func(key string) bool { return !chosen(p.byKey[key]) })
+func (p *Planner) keys(chosen func(*edge) bool) (keys []string) {
+	for key, e := range p.byKey {
+		if chosen(e) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }
 
 func (p *Planner) propose(c command, done func(error)) {
@@ -170,8 +194,8 @@ func (p *Planner) sweep() {
 		p.propose(command{Forget: old}, nil)
 	}
 	var kept []digest.Sum
-	for _, key := range slices.Sorted(maps.Keys(p.byKey)) {
-		kept = append(kept, p.byKey[key].Patch.ID)
+	for _, e := range p.byKey {
+		kept = append(kept, e.Patch.ID)
 	}
 	p.depot.RetainPatches(kept)
 	if len(kept) > 0 {

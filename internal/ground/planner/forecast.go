@@ -3,8 +3,11 @@ package planner
 import (
 	"time"
 
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/schedule"
 )
 
 // Forecast is when a release should be on its cluster, and how it gets there.
@@ -13,22 +16,35 @@ type Forecast struct {
 	Arrives time.Time
 	// Bytes are those not yet known to be on the cluster.
 	Bytes int64
+	// Earlier are those of Bytes that lead only to earlier versions.
+	Earlier int64
 	// Building is set while a patch is being made, so that Bytes is a guess.
 	Building bool
+	// Deferred is set if it is not to be begun yet. Bytes then has the guess already.
+	Deferred bool
 	// Route is the way that the last piece takes.
-	Route []custody.Hop
+	Route []schedule.Hop
 	// Places says where the bytes are, as far as is known.
-	Places []custody.Place
+	Places []schedule.Place
 	// Delays names the apps and clusters that would arrive later for it.
-	Delays []custody.Delay
+	Delays []schedule.Delay
+	// Dearest are the files that cost the most in the last patch.
+	Dearest []depot.Cost
 }
 
 // Forecast covers an app's newest intent on a cluster. It works on any replica.
 func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 	p.planStale()
+	if one := p.cluster(cluster).pairs[app]; one != nil && !one.Until.IsZero() {
+		return p.deferred(one)
+	}
 	leaving, building := p.node.Now(), false
+	var dearest []depot.Cost
 	if one := p.cluster(cluster).pairs[app]; one != nil && len(one.Intents) > 0 {
 		leaving, building = one.Intents[len(one.Intents)-1].Saved, one.building
+		if last := len(one.path) - 1; last >= 0 && !building {
+			dearest = one.path[last].Dearest
+		}
 	}
 	outlook, shipped := p.node.Outlook(cluster, app)
 	// The intent itself has to get there too.
@@ -37,18 +53,42 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 			outlook.Arrives, outlook.Route = arrives, route
 		}
 	}
-	return forecastOf(outlook, building)
+	forecast := forecastOf(outlook, building)
+	forecast.Dearest = dearest
+	return forecast
 }
 
-// Quote forecasts a deploy whose patches are not made yet, on each of its clusters.
-func (p *Planner) Quote(app string, guesses []custody.Guess) (forecasts []Forecast) {
+// deferred books nothing, since the cluster is away or does not follow its plan.
+func (p *Planner) deferred(one *pair) Forecast {
+	forecast := Forecast{Bytes: one.Deferred, Building: true, Deferred: true, Route: p.node.Route(one.Cluster, one.Until)}
+	for _, e := range one.path {
+		forecast.Earlier += p.lookUp(one.Cluster, e.Patch).Lacking
+	}
+	if forecast.Bytes += forecast.Earlier; len(forecast.Route) > 0 {
+		forecast.Arrives = forecast.Route[len(forecast.Route)-1].Arrives
+	}
+	return forecast
+}
+
+// Quote forecasts deploys whose patches are not made yet.
+func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	p.planStale()
-	for _, outlook := range p.node.Quote(app, guesses) {
+	for _, outlook := range p.node.Quote(guesses) {
 		forecasts = append(forecasts, forecastOf(outlook, true))
 	}
 	return forecasts
 }
 
-func forecastOf(o custody.Outlook, building bool) Forecast {
-	return Forecast{Arrives: o.Arrives, Bytes: o.Bytes, Building: building, Route: o.Route, Places: o.Places, Delays: o.Delays}
+func forecastOf(o schedule.Outlook, building bool) Forecast {
+	return Forecast{Arrives: o.Arrives, Bytes: o.Bytes, Earlier: o.Earlier, Building: building, Route: o.Route, Places: o.Places, Delays: o.Delays}
+}
+
+// PatchSize is that of the smallest patch in the catalogue from one release to another.
+func (p *Planner) PatchSize(base, target digest.Sum) (size int64, known bool) {
+	for _, e := range p.byTarget[target.Short()] {
+		if e.From == base.Short() && !e.Repair && (!known || e.Patch.Size < size) {
+			size, known = e.Patch.Size, true
+		}
+	}
+	return size, known
 }

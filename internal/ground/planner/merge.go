@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -16,12 +17,19 @@ const (
 	minMergeSaving = 64 << 10
 	// detourShare is how near a superseded release must be, against its goal.
 	detourShare = 0.5
+	// mergeAhead is how long before a cluster's next contact its patches are merged.
+	mergeAhead = 24 * time.Hour
+	// idleMerged is how many merged patches stay for a pair, of those that it has done with.
+	idleMerged = 2
+	// mostPassed is how many steps of a path may lead to releases that nobody needs.
+	mostPassed = 32
 )
 
-// merge orders one patch in place of the steps that have not all left the
-// ground. The path takes it later if it proves enough smaller.
+// merge orders one patch in place of the steps from the first that is not
+// sent. The path takes it later if it proves enough smaller.
 func (w *planning) merge(k int, steps []*edge) {
-	for len(steps) > 0 && w.sent(steps[0]) {
+	// A silent cluster that has followed the chain needs only what comes after a fold.
+	for len(steps) > 0 && (w.sent(steps[0]) || w.pair.Batched && steps[0].Merged) {
 		steps = steps[1:]
 	}
 	if len(steps) < 2 || steps[0].Repair {
@@ -35,28 +43,155 @@ func (w *planning) merge(k int, steps []*edge) {
 	if saving := total - largest; saving < minMergeSaving || float64(saving) < mergeGain*float64(total) {
 		return
 	}
-	intent := w.pair.Intents[k]
-	order := depot.Order{Target: intent.Release, Base: w.release(steps[0].From), Priority: w.priorityFrom(k), Plain: w.plain(intent.Release)}
-	if key := keyOf(order); w.byKey[key] != nil {
-		w.pair.weighed = append(w.pair.weighed, w.byKey[key])
-	} else if order.Base.Short() == steps[0].From && !w.hopeless(key) {
-		w.start(w.pair, order, time.UnixMilli(w.born(intent.Release)), true)
+	w.weigh(k, steps[0].From)
+}
+
+// branch orders a patch from where the shipped path has got to, if the cheapest
+// way to a release would leave that path and waste what has been sent. That is
+// common after a rollback to a release which a merged patch skips.
+func (w *planning) branch(k int, steps []*edge) {
+	var wasted, ahead int64
+	for _, e := range steps {
+		ahead += w.progress(e).Unsent
+	}
+	if ahead < minMergeSaving {
+		return
+	}
+	taken := map[*edge]bool{}
+	for _, e := range slices.Concat(w.path, steps) {
+		taken[e] = true
+	}
+	var last *edge
+	for _, e := range w.pair.path {
+		unsent := w.progress(e).Unsent
+		if unsent > e.Patch.Size/2 {
+			break
+		}
+		if !taken[e] {
+			last, wasted = e, wasted+e.Patch.Size-unsent
+		}
+	}
+	if wasted >= minMergeSaving && !last.Repair && last.Patch.Target != w.pair.Intents[k].Release.Short() {
+		w.weigh(k, last.Patch.Target)
 	}
 }
 
-// sent reports whether all of a shipped patch has left the ground.
+// weigh sees to it that the path can choose a patch from some release straight to an intent's.
+func (w *planning) weigh(k int, from digest.Short) {
+	t := w.taskFor(k, w.release(from))
+	t.merged, t.born = true, time.UnixMilli(w.born(t.order.Target))
+	switch e := w.answer(t.key()); {
+	case e != nil:
+		w.pair.weighed = append(w.pair.weighed, e)
+	case t.order.Base.Short() != from || w.gone[from] || w.gone[t.order.Target.Short()]:
+	case w.farOff():
+		w.reviewIn(mergeAhead / 4)
+	default:
+		w.orderMerged(t, w.priority(k))
+	}
+}
+
+// farOff reports whether more versions may well come before the cluster's next contact.
+func (w *planning) farOff() bool {
+	now := w.node.Now()
+	route := w.node.Route(w.pair.Cluster, now)
+	return len(route) > 0 && route[len(route)-1].Leaves.Sub(now) > mergeAhead
+}
+
+// orderMerged bounds a pair's merged patches: one is built at a time, and of those
+// that no cluster is being sent, only the latest stay.
+func (w *planning) orderMerged(t task, priority message.Priority) {
+	one := w.pair
+	if w.hopeless(t.key()) {
+		return
+	}
+	if w.running[one.merging] {
+		w.await(one, one.merging, priority)
+		return
+	}
+	if one.merging = w.want(one, t, priority); one.merging == nil || slices.Contains(one.merged, one.merging.key) {
+		return
+	}
+	one.merged = append(slices.DeleteFunc(one.merged, func(key string) bool { return w.byKey[key] == nil }), one.merging.key)
+	idle := slices.DeleteFunc(slices.Clone(one.merged), func(key string) bool { return w.byKey[key] == nil || w.inUse(w.byKey[key]) })
+	if len(idle) > idleMerged {
+		w.propose(command{Forget: idle[:len(idle)-idleMerged]}, nil)
+	}
+}
+
+func (p *Planner) inUse(e *edge) bool {
+	for one := range p.watchers[e.Patch.Target] {
+		if one.shipped[e] || slices.Contains(one.weighed, e) {
+			return true
+		}
+	}
+	return false
+}
+
+// fold bounds the steps that lead through releases which nobody needs any more.
+// One patch takes their place, although they may have left the ground: a cluster
+// that has followed them unheard has no use for it, and any other needs no more.
+func (w *planning) fold(steps []*edge) []*edge {
+	var passed int
+	var bytes, size int64
+	for _, e := range steps {
+		if k, intended := w.first[e.Patch.Target]; !intended || w.gone[e.Patch.Target] {
+			passed++
+		} else {
+			size = w.pair.Intents[k].Size
+		}
+		bytes += e.Patch.Size
+	}
+	if passed < 2 || passed < mostPassed && bytes < 2*size || steps[0].Repair {
+		return steps
+	}
+	base := w.release(steps[0].From)
+	if w.gone[base.Short()] || w.pair.passing[base.Short()] && w.held[base.Short()] {
+		base = w.newest(slices.DeleteFunc(slices.Clone(w.bases), func(b digest.Sum) bool {
+			return w.gone[b.Short()] || w.pair.passing[b.Short()] || !w.have[b.Short()]
+		})...)
+	}
+	for at, step := range slices.Backward(steps) {
+		for _, e := range w.byTarget[step.Patch.Target] {
+			if at > 0 && e.Merged && (e.From == base.Short() || e.From == 0) && w.usable(e) && !w.hasBetter(e) {
+				return w.fold(append([]*edge{e}, steps[at+1:]...))
+			}
+		}
+	}
+	if k, intended := w.first[steps[len(steps)-1].Patch.Target]; intended && !w.gone[w.pair.Intents[k].Release.Short()] {
+		t := w.taskFor(k, base)
+		t.merged, t.born, t.work = true, time.UnixMilli(w.born(t.order.Target)), depot.Work{Changed: size, Guess: min(size, bytes)}
+		if e := w.answer(t.key()); e != nil && w.usable(e) {
+			return []*edge{e}
+		} else if e == nil {
+			w.orderMerged(t, message.Routine)
+		}
+	}
+	return steps
+}
+
+func (w *planning) hasBetter(e *edge) bool { return e.Hurried && w.byKey[e.Key+betterSuffix] != nil }
+
+// sent reports whether all of a shipped patch has left the ground, and nothing should replace it.
 func (w *planning) sent(e *edge) bool {
-	return slices.Contains(w.pair.path, e) && w.progress(e).Unsent == 0
+	progress := w.progress(e)
+	return w.pair.shipped[e] && progress.Unsent == 0 && (progress.Lacking == 0 || progress.Replaceable < progress.Lacking)
 }
 
 // baseStays is false for a patch from a passing step of the shipped path, which
 // the cluster may already have built, gone on from and deleted. A report may
 // have caught it in between.
 func (w *planning) baseStays(e *edge) bool {
-	if e.From == 0 || w.held[e.From] && !w.pair.passing[e.From] || slices.Contains(w.pair.path, e) {
+	if e.From == 0 || w.held[e.From] && !w.pair.passing[e.From] || w.pair.shipped[e] {
 		return true
 	}
-	return !slices.ContainsFunc(w.pair.path, func(next *edge) bool { return next.From == e.From && w.sent(next) })
+	if w.sentOn == nil {
+		w.sentOn = map[digest.Short]bool{}
+		for _, next := range w.pair.path {
+			w.sentOn[next.From] = w.sentOn[next.From] || w.sent(next)
+		}
+	}
+	return !w.sentOn[e.From]
 }
 
 func (w *planning) passingSteps() (passing map[digest.Short]bool) {
@@ -71,12 +206,25 @@ func (w *planning) passingSteps() (passing map[digest.Short]bool) {
 	return passing
 }
 
+// noteDeserted compares the new path with the shipped one.
+func (w *planning) noteDeserted() {
+	one := w.pair
+	if len(one.path) == 0 || len(w.path) == 0 || !w.path[0].Merged || !one.passing[one.path[0].From] || w.path[0].From == one.path[0].From {
+		return
+	}
+	one.deserted = map[digest.Short]bool{}
+	for _, release := range one.Held {
+		short := release.Short()
+		one.deserted[short] = !slices.Contains(one.Keep, short) && !slices.ContainsFunc(w.path, func(e *edge) bool { return e.From == short })
+	}
+}
+
 // worthADetour reports whether a superseded intent's own release should go
 // first, although a merged patch to the goal would save bytes. It should if it
 // is much nearer, and would otherwise lend the goal its priority.
 func (w *planning) worthADetour(k, goal int) bool {
 	intent := w.pair.Intents[k]
-	if !intent.Open || slices.ContainsFunc(w.pair.Intents[k+1:goal+1], func(next Intent) bool {
+	if !intent.Open || w.gone[intent.Release.Short()] || slices.ContainsFunc(w.pair.Intents[k+1:goal+1], func(next Intent) bool {
 		return next.Priority <= intent.Priority || w.have[next.Release.Short()]
 	}) {
 		return false
@@ -97,10 +245,8 @@ func (w *planning) release(short digest.Short) digest.Sum {
 			return release
 		}
 	}
-	for _, intent := range w.pair.Intents {
-		if intent.Release.Short() == short {
-			return intent.Release
-		}
+	if k, intended := w.first[short]; intended {
+		return w.pair.Intents[k].Release
 	}
 	return digest.Sum{}
 }

@@ -3,21 +3,23 @@ package planner
 import (
 	"slices"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/custody"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // cheapest finds the patches that lead to a release in the fewest link bytes.
 // It searches backwards, until it meets a release that the cluster will have.
-func (w *planning) cheapest(target digest.Short) []*edge {
+func (w *planning) cheapest(target digest.Short) (steps []*edge) {
 	type reached struct {
 		release digest.Short
 		cost    float64
-		steps   []*edge
+		// by leads from release to then.
+		by   *edge
+		then *reached
 	}
 	done := map[digest.Short]bool{}
-	for open := []reached{{release: target}}; len(open) > 0; {
+	for open := []*reached{{release: target}}; len(open) > 0; {
 		k := 0
 		for j := range open {
 			if open[j].cost < open[k].cost {
@@ -27,7 +29,10 @@ func (w *planning) cheapest(target digest.Short) []*edge {
 		at := open[k]
 		open = slices.Delete(open, k, k+1)
 		if at.release == 0 || w.have[at.release] {
-			return at.steps
+			for ; at.by != nil; at = at.then {
+				steps = append(steps, at.by)
+			}
+			return steps
 		}
 		if done[at.release] {
 			continue
@@ -35,18 +40,25 @@ func (w *planning) cheapest(target digest.Short) []*edge {
 		done[at.release] = true
 		for _, e := range w.byTarget[at.release] {
 			if w.usable(e) && !done[e.From] {
-				open = append(open, reached{e.From, at.cost + w.cost(e), append([]*edge{e}, at.steps...)})
+				open = append(open, &reached{e.From, at.cost + w.cost(e), e, at})
 			}
 		}
 	}
 	return nil
 }
 
-// cost is the bytes that a patch has yet to put on the trunk and the last hop.
+// Against a byte on the last hop, which is where windows fill, one on the trunk
+// costs trunkCost, and one that will probably have crossed anyway costs sunkCost.
+const trunkCost, sunkCost = 0.3, 0.2
+
+// cost weighs the bytes that a patch has yet to put on the trunk and the last hop.
 func (w *planning) cost(e *edge) float64 {
 	progress := w.progress(e)
-	cost := float64(progress.Lacking + progress.Unsent)
-	if e.Merged && !slices.Contains(w.pair.path, e) {
+	cost := float64(progress.Lacking) + trunkCost*float64(progress.Unsent)
+	if w.pair.shipped[e] {
+		cost -= (1 - sunkCost) * float64(progress.Lacking-progress.Unsent-progress.Replaceable)
+	}
+	if e.Merged && !w.pair.shipped[e] {
 		cost /= 1 - mergeGain
 	}
 	if !w.baseStays(e) {
@@ -79,9 +91,9 @@ func (w *planning) jobs() (jobs []message.Job) {
 		waiting[step].Waiting++
 		waiting[step].Priority, waiting[step].Since = min(waiting[step].Priority, priority), min(waiting[step].Since, since)
 	}
-	afterRequired := -1
+	afterRequired, served := -1, w.servedAt()
 	for k, intent := range w.pair.Intents {
-		step := max(w.servedAt(k), afterRequired)
+		step := max(served[k], afterRequired)
 		if step >= 0 && (intent.Open || intent.Needed) {
 			wait(step, intent.Priority, intent.Saved.Unix())
 		}
@@ -106,20 +118,25 @@ func (w *planning) jobs() (jobs []message.Job) {
 	return jobs
 }
 
-// servedAt is the first step of the path after which an intent, or a newer one
-// that may stand in for it, can run. It is -1 if none of the path is needed.
-func (w *planning) servedAt(k int) int {
-	first := len(w.path) - 1
-	for j, intent := range w.pair.Intents[k:] {
-		short := intent.Release.Short()
-		if step := slices.IndexFunc(w.path, func(e *edge) bool { return e.Patch.Target == short }); step >= 0 {
-			first = min(first, step)
-		} else if w.have[short] {
-			return -1
+// servedAt gives, for each intent, the first step of the path after which it, or a
+// newer one that may stand in for it, can run. It is -1 if none of the path is needed.
+func (w *planning) servedAt() []int {
+	last, stepTo := len(w.path)-1, map[digest.Short]int{}
+	for step, e := range slices.Backward(w.path) {
+		stepTo[e.Patch.Target] = step
+	}
+	served, soonest := make([]int, len(w.pair.Intents)), last
+	for k, intent := range slices.Backward(w.pair.Intents) {
+		own := last
+		if step, ok := stepTo[intent.Release.Short()]; ok {
+			own = step
+		} else if w.have[intent.Release.Short()] {
+			own = -1
 		}
-		if intent.Needed && j == 0 {
-			break
+		soonest = min(soonest, own)
+		if served[k] = soonest; intent.Needed {
+			served[k] = own
 		}
 	}
-	return first
+	return served
 }

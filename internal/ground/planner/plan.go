@@ -1,19 +1,17 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
-	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/dtn/custody"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
-
-// maxOthers bounds the other apps' releases that a first install may draw on.
-const maxOthers = 16
 
 // planning is the work of planning one pair.
 type planning struct {
@@ -31,12 +29,46 @@ type planning struct {
 	path       []*edge
 	progressOf map[*edge]custody.Progress
 	bornAt     map[digest.Sum]int64
+	gone       map[digest.Short]bool
+	// first is the index of each release's first intent.
+	first map[digest.Short]int
+	// nearest is, for each intent, the release from which its patch starts. It grows as asked.
+	nearest []digest.Sum
+	// ready remembers prepare's answers, until the path grows.
+	ready map[int]bool
+	// lent is the best priority of the open intents.
+	lent message.Priority
+	// sentOn holds the releases from which a shipped patch has left the ground.
+	sentOn map[digest.Short]bool
+	// encrypt is the KeyFor of the pair's orders.
+	encrypt func(digest.Sum) message.PatchKey
+}
+
+func (p *Planner) begin(c *cluster, one *pair) *planning {
+	w := &planning{
+		Planner: p, cluster: c, pair: one, lent: message.Bulk,
+		have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, gone: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{},
+		progressOf: map[*edge]custody.Progress{}, bornAt: map[digest.Sum]int64{}, first: map[digest.Short]int{}, ready: map[int]bool{},
+	}
+	if one.Encrypted {
+		w.encrypt = p.keyFor
+	}
+	for _, release := range one.Gone {
+		w.gone[release.Short()] = true
+	}
+	for k, intent := range slices.Backward(one.Intents) {
+		if w.first[intent.Release.Short()] = k; intent.Open {
+			w.lent = min(w.lent, intent.Priority)
+		}
+	}
+	return w
 }
 
 // plan works out a pair's jobs, and orders the patches that are missing.
 func (p *Planner) plan(c *cluster, one *pair) {
-	w := &planning{Planner: p, cluster: c, pair: one, have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{}, progressOf: map[*edge]custody.Progress{}}
-	one.building, one.weighed, w.bornAt = false, nil, map[digest.Sum]int64{}
+	defer p.reorder(one)()
+	w := p.begin(c, one)
+	one.building, one.weighed, one.review = false, nil, false
 	w.findBases()
 	from := 0
 	for k, intent := range one.Intents {
@@ -56,8 +88,15 @@ func (p *Planner) plan(c *cluster, one *pair) {
 			}
 		}
 		if goal != k {
+			// The later ones' patches are ordered now, or each would take a plan of its own.
+			for later := k + 1; later < len(one.Intents); later++ {
+				if one.Intents[later].Needed {
+					w.prepare(later)
+				}
+			}
 			break
 		}
+		clear(w.ready)
 	}
 	for _, damage := range one.Damaged {
 		if short := damage.Release.Short(); w.repairs[short] != nil && !w.have[short] && slices.Contains(one.Keep, short) {
@@ -68,7 +107,14 @@ func (p *Planner) plan(c *cluster, one *pair) {
 		one.jobs = jobs
 		p.loop.Log().Debug("shipping", "node", one.Cluster, "app", one.App, "jobs", jobs)
 	}
-	one.path, one.passing = w.path, w.passingSteps()
+	shipped := make(map[*edge]bool, len(w.path))
+	for _, e := range w.path {
+		shipped[e] = true
+		w.improve(e)
+	}
+	w.noteDeserted()
+	one.path, one.shipped, one.passing, one.borrows = w.path, shipped, w.passingSteps(), slices.ContainsFunc(w.path, (*edge).borrows)
+	one.tip = one.findTip()
 }
 
 // findBases applies the cluster's rule for deleting releases, so that a base
@@ -80,14 +126,19 @@ func (w *planning) findBases() {
 			w.held[release.Short()] = true
 		}
 	}
-	newest := w.newest(one.Held)
+	// The cluster keeps the latest deploy that it has built, which is not the
+	// youngest release if an old one was deployed again.
+	var newest digest.Sum
+	if !slices.ContainsFunc(one.Intents, func(i Intent) bool { return !i.Rollback && w.held[i.Release.Short()] }) {
+		newest = w.newest(one.Held...)
+	}
 	kept := func(release digest.Sum) bool {
 		return release == newest || slices.Contains(one.Keep, release.Short()) ||
-			slices.ContainsFunc(one.Intents, func(i Intent) bool { return i.Release == release }) ||
+			w.intended(release) ||
 			slices.ContainsFunc(one.path, func(e *edge) bool { return e.From == release.Short() || e.Patch.Target == release.Short() })
 	}
 	for _, release := range one.Held {
-		if kept(release) {
+		if kept(release) && !one.deserted[release.Short()] {
 			w.have[release.Short()], w.bases = true, append(w.bases, release)
 		}
 	}
@@ -95,14 +146,19 @@ func (w *planning) findBases() {
 		if len(damage.Chunks) == 0 || !kept(damage.Release) {
 			continue
 		}
-		order := depot.Order{Target: damage.Release, Repair: damage.Chunks, Priority: message.Urgent}
+		order := depot.Order{Target: damage.Release, Repair: damage.Chunks, KeyFor: w.encrypt}
 		if e := w.byKey[keyOf(order)]; e != nil && !w.cluster.rejected[e.Patch.ID.Short()] {
 			w.repairs[damage.Release.Short()], w.bases = e, append(w.bases, damage.Release)
 		} else if e == nil && !w.hopeless(keyOf(order)) {
-			w.order(order, time.Time{})
+			w.order(task{order: order}, message.Urgent)
 			w.bases = append(w.bases, damage.Release)
 		}
 	}
+}
+
+func (w *planning) intended(release digest.Sum) bool {
+	_, ok := w.first[release.Short()]
+	return ok
 }
 
 // born is when a release was first asked for. It is zero for one that came by
@@ -117,7 +173,7 @@ func (w *planning) born(release digest.Sum) int64 {
 			first = e.Born
 		}
 	}
-	if k := slices.IndexFunc(w.pair.Intents, func(i Intent) bool { return i.Release == release }); first == 0 && k >= 0 && !w.held[release.Short()] {
+	if k, intended := w.first[release.Short()]; first == 0 && intended && !w.held[release.Short()] {
 		first = w.pair.Intents[k].Saved.UnixMilli()
 	}
 	w.bornAt[release] = first
@@ -125,7 +181,7 @@ func (w *planning) born(release digest.Sum) int64 {
 }
 
 // newest picks the latest born of some releases, or of equals the last.
-func (w *planning) newest(releases []digest.Sum) (best digest.Sum) {
+func (w *planning) newest(releases ...digest.Sum) (best digest.Sum) {
 	bestBorn := int64(-1 << 63)
 	for _, release := range releases {
 		if born := w.born(release); born >= bestBorn {
@@ -139,9 +195,11 @@ func (w *planning) newest(releases []digest.Sum) (best digest.Sum) {
 func (w *planning) reach(k int) {
 	steps := w.cheapest(w.pair.Intents[k].Release.Short())
 	if intent := w.pair.Intents[k]; len(steps) == 0 && !w.have[intent.Release.Short()] {
-		w.prepareInstall(depot.Order{Target: intent.Release, Priority: w.priorityFrom(k), Plain: w.plain(intent.Release)}, intent.Saved)
+		w.prepareInstall(k)
 	}
+	steps = w.fold(steps)
 	w.merge(k, steps)
+	w.branch(k, steps)
 	w.extend(steps)
 }
 
@@ -153,86 +211,147 @@ func (w *planning) extend(steps []*edge) {
 
 // prepare sees to it that there is a patch to an intent's release from the one
 // before it. Such patches are the same for most clusters, so they share them.
-func (w *planning) prepare(k int) (ready bool) {
-	intents := w.pair.Intents
-	target := intents[k].Release
-	if w.have[target.Short()] || slices.Contains(w.bases, target) {
-		return w.have[target.Short()] || w.repairs[target.Short()] != nil
+func (w *planning) prepare(k int) bool {
+	ready, known := w.ready[k]
+	if !known {
+		ready = w.prepareOnce(k)
+		w.ready[k] = ready
 	}
-	candidates := append(make([]digest.Sum, 0, len(w.bases)+k), w.bases...)
-	for first, earlier := range intents[:k] {
-		if earlier.Release == target {
-			return w.prepare(first)
-		}
-		if earlier.Open || w.have[earlier.Release.Short()] {
-			candidates = append(candidates, earlier.Release)
-		}
+	return ready
+}
+
+func (w *planning) prepareOnce(k int) (ready bool) {
+	intent := w.pair.Intents[k]
+	target := intent.Release.Short()
+	if w.have[target] || slices.Contains(w.bases, intent.Release) {
+		return w.have[target] || w.repairs[target] != nil
 	}
-	order := depot.Order{Target: target, Base: w.newest(candidates), Priority: w.priorityFrom(k), Plain: w.plain(target)}
-	key := keyOf(order)
-	e := w.byKey[key]
-	if order.Base.IsZero() || w.hopeless(key) || e != nil && !w.usable(e) {
-		return w.prepareInstall(order, intents[k].Saved)
+	if first := w.first[target]; first < k {
+		return w.prepare(first)
+	}
+	// What led here may no longer be listed, and must not be built again.
+	afterGap := intent.AfterGap || k > 0 && w.gone[w.pair.Intents[k-1].Release.Short()]
+	merged := slices.ContainsFunc(w.byTarget[target], func(e *edge) bool { return e.Merged && (w.pair.shipped[e] || len(w.pair.path) == 0) })
+	if reached := (afterGap || merged || w.gone[target]) && w.reachable(target); reached || w.gone[target] {
+		return reached
+	}
+	t := w.taskFor(k, w.nearestTo(k))
+	key, base := t.key(), t.order.Base
+	e := w.answer(key)
+	if base.IsZero() || w.hopeless(key) || e != nil && !w.usable(e) {
+		return w.prepareInstall(k)
 	}
 	if e == nil {
-		w.order(order, intents[k].Saved)
+		w.order(t, w.priority(k))
 	} else if e.From == 0 {
 		return true
 	}
-	if from := slices.IndexFunc(intents[:k], func(i Intent) bool { return i.Release == order.Base }); from >= 0 {
+	if from, intended := w.first[base.Short()]; intended && from < k {
 		return w.prepare(from) && e != nil
 	}
 	return e != nil && (w.have[e.From] || w.repairs[e.From] != nil)
 }
 
+// reachable reports whether built patches lead to a release. A first install that
+// was made for another cluster does not count while this one has a base.
+func (w *planning) reachable(target digest.Short) bool {
+	steps := w.cheapest(target)
+	return len(steps) > 0 && (steps[0].From != 0 || w.pair.shipped[steps[0]] || w.nearestTo(0).IsZero() || target == w.pair.tip.Release.Short())
+}
+
+// nearestTo is the newest release that the cluster has, or is sent before an intent's.
+func (w *planning) nearestTo(k int) digest.Sum {
+	if w.nearest == nil {
+		w.nearest = append(w.nearest, w.newest(slices.DeleteFunc(slices.Clone(w.bases), func(base digest.Sum) bool { return w.gone[base.Short()] })...))
+	}
+	for len(w.nearest) <= k {
+		nearest, earlier := w.nearest[len(w.nearest)-1], w.pair.Intents[len(w.nearest)-1]
+		if short := earlier.Release.Short(); (earlier.Open || w.have[short]) && !w.gone[short] && (nearest.IsZero() || w.born(earlier.Release) >= w.born(nearest)) {
+			nearest = earlier.Release
+		}
+		w.nearest = append(w.nearest, nearest)
+	}
+	return w.nearest[k]
+}
+
 // prepareInstall is for a cluster that has nothing of the app to start from.
-func (w *planning) prepareInstall(order depot.Order, saved time.Time) (ready bool) {
-	for _, e := range w.byTarget[order.Target.Short()] {
+func (w *planning) prepareInstall(k int) (ready bool) {
+	t := w.taskFor(k, digest.Sum{})
+	for _, e := range w.byTarget[t.order.Target.Short()] {
 		if e.From == 0 && !e.Repair && w.usable(e) {
 			return true
 		}
 	}
-	order.Base = digest.Sum{}
-	for _, app := range slices.Sorted(maps.Keys(w.cluster.pairs)) {
-		// Only an app at rest is sure to keep its release.
-		if other := w.cluster.pairs[app]; other != w.pair && len(other.Intents) > 0 && len(order.Others) < maxOthers {
-			if release := other.Intents[len(other.Intents)-1].Release; w.held[release.Short()] {
-				order.Others = append(order.Others, release)
-			}
-		}
+	if w.gone[t.order.Target.Short()] {
+		return false
 	}
-	if w.hopeless(keyOf(order)) || w.byKey[keyOf(order)] != nil {
-		order.Others = nil
+	if t.order.Others = w.others(); w.hopeless(t.key()) || w.answer(t.key()) != nil {
+		t.order.Others = nil
 	}
-	if w.pair.building = true; !w.installing(order.Target) && w.byKey[keyOf(order)] == nil {
-		w.order(order, saved)
+	w.pair.building = true
+	if b := w.installing(t.order.Target); b != nil {
+		w.await(w.pair, b, w.priority(k))
+	} else if w.answer(t.key()) == nil {
+		w.order(t, w.priority(k))
 	}
 	return false
 }
 
-func (w *planning) order(order depot.Order, born time.Time) {
-	w.pair.building = true
-	w.start(w.pair, order, born, false)
-}
-
-// priorityFrom is the best priority that may come to wait for an intent's release.
-func (w *planning) priorityFrom(k int) message.Priority {
-	best := w.pair.Intents[k].Priority
-	for _, intent := range w.pair.Intents {
-		if intent.Open {
-			best = min(best, intent.Priority)
+// others lists the other apps' releases that a first install may draw on.
+func (w *planning) others() (others []digest.Sum) {
+	for _, app := range slices.Sorted(maps.Keys(w.cluster.pairs)) {
+		// Only an app at rest is sure to keep its release.
+		if other := w.cluster.pairs[app]; other != w.pair && len(other.Intents) > 0 {
+			if release := other.Intents[len(other.Intents)-1].Release; w.held[release.Short()] {
+				others = append(others, release)
+			}
 		}
 	}
-	return best
+	return others
 }
+
+// taskFor asks for a patch from base to an intent's release.
+func (w *planning) taskFor(k int, base digest.Sum) task {
+	intent := w.pair.Intents[k]
+	t := task{
+		order: depot.Order{Target: intent.Release, Base: base, Plain: w.plain(intent.Release), Format: w.pair.Format, KeyFor: w.encrypt},
+		work:  intent.Work, born: intent.Saved,
+	}
+	if from, intended := w.first[base.Short()]; intended && from < k {
+		for _, between := range w.pair.Intents[from+1 : k] {
+			t.work = depot.Work{Changed: min(intent.Size, t.work.Changed+between.Work.Changed), Guess: min(intent.Size, t.work.Guess+between.Work.Guess)}
+		}
+	} else if base.IsZero() && t.work.Changed < intent.Size {
+		// It was measured against a base. Programs compress to about a fifth.
+		t.work = depot.Work{Changed: intent.Size, Guess: max(t.work.Guess, intent.Size/5)}
+	}
+	return t
+}
+
+func (w *planning) order(t task, priority message.Priority) {
+	w.pair.building = true
+	w.want(w.pair, t, priority)
+}
+
+// priority is the best that may come to wait for an intent's release.
+func (w *planning) priority(k int) message.Priority { return min(w.lent, w.pair.Intents[k].Priority) }
 
 // usable reports whether a patch can apply on the cluster, given its From.
 func (w *planning) usable(e *edge) bool {
-	return !w.cluster.rejected[e.Patch.ID.Short()] && (e.Repair && w.repairs[e.Patch.Target] == e || !e.Repair && (e.Plain || !w.pair.Plain)) &&
-		!slices.ContainsFunc(e.Patch.Bases, func(base digest.Short) bool { return base != e.From && !w.held[base] })
+	return !w.cluster.rejected[e.Patch.ID.Short()] && (e.Repair && w.repairs[e.Patch.Target] == e || !e.Repair && e.Format <= cmp.Or(w.pair.Format, version.Newest)) &&
+		!slices.ContainsFunc(e.Patch.Bases, func(base digest.Short) bool { return base != e.From && !w.held[base] }) && w.encryptedAsWanted(e)
+}
+
+// encryptedAsWanted lets a clear patch serve all the same once it has begun to
+// leave the ground. Otherwise raising a level would start a transfer again.
+func (w *planning) encryptedAsWanted(e *edge) bool {
+	if !e.Patch.Key.IsZero() {
+		return w.pair.Encrypted
+	}
+	return !w.pair.Encrypted || w.progress(e).Unsent < e.Patch.Size
 }
 
 // plain reports whether a release must go to the cluster as whole chunks.
 func (w *planning) plain(target digest.Sum) bool {
-	return w.pair.Plain || slices.ContainsFunc(w.byTarget[target.Short()], func(e *edge) bool { return w.cluster.rejected[e.Patch.ID.Short()] })
+	return slices.ContainsFunc(w.byTarget[target.Short()], func(e *edge) bool { return w.cluster.rejected[e.Patch.ID.Short()] })
 }

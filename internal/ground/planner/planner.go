@@ -9,14 +9,14 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
-	"lodestar/internal/loop"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 )
 
 // Tag is the planner's state machine in the ground's group.
@@ -28,6 +28,8 @@ type Config struct {
 	Group Group
 	Depot depot.Ground
 	Node  *custody.Node
+	// KeyFor gives a patch's key: see depot.Order.
+	KeyFor func(plain digest.Sum) message.PatchKey
 }
 
 // Group is the part of a replica.Group that the planner uses.
@@ -36,45 +38,13 @@ type Group interface {
 	Propose(tag replica.Tag, command []byte, done func(result any, err error))
 }
 
-// Demand is what the ledger knows of one app on one cluster.
-type Demand struct {
-	Cluster contact.Node
-	App     string
-	// Team is that of the newest of Intents.
-	Team string
-	// Intents are those with a release, oldest first, from the last one that
-	// the cluster has reported settled and running. A removal clears them.
-	Intents []Intent
-	// Held are the app's releases that the latest report says are whole. For
-	// an app that was imported and has not reported, they are those exported.
-	Held []digest.Sum
-	// Keep is the newest intent's.
-	Keep []digest.Short
-	// Plain is set if the cluster cannot read this version's byte-level patches.
-	Plain bool
-	// Damaged is from the latest report.
-	Damaged []message.Damage
-}
-
-// Intent is the part of an intent that bears on what to send.
-type Intent struct {
-	Release  digest.Sum
-	Priority message.Priority
-	Saved    time.Time
-	// Needed is set on the newest intent, and on required ones that are
-	// neither settled nor abandoned.
-	Needed bool
-	// Open is set until the cluster reports this generation, or a newer one,
-	// settled. A superseded intent still lends its priority while it is open.
-	Open bool
-}
-
 // Planner runs on every ground replica, and acts on the leader.
 type Planner struct {
-	loop  loop.Loop
-	group Group
-	depot depot.Ground
-	node  *custody.Node
+	loop   loop.Loop
+	group  Group
+	depot  depot.Ground
+	node   *custody.Node
+	keyFor func(plain digest.Sum) message.PatchKey
 	// lookUp is how far a patch has come towards a cluster.
 	lookUp func(contact.Node, message.Patch) custody.Progress
 
@@ -88,6 +58,11 @@ type Planner struct {
 
 	catalogue
 	builds map[string]*build
+	// queued are the builds that wait for a builder, and running those that have one.
+	queued, running map[*build]bool
+	// deepest is the greatest recent backlog.
+	deepest                        depth
+	dispatcher, reviewer, gatherer *loop.Alarm
 	// fetching holds the patches that are being copied from another replica.
 	fetching map[digest.Sum]bool
 	sweeper  *loop.Alarm
@@ -104,25 +79,45 @@ type pair struct {
 	Demand
 	stale bool
 	jobs  []message.Job
-	// path is the patches of jobs.
-	path []*edge
+	// path is the patches of jobs, and shipped the same as a set.
+	path    []*edge
+	shipped map[*edge]bool
+	// tip is the intent to whose release path leads, if it is known.
+	tip Intent
+	// borrows is set if one of them draws on other apps' releases.
+	borrows bool
 	// passing holds the bases in path that some shipment has led to and on from.
 	passing map[digest.Short]bool
+	// deserted holds the reported releases that the shipment has left out since a fold
+	// moved its start. A cluster that hears but is not heard has deleted them.
+	deserted map[digest.Short]bool
 	// weighed are the merged patches that it would order again if they went.
 	weighed  []*edge
 	watching []digest.Short
 	// building is set while a patch that it needs is being made.
 	building bool
+	// orders are the builds that it waits for.
+	orders []*build
+	// merging is the last merged patch that it ordered, and merged the latest that were built.
+	merging *build
+	merged  []string
+	// review is set if time alone may change its plan.
+	review bool
+	// gathering is set if patches have come or gone since it was planned.
+	gathering bool
 }
 
 // New registers the planner with the group, which must not have started.
 func New(config Config) *Planner {
 	p := &Planner{
-		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node, lookUp: config.Node.Progress,
+		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node, keyFor: config.KeyFor, lookUp: config.Node.Progress,
 		clusters: map[contact.Node]*cluster{}, stale: map[contact.Node]bool{}, watchers: map[digest.Short]map[*pair]bool{},
-		builds: map[string]*build{}, fetching: map[digest.Sum]bool{},
+		builds: map[string]*build{}, queued: map[*build]bool{}, running: map[*build]bool{}, fetching: map[digest.Sum]bool{},
 	}
 	p.alarm, p.sweeper = loop.NewAlarm(p.loop, p.planStale), loop.NewAlarm(p.loop, p.sweep)
+	p.dispatcher = loop.NewAlarm(p.loop, p.dispatch)
+	p.reviewer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.review }) })
+	p.gatherer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.gathering }) })
 	p.group.Register(Tag, machine{p})
 	p.node.OnMissing(p.fetch)
 	p.node.OnRejected(p.reject)
@@ -132,9 +127,8 @@ func New(config Config) *Planner {
 // Lead is called after the node is activated, and with false when it is
 // deactivated.
 func (p *Planner) Lead(leading bool) {
-	if p.leading = leading; leading {
-		p.replan(func(*pair) bool { return true })
-	}
+	p.leading = leading
+	p.replan(func(*pair) bool { return true })
 }
 
 // Set is called on every replica for each app and cluster when the ledger is
@@ -144,19 +138,33 @@ func (p *Planner) Set(demand Demand) {
 	if c.pairs[demand.App] == nil {
 		c.pairs[demand.App] = &pair{}
 	}
-	c.pairs[demand.App].Demand = demand
+	one := c.pairs[demand.App]
+	before := one.Demand
+	if demand.Passed != before.Passed || !slices.Equal(demand.Held, before.Held) {
+		one.deserted = nil
+	}
+	if one.Demand = p.throughTip(one, demand); one.plannedAlike(before) {
+		return
+	}
 	for app, other := range c.pairs {
 		// A first install may draw on this app's releases.
-		if app == demand.App || slices.ContainsFunc(other.path, (*edge).borrows) {
-			p.markStale(other)
+		if app == demand.App || other.borrows {
+			p.replanNow(other)
 		}
 	}
 }
 
-// Releases lists those that the ground must retain for patches yet to be built.
+// Releases lists those that the ground must retain for the patches being built, or next to be.
 func (p *Planner) Releases() (releases []digest.Sum) {
-	for _, b := range p.builds {
+	for b := range p.running {
 		releases = append(append(releases, b.order.Target, b.order.Base), b.order.Others...)
+	}
+	for _, c := range p.clusters {
+		for _, one := range c.pairs {
+			if one.Batched && p.depot.Has(one.tip.Release) {
+				releases = append(releases, one.tip.Release)
+			}
+		}
 	}
 	slices.SortFunc(releases, digest.Sum.Compare)
 	return slices.DeleteFunc(slices.Compact(releases), digest.Sum.IsZero)
@@ -184,7 +192,7 @@ func (p *Planner) replan(chosen func(*pair) bool) {
 	for _, c := range p.clusters {
 		for _, one := range c.pairs {
 			if chosen(one) {
-				p.markStale(one)
+				p.replanNow(one)
 			}
 		}
 	}
@@ -193,6 +201,27 @@ func (p *Planner) replan(chosen func(*pair) bool) {
 func (p *Planner) replanFor(release digest.Short) {
 	for one := range p.watchers[release] {
 		p.markStale(one)
+	}
+}
+
+// A plan takes as long as the pair has intents. With more than mostPrompt, patches
+// that are built within gatherEach for each of them are taken up together. So are
+// those that are built within gatherBatch for a silent cluster.
+const mostPrompt, gatherEach, gatherBatch = 128, 10 * time.Millisecond, 30 * time.Second
+
+// markStale has a pair planned again because a patch has come or gone.
+func (p *Planner) markStale(one *pair) {
+	switch count := len(one.Intents); {
+	case count == 0 || one.Intents[count-1].Priority == message.Urgent && (count <= mostPrompt || len(p.queued) == 0):
+		p.replanNow(one)
+	case count > mostPrompt:
+		one.gathering = true
+		p.gatherer.Within(time.Duration(count) * gatherEach)
+	case one.Batched:
+		one.gathering = true
+		p.gatherer.Within(gatherBatch)
+	default:
+		p.replanNow(one)
 	}
 }
 
@@ -223,7 +252,7 @@ func (p *Planner) watch(one *pair) {
 	}
 }
 
-func (p *Planner) markStale(one *pair) {
+func (p *Planner) replanNow(one *pair) {
 	one.stale, p.stale[one.Cluster] = true, true
 	p.alarm.Within(0)
 }
@@ -237,11 +266,11 @@ func (p *Planner) planStale() {
 		for _, app := range slices.Sorted(maps.Keys(c.pairs)) {
 			one := c.pairs[app]
 			if one.stale {
-				one.stale = false
+				one.stale, one.gathering = false, false
 				p.plan(c, one)
 				p.watch(one)
 			}
-			if len(one.Intents)+len(one.Held) == 0 {
+			if len(one.Intents)+len(one.Held) == 0 && one.Until.IsZero() {
 				delete(c.pairs, app)
 			}
 			shipment.Jobs = append(shipment.Jobs, one.jobs...)

@@ -8,21 +8,28 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
-	"lodestar/internal/disk"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 const mb = 1_000_000
+
+var epoch = world.Epoch
+
+func allSent(_ contact.Node, patch message.Patch) custody.Progress {
+	return custody.Progress{Lacking: patch.Size}
+}
 
 // rig is one planner with no contacts. It stands in for the group and the
 // depot, in which releases are letters and a patch's size comes from a table.
@@ -39,9 +46,9 @@ type rig struct {
 	failOn string
 }
 
-func newRig(t *testing.T, sizes map[string]int64) *rig {
+func newRig(t *testing.T, sizes map[string]int64, windows ...contact.Contact) *rig {
 	r := &rig{World: world.New(1), sizes: sizes, names: map[digest.Short]string{}}
-	plan, err := contact.NewPlan(contact.Schedule{})
+	plan, err := contact.NewPlan(contact.Schedule{Contacts: windows})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +59,7 @@ func newRig(t *testing.T, sizes map[string]int64) *rig {
 		r.process = p
 		links := emulator.NewRadio(r.World, plan, emulator.Weather{}).Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})
 		node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: keys.NewRing(authority.Private(fleet.Ground), charter), Loop: p, KV: p.KV(), Links: links})
-		r.planner = New(Config{Loop: p, Group: r, Depot: r, Node: node})
+		r.planner = New(Config{Loop: p, Group: r, Depot: r, Node: node, KeyFor: func(digest.Sum) message.PatchKey { return message.PatchKey{1} }})
 		r.machine.Load(p.KV())
 		r.planner.Lead(true)
 	}).Start()
@@ -73,10 +80,22 @@ func (r *rig) Propose(_ replica.Tag, command []byte, done func(any, error)) {
 	r.process.Post(func() { done(r.machine.Apply(discard{}, 0, command), nil) })
 }
 
+func (r *rig) Has(digest.Sum) bool        { return true }
 func (r *rig) HasPatch(digest.Sum) bool   { return true }
 func (r *rig) RetainPatches([]digest.Sum) {}
 
-func (r *rig) Build(order depot.Order, done func(message.Patch, error)) {
+func (r *rig) Builders() int { return 2 }
+
+// Estimate has the best effort take a second for each megabyte, and the others a tenth of that for twice the bytes.
+func (r *rig) Estimate(order depot.Order, work depot.Work) depot.Estimate {
+	estimate := depot.Estimate{Bytes: work.Guess, Make: time.Duration(max(work.Changed/mb, 1)) * time.Second}
+	if order.Effort != depot.Best {
+		estimate.Bytes, estimate.Make = 2*estimate.Bytes, estimate.Make/10
+	}
+	return estimate
+}
+
+func (r *rig) Build(order depot.Order, done func(depot.Built, error)) {
 	name := r.names[order.Base.Short()] + ">" + r.names[order.Target.Short()]
 	patch := message.Patch{Size: r.sizes[name], Target: order.Target.Short()}
 	if patch.Size == 0 {
@@ -90,15 +109,29 @@ func (r *rig) Build(order depot.Order, done func(message.Patch, error)) {
 	}
 	if order.Plain {
 		name = "plain:" + name
+	} else if order.Format == version.First {
+		name = "first:" + name
+	}
+	if order.KeyFor != nil {
+		name, patch.Key = "encrypted:"+name, order.KeyFor(digest.Sum{})
+	}
+	var work depot.Work
+	for b := range r.planner.running {
+		if b.order.Target == order.Target {
+			work = b.work
+		}
+	}
+	if order.Effort != depot.Best {
+		name, patch.Size = "hurried:"+name, 2*patch.Size
 	}
 	patch.ID = r.release(name)
-	r.process.After(time.Second, func() {
+	r.process.After(r.Estimate(order, work).Make, func() {
 		if name == r.failOn {
-			done(message.Patch{}, errors.New("the base is gone"))
+			done(depot.Built{}, errors.New("the base is gone"))
 			return
 		}
 		r.built = append(r.built, name)
-		done(patch, nil)
+		done(depot.Built{Patch: patch, Hurried: order.Effort != depot.Best}, nil)
 	})
 }
 
@@ -132,9 +165,14 @@ func (r *rig) demand(cluster contact.Node, held, intents string) Demand {
 // ship returns the jobs that a demand leads to, such as "routine[a>b]".
 func (r *rig) ship(d Demand) string {
 	r.planner.Set(d)
+	r.planner.replan(func(*pair) bool { return true }) // lookUp may have changed
 	r.Run(time.Hour)
+	return r.shipped(d.Cluster)
+}
+
+func (r *rig) shipped(cluster contact.Node) string {
 	var jobs []string
-	for _, job := range r.planner.cluster(d.Cluster).pairs["app"].jobs {
+	for _, job := range r.planner.cluster(cluster).pairs["app"].jobs {
 		var patches []string
 		for _, patch := range job.Patches {
 			patches = append(patches, r.names[patch.ID.Short()])
@@ -253,5 +291,71 @@ func TestNoPatchStartsFromAStepThatTheClusterMayHaveLeft(t *testing.T) {
 	d.Held = append(d.Held, r.release("b"))
 	if got := r.ship(d); got != "routine [b>c] routine [c>d]" {
 		t.Fatalf("shipped %q", got)
+	}
+}
+
+func TestPatchesThatWaitAtARelayAreMergedOnlyIfReplaceable(t *testing.T) {
+	for replaceable, want := range map[bool]string{false: "routine [a>b] routine [b>c] routine [c>d]", true: "routine [a>d]"} {
+		r := newRig(t, map[string]int64{"a>b": 10 * mb, "b>c": 10 * mb, "a>c": 20 * mb, "c>d": 10 * mb, "a>d": 15 * mb})
+		r.ship(r.demand(10, "a", "b:routine c:routine"))
+		r.planner.lookUp = func(_ contact.Node, patch message.Patch) custody.Progress {
+			switch name := r.names[patch.ID.Short()]; {
+			case name != "a>b" && name != "b>c":
+				return custody.Progress{Lacking: patch.Size, Unsent: patch.Size}
+			case replaceable:
+				return custody.Progress{Lacking: patch.Size, Replaceable: patch.Size}
+			}
+			return custody.Progress{Lacking: patch.Size}
+		}
+		if got := r.ship(r.demand(10, "a", "b:routine c:routine d:routine")); got != want {
+			t.Errorf("replaceable %v: shipped %q", replaceable, got)
+		}
+	}
+}
+
+func TestEachClusterGetsItsPatchesAsItsLevelWants(t *testing.T) {
+	r := newRig(t, nil)
+	for _, step := range []struct {
+		cluster         contact.Node
+		encrypted, left bool
+		want            string
+	}{
+		{10, false, false, "routine [a>b]"},
+		{11, true, false, "routine [encrypted:a>b]"},
+		{10, true, true, "routine [a>b]"}, // raised while the clear one is on its way
+		{10, true, false, "routine [encrypted:a>b]"},
+		{11, false, false, "routine [a>b]"},
+	} {
+		r.planner.lookUp = func(_ contact.Node, patch message.Patch) custody.Progress {
+			if step.left && patch.Key.IsZero() {
+				return custody.Progress{Lacking: patch.Size}
+			}
+			return custody.Progress{Lacking: patch.Size, Unsent: patch.Size}
+		}
+		demand := r.demand(step.cluster, "a", "b:routine")
+		demand.Encrypted = step.encrypted
+		got := r.ship(demand)
+		if key := r.planner.cluster(step.cluster).pairs["app"].jobs[0].Patches[0].Key; got != step.want || key.IsZero() == strings.Contains(got, "encrypted") {
+			t.Fatalf("%+v: got %s with the key %x", step, got, key)
+		}
+	}
+}
+
+func TestAClusterGetsOnlyPatchesThatItReads(t *testing.T) {
+	r := newRig(t, nil)
+	for _, step := range []struct {
+		cluster contact.Node
+		format  version.Number
+		want    string
+	}{
+		{10, version.Second, "routine [a>b]"},
+		{11, version.First, "routine [first:a>b]"},
+		{10, version.First, "routine [first:a>b]"},
+	} {
+		demand := r.demand(step.cluster, "a", "b:routine")
+		demand.Format = step.format
+		if got := r.ship(demand); got != step.want {
+			t.Fatalf("%+v: got %s", step, got)
+		}
 	}
 }

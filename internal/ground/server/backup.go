@@ -8,8 +8,8 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"lodestar/internal/digest"
-	"lodestar/internal/media"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/media"
 )
 
 func (s *Server) addBackup() {

@@ -11,10 +11,11 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"lodestar/internal/api"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
-	"lodestar/internal/yamlfile"
+	"lodestar/api"
+	"lodestar/internal/content/inflate"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/spec"
 )
 
 // file is a request whose body is a file, to be read as it comes.
@@ -58,16 +59,25 @@ func readSpec(_ context.Context, in *file) (api.AppFile, error) {
 		return api.AppFile{}, api.Errorf(api.Invalid, "%v", err)
 	}
 	return api.AppFile{
-		App: parsed.Metadata.Name, Spec: parsed.Spec.App, Required: parsed.Spec.Required, Secrets: slices.Sorted(maps.Keys(parsed.Spec.Secrets)),
+		App: parsed.Metadata.Name, Version: parsed.Metadata.Version, Spec: parsed.Spec.App, Required: parsed.Spec.Required, Secrets: slices.Sorted(maps.Keys(parsed.Spec.Secrets)),
+		Targets: api.Targets(parsed.Spec.Targets), Release: parsed.Spec.Release,
 	}, nil
 }
 
 func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error) {
-	manifest, err := s.config.Receive(ctx, in.content)
+	var runtime spec.Runtime
+	manifest, inflated, err := s.config.Receive(ctx, in.content, func(m *release.Manifest, chunks release.Store) (*release.Manifest, error) {
+		runtime = inflate.Guess(m, chunks)
+		return inflate.Images(ctx, runtime, m, chunks)
+	})
 	if errors.Is(err, release.ErrInvalid) {
 		return api.Archive{}, api.Errorf(api.Invalid, "%s: %v", in.Name, err)
 	} else if err != nil {
 		return api.Archive{}, api.Errorf(api.Unavailable, "this replica cannot store %s: %v", in.Name, err)
 	}
-	return api.Archive{Release: manifest.ID(), Size: manifest.UniqueSize()}, nil
+	archive := api.Archive{Release: manifest.ID(), Size: manifest.UniqueSize()}
+	if inflated.ID() != manifest.ID() {
+		archive.Inflated = &api.Inflated{Release: inflated.ID(), Size: inflated.UniqueSize(), Runtime: runtime}
+	}
+	return archive, nil
 }

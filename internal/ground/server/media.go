@@ -9,10 +9,10 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"lodestar/internal/api"
+	"lodestar/api"
+	"lodestar/internal/content/media"
 	"lodestar/internal/ground"
-	"lodestar/internal/media"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // Media is what carried media are loaded from, and their reports handed to.
@@ -55,6 +55,11 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 		return kind == message.KindCharter || kind == message.KindEpoch || kind == message.KindReceipt
 	})
 	label.Notices, label.Releases = append(label.Notices, cargo.Notices...), cargo.Releases
+	if cargo.Seal != nil {
+		if err := label.Encrypt(cargo.Seal); err != nil {
+			return nil, api.Errorf(api.Unavailable, "%v", err)
+		}
+	}
 	return &huma.StreamResponse{Body: func(response huma.Context) {
 		response.SetHeader("Content-Type", "application/octet-stream")
 		// The client checks the file, and so notices one that stops short.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/status"
@@ -22,6 +22,8 @@ const (
 
 type body[T any] struct{ Body T }
 
+func (b body[T]) content() any { return b.Body }
+
 type nothing struct{}
 
 // route registers an operation that runs on the loop.
@@ -31,6 +33,12 @@ func route[In, Out any](s *Server, method, path, id, summary string, run func(ap
 		operation.MaxBodyBytes = maxPlanBody
 	}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*body[Out], error) {
+		if request, ok := any(*in).(interface{ content() any }); ok {
+			attemptOf(ctx).describe(request.content())
+		}
+		if refusal := api.CheckInput(in); refusal != nil {
+			return nil, refusal
+		}
 		out, err := onLoop(ctx, s, func(done func(Out, error)) { run(callerOf(ctx), *in, done) })
 		return &body[Out]{out}, err
 	})
@@ -48,14 +56,15 @@ func read[In, Out any](s *Server, path, id, summary string, question func(status
 	})
 }
 
-type selection struct {
+// Selection is exported because huma reads no embedded struct that is not.
+type Selection struct {
 	App        string   `query:"app"`
 	Clusters   []string `query:"cluster,explode"`
 	Labels     []string `query:"label,explode" doc:"key=value"`
 	NoForecast bool     `query:"noForecast" doc:"In status, leave every eta null"`
 }
 
-func (s selection) query() api.Query {
+func (s Selection) query() api.Query {
 	query := api.Query{App: s.App, NoForecast: s.NoForecast, Targets: api.Targets{Clusters: s.Clusters, Labels: map[string]string{}}}
 	for i, cluster := range s.Clusters {
 		s.Clusters[i] = strings.TrimSpace(cluster)
@@ -68,10 +77,10 @@ func (s selection) query() api.Query {
 }
 
 type paged struct {
-	App   string `query:"app"`
-	By    string `query:"by" doc:"In the audit log, one operator's entries"`
-	From  uint64 `query:"from" doc:"The highest number wanted"`
-	Limit int    `query:"limit" minimum:"0"`
+	App     string `query:"app"`
+	Cluster string `query:"cluster" doc:"Of one-offs, those sent to one cluster"`
+	From    uint64 `query:"from" doc:"The highest number wanted"`
+	Limit   int    `query:"limit" minimum:"0"`
 }
 
 func (p paged) page() api.Page { return api.Page{From: p.From, Limit: p.Limit} }
@@ -80,17 +89,40 @@ func (s *Server) addApps() {
 	write(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", s.ground.Submit)
 	write(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", s.ground.Try)
 	write(s, http.MethodPost, "/v1/steerings", "steer", "Pause, resume or hasten a generation, or open its next wave", s.ground.Steer)
-	write(s, http.MethodPost, "/v1/requests", "ask", "Save a one-off: logs, a restart, or a change to a machine", s.ground.Ask)
+	write(s, http.MethodPost, "/v1/requests", "ask", "Save a one-off: logs, a file, a restart, or a change to a machine", s.ground.Ask)
 	read(s, "/v1/requests", "requests", "The latest one-offs and their answers; with a limit of 1, their logs too",
-		func(view status.View, in paged) ([]api.Request, error) { return view.Requests(in.App, in.page()) })
+		func(view status.View, in paged) ([]api.Request, error) {
+			return view.Requests(in.App, in.Cluster, in.page())
+		})
+	s.addDownloads()
+	write(s, http.MethodPost, "/v1/comparisons", "compare", "Where some deploys would change what is wanted", s.ground.Compare)
+	write(s, http.MethodPost, "/v1/claims", "claim", "Record which files some apps were applied from", func(caller api.Caller, claims api.Claims, done func(nothing, error)) {
+		s.ground.Claim(caller, claims, empty(done))
+	})
+	read(s, "/v1/claims", "claims", "The apps that were applied from files", func(view status.View, _ nothing) ([]api.Claim, error) { return view.Claims() })
+	type generationOf struct {
+		Selection
+		Generation uint64 `query:"generation" doc:"By default, each cluster's newest"`
+	}
+	read(s, "/v1/wanted", "wanted", "An app's file, for each group of clusters that should run the same",
+		func(view status.View, in generationOf) ([]api.Wanted, error) {
+			return view.Wanted(in.query(), in.Generation)
+		})
 	read(s, "/v1/apps", "apps", "Name the apps", func(view status.View, _ nothing) ([]string, error) { return view.Apps() })
 	read(s, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
-		func(view status.View, in selection) ([]api.Status, error) { return view.Status(in.query()) })
+		func(view status.View, in Selection) ([]api.Status, error) { return view.Status(in.query()) })
 	read(s, "/v1/journeys", "explain", "Where an app's newest generation is, and what it waits for",
-		func(view status.View, in selection) ([]api.Journey, error) { return view.Explain(in.query()) })
+		func(view status.View, in Selection) ([]api.Journey, error) { return view.Explain(in.query()) })
 	read(s, "/v1/history", "history", "An app's generations, newest first",
 		func(view status.View, in paged) ([]api.Generation, error) { return view.History(in.App, in.page()) })
 }
+
+type newFleet struct {
+	History []string `query:"history" doc:"Fingerprints of the fleets that init wrote in the directory"`
+	Body    api.NewFleet
+}
+
+func (f newFleet) content() any { return f.Body }
 
 func (s *Server) addFleet() {
 	type oneCluster struct {
@@ -101,7 +133,7 @@ func (s *Server) addFleet() {
 		WithinSeconds int64  `query:"withinSeconds" default:"86400" minimum:"0" maximum:"315360000"`
 	}
 	read(s, "/v1/clusters", "clusters", "The clusters, their quotas and their latest reports",
-		func(view status.View, in selection) ([]api.Cluster, error) { return view.Clusters(in.query().Targets) })
+		func(view status.View, in Selection) ([]api.Cluster, error) { return view.Clusters(in.query().Targets) })
 	read(s, "/v1/machines", "machines", "A cluster's controllers and workers",
 		func(view status.View, in oneCluster) ([]api.Machine, error) { return view.Machines(in.Cluster) })
 	read(s, "/v1/relays", "relays", "The relays and their storage", func(view status.View, _ nothing) ([]api.Relay, error) { return view.Relays() })
@@ -110,11 +142,15 @@ func (s *Server) addFleet() {
 	})
 	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, _ nothing) ([]api.Backlog, error) { return view.Queue() })
 	write(s, http.MethodPut, "/v1/contacts", "apply-plan", "Replace the contact plan", s.ground.ApplyPlan)
-	write(s, http.MethodPut, "/v1/fleet", "apply-fleet", "Replace the sites, their keys, quotas and labels", s.ground.ApplyFleet)
+	route(s, http.MethodPut, "/v1/fleet", "apply-fleet", "Replace the sites, their keys, quotas and labels",
+		func(caller api.Caller, in newFleet, done func(api.Amendment, error)) {
+			in.Body.History = in.History
+			s.ground.ApplyFleet(caller, in.Body, done)
+		})
+	read(s, "/v1/levels", "levels", "The sites' levels", func(view status.View, _ nothing) ([]api.SiteLevel, error) { return view.Levels() })
+	write(s, http.MethodPost, "/v1/levels", "raise-levels", "Raise the levels of some sites, for good", s.ground.RaiseLevels)
 	route(s, http.MethodGet, "/v1/replica", "replica", "This replica's health, even without a majority",
-		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { done(s.ground.Health(), nil) })
-	route(s, http.MethodPost, "/v1/vouch", "vouch", "Let a waiting ground go on from the best log in reach",
-		func(caller api.Caller, _ nothing, done func(nothing, error)) { done(nothing{}, s.ground.Vouch(caller)) })
+		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { done(s.ground.Account(), nil) })
 }
 
 func (s *Server) addAccess() {
@@ -124,11 +160,12 @@ func (s *Server) addAccess() {
 	}
 	route(s, http.MethodGet, "/v1/caller", "caller", "Whom the token stands for",
 		func(caller api.Caller, _ nothing, done func(api.Caller, error)) { done(caller, nil) })
-	read(s, "/v1/audit", "audit", "What operators did or were refused, newest first",
-		func(view status.View, in paged) (api.AuditPage, error) { return view.Audit(in.App, in.By, in.page()) })
 	read(s, "/v1/tokens", "tokens", "The operators' tokens", func(view status.View, _ nothing) ([]api.Token, error) { return view.Tokens() })
 	write(s, http.MethodPost, "/v1/tokens", "create-token", "Register a token", func(caller api.Caller, token api.NewToken, done func(nothing, error)) {
 		s.ground.CreateToken(caller, token, empty(done))
+	})
+	write(s, http.MethodPost, "/v1/resumptions", "resume-tokens", "Let suspended tokens be used again", func(caller api.Caller, given api.Resumption, done func(nothing, error)) {
+		s.ground.ResumeTokens(caller, given, empty(done))
 	})
 	route(s, http.MethodDelete, "/v1/tokens", "revoke-token", "Revoke a token", func(caller api.Caller, in revocation, done func(nothing, error)) {
 		s.ground.RevokeToken(caller, in.Name, in.RequestID, empty(done))

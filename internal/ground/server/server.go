@@ -1,4 +1,6 @@
 // Package server is the ground's HTTP interface. Any replica takes any request.
+// It authenticates, bounds and audits, off the loop. What a caller may do, and
+// every change, is for package ground to decide.
 package server
 
 import (
@@ -8,18 +10,18 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"lodestar/internal/api"
+	"lodestar/api"
+	"lodestar/internal/content/release"
 	"lodestar/internal/ground"
-	"lodestar/internal/loop"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
-	"lodestar/internal/units"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/spec"
 )
 
 // Config is what a server is made of.
@@ -28,18 +30,23 @@ type Config struct {
 	Ground *ground.Ground
 	// Uploads is the depot's handler.
 	Uploads http.Handler
-	// Receive stores the release in a whole archive.
-	Receive func(ctx context.Context, archive io.Reader) (*release.Manifest, error)
+	// Receive stores the release in a whole archive, and the one that derive makes of it.
+	Receive func(ctx context.Context, archive io.Reader, derive release.Derive) (given, derived *release.Manifest, err error)
 	Media   Media
+	Peers   Peers
+	// CheckPass verifies a token that the fleet's authority signed.
+	CheckPass func(pass string, now time.Time) error
+	// PartsDir holds the bodies that come in parts. Whoever gives it empties it at the start.
+	PartsDir string
 }
 
 // Server is an http.Handler. Serve it over TLS.
 type Server struct {
 	http.Handler
-	config    Config
-	ground    *ground.Ground
-	api       huma.API
-	providers providers
+	config Config
+	ground *ground.Ground
+	api    huma.API
+	parts  *parts
 	// signingOn counts the device flows under way.
 	signingOn atomic.Int32
 }
@@ -67,35 +74,42 @@ func New(config Config) *Server {
 	s := &Server{config: config, ground: config.Ground}
 	routes := http.NewServeMux()
 	s.api = humago.New(routes, description())
+	s.api.UseMiddleware(nameAttempt)
 	s.addApps()
 	s.addFleet()
 	s.addAccess()
+	s.addAudit()
+	s.addVouch()
 	s.addWatch()
 	s.addBackup()
 	s.addSignOn()
 	s.addMedia()
 	s.addFiles()
+	s.addParts()
+	s.addAlerts()
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", config.Uploads)))
 
 	outer := http.NewServeMux()
-	outer.Handle("/v1/", s.guard(routes, s.authenticate))
+	outer.Handle("/v1/", s.guard(s.withParts(routes), s.authenticate))
 	outer.Handle("/v1/replica", s.guard(routes, s.recognise))
 	outer.Handle("/v1/vouch", s.guard(routes, s.recognise))
 	outer.Handle("/v1/sessions", routes)
 	outer.Handle("/v1/sessions/", routes)
 	outer.Handle("/", routes)
-	s.Handler = outer
+	s.Handler = dropStalled(outer, stallLimit)
 	return s
 }
 
 func description() huma.Config {
 	config := huma.DefaultConfig("Lodestar", "1")
+	config.Info.Description = guide
 	// The stock pages and links would load scripts from elsewhere, and add fields.
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	config.Security = []map[string][]string{{"token": {}}}
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[spec.Replicas](), reflect.TypeFor[replicas]())
+	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[spec.Portion](), reflect.TypeFor[portion]())
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[units.Size](), reflect.TypeFor[int64]())
 	return config
 }
@@ -117,35 +131,11 @@ func (replicas) Schema(huma.Registry) *huma.Schema {
 	return &huma.Schema{OneOf: []*huma.Schema{{Type: huma.TypeInteger}, {Type: huma.TypeString, Enum: []any{"all"}}}}
 }
 
-type credentialKey struct{}
+// portion is how spec.Portion appears in JSON.
+type portion int
 
-// credential is a request's token, and whom it stood for when the request came.
-type credential struct {
-	token  string
-	caller api.Caller
-}
-
-func callerOf(ctx context.Context) api.Caller { return ctx.Value(credentialKey{}).(credential).caller }
-
-func (s *Server) guard(next http.Handler, identify func(context.Context, string) (api.Caller, error)) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		caller, err := identify(r.Context(), token)
-		if err != nil {
-			refuse(w, err)
-			return
-		}
-		w.Header().Set("Cache-Control", "no-store")
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential{token, caller})))
-	})
-}
-
-func (s *Server) authenticate(ctx context.Context, token string) (api.Caller, error) {
-	return onLoop(ctx, s, func(done func(api.Caller, error)) { s.ground.Authenticate(token, done) })
-}
-
-func (s *Server) recognise(ctx context.Context, token string) (api.Caller, error) {
-	return onLoop(ctx, s, func(done func(api.Caller, error)) { done(s.ground.Recognise(token)) })
+func (portion) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{OneOf: []*huma.Schema{{Type: huma.TypeInteger}, {Type: huma.TypeString, Examples: []any{"25%"}}}}
 }
 
 func (s *Server) forDeployers(next http.Handler) http.Handler {
@@ -177,6 +167,9 @@ func onLoop[T any](ctx context.Context, s *Server, start func(done func(T, error
 	value, err := loop.Ask(ctx, s.config.Loop, start)
 	if errors.Is(err, loop.ErrUnanswered) {
 		err = api.Errorf(api.Unavailable, "the request ended before its answer")
+	}
+	if audited, ok := errors.AsType[ground.Audited](err); ok {
+		attemptOf(ctx).audited, err = true, audited.Refusal
 	}
 	return value, err
 }

@@ -2,15 +2,17 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/sse"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
@@ -42,14 +44,34 @@ func (s *Server) addSignOn() {
 		})
 	sse.Register(s.api, huma.Operation{OperationID: "device-session", Method: http.MethodPost, Path: "/v1/sessions/device", Summary: "Sign on with a code, through the ground", Security: public},
 		map[string]any{"message": api.SignOnStep{}}, func(ctx context.Context, in *body[api.NewDeviceSession], send sse.Sender) {
-			// A caller that has gone ends the context.
-			tell := func(step api.SignOnStep) { _ = send.Data(step) }
-			if err := s.openDeviceSession(ctx, in.Body.Hash, tell); err != nil {
-				tell(api.SignOnStep{Error: err.Error()})
-			} else {
-				tell(api.SignOnStep{Done: true})
-			}
+			s.streamDeviceSession(ctx, in.Body.Hash, send)
 		})
+}
+
+// streamDeviceSession is never silent for long. The deadline of each write
+// would end an HTTP/2 stream, and a proxy would end any, while the person types.
+func (s *Server) streamDeviceSession(ctx context.Context, hash string, send sse.Sender) {
+	steps := make(chan api.SignOnStep, 2)
+	go func() {
+		defer close(steps)
+		if err := s.openDeviceSession(ctx, hash, func(step api.SignOnStep) { steps <- step }); err != nil {
+			steps <- api.SignOnStep{Error: err.Error()}
+		} else {
+			steps <- api.SignOnStep{Done: true}
+		}
+	}()
+	// A caller that has gone ends the context, and so the flow.
+	for pulse := time.Tick(api.WatchPulse); ; {
+		select {
+		case step, more := <-steps:
+			if !more {
+				return
+			}
+			_ = send.Data(step)
+		case <-pulse:
+			_ = send.Comment("waiting")
+		}
+	}
 }
 
 func (s *Server) openDeviceSession(ctx context.Context, hash string, prompt func(api.SignOnStep)) error {
@@ -63,9 +85,9 @@ func (s *Server) openDeviceSession(ctx context.Context, hash string, prompt func
 	if err != nil {
 		return err
 	}
-	provider, err := s.providers.find(ctx, settings.Provider.Issuer)
+	provider, err := findProvider(ctx, settings.Provider.Issuer)
 	if err != nil {
-		return api.Errorf(api.Internal, "reaching the identity provider: %v", err)
+		return err
 	}
 	idToken, err := settings.Provider.DeviceFlow(ctx, provider, prompt)
 	if err != nil {
@@ -84,29 +106,25 @@ func (s *Server) signOn(ctx context.Context) (api.SignOn, error) {
 	return settings, err
 }
 
-func (s *Server) openSession(ctx context.Context, wish api.NewSession) error {
+func (s *Server) openSession(ctx context.Context, given api.NewSession) error {
 	settings, err := s.signOn(ctx)
 	if err != nil {
 		return err
 	}
 	session := ledger.Session{Issuer: settings.Provider.Issuer}
-	if session.Hash.UnmarshalText([]byte(wish.Hash)) != nil {
+	if session.Hash.UnmarshalText([]byte(given.Hash)) != nil {
 		return api.Errorf(api.Invalid, "the token's hash must be a SHA-256 in hex")
 	}
-	provider, err := s.providers.find(ctx, session.Issuer)
+	provider, err := findProvider(ctx, session.Issuer)
 	if err != nil {
-		return api.Errorf(api.Internal, "reaching the identity provider: %v", err)
+		return err
 	}
-	verified, err := provider.Verifier(&oidc.Config{ClientID: settings.Provider.ClientID}).Verify(ctx, wish.IDToken)
-	var claims map[string]any
-	if err == nil {
-		err = verified.Claims(&claims)
-	}
+	claims, err := verify(ctx, provider, settings.Provider.ClientID, given.IDToken)
 	if err != nil {
 		return api.Errorf(api.Unauthenticated, "the ID token is refused: %v", err)
 	}
 	// The prefix keeps these names apart from those of tokens.
-	session.Name = "sso:" + verified.Subject
+	session.Name = fmt.Sprint("sso:", claims["sub"])
 	if email, ok := claims["email"].(string); ok && claims["email_verified"] == true {
 		session.Name = "sso:" + email
 	}
@@ -119,20 +137,41 @@ func (s *Server) openSession(ctx context.Context, wish api.NewSession) error {
 			session.Groups = append(session.Groups, name)
 		}
 	}
+	if refusal := api.CheckInput(session); refusal != nil {
+		return refusal
+	}
 	_, err = onLoop(ctx, s, func(done func(nothing, error)) { s.ground.OpenSession(session, empty(done)) })
 	return err
 }
 
-// providers remembers each issuer's discovery document, and with it its keys.
-type providers struct{ known sync.Map }
-
-func (p *providers) find(ctx context.Context, issuer string) (*oidc.Provider, error) {
-	if known, ok := p.known.Load(issuer); ok {
-		return known.(*oidc.Provider), nil
-	}
+// findProvider asks afresh for each sign-on, since a key that was remembered
+// would still be trusted after the provider had withdrawn it.
+func findProvider(ctx context.Context, issuer string) (*oidc.Provider, error) {
 	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout}), issuer)
-	if err == nil {
-		p.known.Store(issuer, provider)
+	if err != nil {
+		return nil, api.Errorf(api.Internal, "reaching the identity provider: %v", err)
 	}
-	return provider, err
+	return provider, nil
+}
+
+// verify returns the claims of an ID token that was issued to this client alone.
+func verify(ctx context.Context, provider *oidc.Provider, clientID, idToken string) (claims map[string]any, err error) {
+	verified, err := provider.Verifier(&oidc.Config{ClientID: clientID}).Verify(ctx, idToken)
+	if err != nil {
+		return nil, err
+	}
+	if err := verified.Claims(&claims); err != nil {
+		return nil, err
+	}
+	// Any other party to the token could present it here as its holder.
+	if at := slices.IndexFunc(verified.Audience, func(audience string) bool { return audience != clientID }); at >= 0 {
+		return nil, fmt.Errorf("it is also meant for %q; have the provider name only %q as its audience", verified.Audience[at], clientID)
+	}
+	if party, named := claims["azp"]; named && party != clientID {
+		return nil, fmt.Errorf("it was issued to %q", party)
+	}
+	if verified.Subject == "" {
+		return nil, errors.New("it has no subject")
+	}
+	return claims, nil
 }

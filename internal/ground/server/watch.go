@@ -9,7 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/sse"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/status"
 )
@@ -24,7 +24,7 @@ const (
 
 func (s *Server) addWatch() {
 	operation := huma.Operation{OperationID: "watch", Method: http.MethodGet, Path: "/v1/watch", Summary: "The status, and then each change"}
-	sse.Register(s.api, operation, map[string]any{"message": api.Update{}, "error": api.Error{}}, func(ctx context.Context, in *selection, send sse.Sender) {
+	sse.Register(s.api, operation, map[string]any{"message": api.Update{}, "error": api.Error{}}, func(ctx context.Context, in *Selection, send sse.Sender) {
 		if err := s.watch(ctx, in.query(), send); err != nil {
 			_ = send.Data(api.Errorf(api.KindOf(err), "%v", err))
 		}

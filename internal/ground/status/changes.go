@@ -7,15 +7,16 @@ import (
 	"strings"
 
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/spec"
 )
 
 // changes names what a step changes on its cluster. It gives no values, since
 // a variable may hold what its reader should not see.
-func changes(before, after ledger.Step, was, is spec.App) []string {
+func changes(cluster string, before, after ledger.Step, from, to ledger.Generation) []string {
 	switch {
+	case after.Purge:
+		return []string{"removal, deleting its data"}
 	case after.Removes():
-		return []string{"removal"}
+		return []string{"removal, keeping its data"}
 	case after.LastGood:
 		return []string{"back to the last good release"}
 	case before.Removes():
@@ -24,8 +25,12 @@ func changes(before, after ledger.Step, was, is spec.App) []string {
 		return []string{"release"}
 	}
 	var changed []string
+	was, is := from.SpecOn(cluster), to.SpecOn(cluster)
 	if before.Release != after.Release {
 		changed = append(changed, "release")
+	}
+	if before.Version != after.Version {
+		changed = append(changed, "version")
 	}
 	for _, name := range slices.Sorted(maps.Keys(union(was.Env, is.Env))) {
 		old, had := was.Env[name]
@@ -33,7 +38,13 @@ func changes(before, after ledger.Step, was, is spec.App) []string {
 			changed = append(changed, "env."+name)
 		}
 	}
-	if len(was.Sealed)+len(is.Sealed) > 0 && before.Origin != after.Origin {
+	others := len(changed)
+	for _, name := range slices.Sorted(maps.Keys(union(from.Fingerprints, to.Fingerprints))) {
+		if from.Fingerprints[name] != to.Fingerprints[name] {
+			changed = append(changed, "secrets."+name)
+		}
+	}
+	if len(changed) == others && len(was.Sealed)+len(is.Sealed) > 0 && before.Origin != after.Origin {
 		changed = append(changed, "secrets (sealed afresh)")
 	}
 	was.Env, is.Env, was.Sealed, is.Sealed = nil, nil, nil, nil
@@ -47,8 +58,8 @@ func changes(before, after ledger.Step, was, is spec.App) []string {
 	return changed
 }
 
-func union(a, b map[string]string) map[string]string {
-	both := map[string]string{}
+func union[V any](a, b map[string]V) map[string]V {
+	both := map[string]V{}
 	maps.Copy(both, a)
 	maps.Copy(both, b)
 	return both

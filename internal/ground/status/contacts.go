@@ -1,14 +1,14 @@
 package status
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/dtn/custody"
-	"lodestar/internal/spec"
+	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/spec"
 )
 
 // mostContacts bounds one answer.
@@ -27,9 +27,13 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		link  contact.Link
 		start int64
 	}
-	loads := map[window][]custody.Cargo{}
+	loads := map[window][]schedule.Cargo{}
 	for _, load := range v.Network.Loads() {
-		loads[window{load.Contact.Link(), load.Contact.Start.UnixMilli()}] = load.Cargo
+		// An open contact may have begun earlier or later than planned.
+		c := load.Contact
+		if planned, ok := v.Network.Plan().Next(c.From, c.To, c.Start); ok && planned.Start.Before(c.End) {
+			loads[window{c.Link(), planned.Start.UnixMilli()}] = load.Cargo
+		}
 	}
 	contacts := []api.Contact{}
 	for planned := range Windows(v.Network.Plan(), v.now, v.now.Add(within)) {
@@ -42,10 +46,28 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		}
 		entry := api.Contact{From: from, To: to, Start: planned.Start.UTC(), End: planned.End.UTC(), Rate: planned.Rate, DelaySeconds: planned.Delay.Seconds()}
 		entry.Cargo, entry.Booked = v.stow(nil, loads[window{planned.Link(), planned.Start.UnixMilli()}])
+		if survey, strays := v.Network.Survey(planned.Link()); strays {
+			entry.Real = realLink(survey, planned)
+		}
 		contacts = append(contacts, entry)
 	}
 	slices.SortStableFunc(contacts, func(a, b api.Contact) int { return a.Start.Compare(b.Start) })
 	return contacts, nil
+}
+
+func realLink(s contact.Survey, planned contact.Contact) *api.RealLink {
+	link := &api.RealLink{Planned: s.Planned, Kept: s.Kept, Unplanned: s.Unplanned, LateSeconds: int64(s.Late)}
+	if s.Speed > 0 {
+		link.Rate = s.Expect(planned).Rate
+	}
+	if planned.End.Before(contact.Forever) {
+		link.LastsSeconds = int64(planned.End.Sub(planned.Start).Seconds()) * int64(s.Length) / 100
+	}
+	if s.Last != (contact.Stretch{}) {
+		link.LastStart, link.LastEnd = s.Last.Times()
+		link.LastRate = s.Last.Rate
+	}
+	return link
 }
 
 // Windows yields a plan's contacts that touch a stretch of time, link by link.
@@ -67,34 +89,21 @@ func Windows(plan *contact.Plan, from, until time.Time) func(yield func(contact.
 }
 
 // stow adds what the caller may see of a load to a list, and counts all of it.
-func (v View) stow(list []api.Cargo, load []custody.Cargo) (_ []api.Cargo, bytes int64) {
+func (v View) stow(list []api.Cargo, load []schedule.Cargo) (_ []api.Cargo, bytes int64) {
+	places := map[ledger.Change]int{}
+	for at, cargo := range list {
+		places[ledger.Change{Cluster: cargo.Cluster, App: cargo.App}] = at
+	}
 	for _, cargo := range load {
 		bytes += cargo.Bytes
 		cluster := v.name(cargo.Cluster)
-		if at := slices.IndexFunc(list, func(c api.Cargo) bool { return c.App == cargo.App && c.Cluster == cluster }); at >= 0 {
+		pair := ledger.Change{Cluster: cluster, App: cargo.App}
+		if at, listed := places[pair]; listed {
 			list[at].Bytes += cargo.Bytes
 		} else if v.sees(cargo.App, cluster) {
+			places[pair] = len(list)
 			list = append(list, api.Cargo{App: cargo.App, Cluster: cluster, Priority: cargo.Priority.String(), Bytes: cargo.Bytes})
 		}
 	}
 	return list, bytes
-}
-
-// Queue lists the links that have a backlog, each in the order of sending.
-func (v View) Queue() ([]api.Backlog, error) {
-	queue, places := []api.Backlog{}, map[contact.Link]int{}
-	for _, load := range v.Network.Loads() {
-		opens := slices.MaxFunc([]time.Time{load.Contact.Start.UTC(), v.now}, time.Time.Compare)
-		at, known := places[load.Contact.Link()]
-		if !known {
-			at, places[load.Contact.Link()] = len(queue), len(queue)
-			queue = append(queue, api.Backlog{From: v.name(load.Contact.From), To: v.name(load.Contact.To), Next: opens, Cargo: []api.Cargo{}})
-		}
-		backlog := &queue[at]
-		var bytes int64
-		backlog.Cargo, bytes = v.stow(backlog.Cargo, load.Cargo)
-		backlog.Bytes, backlog.Clear = backlog.Bytes+bytes, opens.Add(load.Contact.TimeFor(bytes)).Truncate(time.Second)
-	}
-	slices.SortFunc(queue, func(a, b api.Backlog) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
-	return queue, nil
 }

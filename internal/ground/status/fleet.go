@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/lan"
-	"lodestar/internal/message"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Clusters lists those that targets pick, or all.
@@ -33,10 +35,13 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	cluster := api.Cluster{
 		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
 		Machines: cmp.Or(report.Machines, limits.Machines), Observed: v.sighting(site),
-		Version: report.Version, Hold: report.Hold, Recovering: site.Adrift != nil, Reach: optional(v.outbound(site.Name, v.now)),
+		Problems: slices.Clone(report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.Recovering != nil, Reach: optional(v.outbound(site.Name, v.now)),
 	}
+	cluster.Level, cluster.Architectures = v.Ledger.Fleet().Level(site.Name).Number(), report.Architectures.Names()
+	cluster.Unencrypted = v.Ledger.Fleet().Level(site.Name) < level.Second
 	maps.Copy(cluster.Labels, limits.Labels)
 	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, lan.Replicas)
+	cluster.MachinesRetired = count(report.Retired, cluster.Machines)
 	for _, pair := range site.Pairs() {
 		if !pair.Newest().Removes() {
 			cluster.Apps++
@@ -59,10 +64,14 @@ func count(set message.Bitmap, below int) (members int) {
 
 func (v View) sighting(site *ledger.Site) *api.Sighting {
 	_, moment := site.Latest()
+	return v.sightingAt(site.Name, moment)
+}
+
+func (v View) sightingAt(site string, moment *ledger.Moment) *api.Sighting {
 	if moment == nil {
 		return nil
 	}
-	return &api.Sighting{Time: taken(*moment), AgeSeconds: v.age(*moment), Overdue: v.isOverdue(site.Name, *moment)}
+	return &api.Sighting{Time: taken(*moment), AgeSeconds: v.age(*moment), Overdue: v.isOverdue(site, *moment)}
 }
 
 // Machines lists a cluster's controllers, and then its workers.
@@ -106,11 +115,12 @@ func (v View) Relays() ([]api.Relay, error) {
 	relays, uses := []api.Relay{}, v.Network.Relays()
 	for _, member := range v.Ledger.Fleet().Spec.Relays {
 		relay := api.Relay{Name: member.Name, Node: uint32(member.Node), Storage: int64(member.Storage)}
+		_, relay.Silent = v.silentRelays()[member.Node]
 		for _, use := range uses {
 			if use.Node == member.Node {
 				relay.Custody, relay.Cached, relay.AsOf = use.Custody, use.Cached, optional(use.AsOf, true)
-				report, _ := wire.Decode[message.Report](use.Status) // an older relay sends none
-				relay.Reserved, relay.Version = use.Reserved, report.Version
+				report, _ := wire.Decode[message.Report](use.Status) // it may have sent none yet
+				relay.Reserved, relay.Version, relay.Problem = use.Reserved, report.Version, api.Excerpt(strings.Join(report.Problems, "; "))
 			}
 		}
 		relays = append(relays, relay)

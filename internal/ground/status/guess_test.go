@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	lt "lodestar/internal/ground/ledger/ledgertest"
@@ -22,15 +22,16 @@ func (*builder) Forecast(contact.Node, string) planner.Forecast {
 	return planner.Forecast{Building: true}
 }
 
-func (b *builder) Quote(app string, guesses []custody.Guess) []planner.Forecast {
+func (b *builder) Quote(guesses []custody.Guess) []planner.Forecast {
 	b.quotes++
-	return b.sky.Quote(app, guesses)
+	return b.sky.Quote(guesses)
 }
 
-func TestReadersShareAGuessForOneSecondAndOneGeneration(t *testing.T) {
+func TestReadersShareAGuessForAWhileAndOneGeneration(t *testing.T) {
 	d := lt.New()
-	plans := &builder{sky: sky{desk: d}}
+	plans := &builder{sky: sky{fixture: d}}
 	shared := status.View{Ledger: d.Ledger, Planner: plans, Network: plans.sky}
+	d.Changed = shared.Changed
 	want := func(quotes int) {
 		t.Helper()
 		for range 3 {
@@ -44,7 +45,15 @@ func TestReadersShareAGuessForOneSecondAndOneGeneration(t *testing.T) {
 	d.Submit(lt.Deploy(2, "a"))
 	want(2)
 	d.Now = d.Now.Add(time.Second)
+	want(2)
+	d.Now = d.Now.Add(time.Minute)
 	want(3)
 	d.Submit(lt.Deploy(3, "a", "b"))
 	want(4)
+	for _, app := range []string{"air", "sea", "ice"} {
+		deploy := lt.Deploy(4, "a", "c")
+		deploy.App = app
+		d.Submit(deploy)
+	}
+	want(5)
 }

@@ -3,12 +3,11 @@ package status
 import (
 	"cmp"
 	"math"
-	"slices"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
-	"lodestar/internal/yamlfile"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/message"
 )
 
 // Apps names those that the caller may see.
@@ -65,6 +64,8 @@ func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 			continue
 		}
 		entry.Release = common(entry.Clusters, func(o api.Outcome) string { return o.Release })
+		entry.Version = common(entry.Clusters, func(o api.Outcome) string { return o.Version })
+		entry.Purge = entry.Clusters[0].Purge
 		if history = append(history, entry); len(history) == limit || read >= mostOutcomes {
 			break
 		}
@@ -72,13 +73,21 @@ func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 	return history, nil
 }
 
+const clashed = "the cluster has another intent under this number, which the ground had lost; deploy again"
+
 func (v View) outcome(app, cluster string, generation ledger.Generation) api.Outcome {
 	step, _ := v.Ledger.Step(cluster, app, generation.Number)
-	outcome := api.Outcome{Name: cluster, State: api.StatePending, Release: releaseName(step.Release), Wave: generation.Waves.Of(cluster)}
+	outcome := api.Outcome{Name: cluster, State: api.StatePending, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(cluster)}
 	if step.Origin != step.Generation {
 		outcome.Restores = step.Origin
 	}
-	switch pair := v.Ledger.Pair(cluster, app); {
+	pair := v.Ledger.Pair(cluster, app)
+	outcome.Purge, outcome.PauseMissed = step.Purge, pauseMissed(pair, step)
+	switch {
+	case step.Clashed:
+		outcome.State, outcome.Reason, outcome.Time = api.StateFailed, clashed, new(api.Unix(step.Outcome.Time))
+	case step.Lost:
+		outcome.State, outcome.Reason = api.StateUnknown, "the cluster has passed it, and its outcome was lost"
 	case step.Settled():
 		outcome.State, outcome.Reason, outcome.Time = step.Outcome.State.String(), step.Outcome.Note, new(api.Unix(step.Outcome.Time))
 	case pair == nil:
@@ -96,89 +105,4 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 		}
 	}
 	return outcome
-}
-
-// Explain says where the newest generation is, for each matching cluster.
-func (v View) Explain(query api.Query) ([]api.Journey, error) {
-	if err := v.checkApp(query.App); err != nil {
-		return nil, err
-	}
-	rows, err := v.Status(query)
-	if err != nil {
-		return nil, err
-	}
-	if len(rows) == 0 {
-		return nil, api.Errorf(api.NotFound, "%s was never deployed to those clusters", query.App)
-	}
-	journeys := make([]api.Journey, len(rows))
-	for i, row := range rows {
-		pair := v.Ledger.Pair(row.Cluster, row.App)
-		step := pair.Newest()
-		generation, _ := v.Ledger.Generation(row.App, step.Generation)
-		journey := api.Journey{
-			Status: row, Saved: api.Unix(step.Saved), By: generation.By, IntentArrived: pair.Confirmed(step),
-			Outcome: v.outcome(row.App, row.Cluster, generation),
-		}
-		if !journey.IntentArrived {
-			journey.IntentDue = optional(v.intentArrival(pair, step))
-		}
-		if required, ok := v.Ledger.Step(row.Cluster, row.App, step.After); ok && !required.Settled() {
-			journey.After = step.After
-		}
-		forecast := v.forecast(pair)
-		journey.Forecast = v.describe(row.Cluster, row.ETA, forecast)
-		for _, place := range forecast.Places {
-			journey.Places = append(journey.Places, api.Place{
-				Name: v.name(place.Node), Held: place.Held, Sending: place.Sending, AsOf: optional(place.AsOf, !place.AsOf.IsZero()),
-			})
-		}
-		journeys[i] = journey
-	}
-	return journeys, nil
-}
-
-// mostSearched bounds the audit entries read for one answer, so that a rare
-// filter cannot hold up the replica.
-const mostSearched = 1000
-
-// Audit lists what operators did, newest first. Only an admin sees the entries
-// that concern no app.
-func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
-	from, limit := bounds(page)
-	found, searched := api.AuditPage{Entries: []api.AuditEntry{}}, 0
-	for entry := range v.Ledger.Audit(app, from) {
-		if searched++; searched > mostSearched || len(found.Entries) == limit {
-			found.Next = entry.Number
-			break
-		}
-		visible := v.caller.CheckAdmin() == nil ||
-			(entry.App != "" && v.sees(entry.App, "") && !slices.ContainsFunc(entry.Clusters, func(c string) bool { return !v.sees(entry.App, c) }))
-		if visible && (by == "" || entry.By == by) {
-			entry.Time = entry.Time.UTC()
-			found.Entries = append(found.Entries, entry)
-		}
-	}
-	return found, nil
-}
-
-// SignOn is the settings of single sign-on, for an admin.
-func (v View) SignOn() (api.SignOn, error) {
-	if refusal := v.caller.CheckAdmin(); refusal != nil {
-		return api.SignOn{}, refusal
-	}
-	return v.Ledger.SignOn(), nil
-}
-
-// Tokens lists the operators' tokens, for an admin.
-func (v View) Tokens() ([]api.Token, error) {
-	if refusal := v.caller.CheckAdmin(); refusal != nil {
-		return nil, refusal
-	}
-	var tokens []api.Token
-	for _, token := range v.Ledger.Tokens() {
-		tokens = append(tokens, api.Token{
-			Name: token.Name, Grants: token.Grants, Created: api.Unix(token.Created), Expires: optional(api.Unix(token.Expires), token.Expires != 0),
-		})
-	}
-	return tokens, nil
 }

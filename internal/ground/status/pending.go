@@ -2,12 +2,15 @@ package status
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 func waitingReason(waiting message.Waiting) string {
@@ -20,11 +23,18 @@ func waitingReason(waiting message.Waiting) string {
 // pending says what a step that has not begun waits for, as far as is known.
 func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
 	switch {
+	case v.Mute != nil && v.Mute():
+		return v.Notice(), true
+	case step.Paused && v.pauseRaces(pair, step):
+		return "pause on its way: it may begin before that arrives", false
 	case step.Paused:
 		return "paused", true
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-		return waveReason(generation, v.Ledger.Progress(pair.App, generation))
+		if reason, halted = waveReason(generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 {
+			reason += "; its wave may have opened without the ground"
+		}
+		return reason, halted
 	case step.NotBefore > v.now.Unix():
 		return "staged until " + api.Unix(step.NotBefore).Format(time.RFC3339), false
 	}
@@ -34,11 +44,20 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			return waitingReason(waiting), true
 		}
 		if waiting.Generation == step.Generation && waiting.Revision >= step.Revision {
+			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && need != "" {
+				return need, true
+			}
+			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {
+				return waitingReason(waiting) + "; " + silenceText(silent), false
+			}
 			return waitingReason(waiting), waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
 		}
 	}
 	if step.Generation <= pair.Carried {
 		return "on carried media", false
+	}
+	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {
+		return silenceText(silent), false
 	}
 	switch arrives, planned := v.intentArrival(pair, step); {
 	case !planned:
@@ -49,12 +68,59 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	return "no report of it yet", false
 }
 
+func silenceText(relays []string) string {
+	return "relay " + strings.Join(relays, " and relay ") + " on the way has gone silent"
+}
+
+// pauseRaces reports whether the cluster may have, or may first get, a version
+// of the intent that lets it begin.
+func (v View) pauseRaces(pair *ledger.Pair, step ledger.Step) bool {
+	if step.Revision == 0 || pair.Confirmed(step) {
+		return false
+	}
+	arrived := slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool { return w.Generation == step.Generation })
+	if arrived || step.Generation <= pair.Carried {
+		return true
+	}
+	// A pause that is saved before any contact opens replaces the intent on the ground.
+	plan, ground := v.Network.Plan(), v.Ledger.Fleet().Spec.Ground.Node
+	return slices.ContainsFunc(plan.Neighbours(ground), func(to contact.Node) bool {
+		next, planned := plan.Next(ground, to, api.Unix(step.Saved))
+		return planned && next.Start.Unix() <= step.Revised && (to == v.Ledger.Fleet().Node(pair.Cluster) || v.isRelay(to))
+	})
+}
+
+// pauseMissed reports whether a step began although an operator had paused it.
+func pauseMissed(pair *ledger.Pair, step ledger.Step) bool {
+	if step.Settled() {
+		return step.Paused && step.Outcome.State != message.Superseded
+	}
+	return step.Paused && pair != nil && pair.Reported().Generation == step.Generation
+}
+
+// unmetNeed says which app a step needs that is not on its way to the generation needed.
+func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
+	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
+	needs := origin.SpecOn(pair.Cluster).Needs
+	for _, app := range slices.Sorted(maps.Keys(needs)) {
+		switch other := v.Ledger.Pair(pair.Cluster, app); {
+		case other == nil || other.Newest().Generation < needs[app] || other.Newest().Removes():
+			return fmt.Sprintf("it needs generation %d of %s, which has not been deployed there", needs[app], app)
+		case other.Newest().Outcome.State == message.Failed:
+			return fmt.Sprintf("it needs generation %d of %s, which has failed there", needs[app], app)
+		}
+	}
+	return ""
+}
+
 func waveReason(generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
 	switch waves := generation.Waves; {
 	case len(progress.Failed) > 0:
 		return "halted: it failed on " + strings.Join(progress.Failed, ", "), true
 	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
 		return "halted: a newer generation superseded it on " + strings.Join(progress.Skipped, ", "), true
+	case !progress.Proven && len(progress.Silent) == 0:
+		return fmt.Sprintf("halted: %s was retired untried, so wave %d waits for an operator to promote it", strings.Join(progress.Retired, ", "), waves.Open+1), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
 	}

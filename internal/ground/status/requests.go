@@ -1,24 +1,30 @@
 package status
 
 import (
-	"lodestar/internal/api"
+	"slices"
+	"time"
+
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
-// Requests lists the latest one-offs, newest first. An empty app matches all.
-func (v View) Requests(app string, page api.Page) ([]api.Request, error) {
+// mostRequestsSearched bounds the one-offs read for one answer.
+const mostRequestsSearched = 10_000
+
+// Requests lists the latest one-offs, newest first. An empty app or cluster matches all.
+func (v View) Requests(app, cluster string, page api.Page) ([]api.Request, error) {
 	from, limit := bounds(page)
 	requests, searched := []api.Request{}, 0
-	for errand := range v.Ledger.Errands(from) {
-		if searched++; searched > mostSearched || len(requests) == limit {
+	for oneOff := range v.Ledger.OneOffs(from) {
+		if searched++; searched > mostRequestsSearched || len(requests) == limit {
 			break
 		}
-		if app != "" && errand.Request.App != app {
+		if app != "" && oneOff.Request.App != app || cluster != "" && !slices.Contains(oneOff.Clusters, cluster) {
 			continue
 		}
 		// The logs of many requests could run to gigabytes.
-		if request := v.request(errand, limit == 1); len(request.Clusters) > 0 {
+		if request := v.request(oneOff, limit == 1); len(request.Clusters) > 0 {
 			requests = append(requests, request)
 		}
 	}
@@ -27,36 +33,67 @@ func (v View) Requests(app string, page api.Page) ([]api.Request, error) {
 
 // Request describes a one-off that is in the ledger.
 func (v View) Request(id uint64) api.Request {
-	for errand := range v.Ledger.Errands(id) {
-		return v.request(errand, true)
+	for oneOff := range v.Ledger.OneOffs(id) {
+		return v.request(oneOff, true)
 	}
 	return api.Request{}
 }
 
-func (v View) request(errand ledger.Errand, withLogs bool) api.Request {
-	sent := errand.Request
-	request := api.Request{ID: sent.ID, Action: sent.Action.String(), App: sent.App, By: errand.By, Time: api.Unix(errand.Saved)}
+func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
+	sent := oneOff.Request
+	request := api.Request{ID: sent.ID, Action: sent.Action.String(), App: sent.App, Path: sent.Path, By: oneOff.By, Time: api.Unix(oneOff.Saved)}
 	if sent.Action != message.Restart && sent.Machine != message.AnyMachine {
 		request.Machine = &sent.Machine
 	}
-	for _, cluster := range errand.Clusters {
+	for _, cluster := range oneOff.Clusters {
 		if !v.sees(sent.App, cluster) {
 			continue
 		}
 		answer := api.Answer{Name: cluster}
 		if reply, ok := v.Ledger.Reply(sent.ID, cluster); ok {
 			answer.Time, answer.Problem = new(api.Unix(reply.Time)), reply.Problem
+			if reply.File != nil {
+				answer.File = new(fetched(*reply.File))
+			}
 			for _, log := range reply.Logs {
 				if withLogs {
 					answer.Logs = append(answer.Logs, logOf(log))
 				}
 			}
+		} else if site := v.Ledger.Site(cluster); site != nil && v.Percent != nil && v.Percent(site, sent.ID) > 0 {
+			answer.Percent = v.Percent(site, sent.ID)
 		} else if arrives, planned := v.outbound(cluster, request.Time); planned {
 			answer.Due = optional(v.inbound(cluster, arrives))
 		}
 		request.Clusters = append(request.Clusters, answer)
 	}
 	return request
+}
+
+// Fetched describes the file with which a cluster answered a fetch, if the caller may read it and it is still kept.
+func (v View) Fetched(id uint64, cluster string) (message.File, error) {
+	request := v.Request(id)
+	if request.ID != id || request.Action != message.Fetch.String() || !v.sees(request.App, cluster) {
+		return message.File{}, api.Errorf(api.NotFound, "request %d is no fetch from %s", id, cluster)
+	}
+	if refusal := v.caller.Check(api.Deployer, request.App, []string{cluster}); refusal != nil {
+		return message.File{}, refusal
+	}
+	reply, _ := v.Ledger.Reply(id, cluster)
+	if reply.File == nil {
+		return message.File{}, api.Errorf(api.NotFound, "no file has come from %s for request %d", cluster, id)
+	}
+	if site := v.Ledger.Site(cluster); site != nil {
+		if _, kept := site.KeptFile(id, v.now.Unix()); kept {
+			return *reply.File, nil
+		}
+	}
+	return message.File{}, api.Errorf(api.NotFound,
+		"the file is gone: the ground keeps a cluster's last %d, for %d days, and none that was discarded or whose app was purged", ledger.KeptFiles, ledger.KeptDays)
+}
+
+func fetched(file message.File) api.File {
+	return api.File{Machine: file.Machine, Modified: api.Unix(file.Modified / int64(time.Second)), Size: file.Size, SHA256: file.Sum.String()}
 }
 
 func logOf(log message.Log) api.Log {

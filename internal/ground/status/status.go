@@ -5,18 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-)
-
-// A cluster reports at least hourly while it is in contact. A report is overdue
-// once the next should have been here for a while.
-const (
-	reportEvery  = time.Hour
-	overdueAfter = 15 * time.Minute
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Status lists the matching pairs, in order of app and then cluster.
@@ -56,31 +49,30 @@ func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
 	slices.SortFunc(pairs, func(a, b *ledger.Pair) int {
 		return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster))
 	})
-	for _, pair := range slices.Compact(pairs) {
-		if v.sees(pair.App, pair.Cluster) {
-			update.Rows = append(update.Rows, v.row(pair, !query.NoForecast))
-		}
-	}
+	pairs = slices.DeleteFunc(slices.Compact(pairs), func(pair *ledger.Pair) bool { return !v.sees(pair.App, pair.Cluster) })
+	update.Rows = v.rows(pairs, !query.NoForecast)
 	return update, nil
 }
 
-func (v View) row(pair *ledger.Pair, forecast bool) api.Status {
+func (v View) row(pair *ledger.Pair) api.Status {
 	step := pair.Newest()
 	row := api.Status{
 		App: pair.App, Cluster: pair.Cluster, Observed: v.observed(pair),
-		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Release), Action: step.Action, Priority: step.Priority.String()},
+		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Release), Version: step.Version, Action: step.Action, Priority: step.Priority.String(), Purge: step.Purge},
 	}
+	row.Team = step.Team
 	row.Hold = cmp.Or(pair.Reported().Hold, pair.Site().Report.Hold)
 	for _, waiting := range pair.Reported().Waiting {
 		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})
+	}
+	if row.Observed == nil && len(row.Waiting) > 0 && pair.Reported().Generation == 0 {
+		row.Reported = v.sightingAt(pair.Cluster, pair.Site().Moment)
 	}
 	if !pair.Begun(step) {
 		row.Pending, row.Halted = v.pending(pair, step)
 		row.Paused, row.Queued = step.Paused, step.Queued
 	}
-	if forecast && pair.Open(step) && !row.Halted {
-		row.ETA = v.eta(pair, step, v.forecast(pair))
-	}
+	row.PauseMissed = pauseMissed(pair, step)
 	return row
 }
 
@@ -91,7 +83,13 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	}
 	observed := &api.Observed{
 		Generation: shown.Status.Generation, State: shown.Status.State.String(), Release: releaseName(shown.Release),
-		Healthy: shown.Status.Healthy, Replicas: shown.Status.Replicas, Reason: shown.Status.Note,
+		Healthy: shown.Status.Healthy, Replicas: shown.Status.Replicas, Old: shown.Status.Old, Reason: shown.Status.Note,
+	}
+	if runs := shown.Status.Runs; runs.Count > 0 {
+		observed.Runs = &api.Runs{Count: runs.Count, Failures: runs.Failures, Last: api.Unix(runs.Last), State: runs.State.String(), Failing: runs.Failing, Reason: runs.Why}
+		if runs.Failures > 0 {
+			observed.Runs.LastFailure = api.Unix(runs.Failed)
+		}
 	}
 	if shown.Release.IsZero() && shown.Status.Release != 0 {
 		observed.Release = shown.Status.Release.String()
@@ -101,7 +99,13 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		step, _ := v.Ledger.Step(pair.Cluster, pair.App, observed.Generation)
 		observed.Reason = step.Outcome.Note
 	}
-	if pair.App == spec.SelfApp {
+	if slices.ContainsFunc(pair.Steps, func(s ledger.Step) bool { return s.Clashed && s.Generation == observed.Generation }) {
+		observed.Reason = clashed
+	} else if observed.Generation > pair.Newest().Generation {
+		observed.Reason = cmp.Or(observed.Reason, "the ground has lost its record of this generation")
+	}
+	observed.Stuck = troubleOf(pair) == api.RolloutStuck
+	if observed.Version = v.Ledger.ShownVersion(pair); pair.App == spec.SelfApp {
 		observed.Version = pair.Site().Report.Version
 	}
 	moment := shown.Moment
@@ -110,9 +114,9 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	} else {
 		observed.Reason = "the cluster has since lost its record of this generation"
 	}
-	if adrift := pair.Site().Adrift; adrift != nil {
-		if seen := adrift.StatusOf(pair.App); seen.Generation == shown.Status.Generation && seen.State == shown.Status.State {
-			observed.Healthy, moment = seen.Healthy, &adrift.Moment
+	if recovering := pair.Site().Recovering; recovering != nil {
+		if seen := recovering.StatusOf(pair.App); seen.Generation == shown.Status.Generation && seen.State == shown.Status.State {
+			observed.Healthy, moment = seen.Healthy, &recovering.Moment
 		}
 		observed.Reason = cmp.Or(observed.Reason, "the cluster's controllers have asked for a new epoch")
 	}
@@ -125,24 +129,6 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 func taken(moment ledger.Moment) time.Time { return api.Unix(min(moment.Observed, moment.Received)) }
 
 func (v View) age(moment ledger.Moment) int64 { return max(0, v.now.Unix()-taken(moment).Unix()) }
-
-type sighting struct {
-	cluster string
-	moment  ledger.Moment
-}
-
-func (v View) isOverdue(cluster string, moment ledger.Moment) bool {
-	overdue, known := v.overdue[sighting{cluster, moment}]
-	if !known {
-		next := taken(moment).Add(reportEvery)
-		if v.now.After(next) {
-			due, planned := v.inbound(cluster, next)
-			overdue = !planned || v.now.After(due.Add(overdueAfter))
-		}
-		v.overdue[sighting{cluster, moment}] = overdue
-	}
-	return overdue
-}
 
 func releaseName(release digest.Sum) string {
 	if release.IsZero() {

@@ -6,25 +6,30 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/schedule"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // sky opens every link for an instant each six hours, with a delay of 20 minutes.
 // Bytes take one window more than a notice.
 type sky struct {
 	status.Network
-	desk *lt.Desk
+	fixture *lt.Fixture
 }
 
-func (s sky) Now() time.Time { return s.desk.Now }
+func (sky) Relays() []custody.RelayUse { return nil }
+
+func (sky) Setback(contact.Node, []schedule.Hop) (time.Duration, bool) { return 6 * time.Hour, true }
+
+func (s sky) Now() time.Time { return s.fixture.Now }
 
 func (s sky) Arrival(_, _ contact.Node, leaving time.Time) (time.Time, bool) {
 	return leaving.Truncate(6 * time.Hour).Add(6*time.Hour + 20*time.Minute), true
@@ -35,9 +40,9 @@ func (s sky) Forecast(contact.Node, string) planner.Forecast {
 	return planner.Forecast{Bytes: 7, Arrives: arrives}
 }
 
-func (s sky) Quote(app string, guesses []custody.Guess) (forecasts []planner.Forecast) {
+func (s sky) Quote(guesses []custody.Guess) (forecasts []planner.Forecast) {
 	for _, guess := range guesses {
-		forecast := s.Forecast(guess.Cluster, app)
+		forecast := s.Forecast(guess.Cluster, guess.App)
 		forecast.Bytes, forecast.Building = guess.Bytes, true
 		forecasts = append(forecasts, forecast)
 	}
@@ -60,11 +65,11 @@ func TestAGuessFollowsTheAppsEarlierPatches(t *testing.T) {
 	}
 }
 
-func view(d *lt.Desk, caller api.Caller) status.View {
-	return (&status.View{Ledger: d.Ledger, Planner: sky{desk: d}, Network: sky{desk: d}}).For(caller)
+func view(d *lt.Fixture, caller api.Caller) status.View {
+	return (&status.View{Ledger: d.Ledger, Planner: sky{fixture: d}, Network: sky{fixture: d}}).For(caller)
 }
 
-func row(t *testing.T, d *lt.Desk, cluster string) api.Status {
+func row(t *testing.T, d *lt.Fixture, cluster string) api.Status {
 	t.Helper()
 	rows, err := view(d, lt.Admin).Status(api.Query{Targets: lt.On(cluster)})
 	if err != nil || len(rows) != 1 {
@@ -227,21 +232,21 @@ func TestAnUpdateHoldsEachTouchedRowOnce(t *testing.T) {
 	}
 }
 
-func TestAClusterAdriftStillShowsItsHealthButNoOlderGeneration(t *testing.T) {
+func TestAClusterRecoveringStillShowsItsHealthButNoOlderGeneration(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(2, "a"))
 	d.Report("a", 2, message.Running, 2)
-	plead := func(generation uint64) *api.Observed {
+	requestEpoch := func(generation uint64) *api.Observed {
 		d.Now = d.Now.Add(time.Hour)
 		report := message.Report{Time: d.Now.Unix(), Machines: 3, Down: message.Bitmap{1}, Apps: []message.AppStatus{{App: lt.App, Generation: generation, State: message.Running}}}
-		d.Do(ledger.Command{Plea: &ledger.Heard[message.Plea]{Cluster: "a", Body: message.Plea{Nonce: 1, Report: report}}})
+		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1, Report: report}}})
 		return row(t, d, "a").Observed
 	}
-	if seen := plead(1); seen.Generation != 2 || seen.AgeSeconds != 3600 {
+	if seen := requestEpoch(1); seen.Generation != 2 || seen.AgeSeconds != 3600 {
 		t.Fatalf("%+v", seen)
 	}
-	if seen := plead(2); seen.Healthy != 0 || seen.AgeSeconds != 0 {
+	if seen := requestEpoch(2); seen.Healthy != 0 || seen.AgeSeconds != 0 {
 		t.Fatalf("%+v", seen)
 	}
 	if clusters, _ := view(d, lt.Admin).Clusters(lt.On("a")); !clusters[0].Recovering || clusters[0].MachinesDown != 1 {
@@ -285,5 +290,31 @@ func TestAFastClockCannotDateAReportAfterItsArrival(t *testing.T) {
 	clusters, _ := view(d, lt.Admin).Clusters(lt.On("a"))
 	if app, cluster := row(t, d, "a").Observed.Time, clusters[0].Observed.Time; !app.Equal(d.Now) || !cluster.Equal(d.Now) {
 		t.Errorf("a report that arrived at %v is dated %v and %v", d.Now, app, cluster)
+	}
+}
+
+func TestAForecastSaysWhenAFailedWindowWouldHaveItRun(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	if target := view(d, lt.Admin).Saved(lt.App, 1).Clusters[0]; target.Forecast.Cautious == nil || target.Forecast.Cautious.Sub(*target.ETA) != 6*time.Hour {
+		t.Fatalf("%+v", target)
+	}
+}
+
+func TestAFirstInstallThatIsReportedWaitingHasItsReportsTime(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Hear("a", message.Report{})
+	if got := row(t, d, "a"); got.Observed != nil || got.Reported != nil {
+		t.Fatalf("a report without the app gave %+v", got)
+	}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1, Reason: message.ForRelease}}}}})
+	d.Now = d.Now.Add(time.Minute)
+	if got := row(t, d, "a"); got.Observed != nil || got.Reported == nil || got.Reported.AgeSeconds != 60 {
+		t.Fatalf("while it waits: %+v", got)
+	}
+	d.Report("a", 1, message.Running, 1)
+	if got := row(t, d, "a"); got.Observed == nil || got.Reported != nil {
+		t.Fatalf("once it runs: %+v", got)
 	}
 }

@@ -1,23 +1,26 @@
 // Package status turns the ledger, the planner's forecasts and the contact plan
-// into the answers that operators read.
+// into the answers that operators read. It proposes nothing, and changes nothing that
+// is stored.
 package status
 
 import (
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/schedule"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
-	"lodestar/internal/message"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 )
 
 // Planner is the part of the planner that a view reads.
 type Planner interface {
 	Forecast(cluster contact.Node, app string) planner.Forecast
-	Quote(app string, guesses []custody.Guess) []planner.Forecast
+	Quote(guesses []custody.Guess) []planner.Forecast
 	PatchSize(base, target digest.Sum) (size int64, known bool)
 }
 
@@ -25,10 +28,18 @@ type Planner interface {
 type Network interface {
 	Now() time.Time
 	Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool)
+	Setback(to contact.Node, route []schedule.Hop) (time.Duration, bool)
 	Charter() message.Charter
 	Plan() *contact.Plan
-	Loads() []custody.Load
+	Loads() []schedule.Load
+	Survey(contact.Link) (contact.Survey, bool)
 	Relays() []custody.RelayUse
+}
+
+// Group is the part of the ground's replica group that a view reads.
+type Group interface {
+	Status() replica.Status
+	TroubleOf(index int) replica.Trouble
 }
 
 // View reads on the node's loop. Its answers share nothing that changes later.
@@ -36,24 +47,47 @@ type View struct {
 	Ledger  *ledger.Ledger
 	Planner Planner
 	Network Network
+	// Notice, if set, is what an admin has yet to do after a restore, or empty.
+	// Mute says whether the ground sends nothing until then.
+	Notice func() string
+	Mute   func() bool
+	Group  Group
+	// Started is when this replica did. It could hear no site before.
+	Started func() time.Time
+	// Noted is when an alert that the group has on record began.
+	Noted func(key string) (since time.Time, noted bool)
+	// Percent, if set, is how much has come of a fetched file.
+	Percent func(site *ledger.Site, request uint64) int
+	// OpenWebhook unseals one. PeerAlerts, if set, are those that the replica has of the three.
+	OpenWebhook func(ledger.Webhook) (api.NewWebhook, error)
+	PeerAlerts  func(now time.Time) []api.Alert
 
 	caller api.Caller
 	now    time.Time
-	// overdue remembers the route searches of one answer.
-	overdue map[sighting]bool
-	// guesses are shared by all the answers of one second. Each books the whole
-	// backlog afresh, and every watcher asks for the same ones at once.
-	guesses map[guessKey]planner.Forecast
+	memo   *memo
+	alerts *alertList
+	shared *shared
+}
+
+// memo remembers the route searches of one answer.
+type memo struct {
+	overdue map[reportOf]bool
+	silent  map[contact.Node]time.Time
+	// routes are the ground's, and detours those that go round the silent relays.
+	routes  *contact.Routes
+	detours contact.Routes
+	notice  time.Duration
 }
 
 // For is the view that one caller has at this moment. It leaves out the apps
 // and clusters that the caller may not see.
 func (v *View) For(caller api.Caller) View {
 	if now := v.Network.Now().UTC().Truncate(time.Second); !now.Equal(v.now) {
-		v.now, v.guesses = now, map[guessKey]planner.Forecast{}
+		v.now, v.alerts = now, &alertList{}
 	}
+	v.shared = v.shared.at(v.now)
 	view := *v
-	view.caller, view.overdue = caller, map[sighting]bool{}
+	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}}
 	return view
 }
 

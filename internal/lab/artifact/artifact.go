@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 )
 
 // App is a series of versions, all of one size.

@@ -9,7 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lodestar/internal/release"
+	"lodestar/internal/content/release"
 )
 
 func TestEveryVersionHasItsSizeAndExactlyItsNewBytes(t *testing.T) {

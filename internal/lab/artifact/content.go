@@ -11,22 +11,60 @@ type Content struct {
 	extents []extent // by stream, then offset
 }
 
-// Contents returns those of version 0 and of the version after each change.
-func (a App) Contents(changes ...float64) []Content {
+// History gives the contents of an app's versions. One that has been edited for
+// months takes a megabyte, so most are worked out again when asked for.
+type History struct {
+	changes []float64
+	// marks has every markGap-th version, as far as asked. last is the one last reached.
+	marks []Version
+	last  Version
+	// recent and older hold what was asked for lately.
+	recent, older map[int]Content
+}
+
+const markGap, mostRecent = 64, 128
+
+// History has version 0, and the version after each change.
+func (a App) History(changes ...float64) *History {
 	// Only an image's layout affects which bytes change, and a tree's is slow to edit.
 	if a.Kind != "image" {
 		a.Kind = "binary"
 	}
-	v := a.first()
-	contents := []Content{v.content()}
-	for _, change := range changes {
-		if v = v.Next(change); a.newBytes(change) > 0 {
-			contents = append(contents, v.content())
-		} else {
-			contents = append(contents, contents[len(contents)-1])
+	first := a.first()
+	return &History{changes: changes, marks: []Version{first}, last: first, recent: map[int]Content{}}
+}
+
+// Renews reports whether a version has bytes that the one before it lacks.
+func (h *History) Renews(version int) bool {
+	return version == 0 || h.last.app.newBytes(h.changes[version-1]) > 0
+}
+
+// Content is one version's.
+func (h *History) Content(version int) Content {
+	content, ok := h.recent[version]
+	if ok {
+		return content
+	}
+	if content, ok = h.older[version]; !ok {
+		content = h.reach(version).content()
+	}
+	if len(h.recent) == mostRecent {
+		h.older, h.recent = h.recent, map[int]Content{}
+	}
+	h.recent[version] = content
+	return content
+}
+
+func (h *History) reach(version int) Version {
+	if mark := h.marks[min(version/markGap, len(h.marks)-1)]; h.last.number > version || h.last.number < mark.number {
+		h.last = mark
+	}
+	for h.last.number < version {
+		if h.last = h.last.Next(h.changes[h.last.number]); h.last.number == len(h.marks)*markGap {
+			h.marks = append(h.marks, h.last)
 		}
 	}
-	return contents
+	return h.last
 }
 
 func (v Version) content() Content {

@@ -13,31 +13,19 @@ import (
 	"strings"
 	"time"
 
-	"lodestar/internal/exit"
 	"lodestar/internal/lab/live"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/platform/exit"
 )
 
 // Speed makes the trip to Mars and back take about nine seconds.
 const Speed = 300
 
-//go:embed fleet hello
+//go:embed hello
 var files embed.FS
 
-// Scenario is the tour's fleet: the ground, an orbiter and a base on Mars.
-func Scenario() (*scenario.Scenario, error) {
-	entries, err := files.ReadDir("fleet")
-	if err != nil {
-		return nil, err
-	}
-	fleet := scenario.Files{}
-	for _, entry := range entries {
-		if fleet[entry.Name()], err = files.ReadFile("fleet/" + entry.Name()); err != nil {
-			return nil, err
-		}
-	}
-	return fleet.Parse("demo")
-}
+// Scenario is the tour's fleet, which the manual also uses.
+func Scenario() (*scenario.Scenario, error) { return scenario.Load("practice") }
 
 // act is one generation of the example app.
 type act struct {
@@ -69,7 +57,7 @@ func Tour(ctx context.Context, fleet live.Fleet, out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "%d real processes are up: three ground replicas, an orbiter 22 light-minutes away,\n", len(fleet.Processes))
-	fmt.Fprintf(out, "and three controllers and three machines on Mars. Their time runs %v times as fast as yours.\n", fleet.Clock.Speed)
+	fmt.Fprintf(out, "and a cluster each on Mars and the Moon. Their time runs %v times as fast as yours.\n", fleet.Clock.Speed)
 	for i, act := range acts {
 		if err := t.play(ctx, act, i+1); err != nil {
 			return err

@@ -1,4 +1,5 @@
 // Package draw makes small hostile scenarios from seeds, and plays many of them.
+// What a seed draws never changes: a new kind of fault gets a new range of seeds.
 package draw
 
 import (
@@ -6,11 +7,12 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/spec"
 )
 
 // drain is long, since a run ends as soon as everything has settled.
@@ -18,26 +20,24 @@ const drain = 72 * time.Hour
 
 // Case is one drawn run.
 type Case struct {
-	Files     scenario.Files
-	Scenario  *scenario.Scenario
-	Ambushes  []sim.Ambush
-	Lies      []sim.Lie
-	Rotations []sim.Rotation
-	Plans     []sim.Replan
-	Restore   *sim.Restore
+	Files    scenario.Files
+	Scenario *scenario.Scenario
+	sim.Script
 }
 
 // drawer writes a scenario as text, which then gets a user's checks.
 type drawer struct {
 	*rand.Rand
-	files    scenario.Files
-	duration time.Duration
-	relays   []string
-	clusters []cluster
-	opTimes  []time.Duration
-	faults   []scenario.Fault
-	ambushes []sim.Ambush
-	lies     []sim.Lie
+	files         scenario.Files
+	duration      time.Duration
+	relays        []string
+	clusters      []cluster
+	opTimes       []time.Duration
+	faults        []scenario.Fault
+	ambushes      []sim.Ambush
+	lies          []sim.Lie
+	flips         []sim.Flip
+	wider, widest bool
 }
 
 type cluster struct {
@@ -47,33 +47,61 @@ type cluster struct {
 
 // New draws the case of a seed.
 func New(seed uint64) (*Case, error) {
-	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}}
+	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}, wider: seed >= FirstWider, widest: seed >= FirstWidest}
 	d.duration = d.span(3*time.Hour, 9*time.Hour)
 	name := fmt.Sprint("drawn-", seed)
 	d.line(scenario.HeaderFile, "name: %s\nseed: %d\nduration: %v\ndrain: %v\nrough: true", name, seed, d.duration, drain)
 	d.drawFleet()
-	d.drawOps(d.drawApps())
+	apps := d.drawApps()
+	d.drawOps(apps)
 	d.drawFaults()
-	s, err := d.files.Parse(name)
+	s, err := d.parse(name)
 	if err != nil {
 		return nil, err
 	}
-	c := &Case{Files: d.files, Scenario: s, Lies: d.lies, Rotations: d.drawRotations()}
+	c := &Case{Files: d.files, Scenario: s, Script: sim.Script{Seed: seed, Lies: d.lies, Rotations: d.drawRotations()}}
+	if d.wider {
+		d.drawPeople(&c.Script)
+		d.drawSlowDisks()
+	}
 	if seed >= FirstWide {
 		d.drawCrashes()
 		c.Restore = d.drawRestore(c.Rotations)
 		c.Plans, err = d.drawPlans(s.Plan)
-		d.drawLonePleas()
+		d.drawLoneEpochRequests()
+	}
+	if d.wider {
+		c.Standbys = map[string]int{}
+		d.line(scenario.HeaderFile, "standbys:")
+		for _, cluster := range d.clusters {
+			c.Standbys[cluster.name] = pick(d, 0, 0, 1, 2)
+			d.line(scenario.HeaderFile, "  %s: %d", cluster.name, c.Standbys[cluster.name])
+		}
+	}
+	if d.widest && err == nil {
+		d.drawWidest(&c.Script, apps)
+		c.Scenario, err = d.parse(name)
+	}
+	if d.widest && err == nil && d.drawLostOps(c) {
+		c.Scenario, err = d.parse(name)
 	}
 	c.Ambushes = d.ambushes
 	return c, err
+}
+
+func (d *drawer) parse(name string) (*scenario.Scenario, error) {
+	scenario.SortFaults(d.faults)
+	d.files.SetFaults(d.faults)
+	return d.files.Parse(name)
 }
 
 // Write saves the scenario with the faults and decisions that a run played, so
 // that the run's record can be checked against it.
 func (c *Case) Write(dir string, played *sim.Outcome) error {
 	d := &drawer{files: maps.Clone(c.Files)}
-	d.files.SetFaults(played.Faults)
+	d.files.SetFaults(slices.DeleteFunc(slices.Clone(played.Faults), func(f scenario.Fault) bool { // the files have no added machine
+		return f.Target.Role == scenario.Machine && f.Target.Index >= c.Scenario.Cluster(f.Target.Site).Machines
+	}))
 	for _, op := range played.Decisions {
 		d.line(scenario.OpsFile, `{"at":"%v","operator":%q,"op":%q,"app":%q,"clusters":%s,"priority":"%v","abandon":true}`,
 			op.At, op.Operator, op.Kind, op.App, list(op.Clusters), op.Priority)

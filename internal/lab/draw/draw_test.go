@@ -1,7 +1,9 @@
 package draw_test
 
 import (
+	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,7 +43,7 @@ func TestASeedWithFaultsReplaysExactly(t *testing.T) {
 func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 	seen := map[[2]string]bool{}
 	for seed := range uint64(100) {
-		drawn, err := draw.New(draw.FirstWide + seed)
+		drawn, err := draw.New(draw.FirstWider + seed)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -59,15 +61,27 @@ func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 	}
 }
 
-// A site loses power just after a hook, with one controller dead for good. The
-// survivors' logs still show the hook as running.
-func TestARestartAfterAPowerCutDoesNotTakeAnOlderNumber(t *testing.T) {
-	_, outcome, err := draw.Play(t.Context(), 4305, sim.Options{})
-	if err != nil {
-		t.Fatal(err)
+// Each saved case once broke a promise.
+func TestTheSavedCasesKeepThePromises(t *testing.T) {
+	scripts, err := filepath.Glob("testdata/*/script.json")
+	if err != nil || len(scripts) == 0 {
+		t.Fatalf("no saved cases: %v", err)
 	}
-	if outcome.Err() != nil {
-		t.Fatal(outcome.Report())
+	for _, script := range scripts {
+		t.Run(filepath.Base(filepath.Dir(script)), func(t *testing.T) {
+			t.Parallel()
+			saved, err := draw.Load(filepath.Dir(script))
+			if err != nil {
+				t.Fatal(err)
+			}
+			outcome, err := saved.Play(t.Context(), sim.Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if outcome.Err() != nil {
+				t.Fatal(outcome.Report())
+			}
+		})
 	}
 }
 
@@ -94,5 +108,24 @@ func TestAWideSeedSurvivesARestoreAndNewPlans(t *testing.T) {
 		if !strings.Contains(log.String(), step) {
 			t.Errorf("seed %d never logged %q", seed, step)
 		}
+	}
+}
+
+// The logs of a few seeds show that what is drawn also happens.
+func TestTheWidestSeedsPlayWhatTheyDraw(t *testing.T) {
+	awaited := []string{"state is damaged", `proved itself" host=ground`, `proved itself" host=cluster`, "the crew's override", "a standby replaces", "msg=fetched", "app=job"}
+	for seed, played := uint64(draw.FirstWidest), 0; len(awaited) > 0; seed++ {
+		drawn, err := draw.New(seed)
+		if err != nil || played == 10 {
+			t.Fatalf("%d seeds never logged %q: %v", played, awaited, err)
+		}
+		if min(len(drawn.Flips), len(drawn.Upgrades), len(drawn.Overrides), len(drawn.Fetches), len(drawn.Jobs)) == 0 {
+			continue
+		}
+		var log strings.Builder
+		if _, err := drawn.Play(t.Context(), sim.Options{Log: &log}); err != nil {
+			t.Fatal(err)
+		}
+		awaited, played = slices.DeleteFunc(awaited, func(line string) bool { return strings.Contains(log.String(), line) }), played+1
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
+	"lodestar/internal/platform/lan"
 )
 
 const (
@@ -35,6 +35,10 @@ func (d *drawer) drawFaults() {
 		gone := d.moment() / 2
 		d.at(gone, scenario.Fault{Kind: scenario.PowerOff, Target: d.anyMember(ground), For: forGood})
 		d.at(gone+d.moment()/2, d.onAll(scenario.PowerOff, ground, lan.Replicas)...)
+	} else if d.wider && d.chance(0.15) {
+		d.loseTwoGroundDisks(ground)
+	} else if d.widest && d.chance(0.35) {
+		d.flipOneByOne(ground)
 	} else {
 		d.loseDisksOneByOne(ground)
 	}
@@ -47,8 +51,6 @@ func (d *drawer) drawFaults() {
 	for _, c := range d.clusters {
 		d.hitCluster(c)
 	}
-	scenario.SortFaults(d.faults)
-	d.files.SetFaults(d.faults)
 }
 
 // few is usually none or one, so that some runs are calm in most places.
@@ -187,11 +189,13 @@ func (d *drawer) hitCluster(c cluster) {
 				scenario.Fault{Kind: scenario.Pause, Target: member(machines, i), For: d.span(30*time.Minute, 6*time.Hour)})
 		}
 	}
-	powerCut := func() {
-		d.strike(busy, actions, append(d.onAll(scenario.PowerOff, controllers, lan.Replicas), d.onAll(scenario.PowerOff, machines, c.machines)...)...)
-	}
+	powerCut := func() { d.strike(busy, actions, d.powerCut(c, lan.Replicas)...) }
 	if d.chance(0.25) {
 		powerCut()
+	}
+	if d.wider && d.chance(0.25) {
+		d.loseTwoDisks(controllers)
+		return
 	}
 	switch d.IntN(9) {
 	case 0:

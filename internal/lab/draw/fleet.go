@@ -16,8 +16,12 @@ func (d *drawer) drawFleet() {
 		numbers = numbers[1:]
 		return numbers[0] + 1
 	}
-	d.line(scenario.WeatherFile, "links:\n  - {from: '*', to: '*', loss: %.4f, burst: %d, corrupt: 0.0002, duplicate: %.4f, reorder: %.4f}",
-		d.scale(0.0005, 0.08), d.between(1, 8), d.scale(0.0005, 0.03), d.scale(0.001, 0.05))
+	mtu := 0
+	if d.wider && d.chance(0.2) {
+		mtu = pick(d, 1280, d.between(1280, 1499))
+	}
+	d.line(scenario.WeatherFile, "links:\n  - {from: '*', to: '*', loss: %.4f, burst: %d, corrupt: 0.0002, duplicate: %.4f, reorder: %.4f, mtu: %d}",
+		d.scale(0.0005, 0.08), d.between(1, 8), d.scale(0.0005, 0.03), d.scale(0.001, 0.05), mtu)
 	d.line(scenario.WeatherFile, "outages:")
 	failing := pick(d, 0, 0.05, 0.2)
 

@@ -13,6 +13,8 @@ type app struct {
 	name     string
 	tooBig   bool
 	versions int
+	// waved is set once it has had waves, and halted if those may never all open.
+	waved, halted bool
 	// past has the versions intended on each cluster since it was last removed
 	// or rolled back there: true for a healthy one.
 	past map[string][]bool
@@ -66,11 +68,15 @@ func (d *drawer) drawOps(apps []*app) {
 			d.opTimes = append(d.opTimes, at)
 		}
 	}
+	d.resumeHalted(apps)
 }
 
 func (d *drawer) drawOp(a *app) string {
 	targets := d.someClusters(0.8)
 	kind := pick(d, scenario.Deploy, scenario.Deploy, scenario.Deploy, scenario.Deploy, scenario.Rollback, scenario.Rollback, pick(d, scenario.Deploy, scenario.Remove))
+	if d.wider && d.chance(0.1) {
+		kind = scenario.Remove
+	}
 	targets = slices.DeleteFunc(targets, func(name string) bool {
 		past := a.past[name]
 		return kind == scenario.Remove && len(past) == 0 || kind == scenario.Rollback && (len(past) < 2 || !past[len(past)-2])
@@ -79,12 +85,22 @@ func (d *drawer) drawOp(a *app) string {
 		return ""
 	}
 	text := fmt.Sprintf(`"op":%q,"app":%q,"clusters":%s`, kind, a.name, list(targets))
+	extras, deferred := d.opExtras(kind)
+	if a.halted = a.halted || a.waved; kind == scenario.Deploy {
+		waves := d.drawWaves(targets)
+		extras, deferred, a.waved = extras+waves, deferred || waves != "", a.waved || waves != ""
+	}
+	text += extras
 	flag := pick(d, `,"broken":true`, `,"required":true`, "", "", "", "")
+	if deferred && flag == `,"required":true` {
+		flag = "" // the ground would refuse whatever followed it
+	}
+	a.halted = a.halted || a.waved && flag == `,"broken":true`
 	for _, name := range targets {
 		switch {
 		case a.tooBig:
 		case kind == scenario.Deploy:
-			a.past[name] = append(a.past[name], flag != `,"broken":true`)
+			a.past[name] = append(a.past[name], flag != `,"broken":true` && !deferred)
 		case kind == scenario.Rollback:
 			a.past[name] = []bool{true}
 		default:

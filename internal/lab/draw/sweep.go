@@ -13,10 +13,14 @@ func Play(ctx context.Context, seed uint64, options sim.Options) (*Case, *sim.Ou
 	if err != nil {
 		return nil, nil, err
 	}
-	options.Seed, options.Ambushes, options.Lies, options.Rotations = seed, drawn.Ambushes, drawn.Lies, drawn.Rotations
-	options.Plans, options.Restore = drawn.Plans, drawn.Restore
-	outcome, err := sim.Run(ctx, drawn.Scenario, options)
+	outcome, err := drawn.Play(ctx, options)
 	return drawn, outcome, err
+}
+
+// Play plays the case. options gives only the logging.
+func (c *Case) Play(ctx context.Context, options sim.Options) (*sim.Outcome, error) {
+	options.Script = c.Script
+	return sim.Run(ctx, c.Scenario, options)
 }
 
 // Verdict is how one seed went.

@@ -8,11 +8,11 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
+	"lodestar/internal/platform/lan"
 )
 
 // FirstWide is the first seed that also draws app crashes, changes of plan,
-// restores from backup and lone pleas. Lower ones stay as they were, so that they replay.
+// restores from backup and lone epoch requests. Lower ones stay as they were, so that they replay.
 const FirstWide = 1_000_001
 
 // drawCrashes spares a machine the third crash, which would rightly fail a
@@ -39,9 +39,9 @@ func (d *drawer) drew(match func(scenario.Fault) bool) bool {
 		slices.ContainsFunc(d.ambushes, func(a sim.Ambush) bool { return slices.ContainsFunc(a.Faults, match) })
 }
 
-// drawLonePleas cuts one controller off for long enough to plead and be
+// drawLoneEpochRequests cuts one controller off for long enough to request an epoch and be
 // answered, while the others go on. Then it has the only disk in reach.
-func (d *drawer) drawLonePleas() {
+func (d *drawer) drawLoneEpochRequests() {
 	for _, c := range d.clusters {
 		if !d.chance(0.1) {
 			continue
@@ -55,12 +55,14 @@ func (d *drawer) drawLonePleas() {
 	}
 }
 
+func costsTheGroundADisk(f scenario.Fault) bool {
+	return f.Target.Role == scenario.Ground && (f.For == forGood || slices.Contains(losingDisk, f.Kind))
+}
+
 // drawRestore leaves alone a ground that loses a disk or a replica anyway, and
 // keys that a restore would forget: both are beyond what the promises assume.
 func (d *drawer) drawRestore(rotations []sim.Rotation) *sim.Restore {
-	if len(rotations) > 0 || d.drew(func(f scenario.Fault) bool {
-		return f.Target.Role == scenario.Ground && (f.For == forGood || slices.Contains(losingDisk, f.Kind))
-	}) {
+	if len(rotations) > 0 || len(d.flips) > 0 || d.drew(costsTheGroundADisk) {
 		return nil
 	}
 	return &sim.Restore{Backup: d.moment(), Age: d.span(time.Minute, 8*time.Hour), Outage: d.span(time.Second, time.Hour)}

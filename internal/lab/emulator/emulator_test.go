@@ -96,3 +96,30 @@ func TestReorderedDatagramsAreOvertaken(t *testing.T) {
 		t.Errorf("%d arrived, %d of them late", len(landed), late)
 	}
 }
+
+func TestALinkDoesWhatItActuallyDoesWhateverThePlanSays(t *testing.T) {
+	e, f := bench(t, Weather{Actual: []Opening{
+		{From: 1, To: 2, Start: 2 * time.Second, End: 4 * time.Second, Rate: 20 * link.MTU, Delay: 1},
+		{From: 1, To: 2, Start: 15 * time.Second, End: 25 * time.Second, Rate: 2 * link.MTU, Delay: 200},
+		{From: 2, To: 1, Start: 0, End: time.Minute, Rate: 100 * link.MTU},
+	}})
+	for i := range 3000 {
+		f.offer(e, full(), second(float64(i)/100))
+	}
+	unplanned, _ := f.land(second(100))
+	planned, _ := f.land(second(200))
+	slow, _ := f.land(contact.Forever)
+	if len(unplanned) != 40 || len(planned) != 50 || len(slow) != 20 || f.offered.Load() != 110*link.MTU {
+		t.Errorf("%d unplanned, %d planned and %d slow datagrams; %d bytes", len(unplanned), len(planned), len(slow), f.offered.Load())
+	}
+}
+
+func TestAPacketOverThePathsMTUIsLost(t *testing.T) {
+	e, f := bench(t, Weather{Links: []LinkWeather{{MTU: 1280}}})
+	for _, size := range []int{1279, 1280, 1281} {
+		f.offer(e, make([]byte, size-link.Headers), second(10))
+	}
+	if landed, _ := f.land(contact.Forever); len(landed) != 2 {
+		t.Errorf("%d packets crossed", len(landed))
+	}
+}

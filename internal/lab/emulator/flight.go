@@ -43,7 +43,7 @@ func (f *flight) offer(e *Emulator, data []byte, t time.Time) {
 	f.offered.Store(p.bytes)
 
 	fate, _ := p.draw(1)
-	if out, _ := p.outage(leaves); out || fate == lost {
+	if out, _ := p.outage(leaves); out || fate == lost || !p.fits(int64(len(data)+link.Headers)) {
 		return
 	}
 	if fate == corrupted {

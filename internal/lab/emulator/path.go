@@ -3,6 +3,7 @@ package emulator
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -14,6 +15,7 @@ type path struct {
 	link    contact.Link
 	weather LinkWeather
 	outages []contact.Contact // only the times are set
+	actual  []contact.Contact
 	rand    *rand.Rand
 
 	free  time.Time // when the transmitter has sent all that it was given
@@ -39,6 +41,15 @@ func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *pat
 			p.outages = append(p.outages, contact.Contact{Start: epoch.Add(o.Start), End: epoch.Add(o.End)})
 		}
 	}
+	for _, o := range w.Actual {
+		if o.From == l.From && o.To == l.To {
+			p.actual = append(p.actual, contact.Contact{
+				From: o.From, To: o.To, Start: epoch.Add(o.Start), End: epoch.Add(o.End),
+				Rate: o.Rate, Delay: time.Duration(o.Delay * float64(time.Second)),
+			})
+		}
+	}
+	slices.SortFunc(p.outages, func(a, b contact.Contact) int { return a.Start.Compare(b.Start) })
 	p.intact = p.trials(p.weather.Corrupt) - 1
 	p.enter(random.Float64() < p.weather.Loss)
 	return p
@@ -71,14 +82,32 @@ func (p *path) enter(faded bool) {
 	p.faded, p.lasts = faded, p.trials(leaves)
 }
 
+// contactAt is what the link really does from t until the contact's end.
+func (p *path) contactAt(plan *contact.Plan, t time.Time) (c contact.Contact, open bool) {
+	c, open = plan.Next(p.link.From, p.link.To, t)
+	open = open && c.Open(t)
+	for _, actual := range p.actual {
+		switch {
+		case actual.Open(t):
+			c, open = actual, true
+		case actual.Start.After(t) && actual.Start.Before(c.End):
+			c.End = actual.Start
+		}
+	}
+	return c, open
+}
+
+// fits reports whether a packet of that size crosses.
+func (p *path) fits(bytes int64) bool { return p.weather.MTU == 0 || bytes <= p.weather.MTU }
+
 // depart returns when something given to the transmitter at t starts to leave,
 // and in which contact.
 func (p *path) depart(plan *contact.Plan, t time.Time) (time.Time, contact.Contact, bool) {
 	if t.Before(p.free) {
 		t = p.free
 	}
-	c, ok := plan.Next(p.link.From, p.link.To, t)
-	if !ok || !c.Open(t) {
+	c, open := p.contactAt(plan, t)
+	if !open {
 		return t, c, false
 	}
 	if idle := math.Floor(float64(t.Sub(p.free)) / float64(max(c.TimeFor(link.MTU), 1))); idle >= 1 {
@@ -124,16 +153,17 @@ func (p *path) draw(most int) (f fate, n int) {
 	return f, n
 }
 
-// outage reports whether what leaves at t is lost, and until when that holds.
+// outage reports whether what leaves at t is lost, and until when that holds. It
+// forgets those that are over, so t must not go back.
 func (p *path) outage(t time.Time) (out bool, until time.Time) {
-	until = contact.Forever
-	for _, o := range p.outages {
-		if o.Open(t) {
-			return true, o.End
-		}
-		if o.Start.After(t) && o.Start.Before(until) {
-			until = o.Start
-		}
+	for len(p.outages) > 0 && !p.outages[0].End.After(t) {
+		p.outages = p.outages[1:]
 	}
-	return false, until
+	switch {
+	case len(p.outages) == 0:
+		return false, contact.Forever
+	case p.outages[0].Open(t):
+		return true, p.outages[0].End
+	}
+	return false, p.outages[0].Start
 }

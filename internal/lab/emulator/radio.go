@@ -9,10 +9,16 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/loop"
 )
 
-// simulatedLead makes a busy link cost about one event a second.
-const simulatedLead = 2 * time.Second
+const (
+	// simulatedLead makes a busy link cost about one event a second.
+	simulatedLead = 2 * time.Second
+	// simulatedQueue is what a transmitter buffers. A sender that keeps to the
+	// link's real rate never fills it.
+	simulatedQueue = 2 * simulatedLead
+)
 
 // Radio is every link of a simulated world. It carries runs of datagrams, not
 // bytes. A corrupt datagram is a lost one, and none is duplicated or reordered,
@@ -44,7 +50,12 @@ func (r *Radio) SetPlan(plan *contact.Plan) { r.plan = plan }
 // Attach gives a process its links, for as long as it lives. While its host is
 // partitioned, it neither hears nor is heard.
 func (r *Radio) Attach(p *world.Process, config link.Config) *link.Layer {
-	layer := link.New(p, config, antenna{r, p.Host()})
+	return r.AttachOn(p, p, config)
+}
+
+// AttachOn is Attach with links that run on another view of the process's loop.
+func (r *Radio) AttachOn(lp loop.Loop, p *world.Process, config link.Config) *link.Layer {
+	layer := link.New(lp, config, antenna{r, p.Host()})
 	alive := slices.DeleteFunc(r.listeners[config.Self], func(l listener) bool { return l.process.Dead() })
 	r.listeners[config.Self] = append(alive, listener{p, layer})
 	return layer
@@ -81,7 +92,8 @@ func (r *Radio) carry(run *link.Run) {
 		p = newPath(route, r.weather, world.Epoch, r.world.NewRand(fmt.Sprint("weather", route)))
 		r.paths[route] = p
 	}
-	start, c, open := p.depart(r.plan, world.Epoch.Add(r.world.Now()))
+	now := world.Epoch.Add(r.world.Now())
+	start, c, open := p.depart(r.plan, now)
 	if !open {
 		return
 	}
@@ -92,7 +104,7 @@ func (r *Radio) carry(run *link.Run) {
 		}
 		return sort.Search(run.Count, func(i int) bool { return !start.Add(c.TimeFor(run.Bytes(i))).Before(t) })
 	}
-	count := before(c.End)
+	count := min(before(c.End), before(now.Add(simulatedQueue+c.TimeFor(4*link.MTU))))
 	p.occupy(c, start, run.Bytes(count))
 
 	var heard []stretch
@@ -101,7 +113,7 @@ func (r *Radio) carry(run *link.Run) {
 		for end := min(before(until), count); next < end; {
 			f, n := p.draw(end - next)
 			if f == delivered && !out {
-				heard = append(heard, stretch{next, next + n})
+				heard = p.appendFitting(heard, run, stretch{next, next + n})
 			}
 			next += n
 		}
@@ -110,6 +122,23 @@ func (r *Radio) carry(run *link.Run) {
 	if len(heard) > 0 {
 		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, heard) })
 	}
+}
+
+// appendFitting adds the parts of s whose datagrams are small enough to cross.
+func (p *path) appendFitting(heard []stretch, run *link.Run, s stretch) []stretch {
+	if p.fits(link.MTU) {
+		return append(heard, s)
+	}
+	for i := s.first; i < s.end; i++ {
+		switch last := len(heard) - 1; {
+		case !p.fits(run.Bytes(i+1) - run.Bytes(i)):
+		case last >= 0 && heard[last].end == i:
+			heard[last].end++
+		default:
+			heard = append(heard, stretch{i, i + 1})
+		}
+	}
+	return heard
 }
 
 func (r *Radio) deliver(run *link.Run, heard []stretch) {

@@ -5,6 +5,7 @@ package emulator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 type Weather struct {
 	Links   []LinkWeather `yaml:"links"` // the last matching row wins
 	Outages []Outage      `yaml:"outages"`
+	Actual  []Opening     `yaml:"actual"` // where rows overlap, the last wins
 }
 
 // LinkWeather gives fractions of a link's datagrams.
@@ -26,6 +28,33 @@ type LinkWeather struct {
 	Corrupt   float64  `yaml:"corrupt"`
 	Duplicate float64  `yaml:"duplicate"`
 	Reorder   float64  `yaml:"reorder"`
+	// MTU, if set, is the largest packet that crosses, with its IP and UDP
+	// headers. Larger ones are lost without a word.
+	MTU int64 `yaml:"mtu"`
+}
+
+// Opening is a stretch in which a link is really open, whatever the plan says.
+type Opening struct {
+	From  contact.Node  `yaml:"from"`
+	To    contact.Node  `yaml:"to"`
+	Start time.Duration `yaml:"start"`
+	End   time.Duration `yaml:"end"`
+	Rate  int64         `yaml:"rate"`  // bytes a second
+	Delay float64       `yaml:"delay"` // seconds
+}
+
+// Links lists every link that is ever open, planned or not, in order.
+func Links(plan *contact.Plan, w Weather) (links []contact.Link) {
+	for _, from := range plan.Nodes() {
+		for _, to := range plan.Neighbours(from) {
+			links = append(links, contact.Link{From: from, To: to})
+		}
+	}
+	for _, o := range w.Actual {
+		links = append(links, contact.Link{From: o.From, To: o.To})
+	}
+	slices.SortFunc(links, contact.Link.Compare)
+	return slices.Compact(links)
 }
 
 // Outage loses everything sent from Start until End, which count from the epoch.
@@ -69,6 +98,9 @@ func (w *LinkWeather) Validate() error {
 	if w.Burst != 0 && !(w.Burst >= 1) {
 		return errors.New("burst is the mean length of a run of losses, so it is at least 1")
 	}
+	if w.MTU < 0 {
+		return errors.New("mtu is a packet's size in bytes, so it cannot be negative")
+	}
 	return nil
 }
 
@@ -76,6 +108,19 @@ func (w *LinkWeather) Validate() error {
 func (o *Outage) Validate() error {
 	if o.End <= o.Start {
 		return errors.New("an outage must start before it ends")
+	}
+	return nil
+}
+
+// Validate checks a row as it is read.
+func (o *Opening) Validate() error {
+	switch {
+	case o.From == 0 || o.To == 0 || o.From == o.To:
+		return errors.New("from and to must be two nodes' numbers")
+	case o.End <= o.Start:
+		return errors.New("a stretch must start before it ends")
+	case o.Rate <= 0 || !(o.Delay >= 0):
+		return errors.New("rate must be above 0, and delay at least 0")
 	}
 	return nil
 }

@@ -3,18 +3,18 @@
 package family
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/procs"
 )
 
 // Family is every descendant of this process. It reaps them all, so a process
@@ -145,32 +145,11 @@ func Freeze(pids ...int) []int {
 }
 
 // descendants lists those of some processes, without the processes themselves.
-func descendants(pids ...int) []int {
-	children := map[int][]int{}
-	entries, _ := os.ReadDir("/proc") // without it, there is nothing to find
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && !slices.Contains(pids, pid) {
-			parent := parentOf(pid)
-			children[parent] = append(children[parent], pid)
+func descendants(pids ...int) (found []int) {
+	for _, p := range procs.List().Trees(func(p procs.Process) bool { return slices.Contains(pids, p.PID) }) {
+		if !slices.Contains(pids, p.PID) {
+			found = append(found, p.PID)
 		}
 	}
-	found := slices.Clone(pids)
-	for i := 0; i < len(found); i++ {
-		found = append(found, children[found[i]]...)
-		delete(children, found[i])
-	}
-	return found[len(pids):]
-}
-
-// parentOf is 0 for a process that has ended.
-func parentOf(pid int) (parent int) {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if err != nil {
-		return 0
-	}
-	var state string
-	if _, err := fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &parent); err != nil {
-		return 0
-	}
-	return parent
+	return found
 }

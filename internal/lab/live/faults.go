@@ -9,7 +9,7 @@ import (
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/wait"
 )
 
 const (
@@ -22,10 +22,10 @@ const (
 func (r *run) localFaults() (faults []scenario.Fault) {
 	for _, fault := range r.Scenario.Faults {
 		local := false
-		for _, target := range fault.Target.Candidates() {
+		for _, target := range fault.Target.Candidates(0) {
 			if p := r.stage.Find(target.String()); p != nil {
 				local = true
-				p.Meddled = p.Meddled || fault.Kind == scenario.Partition || fault.Kind == scenario.Split || fault.Kind == scenario.SkewClock
+				p.OnFaultHost = p.OnFaultHost || fault.Kind == scenario.Partition || fault.Kind == scenario.Split || fault.Kind == scenario.SkewClock
 			}
 		}
 		if local {
@@ -62,7 +62,7 @@ func (r *run) playFaults(ctx context.Context, faults []scenario.Fault) {
 func (r *run) leader(ctx context.Context, group scenario.Target) int {
 	var local []*stage.Process
 	remote := -1
-	for _, target := range group.Candidates() {
+	for _, target := range group.Candidates(0) {
 		if p := r.stage.Find(target.String()); p != nil {
 			local = append(local, p)
 		} else {

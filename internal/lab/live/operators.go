@@ -10,16 +10,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/witness"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/spec"
 )
+
+// setUpDeadline is the wall time that a preinstalled instance has to become healthy.
+const setUpDeadline = 3 * time.Minute
 
 // operators submit this host's share of the apps, through the public API.
 type operators struct {
@@ -130,6 +133,10 @@ func (o *operators) attempt(op *scenario.Op) play.Answer {
 	if op.Kind != scenario.Deploy {
 		saved, err := o.client.Submit(o.ctx, submission)
 		return o.answer(op, saved, err)
+	}
+	if op.Version == 0 {
+		// Set-up starts every instance of a host at once, which takes wall time that no scenario means.
+		submission.Spec.Rollout.Deadline = spec.Duration(min(o.Speed*float64(setUpDeadline), float64(24*time.Hour)))
 	}
 	build := o.builds[buildName(op)]
 	files, err := build.write()

@@ -12,14 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lodestar/internal/config"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/lab/witness"
-	"lodestar/internal/wait"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/keys"
 )
 
 // Options say what to play, where and how fast.
@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 	if err != nil {
 		return nil, nil, err
 	}
-	r.Hosts = r.stage.Hosts
+	r.Hosts, r.clock.offset = r.stage.Hosts, r.stage.Barrier.Offset
 	defer r.stage.Close()
 	defer r.deafen()
 	diary, err := os.Create(r.stage.LogPath("lab"))
@@ -106,7 +106,7 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 		err = errors.Join(err, *death)
 	}
 	for _, p := range r.stage.WithRole(config.Agent) {
-		err = errors.Join(err, p.Ear.EndedEarly())
+		err = errors.Join(err, p.Witness.EndedEarly())
 	}
 	return r.log.Events(), r.stage.Delete, err
 }
@@ -132,7 +132,7 @@ func (r *run) died(p *stage.Process, how string) {
 func (r *run) listen() (err error) {
 	for _, p := range r.stage.WithRole(config.Agent) {
 		p.AppUser = strconv.Itoa(os.Geteuid())
-		if p.Ear, err = witness.Listen(r.id, p.Site, p.Index, &r.log, r.clock.Now); err != nil {
+		if p.Witness, err = witness.Listen(r.id, p.Site, p.Index, &r.log, r.clock.Now); err != nil {
 			return err
 		}
 	}
@@ -141,8 +141,8 @@ func (r *run) listen() (err error) {
 
 func (r *run) deafen() {
 	for _, p := range r.stage.Processes {
-		if p.Ear != nil {
-			p.Ear.Deafen()
+		if p.Witness != nil {
+			p.Witness.Close()
 		}
 	}
 }
@@ -181,6 +181,9 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 		err = r.awaitOthers(ctx)
 	}
 
+	if r.shared() {
+		r.say("the first host's clock is %v ahead of this one's, which the record allows for", r.stage.Barrier.Offset())
+	}
 	r.deafen()
 	covered := min(r.clock.Now(), r.Scenario.End())
 	stopWatching()
@@ -193,7 +196,7 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 		// The nodes stay up until every other host has ended its record too.
 		ctx, cancel := context.WithTimeout(ctx, longestEnding)
 		defer cancel()
-		_, err = r.stage.Company.Meet(ctx, "recorded")
+		_, err = r.stage.Barrier.Meet(ctx, "recorded")
 	}
 	return err
 }

@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/cluster/crew"
-	"lodestar/internal/config"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/message"
-	"lodestar/internal/wait"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/message"
 )
 
 // longestSetUp bounds a run's preparation.
@@ -22,14 +22,17 @@ const longestSetUp = time.Hour
 // setUp starts the fleet and installs its first apps, before the scenario's
 // time begins. Nobody knows how long that takes, so the nodes are told an early
 // time, and start again once every host is ready and the true one is known.
-func (r *run) setUp(ctx context.Context, o *operators) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, longestSetUp, fmt.Errorf("the fleet was not ready within %v", longestSetUp))
+func (r *run) setUp(whole context.Context, o *operators) error {
+	ctx, cancel := context.WithTimeoutCause(whole, longestSetUp, fmt.Errorf("the fleet was not ready within %v", longestSetUp))
 	defer cancel()
 	r.clock.set(time.Now().Add(longestSetUp), r.Speed)
 	if r.shared() {
 		r.say("waiting for all %d hosts", len(r.Hosts.Names))
 	}
-	present, err := r.stage.Company.Meet(ctx, "present")
+	present, err := r.stage.Barrier.Meet(ctx, "present")
+	if err == nil {
+		err = r.stage.Barrier.KeepTime(whole)
+	}
 	if err != nil {
 		return err
 	}
@@ -41,11 +44,11 @@ func (r *run) setUp(ctx context.Context, o *operators) error {
 	if err := r.preinstall(ctx, o); err != nil {
 		return err
 	}
-	if _, err := r.stage.Company.Meet(ctx, "installed"); err != nil {
+	if _, err := r.stage.Barrier.Meet(ctx, "installed"); err != nil {
 		return err
 	}
 	r.stage.Stop()
-	stopped, err := r.stage.Company.Meet(ctx, "stopped")
+	stopped, err := r.stage.Barrier.Meet(ctx, "stopped")
 	if err != nil {
 		return err
 	}
@@ -57,7 +60,7 @@ func (r *run) setUp(ctx context.Context, o *operators) error {
 		return err
 	}
 	r.say("ready, %v before the start", time.Until(setting.Start).Round(time.Second/10))
-	return r.stage.OpenLinks(setting)
+	return r.stage.OpenLinks(r.clock.time, r.Speed)
 }
 
 // notBeforeStart returns t, or the start that was asked for if that is later.
@@ -71,7 +74,7 @@ func (r *run) notBeforeStart(t time.Time) time.Time {
 // restartTakes is the time allowed for starting every node again. Every host
 // works out the same. One that needs longer plays on, late.
 func (r *run) restartTakes() time.Duration {
-	const base, eachNode, eachHost = 2 * time.Second, 15 * time.Millisecond, 20 * time.Millisecond
+	const base, eachNode, eachHost = 2 * time.Second, 60 * time.Millisecond, 20 * time.Millisecond
 	nodes, hosts := len(r.stage.Installation.Nodes()), len(r.Hosts.Names)
 	return base + eachNode*time.Duration(nodes/hosts) + eachHost*time.Duration(hosts)
 }
@@ -85,7 +88,7 @@ func (r *run) preinstall(ctx context.Context, o *operators) error {
 	if err := o.preinstall(ctx); err != nil {
 		return err
 	}
-	if _, err := r.stage.Company.Meet(ctx, "saved"); err != nil {
+	if _, err := r.stage.Barrier.Meet(ctx, "saved"); err != nil {
 		return err
 	}
 	loaded := slices.DeleteFunc(r.stage.WithRole(config.Controller), func(p *stage.Process) bool {
@@ -99,7 +102,7 @@ func (r *run) preinstall(ctx context.Context, o *operators) error {
 	if err := loaders.Wait(); err != nil {
 		return err
 	}
-	if _, err := r.stage.Company.Meet(ctx, "loaded"); err != nil {
+	if _, err := r.stage.Barrier.Meet(ctx, "loaded"); err != nil {
 		return err
 	}
 	if err := stage.Start(ctx, r.stage.WithRole(config.Controller, config.Agent)); err != nil {

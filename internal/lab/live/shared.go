@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/lab/record"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/wait"
 )
 
 // longestEnding bounds the wait for a host that has died without a word.
@@ -24,7 +24,7 @@ func (r *run) awaitOthers(ctx context.Context) error {
 	if r.Hosts.Owns(0) {
 		wait.For(ctx, time.Second) // for the watchers to record what was just read
 	}
-	_, err := r.stage.Company.Meet(ctx, "played")
+	_, err := r.stage.Barrier.Meet(ctx, "played")
 	return err
 }
 

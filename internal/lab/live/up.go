@@ -12,10 +12,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"lodestar/internal/config"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/spec"
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/spec"
 )
 
 // NodesFile lists a fleet's processes, in the directory of Up.
@@ -59,7 +59,7 @@ func (f Fleet) start(ctx context.Context) error {
 			p.AppUser = strconv.Itoa(os.Geteuid())
 		}
 	}
-	if err := errors.Join(f.SetClock(f.Clock), f.OpenLinks(f.Clock)); err != nil {
+	if err := errors.Join(f.SetClock(f.Clock), f.OpenLinks(f.Clock.Now, f.Clock.Speed)); err != nil {
 		return err
 	}
 	if err := stage.Start(ctx, f.Processes); err != nil {

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/wait"
 )
 
 // watchReplica reads one ground replica's status onto the board: an app's rows

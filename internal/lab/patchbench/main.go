@@ -23,9 +23,10 @@ import (
 	"syscall"
 	"time"
 
+	"lodestar/internal/content/inflate"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/artifact"
-	"lodestar/internal/release"
-	"lodestar/internal/units"
+	"lodestar/internal/platform/units"
 )
 
 // rival is a public tool. In its arguments, OLD, NEW and PATCH stand for the files.
@@ -110,12 +111,22 @@ func (b bench) roundTrip(old, next string) (made, applied usage, err error) {
 	if applied, output, err = run(b.lodestar, "patch", "apply", old, file, dir, "-o", "json"); err != nil {
 		return made, applied, err
 	}
-	want, err1 := release.Read(context.Background(), next, release.Discard)
+	want, err1 := stored(next)
 	got, err2 := release.Read(context.Background(), dir, release.Discard)
 	if err = errors.Join(err1, err2, json.Unmarshal(output, &applied), release.Remove(dir)); err == nil && got.ID() != want.ID() {
 		err = fmt.Errorf("the patch did not rebuild %s", next)
 	}
 	return made, applied, err
+}
+
+// stored is the release that an artifact becomes, its images inflated.
+func stored(path string) (*release.Manifest, error) {
+	artifact, err := release.Open(context.Background(), path)
+	if err != nil {
+		return nil, err
+	}
+	defer artifact.Close()
+	return inflate.Images(context.Background(), inflate.Guess(artifact.Manifest, artifact), artifact.Manifest, artifact)
 }
 
 func row(cells ...any) {

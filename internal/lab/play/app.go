@@ -4,17 +4,23 @@ import (
 	"fmt"
 	"strconv"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/spec"
 )
 
 // What a lab app finds in its environment.
 const (
 	VersionEnv = "LAB_VERSION"
 	BrokenEnv  = "LAB_BROKEN" // set if it must fail its health check
+	// SecretEnv must hold the app's Secret if WantsSecretEnv is set.
+	SecretEnv      = "LAB_SECRET"
+	WantsSecretEnv = "LAB_WANTS_SECRET"
 )
+
+// Secret is the value that one version of an app is given.
+func Secret(app string, version int) string { return fmt.Sprintf("the secret of %s %d", app, version) }
 
 // Program is what the lab's apps run.
 type Program struct {
@@ -32,7 +38,13 @@ func Preinstall(app *scenario.App) *scenario.Op {
 func (p Program) Submission(app *scenario.App, op *scenario.Op, release digest.Sum) api.Submission {
 	submission := api.Submission{
 		Action: api.Action(op.Kind), App: op.App, Targets: api.Targets{Clusters: op.Clusters},
-		RequestID: fmt.Sprintf("lab-%s-%d", op.App, op.Line), Priority: &op.Priority, Abandon: op.Abandon,
+		RequestID: fmt.Sprintf("lab-%s-%d", op.App, op.Line), Priority: &op.Priority, Abandon: op.Abandon, Purge: op.Purge,
+	}
+	if len(op.Waves) > 0 {
+		submission.Waves = &api.Waves{}
+		for _, wave := range op.Waves {
+			submission.Waves.First = append(submission.Waves.First, api.Targets{Clusters: wave})
+		}
 	}
 	if op.Kind != scenario.Deploy {
 		return submission
@@ -43,6 +55,12 @@ func (p Program) Submission(app *scenario.App, op *scenario.Op, release digest.S
 	wanted.Env = map[string]string{VersionEnv: strconv.Itoa(op.Version)}
 	if op.Broken {
 		wanted.Env[BrokenEnv] = "1"
+	}
+	if op.Secret {
+		submission.Secrets, wanted.Env[WantsSecretEnv] = spec.Secrets{SecretEnv: Secret(op.App, op.Version)}, "1"
+	}
+	if op.Staged > 0 {
+		submission.NotBefore = scenario.Epoch.Add(op.At + op.Staged)
 	}
 	submission.Release, submission.Spec, submission.Required = release, wanted, op.Required
 	return submission

@@ -6,7 +6,7 @@ import (
 
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/lan"
+	"lodestar/internal/platform/lan"
 )
 
 // Reading is one row of one ground replica's status.

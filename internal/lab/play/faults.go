@@ -48,6 +48,11 @@ type AppCrasher interface {
 	CrashApps()
 }
 
+// Slower is a Victim whose syncs can be slowed. Any other is paused instead.
+type Slower interface {
+	SetSyncTime(each time.Duration)
+}
+
 // Faults plays a scenario's faults. They may overlap on one process, which then
 // recovers when the last of a kind ends.
 type Faults struct {
@@ -57,6 +62,10 @@ type Faults struct {
 	// Leader returns the index of the replica that leads the target's group, or
 	// any index if none does.
 	Leader func(target scenario.Target) int
+	// Struck, if set, is told that index.
+	Struck func(fault scenario.Fault, index int)
+	// Standbys counts each cluster's.
+	Standbys map[string]int
 	// Shortest is the least that a fault lasts.
 	Shortest time.Duration
 	// Age is how old a stale disk is.
@@ -72,7 +81,7 @@ type afflicted struct {
 	Victim
 	// down counts those that keep the process down, and dead those that took its apps too.
 	down, dead, paused, partitioned, split, full int
-	skew                                         time.Duration
+	skew, syncTime                               time.Duration
 }
 
 type diskCopy struct{ putBack, discard func() }
@@ -86,7 +95,7 @@ func (p *Faults) Play(faults []scenario.Fault) {
 		}
 		p.Clock.At(f.At-p.Age(f), func() {
 			copies := map[scenario.Target]diskCopy{}
-			for _, target := range f.Target.Candidates() {
+			for _, target := range f.Target.Candidates(p.Standbys[f.Target.Site]) {
 				p.with(target, func(v *afflicted) {
 					putBack, discard := v.CopyDisk()
 					copies[target] = diskCopy{putBack, discard}
@@ -116,7 +125,9 @@ func (p *Faults) with(target scenario.Target, act func(*afflicted)) {
 func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 	target := f.Target
 	if target.Index == scenario.Leader {
-		target.Index = p.Leader(target)
+		if target.Index = p.Leader(target); p.Struck != nil {
+			p.Struck(f, target.Index)
+		}
 	}
 	for other, unused := range copies {
 		if other != target {
@@ -128,6 +139,9 @@ func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 			crasher.CrashApps()
 		} else if f.Kind == scenario.CrashApps {
 			f.Kind = scenario.Kill
+		}
+		if _, ok := v.Victim.(Slower); !ok && f.Kind == scenario.SlowDisk {
+			f.Kind = scenario.Pause
 		}
 		v.change(f, +1)
 		switch f.Kind {
@@ -181,6 +195,9 @@ func (v *afflicted) change(f scenario.Fault, step int) {
 		if crosses(&v.full) {
 			v.SetFull(begins)
 		}
+	case scenario.SlowDisk:
+		v.syncTime += time.Duration(step) * f.By
+		v.Victim.(Slower).SetSyncTime(v.syncTime)
 	case scenario.SkewClock:
 		v.skew += time.Duration(step) * f.By
 		v.SetSkew(v.skew)

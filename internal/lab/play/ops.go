@@ -8,7 +8,7 @@ import (
 
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 // Clock is the lab's own clock, in fleet time since the start. Its callbacks

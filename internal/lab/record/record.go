@@ -30,8 +30,21 @@ const (
 	Start   Kind = "start"   // T, ID, Cluster, Machine, App, Generation, Version, Intact
 	Stop    Kind = "stop"    // T, ID
 	Shown   Kind = "shown"   // Asked, T, Cluster, App; and after a first report Generation, State, Observed
-	Link    Kind = "link"    // From, To, Bytes
-	Relay   Kind = "relay"   // Name, PeakBytes
+	// The simulator alone witnesses these.
+	Carried  Kind = "carried"  // Asked (the export), T (the import), Cluster
+	Found    Kind = "found"    // T, Cluster, Machine, App, Generation, Writer (the oldest of the data)
+	Purged   Kind = "purged"   // T, Cluster, Machine, App, Writer (the newest of the data)
+	Held     Kind = "held"     // Asked (the crew's hold was confirmed), T (they began to lift it), Cluster
+	Override Kind = "override" // T, Cluster: the crew has given up the silent keepers
+	Roster   Kind = "roster"   // T, Cluster, Name (the keepers, as targets with spaces between), State (Proposed or Done)
+	Voters   Kind = "voters"   // T, Cluster, Name (the controllers that vote from now on, as in a roster)
+	Seated   Kind = "seated"   // T, Cluster, Machine: that controller restarts, to take or leave a voter's place
+	Damaged  Kind = "damaged"  // T, Cluster, Machine: a bit has flipped in that machine's copy of a release
+	Backup   Kind = "backup"   // T: when the one that the ground is restored from was asked for
+	Outcome  Kind = "outcome"  // T, Cluster, App, Generation, State: the ground's history, in the end
+
+	Link  Kind = "link"  // From, To, Bytes
+	Relay Kind = "relay" // Name, PeakBytes
 )
 
 // The modes of a run.
@@ -40,12 +53,20 @@ const (
 	Simulated = "simulated"
 )
 
+// The states of a roster.
+const (
+	Proposed = "proposed"
+	Done     = "done"
+)
+
 // The states that the ground shows.
 const (
 	RollingOut = "rolling-out"
 	Running    = "running"
 	Failed     = "failed"
 	Removed    = "removed"
+	// Superseded is only in history.
+	Superseded = "superseded"
 )
 
 // Event is one line. Times are seconds of fleet time on the lab's clock.
@@ -68,6 +89,8 @@ type Event struct {
 	Machine int    `json:"machine"`
 	Version int    `json:"version"`
 	Intact  bool   `json:"intact"`
+
+	Writer uint64 `json:"writer"` // a generation that wrote to a data directory
 
 	Asked    float64  `json:"asked"`
 	State    string   `json:"state"` // empty before the first report
@@ -107,6 +130,24 @@ func (e Event) fields() []any {
 		}
 		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster, "app", e.App,
 			"generation", generation, "state", state, "observed", e.Observed}
+	case Carried, Held:
+		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster}
+	case Found:
+		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App, "generation", e.Generation, "writer", e.Writer}
+	case Purged:
+		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App, "writer", e.Writer}
+	case Override:
+		return []any{"t", e.T, "cluster", e.Cluster}
+	case Roster:
+		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name, "state", e.State}
+	case Voters:
+		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name}
+	case Seated, Damaged:
+		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine}
+	case Backup:
+		return []any{"t", e.T}
+	case Outcome:
+		return []any{"t", e.T, "cluster", e.Cluster, "app", e.App, "generation", e.Generation, "state", e.State}
 	case Link:
 		return []any{"from", e.From, "to", e.To, "bytes", e.Bytes}
 	case Relay:

@@ -2,11 +2,13 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"lodestar/internal/spec"
-	"lodestar/internal/yamlfile"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/spec"
 )
 
 func (s *Scenario) checkHeader() error {
@@ -17,6 +19,11 @@ func (s *Scenario) checkHeader() error {
 		return yamlfile.Field("duration", "it must be above zero")
 	case s.Drain < 0:
 		return yamlfile.Field("drain", "it cannot be negative")
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Standbys)) {
+		if count, most := s.Standbys[name], lan.MostControllers-lan.Replicas; s.Cluster(name) == nil || count < 0 || count > most {
+			return yamlfile.Field("standbys."+name, "it must be a cluster of %s, with 0 to %d", FleetFile, most)
+		}
 	}
 	for i, app := range s.Apps {
 		path := fmt.Sprintf("apps[%d].", i)
@@ -66,6 +73,9 @@ func (s *Scenario) checkTarget(t Target) error {
 	}
 	if c := s.Cluster(t.Site); c != nil && t.Role == Machine && t.Index >= c.Machines {
 		return yamlfile.Field("target", "%s has only machines 0 to %d", t.Site, c.Machines-1)
+	}
+	if count := lan.Replicas + s.Standbys[t.Site]; t.Role == Controller && t.Index >= count {
+		return yamlfile.Field("target", "%s has only controllers 0 to %d", t.Site, count-1)
 	}
 	return s.checkClusters("target", []string{t.Site})
 }

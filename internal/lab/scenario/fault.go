@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"lodestar/internal/lan"
-	"lodestar/internal/yamlfile"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/yamlfile"
 )
 
 // FaultKind is what happens to a node.
@@ -27,12 +27,13 @@ const (
 	Split       FaultKind = "split" // a replica cut off from the other two only
 	CorruptDisk FaultKind = "corrupt-disk"
 	FillDisk    FaultKind = "fill-disk"
+	SlowDisk    FaultKind = "slow-disk" // each sync takes By
 	SkewClock   FaultKind = "skew-clock"
 	CrashApps   FaultKind = "crash-apps" // a machine's instances die, and its agent runs on
 )
 
 // FaultKinds lists them all.
-var FaultKinds = []FaultKind{Kill, KillAgent, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock, CrashApps}
+var FaultKinds = []FaultKind{Kill, KillAgent, PowerOff, Pause, Wipe, StaleDisk, Partition, Split, CorruptDisk, FillDisk, SkewClock, CrashApps, SlowDisk}
 
 // Fault is one line of faults.jsonl.
 type Fault struct {
@@ -40,7 +41,7 @@ type Fault struct {
 	Kind   FaultKind     `yaml:"fault"`
 	Target Target        `yaml:"target"`
 	For    time.Duration `yaml:"for"`
-	By     time.Duration `yaml:"by"` // for SkewClock
+	By     time.Duration `yaml:"by"` // for SkewClock and SlowDisk
 }
 
 // String is the fault's line.
@@ -63,8 +64,10 @@ func (f Fault) Validate() error {
 		return yamlfile.Field("target", "only a machine has apps")
 	case f.For < 0:
 		return yamlfile.Field("for", "it cannot be negative")
-	case f.Kind != SkewClock && f.By != 0:
-		return yamlfile.Field("by", "only skew-clock has it")
+	case f.Kind == SlowDisk && f.By <= 0:
+		return yamlfile.Field("by", "it must say how long a sync takes")
+	case f.Kind != SkewClock && f.Kind != SlowDisk && f.By != 0:
+		return yamlfile.Field("by", "only skew-clock and slow-disk have it")
 	}
 	return nil
 }
@@ -96,11 +99,11 @@ type Target struct {
 }
 
 // Candidates lists the processes that a target may turn out to mean.
-func (t Target) Candidates() []Target {
+func (t Target) Candidates(standbys int) []Target {
 	if t.Index != Leader {
 		return []Target{t}
 	}
-	all := make([]Target, lan.Replicas)
+	all := make([]Target, lan.Replicas+standbys)
 	for i := range all {
 		all[i] = Target{t.Role, t.Site, i}
 	}
@@ -142,7 +145,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 	default:
 		*t = Target{Role: Ground, Index: index}
 	}
-	if t.String() != string(text) || t.Index < Leader || t.Role != Machine && t.Index >= lan.Replicas {
+	if t.String() != string(text) || t.Index < Leader || t.Role == Ground && t.Index >= lan.Replicas || t.Role == Controller && t.Index >= lan.MostControllers {
 		return fmt.Errorf("%q is not ground/0..2, ground/leader, relay/NAME, cluster/NAME/controller/0..2, cluster/NAME/leader or cluster/NAME/machine/I", text)
 	}
 	return nil

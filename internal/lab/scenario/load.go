@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/exit"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/yamlfile"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/scenarios"
 )
 

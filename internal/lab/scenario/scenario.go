@@ -9,10 +9,10 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/message"
-	"lodestar/internal/spec"
-	"lodestar/internal/units"
-	"lodestar/internal/yamlfile"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Epoch is the fleet time at which every scenario starts.
@@ -39,6 +39,8 @@ type Header struct {
 	// Rough marks a scenario whose faults may take most of a small cluster's
 	// machines at once, so that their number says little about what is running.
 	Rough bool `yaml:"rough"`
+	// Standbys counts those of each cluster that has any. Only the simulator has them.
+	Standbys map[string]int `yaml:"standbys"`
 }
 
 // End is when the run stops at the latest.
@@ -104,6 +106,18 @@ type Op struct {
 	Required bool    `yaml:"required"`
 	// Abandon deploys version 0 again, to free an app that waits for a decision.
 	Abandon bool `yaml:"abandon"`
+	// Secret gives the app one, which it checks.
+	Secret bool `yaml:"secret"`
+	// Staged is how long after At it may begin.
+	Staged time.Duration `yaml:"staged"`
+	// If PausedFor is set, the simulator's operator pauses it PausedAfter it is saved.
+	PausedAfter time.Duration `yaml:"pausedAfter"`
+	PausedFor   time.Duration `yaml:"pausedFor"`
+
+	// Waves are the clusters that go first, in order. The others come last.
+	Waves [][]string `yaml:"waves"`
+	// Purge makes a removal delete the app's data.
+	Purge bool `yaml:"purge"`
 }
 
 // Validate checks what an op can get wrong by itself.
@@ -121,6 +135,10 @@ func (op *Op) Validate() error {
 		return yamlfile.Field("broken", "a deploy cannot be both broken and required")
 	case op.Kind != Deploy && (op.Version != 0 || op.Change != 0 || op.Broken || op.Required || op.Abandon):
 		return yamlfile.Field("op", "only a deploy has version, change, broken, required or abandon")
+	case op.Kind != Deploy && (op.Secret || op.Staged != 0 || op.PausedFor != 0):
+		return yamlfile.Field("op", "only a deploy has secret, staged or pausedFor")
+	case op.Purge && op.Kind != Remove:
+		return yamlfile.Field("purge", "only a removal has it")
 	case op.Abandon && (op.Version != 0 || op.Change != 0):
 		return yamlfile.Field("abandon", "it deploys version 0, so it takes no version or change")
 	}

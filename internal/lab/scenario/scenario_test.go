@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"lodestar/internal/exit"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/platform/exit"
 	"lodestar/scenarios"
 )
 

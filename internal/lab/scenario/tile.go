@@ -18,6 +18,7 @@ func (s *Scenario) Tile(copies int) (*Scenario, error) {
 	}
 	big := &Scenario{Header: s.Header}
 	big.Name, big.Apps, big.Fleet.Ground = fmt.Sprintf("%s x%d", s.Name, copies), nil, s.Fleet.Ground
+	big.Standbys = map[string]int{}
 	schedule := contact.Schedule{Period: s.Plan.Schedule().Period}
 	var stride contact.Node
 	for _, site := range s.Fleet.Sites() {
@@ -71,6 +72,9 @@ func (t tile) addSites(big, s *Scenario) {
 		big.Fleet.Relays = append(big.Fleet.Relays, relay)
 	}
 	for _, cluster := range s.Fleet.Clusters {
+		if count := s.Standbys[cluster.Name]; count > 0 {
+			big.Standbys[t.name(cluster.Name)] = count
+		}
 		cluster.Name, cluster.Node = t.name(cluster.Name), t.node(cluster.Node)
 		big.Fleet.Clusters = append(big.Fleet.Clusters, cluster)
 	}
@@ -96,6 +100,10 @@ func (t tile) addLinks(schedule *contact.Schedule, weather *emulator.Weather, s 
 		outage.From, outage.To = t.selector(outage.From), t.selector(outage.To)
 		weather.Outages = append(weather.Outages, outage)
 	}
+	for _, opening := range s.Weather.Actual {
+		opening.From, opening.To = t.node(opening.From), t.node(opening.To)
+		weather.Actual = append(weather.Actual, opening)
+	}
 }
 
 func (t tile) addWork(big, s *Scenario) {
@@ -105,6 +113,10 @@ func (t tile) addWork(big, s *Scenario) {
 	}
 	for _, op := range s.Ops {
 		op.App, op.Clusters = t.name(op.App), t.names(op.Clusters)
+		op.Waves = slices.Clone(op.Waves)
+		for i, wave := range op.Waves {
+			op.Waves[i] = t.names(wave)
+		}
 		big.Ops = append(big.Ops, op)
 	}
 	for _, fault := range s.Faults {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestTilesShareOnlyTheGround(t *testing.T) {
-	s, err := scenario.Load("chaos")
+	s, err := scenario.Load("drift")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,6 +21,9 @@ func TestTilesShareOnlyTheGround(t *testing.T) {
 	ground := s.Fleet.Ground.Node
 	if len(big.Ops) != 3*len(s.Ops) || len(big.Plan.Neighbours(ground)) != 3*len(s.Plan.Neighbours(ground)) || len(big.Plan.Nodes()) != len(big.Fleet.Sites()) {
 		t.Fatalf("%d ops and nodes %v", len(big.Ops), big.Plan.Nodes())
+	}
+	if n := len(s.Weather.Actual); n == 0 || len(big.Weather.Actual) != 3*n {
+		t.Errorf("%d real windows became %d", n, len(big.Weather.Actual))
 	}
 	for _, op := range big.Ops {
 		if big.App(op.App) == nil || big.Cluster(op.Clusters[0]) == nil {

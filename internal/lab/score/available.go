@@ -7,10 +7,14 @@ import (
 )
 
 // checkStop checks that a stop leaves enough good replicas. One that takes no
-// good replica away is harmless where a headless time may have left too few.
+// good replica away is harmless where a wait may have left too few.
 func (r *replayer) checkStop(e record.Event, before int) {
 	left := r.healthy(e.T)
-	if e.Kind != record.Stop || r.site.wasHeadless(e.T, e.T) || left == before && r.site.wasHeadless(0, e.T) || r.belowFloor(e.T-r.site.notice, e.T) {
+	if before >= r.replicas {
+		r.whole = e.T
+	}
+	harmless := left == before && (r.site.wasHeadless(0, e.T) || r.site.mayHaveWaited(r.whole, e.T))
+	if e.Kind != record.Stop || r.site.wasHeadless(e.T, e.T) || harmless || r.belowFloor(e.T-r.site.notice, e.T) {
 		return
 	}
 	if r.replicas-left > max(1, r.replicas/2)+r.site.down(e.T, e.T) {
@@ -24,7 +28,7 @@ func (r *replayer) checkAvailable(next float64) {
 	switch since := next - site.patience; {
 	case wrong <= r.frozen(next):
 		r.progress = next
-	case r.progress < since && wrong > site.down(since, next) && !site.wasHeadless(since, next) && !r.belowFloor(since, next):
+	case r.progress < since && wrong > site.down(since, next) && !site.mayHaveWaited(since, next) && !r.belowFloor(since, next):
 		r.broke(Available, next, "has been left running versions %v, not %d of a good one", r.versions(), r.replicas)
 	}
 }

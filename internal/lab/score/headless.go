@@ -2,7 +2,9 @@ package score
 
 import (
 	"slices"
+	"strings"
 
+	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 )
 
@@ -10,52 +12,95 @@ const (
 	// recoveryTrips is for a lost charter, a new epoch, a lost release, and one
 	// message that goes astray.
 	recoveryTrips = 4
-	// pleading is the least time that controllers are without a group before
-	// they ask the ground for a new epoch.
-	pleading = 600
+	// requesting is the least time that a cluster waits for silent keepers before it
+	// asks the ground for a new epoch.
+	requesting = 600
 	// rejoining is how long a controller that is back may need to read its peers.
 	rejoining = 1
 )
 
-// findHeadless finds where faults on different controllers overlap, which no
-// standard scenario has. The faults are in order of time.
-func (s *site) findHeadless(faults []scenario.Fault) {
-	for len(faults) > 0 {
-		count, end := 1, during(faults[0]).to
-		for ; count < len(faults) && during(faults[count]).from <= end+s.notice; count++ {
-			end = max(end, during(faults[count]).to)
-		}
-		s.excuseOverlaps(faults[:count], end)
-		faults = faults[count:]
-	}
+// voters are the controllers that hold the three places, for a time.
+type voters struct {
+	stretch
+	controllers []int
 }
 
-// excuseOverlaps takes faults that follow each other with no pause until end.
-// Controllers that are all back with two disks before a plea can be answered
-// simply go on. Others may need a new epoch.
-func (s *site) excuseOverlaps(faults []scenario.Fault, end float64) {
-	var lost []scenario.Fault
-	for _, f := range faults {
-		losesDisk := f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk || f.Kind == scenario.CorruptDisk
-		if losesDisk && (len(lost) == 0 || !onSameController(lost[0], f)) {
-			lost = append(lost, f)
+func (v voters) hit(f scenario.Fault) bool {
+	return f.Target.Index == scenario.Leader || slices.Contains(v.controllers, f.Target.Index)
+}
+
+// noteVoters lets the voters before count on for as long as the news may take.
+func (s *site) noteVoters(e record.Event) {
+	next := voters{stretch: stretch{e.T, never}}
+	for name := range strings.FieldsSeq(e.Name) {
+		var target scenario.Target
+		if target.UnmarshalText([]byte(name)) == nil {
+			next.controllers = append(next.controllers, target.Index)
 		}
 	}
-	// One that is cut off pleads by itself, before any overlap.
-	goesOn := len(lost) < 2 && end+s.notice < s.answered(faults[0].At.Seconds()+pleading, 0)
-	for i, later := range faults {
-		for _, earlier := range faults[:i] {
-			from, over := later.At.Seconds(), min(during(earlier).to, during(later).to)
-			switch {
-			case during(earlier).to+rejoining <= from, onSameController(earlier, later):
-			case goesOn:
-				s.headless = append(s.headless, stretch{from, end})
-			default:
-				recovery := stretch{from, s.recovered(max(over, from))}
-				s.headless, s.reforming = append(s.headless, recovery), append(s.reforming, recovery)
+	s.voters[len(s.voters)-1].to = e.T + s.notice
+	s.voters = append(s.voters, next)
+}
+
+// findHeadless finds where faults on different voters overlap, which no
+// standard scenario has. Two controllers that are back must go on with no word
+// from the ground, unless a release has to be sent again.
+func (s *site) findHeadless() {
+	for i, later := range s.onControllers {
+		for _, earlier := range s.onControllers[:i] {
+			overlap := stretch{later.At.Seconds(), min(during(earlier).to, during(later).to)}
+			if during(earlier).to+rejoining <= overlap.from || onSameController(earlier, later) {
+				continue
+			}
+			if refetch := (stretch{overlap.from, s.recovered(max(overlap.from, overlap.to))}); s.mayLoseReleases(earlier, later, refetch.to) {
+				s.waits = append(s.waits, refetch)
+			}
+			if s.standbyServes(overlap) {
+				overlap.to = min(overlap.to, overlap.from+dropping)
+			}
+			for _, v := range s.voters {
+				both := stretch{max(overlap.from, v.from), min(max(overlap.from, overlap.to), v.to)}
+				if both.from <= both.to && v.hit(earlier) && v.hit(later) {
+					s.headless = append(s.headless, both)
+				}
 			}
 		}
 	}
+}
+
+// mayLoseReleases reports whether two faults on controllers may take their copies of
+// a release, while some machine's copy is gone too, damaged or out of reach.
+func (s *site) mayLoseReleases(a, b scenario.Fault, until float64) bool {
+	lacks := func(f scenario.Fault) bool { return losesDisk(f) || silences(f) && f.For.Seconds() > requesting }
+	gone := slices.ContainsFunc(s.onMachines, func(f scenario.Fault) bool {
+		return lacks(f) && during(f).from <= until && (losesDisk(f) || during(b).from <= during(f).to)
+	})
+	damaged := slices.ContainsFunc(s.damaged, func(t float64) bool { return t <= during(b).to })
+	return lacks(a) && lacks(b) && (losesDisk(a) || losesDisk(b)) && (gone || damaged)
+}
+
+func losesDisk(f scenario.Fault) bool {
+	return f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk || f.Kind == scenario.CorruptDisk
+}
+
+// standbyServes reports whether only two controllers fail in a stretch, one of them
+// by falling silent, and the cluster has a standby to take its place.
+func (s *site) standbyServes(overlap stretch) bool {
+	failing, silent := map[int]bool{}, false
+	for _, f := range s.onControllers {
+		if during(f).from <= overlap.to && overlap.from <= during(f).to {
+			failing[f.Target.Index] = true
+			silent = silent || silences(f) && during(f).from <= overlap.from && overlap.to <= during(f).to
+		}
+	}
+	return s.standbys > 0 && len(failing) == 2 && silent && !failing[scenario.Leader]
+}
+
+// silences reports whether a fault keeps a node from its fellow replicas while it lasts.
+func silences(f scenario.Fault) bool {
+	return slices.Contains([]scenario.FaultKind{
+		scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.Split, scenario.Wipe, scenario.StaleDisk,
+	}, f.Kind)
 }
 
 func onSameController(a, b scenario.Fault) bool {
@@ -75,11 +120,34 @@ func (s *site) recovered(t float64) float64 {
 	return t
 }
 
-// wasHeadless reports whether the controllers may have been unable to act at
-// any time from one to another.
+// wasHeadless reports whether the controllers may have had no leader at any time
+// from one to another.
 func (s *site) wasHeadless(from, to float64) bool { return s.touches(s.headless, from, to) }
 
-// mayHaveReformed reports whether they may have begun a new epoch in that time.
+// mayHaveWaited reports whether the cluster may have been unable to start or record
+// anything in that time, for want of a leader, keepers or a release.
+func (s *site) mayHaveWaited(from, to float64) bool {
+	return s.wasHeadless(from, to) || s.touches(s.waits, from, to)
+}
+
+// provedBy is when a cluster must have seen a release proved that had all its replicas at t.
+// One that loses its leader or its keepers' memory just then may never see that.
+func (s *site) provedBy(t float64) float64 {
+	for waited := true; waited; {
+		if s.wasHeadless(t, t+s.notice) || s.mayHaveReformed(t, t+s.notice) {
+			return never
+		}
+		waited = false
+		for _, wait := range s.waits {
+			if over := wait.to + s.patience; wait.from <= t+s.notice && t < over {
+				t, waited = over, true
+			}
+		}
+	}
+	return t
+}
+
+// mayHaveReformed reports whether the ground may have declared a roster in that time.
 func (s *site) mayHaveReformed(from, to float64) bool { return s.touches(s.reforming, from, to) }
 
 func (s *site) touches(stretches []stretch, from, to float64) bool {

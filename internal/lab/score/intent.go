@@ -16,12 +16,15 @@ type intent struct {
 	generation uint64
 	version    int
 	outcome    string // the state that it should settle in
+	lost       bool   // with every copy of the ground's, so it need not arrive
 
 	floor    float64
+	carried  float64 // the earliest that media can have brought it
 	waived   float64 // when an operator abandoned it
 	began    float64 // its first hook or start
 	possible float64 // the earliest that its outcome can have been true
 	settled  float64 // when its outcome was witnessed
+	full     float64 // and when that was beyond doubt
 	done     float64 // when it, or a permitted newer one, settled
 	doneFrom float64 // when that one began
 	shown    float64 // when the ground showed that
@@ -42,6 +45,7 @@ func (c *checker) checkAnswers(events []record.Event) {
 			c.Saves = append(c.Saves, e.T-c.scenario.Ops[e.Line-1].At.Seconds())
 		}
 	}
+	c.findLostOps(events)
 	newest := map[string]uint64{}
 	for i := range c.scenario.Ops {
 		op := &c.scenario.Ops[i]
@@ -56,10 +60,12 @@ func (c *checker) checkAnswers(events []record.Event) {
 		case !tooBig && generation == refused:
 			c.broke(NeverDropped, "op %d was refused although it is within the quota", op.Line)
 		case !tooBig:
-			if generation <= newest[op.App] {
-				c.broke(Saved, "op %d got generation %d, not above %d", op.Line, generation, newest[op.App])
+			if passed := max(newest[op.App], c.relearnt(op, events)); generation <= passed {
+				c.broke(Saved, "op %d got generation %d, not above %d", op.Line, generation, passed)
 			}
-			newest[op.App] = generation
+			if lost, ok := c.lostOp(op); !ok || lost.noticed {
+				newest[op.App] = generation
+			}
 			c.addIntents(op, generation)
 		}
 	}
@@ -74,8 +80,16 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 		h := c.history(placement{cluster, op.App})
 		in := &intent{
 			op: op, generation: generation, version: op.Version, outcome: record.Running,
-			floor:  c.network.arrival(reach, h.site.node),
-			waived: never, began: never, possible: never, settled: never, done: never, shown: never,
+			floor:   c.network.arrival(reach, h.site.node),
+			carried: never, waived: never, began: never, possible: never, settled: never, full: never, done: never, shown: never,
+		}
+		if _, in.lost = c.lostOp(op); in.lost {
+			in.waived = 0 // no later intent names it
+		}
+		for _, journey := range h.site.media {
+			if op.At.Seconds() <= journey.from {
+				in.floor, in.carried = min(in.floor, journey.to), min(in.carried, journey.to)
+			}
 		}
 		switch {
 		case op.Kind == scenario.Remove:

@@ -19,7 +19,7 @@ func (h *history) checkCarried() (least int64) {
 		// Half, since the lab rounds and scatters them.
 		bytes := math.Floor(float64(h.spec.Size) * in.op.Change / 2)
 		first := slices.IndexFunc(h.acts, func(e record.Event) bool { return e.Kind == record.Start && e.Version == in.version })
-		if bytes == 0 || first < 0 {
+		if bytes == 0 || first < 0 || h.acts[first].T >= in.carried-rounding {
 			continue
 		}
 		least += int64(bytes)
@@ -42,7 +42,7 @@ func (c *checker) checkLinks(events []record.Event, needed map[uint64]int64) {
 		c.LinkBytes += e.Bytes
 		received[e.To] += e.Bytes
 		sent[e.From] += e.Bytes
-		if l := c.network.links[[2]uint64{e.From, e.To}]; e.Bytes > 0 && (l == nil || float64(e.Bytes) > 1.001*l.planned) {
+		if l := c.network.links[[2]uint64{e.From, e.To}]; e.Bytes > 0 && (l == nil || float64(e.Bytes) > 1.001*l.capacity) {
 			c.broke(Possible, "link %d to %d carried more than its contacts hold", e.From, e.To)
 		}
 	}

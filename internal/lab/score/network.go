@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/scenario"
 )
 
@@ -16,7 +17,7 @@ type window struct{ start, end, rate, delay float64 }
 type link struct {
 	from, to uint64
 	windows  []window // in order
-	planned  float64  // bytes, outages not deducted
+	capacity float64  // bytes, outages not deducted
 }
 
 // network finds floors. It shares no code with the system's routing, so that a
@@ -34,13 +35,11 @@ func newNetwork(s *scenario.Scenario) *network {
 	for _, relay := range s.Fleet.Relays {
 		relays[uint64(relay.Node)] = true
 	}
-	for _, from := range s.Plan.Nodes() {
-		for _, to := range s.Plan.Neighbours(from) {
-			l := newLink(s, from, to)
-			n.links[[2]uint64{l.from, l.to}], n.into[l.to] = l, append(n.into[l.to], l)
-			if relays[l.to] {
-				n.toRelay[l.from] = append(n.toRelay[l.from], l)
-			}
+	for _, pair := range emulator.Links(s.Plan, s.Weather) {
+		l := newLink(s, pair.From, pair.To)
+		n.links[[2]uint64{l.from, l.to}], n.into[l.to] = l, append(n.into[l.to], l)
+		if relays[l.to] {
+			n.toRelay[l.from] = append(n.toRelay[l.from], l)
 		}
 	}
 	return n
@@ -54,7 +53,16 @@ func newLink(s *scenario.Scenario, from, to contact.Node) *link {
 		}
 		w := window{c.Start.Sub(scenario.Epoch).Seconds(), c.End.Sub(scenario.Epoch).Seconds(), float64(c.Rate), c.Delay.Seconds()}
 		l.windows = append(l.windows, w)
-		l.planned += (w.end - w.start) * w.rate
+	}
+	for _, o := range s.Weather.Actual {
+		if o.From == from && o.To == to {
+			l.cut(o.Start.Seconds(), o.End.Seconds())
+			l.windows = append(l.windows, window{o.Start.Seconds(), o.End.Seconds(), float64(o.Rate), o.Delay})
+		}
+	}
+	slices.SortFunc(l.windows, func(a, b window) int { return cmp.Compare(a.start, b.start) })
+	for _, w := range l.windows {
+		l.capacity += (w.end - w.start) * w.rate
 	}
 	for _, o := range s.Weather.Outages {
 		if o.From.Matches(from) && o.To.Matches(to) {

@@ -23,6 +23,8 @@ type replayer struct {
 	installed bool
 	// progress is when the app last had its replicas, or gained a good one.
 	progress float64
+	// whole is when it last had them all.
+	whole float64
 
 	current   uint64               // the newest generation begun
 	fence     uint64               // the newest generation settled
@@ -61,7 +63,8 @@ func (h *history) replay(end float64) {
 		continued := r.continues(e)
 		r.apply(e, continued)
 		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
-		if !continued {
+		// A passed generation's instance also serves a rollback to its release.
+		if !continued || r.wants(e.Version) {
 			r.noteTakeover(e, need)
 		}
 		removal := r.noteOutcomes(e.T, next, need)
@@ -80,6 +83,9 @@ func (h *history) replay(end float64) {
 func (r *replayer) apply(e record.Event, continued bool) {
 	switch e.Kind {
 	case record.Hook:
+		if r.forgotten(e) {
+			return
+		}
 		r.checkOrder(e)
 		if r.hooked[e.Generation] {
 			r.broke(Ordered, e.T, "the hook of generation %d ran twice", e.Generation)
@@ -117,8 +123,12 @@ func (r *replayer) checkOrder(e record.Event) {
 		if in.op.Required && e.T < in.waived && r.current <= in.generation && in.generation < e.Generation && in.settled == never {
 			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
 		}
-		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) {
-			in.possible, in.settled = never, never // what looked like its outcome came too soon
+		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) && (in.version != nothing || !r.unasked(e)) {
+			// What looked like its outcome came too soon, unless the crew has since given up those who knew of a removal.
+			overridden := func(t float64) bool { return in.possible < t && t <= e.T }
+			if in.settled = never; in.version != nothing || !slices.ContainsFunc(r.site.overrides, overridden) {
+				in.possible = never
+			}
 		}
 	}
 	if opens {
@@ -151,13 +161,35 @@ func (r *replayer) healthy(t float64) (count int) {
 	return count
 }
 
-// continues reports whether a start only replaces a crashed instance of a passed
-// generation, on a machine that can ask nobody. The instance would have run on.
+// continues reports whether a start of a passed generation was made where nobody could know better.
 func (r *replayer) continues(e record.Event) bool {
+	return e.Generation < r.current && r.unasked(e) || r.forgotten(e)
+}
+
+// forgotten reports whether a hook or a start is of a passed generation, after the crew gave
+// up every keeper that knew of a newer one. Any act of a newer one since shows that some node knew.
+func (r *replayer) forgotten(e record.Event) bool {
+	return e.Kind != record.Stop && e.Generation < r.current && slices.ContainsFunc(r.site.givenUp, func(s stretch) bool {
+		return s.from < e.T && e.T < s.to && !slices.ContainsFunc(r.acts, func(newer record.Event) bool {
+			return newer.Generation > e.Generation && s.from < newer.T && newer.T < e.T
+		})
+	})
+}
+
+// wants reports whether a version is that of the newest generation begun.
+func (r *replayer) wants(version int) bool {
+	in := r.intent(r.current)
+	return in != nil && in.version == version
+}
+
+// unasked reports whether a start only replaces a crashed instance, on a machine
+// that can ask nobody. The instance would have run on, so its start does not
+// show that a removal had yet to happen on the others.
+func (r *replayer) unasked(e record.Event) bool {
 	last := r.onMachine[e.Machine]
 	stopped, ok := r.stopped[last.ID]
 	_, good := r.good[e.Version]
-	return ok && good && e.Kind == record.Start && e.Generation < r.current && e.Generation >= last.Generation && e.Version == last.Version &&
+	return ok && good && e.Kind == record.Start && e.Generation >= last.Generation && e.Version == last.Version &&
 		suffers(r.site.onMachines, e.Machine, stopped, rounding, scenario.CrashApps) && r.site.alone(e.Machine, e.T)
 }
 
@@ -190,8 +222,16 @@ func (r *replayer) proven(in *intent, t float64) bool {
 	if !r.site.rough {
 		return in.settled < t
 	}
-	sure := in.settled + r.site.notice
-	return sure < t && r.fence >= in.generation && !r.site.wasHeadless(in.settled, sure)
+	return in.settled != never && r.fence >= in.generation && r.provedBy(in.settled)+r.site.notice < t
+}
+
+// provedBy is never if a newer generation may have displaced the current one during a wait.
+func (r *replayer) provedBy(t float64) float64 {
+	by := r.site.provedBy(t)
+	if by > t && slices.ContainsFunc(r.intents, func(in *intent) bool { return in.generation > r.current && in.floor <= by }) {
+		return never
+	}
+	return by
 }
 
 // try notes a start of an intent's own version.
@@ -217,17 +257,23 @@ func (r *replayer) noteTakeover(e record.Event, need int) {
 	for _, version := range slices.Sorted(maps.Keys(r.good)) {
 		was := r.complete[version]
 		r.complete[version] = r.running[version] >= need
-		if was || !r.complete[version] || r.site.rough && (e.Kind != record.Start || e.Version != version) {
+		if was || !r.complete[version] || r.site.rough && (e.Kind != record.Start || e.Version != version || r.surplus(e)) {
 			continue
 		}
-		// Controllers that lose their group just then may never see it proved.
-		if (!r.site.rough || r.running[version] >= r.replicas) && !r.site.wasHeadless(t, t+r.site.notice) {
+		if !r.site.rough || r.running[version] >= r.replicas {
 			for other, replaced := range r.good {
-				r.good[other] = min(replaced, t)
+				r.good[other] = min(replaced, r.provedBy(t))
 			}
 		}
 		r.good[version], r.installed = never, true
 	}
+}
+
+// surplus reports whether a start is of the release before, while its generation's
+// own runs on all its replicas. A machine that returns during the trial makes one.
+func (r *replayer) surplus(e record.Event) bool {
+	own := r.intent(e.Generation)
+	return own != nil && own.outcome == record.Running && own.version != e.Version && r.running[own.version] >= r.replicas
 }
 
 // noteOutcomes notes which intents' outcomes hold from t until next. It returns
@@ -258,7 +304,7 @@ func (r *replayer) noteOutcomes(t, next float64, need int) (removal float64) {
 			in.settled = min(in.settled, t)
 		}
 		if seen && in.generation == r.current && r.beyondDoubt(in, t) {
-			r.fence = r.current
+			r.fence, in.full = r.current, min(in.full, t)
 		}
 	}
 	return removal
@@ -288,11 +334,12 @@ func (r *replayer) checkEnd(end float64) {
 	if len(unhooked) > r.site.faults {
 		r.broke(Ordered, end, "generations %v ran without their hooks, more than faults can explain", unhooked)
 	}
-	if len(r.intents) == 0 {
+	due := slices.DeleteFunc(slices.Clone(r.intents), func(in *intent) bool { return in.lost && in.began == never })
+	if len(due) == 0 {
 		return
 	}
 	var wanted, right int
-	switch last := r.intents[len(r.intents)-1]; {
+	switch last := due[len(due)-1]; {
 	case last.outcome == record.Running:
 		wanted, right = r.replicas, r.running[last.version]
 	case last.op.Broken && r.installed:

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // listed is how many findings a report prints.

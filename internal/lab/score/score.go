@@ -84,7 +84,11 @@ type Result struct {
 	// ReturnBytes is what clusters sent, per machine and day.
 	ReturnBytes float64
 
+	// Lost are the ops whose every copy went with the ground's disks.
+	Lost []LostOp
+
 	network *network
+	losses  []loss
 }
 
 // Earliest is when a zero-byte message that leaves a site at t can be at a
@@ -108,7 +112,11 @@ type history struct {
 	intents      []*intent      // in order of generation
 	acts         []record.Event // hooks, starts and stops
 	readings     []record.Event
-	result       *Result
+	data         []record.Event // what was found in data directories, and purged
+	outcomes     []record.Event // what the ground's history said in the end
+	// clashed are the generations that this cluster had from a lost op, and the ground gave again.
+	clashed []uint64
+	result  *Result
 }
 
 func (h *history) broke(promise Promise, t float64, format string, args ...any) {
@@ -144,6 +152,10 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.T, b.T) })
 	c := newChecker(s, events)
 	c.checkAnswers(events)
+	for _, h := range c.histories {
+		h.addUnanswered(events)
+		h.resolveClashes(events)
+	}
 	c.distribute(events)
 
 	needed := map[uint64]int64{}
@@ -152,11 +164,16 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	}) {
 		h := c.histories[key]
 		h.replay(c.end)
+		h.checkData()
+		h.checkStaged(slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.SkewClock }))
 		h.checkReadings()
 		h.checkDelivered(c.end)
+		h.checkOutcomes()
 		needed[h.site.node] += h.checkCarried()
 		c.Pairs = append(c.Pairs, h.pairs()...)
 	}
+	c.checkWaves()
+	c.checkHolds(events)
 	c.checkLinks(events, needed)
 	return c.Result
 }
@@ -173,7 +190,10 @@ func newChecker(s *scenario.Scenario, events []record.Event) *checker {
 		c.end = min(c.end, c.Run.Seconds)
 	}
 	for i := range s.Fleet.Clusters {
-		c.sites[s.Fleet.Clusters[i].Name] = c.newSite(i)
+		c.sites[s.Fleet.Clusters[i].Name] = c.newSite(i, events)
+	}
+	if s.Rough {
+		c.losses = findLosses(s.Faults, events)
 	}
 	for _, app := range s.Apps {
 		for _, cluster := range app.Preinstalled {
@@ -196,6 +216,13 @@ func (c *checker) distribute(events []record.Event) {
 	for _, e := range events {
 		if h := started[e.ID]; e.Kind == record.Stop && h != nil {
 			h.acts = append(h.acts, e)
+		}
+		if e.Kind == record.Found || e.Kind == record.Purged {
+			h := c.history(placement{e.Cluster, e.App})
+			h.data = append(h.data, e)
+		}
+		if h := c.histories[placement{e.Cluster, e.App}]; e.Kind == record.Outcome && h != nil {
+			h.outcomes = append(h.outcomes, e)
 		}
 		if e.Kind != record.Start && e.Kind != record.Hook && e.Kind != record.Shown {
 			continue
@@ -228,7 +255,7 @@ func (c *checker) known(h *history, generation uint64) bool {
 func (h *history) pairs() []Pair {
 	var pairs []Pair
 	for _, in := range h.intents {
-		if in.outcome != record.Running {
+		if in.outcome != record.Running || in.lost {
 			continue
 		}
 		pair := Pair{Op: in.op, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, Began: in.doneFrom, StatusLateness: never}

@@ -3,9 +3,11 @@ package score
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/platform/lan"
 )
 
 // site is what the scenario says of one cluster.
@@ -13,7 +15,9 @@ type site struct {
 	network  *network
 	node     uint64
 	machines int
+	standbys int
 	rough    bool
+	end      float64
 
 	notice   float64 // how long a change on the LAN may go unnoticed
 	patience float64 // and how long until it must have been acted on
@@ -23,12 +27,23 @@ type site struct {
 	// The faults on machines begin and end at these times, each list sorted.
 	begins, ends              []float64
 	onMachines, onControllers []scenario.Fault
-	// headless are the stretches in which the controllers may be unable to act.
-	headless []stretch
-	// reforming are those of them in which the group may need a new epoch.
+	// voters are in order of time.
+	voters []voters
+	// headless are the stretches in which the controllers may have no leader, and
+	// waits those in which too few keepers may answer, or no node may have a release.
+	headless, waits []stretch
+	// reforming are the waits that may end in the ground's declaration.
 	reforming []stretch
+	// overrides are when the crew gave up the silent keepers.
+	overrides []float64
+	// damaged are when a bit flipped in a machine's copy of a release.
+	damaged []float64
+	// givenUp are the stretches from an override that left no keeper with its disk, until one is back.
+	givenUp []stretch
 	// misled are the stretches in which a rough scenario's reports may bear a wrong time.
-	misled  []misleading
+	misled []misleading
+	// media has the journey of each carried file, from its export to its import.
+	media   []stretch
 	returns map[float64]float64
 }
 
@@ -41,23 +56,44 @@ type misleading struct {
 	by float64
 }
 
-func (c *checker) newSite(index int) *site {
+func (c *checker) newSite(index int, events []record.Event) *site {
 	cluster := c.scenario.Fleet.Clusters[index]
-	s := &site{network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, rough: c.scenario.Rough, notice: noticing, returns: map[float64]float64{}}
+	s := &site{
+		network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, standbys: c.scenario.Standbys[cluster.Name],
+		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{},
+		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}},
+	}
+	var own []record.Event
+	for _, e := range events {
+		switch {
+		case e.Cluster != cluster.Name:
+		case e.Kind == record.Carried:
+			s.media = append(s.media, stretch{e.Asked, e.T})
+		case e.Kind == record.Override:
+			s.overrides = append(s.overrides, e.T)
+		case e.Kind == record.Damaged:
+			s.damaged = append(s.damaged, e.T)
+		case e.Kind == record.Voters:
+			s.noteVoters(e)
+		case e.Kind == record.Roster || e.Kind == record.Seated:
+			own = append(own, e)
+		}
+	}
 	if c.Run.Mode == record.Processes {
 		s.notice += wallNotice * c.Run.Speed
 	}
 	s.patience = replacing + s.notice
 	for _, f := range c.scenario.Faults {
 		ours := f.Target.Role == scenario.Controller && f.Target.Site == cluster.Name
-		if s.rough && f.By != 0 && (ours || f.Target.Role == scenario.Ground) { // clusters set their clocks by the ground's
-			s.misled = append(s.misled, misleading{stretch{f.At.Seconds(), s.recovered(during(f).to)}, f.By.Abs().Seconds()})
+		if s.rough && f.Kind == scenario.SkewClock && (ours || f.Target.Role == scenario.Ground) { // clusters set their clocks by the ground's
+			s.noteSkew(f.Target, during(f).from, c.scenario.Faults)
+			s.noteSkew(f.Target, during(f).to, c.scenario.Faults)
 		}
 		if f.Target.Role != scenario.Controller && f.Target.Role != scenario.Machine || f.Target.Site != cluster.Name {
 			continue
 		}
 		s.faults++
-		if !s.rough {
+		if !s.rough && f.Kind == scenario.SkewClock {
 			s.skew = max(s.skew, f.By.Abs().Seconds())
 		}
 		if f.Target.Role == scenario.Machine {
@@ -69,8 +105,30 @@ func (c *checker) newSite(index int) *site {
 	}
 	slices.Sort(s.begins)
 	slices.Sort(s.ends)
-	s.findHeadless(s.onControllers)
+	s.findHeadless()
+	if s.rough {
+		s.findWaits(cluster.Name, own, func(t float64, what string) {
+			c.broke(Available, "%s at %.0f s, long after that was due to change", what, t)
+		})
+	}
 	return s
+}
+
+func (s *site) controllers() int { return lan.Replicas + s.standbys }
+
+// noteSkew notes how wrong a clock is from t until that next changes. The lab adds
+// up the faults that hold on it.
+func (s *site) noteSkew(clock scenario.Target, t float64, faults []scenario.Fault) {
+	var by time.Duration
+	until := never
+	for _, f := range faults {
+		if f.Kind == scenario.SkewClock && f.Target == clock && during(f).from <= t && t < during(f).to {
+			by, until = by+f.By, min(until, during(f).to)
+		}
+	}
+	if by != 0 {
+		s.misled = append(s.misled, misleading{stretch{t, s.recovered(until)}, by.Abs().Seconds()})
+	}
 }
 
 // skewAt is the most by which an observation time shown at t may be wrong.
@@ -91,13 +149,14 @@ func suffers(faults []scenario.Fault, index int, t, lingers float64, kinds ...sc
 	})
 }
 
-// alone reports whether a machine may have no controller in reach.
+// alone reports whether a machine may have no voter in reach.
 func (s *site) alone(machine int, t float64) bool {
-	away := func(index int) bool {
-		return suffers(s.onControllers, index, t, rounding,
+	up := func(index int) bool {
+		return !suffers(s.onControllers, index, t, rounding,
 			scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Partition, scenario.Wipe, scenario.StaleDisk)
 	}
-	return suffers(s.onMachines, machine, t, s.notice, scenario.Partition) || away(0) && away(1) && away(2)
+	allAway := func(v voters) bool { return v.from <= t && t <= v.to && !slices.ContainsFunc(v.controllers, up) }
+	return suffers(s.onMachines, machine, t, s.notice, scenario.Partition) || slices.ContainsFunc(s.voters, allAway)
 }
 
 // down counts the faults on machines that touch a stretch of time.

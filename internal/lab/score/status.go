@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 )
 
 // checkReadings checks what the ground showed against what happened, and sets
@@ -13,7 +14,7 @@ func (h *history) checkReadings() {
 	highest := []uint64{0} // among the first i readings
 	for i, e := range h.readings {
 		answeredBefore := sort.Search(i, func(j int) bool { return h.readings[j].T >= e.Asked })
-		if e.Generation < highest[answeredBefore] {
+		if e.Generation < highest[answeredBefore] && !h.excusedBack(i, answeredBefore, highest[answeredBefore]) {
 			h.broke(Honest, e.T, "the generation shown went back to %d", e.Generation)
 		}
 		highest = append(highest, max(highest[i], e.Generation))
@@ -49,8 +50,14 @@ func (h *history) trueSince(e record.Event) float64 {
 		return own.possible
 	case e.State != record.RollingOut:
 		return never
-	case h.site.wasHeadless(own.floor, e.T+h.site.patience), h.site.rough && h.site.down(own.floor, e.T) > 0:
+	case h.site.mayHaveWaited(own.floor, e.T+h.site.patience), h.site.rough && h.site.down(own.floor, e.T) > 0:
 		return own.floor // it may have begun in the log, and then had to wait
+	}
+	// Media reach one controller, which may begin a generation and fail with the only copy of its release.
+	if slices.ContainsFunc(h.site.onControllers, func(f scenario.Fault) bool {
+		return during(f).from <= min(own.began, *e.Observed) && own.carried <= during(f).to
+	}) {
+		return own.floor
 	}
 	firstSign := never
 	for _, in := range h.intents {
@@ -85,7 +92,9 @@ func (h *history) checkDelivered(end float64) {
 		if !in.op.Required || in.waived != never {
 			in.done, in.doneFrom = newer, newerBegan
 		}
-		if in.done == never {
+		if in.lost {
+			continue
+		} else if in.done == never {
 			h.broke(NeverDropped, end, "generation %d (op %d) was never delivered", in.generation, in.op.Line)
 		} else if in.shown == never {
 			h.broke(NeverDropped, end, "generation %d (op %d) was never shown on the ground", in.generation, in.op.Line)

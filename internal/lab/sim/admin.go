@@ -5,18 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/lan"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
-	"lodestar/internal/wire"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
-// Rotation gives some sites new signing keys, which were installed beforehand.
+// Rotation is a change to the fleet. It gives some sites new signing keys, which
+// were installed beforehand, or one cluster more machines.
 type Rotation struct {
 	At    time.Duration
 	Sites []string
+	Grows string `json:",omitempty"`
+	By    int    `json:",omitempty"`
 }
 
 var administrator = api.Administrator("administrator")
@@ -37,9 +40,14 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		renew(&fleet.Relays[i].Site)
 	}
 	for i := range fleet.Clusters {
-		renew(&fleet.Clusters[i].Site)
+		c := &fleet.Clusters[i]
+		if renew(&c.Site); c.Name == rotations[0].Grows {
+			first, machines := c.Machines, c.Machines+rotations[0].By
+			c.Machines = machines
+			r.world.At(rotations[0].At, func() { r.addMachines(c.Name, first, machines) })
+		}
 	}
-	wish := api.NewFleet{Fleet: fleet, Members: wire.Encode(r.authority.Members(fleet)), RequestID: fmt.Sprint("rotation-", len(rotations))}
+	input := api.NewFleet{Fleet: fleet, Members: wire.Encode(r.authority.Members(fleet)), RequestID: fmt.Sprint("rotation-", len(rotations))}
 	saved := false
 	var attempt func()
 	attempt = func() {
@@ -49,7 +57,7 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		}
 		r.world.After(stride, attempt)
 		if n := r.anyReplica(); n != nil {
-			n.ground.ApplyFleet(administrator, wish, func(_ api.Amendment, err error) {
+			n.ground.ApplyFleet(administrator, input, func(_ api.Amendment, err error) {
 				r.world.Logger("lab").Info("rotating keys", "sites", rotations[0].Sites, "error", err)
 				if saved = saved || err == nil; err != nil && api.KindOf(err) != api.Unavailable {
 					panic(fmt.Sprintf("a rotation was refused: %v", err))
@@ -61,9 +69,10 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 }
 
 // vouch does what an administrator would for a ground that waits for a replica
-// which is gone for good, or that has been restored from a backup.
+// which is gone for good, or that has lost two disks, or that has been restored
+// from a backup.
 func (r *run) vouch() {
-	if !r.awaitsVouchAfterRestore() && !slices.ContainsFunc(r.played, func(f scenario.Fault) bool {
+	if !r.awaitsVouchAfterRestore() && !r.lostTwoDisks() && !slices.ContainsFunc(r.played, func(f scenario.Fault) bool {
 		return f.Target.Role == scenario.Ground && f.At < r.now() && f.At+f.For > r.scenario.End()
 	}) {
 		return
@@ -76,4 +85,21 @@ func (r *run) vouch() {
 			return
 		}
 	}
+}
+
+// lostTwoDisks reports whether the ground has had two disks emptied, and has
+// waited for a stride with all three replicas in reach.
+func (r *run) lostTwoDisks() bool {
+	emptied, waited := 0, r.groundWaits
+	for _, f := range r.played {
+		if f.Target.Role == scenario.Ground && f.Kind == scenario.Wipe && f.At < r.now() {
+			emptied++
+		}
+	}
+	r.groundWaits = emptied >= 2 && r.restorer.stage <= backingUp
+	for index := range lan.Replicas {
+		n := r.groundReplica(index)
+		r.groundWaits = r.groundWaits && n.host.Reachable() && !n.host.Split() && n.ground.Replica().Leader == replica.NoLeader
+	}
+	return waited && r.groundWaits
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/score"
 )
@@ -75,7 +75,7 @@ func (r *run) delays(result *score.Result) []Delay {
 	return delays
 }
 
-func lastPiece(copies []journey) (last delivery, whole bool) {
+func lastPiece(copies []passage) (last delivery, whole bool) {
 	for index, j := range copies {
 		if j.arrived == 0 {
 			return last, false
@@ -88,7 +88,7 @@ func lastPiece(copies []journey) (last delivery, whole bool) {
 }
 
 func (r *run) divide(result *score.Result, pair score.Pair, cluster contact.Node, critical delivery) Delay {
-	delay, reached := Delay{Pair: pair, ETA: r.etas[target{pair.Op.Line, pair.Cluster}]}, pair.Floor
+	delay, reached := Delay{Pair: pair, ETA: r.etas[opTarget{pair.Op.Line, pair.Cluster}]}, pair.Floor
 	charge := func(stage Stage, until float64) {
 		until = max(reached, min(until, pair.Done))
 		delay.Stages[stage], reached = delay.Stages[stage]+until-reached, until
@@ -100,7 +100,7 @@ func (r *run) divide(result *score.Result, pair score.Pair, cluster contact.Node
 		}
 		path := []contact.Node{cluster}
 		for {
-			from := r.journey(path[0], critical.patch, critical.index).from
+			from := r.passage(path[0], critical.patch, critical.index).from
 			if from == 0 || from == ground || slices.Contains(path, from) {
 				break
 			}
@@ -108,7 +108,7 @@ func (r *run) divide(result *score.Result, pair score.Pair, cluster contact.Node
 		}
 		charge(OnGround, best(ground, r.catalog.Describe(critical.patch).Built))
 		for _, site := range path {
-			j, stage := r.journey(site, critical.patch, critical.index), AtRelay
+			j, stage := r.passage(site, critical.patch, critical.index), AtRelay
 			if site == cluster {
 				stage = OnLastHop
 			} else if j.from == ground {

@@ -28,9 +28,11 @@ var staleAge = [2]time.Duration{time.Hour + time.Minute, 6 * time.Hour}
 func (r *run) playFaults(ambushes []Ambush) {
 	random := r.world.NewRand("faults")
 	r.faults = &play.Faults{
-		Clock:  r.world,
-		Find:   func(target scenario.Target) play.Victim { return r.nodes[target] },
-		Leader: r.leader,
+		Clock:    r.world,
+		Find:     func(target scenario.Target) play.Victim { return r.nodes[target] },
+		Leader:   r.leader,
+		Struck:   r.nameLeader,
+		Standbys: r.scenario.Standbys,
 		Age: func(scenario.Fault) time.Duration {
 			return staleAge[0] + time.Duration(random.Int64N(int64(staleAge[1]-staleAge[0])))
 		},
@@ -38,14 +40,16 @@ func (r *run) playFaults(ambushes []Ambush) {
 	r.inflict(r.scenario.Faults)
 	for _, ambush := range ambushes {
 		r.world.At(ambush.From, func() {
-			r.nodes[ambush.Watch].host.Trap(ambush.Action, ambush.Count, func() { r.spring(ambush) })
+			if n := r.nodes[ambush.Watch]; n != nil { // a machine may have yet to be added
+				n.host.Trap(ambush.Action, ambush.Count, func() { r.spring(ambush) })
+			}
 		})
 	}
 }
 
 func (r *run) spring(ambush Ambush) {
 	// Later faults would leave too little time to deliver everything.
-	if r.now() > 2*r.scenario.Duration {
+	if r.over || r.now() > 2*r.scenario.Duration {
 		return
 	}
 	faults := slices.Clone(ambush.Faults)
@@ -66,8 +70,15 @@ func (r *run) inflict(faults []scenario.Fault) {
 	r.faults.Play(faults)
 }
 
+// nameLeader tells the checker which replica a fault on the leader has hit.
+func (r *run) nameLeader(f scenario.Fault, index int) {
+	if at := slices.Index(r.played, f); at >= 0 {
+		r.played[at].Target.Index = index
+	}
+}
+
 func (r *run) leader(group scenario.Target) int {
-	for _, target := range group.Candidates() {
+	for _, target := range group.Candidates(r.scenario.Standbys[group.Site]) {
 		if n := r.nodes[target]; n.host.Reachable() && n.tap.active {
 			return target.Index
 		}
@@ -112,6 +123,8 @@ func (n *node) SetFull(full bool)        { n.host.Disk().SetFull(full) }
 func (n *node) SetSkew(by time.Duration) { n.host.Skew(by) }
 func (n *node) Wipe()                    { n.host.Disk().Wipe() }
 
+func (n *node) SetSyncTime(each time.Duration) { n.host.Disk().SetSyncTime(each) }
+
 func (n *node) CopyDisk() (putBack, discard func()) {
 	old := n.host.Disk().Snapshot()
 	return func() { n.host.Disk().Restore(old) }, func() {}
@@ -130,7 +143,8 @@ func (n *node) Corrupt() {
 	}
 	if p.Rand().IntN(2) == 0 && !n.host.Paused() {
 		n.Kill(false)
-		n.host.Disk().DamageKV()
+		n.host.Disk().Erase(world.StateVolume)
+		n.host.Disk().Erase(knownVolume)
 		n.Start()
 	}
 }

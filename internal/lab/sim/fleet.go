@@ -1,28 +1,31 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
 
-	"lodestar/internal/agent"
 	"lodestar/internal/cluster"
-	"lodestar/internal/digest"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/ground"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/simdepot"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
-	"lodestar/internal/message"
-	"lodestar/internal/patch"
-	"lodestar/internal/replica"
-	"lodestar/internal/spec"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/upgrade"
 )
 
 // version is as long as a real build's, since reports carry it.
@@ -40,28 +43,44 @@ type fleet struct {
 	signatures signatures
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
+	lans       map[string]siteLAN       // by cluster
 	plans      map[string]*contact.Plan // by wire form
 	random     *rand.Rand               // the operators'
 }
 
+// siteLAN is where a cluster's further machines are plugged in.
+type siteLAN struct {
+	site   *world.Site
+	depots *simdepot.Site
+}
+
 // node is a host, and the parts of its latest process that the lab touches.
 type node struct {
-	host    *world.Host
-	depot   *simdepot.Depot
-	custody *custody.Node
-	tap     *tap
-	ground  *ground.Ground
-	reader  *reader
-	runtime *runtime
+	host       *world.Host
+	depot      *simdepot.Depot
+	custody    *custody.Node
+	tap        *tap
+	ground     *ground.Ground
+	controller *cluster.Controller
+	voters     known.Voters          // as far as it knows
+	adopted    func(message.Charter) // if set, it is told of each new charter
+	agent      *agent.Agent
+	reader     *reader
+	runtime    *runtime
+	// target is zero for a copy, and upgrader nil in a run with no upgrades.
+	target   scenario.Target
+	upgrader *upgrade.Upgrader
 }
+
+func (n *node) setVoters(voters known.Voters) { n.voters = voters }
 
 func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, seed uint64) *fleet {
 	authority := keys.SeededAuthority(seed)
 	return &fleet{
-		world: w, scenario: s, catalog: simdepot.NewCatalog(s), radio: emulator.NewRadio(w, s.Plan, s.Weather),
+		world: w, scenario: s, radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: authority.Charter(s.Fleet, installed.Encode()), installed: installed,
 		signatures: signatures{maphash.MakeSeed(), map[signed]struct{}{}},
-		nodes:      map[scenario.Target]*node{}, plans: map[string]*contact.Plan{}, random: w.NewRand("operators"),
+		nodes:      map[scenario.Target]*node{}, lans: map[string]siteLAN{}, plans: map[string]*contact.Plan{}, random: w.NewRand("operators"),
 	}
 }
 
@@ -70,11 +89,14 @@ func (r *run) build() {
 	fleet := r.scenario.Fleet
 	r.addGround(fleet.Ground)
 	for _, relay := range fleet.Relays {
-		n, target := &node{}, scenario.Target{Role: scenario.Relay, Site: relay.Name}
+		target := scenario.Target{Role: scenario.Relay, Site: relay.Name}
+		n := &node{target: target}
 		n.host = r.world.NewHost(target.String(), func(p *world.Process) {
-			r.openCustody(n, p, relay.Site, custody.Config{Blobs: r.scales[relay.Name].open(p)})
+			r.openDisk(n, p)
+			r.openCustody(n, p, relay.Site, custody.Config{Blobs: r.storage[relay.Name].open(p)})
+			r.upgradeRelay(n, p)
 		})
-		r.nodes[target], r.scales[relay.Name] = n, &scale{}
+		r.nodes[target], r.storage[relay.Name] = n, &weighedBlobs{}
 		n.host.Start()
 	}
 	for _, c := range fleet.Clusters {
@@ -82,18 +104,28 @@ func (r *run) build() {
 	}
 }
 
-// add puts a node on a LAN and starts it. A boot that fails is a bug.
+// mustStart takes a boot's result. One that fails is a bug.
+func mustStart(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("starting: %v", err))
+	}
+}
+
+func (f *fleet) relay(name string) *node {
+	return f.nodes[scenario.Target{Role: scenario.Relay, Site: name}]
+}
+
+// add puts a node on a LAN and starts it.
 func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Target, boot func(*node, *world.Process) error) {
-	n, peer, founding := &node{}, lan.Peer{Machine: target.Role == scenario.Machine, Index: target.Index}, true
+	n, peer, founding := &node{target: target}, lan.Peer{Machine: target.Role == scenario.Machine, Index: target.Index}, true
 	n.host = site.AddNamed(target.String(), peer, func(p *world.Process) {
-		if founding && !peer.Machine {
+		if founding && !peer.Machine && peer.Index < lan.Replicas {
 			replica.Init(p.KV())
 		}
 		founding = false
+		r.openDisk(n, p)
 		n.depot = depots.Open(p, peer)
-		if err := boot(n, p); err != nil {
-			panic(fmt.Sprintf("starting: %v", err))
-		}
+		mustStart(boot(n, p))
 	})
 	r.nodes[target] = n
 	n.host.Start()
@@ -107,11 +139,12 @@ func (r *run) addGround(self spec.Site) {
 			r.loadBackup(n, p, index)
 			trust := r.openCustody(n, p, self, custody.Config{LAN: p.Net(), Patches: n.depot})
 			n.ground, err = ground.New(ground.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Node: n.custody, Keys: trust,
+				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Files: p.Blobs(), Node: n.custody, Keys: trust,
 				Fleet: r.scenario.Fleet, AdminToken: digest.Of([]byte(r.authority.AdminToken())),
 			})
 			if err == nil {
 				n.reader = r.newReader(p, n.ground, index)
+				r.upgradeGround(n, p)
 			}
 			return err
 		})
@@ -120,24 +153,72 @@ func (r *run) addGround(self spec.Site) {
 
 func (r *run) addCluster(c spec.Cluster) {
 	site, depots := r.world.NewSite(c.Name), r.catalog.NewSite(c.Machines)
-	for index := range lan.Replicas {
+	for index := range r.controllers(c.Name) {
 		r.add(site, depots, scenario.Target{Role: scenario.Controller, Site: c.Name, Index: index}, func(n *node, p *world.Process) error {
-			r.openCustody(n, p, c.Site, custody.Config{LAN: p.Net(), Blobs: p.Blobs()})
-			_, err := cluster.New(cluster.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Depot: n.depot, Node: n.custody,
-				Ground: r.scenario.Fleet.Ground.Node, Index: index, Machines: c.Machines, PatchFormat: patch.Version, Version: version,
-			})
-			return err
+			return r.bootController(n, p, c, index)
 		})
 	}
-	for index := range c.Machines {
-		apps := &runtime{run: r, cluster: c.Name, machine: index}
-		r.add(site, depots, scenario.Target{Role: scenario.Machine, Site: c.Name, Index: index}, func(n *node, p *world.Process) error {
+	r.lans[c.Name] = siteLAN{site, depots}
+	r.addMachines(c.Name, 0, c.Machines)
+}
+
+// controllers counts a cluster's, with its standbys.
+func (r *run) controllers(cluster string) int { return lan.Replicas + r.scenario.Standbys[cluster] }
+
+func (r *run) bootController(n *node, p *world.Process, c spec.Cluster, index int) (err error) {
+	n.controller, n.adopted = nil, func(charter message.Charter) {
+		if self, _ := charter.Member(c.Node); n.controller != nil {
+			n.controller.SetLevel(self.Level)
+			n.controller.Resize(charter.Version, self.Machines)
+		}
+	}
+	restart := func() {
+		r.witnessSeating(n, c.Name, index)
+		r.world.After(0, func() {
+			if p.Host().Process() == p {
+				p.Host().Kill()
+				p.Host().Start()
+			}
+		})
+	}
+	member, err := cluster.Join(cluster.MemberConfig{
+		Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: r.controllers(c.Name), Restart: restart,
+		OnSite: func(site known.Site) {
+			n.setVoters(site.Voters)
+			r.witnessRosters(n, c.Name, index, site.Rosters)
+			r.witnessVoters(n, c.Name, index, site.Voters)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if _, votes := member.Place(); !votes {
+		n.tap = &tap{}
+		r.upgradeController(n, p, member)
+		return nil
+	}
+	trust := r.openCustody(n, p, c.Site, custody.Config{LAN: member.Net(), Blobs: p.Blobs()})
+	n.controller, err = cluster.New(cluster.Config{
+		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal,
+		Ground: r.scenario.Fleet.Ground.Node, Machines: c.Machines, PatchFormat: patch.Version, Version: version,
+	})
+	n.adopted(n.custody.Charter())
+	r.upgradeController(n, p, member)
+	return err
+}
+
+// addMachines starts a cluster's machines from first until end.
+func (r *run) addMachines(cluster string, first, end int) {
+	for index := first; index < end; index++ {
+		apps := &runtime{run: r, cluster: cluster, machine: index}
+		r.add(r.lans[cluster].site, r.lans[cluster].depots, scenario.Target{Role: scenario.Machine, Site: cluster, Index: index}, func(n *node, p *world.Process) (err error) {
 			n.runtime = apps
 			apps.attach(p, n.depot)
-			_, err := agent.New(agent.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Depot: n.depot, Cluster: c.Name, Machine: index,
-				Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: n.runtime},
+			runtimes := map[spec.Runtime]agent.Runtime{spec.Process: apps}
+			r.upgradeAgent(n, p, runtimes)
+			n.agent, err = agent.New(agent.Config{
+				Loop: p, KV: p.KV(), Known: p.Volume(knownVolume), Tags: apps, Freezes: n.host.Freezes, Net: p.Net(), Depot: n.depot, Cluster: cluster, Machine: index, Files: cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})),
+				Runtimes: runtimes, OnVoters: n.setVoters,
 			})
 			return err
 		})
@@ -145,13 +226,12 @@ func (r *run) addCluster(c spec.Cluster) {
 }
 
 // openCustody starts a store-and-forward node. config has what its role adds.
-func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ground.Keys {
+func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ring {
 	config.Self, config.Charter, config.Loop, config.KV = site.Node, r.charter, p, p.KV()
 	site.KeyVersion += r.spareKeys
-	own := keys.NewRing(r.authority.Private(site), r.charter)
-	var trust ground.Keys = own
+	trust := ring{Ring: keys.NewRing(r.authority.Private(site), r.charter), self: site.Node, adopted: n.adopted}
 	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
-		trust = ring{own, site.Node, &r.signatures}
+		trust.signatures = &r.signatures
 	}
 	config.Trust, config.DecodePlan = trust, r.decodePlan
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.installed})

@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/scenario"
 )
@@ -16,9 +17,11 @@ type Forecasts struct {
 	Earlier int `json:"earlier"` // delivered in an earlier window
 	Later   int `json:"later"`
 	None    int `json:"none"`
+	// Cautious counts those delivered by the window of the cautious time, or else of the ETA.
+	Cautious int `json:"cautious"`
 }
 
-type target struct {
+type opTarget struct {
 	line    int
 	cluster string
 }
@@ -26,7 +29,8 @@ type target struct {
 func (r *run) noteForecasts(op *scenario.Op, saved api.Saved) {
 	for _, cluster := range saved.Clusters {
 		if cluster.ETA != nil {
-			r.etas[target{op.Line, cluster.Name}] = cluster.ETA.Sub(scenario.Epoch).Seconds()
+			r.etas[opTarget{op.Line, cluster.Name}] = cluster.ETA.Sub(scenario.Epoch).Seconds()
+			r.cautious[opTarget{op.Line, cluster.Name}] = cmp.Or(cluster.Forecast.Cautious, cluster.ETA).Sub(scenario.Epoch).Seconds()
 		}
 	}
 }
@@ -38,6 +42,9 @@ func (r *run) forecasts(delays []Delay) (f Forecasts) {
 	}
 	for _, d := range delays {
 		window := func(t float64) int { return sort.SearchFloat64s(openings[d.Cluster], t+1) }
+		if d.ETA != 0 && window(d.Done) <= window(r.cautious[opTarget{d.Op.Line, d.Cluster}]) {
+			f.Cautious++
+		}
 		switch {
 		case d.ETA == 0:
 			f.None++

@@ -1,76 +1,44 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 )
 
-// history is what the ground's clients asked and were told, for Porcupine.
-// Apps do not affect each other, so each has its own.
+// history is what the ground's clients asked and were told. Apps do not affect
+// each other, so each has its own.
 type history struct {
-	apps        map[string][]porcupine.Operation
+	apps        map[string][]operation
 	called      map[*scenario.Op]time.Duration // the first attempt
 	submissions int                            // attempts
 }
 
 func newHistory() history {
-	return history{apps: map[string][]porcupine.Operation{}, called: map[*scenario.Op]time.Duration{}}
+	return history{apps: map[string][]operation{}, called: map[*scenario.Op]time.Duration{}}
 }
 
-// ledgerState is the model of one app: its newest generation, and each cluster's.
-type ledgerState struct {
-	newest  uint64
-	desired map[string]uint64
+// operation is a submission to some clusters, or a read of what one should run.
+type operation struct {
+	write        bool
+	clusters     []string
+	generation   uint64 // 0 for none, or a refusal
+	call, answer time.Duration
 }
-
-// The inputs. The output of each is a generation, or 0 for none or a refusal.
-type (
-	write []string // the clusters
-	read  string   // the cluster
-)
 
 // vouchJump is the least by which generations jump after a vouch.
 const vouchJump = 1_000_000
 
-// unanswered is the output of a write that may or may not have happened.
-const unanswered = uint64(math.MaxUint64)
-
-var ledgerModel = porcupine.Model{
-	Init: func() any { return ledgerState{desired: map[string]uint64{}} },
-	Step: func(state, input, output any) (bool, any) {
-		s, generation := state.(ledgerState), output.(uint64)
-		clusters, isWrite := input.(write)
-		switch {
-		case !isWrite:
-			return s.desired[string(input.(read))] == generation, s
-		case generation == 0:
-			return true, s
-		case generation == unanswered:
-			generation = s.newest + 1
-		}
-		next := ledgerState{generation, maps.Clone(s.desired)}
-		for _, cluster := range clusters {
-			next.desired[cluster] = generation
-		}
-		return generation == s.newest+1 || generation > s.newest+vouchJump, next
-	},
-	Equal: func(a, b any) bool {
-		x, y := a.(ledgerState), b.(ledgerState)
-		return x.newest == y.newest && maps.Equal(x.desired, y.desired)
-	},
-}
-
-func (h *history) add(app string, input any, generation uint64, call, answer time.Duration) {
-	h.apps[app] = append(h.apps[app], porcupine.Operation{Input: input, Output: generation, Call: int64(call), Return: int64(answer)})
+// follows reports whether a ledger can give one generation next after another.
+func follows(before, generation uint64) bool {
+	return generation == before+1 || generation > before+vouchJump
 }
 
 // submitted notes an attempt. All the attempts at an op are one operation.
@@ -82,23 +50,70 @@ func (h *history) submitted(op *scenario.Op, now time.Duration) {
 }
 
 func (h *history) answered(op *scenario.Op, generation uint64, now time.Duration) {
-	h.add(op.App, write(op.Clusters), generation, h.called[op], now)
+	h.apps[op.App] = append(h.apps[op.App], operation{true, op.Clusters, generation, h.called[op], now})
 	delete(h.called, op)
 }
 
 func (h *history) read(status api.Status, asked, now time.Duration) {
-	h.add(status.App, read(status.Cluster), status.Desired.Generation, asked, now)
+	h.apps[status.App] = append(h.apps[status.App], operation{false, []string{status.Cluster}, status.Desired.Generation, asked, now})
+}
+
+// forget drops the ops that were lost with the ground's disks, and the reads of them.
+func (h *history) forget(lost []score.LostOp) {
+	for _, l := range lost {
+		h.apps[l.Op.App] = slices.DeleteFunc(h.apps[l.Op.App], func(o operation) bool {
+			return (o.generation == l.Generation || !o.write && o.generation > l.Generation) && o.answer.Seconds() <= l.At
+		})
+	}
 }
 
 // check finds the apps whose history no single ledger could have given.
 func (h *history) check() (findings []score.Finding) {
-	for op, call := range h.called {
-		h.add(op.App, write(op.Clusters), unanswered, call, math.MaxInt64)
+	if len(h.called) > 0 {
+		return []score.Finding{{Promise: score.Saved, Text: fmt.Sprintf("%d submissions were never answered", len(h.called))}}
 	}
 	for _, app := range slices.Sorted(maps.Keys(h.apps)) {
-		if !porcupine.CheckOperations(ledgerModel, h.apps[app]) {
+		if !linearizable(h.apps[app]) {
 			findings = append(findings, score.Finding{Promise: score.Saved, Text: fmt.Sprintf("the ground's answers about %s are not linearizable", app)})
 		}
 	}
 	return findings
+}
+
+// linearizable needs no search, since generations give the order of the writes.
+// A read only narrows when two of them took effect: the one that it saw, before
+// its answer, and that cluster's next, after its call.
+func linearizable(operations []operation) bool {
+	writes := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !o.write || o.generation == 0 })
+	slices.SortFunc(writes, func(a, b operation) int { return cmp.Compare(a.generation, b.generation) })
+	byCluster := map[string][]*operation{}
+	for i, w := range writes {
+		for _, cluster := range w.clusters {
+			byCluster[cluster] = append(byCluster[cluster], &writes[i])
+		}
+	}
+	for _, read := range operations {
+		if read.write {
+			continue
+		}
+		own := byCluster[read.clusters[0]]
+		next, seen := slices.BinarySearchFunc(own, read.generation, func(w *operation, g uint64) int { return cmp.Compare(w.generation, g) })
+		if seen {
+			own[next].answer = min(own[next].answer, read.answer)
+			next++
+		} else if read.generation != 0 {
+			return false
+		}
+		if next < len(own) {
+			own[next].call = max(own[next].call, read.call)
+		}
+	}
+	newest, now := uint64(0), time.Duration(math.MinInt64)
+	for _, w := range writes {
+		if now = max(now, w.call); now > w.answer || !follows(newest, w.generation) {
+			return false
+		}
+		newest = w.generation
+	}
+	return true
 }

@@ -2,10 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"testing"
 	"time"
 
-	"lodestar/internal/api"
+	"github.com/anishathalye/porcupine"
+
+	"lodestar/api"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 )
@@ -19,7 +23,7 @@ func crowd(t *testing.T, seed uint64, count int, gap time.Duration, faults []sce
 		t.Fatal(err)
 	}
 	s.Ops, s.Faults = nil, faults
-	r := newRun(s, Options{Seed: seed})
+	r := newRun(s, Options{Script: Script{Seed: seed}})
 	r.build()
 	if err := r.preinstall(); err != nil {
 		t.Fatal(err)
@@ -83,4 +87,73 @@ func TestTheModelRejectsAStaleRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+// ledgerState is the naive model of one app, for Porcupine's search.
+type ledgerState struct {
+	newest  uint64
+	desired map[string]uint64
+}
+
+var ledgerModel = porcupine.Model{
+	Init: func() any { return ledgerState{desired: map[string]uint64{}} },
+	Step: func(state, input, _ any) (bool, any) {
+		s, o := state.(ledgerState), input.(operation)
+		if !o.write || o.generation == 0 {
+			return o.write || s.desired[o.clusters[0]] == o.generation, s
+		}
+		next := ledgerState{o.generation, maps.Clone(s.desired)}
+		for _, cluster := range o.clusters {
+			next.desired[cluster] = o.generation
+		}
+		return follows(s.newest, o.generation), next
+	},
+	Equal: func(a, b any) bool {
+		x, y := a.(ledgerState), b.(ledgerState)
+		return x.newest == y.newest && maps.Equal(x.desired, y.desired)
+	},
+}
+
+// drawHistory is one that a ledger gave, with one answer or time changed at random.
+func drawHistory(random *rand.Rand) (operations []operation) {
+	state := ledgerModel.Init().(ledgerState)
+	for now := range time.Duration(1 + random.IntN(9)) {
+		clusters := [][]string{{"a"}, {"b"}, {"a", "b"}, {"b", "a"}}[random.IntN(4)]
+		o := operation{random.IntN(2) == 0, clusters, state.desired[clusters[0]], now - time.Duration(random.IntN(3)), now + time.Duration(random.IntN(3))}
+		if o.write {
+			o.generation = []uint64{0, state.newest + 1, state.newest + 1, state.newest + 2*vouchJump}[random.IntN(4)]
+		}
+		_, next := ledgerModel.Step(state, o, nil)
+		operations, state = append(operations, o), next.(ledgerState)
+	}
+	if o := &operations[random.IntN(len(operations))]; random.IntN(2) == 0 {
+		o.generation = operations[random.IntN(len(operations))].generation + random.Uint64N(2)
+	} else {
+		shift := time.Duration(random.IntN(13) - 6)
+		o.call, o.answer = o.call+shift, o.answer+shift
+	}
+	return operations
+}
+
+func TestTheCheckAgreesWithAFullSearch(t *testing.T) {
+	random, verdicts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	for range 20_000 {
+		operations := drawHistory(random)
+		var searched []porcupine.Operation
+		for _, o := range operations {
+			searched = append(searched, porcupine.Operation{Input: o, Call: int64(o.call), Return: int64(o.answer)})
+		}
+		want := porcupine.CheckOperations(ledgerModel, searched)
+		if verdicts[want]++; linearizable(operations) != want {
+			t.Fatalf("the search says %v of %+v", want, operations)
+		}
+	}
+	if min(verdicts[true], verdicts[false]) < 5000 {
+		t.Errorf("the verdicts are lopsided: %v", verdicts)
+	}
+}
+
+func TestBurstsOfSubmissionsUnderAFailingLeaderAreChecked(t *testing.T) {
+	leader := scenario.Target{Role: scenario.Ground, Index: scenario.Leader}
+	crowd(t, 3, 400, time.Millisecond, []scenario.Fault{{At: 50 * time.Millisecond, Kind: scenario.Pause, Target: leader, For: 20 * time.Second}})
 }

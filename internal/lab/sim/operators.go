@@ -5,18 +5,18 @@ import (
 	"fmt"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
-	"lodestar/internal/spec"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/spec"
 )
 
-// program is as long as a real app's commands, since intents carry it.
-var program = play.Program{Command: []string{"./app", "serve"}, Hook: []string{"./app", "hook"}, Health: spec.Health{HTTP: "/healthz"}}
+// appProgram is as long as a real app's commands, since intents carry it.
+var appProgram = play.Program{Command: []string{"./app", "serve"}, Hook: []string{"./app", "hook"}, Health: spec.Health{HTTP: "/healthz"}}
 
 func (f *fleet) groundReplica(index int) *node {
 	return f.nodes[scenario.Target{Role: scenario.Ground, Index: index}]
@@ -52,6 +52,9 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 			r.history.answered(op, answer.Generation, r.now())
 			r.probe(op)
 		}
+		if answer.Generation != 0 && op.PausedFor > 0 {
+			r.pause(op, answer.Generation)
+		}
 		done(answer)
 	}
 	var watch func()
@@ -70,7 +73,7 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 			finish(play.Answer{})
 			return
 		}
-		submission := program.Submission(r.scenario.App(op.App), op, release)
+		submission := appProgram.Submission(r.scenario.App(op.App), op, release)
 		n.ground.Submit(api.Administrator(op.Operator), submission, func(saved api.Saved, err error) {
 			r.noteForecasts(op, saved)
 			finish(play.AnswerOf(saved, err))
@@ -145,6 +148,14 @@ func (rd *reader) note(status api.Status, asked time.Duration) {
 	if asked < 0 {
 		return
 	}
+	if status.App == spec.SelfApp {
+		rd.run.noteUpgrade(status)
+		return
+	}
+	if status.App == jobApp && rd.run.scenario.App(jobApp) == nil {
+		rd.run.noteJob(status)
+		return
+	}
 	reading := play.ReadingOf(status)
 	reading.Replica, reading.Asked, reading.Answered = rd.index, asked, rd.run.now()
 	if status.Observed != nil || !rd.run.vouched { // after a vouch, status is rightly unknown
@@ -184,7 +195,7 @@ func (r *run) preinstall() error {
 				failure = fmt.Errorf("exporting %s: %w", cluster.Name, err)
 				return
 			}
-			for _, target := range (scenario.Target{Role: scenario.Controller, Site: cluster.Name, Index: scenario.Leader}).Candidates() {
+			for _, target := range (scenario.Target{Role: scenario.Controller, Site: cluster.Name, Index: scenario.Leader}).Candidates(0) {
 				pending++
 				r.nodes[target].load(cargo, func(err error) { pending, failure = pending-1, errors.Join(failure, err) })
 			}

@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/scenario"
 )
@@ -16,6 +17,26 @@ type Replan struct {
 	Plan *contact.Plan
 }
 
+type encodedReplan struct {
+	At   time.Duration
+	Plan []byte
+}
+
+// MarshalJSON gives the plan in its wire form.
+func (r Replan) MarshalJSON() ([]byte, error) {
+	return json.Marshal(encodedReplan{r.At, r.Plan.Encode()})
+}
+
+// UnmarshalJSON reads what MarshalJSON writes.
+func (r *Replan) UnmarshalJSON(data []byte) (err error) {
+	var encoded encodedReplan
+	if err = json.Unmarshal(data, &encoded); err == nil {
+		r.At = encoded.At
+		r.Plan, err = contact.Decode(encoded.Plan)
+	}
+	return err
+}
+
 func (o Options) installedPlan(s *scenario.Scenario) *contact.Plan {
 	if len(o.Plans) == 0 {
 		return s.Plan
@@ -23,15 +44,17 @@ func (o Options) installedPlan(s *scenario.Scenario) *contact.Plan {
 	return o.Plans[0].Plan
 }
 
-// planner is the administrator who wants the ground to have a plan.
-type planner struct {
+// replanner is the administrator who wants the ground to have a plan.
+type replanner struct {
 	wanted   *contact.Plan
+	last     *contact.Plan
 	requests int
 	unsaved  bool
 }
 
 func (r *run) replan(plans []Replan) {
 	for _, next := range plans[min(1, len(plans)):] {
+		r.plans.last = next.Plan
 		r.world.At(next.At, func() { r.applyPlan(next.Plan) })
 	}
 }
@@ -42,7 +65,7 @@ func (r *run) applyPlan(plan *contact.Plan) {
 	p.wanted, p.unsaved = plan, true
 	p.requests++
 	request := p.requests
-	wish := api.NewPlan{Name: "plan.ionrc", File: ionText(plan), Epoch: scenario.Epoch, RequestID: fmt.Sprint("plan-", request)}
+	input := api.NewPlan{Name: "plan.ionrc", File: ionText(plan), Epoch: scenario.Epoch, RequestID: fmt.Sprint("plan-", request)}
 	var attempt func()
 	attempt = func() {
 		if !p.unsaved || p.requests != request {
@@ -50,10 +73,11 @@ func (r *run) applyPlan(plan *contact.Plan) {
 		}
 		r.world.After(stride, attempt)
 		if n := r.anyReplica(); n != nil {
-			n.ground.ApplyPlan(administrator, wish, func(_ api.Amendment, err error) {
+			n.ground.ApplyPlan(administrator, input, func(_ api.Amendment, err error) {
 				r.world.Logger("lab").Info("applying a plan", "request", request, "error", err)
 				// One that has no contact left is refused, and the next takes its place.
-				if p.requests == request && (err == nil || api.KindOf(err) == api.Invalid) {
+				// None follows the last, which a ground whose clock runs ahead refuses too.
+				if p.requests == request && (err == nil || api.KindOf(err) == api.Invalid && plan != p.last) {
 					p.unsaved = false
 				}
 			})

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"lodestar/internal/lab/score"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // latest is how many pairs of each priority a report lists.
@@ -18,10 +18,13 @@ type Figures struct {
 	score.Figures
 	Traffic   Traffic   `json:"traffic"`
 	Forecasts Forecasts `json:"forecasts"`
+	Kept      []Kept    `json:"kept,omitempty"`
 }
 
 // Figures sums the outcome up.
-func (o *Outcome) Figures() Figures { return Figures{o.Result.Figures(), o.Traffic, o.Forecasts} }
+func (o *Outcome) Figures() Figures {
+	return Figures{o.Result.Figures(), o.Traffic, o.Forecasts, o.Kept}
+}
 
 // Report is the checker's report, and where the time and the bytes went.
 func (o *Outcome) Report() string {
@@ -40,13 +43,13 @@ func (o *Outcome) Report() string {
 	t, mb := o.Traffic, func(bytes int64) float64 { return float64(bytes) / 1e6 }
 	f, share := o.Forecasts, func(pairs int) float64 { return 100 * float64(pairs) / float64(max(1, len(o.Delays))) }
 	lines = append(lines,
-		fmt.Sprintf("the ETA at the save named the right window for %.1f%% of pairs; %.1f%% came earlier, %.1f%% later, and %.1f%% had none",
-			share(f.Right), share(f.Earlier), share(f.Later), share(f.None)),
+		fmt.Sprintf("the ETA at the save named the right window for %.1f%% of pairs; %.1f%% came earlier, %.1f%% later, and %.1f%% had none; the cautious time held for %.1f%%",
+			share(f.Right), share(f.Earlier), share(f.Later), share(f.None), share(f.Cautious)),
 		fmt.Sprintf("MB sent: payload %.1f, spare copies %.1f, sized repair %.1f, idle repair %.1f, repeats %.1f, acknowledgements %.1f",
 			mb(t.Sent.Payload), mb(t.Sent.Spare), mb(t.Sent.SizedRepair), mb(t.Sent.IdleRepair), mb(t.Sent.Repeats), mb(t.Sent.Acks)),
 		fmt.Sprintf("MB of pieces arrived: %.1f; already held %.1f (%.2f%%), and %.1f more as spare copies; refused %.1f",
 			mb(t.Arrived), mb(t.Again), 100*float64(t.Again)/float64(max(1, t.Arrived)), mb(t.SpareAgain), mb(t.Refused)))
-	return strings.Join(append(lines, o.Unsettled...), "\n") + "\n\n" + o.Result.Report()
+	return strings.Join(slices.Concat(lines, keptLines(o.Kept), o.Unsettled), "\n") + "\n\n" + o.Result.Report()
 }
 
 func meanMinutes(delays []Delay) string {

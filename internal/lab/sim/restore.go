@@ -4,21 +4,22 @@ import (
 	"bytes"
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
-	"lodestar/internal/replica"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
 )
 
 // Restore is the loss of all three ground disks, and an administrator's
-// recovery from a backup. The promises do not cover what was saved since a
-// backup, so the disks are lost only if no operator has submitted anything
-// since. Reports, epochs and plans are forgotten.
+// recovery from a backup. Reports, epochs and plans are forgotten.
 type Restore struct {
 	Backup time.Duration // when the first backup is taken
 	Age    time.Duration // of the backup, when the disks are lost
 	Outage time.Duration
+	// Loses is how many attempts to submit may come after the backup, and be lost.
+	Loses int `json:",omitempty"`
 }
 
 type restoreStage int
@@ -35,6 +36,8 @@ type restorer struct {
 	stage    restoreStage
 	state    []byte
 	releases []digest.Sum
+	// The ground forgets what came between these.
+	taken, lost time.Duration
 }
 
 func (r *run) scheduleRestore(restore *Restore) {
@@ -48,19 +51,20 @@ func (r *run) scheduleRestore(restore *Restore) {
 func (r *run) backUp(restore Restore) {
 	var state bytes.Buffer
 	var releases []digest.Sum
-	taken, submissions := false, r.history.submissions
+	taken, submissions, asked := false, r.history.submissions, r.now()
 	if n := r.anyReplica(); n != nil && n.ground.Health().Healthy && len(r.history.called) == 0 {
 		n.ground.Backup(administrator, &state, func(held []digest.Sum, err error) {
 			releases, taken = held, err == nil && n.ground.Health().Healthy
 		})
 	}
 	r.world.After(restore.Age, func() {
-		if !taken || r.history.submissions != submissions {
+		if !taken || r.history.submissions > submissions+restore.Loses || len(r.history.called) > 0 {
 			restore.Age = max(stride, restore.Age*3/4)
 			r.backUp(restore)
 			return
 		}
-		r.restorer = restorer{loading, state.Bytes(), releases}
+		r.log.Add(record.Event{Kind: record.Backup, T: record.Seconds(asked)})
+		r.restorer = restorer{loading, state.Bytes(), releases, asked, r.now()}
 		var wipes []scenario.Fault
 		for index := range lan.Replicas {
 			wipes = append(wipes, scenario.Fault{At: r.now(), Kind: scenario.Wipe, Target: scenario.Target{Role: scenario.Ground, Index: index}, For: restore.Outage})

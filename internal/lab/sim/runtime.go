@@ -6,13 +6,14 @@ import (
 	"strconv"
 	"time"
 
-	"lodestar/internal/agent"
-	"lodestar/internal/digest"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/simdepot"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 // How long a simulated app takes.
@@ -34,15 +35,23 @@ type runtime struct {
 
 type instance struct {
 	agent.Instance
-	next      loop.Timer
-	stopping  bool
-	adopted   bool   // by an agent that did not start it, and cannot learn its exit status
-	witnessed string // its id in the record; a hook has none
+	next       loop.Timer
+	stopping   bool
+	adopted    bool          // by an agent that did not start it, and cannot learn its exit status
+	unreadable bool          // its record is damaged, so the next agent ends it
+	run        *score.JobRun // nil unless it is a job's
+	witnessed  string        // its id in the record; a hook has none
 }
 
 func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
 	r.events = events
 	var survivors []agent.Instance
+	r.instances = slices.DeleteFunc(r.instances, func(in *instance) bool {
+		if in.unreadable {
+			r.witnessStop(in)
+		}
+		return in.unreadable
+	})
 	for _, in := range r.instances {
 		survivors, in.adopted = append(survivors, in.Instance), true
 		r.follow(in)
@@ -60,15 +69,26 @@ func (r *runtime) Prepare(_ string, release digest.Sum, done func(error)) {
 func (r *runtime) Start(wanted agent.Instance) {
 	in := &instance{Instance: wanted}
 	r.instances = append(r.instances, in)
-	r.witness(in)
+	if in.Spec.Job {
+		r.witnessRun(in)
+	} else {
+		r.witness(in)
+	}
+	r.useData(in.App, in.Generation)
 	r.follow(in)
 }
 
 // follow tells the agent how an instance turns out.
 func (r *runtime) follow(in *instance) {
 	in.stopping = false
-	in.next = r.process.After(readyTime, func() {
+	takes := readyTime
+	if in.run != nil {
+		takes = in.run.To - r.run.now()
+	}
+	in.next = r.process.After(takes, func() {
 		switch {
+		case in.run != nil && in.Env[play.BrokenEnv] != "":
+			r.exit(in, "exit status 1")
 		case in.Hook:
 			r.exit(in, "")
 		case in.Env[play.BrokenEnv] != "":
@@ -86,7 +106,8 @@ func (r *runtime) witness(in *instance) {
 		in.witnessed = fmt.Sprint("p", r.run.started)
 		version, err := strconv.Atoi(in.Env[play.VersionEnv])
 		event.Kind, event.ID, event.Machine, event.Version = record.Start, in.witnessed, r.machine, version
-		event.Intact = err == nil && in.Release == r.run.catalog.Release(in.App, version) && r.depot.Intact(in.Release)
+		event.Intact = err == nil && in.Release == r.run.catalog.Release(in.App, version) && r.depot.Intact(in.Release) &&
+			(in.Env[play.WantsSecretEnv] == "" || in.Env[play.SecretEnv] == play.Secret(in.App, version))
 	}
 	r.run.witness(event)
 }
@@ -116,6 +137,9 @@ func (r *runtime) die() {
 }
 
 func (r *runtime) witnessStop(in *instance) {
+	if in.run != nil && r.run.now() < in.run.To {
+		in.run.To, in.run.Cut = r.run.now(), true
+	}
 	if in.witnessed != "" {
 		r.run.witness(record.Event{Kind: record.Stop, T: record.Seconds(r.run.now()), ID: in.witnessed})
 	}
@@ -126,6 +150,6 @@ func (r *runtime) Tail(app string, _ bool, limit int, done func(tail []byte, dro
 	r.process.Post(func() { done(tail[max(0, len(tail)-limit):], 0) })
 }
 
-func (r *runtime) Purge(_ string, done func(error)) { r.process.Post(func() { done(nil) }) }
+func (r *runtime) Purge(app string, done func(error)) { r.deleteData(app, func() { done(nil) }) }
 
 func (r *runtime) Retain(releases []digest.Sum) { r.depot.RetainInstalled(releases) }

@@ -12,7 +12,7 @@ import (
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
-	"lodestar/internal/spec"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestAfter400DaysOfSilenceAndTwoRotationsAppsRunAndTheNextIntentIsAccepted(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAfter400DaysOfSilenceAndTwoRotationsAppsRunAndTheNextIntentIsAccepted(t
 	}
 	rotations := []sim.Rotation{{At: 100 * day, Sites: []string{spec.GroundName}}, {At: 300 * day, Sites: []string{spec.GroundName, "orbiter", "mars"}}}
 	var log strings.Builder
-	outcome, err := sim.Run(t.Context(), s, sim.Options{Seed: 1, Rotations: rotations, Log: &log, Logged: func(host string) bool { return host == "lab" }})
+	outcome, err := sim.Run(t.Context(), s, sim.Options{Script: sim.Script{Seed: 1, Rotations: rotations}, Log: &log, Logged: func(host string) bool { return host == "lab" }})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,8 @@
 // Package sim plays a scenario with the system's own protocol code, in one
 // goroutine under virtual time. One seed gives one record.
+//
+// It stands in for computers and people. It may read a node's state only to witness
+// it, and tells a node nothing that a real one would not know.
 package sim
 
 import (
@@ -10,12 +13,14 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
+	"lodestar/internal/lab/simdepot"
 	"lodestar/internal/lab/world"
 )
 
@@ -29,8 +34,8 @@ const (
 	stride = time.Minute
 )
 
-// Options vary a run.
-type Options struct {
+// Script is what a run plays beyond its scenario.
+type Script struct {
 	Seed     uint64
 	Ambushes []Ambush
 	Lies     []Lie
@@ -38,8 +43,25 @@ type Options struct {
 	Rotations []Rotation
 	// Plans, in order of time, replace the scenario's plan in what nodes are
 	// told. They are installed with the first.
-	Plans   []Replan
-	Restore *Restore
+	Plans     []Replan
+	Restore   *Restore
+	Holds     []Hold
+	Journeys  []Journey
+	Upgrades  []Upgrade
+	Copies    []Copy
+	Flips     []Flip     `json:",omitempty"`
+	Overrides []Override `json:",omitempty"`
+	Jobs      []Job      `json:",omitempty"`
+	Fetches   []Fetch    `json:",omitempty"`
+	// Rescues lets a crew override keepers of its own accord.
+	Rescues bool `json:",omitempty"`
+	// Standbys, if set, replaces the scenario's.
+	Standbys map[string]int `json:",omitempty"`
+}
+
+// Options vary a run.
+type Options struct {
+	Script
 	// Log gets the logs of the hosts that Logged accepts, or of all if that is nil.
 	Log    io.Writer
 	Logged func(host string) bool
@@ -56,6 +78,8 @@ type Outcome struct {
 	Delays    []Delay
 	Traffic   Traffic
 	Forecasts Forecasts
+	// Kept has an entry for each whole day.
+	Kept []Kept
 	// Unsettled describes what was never shown settled.
 	Unsettled []string
 	Callbacks uint64
@@ -64,21 +88,41 @@ type Outcome struct {
 // run is one simulation.
 type run struct {
 	*fleet
-	log      record.Log
-	board    *play.Board
-	started  int // app processes so far
-	history  history
-	decider  decider
-	vouched  bool
-	plans    planner
-	restorer restorer
-	etas     map[target]float64
-	watch    watch
-	scales   map[string]*scale // by relay
+	log            record.Log
+	board          *play.Board
+	started        int // app processes so far
+	history        history
+	rosters        map[seenRoster]bool
+	outcomes       []record.Event
+	kept           []Kept
+	decider        decider
+	groundWaits    bool
+	ledgersDiffer  bool
+	rescues        bool
+	rescued        time.Duration // when the crews last looked
+	vouched        bool
+	unfinished     int // people's tasks, which are being retried
+	plans          replanner
+	restorer       restorer
+	upgrades       upgrades
+	etas, cautious map[opTarget]float64
+	watch          watch
+	storage        map[string]*weighedBlobs // by relay
+
+	jobs        score.Jobs
+	plannedJobs []Job
+	fetchers    []*fetcher
+	snapshots   map[uint64][]snapshot // by request
+	// findings are those of the simulator's own checks.
+	findings []score.Finding
+
+	// files, if a test sets it, replaces every machine's.
+	files agent.DataFiles
 
 	faults    *play.Faults
 	lies      []Lie
 	played    []scenario.Fault
+	over      bool          // so that no further fault begins
 	calmAfter time.Duration // when the last fault ends, of those that do
 }
 
@@ -94,24 +138,54 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 	if err := r.preinstall(); err != nil {
 		return nil, err
 	}
-	r.rotate(s.Fleet, options.Rotations)
-	r.replan(options.Plans)
-	r.scheduleRestore(options.Restore)
+	r.schedule(options.Script)
 	if err := r.play(ctx, options.Ambushes); err != nil {
 		return nil, err
 	}
 	return r.finish(), nil
 }
 
+// schedule sets the people going, and the flips.
+func (r *run) schedule(script Script) {
+	r.rotate(r.scenario.Fleet, script.Rotations)
+	r.replan(script.Plans)
+	r.scheduleRestore(script.Restore)
+	r.playUpgrades()
+	r.playFlips(script.Flips)
+	r.playJobs()
+	for _, fetch := range script.Fetches {
+		r.fetch(fetch)
+	}
+	for _, override := range script.Overrides {
+		r.override(override)
+	}
+	for _, hold := range script.Holds {
+		r.hold(hold)
+	}
+	for _, journey := range script.Journeys {
+		r.carry(journey)
+	}
+	for _, c := range script.Copies {
+		r.copySite(c)
+	}
+}
+
 func newRun(s *scenario.Scenario, options Options) *run {
+	if options.Standbys != nil {
+		s = new(*s)
+		s.Standbys = options.Standbys
+	}
 	w := world.NewEarly(options.Seed, setupTime)
 	w.LogTo(options.Log, options.Logged)
 	r := &run{
-		fleet: newFleet(w, s, options.installedPlan(s), options.Seed), lies: options.Lies, scales: map[string]*scale{},
-		watch:   watch{copies: map[sitePatch][]journey{}, received: map[contact.Node][]digest.Sum{}},
-		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}},
-		history: newHistory(), etas: map[target]float64{},
+		fleet: newFleet(w, s, options.installedPlan(s), options.Seed), lies: options.Lies, storage: map[string]*weighedBlobs{},
+		watch:   watch{copies: map[sitePatch][]passage{}, received: map[contact.Node][]digest.Sum{}},
+		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}, skipped: map[row]uint64{}},
+		history: newHistory(), rosters: map[seenRoster]bool{}, etas: map[opTarget]float64{}, cautious: map[opTarget]float64{},
 	}
+	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
+	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
+	r.rescues = options.Rescues
 	r.spareKeys = uint32(len(options.Rotations))
 	r.board = play.NewBoard(&r.log)
 	return r
@@ -137,19 +211,32 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		}
 		r.world.Run(min(stride, end-r.now()))
 		r.vouch()
+		r.rescue()
+		r.compareLedgers()
+		r.noteKept()
 		if operators.Done() {
 			r.decide(operators)
 		}
-		if !operators.Done() || !r.board.Settled() || r.plans.unsaved || r.restorer.stage != idle || r.now() < r.calmAfter+stride {
+		if !operators.Done() || r.busy() {
 			busy = r.now()
 		}
 	}
-	if r.scenario.Rough && r.check().Err() != nil {
+	if r.over = true; !r.scenario.Rough {
+		return nil
+	}
+	if r.readOutcomes(); r.check().Err() != nil {
 		// A cluster that lost its log may still be putting right what the ground
 		// showed as settled long ago.
-		r.world.Run(end - r.now())
+		r.world.Run(max(0, end-r.now()))
+		r.readOutcomes()
 	}
 	return nil
+}
+
+// busy reports whether anything has yet to settle, or a fault to end.
+func (r *run) busy() bool {
+	return r.upgrading() || len(r.jobsSoFar().Unfinished()) > 0 || !r.board.Settled() ||
+		r.plans.unsaved || r.unfinished > 0 || r.restorer.stage != idle || r.now() < r.calmAfter+stride
 }
 
 // check judges the run so far, with the ops and faults that were really played.
@@ -162,13 +249,15 @@ func (r *run) check() *score.Result {
 
 func (r *run) events() []record.Event {
 	run := record.Event{Kind: record.Run, Mode: record.Simulated, Speed: 1, Seconds: record.Seconds(r.now())}
-	return slices.Concat(r.log.Events(), []record.Event{run}, r.linkEvents())
+	return slices.Concat(r.log.Events(), r.leftData(), r.outcomes, []record.Event{run}, r.linkEvents())
 }
 
 func (r *run) finish() *Outcome {
+	r.checkFetches()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
-	outcome.Broken = append(outcome.Broken, r.history.check()...)
-	outcome.Delays, outcome.Traffic = r.delays(outcome.Result), r.traffic()
+	r.history.forget(outcome.Lost)
+	outcome.Broken = slices.Concat(outcome.Broken, r.history.check(), score.CheckPrograms(r.programs()), score.CheckJobs(r.jobsSoFar()), r.findings)
+	outcome.Delays, outcome.Traffic, outcome.Kept = r.delays(outcome.Result), r.traffic(), r.kept
 	outcome.Forecasts = r.forecasts(outcome.Delays)
 	outcome.Unsettled = r.unsettled()
 	return outcome

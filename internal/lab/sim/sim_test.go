@@ -15,7 +15,7 @@ func run(t *testing.T, name string, seed uint64) *sim.Outcome {
 	if err != nil {
 		t.Fatal(err)
 	}
-	outcome, err := sim.Run(t.Context(), s, sim.Options{Seed: seed})
+	outcome, err := sim.Run(t.Context(), s, sim.Options{Script: sim.Script{Seed: seed}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,12 +3,13 @@ package sim
 import (
 	"time"
 
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/record"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // Traffic is where the links' bytes went.
@@ -28,7 +29,7 @@ type Traffic struct {
 type watch struct {
 	Traffic
 	taps   []*tap
-	copies map[sitePatch][]journey
+	copies map[sitePatch][]passage
 	// received lists the patches that have reached each site.
 	received map[contact.Node][]digest.Sum
 }
@@ -38,21 +39,21 @@ type sitePatch struct {
 	patch digest.Sum
 }
 
-// journey is how one piece first reached one site. Zero times are none.
-type journey struct {
+// passage is how one piece first reached one site. Zero times are none.
+type passage struct {
 	due, arrived time.Duration
 	from         contact.Node
 }
 
-func (r *run) journey(site contact.Node, patch digest.Sum, index int) *journey {
+func (r *run) passage(site contact.Node, patch digest.Sum, index int) *passage {
 	key := sitePatch{site, patch}
 	copies, ok := r.watch.copies[key]
 	if !ok {
-		copies = make([]journey, message.PieceCount(r.catalog.Describe(patch).Size))
+		copies = make([]passage, message.PieceCount(r.catalog.Describe(patch).Size))
 		r.watch.copies[key], r.watch.received[site] = copies, append(r.watch.received[site], patch)
 	}
 	if index >= len(copies) {
-		return &journey{} // forged
+		return &passage{} // forged
 	}
 	return &copies[index]
 }
@@ -78,13 +79,13 @@ func (t *tap) SetActive(active bool) {
 
 func (t *tap) sent(to contact.Node, patch digest.Sum, index int, arrives time.Time) {
 	due := t.run.now() + arrives.Sub(t.Now())
-	if j := t.run.journey(to, patch, index); j.due == 0 || due < j.due {
+	if j := t.run.passage(to, patch, index); j.due == 0 || due < j.due {
 		j.due = due
 	}
 }
 
 func (t *tap) arrived(a custody.Arrived) {
-	if j := t.run.journey(t.self, a.Patch, a.Index); j.arrived == 0 && !a.Refused {
+	if j := t.run.passage(t.self, a.Patch, a.Index); j.arrived == 0 && !a.Refused {
 		j.arrived, j.from = t.run.now(), a.From
 	}
 	if !t.active {
@@ -112,6 +113,7 @@ func (r *run) traffic() Traffic {
 			total.Sent.IdleRepair += s.IdleRepair
 			total.Sent.Repeats += s.Repeats
 			total.Sent.Acks += s.Acks
+			total.Sent.Probes += s.Probes
 		}
 	}
 	return total
@@ -119,13 +121,11 @@ func (r *run) traffic() Traffic {
 
 func (r *run) linkEvents() (events []record.Event) {
 	bytes := r.radio.Bytes()
-	for _, from := range r.scenario.Plan.Nodes() {
-		for _, to := range r.scenario.Plan.Neighbours(from) {
-			events = append(events, record.Event{Kind: record.Link, From: uint64(from), To: uint64(to), Bytes: bytes[contact.Link{From: from, To: to}]})
-		}
+	for _, l := range emulator.Links(r.scenario.Plan, r.scenario.Weather) {
+		events = append(events, record.Event{Kind: record.Link, From: uint64(l.From), To: uint64(l.To), Bytes: bytes[l]})
 	}
 	for _, relay := range r.scenario.Fleet.Relays {
-		events = append(events, record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.scales[relay.Name].peak})
+		events = append(events, record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.storage[relay.Name].peak})
 	}
 	return events
 }

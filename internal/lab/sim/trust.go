@@ -4,7 +4,8 @@ import (
 	"hash/maphash"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/keys"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
 )
 
 // signatures remembers what each site has really signed. Checking Ed25519 again
@@ -24,20 +25,33 @@ func (s *signatures) key(by contact.Node, data, signature []byte) signed {
 	return signed{by, maphash.Bytes(s.seed, data), maphash.Bytes(s.seed, signature)}
 }
 
-// ring is a site's keys, in a run in which they never change.
+// ring is a site's keys. It has signatures in a run in which they never change.
 type ring struct {
 	*keys.Ring
 	self       contact.Node
 	signatures *signatures
+	adopted    func(message.Charter)
+}
+
+func (r ring) Adopt(charter message.Charter) {
+	if r.Ring.Adopt(charter); r.adopted != nil {
+		r.adopted(charter)
+	}
 }
 
 func (r ring) Sign(data []byte) []byte {
 	signature := r.Ring.Sign(data)
-	r.signatures.made[r.signatures.key(r.self, data, signature)] = struct{}{}
+	if r.signatures != nil {
+		r.signatures.made[r.signatures.key(r.self, data, signature)] = struct{}{}
+	}
 	return signature
 }
 
 func (r ring) Verify(from contact.Node, data, signature []byte) bool {
-	_, made := r.signatures.made[r.signatures.key(from, data, signature)]
-	return made || r.Ring.Verify(from, data, signature)
+	if r.signatures != nil {
+		if _, made := r.signatures.made[r.signatures.key(from, data, signature)]; made {
+			return true
+		}
+	}
+	return r.Ring.Verify(from, data, signature)
 }

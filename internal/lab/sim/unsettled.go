@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/api"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // explained is how many unsettled rows a report describes.

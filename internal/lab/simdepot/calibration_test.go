@@ -5,13 +5,13 @@ import (
 	"math"
 	"testing"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	patcher "lodestar/internal/content/patch"
+	archive "lodestar/internal/content/release"
+	"lodestar/internal/content/release/releasetest"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
-	patcher "lodestar/internal/patch"
-	archive "lodestar/internal/release"
-	"lodestar/internal/release/releasetest"
 )
 
 func TestModelledPatchesAreAsLargeAsRealOnes(t *testing.T) {
@@ -44,7 +44,7 @@ func TestModelledPatchesAreAsLargeAsRealOnes(t *testing.T) {
 				{name: "a first install beside another app", base: none, target: 2, beside: true},
 			} {
 				order := depot.Order{Target: catalog.Release(app.Name, test.target)}
-				options := patcher.MakeOptions{Effort: patcher.Fast}
+				options := patcher.MakeOptions{}
 				if test.base != none {
 					order.Base = catalog.Release(app.Name, test.base)
 					options.Base = generate(t, app.Version(changes[:test.base]...), chunks)

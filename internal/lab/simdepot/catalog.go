@@ -1,5 +1,6 @@
 // Package simdepot is the simulator's depots. A release is a list of the bytes
 // that the lab would generate for it, and every operation takes a modelled time.
+// One suite of tests holds these and the real depots to the same contract.
 package simdepot
 
 import (
@@ -8,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/message"
+	"lodestar/internal/protocol/message"
 )
 
 // The model of sizes.
@@ -31,7 +32,7 @@ const (
 	chunkRate = 500e6 // cutting an archive, at the client
 	writeRate = 300e6 // laying files out
 	lanRate   = 100e6
-	buildRate = 50e6 // of changed chunks, with the check
+	buildRate = 100e6 // of changed chunks, with the check
 	applyRate = 100e6
 	// startup is the least that any operation takes.
 	startup = 20 * time.Millisecond
@@ -55,7 +56,8 @@ type release struct {
 	id      digest.Sum
 	app     string
 	size    int64
-	content artifact.Content
+	history *artifact.History
+	version int
 	added   map[*release]int64 // newBytes, as far as asked
 }
 
@@ -73,14 +75,15 @@ func NewCatalog(s *scenario.Scenario) *Catalog {
 		}
 		generator := artifact.App{Seed: s.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}
 		var line []*release
-		for version, content := range generator.Contents(changes...) {
-			if version > 0 && content.Without(line[version-1].content).Size() == 0 {
+		history := generator.History(changes...)
+		for version := range len(changes) + 1 {
+			if !history.Renews(version) {
 				line = append(line, line[version-1])
 				continue
 			}
 			r := &release{
 				id: digest.Of(fmt.Append(nil, app.Name, "/", version)), app: app.Name, size: int64(app.Size),
-				content: content, added: map[*release]int64{},
+				history: history, version: version, added: map[*release]int64{},
 			}
 			c.releases[r.id.Short()], line = r, append(line, r)
 		}
@@ -94,13 +97,15 @@ func (c *Catalog) Release(app string, version int) digest.Sum { return c.version
 
 func (c *Catalog) release(id digest.Sum) *release { return c.releases[id.Short()] }
 
+func (r *release) content() artifact.Content { return r.history.Content(r.version) }
+
 func (r *release) chunks() int { return int((r.size + chunkSize - 1) / chunkSize) }
 
 // lackedBy is how many of r's bytes none of the bases has.
 func (r *release) lackedBy(bases ...*release) int64 {
-	lacking := r.content
+	lacking := r.content()
 	for _, base := range bases {
-		lacking = lacking.Without(base.content)
+		lacking = lacking.Without(base.content())
 	}
 	return lacking.Size()
 }
@@ -181,13 +186,17 @@ func (c *Catalog) patch(order depot.Order) *patch {
 		p.Bases = append(p.Bases, base.id.Short())
 	}
 	recipe := fmt.Sprint(p.Target, p.Bases, p.repairs)
+	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))
+	if order.KeyFor != nil {
+		p.Key = order.KeyFor(p.seed)
+		recipe += fmt.Sprint(p.Key)
+	}
 	if known := c.recipes[recipe]; known != nil {
 		return known
 	}
-	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))
 	leaves := make([]digest.Sum, message.PieceCount(p.Size))
 	for i := range leaves {
-		leaves[i] = message.PieceHash(p.data(i))
+		leaves[i] = message.PieceHash(p.Key.Crypt(i, p.data(i)))
 	}
 	p.tree = message.NewPieceTree(p.Size, leaves)
 	p.ID = p.tree.PatchID()
@@ -196,6 +205,7 @@ func (c *Catalog) patch(order depot.Order) *patch {
 	return p
 }
 
+// data is one piece in the clear.
 func (p *patch) data(index int) []byte {
 	data := binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(index))
 	data = append(data, p.seed[:8]...)

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
-	"lodestar/internal/message"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
 )
 
 // Site is the depots on one LAN, which fetch from each other.
@@ -21,7 +21,7 @@ type Site struct {
 
 // NewSite returns a site with no depot open.
 func (c *Catalog) NewSite(machines int) *Site {
-	return &Site{catalog: c, members: make([]*Depot, lan.Replicas+machines)}
+	return &Site{catalog: c, members: make([]*Depot, lan.MostControllers+machines)}
 }
 
 // Depot is one process's depot, in any role.
@@ -30,12 +30,11 @@ type Depot struct {
 	site    *Site
 	process *world.Process
 
-	releases, patches, installed *shelf
+	releases, patches, installed *store
 	checked                      pins // laid-out files that were just checked
 	watchers                     []func()
-
-	builds   []build
-	building int
+	// Full makes Room report that nothing is free.
+	Full bool
 }
 
 var (
@@ -49,13 +48,14 @@ var (
 func (s *Site) Open(p *world.Process, self lan.Peer) *Depot {
 	d := &Depot{Catalog: s.catalog, site: s, process: p, checked: pins{}}
 	volume := p.Volume("depot")
-	d.releases = openShelf(p, volume, "release/", d.changed)
+	d.releases = openStore(p, volume, "release/", d.changed)
 	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
-	d.patches = openShelf(p, volume, "patch/", func() {})
-	d.installed = openShelf(p, volume, "installed/", func() {})
+	d.patches = openStore(p, volume, "patch/", func() {})
+	d.installed = openStore(p, volume, "installed/", func() {})
 	if self.Machine {
-		self.Index += lan.Replicas
+		self.Index += lan.MostControllers
 	}
+	s.members = append(s.members, make([]*Depot, max(0, self.Index+1-len(s.members)))...) // a machine that was added
 	s.members[self.Index] = d
 	d.scrubLater()
 	return d
@@ -82,7 +82,11 @@ func (d *Depot) Releases() []digest.Sum {
 func (d *Depot) Damaged() []message.Damage {
 	var damaged []message.Damage
 	for _, id := range slices.SortedFunc(maps.Keys(d.releases.noticed), digest.Sum.Compare) {
-		damaged = append(damaged, message.Damage{Release: id, Chunks: d.releases.items[id].Damaged})
+		chunks := d.releases.items[id].Damaged
+		if slices.Contains(chunks, manifestChunk) { // nothing says which chunks it has
+			chunks = nil
+		}
+		damaged = append(damaged, message.Damage{Release: id, Chunks: chunks})
 	}
 	return damaged
 }
@@ -95,9 +99,20 @@ func (d *Depot) lacks(r *release) int64 {
 	if item, ok := d.releases.items[r.id]; ok {
 		return int64(len(item.Damaged)) * chunkSize
 	}
+	// Bytes that have gone never come back, so the nearest version on each side has the most.
 	least := r.size
-	for _, other := range d.versions[r.app] {
-		if _, ok := d.releases.items[other.id]; ok {
+	var before, after *release
+	for _, id := range d.releases.order {
+		switch other := d.release(id); {
+		case other == nil || other.history != r.history:
+		case other.version < r.version && (before == nil || other.version > before.version):
+			before = other
+		case other.version > r.version && (after == nil || other.version < after.version):
+			after = other
+		}
+	}
+	for _, other := range []*release{before, after} {
+		if other != nil {
 			least = min(least, r.newChunkBytes(other))
 		}
 	}
@@ -211,7 +226,7 @@ func (d *Depot) RetainInstalled(releases []digest.Sum) { d.installed.retain(rele
 // Nobody knows until they are used or scrubbed.
 func (d *Depot) Corrupt() {
 	random := d.process.Rand()
-	for _, s := range []*shelf{d.releases, d.patches, d.installed} {
+	for _, s := range []*store{d.releases, d.patches, d.installed} {
 		ids := s.ids()
 		for range min(len(ids), 1+random.IntN(3)) {
 			id, chunks := ids[random.IntN(len(ids))], 1

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/depot"
-	"lodestar/internal/digest"
-	"lodestar/internal/message"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -72,55 +72,76 @@ func (d *Depot) Secure(id digest.Sum, done func(error)) {
 }
 
 // Measure implements depot.Ground.
-func (d *Depot) Measure(id digest.Sum, bases []digest.Sum, done func(size int64, added []int64, err error)) {
+func (d *Depot) Measure(id digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
 	d.process.After(startup, func() {
 		if _, ok := d.releases.items[id]; !ok {
-			done(0, nil, depot.ErrAbsent)
+			done(depot.Measured{}, depot.ErrAbsent)
 			return
 		}
-		r, added := d.release(id), make([]int64, len(bases))
-		for i, base := range bases {
-			added[i] = r.size
+		r := d.release(id)
+		m := depot.Measured{Size: r.size}
+		for _, base := range bases {
+			added, guess := r.size, r.size
 			if _, ok := d.releases.items[base]; ok {
-				added[i] = r.newChunkBytes(d.release(base))
+				added, guess = r.newChunkBytes(d.release(base)), r.newBytes(d.release(base))
 			}
+			m.Added, m.Guesses = append(m.Added, added), append(m.Guesses, patchHeader+guess)
 		}
-		done(r.size, added, nil)
+		done(m, nil)
 	})
 }
 
-type build struct {
-	order depot.Order
-	done  func(message.Patch, error)
+// Stored is the bytes of the chunks and of the patches that are here. Each
+// release counts for what it adds to its app's last one before.
+func (d *Depot) Stored() (releases, patches int64) {
+	for _, line := range d.versions {
+		var last *release
+		for _, r := range line {
+			if !d.Has(r.id) {
+				continue
+			}
+			if last == nil {
+				releases += r.size
+			} else {
+				releases += r.newChunkBytes(last)
+			}
+			last = r
+		}
+	}
+	for id := range d.patches.items {
+		patches += d.Catalog.patches[id].Size
+	}
+	return releases, patches
+}
+
+// Room implements depot.Ground. A simulated disk has no end.
+func (d *Depot) Room() depot.Room {
+	if d.Full {
+		return depot.Room{}
+	}
+	return depot.Room{Free: 1 << 60}
+}
+
+// Disown implements depot.Ground. It is only asked of a disk that is short.
+func (d *Depot) Disown(digest.Sum) {}
+
+// Builders implements depot.Ground.
+func (d *Depot) Builders() int { return builders }
+
+// Estimate implements depot.Ground. No effort gains on the lab's random bytes.
+func (d *Depot) Estimate(_ depot.Order, work depot.Work) depot.Estimate {
+	return depot.Estimate{Bytes: work.Guess, Make: takes(work.Changed, buildRate), Apply: takes(work.Changed, applyRate)}
 }
 
 // Build implements depot.Ground.
-func (d *Depot) Build(order depot.Order, done func(message.Patch, error)) {
-	after := slices.IndexFunc(d.builds, func(b build) bool { return b.order.Priority > order.Priority })
-	if after < 0 {
-		after = len(d.builds)
-	}
-	d.builds = slices.Insert(d.builds, after, build{order, done})
-	d.buildNext()
-}
-
-func (d *Depot) buildNext() {
-	if d.building == builders || len(d.builds) == 0 {
-		return
-	}
-	next := d.builds[0]
-	d.builds = d.builds[1:]
-	d.building++
-	order := next.order
+func (d *Depot) Build(order depot.Order, done func(depot.Built, error)) {
 	if len(order.Repair) > 0 {
 		order.Base = digest.Sum{}
 	}
 	letGo := d.useAll(append([]digest.Sum{order.Target, order.Base}, order.Others...))
 	finish := func(built message.Patch, err error) {
 		letGo()
-		d.building--
-		d.buildNext()
-		next.done(built, err)
+		done(depot.Built{Patch: built}, err)
 	}
 	d.fetchAll([]digest.Sum{order.Target, order.Base}, func(err error) {
 		if err != nil {
@@ -175,7 +196,7 @@ func (d *Depot) Piece(id digest.Sum, index int) (message.Piece, bool) {
 	if !d.patches.check(id) || index < 0 || index >= message.PieceCount(p.Size) {
 		return message.Piece{}, false
 	}
-	return p.tree.Piece(index, p.data(index)), true
+	return p.tree.Piece(index, p.Key.Crypt(index, p.data(index))), true
 }
 
 // FetchPatch implements depot.Ground.
@@ -218,7 +239,7 @@ func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(err
 	release := d.useAll(needed)
 	d.process.After(takes(p.work, applyRate), func() {
 		defer release()
-		if err := d.applies(p, read); err != nil {
+		if err := d.applies(p, read.Decrypted(named.Key)); err != nil {
 			done(err)
 			return
 		}

@@ -10,11 +10,11 @@ import (
 	"strconv"
 	"time"
 
-	"lodestar/internal/config"
 	"lodestar/internal/lab/live"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/units"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/units"
 )
 
 const (
@@ -88,7 +88,7 @@ func (o Options) measure(ctx context.Context, s *stage.Stage) (result *Result, e
 	for _, p := range s.WithRole(config.Controller, config.Agent) {
 		o.equip(p)
 	}
-	present, err := s.Company.Meet(ctx, "present")
+	present, err := s.Barrier.Meet(ctx, "present")
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (o Options) measure(ctx context.Context, s *stage.Stage) (result *Result, e
 	if err := stage.Start(ctx, s.Processes); err != nil {
 		return nil, err
 	}
-	if _, err := s.Company.Meet(ctx, "started"); err != nil {
+	if _, err := s.Barrier.Meet(ctx, "started"); err != nil {
 		return nil, err
 	}
 	for _, p := range s.WithRole(config.Controller) {
@@ -108,7 +108,7 @@ func (o Options) measure(ctx context.Context, s *stage.Stage) (result *Result, e
 			}
 		}
 	}
-	_, err = s.Company.Meet(ctx, "measured")
+	_, err = s.Barrier.Meet(ctx, "measured")
 	return result, err
 }
 

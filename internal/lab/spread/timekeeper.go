@@ -7,15 +7,15 @@ import (
 	"os"
 	"time"
 
-	"lodestar/internal/api"
+	"lodestar/api"
 	"lodestar/internal/cluster/crew"
-	"lodestar/internal/digest"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
-	"lodestar/internal/wait"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/spec"
 )
 
 // timekeeper acts as an operator and as the cluster's crew. It loads one release

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/family"
-	"lodestar/internal/release"
 )
 
 // CopyDisk copies the node's data as a power cut would leave it. The node is

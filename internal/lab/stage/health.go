@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/cluster/crew"
-	"lodestar/internal/config"
 	"lodestar/internal/node"
-	"lodestar/internal/wait"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/wait"
 )
 
 var healthClient = &http.Client{Timeout: 500 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"net"
 
-	"lodestar/internal/config"
-	"lodestar/internal/exit"
-	"lodestar/internal/lan"
-	"lodestar/internal/spec"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/spec"
 )
 
 // DefaultPort is a lab's first port. Apps get ports from 20000 up, and

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"lodestar/internal/config"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/spec"
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestPlacementSpreadsGroupsAndRepeatsNoPort(t *testing.T) {

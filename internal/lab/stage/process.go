@@ -10,26 +10,26 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/config"
 	"lodestar/internal/lab/family"
-	"lodestar/internal/lab/meddle"
+	"lodestar/internal/lab/faulthost"
 	"lodestar/internal/lab/witness"
+	"lodestar/internal/node/config"
 )
 
 // Process is one node on this host. It is a play.Victim. What it cannot do, it
 // reports to its stage as a failure of the run.
 type Process struct {
 	config.Node
-	// Ear hears a machine's apps, if the run listens to them.
-	Ear *witness.Ear
-	// Meddled must be set before the start, for SetPartitioned and SetSkew.
-	Meddled bool
+	// Witness hears a machine's apps, if the run listens to them.
+	Witness *witness.Listener
+	// OnFaultHost must be set before the start, for SetPartitioned and SetSkew.
+	OnFaultHost bool
 
 	stage *Stage
 	mu    struct {
 		sync.Mutex
 		child     *family.Child // nil while it is meant to be down
-		condition meddle.Condition
+		condition faulthost.Condition
 		full      bool
 		frozen    []int
 	}
@@ -37,7 +37,7 @@ type Process struct {
 
 // Argv is the command that runs the node.
 func (p *Process) Argv() []string {
-	if p.Meddled {
+	if p.OnFaultHost {
 		return []string{p.stage.Program, "lab", "node", p.Path()}
 	}
 	return []string{p.stage.Program, string(p.Role), "--config", p.Path()}
@@ -93,21 +93,21 @@ func (p *Process) startLocked() error {
 		return err
 	}
 	p.mu.child = child
-	go p.mourn(child)
+	go p.watchExit(child)
 	if p.mu.full {
 		return p.limitLocked()
 	}
 	return nil
 }
 
-// mourn tells the stage if the node ends when it was not meant to.
-func (p *Process) mourn(child *family.Child) {
+// watchExit tells the stage if the node ends when it was not meant to.
+func (p *Process) watchExit(child *family.Child) {
 	<-child.Done
 	p.mu.Lock()
-	unbidden := p.mu.child == child
+	unasked := p.mu.child == child
 	p.mu.Unlock()
 	switch {
-	case !unbidden:
+	case !unasked:
 	case child.Status.Signaled():
 		p.stage.Died(p, child.Status.Signal().String())
 	default:
@@ -149,8 +149,8 @@ func (p *Process) killLocked(pids ...int) {
 // everyoneLocked lists the node and the apps that it may no longer be a parent of.
 func (p *Process) everyoneLocked() []int {
 	pids := []int{p.pidLocked()}
-	if p.Ear != nil {
-		pids = append(pids, p.Ear.PIDs()...)
+	if p.Witness != nil {
+		pids = append(pids, p.Witness.PIDs()...)
 	}
 	return pids
 }
@@ -172,7 +172,7 @@ func (p *Process) SetPartitioned(partitioned bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mu.condition.Partitioned = partitioned
-	p.check("meddling with", meddle.Set(p.Dir, p.mu.condition))
+	p.check("setting a fault on", faulthost.Set(p.Dir, p.mu.condition))
 }
 
 // SetSkew sets the node's clock wrong by some fleet time.
@@ -180,7 +180,7 @@ func (p *Process) SetSkew(by time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mu.condition.Skew = by
-	p.check("meddling with", meddle.Set(p.Dir, p.mu.condition))
+	p.check("setting a fault on", faulthost.Set(p.Dir, p.mu.condition))
 }
 
 // LimitRate gives the node a network port of so many bytes a second, each way.
@@ -188,8 +188,8 @@ func (p *Process) SetSkew(by time.Duration) {
 func (p *Process) LimitRate(rate int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.Meddled, p.mu.condition.Rate = true, rate
-	p.check("meddling with", meddle.Set(p.Dir, p.mu.condition))
+	p.OnFaultHost, p.mu.condition.Rate = true, rate
+	p.check("setting a fault on", faulthost.Set(p.Dir, p.mu.condition))
 }
 
 // SetFull makes every write to a file fail, or lets them succeed again.

@@ -13,20 +13,21 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/api"
-	"lodestar/internal/config"
-	"lodestar/internal/digest"
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/exit"
-	"lodestar/internal/keys"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/release"
-	"lodestar/internal/spec"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/spec"
 )
 
 // The directories that a stage makes in its own, and the file that marks them
@@ -45,7 +46,7 @@ type Options struct {
 	Authority keys.Authority
 	// Repeat makes the contact plan repeat for ever.
 	Repeat bool
-	// Died is called when a node ends unbidden, and Fail when the lab cannot
+	// Died is called when a node ends unasked, and Fail when the lab cannot
 	// do what it was asked. Both may be called from any goroutine.
 	Died func(p *Process, how string)
 	Fail func(err error)
@@ -59,8 +60,8 @@ type Stage struct {
 	Installation *config.Installation
 	// Processes are this host's nodes.
 	Processes []*Process
-	// Company keeps this host in step with the others, if there are any.
-	Company *Company
+	// Barrier keeps this host in step with the others, if there are any.
+	Barrier *Barrier
 
 	plan     *contact.Plan
 	family   *family.Family
@@ -80,7 +81,7 @@ func New(options Options) (_ *Stage, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Company = newCompany(s.Hosts, claim, digest.Of(fmt.Append(nil, s.Authority.AdminToken(), s.Hosts.Names)).String())
+	s.Barrier = newBarrier(s.Hosts, claim, digest.Of(fmt.Append(nil, s.Authority.AdminToken(), s.Hosts.Names)).String())
 	if err = s.clear(); err == nil {
 		err = s.install()
 	}
@@ -88,7 +89,7 @@ func New(options Options) (_ *Stage, err error) {
 		s.family, err = family.Found()
 	}
 	if err != nil {
-		s.Company.leave()
+		s.Barrier.leave()
 		return nil, err
 	}
 	return s, nil
@@ -189,10 +190,10 @@ func (s *Stage) Stop() {
 }
 
 // OpenLinks starts the radios of this host's sites.
-func (s *Stage) OpenLinks(clock config.Clock) (err error) {
+func (s *Stage) OpenLinks(now func() time.Time, speed float64) (err error) {
 	settings := emulator.Config{
 		Plan: s.plan, Weather: s.Scenario.Weather, Seed: s.Scenario.Seed,
-		Epoch: scenario.Epoch, Now: clock.Now, Speed: clock.Speed,
+		Epoch: scenario.Epoch, Now: now, Speed: speed,
 		Radios: map[contact.Node]netip.AddrPort{}, Sites: map[contact.Node][]netip.AddrPort{},
 	}
 	for _, site := range s.Installation.Fleet.Sites() {
@@ -276,7 +277,7 @@ func (s *Stage) Close() {
 	if s.emulator != nil {
 		s.emulator.Close()
 	}
-	s.Company.leave()
+	s.Barrier.leave()
 }
 
 // Delete deletes the nodes' directories, after Close. Their logs stay.

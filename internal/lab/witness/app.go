@@ -1,4 +1,4 @@
-// Package witness is the app that the lab deploys, and the lab's ear for it.
+// Package witness is the app that the lab deploys, and the lab's listener for it.
 //
 // Each instance and hook reports itself over a local socket, so the record
 // owes nothing to what Lodestar says of itself. An instance holds its

@@ -2,16 +2,22 @@ package world
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
-	"lodestar/internal/disk"
+	"lodestar/internal/platform/disk"
 )
 
+// The volumes behind a process's KV and Blobs.
 const (
-	stateVolume = "state"
-	blobVolume  = "blobs"
+	StateVolume = "state"
+	BlobVolume  = "blobs"
 )
+
+// ReservedVolume has room set aside, so it is synced on a full disk too.
+const ReservedVolume = "known"
 
 // ErrFull is what Blobs.Put returns on a full disk.
 var ErrFull = errors.New("no space left on device")
@@ -21,6 +27,11 @@ type Disk struct {
 	host    *Host
 	volumes []*volume
 	full    bool
+	slow    time.Duration
+	// undoable is how many synced batches ForgetLastWrites can take.
+	undoable int
+	// onDamage is told when this process reads a damaged record.
+	onDamage func()
 }
 
 // Snapshot is a copy of a disk. It can be restored often.
@@ -53,8 +64,11 @@ func (d *Disk) Snapshot() Snapshot {
 // Restore kills the process, if there is one, and puts an old copy back.
 func (d *Disk) Restore(s Snapshot) {
 	d.host.Kill()
+	for _, name := range slices.Sorted(maps.Keys(s.stores)) {
+		d.volume(name) // another host's disk may not have it yet
+	}
 	for _, v := range d.volumes {
-		v.items = newStore(v.name)
+		v.items, v.lastSynced, v.lastDeleted = newStore(v.name), nil, item{}
 		if old := s.stores[v.name]; old != nil {
 			v.items = old.clone()
 		}
@@ -69,7 +83,7 @@ func (d *Disk) Wipe() { d.Restore(Snapshot{}) }
 func (d *Disk) DamageKV() {
 	running := d.host.process != nil
 	d.host.Kill()
-	d.volume(stateVolume).items = newStore(stateVolume)
+	d.Erase(StateVolume)
 	if running {
 		d.host.Start()
 	}
@@ -77,7 +91,7 @@ func (d *Disk) DamageKV() {
 
 // DamageBlobs damages up to n drawn blobs. Keys lists them until they are read.
 func (d *Disk) DamageBlobs(n int) {
-	v := d.volume(blobVolume)
+	v := d.volume(BlobVolume)
 	var all []item
 	v.items.AscendGreaterOrEqual(item{}, func(it item) bool {
 		all = append(all, it)
@@ -90,7 +104,10 @@ func (d *Disk) DamageBlobs(n int) {
 }
 
 // Blob returns a stored blob, even a damaged one, without the process knowing.
-func (d *Disk) Blob(key string) ([]byte, bool) { return d.volume(blobVolume).Get(key) }
+func (d *Disk) Blob(key string) ([]byte, bool) {
+	it, ok := d.volume(BlobVolume).items.Get(item{key: key})
+	return it.value, ok
+}
 
 // Full reports whether the disk has no free space.
 func (d *Disk) Full() bool { return d.full }
@@ -106,8 +123,19 @@ func (d *Disk) SetFull(full bool) {
 	}
 }
 
+// SetSyncTime adds to the time that each sync takes. With zero, those under way end too.
+func (d *Disk) SetSyncTime(each time.Duration) {
+	d.slow = each
+	for _, v := range d.volumes {
+		if each == 0 && v.syncing != nil {
+			v.syncing()
+		}
+	}
+}
+
 func (d *Disk) crash() {
 	random := d.host.world.rand
+	d.onDamage = nil
 	for _, v := range d.volumes {
 		// Losing everything unsynced is the likeliest way to expose a missing Sync.
 		keep := 0
@@ -117,14 +145,15 @@ func (d *Disk) crash() {
 		for _, batch := range slices.Backward(v.unsynced[keep:]) {
 			v.undo(batch)
 		}
-		if v.name == blobVolume { // files reach the disk in any order
+		if v.name == BlobVolume { // files reach the disk in any order
 			for _, batch := range v.unsynced[:keep] {
 				if random.IntN(4) == 0 && !batch[0].existed {
 					v.undo(batch)
 				}
 			}
 		}
-		v.unsynced, v.waiting, v.syncing = nil, nil, false
+		d.noteSynced(v, keep)
+		v.unsynced, v.waiting, v.syncing = nil, nil, nil
 	}
 }
 
@@ -132,6 +161,29 @@ func (d *Disk) crash() {
 type kv struct {
 	process *Process
 	*volume
+}
+
+func (k kv) Get(key string) ([]byte, bool) {
+	it, ok := k.items.Get(item{key: key})
+	k.read(it)
+	return it.value, ok
+}
+
+func (k kv) Scan(prefix string, visit func(key string, value []byte) bool) {
+	k.ScanFrom(prefix, prefix, visit)
+}
+
+func (k kv) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
+	outer := k.scanned
+	k.scanned = k.items
+	k.items.AscendGreaterOrEqual(item{key: max(prefix, start)}, func(it item) bool {
+		if !strings.HasPrefix(it.key, prefix) {
+			return false
+		}
+		k.read(it)
+		return visit(it.key, it.value)
+	})
+	k.scanned = outer
 }
 
 func (k kv) Write(b *disk.Batch) {
@@ -150,24 +202,30 @@ func (k kv) Sync(done func()) {
 
 // flush starts one fsync for everyone waiting, unless one is under way.
 func (k kv) flush() {
-	stalled := k.process.host.disk.full && k.name != blobVolume
-	if k.syncing || len(k.waiting) == 0 || stalled {
+	stalled := k.process.host.disk.full && k.name != BlobVolume && k.name != ReservedVolume
+	if k.syncing != nil || len(k.waiting) == 0 || stalled {
 		return
 	}
 	batches, waiting := len(k.unsynced), k.waiting
-	k.syncing, k.waiting = true, nil
-	k.process.After(k.process.host.world.between(time.Millisecond, 8*time.Millisecond), func() {
+	finish := func() {
+		k.process.host.disk.noteSynced(k.volume, batches)
 		k.unsynced = slices.Delete(k.unsynced, 0, batches)
+		k.syncing = func() {}
 		for _, done := range waiting {
 			if !k.process.dead {
 				done()
 			}
 		}
 		if !k.process.dead {
-			k.syncing = false
+			k.syncing = nil
 			k.flush()
 		}
-	})
+	}
+	timer := k.process.After(k.process.host.disk.slow+k.process.host.world.between(time.Millisecond, 8*time.Millisecond), finish)
+	k.waiting, k.syncing = nil, func() {
+		timer.Stop()
+		timer = k.process.After(0, finish)
+	}
 }
 
 // blobs is disk.Blobs on a volume. The world has one goroutine, so it is as
@@ -194,7 +252,8 @@ func (b blobs) Get(key string) ([]byte, bool) {
 }
 
 func (b blobs) Delete(key string) {
-	if _, ok := b.kv.Get(key); ok {
+	if it, ok := b.kv.items.Get(item{key: key}); ok {
+		b.kv.lastDeleted = it
 		b.kv.Write(&disk.Batch{Changes: []disk.Change{{Key: key, Delete: true}}})
 	}
 }

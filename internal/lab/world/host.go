@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"lodestar/internal/lan"
+	"lodestar/internal/platform/lan"
 )
 
 // Host is a computer: a disk, a clock, and at most one running process.
@@ -19,10 +19,13 @@ type Host struct {
 	cables []*cable
 	traps  []trap
 
-	process     *Process // nil while down
-	starts      int
-	dark        bool // without power, so that peers hear nothing
-	paused      bool
+	process *Process // nil while down
+	starts  int
+	dark    bool // without power, so that peers hear nothing
+	paused  bool
+	// pausedAt is when the last pause began. freezes counts those that outlasted a session.
+	pausedAt    time.Duration
+	freezes     int
 	partitioned bool
 	split       bool
 	skew        time.Duration
@@ -53,6 +56,12 @@ func (h *Host) Reachable() bool { return h.process != nil && !h.paused && !h.par
 
 // Partitioned reports whether the host is cut off.
 func (h *Host) Partitioned() bool { return h.partitioned }
+
+// Split reports whether the host is cut off from the other replicas.
+func (h *Host) Split() bool { return h.split }
+
+// Freezes counts the pauses that were long enough for a session to end.
+func (h *Host) Freezes() int { return h.freezes }
 
 // Paused reports whether the host is frozen.
 func (h *Host) Paused() bool { return h.paused }
@@ -99,6 +108,9 @@ func (h *Host) PowerOff() {
 
 // Pause freezes the process. Its timers and messages wait for Resume.
 func (h *Host) Pause() {
+	if !h.paused {
+		h.pausedAt = h.world.now
+	}
 	h.paused = h.process != nil
 	h.rewire()
 }
@@ -109,6 +121,9 @@ func (h *Host) Resume() {
 		return
 	}
 	h.paused = false
+	if h.world.now-h.pausedAt > AgentTimeout*3/4 {
+		h.freezes++
+	}
 	for _, e := range h.process.backlog {
 		e.at = h.world.now
 		h.world.queue.push(e, e.at)

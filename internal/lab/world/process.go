@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lodestar/internal/disk"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
 )
 
 // Process is one start of a host. It is that node's loop.Loop. Once it is
@@ -35,13 +35,25 @@ func (p *Process) Dead() bool { return p.dead }
 func (p *Process) Net() lan.Net { return &p.net }
 
 // KV is the node's small state.
-func (p *Process) KV() disk.KV { return p.Volume(stateVolume) }
+func (p *Process) KV() disk.KV { return p.Volume(StateVolume) }
 
 // Volume is a further KV on the same disk, which syncs and crashes on its own.
 func (p *Process) Volume(name string) disk.KV { return kv{p, p.host.disk.volume(name)} }
 
+// WriteThrough makes a change and syncs it before it returns, as blocking code
+// does. The volume must be written in no other way.
+func (p *Process) WriteThrough(volume string, change disk.Change) error {
+	if p.host.disk.full && !change.Delete {
+		return ErrFull
+	}
+	p.Volume(volume).Write(&disk.Batch{Changes: []disk.Change{change}})
+	p.host.disk.volume(volume).unsynced = nil
+	p.host.did(WriteThrough)
+	return nil
+}
+
 // Blobs is the node's pieces.
-func (p *Process) Blobs() disk.Blobs { return blobs{kv{p, p.host.disk.volume(blobVolume)}} }
+func (p *Process) Blobs() disk.Blobs { return blobs{kv{p, p.host.disk.volume(BlobVolume)}} }
 
 // Now implements loop.Loop.
 func (p *Process) Now() time.Time { return Epoch.Add(p.host.world.now + p.host.skew) }

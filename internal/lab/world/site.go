@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
 )
 
 // How long a session survives silence.

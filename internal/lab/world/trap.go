@@ -7,8 +7,9 @@ type Action uint8
 
 // The actions that a trap can count.
 const (
-	Write Action = iota // a batch or a blob
-	Send                // a message on the LAN
+	Write        Action = iota // a batch or a blob
+	Send                       // a message on the LAN
+	WriteThrough               // a blocking write, as of a node that changes its program
 )
 
 type trap struct {

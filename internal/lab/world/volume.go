@@ -3,11 +3,10 @@ package world
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/google/btree"
 
-	"lodestar/internal/disk"
+	"lodestar/internal/platform/disk"
 )
 
 type item struct {
@@ -27,7 +26,7 @@ type store interface {
 
 // newStore gives blobs a hash table, since they are many and seldom listed.
 func newStore(volume string) store {
-	if volume == blobVolume {
+	if volume == BlobVolume {
 		return &table{map[string]item{}}
 	}
 	return tree{btree.NewWithFreeListG(16, func(a, b item) bool { return a.key < b.key }, btree.NewFreeListG[item](0))}
@@ -72,32 +71,18 @@ type volume struct {
 	items    store
 	scanned  store // being scanned, so a write must go to a copy
 	unsynced [][]replaced
-	waiting  []func()
-	syncing  bool
+	// lastSynced can undo the last batches that are on disk.
+	lastSynced  [][]replaced
+	lastDeleted item
+	waiting     []func()
+	// syncing is set while an fsync is under way, and ends it at once.
+	syncing func()
 }
 
 // replaced is what a change overwrote.
 type replaced struct {
 	item
 	existed bool
-}
-
-func (v *volume) Get(key string) ([]byte, bool) {
-	it, ok := v.items.Get(item{key: key})
-	return it.value, ok
-}
-
-func (v *volume) Scan(prefix string, visit func(key string, value []byte) bool) {
-	v.ScanFrom(prefix, prefix, visit)
-}
-
-func (v *volume) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
-	outer := v.scanned
-	v.scanned = v.items
-	v.items.AscendGreaterOrEqual(item{key: max(prefix, start)}, func(it item) bool {
-		return strings.HasPrefix(it.key, prefix) && visit(it.key, it.value)
-	})
-	v.scanned = outer
 }
 
 func (v *volume) apply(changes []disk.Change) {

@@ -20,7 +20,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/loop"
 )
 
 // Epoch is what a right clock shows at time zero.

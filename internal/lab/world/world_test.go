@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/disk"
 	"lodestar/internal/lab/world"
-	"lodestar/internal/lan"
-	"lodestar/internal/loop"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
 )
 
 func TestTimersRunInOrderUnlessStopped(t *testing.T) {

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// AlertKind says what is wrong.
+type AlertKind string
+
+// The kinds of alert.
+const (
+	GroundRestored    AlertKind = "ground-restored"
+	ReplicaDown       AlertKind = "replica-down"
+	ReplicaCopied     AlertKind = "replica-copied"
+	ReplicaDiffers    AlertKind = "replica-differs"
+	NoContact         AlertKind = "no-contact"
+	RelaySilent       AlertKind = "relay-silent"
+	RelayProblem      AlertKind = "relay-problem"
+	ClusterOverdue    AlertKind = "cluster-overdue"
+	ClusterRecovering AlertKind = "cluster-recovering"
+	ClusterProblem    AlertKind = "cluster-problem"
+	ControllerDown    AlertKind = "controller-down"
+	MachineDown       AlertKind = "machine-down"
+	RolloutFailed     AlertKind = "rollout-failed"
+	RolloutStuck      AlertKind = "rollout-stuck"
+	AppDegraded       AlertKind = "app-degraded"
+	JobFailed         AlertKind = "job-failed"
+	AppMissing        AlertKind = "app-missing"
+	AppLacking        AlertKind = "app-lacking"
+	RolloutHalted     AlertKind = "rollout-halted"
+	ClusterHeld       AlertKind = "cluster-held"
+	PlanEnding        AlertKind = "plan-ending"
+	RelayFull         AlertKind = "relay-full"
+	QuotaFull         AlertKind = "quota-full"
+	WebhookFailing    AlertKind = "webhook-failing"
+)
+
+// AlertKinds is the order of a list of alerts: a kind comes before those that
+// it can cause, and what has gone wrong before what is about to.
+var AlertKinds = []AlertKind{
+	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
+	RelayProblem, RelaySilent, ClusterOverdue, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
+	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, AppLacking, ClusterHeld, RolloutHalted, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
+}
+
+// Alert is one thing that needs a person. Its kind and subject identify it.
+type Alert struct {
+	Kind AlertKind `json:"kind" cbor:"1,keyasint"`
+	// Subject names the app and cluster, or the node.
+	Subject string    `json:"subject" cbor:"2,keyasint"`
+	Since   time.Time `json:"since" cbor:"3,keyasint"`
+	Message string    `json:"message" cbor:"4,keyasint"`
+	// App, Cluster and Relay are the subject's parts, where it has them.
+	App     string `json:"app,omitempty" cbor:"5,keyasint,omitempty"`
+	Cluster string `json:"cluster,omitempty" cbor:"6,keyasint,omitempty"`
+	Relay   string `json:"relay,omitempty" cbor:"7,keyasint,omitempty"`
+	// Cause is the subject of an earlier alert that may explain this one.
+	Cause string `json:"cause,omitempty" cbor:"8,keyasint,omitempty"`
+	// Reported is when the site said so, for an alert that rests on its word.
+	Reported *time.Time `json:"reported,omitempty" cbor:"9,keyasint,omitzero"`
+}
+
+// Key is the same for as long as an alert lasts.
+func (a Alert) Key() string { return string(a.Kind) + "/" + a.Subject }
+
+// Compare puts causes before symptoms.
+func (a Alert) Compare(b Alert) int {
+	return cmp.Or(slices.Index(AlertKinds, a.Kind)-slices.Index(AlertKinds, b.Kind), cmp.Compare(a.Subject, b.Subject))
+}
+
+// Alerts lists what needs a person, causes before symptoms.
+func (c *Client) Alerts(ctx context.Context) ([]Alert, error) {
+	return get[[]Alert](ctx, c, "/v1/alerts", nil)
+}

@@ -1,0 +1,187 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/upload"
+)
+
+const uploadsPath = "/v1/uploads"
+
+// uploadRounds bounds how often a release is sent to replicas that then lose it.
+const uploadRounds = 3
+
+// slowestCopy, in bytes a second, allows for the copy to a second replica that
+// a submission waits for.
+const slowestCopy = 5_000_000
+
+// Artifacts gives each of a deploy's targets its release, by the target's name.
+type Artifacts map[string]*release.Artifact
+
+// name fills in a submission's releases, and returns each of them once, in the order of AllReleases.
+func (a Artifacts) name(submission *Submission) (distinct []*release.Artifact) {
+	submission.Action, submission.Releases = Deploy, map[string]digest.Sum{}
+	byID := map[digest.Sum]*release.Artifact{}
+	for _, cluster := range slices.Backward(slices.Sorted(maps.Keys(a))) {
+		submission.Release = a[cluster].ID()
+		submission.Releases[cluster], byID[submission.Release] = submission.Release, a[cluster]
+	}
+	if len(byID) == 1 {
+		submission.Releases = nil
+	}
+	for _, id := range submission.AllReleases() {
+		distinct = append(distinct, byID[id])
+	}
+	return distinct
+}
+
+// Deploy uploads what the ground lacks of an artifact, and saves a generation.
+// A deploy that would be refused is refused before any upload. progress may be nil.
+func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *release.Artifact, progress func(sent, total int64)) (Saved, error) {
+	return c.DeployEach(ctx, submission, Artifacts{"": artifact}, progress)
+}
+
+// DeployEach is Deploy for targets whose releases may differ.
+func (c *Client) DeployEach(ctx context.Context, submission Submission, artifacts Artifacts, progress func(sent, total int64)) (Saved, error) {
+	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
+	if _, err := c.tryDeploy(ctx, submission, artifacts, true); err != nil {
+		return Saved{}, err
+	}
+	patient, distinct := *c, artifacts.name(&submission)
+	for _, artifact := range distinct {
+		patient.patience += time.Duration(artifact.UniqueSize()/slowestCopy) * time.Second
+	}
+	for round := 1; ; round++ {
+		for _, artifact := range distinct {
+			if err := c.upload(ctx, artifact, progress); err != nil {
+				return Saved{}, err
+			}
+		}
+		saved, err := patient.Submit(ctx, submission)
+		if KindOf(err) != Incomplete || round == uploadRounds {
+			return saved, err
+		}
+	}
+}
+
+// TryDeployEach answers as DeployEach would, and neither uploads nor saves anything.
+func (c *Client) TryDeployEach(ctx context.Context, submission Submission, artifacts Artifacts) (Saved, error) {
+	return c.tryDeploy(ctx, submission, artifacts, false)
+}
+
+func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts Artifacts, earnest bool) (Saved, error) {
+	distinct := artifacts.name(&submission)
+	if err := submission.Validate(); err != nil {
+		return Saved{}, err
+	}
+	sizes := make([]Sizes, len(distinct))
+	for i, artifact := range distinct {
+		sizes[i] = Sizes{Release: artifact.ID(), Size: artifact.UniqueSize()}
+		if err := c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+			sizes[i].Missing, err = l.uploader().Missing(ctx, artifact.Manifest)
+			return uploadError(err)
+		}); err != nil {
+			return Saved{}, err
+		}
+	}
+	return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Further: sizes[1:], Earnest: earnest})
+}
+
+// OverQuota gives the refusal of each target whose quota a deploy would pass. TryDeployEach takes whatever
+// the ground has to be on the cluster too; this measures against each cluster's own release.
+func (c *Client) OverQuota(ctx context.Context, submission Submission, artifacts Artifacts) (map[string]error, error) {
+	rows, err := c.Status(ctx, Query{App: submission.App, Targets: submission.Targets, NoForecast: true})
+	if err != nil && KindOf(err) != NotFound {
+		return nil, err
+	}
+	type group struct {
+		release digest.Sum
+		base    string
+	}
+	bases, groups := map[string]string{}, map[group][]string{}
+	for _, row := range rows {
+		bases[row.Cluster] = row.Desired.Release
+	}
+	for cluster, artifact := range artifacts {
+		key := group{artifact.ID(), bases[cluster]}
+		groups[key] = append(groups[key], cluster)
+	}
+	// Without its id and its condition, a deploy that is repeated after it was saved gets the answer that it had.
+	submission.Action, submission.RequestID, submission.IfGeneration, submission.Waves = Deploy, "", nil, nil
+	refusals := map[string]error{}
+	for key, clusters := range groups {
+		artifact := artifacts[clusters[0]]
+		trial := Trial{Submission: submission, Size: artifact.UniqueSize()}
+		trial.Submission.Release, trial.Missing = key.release, trial.Size
+		if key.base != "" {
+			if err := c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+				trial.Missing, err = l.uploader().Added(ctx, artifact.Manifest, key.base)
+				return uploadError(err)
+			}); err != nil {
+				return nil, err
+			}
+		}
+		// Any other refusal is left to the deploy itself.
+		refusal := func(clusters ...string) error {
+			trial.Submission.Targets = Targets{Clusters: clusters}
+			if _, err := c.Try(ctx, trial); KindOf(err) == OverQuota {
+				return err
+			}
+			return nil
+		}
+		if refusal(clusters...) != nil {
+			for _, cluster := range clusters {
+				refusals[cluster] = refusal(cluster)
+			}
+		}
+	}
+	return refusals, nil
+}
+
+// home is the route by which a release is uploaded first, so that a command
+// that is repeated goes on with the replica that has its chunks.
+func (c *Client) home(artifact *release.Artifact) int {
+	return int(uint64(artifact.ID().Short()) % uint64(len(c.routes)))
+}
+
+func (c *Client) upload(ctx context.Context, artifact *release.Artifact, progress func(sent, total int64)) error {
+	// Bytes that a replica takes, loses and takes again are no progress.
+	least := map[route]int64{}
+	return c.steadily(ctx, c.home(artifact), func(l line) error {
+		return uploadError(l.uploader().Send(ctx, artifact.Manifest, artifact, func(sent, total int64) {
+			if left, known := least[l.route]; !known || total-sent < left {
+				least[l.route] = total - sent
+				l.moved()
+			}
+			if progress != nil {
+				progress(sent, total)
+			}
+		}))
+	})
+}
+
+func (l line) uploader() upload.Client {
+	return upload.Client{HTTP: l, Manifests: parted{l}, URL: l.url + uploadsPath}
+}
+
+// uploadError tells an answer that was cut short from a fault on this machine.
+func uploadError(err error) error {
+	if _, network := errors.AsType[net.Error](err); network || errors.Is(err, io.ErrUnexpectedEOF) {
+		return Errorf(Unavailable, "uploading: %v", err)
+	}
+	if errors.Is(err, release.ErrMissing) {
+		return fmt.Errorf("the artifact changed during the upload: %w", err)
+	}
+	return err
+}

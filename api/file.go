@@ -1,0 +1,68 @@
+package api
+
+import (
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// File describes a file that has been fetched.
+type File struct {
+	Machine  int       `json:"machine"`
+	Modified time.Time `json:"modified"`
+	Size     int64     `json:"size"`
+	SHA256   string    `json:"sha256"`
+}
+
+// Download writes the file with which a cluster has answered a fetch, and checks it
+// against the hash that its machine took. After a failure, what was written is of no use.
+func (c *Client) Download(ctx context.Context, request uint64, cluster string, file File, w io.Writer) error {
+	path := "/v1/downloads?" + url.Values{"request": {strconv.FormatUint(request, 10)}, "cluster": {cluster}}.Encode()
+	// A download cannot be hedged, so one that is left unread finds a replica that has the file.
+	found, err := hedge(ctx, c, func(ctx context.Context, to route) (route, error) {
+		response, err := c.open(ctx, to, http.MethodGet, path, nil)
+		if err != nil {
+			return to, err
+		}
+		_ = response.Body.Close() // Nothing was asked of it.
+		return to, nil
+	})
+	if err != nil {
+		return err
+	}
+	response, err := c.open(ctx, found, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	hash := sha256.New()
+	content, err := gzip.NewReader(response.Body)
+	if err == nil {
+		_, err = io.Copy(io.MultiWriter(hash, w), io.LimitReader(content, file.Size+1))
+	}
+	if err != nil {
+		return fmt.Errorf("copying the file: %w", err)
+	}
+	if sum := hex.EncodeToString(hash.Sum(nil)); sum != file.SHA256 {
+		return fmt.Errorf("the file is damaged: its SHA-256 is %s, and should be %s", sum, file.SHA256)
+	}
+	return nil
+}
+
+// Discard names a fetch to end.
+type Discard struct {
+	Request uint64 `json:"request" minimum:"1"`
+}
+
+// Discard ends a fetch on all its clusters, and deletes whatever the ground has of it.
+func (c *Client) Discard(ctx context.Context, request uint64) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/discards", Discard{Request: request})
+	return err
+}

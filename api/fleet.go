@@ -1,0 +1,175 @@
+package api
+
+import (
+	"time"
+
+	"lodestar/internal/protocol/spec"
+)
+
+// Sighting is when a cluster last reported.
+type Sighting struct {
+	Time       time.Time `json:"time"`
+	AgeSeconds int64     `json:"ageSeconds"`
+	// Overdue is set if, by the contact plan, a newer report should have come.
+	Overdue bool `json:"overdue"`
+}
+
+// Cluster is one cluster, its quota and its latest report.
+type Cluster struct {
+	Name      string            `json:"name"`
+	Node      uint32            `json:"node"`
+	Labels    map[string]string `json:"labels"`
+	Quota     int64             `json:"quota"`
+	QuotaUsed int64             `json:"quotaUsed"`
+	// Apps counts those installed, and Pending those with a generation to settle.
+	Apps     int `json:"apps"`
+	Pending  int `json:"pending"`
+	Machines int `json:"machines"`
+	// Observed is null before the first report. The counts that follow are its.
+	Observed        *Sighting `json:"observed"`
+	MachinesDown    int       `json:"machinesDown"`
+	ControllersDown int       `json:"controllersDown"`
+	// MachinesRetired are neither up nor down.
+	MachinesRetired int `json:"machinesRetired,omitempty"`
+	// Version is that of the leading controller.
+	Version string `json:"version,omitempty"`
+	// Architectures are its machines', as last reported.
+	Architectures []string `json:"architectures,omitempty"`
+	// Level says which formats it is sent. A ground below level 2 gives none.
+	Level int `json:"level,omitempty"`
+	// Unencrypted is set until its level has been raised.
+	Unencrypted bool `json:"unencrypted,omitempty"`
+	// Recovering is set while the cluster has asked for a new epoch.
+	Recovering bool `json:"recovering,omitempty"`
+	// Problems are those of the whole cluster, in its own words.
+	Problems []string `json:"problems,omitempty"`
+	// Hold is the crew's reason, while they hold every app.
+	Hold string `json:"hold,omitempty"`
+	// Reach is the earliest that something sent now can be there.
+	Reach *time.Time `json:"reach"`
+}
+
+// Machine is one of a cluster's controllers or workers.
+type Machine struct {
+	Role  string `json:"role" enum:"controller,worker"`
+	Index int    `json:"index"`
+	State string `json:"state" enum:"up,down,unknown"`
+	// Duty is empty for a machine in service.
+	Duty     string    `json:"duty,omitempty" enum:"drained,retired"`
+	Observed *Sighting `json:"observed"`
+}
+
+// Relay is one relay, and how full it last said it was.
+type Relay struct {
+	Name    string `json:"name"`
+	Node    uint32 `json:"node"`
+	Storage int64  `json:"storage"`
+	// Custody and Cached are bytes. AsOf is null before the relay's first word.
+	Custody int64      `json:"custody"`
+	Cached  int64      `json:"cached"`
+	AsOf    *time.Time `json:"asOf"`
+	// Silent is set once it has missed two chances to report.
+	Silent bool `json:"silent,omitempty"`
+	// Problem is what it reported amiss with itself.
+	Problem string `json:"problem,omitempty"`
+	// Reserved is the storage set aside for its own upgrades.
+	Reserved int64 `json:"reserved,omitempty"`
+	// Version is that of its program.
+	Version string `json:"version,omitempty"`
+}
+
+// Contact is one planned window, in one direction.
+type Contact struct {
+	From  string    `json:"from"`
+	To    string    `json:"to"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// Rate is in bytes a second.
+	Rate         int64   `json:"rate"`
+	DelaySeconds float64 `json:"delaySeconds"`
+	// Booked is the bytes that it should carry. Cargo leaves out the apps that
+	// the caller may not see.
+	Booked int64   `json:"booked"`
+	Cargo  []Cargo `json:"cargo,omitempty"`
+	// Real is what the link has really done, if that was other than planned.
+	Real *RealLink `json:"real,omitempty"`
+}
+
+// RealLink is what a link's sender has measured in its recent contacts.
+type RealLink struct {
+	// Rate is what to expect of this contact, in bytes a second. It is 0 until measured.
+	Rate int64 `json:"rate,omitempty"`
+	// Of the Planned contacts that have ended, the receiver was heard in Kept.
+	Planned   int `json:"planned"`
+	Kept      int `json:"kept"`
+	Unplanned int `json:"unplanned"`
+	// A contact usually opens LateSeconds after the plan, and this one should
+	// last LastsSeconds. That is 0 until measured.
+	LateSeconds  int64 `json:"lateSeconds"`
+	LastsSeconds int64 `json:"lastsSeconds,omitempty"`
+	// The latest contact that has ended.
+	LastStart time.Time `json:"lastStart,omitzero"`
+	LastEnd   time.Time `json:"lastEnd,omitzero"`
+	LastRate  int64     `json:"lastRate,omitempty"`
+}
+
+// Cargo is one release's share of a contact, or of a link's backlog.
+type Cargo struct {
+	App     string `json:"app"`
+	Cluster string `json:"cluster"`
+	// Also names, in a backlog, the further clusters that the same bytes serve.
+	Also     []string `json:"also,omitempty"`
+	Priority string   `json:"priority"`
+	Bytes    int64    `json:"bytes"`
+}
+
+// Backlog is what is booked on one link, over all its coming contacts.
+type Backlog struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Bytes int64  `json:"bytes"`
+	// Next is when its first booked contact opens, and Clear when the last of
+	// the bytes should have left.
+	Next  time.Time `json:"next"`
+	Clear time.Time `json:"clear"`
+	Cargo []Cargo   `json:"cargo"`
+}
+
+// NewPlan replaces the contact plan.
+type NewPlan struct {
+	// File is in ION's text form or HDTN's JSON. Name is for messages.
+	Name string `json:"name"`
+	File []byte `json:"file"`
+	// Epoch is what relative times count from. It defaults to the last plan's.
+	Epoch     time.Time `json:"epoch,omitzero"`
+	DryRun    bool      `json:"dryRun,omitempty"`
+	RequestID string    `json:"requestId,omitempty"`
+}
+
+// NewFleet replaces the sites, their keys, quotas and labels.
+type NewFleet struct {
+	Fleet spec.Fleet `json:"fleet"`
+	// Members is the CBOR list of the sites' public keys that init wrote.
+	Members []byte `json:"members"`
+	// History has the fingerprints of the fleets that init wrote in that directory.
+	// Unless the present fleet is among them, or Overwrite is set, it is refused.
+	// It travels in the query, which a ground of the first level ignores.
+	History   []string `json:"-"`
+	Overwrite bool     `json:"overwrite,omitempty"`
+	// Retire must name each site that Fleet leaves out.
+	Retire []string `json:"retire,omitempty"`
+	// RevokeKey names sites whose key is replaced although they lack the new one.
+	RevokeKey []string `json:"revokeKey,omitempty"`
+	// MoveGround lets a ground that was restored at other addresses take the fleet over.
+	MoveGround bool   `json:"moveGround,omitempty"`
+	DryRun     bool   `json:"dryRun,omitempty"`
+	RequestID  string `json:"requestId,omitempty"`
+}
+
+// Amendment is what a new plan or fleet changes.
+type Amendment struct {
+	// Applied is false for a dry run, and if nothing changes.
+	Applied  bool     `json:"applied"`
+	Changes  []string `json:"changes"`
+	Warnings []string `json:"warnings"`
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"lodestar/internal/platform/wait"
+)
+
+const (
+	// hedgeAfter is how long one replica may stay silent before the next is
+	// asked too. Every request is safe to repeat.
+	hedgeAfter = 700 * time.Millisecond
+	// retryAfter spaces the attempts on one replica.
+	retryAfter = 100 * time.Millisecond
+	// trickleFor is how long a pause in an answer may be put down to a slow line.
+	trickleFor = 3 * time.Second
+)
+
+// strayError is the answer of something other than the ground. Asking there
+// again is no use, but another address may be right.
+type strayError struct{ error }
+
+func (s strayError) Unwrap() error { return s.error }
+
+// hedge tries the replicas until one gives an answer other than Unavailable.
+// Each has at most one attempt under way, and a silent one delays no other.
+func hedge[T any](ctx context.Context, c *Client, attempt func(context.Context, route) (T, error)) (T, error) {
+	return hedgeFrom(ctx, c, int(c.preferred.Load()), attempt)
+}
+
+func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(context.Context, route) (T, error)) (none T, _ error) {
+	type outcome struct {
+		route int
+		value T
+		err   error
+	}
+	// An answer that is still arriving is neither asked for elsewhere nor given up.
+	var heard atomic.Pointer[time.Time]
+	ctx, cancel := context.WithCancel(onBytes(outer, func() { heard.Store(new(time.Now())) }))
+	defer cancel()
+	arriving := func() bool { last := heard.Load(); return last != nil && time.Since(*last) < trickleFor }
+	outcomes := make(chan outcome, len(c.routes))
+	start := func(route int, delay time.Duration) {
+		go func() {
+			if wait.For(ctx, delay) {
+				value, err := attempt(ctx, c.routes[route])
+				outcomes <- outcome{route, value, err}
+			}
+		}()
+	}
+	asked, strays := 0, 0
+	widen := func() {
+		if asked < len(c.routes) {
+			start((first+asked)%len(c.routes), 0)
+			asked++
+		}
+	}
+	widen()
+	silence, patience := time.NewTicker(hedgeAfter), time.NewTimer(c.patience)
+	defer silence.Stop()
+	defer patience.Stop()
+	for why, late := "no replica answered", false; ; {
+		select {
+		case o := <-outcomes:
+			_, stray := errors.AsType[strayError](o.err)
+			if stray {
+				strays++
+			}
+			if !stray && KindOf(o.err) != Unavailable || strays == len(c.routes) {
+				c.preferred.Store(int32(o.route))
+				return o.value, o.err
+			}
+			why = o.err.Error()
+			heard.Store(nil)
+			if widen(); !stray && !late {
+				start(o.route, retryAfter)
+			}
+		case <-silence.C:
+			if !arriving() {
+				widen()
+			}
+		case <-patience.C:
+			if late = true; !arriving() {
+				return none, Errorf(Unavailable, "the ground did not answer within %s: %s", c.patience, why)
+			}
+			patience.Reset(hedgeAfter)
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+}
+
+type bytesKey struct{}
+
+// onBytes has heard called whenever more of a successful answer has come.
+func onBytes(ctx context.Context, heard func()) context.Context {
+	return context.WithValue(ctx, bytesKey{}, heard)
+}
+
+type tapped struct {
+	io.ReadCloser
+	heard func()
+}
+
+func (t tapped) Read(p []byte) (int, error) {
+	n, err := t.ReadCloser.Read(p)
+	if n > 0 {
+		t.heard()
+	}
+	return n, err
+}

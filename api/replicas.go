@@ -1,0 +1,131 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// Replica is one ground replica's own account of itself.
+type Replica struct {
+	URL   string `json:"url,omitempty"`
+	Index int    `json:"index"`
+	Phase string `json:"phase" enum:"waiting,catching-up,running,unreachable"`
+	// Leader is the index of the one that it follows, or -1.
+	Leader     int    `json:"leader"`
+	WaitingFor []int  `json:"waitingFor,omitempty"`
+	Epoch      uint64 `json:"epoch"`
+	// Lacking counts the releases that it has yet to copy from the others.
+	Lacking int  `json:"lacking"`
+	Stalled bool `json:"stalled,omitempty"`
+	// DiskFree and DiskSize are in bytes. Short is set when little is free beyond
+	// what is held back for urgent deploys.
+	DiskFree int64 `json:"diskFree"`
+	DiskSize int64 `json:"diskSize"`
+	Short    bool  `json:"short,omitempty"`
+	Healthy  bool  `json:"healthy"`
+	// Version is that of its program.
+	Version string `json:"version,omitempty"`
+	// Notice is what an admin has yet to do after a restore.
+	Notice string `json:"notice,omitempty"`
+	// Digest sums up its ledger after the log's entry Applied. The client sets
+	// Differs if other replicas have come as far, and none has the same.
+	Applied uint64 `json:"applied,omitempty"`
+	Digest  string `json:"digest,omitempty"`
+	Differs bool   `json:"differs,omitempty"`
+	// Copy is the address of a second computer that has lately tried to start as this replica.
+	Copy string `json:"copy,omitempty"`
+	// Error says why it is unreachable.
+	Error string `json:"error,omitempty"`
+}
+
+// replicaPatience is how long a question to one particular replica waits.
+const replicaPatience = 3 * time.Second
+
+// Replicas asks each replica about itself. It works while the ground has no majority.
+func (c *Client) Replicas(ctx context.Context) ([]Replica, error) {
+	ctx, cancel := context.WithTimeout(ctx, replicaPatience)
+	defer cancel()
+	replicas, errs := make([]Replica, len(c.routes)), make([]error, len(c.routes))
+	var asking sync.WaitGroup
+	for i, to := range c.routes {
+		asking.Go(func() {
+			if replicas[i], errs[i] = exchange[Replica](ctx, c, to, http.MethodGet, "/v1/replica", nil); errs[i] != nil {
+				replicas[i] = Replica{Index: -1, Leader: -1, Phase: "unreachable", Error: errs[i].Error()}
+			}
+			replicas[i].URL = to.url
+		})
+	}
+	asking.Wait()
+	if !slices.Contains(errs, nil) {
+		return nil, errs[0]
+	}
+	// A replica that passes no request on has answered for all three.
+	replicas = slices.CompactFunc(replicas, func(a, b Replica) bool { return a.Index >= 0 && a.Index == b.Index })
+	markDifferences(replicas)
+	return replicas, nil
+}
+
+func (r Replica) route() route { return route{url: r.URL, replica: strconv.Itoa(r.Index)} }
+
+// Vouch tells a ground that cannot prove its log whole to go on from the best
+// that the replicas in reach have. It returns once the ground answers again.
+func (c *Client) Vouch(ctx context.Context) error {
+	replicas, err := c.Replicas(ctx)
+	if err != nil {
+		return err
+	}
+	waiting := slices.IndexFunc(replicas, func(r Replica) bool { return r.Phase == "waiting" })
+	if waiting < 0 || slices.ContainsFunc(replicas, Replica.serving) {
+		return Errorf(Conflict, "the ground is not waiting for anyone to vouch for it; see `lodestar replicas`")
+	}
+	if _, err := exchange[struct{}](ctx, c, replicas[waiting].route(), http.MethodPost, "/v1/vouch", nil); err != nil {
+		return err
+	}
+	_, err = c.Caller(ctx)
+	return err
+}
+
+// Backup opens a backup from the replica that has the most releases. lacking
+// counts those that even it does not have.
+func (c *Client) Backup(ctx context.Context) (file io.ReadCloser, lacking int, err error) {
+	if _, err := c.Caller(ctx); err != nil {
+		return nil, 0, err
+	}
+	replicas, err := c.Replicas(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	replicas = slices.DeleteFunc(replicas, func(r Replica) bool { return !r.serving() })
+	if len(replicas) == 0 {
+		return nil, 0, Errorf(Unavailable, "no ground replica is running; see `lodestar replicas`")
+	}
+	best := slices.MinFunc(replicas, func(a, b Replica) int { return a.Lacking - b.Lacking })
+	response, err := c.open(ctx, best.route(), http.MethodGet, "/v1/backup", nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	return response.Body, best.Lacking, nil
+}
+
+func (r Replica) serving() bool { return r.Phase == "running" && r.Leader >= 0 }
+
+// markDifferences marks each replica whose ledger is unlike all the others'
+// that have come as far.
+func markDifferences(replicas []Replica) {
+	for i, one := range replicas {
+		alike, unlike := false, false
+		for _, other := range replicas {
+			if other.Index != one.Index && other.Epoch == one.Epoch && other.Applied == one.Applied && one.Digest != "" && other.Digest != "" {
+				alike, unlike = alike || other.Digest == one.Digest, unlike || other.Digest != one.Digest
+			}
+		}
+		if unlike && !alike {
+			replicas[i].Differs, replicas[i].Healthy = true, false
+		}
+	}
+}

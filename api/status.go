@@ -1,0 +1,133 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// Unix converts the seconds that the ground stores.
+func Unix(seconds int64) time.Time {
+	return time.Unix(min(max(seconds, earliest.Unix()), latest.Unix()), 0).UTC()
+}
+
+// Query picks apps and clusters. What it leaves empty matches everything.
+type Query struct {
+	App     string
+	Targets Targets
+	// NoForecast leaves every ETA null, which makes a large read cheaper.
+	NoForecast bool
+}
+
+// The states of an observed generation. All but RollingOut are settled.
+const (
+	StateRollingOut = "rolling-out"
+	StateRunning    = "running"
+	StateFailed     = "failed"
+	StateRemoved    = "removed"
+)
+
+// Status is one app on one cluster.
+type Status struct {
+	App     string  `json:"app"`
+	Cluster string  `json:"cluster"`
+	Desired Desired `json:"desired"`
+	// Observed is null until a report shows that a generation has begun.
+	Observed *Observed `json:"observed"`
+	// Reported is set in its place if the cluster's latest report has the app's first generations waiting.
+	Reported *Sighting `json:"reported,omitempty"`
+	// ETA is when the desired generation should be running. It is null if it
+	// has settled, if no contact is planned, or if a relay on the way is silent.
+	ETA *time.Time `json:"eta"`
+	// Waiting lists newer generations that have arrived but not begun.
+	Waiting []Waiting `json:"waiting,omitempty"`
+	// Pending says what the desired generation waits for, until it has begun.
+	Pending string `json:"pending,omitempty"`
+	// Hold is the crew's reason, while they hold the app or the whole cluster.
+	Hold string `json:"hold,omitempty"`
+	// Halted is set if it will not begin until someone acts.
+	Halted bool `json:"halted,omitempty"`
+	// Paused is set by an operator, and Queued while its wave has not opened.
+	Paused bool `json:"paused,omitempty"`
+	Queued bool `json:"queued,omitempty"`
+	// PauseMissed is set if it began before its pause arrived.
+	PauseMissed bool `json:"pauseMissed,omitempty"`
+	// Team is the one that the app's spec names.
+	Team string `json:"team,omitempty"`
+}
+
+// Desired is the newest generation saved for a cluster.
+type Desired struct {
+	Generation uint64 `json:"generation"`
+	// Release is empty for a removal, and for a rollback to the last good one.
+	Release  string `json:"release"`
+	Version  string `json:"version,omitempty"`
+	Action   Action `json:"action"`
+	Priority string `json:"priority"`
+	// Purge is set for a removal that deletes the data too.
+	Purge bool `json:"purge,omitempty"`
+}
+
+// Observed is what a cluster last reported of an app.
+type Observed struct {
+	// Generation is the newest that the cluster has begun to apply.
+	Generation uint64    `json:"generation"`
+	State      string    `json:"state" enum:"rolling-out,running,failed,removed"`
+	Release    string    `json:"release"`
+	Healthy    int       `json:"healthy"`
+	Replicas   int       `json:"replicas"`
+	Time       time.Time `json:"time"`
+	AgeSeconds int64     `json:"ageSeconds"`
+	// Runs is set for a job with a schedule, once it has run.
+	Runs *Runs `json:"runs,omitempty"`
+	// Stuck is set if the rollout cannot go on by itself.
+	Stuck bool `json:"stuck,omitempty"`
+	// Old counts the healthy instances of earlier generations that are still up.
+	Old int `json:"old,omitempty"`
+	// Overdue is set if, by the contact plan, a newer report should have come.
+	Overdue bool `json:"overdue"`
+	// Reason says why the generation failed, what it waits for, or why instances are unhealthy.
+	Reason string `json:"reason,omitempty"`
+	// Version is the release's metadata.version. For the app lodestar, it is that of the site's reporting node.
+	Version string `json:"version,omitempty"`
+}
+
+// Settled reports whether the generation has reached its outcome.
+func (o *Observed) Settled() bool { return o != nil && o.State != StateRollingOut }
+
+// Condition is State, unless a generation that succeeded has since lost some of
+// its instances, and is "degraded", or all, and is "down".
+func (o *Observed) Condition() string {
+	switch {
+	case o.State != StateRunning || o.Healthy >= o.Replicas:
+		return o.State
+	case o.Healthy == 0:
+		return "down"
+	}
+	return "degraded"
+}
+
+// Ailment describes an app that is degraded or down, and is otherwise empty.
+func (o *Observed) Ailment() string {
+	if o == nil || o.Condition() == o.State {
+		return ""
+	}
+	text := fmt.Sprintf("%s, with %d of %d healthy", o.Condition(), o.Healthy, o.Replicas)
+	if o.Reason != "" {
+		text += ": " + o.Reason
+	}
+	return text
+}
+
+// Remnant describes the instances of earlier generations, and is empty if none is up.
+func (o *Observed) Remnant() string {
+	if o == nil || o.Old == 0 {
+		return ""
+	}
+	return fmt.Sprintf("older instances still up: %d", o.Old)
+}
+
+// Waiting is a generation that a cluster has but has not begun.
+type Waiting struct {
+	Generation uint64 `json:"generation"`
+	Reason     string `json:"reason"`
+}

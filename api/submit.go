@@ -1,0 +1,256 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// Action is what a submission does to an app.
+type Action string
+
+// The actions. Each makes a new generation.
+const (
+	Deploy   Action = "deploy"
+	Rollback Action = "rollback"
+	Remove   Action = "remove"
+	// Cancel undoes a deploy that no report has shown to have begun. It is a
+	// rollback, or a removal where the app was not installed before.
+	Cancel Action = "cancel"
+)
+
+// Targets picks clusters by name, or by having all the given labels.
+type Targets struct {
+	Clusters []string          `json:"clusters,omitempty" cbor:"1,keyasint,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty" cbor:"2,keyasint,omitempty"`
+}
+
+// IsZero reports whether no target is given.
+func (t Targets) IsZero() bool { return len(t.Clusters) == 0 && len(t.Labels) == 0 }
+
+// Submission asks for a new generation of an app, on all its targets or none.
+type Submission struct {
+	Action  Action  `json:"action" enum:"deploy,rollback,remove,cancel" cbor:"1,keyasint"`
+	App     string  `json:"app" cbor:"2,keyasint"`
+	Targets Targets `json:"targets" cbor:"3,keyasint"`
+	// RequestID makes a retry return the first answer. The client draws one
+	// if it is empty.
+	RequestID string `json:"requestId,omitempty" cbor:"4,keyasint,omitempty"`
+	// IfGeneration refuses the submission unless the app's newest generation
+	// is this one. Zero stands for an app that has none.
+	IfGeneration *uint64 `json:"ifGeneration,omitempty" cbor:"5,keyasint,omitzero"`
+	// Priority defaults to urgent for a rollback, and otherwise to routine.
+	Priority *message.Priority `json:"priority,omitempty" cbor:"6,keyasint,omitzero"`
+	Message  string            `json:"message,omitempty" cbor:"7,keyasint,omitempty"`
+	// Abandon waives the required generations that have not begun.
+	Abandon bool `json:"abandon,omitempty" cbor:"8,keyasint,omitempty"`
+
+	// Release, Spec and Required are a deploy's. The release must be uploaded.
+	Release  digest.Sum `json:"release,omitzero" cbor:"9,keyasint,omitzero"`
+	Spec     spec.App   `json:"spec,omitzero" cbor:"10,keyasint,omitzero"`
+	Required bool       `json:"required,omitempty" cbor:"11,keyasint,omitempty"`
+	// Releases is for targets that run different ones. It names every target, and Release is then the first target's.
+	Releases map[string]digest.Sum `json:"releases,omitempty" cbor:"91,keyasint,omitempty"`
+	// Version is a deploy's metadata.version, which is shown beside its release.
+	Version string `json:"version,omitempty" cbor:"90,keyasint,omitempty"`
+	// ReleaseOf takes the release of that generation, and Running the one that each
+	// target last reported good. With either, a deploy names no release of its own.
+	ReleaseOf uint64 `json:"releaseOf,omitempty" cbor:"85,keyasint,omitempty"`
+	Running   bool   `json:"running,omitempty" cbor:"86,keyasint,omitempty"`
+	// Sources identifies the artifact or image of each target whose release was derived from one.
+	// A Comparison may give that in place of the release, which is dearer to make.
+	Sources map[string]digest.Sum `json:"sources,omitempty" cbor:"87,keyasint,omitempty"`
+	// Secrets are a deploy's, in the clear. The ground keeps them only sealed.
+	Secrets spec.Secrets `json:"secrets,omitempty" cbor:"-"`
+
+	// To and LastGood are a rollback's. With neither, it returns to what was
+	// intended before the latest deploy.
+	To       uint64 `json:"to,omitempty" cbor:"12,keyasint,omitempty"`
+	LastGood bool   `json:"lastGood,omitempty" cbor:"13,keyasint,omitempty"`
+
+	// Purge makes a removal delete the app's data directory too.
+	Purge bool `json:"purge,omitempty" cbor:"14,keyasint,omitempty"`
+
+	// NotBefore stages the generation: it travels now, and begins at this time.
+	NotBefore time.Time `json:"notBefore,omitzero" cbor:"15,keyasint,omitzero"`
+	Waves     *Waves    `json:"waves,omitempty" cbor:"16,keyasint,omitzero"`
+}
+
+// Reuses reports whether a deploy takes a release that the app has had.
+func (s Submission) Reuses() bool { return s.ReleaseOf != 0 || s.Running }
+
+// NoteSource adds to Sources, unless the source is zero.
+func (s *Submission) NoteSource(cluster string, source digest.Sum) {
+	if source.IsZero() {
+		return
+	}
+	if s.Sources == nil {
+		s.Sources = map[string]digest.Sum{}
+	}
+	s.Sources[cluster] = source
+}
+
+// AllReleases lists a deploy's distinct releases, Release first.
+func (s Submission) AllReleases() []digest.Sum {
+	further := slices.Compact(slices.SortedFunc(maps.Values(s.Releases), digest.Sum.Compare))
+	return append([]digest.Sum{s.Release}, slices.DeleteFunc(further, func(id digest.Sum) bool { return id == s.Release })...)
+}
+
+// ReleaseFor is what a deploy runs on a target. It is zero for one that Releases leaves out.
+func (s Submission) ReleaseFor(cluster string) digest.Sum {
+	if len(s.Releases) > 0 {
+		return s.Releases[cluster]
+	}
+	return s.Release
+}
+
+// EffectivePriority is Priority, or its default.
+func (s Submission) EffectivePriority() message.Priority {
+	switch {
+	case s.Priority != nil:
+		return *s.Priority
+	case s.Action == Rollback:
+		return message.Urgent
+	}
+	return message.Routine
+}
+
+// Waves orders a submission's targets. The release travels to all at once, but
+// a wave begins only when those before it have reported success.
+type Waves struct {
+	// First picks the early waves, the canary first. The other targets come last.
+	First []Targets `json:"first" cbor:"1,keyasint"`
+	// Manual leaves the opening of each wave to an operator.
+	Manual bool `json:"manual,omitempty" cbor:"2,keyasint,omitempty"`
+	// Tolerate is how many clusters of earlier waves may still be silent.
+	Tolerate int `json:"tolerate,omitempty" cbor:"3,keyasint,omitempty"`
+}
+
+// Verb is how a Steering changes a generation.
+type Verb string
+
+// The verbs.
+const (
+	Pause        Verb = "pause"
+	Resume       Verb = "resume"
+	NextWave     Verb = "next-wave"
+	Reprioritise Verb = "reprioritise"
+)
+
+// Steering changes when a saved generation begins, on the clusters where no
+// report has shown it to have begun.
+type Steering struct {
+	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise" cbor:"1,keyasint"`
+	App  string `json:"app" cbor:"2,keyasint"`
+	// Generation defaults to the app's newest, and Targets to all of its own.
+	Generation uint64            `json:"generation,omitempty" cbor:"3,keyasint,omitempty"`
+	Targets    Targets           `json:"targets,omitzero" cbor:"4,keyasint,omitzero"`
+	Priority   *message.Priority `json:"priority,omitempty" cbor:"5,keyasint,omitzero"`
+	RequestID  string            `json:"requestId,omitempty" cbor:"6,keyasint,omitempty"`
+	// Wave is the one to open, counted from 1. It may be left out unless one can have opened by itself.
+	Wave int `json:"wave,omitempty" cbor:"7,keyasint,omitempty"`
+}
+
+// Trial asks what a submission would do, without saving it.
+type Trial struct {
+	Submission Submission `json:"submission"`
+	// Size and Missing stand in for a release that is not uploaded: the bytes
+	// of its chunks, and of those that the ground lacks.
+	Size    int64 `json:"size,omitempty"`
+	Missing int64 `json:"missing,omitempty"`
+	// Further does the same for the submission's other releases.
+	Further []Sizes `json:"further,omitempty"`
+	// Earnest marks the check before an upload, whose refusal is audited.
+	Earnest bool `json:"earnest,omitempty"`
+}
+
+// Sizes are a Trial's Size and Missing for one release.
+type Sizes struct {
+	Release digest.Sum `json:"release"`
+	Size    int64      `json:"size"`
+	Missing int64      `json:"missing"`
+}
+
+// Saved is the answer to a submission, or to a trial.
+type Saved struct {
+	App        string `json:"app"`
+	Generation uint64 `json:"generation"`
+	// Follows is a trial's: the IfGeneration under which its answer holds.
+	Follows *uint64 `json:"follows,omitempty"`
+	// Release is empty for a removal, or if it differs between the clusters.
+	Release  string   `json:"release"`
+	Version  string   `json:"version,omitempty"`
+	Clusters []Target `json:"clusters"`
+}
+
+// Target is what a submission means for one cluster.
+type Target struct {
+	Name string `json:"name"`
+	// ETA is when the generation should be running. It is null if it is, or
+	// if no contact is planned.
+	ETA     *time.Time `json:"eta"`
+	Release string     `json:"release"`
+	Version string     `json:"version,omitempty"`
+	// Restores is the generation whose release and spec a rollback brings back.
+	Restores uint64 `json:"restores,omitempty"`
+	// FailedBefore is set if that generation is known to have failed on the cluster.
+	FailedBefore bool `json:"failedBefore,omitempty"`
+	// Wave counts from 1. A later wave has no ETA until it opens.
+	Wave int `json:"wave,omitempty"`
+	// Changes names what differs from the generation before.
+	Changes []string `json:"changes,omitempty"`
+	// QuotaLeft counts this generation as held.
+	QuotaLeft int64    `json:"quotaLeft"`
+	Forecast  Forecast `json:"forecast"`
+}
+
+// Forecast is how a generation should reach a cluster.
+type Forecast struct {
+	// Bytes have yet to be sent. Estimated is set until the patch is made.
+	Bytes     int64 `json:"bytes"`
+	Estimated bool  `json:"estimated,omitempty"`
+	Route     []Hop `json:"route,omitempty"`
+	// Earlier are those of Bytes that belong to earlier versions, on which this one builds.
+	Earlier int64 `json:"earlier,omitempty"`
+	// Cautious is when it should run if any one window on its way fails. It is null
+	// if the links never close, or no later window is planned.
+	Cautious *time.Time `json:"cautious,omitempty"`
+	// Silent names the relays on the way that have stopped reporting. With any,
+	// there is no route and no time.
+	Silent []string `json:"silent,omitempty"`
+	// Confirmed is when the cluster's report should be back on the ground.
+	Confirmed *time.Time `json:"confirmed,omitempty"`
+	// Delays lists the releases that arrive later because of this one. Of targets
+	// that share relays, the first has the list for them all.
+	Delays []Delay `json:"delays,omitempty"`
+	// Dearest are the files that cost the most in its patch, in order.
+	Dearest []Cost `json:"dearest,omitempty"`
+}
+
+// Cost is about what one file adds to a patch.
+type Cost struct {
+	// Path has a ! before the name of each member of an archive.
+	Path  string `json:"path"`
+	Bytes int64  `json:"bytes"`
+	// Why says what kept it from costing less, if anything did.
+	Why string `json:"why,omitempty"`
+}
+
+// Hop is one step of a route.
+type Hop struct {
+	From    string    `json:"from"`
+	To      string    `json:"to"`
+	Leaves  time.Time `json:"leaves"`
+	Arrives time.Time `json:"arrives"`
+}
+
+// Delay is how much later another release arrives.
+type Delay struct {
+	App     string `json:"app"`
+	Cluster string `json:"cluster"`
+	Seconds int64  `json:"seconds"`
+}

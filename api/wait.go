@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+)
+
+// Wait returns once every target shows a generation, or a newer one, settled.
+// Zero stands for the app's newest, and no target for all of that generation's.
+// If it failed anywhere, the error is of kind Failed. The rows are the latest
+// seen, whatever the error.
+func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]Status, error) {
+	wanted, err := c.generation(ctx, query.App, generation)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := c.Status(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	if rows, err = awaited(rows, query, wanted); err != nil {
+		return nil, err
+	}
+	err = c.Watch(ctx, query, func(update Update) error {
+		for _, row := range update.Rows {
+			if at := slices.IndexFunc(rows, func(r Status) bool { return r.Cluster == row.Cluster }); at >= 0 {
+				rows[at] = row
+			}
+		}
+		failed := slices.ContainsFunc(rows, func(r Status) bool { return r.shows(wanted.Generation) && r.Observed.State == StateFailed })
+		if slices.ContainsFunc(rows, func(r Status) bool { return !r.shows(wanted.Generation) && (!failed || !r.Halted) }) {
+			return nil
+		}
+		return ErrStop
+	})
+	if err == nil {
+		wanted, err = c.generation(ctx, query.App, wanted.Generation)
+	}
+	if err != nil {
+		return rows, err
+	}
+	return rows, failures(query.App, wanted, rows)
+}
+
+// WaitSaved returns once an app has a generation of that number, or a newer one.
+func (c *Client) WaitSaved(ctx context.Context, app string, generation uint64) error {
+	newest, err := c.generation(ctx, app, 0)
+	if err != nil || newest.Generation >= generation {
+		return err
+	}
+	return c.Watch(ctx, Query{App: app}, func(update Update) error {
+		if slices.ContainsFunc(update.Rows, func(r Status) bool { return r.Desired.Generation >= generation }) {
+			return ErrStop
+		}
+		return nil
+	})
+}
+
+func (s Status) shows(generation uint64) bool {
+	return s.Observed.Settled() && s.Observed.Generation >= generation
+}
+
+func (c *Client) generation(ctx context.Context, app string, number uint64) (Generation, error) {
+	found, err := c.History(ctx, app, Page{From: number, Limit: 1})
+	if err != nil {
+		return Generation{}, err
+	}
+	if len(found) == 0 || (number != 0 && found[0].Generation != number) {
+		return Generation{}, Errorf(NotFound, "%s has no generation %d", app, number)
+	}
+	return found[0], nil
+}
+
+func (g Generation) on(cluster string) (Outcome, bool) {
+	at := slices.IndexFunc(g.Clusters, func(o Outcome) bool { return o.Name == cluster })
+	if at < 0 {
+		return Outcome{}, false
+	}
+	return g.Clusters[at], true
+}
+
+// awaited keeps the rows to wait for, and refuses a wait that could never end.
+func awaited(rows []Status, query Query, wanted Generation) ([]Status, error) {
+	rows = slices.DeleteFunc(rows, func(row Status) bool {
+		_, targeted := wanted.on(row.Cluster)
+		return row.Desired.Generation < wanted.Generation || (query.Targets.IsZero() && !targeted)
+	})
+	for _, cluster := range query.Targets.Clusters {
+		cluster = strings.TrimSpace(cluster)
+		if !slices.ContainsFunc(rows, func(r Status) bool { return r.Cluster == cluster }) {
+			return nil, Errorf(NotFound, "neither generation %d of %s nor a newer one was sent to %s", wanted.Generation, query.App, cluster)
+		}
+	}
+	if len(rows) == 0 {
+		return nil, Errorf(NotFound, "generation %d of %s was sent to none of those clusters", wanted.Generation, query.App)
+	}
+	return rows, nil
+}
+
+// failures counts a generation that failed, or that gave way to one that did.
+func failures(app string, wanted Generation, rows []Status) error {
+	var failed []string
+	for _, row := range rows {
+		own, _ := wanted.on(row.Cluster)
+		succeeded := own.State == StateRunning || own.State == StateRemoved
+		if !succeeded && row.shows(wanted.Generation) && row.Observed.Generation > row.Desired.Generation {
+			return Errorf(Failed, "%s has generation %d of %s, which the ground has lost, and generation %d is not known to have run there; deploy again",
+				row.Cluster, row.Observed.Generation, app, wanted.Generation)
+		}
+		if own.State == StateFailed || (!succeeded && row.shows(wanted.Generation) && row.Observed.State == StateFailed) {
+			failed = append(failed, row.Cluster)
+		}
+	}
+	if len(failed) == 0 {
+		return nil
+	}
+	return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, strings.Join(failed, ", "), app)
+}

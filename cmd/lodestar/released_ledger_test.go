@@ -1,0 +1,82 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestar/api"
+)
+
+// ledgersAgree waits until the three replicas have come equally far, and compares them.
+func (in *installation) ledgersAgree() {
+	in.t.Helper()
+	var replicas []api.Replica
+	eventually(in.t, "three replicas at one entry", func() bool {
+		replicas = ask[[]api.Replica](in, "replicas")
+		return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return r.Digest == "" || r.Applied != replicas[0].Applied })
+	})
+	if slices.ContainsFunc(replicas, func(r api.Replica) bool { return r.Digest != replicas[0].Digest }) {
+		in.t.Fatalf("the ledgers differ: %+v", replicas)
+	}
+}
+
+func TestTheReleasedVersionAndThisOneMakeOneLedgerOfAMixedLog(t *testing.T) {
+	t.Parallel()
+	released, current := releasedProgram(t), must(os.Executable())
+	in, fleet, plan := newInstallationOf(t, released)
+	fleet += clusterLine("lost", 4)
+	in.init(fleet)
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.reinstall(current, "ground/0")
+	in.reinstall(current, clusterNodes("mars")...)
+	addresses := regexp.MustCompile(`https://[^,\s]+`).FindAllString(strings.Join(environment(in.out), " "), -1)
+	onNew, onOld := "--addr="+addresses[0], "--addr="+addresses[1]
+
+	t.Log("Each step meets a rule or a field that the third format changes.")
+	in.deploy(1, "mars", 1)
+	bad := writeApp(t, 2)
+	write(t, filepath.Join(filepath.Dir(bad), "files", "run.sh"), "exit 1\n")
+	// On a busy machine it can take longer to exit than an app without a check needs to pass.
+	write(t, bad, "metadata: {name: hello}\nspec: {artifact: files, command: [sh, run.sh], replicas: all, health: {exec: ['false']}}\n")
+	in.operate("deploy", "-f", bad, "--cluster", "mars", "--at", "2100-01-01T00:00:00Z", onNew)
+	in.operate("deploy", "-f", bad, "--cluster", "mars", onOld)
+	in.refusal(4, "failed", "wait", "hello")
+	in.operate("rollback", "hello", "--cluster", "mars", onOld)
+	in.operate("remove", "hello", "--cluster", "mars", "--purge", onNew)
+	in.operate("wait", "hello")
+	in.operate("deploy", "-f", writeApp(t, 3), "--cluster", "lost,mars", "--wave", "lost", "--required", onNew)
+	in.refusal(2, "name", "token", "create", "a/b", onNew)
+	in.operate("sso", "enable", "--issuer", "https://127.0.0.1:1", "--client-id", "lodestar", onNew)
+	in.operate("contacts", "apply", write(t, plan, alwaysOn([2]int{1, 2}, [2]int{2, 3}, [2]int{1, 3})), onNew)
+	in.apply(fleet[:strings.Index(fleet, "- {name: lost")], "--retire", "lost", onNew)
+	in.apply(strings.Replace(fleet[:strings.Index(fleet, "- {name: lost")], "quota: 1GB", "quota: 2GB", 1), onOld)
+
+	in.reinstall(current, "ground/1", "ground/2")
+	in.ledgersAgree()
+}
+
+func TestALedgerThatStoppedTheReleasedVersionOpens(t *testing.T) {
+	t.Parallel()
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(three("ground")...)
+	launch(t, []string{in.program}, environment(in.out), "token", "revoke", "jos\xe9")
+	eventually(t, "a released replica to stop", func() bool {
+		return slices.ContainsFunc(three("ground"), func(replica string) bool { return in.running[replica].Gone() })
+	})
+	in.program = must(os.Executable())
+	for _, replica := range three("ground") {
+		running := in.running[replica].interrupt()
+		eventually(t, replica+" to stop", running.Gone)
+	}
+	for _, replica := range three("ground") {
+		in.start(replica)
+	}
+	if audit := in.operate("audit"); !strings.Contains(audit, "revoke-token") {
+		t.Errorf("the audit log has %s", audit)
+	}
+	in.ledgersAgree()
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// unitFile reads the settings of one of the package's systemd units.
+func unitFile(name string) map[string]string {
+	settings := map[string]string{}
+	for line := range strings.Lines(string(must(os.ReadFile(filepath.Join("..", "..", "packaging", "systemd", name))))) {
+		if key, value, ok := strings.Cut(strings.TrimSpace(line), "="); ok && !strings.HasPrefix(key, "#") {
+			settings[key] = value
+		}
+	}
+	return settings
+}
+
+func TestTheUnitsLiftTheLimitsOnFilesAndTasks(t *testing.T) {
+	for _, name := range []string{"lodestar-agent.service", "role.service.in"} {
+		if unit := unitFile(name); unit["LimitNOFILE"] != "524288" || unit["TasksMax"] != "infinity" {
+			t.Errorf("%s allows %q files and %q tasks", name, unit["LimitNOFILE"], unit["TasksMax"])
+		}
+	}
+}
+
+// It plays a shutdown as systemd would: the agent's unit stops, and then the apps' unit.
+func TestAShutdownGivesAppsTheirStopSignal(t *testing.T) {
+	t.Parallel()
+	agent, apps := unitFile("lodestar-agent.service"), unitFile("lodestar-apps.service")
+	if agent["KillMode"] != "process" || agent["Requires"] != "lodestar-apps.service" || apps["Before"] != "lodestar-agent.service" {
+		t.Fatalf("the apps' unit does not outlast the agent's: %v and %v", agent, apps)
+	}
+	const machine = "cluster/mars/machine/0"
+	in, _, _ := newInstallation(t)
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	app := writeApp(t, 1)
+	write(t, filepath.Join(filepath.Dir(app), "files", "run.sh"), `cd "$LODESTAR_DATA"; trap 'echo >stopped; exit' TERM; echo $$ >pid.1; sleep 600 & wait`)
+	in.operate("deploy", "-f", app, "--cluster", "mars")
+	in.awaitInstances(1, 1)
+	pid, stopped := instancesOf(in.computers, 1)[0], filepath.Join(in.node(machine).Data, "apps", "data", "hello", "stopped")
+
+	if in.running[machine].interrupt().exits(0); !alive(pid) || exists(stopped) {
+		t.Fatal("the app ended with its agent")
+	}
+	command := strings.Fields(strings.Replace(apps["ExecStop"], "/var/lib/lodestar/agent/node.yaml", in.node(machine).Path(), 1))
+	if in.operate(command[1:]...); !exists(stopped) {
+		t.Error("the command returned before the app had acted on its signal")
+	}
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lodestar/api"
+)
+
+// Nothing can reach the ground here, so only the canary's word can open the second wave.
+func TestAWaveOpensThroughARelayWithNoWordFromTheGround(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	var plan string
+	for _, link := range []string{"1 4", "4 2", "2 4", "4 3", "3 4"} {
+		plan += fmt.Sprintf("a contact +0 +864000 %s 100000\na range +0 +864000 %s 0\n", link, link)
+	}
+	write(t, filepath.Join(home, "contacts.ionrc"), plan)
+	write(t, filepath.Join(home, "fleet.yaml"), fmt.Sprintf(`ground: {node: 1, addresses: %s}
+relays: [{name: orbiter, node: 4, storage: 100MB, addresses: [%s]}]
+clusters:
+  - {name: moon, node: 2, machines: 1, quota: 10MB, addresses: %s}
+  - {name: mars, node: 3, machines: 1, quota: 10MB, addresses: %s}
+`, addresses(), loopback(), addresses(), addresses()))
+	s := install(t, home, 100)
+	start(t, nil, "relay", "--config", s.config("relay/orbiter"))
+	s.startMoon()
+	for index := range 3 {
+		start(t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/mars/controller/", index)))
+	}
+	start(t, nil, "agent", "--config", s.config("cluster/mars/machine/0"))
+
+	s.run("deploy --cluster moon,mars --wave moon -f "+script(t, "exec sleep 600", ""), 0, "after wave 1")
+	site := func(cluster string) string {
+		command := start(t, nil, "site", "status", "--config", s.config("cluster/"+cluster+"/controller/0"))
+		<-command.Done
+		return command.printed()
+	}
+	eventually(t, "the second wave", func() bool { return strings.Contains(site("mars"), "running") })
+	if row := must(s.client().Status(t.Context(), api.Query{Targets: api.Targets{Clusters: []string{"mars"}}}))[0]; row.Observed != nil || !strings.Contains(row.Pending, "may have opened") {
+		t.Errorf("the ground, which has heard nothing, shows %+v", row)
+	}
+}

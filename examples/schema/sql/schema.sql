@@ -1,0 +1,1 @@
+create table if not exists readings (taken timestamptz not null default now(), kelvin real not null);

@@ -1,0 +1,318 @@
+// Package agent runs one machine's instances on its controllers' orders.
+//
+// It owns the machine's slots, one for each app. It decides neither what runs nor
+// where: each start needs a permit, but for the one case in alone.go. Processes
+// and files belong to the runtimes.
+package agent
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/keeper"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
+)
+
+const slotPrefix = "agent/slot/"
+
+// slotsPerMessage keeps the largest specs within one message.
+const slotsPerMessage = 32
+
+// Config is what an agent is made of.
+type Config struct {
+	Loop loop.Loop
+	// KV may be shared; the agent uses the keys that start with "agent/".
+	KV disk.KV
+	// Known is its keeper's, and may be the same.
+	Known disk.KV
+	Tags  DataTags
+	// OnVoters, if set, is told which controllers vote, at the start and when that changes.
+	OnVoters func(known.Voters)
+	// AskMachines soon gives all that those of some machines that are in reach know of
+	// an app. It is nil where machines cannot reach each other.
+	AskMachines func(machines []int, app string, done func(known.App))
+	// Freezes counts the times that the agent could not run for some seconds.
+	Freezes  func() int
+	Net      lan.Net
+	Depot    depot.Depot
+	Runtimes map[spec.Runtime]Runtime
+	// Cluster is the cluster's name, and Machine this machine's index in it.
+	Cluster string
+	Machine int
+	// Host gives the name or address by which the other machines reach this one
+	// now. It is nil where no instance could use it.
+	Host func() string
+	// Labels are what a spec's machines selector matches.
+	Labels map[string]string
+	// Architecture is the machine's.
+	Architecture spec.Architectures
+	// Publish tells this machine's instances the addresses of an app. It is nil
+	// where no instance could read them.
+	Publish func(app string, addresses []string)
+	// Copied is set if the data was last used elsewhere. Claim ends that, for later starts too.
+	Copied bool
+	Claim  func()
+	// Files is nil where apps have none.
+	Files DataFiles
+}
+
+// Agent is one machine's agent. Its slots need not outlive it: the keepers, who are
+// asked before each start, keep the promises whatever it forgets.
+type Agent struct {
+	// handed is how far a leader had come with each snapshot.
+	handed map[uint64]span.Runs
+
+	config      Config
+	loop        loop.Loop
+	keeper      *keeper.Keeper
+	incarnation uint64
+	slots       map[string]*slot
+	// listeners hear the events of live instances, by ID.
+	listeners map[string]func(Event)
+	retained  []digest.Sum
+
+	sessions [lan.MostControllers]session
+	// fence is the newest leader's. Orders from any other are dropped.
+	fence order.Fence
+	// rewired is when a session last came or went.
+	rewired time.Duration
+	// freezes is their count when a leader last spoke, if heardLeader is set.
+	freezes     int
+	heardLeader bool
+}
+
+type session struct {
+	up   bool
+	role order.Role
+}
+
+// New starts an agent. Call it on the loop. It fails on state from a newer version.
+func New(config Config) (*Agent, error) {
+	config.Runtimes = maskAll(config.Runtimes, config.KV)
+	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}}
+	a.incarnation = a.draw()
+	var err error
+	config.KV.Scan(slotPrefix, func(key string, value []byte) bool {
+		s := a.slot(key[len(slotPrefix):])
+		s.stored, err = order.Decode[stored](value)
+		return err == nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading the agent's state: %w", err)
+	}
+	if a.keeper, err = keeper.New(keeper.Config{Loop: a.loop, KV: config.Known, Net: config.Net, Self: lan.Machine(config.Machine), Changed: a.tellVoters}); err != nil {
+		return nil, err
+	}
+	a.tellVoters("")
+	a.loadTags()
+	for _, name := range slices.Sorted(maps.Keys(config.Runtimes)) {
+		runtime := config.Runtimes[name]
+		for _, survivor := range runtime.Watch(a.hear) {
+			a.slot(survivor.App).adopt(runtime, survivor)
+		}
+	}
+	for _, s := range a.sorted() {
+		if s.hook == nil && s.Hook.State.Open() {
+			s.Hook.State = order.HookLost
+		}
+		s.changed()
+	}
+	config.Net.Handle(lan.Agents, (*handler)(a))
+	return a, nil
+}
+
+// draw returns a random number other than 0.
+func (a *Agent) draw() uint64 { return a.loop.Rand().Uint64() | 1 }
+
+func (a *Agent) wall(d time.Duration) time.Duration { return loop.Wall(a.loop, d) }
+
+func (a *Agent) slot(app string) *slot {
+	if a.slots[app] == nil {
+		a.slots[app] = &slot{agent: a, app: app}
+	}
+	return a.slots[app]
+}
+
+func (a *Agent) sorted() []*slot {
+	slots := make([]*slot, 0, len(a.slots))
+	for _, app := range slices.Sorted(maps.Keys(a.slots)) {
+		slots = append(slots, a.slots[app])
+	}
+	return slots
+}
+
+func (a *Agent) hear(event Event) {
+	listener := a.listeners[event.ID]
+	if event.Exited {
+		delete(a.listeners, event.ID)
+	}
+	if listener != nil {
+		listener(event)
+	}
+}
+
+// retain tells the depot and the runtimes which releases are still of use.
+func (a *Agent) retain() {
+	var releases []digest.Sum
+	for _, s := range a.slots {
+		releases = s.appendReleases(releases)
+	}
+	slices.SortFunc(releases, digest.Sum.Compare)
+	releases = slices.Compact(slices.DeleteFunc(releases, digest.Sum.IsZero))
+	if slices.Equal(releases, a.retained) {
+		return
+	}
+	a.retained = releases
+	a.config.Depot.Retain(releases)
+	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
+		a.config.Runtimes[name].Retain(releases)
+	}
+}
+
+func (a *Agent) host() string {
+	if a.config.Host == nil {
+		return ""
+	}
+	return a.config.Host()
+}
+
+// tell sends news to the leader, and to the controllers that have none.
+func (a *Agent) tell(news []byte) {
+	for index, s := range a.sessions {
+		if s.role != order.Follower {
+			a.config.Net.Send(lan.Replica(index), lan.Agents, news)
+		}
+	}
+}
+
+// Instances counts the live instances and hooks.
+func (a *Agent) Instances() int { return len(a.listeners) }
+
+// Cleared reports whether the machine has been told that an app's last generation left
+// nothing to run, and has a leader that could say otherwise. A slot that is merely empty may
+// have been lost with the disk, and one that fetches is about to be filled.
+func (a *Agent) Cleared(app string) bool {
+	s := a.slots[app]
+	return s != nil && s.Version == nil && s.fetch == nil && s.Settled.Generation >= max(1, s.Generation) && a.led()
+}
+
+func (a *Agent) led() bool {
+	return slices.ContainsFunc(a.sessions[:], func(s session) bool { return s.role == order.Leader })
+}
+
+// Connected reports whether any controller is in reach, other than a standby.
+func (a *Agent) Connected() bool {
+	for place := range lan.Replicas {
+		if holder := a.keeper.Site().Voters.Holder(place); holder < len(a.sessions) && a.sessions[holder].up {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Agent) tellVoters(string) {
+	if a.config.OnVoters != nil {
+		a.config.OnVoters(a.keeper.Site().Voters)
+	}
+}
+
+// handler is the agent as the LAN sees it.
+type handler Agent
+
+func (h *handler) Up(peer lan.Peer)   { (*Agent)(h).rewire(peer, true) }
+func (h *handler) Down(peer lan.Peer) { (*Agent)(h).rewire(peer, false) }
+
+func (a *Agent) rewire(peer lan.Peer, up bool) {
+	if peer.Machine {
+		return
+	}
+	a.sessions[peer.Index], a.rewired = session{up: up}, a.loop.Elapsed()
+	if !a.Connected() {
+		for _, s := range a.sorted() {
+			s.changed()
+		}
+	}
+}
+
+func (h *handler) Receive(peer lan.Peer, data []byte) {
+	a := (*Agent)(h)
+	received, err := order.Decode[order.ToAgent](data)
+	defer func() {
+		if !peer.Machine && a.sessions[peer.Index].role == order.Leader {
+			a.heardLeader, a.freezes = true, a.config.Freezes()
+		}
+	}()
+	switch {
+	case err != nil || peer.Machine:
+		a.loop.Log().Warn("dropping a message", "from", peer, "error", err)
+	case received.Hello != nil:
+		a.greet(peer.Index, *received.Hello)
+	case received.Order != nil && a.sessions[peer.Index].role == order.Leader:
+		a.slot(received.Order.App).obey(*received.Order)
+	case received.Permit != nil && a.slots[received.Permit.App] != nil:
+		a.slots[received.Permit.App].permit(peer.Index, *received.Permit)
+	case received.Service != nil && a.sessions[peer.Index].role != order.Follower && a.config.Publish != nil:
+		a.config.Publish(received.Service.App, received.Service.Addresses)
+	case received.Enlist && a.config.Copied:
+		a.config.Copied = false
+		a.config.Claim()
+	case received.Read != nil:
+		a.read(peer, *received.Read)
+	case received.ReadFile != nil:
+		a.readFile(peer, *received.ReadFile)
+	}
+}
+
+func (a *Agent) read(asker lan.Peer, read order.Read) {
+	a.runtime(a.slot(read.App).Runtime).Tail(read.App, read.Hook, read.Limit, func(text []byte, dropped int64) {
+		a.config.Net.Send(asker, lan.Agents, order.Encode(order.FromAgent{Tail: &order.Tail{Request: read.Request, Text: text, Dropped: dropped}}))
+	})
+}
+
+func (a *Agent) greet(controller int, hello order.Hello) {
+	if hello.Role == order.Leader {
+		if hello.Fence.Compare(a.fence) < 0 {
+			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(order.FromAgent{Epoch: a.fence.Epoch, Term: a.fence.Term}))
+			return
+		}
+		a.fence = hello.Fence
+		for index := range a.sessions {
+			if a.sessions[index].role == order.Leader {
+				a.sessions[index].role = order.Follower
+			}
+		}
+	}
+	a.sessions[controller].role = hello.Role
+	if hello.Role == order.Follower {
+		return
+	}
+	answer := order.FromAgent{
+		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels,
+		Level: level.Top, Architecture: a.config.Architecture, Copied: a.config.Copied,
+	}
+	for _, s := range a.sorted() {
+		if len(answer.Slots) == slotsPerMessage {
+			answer.More = true
+			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(answer))
+			answer = order.FromAgent{}
+		}
+		if hello.Role == order.Leader {
+			s.ack = hello.Seq
+		}
+		status := s.status()
+		status.Detail, status.Good = s.Version, s.Good
+		answer.Slots = append(answer.Slots, status)
+	}
+	a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(answer))
+}

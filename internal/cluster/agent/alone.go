@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"time"
+
+	"lodestar/internal/cluster/known"
+)
+
+// aloneAfter is how long, in wall time, an agent must have run with no controller
+// in reach before it restarts anything unasked.
+const aloneAfter = 10 * time.Second
+
+// unasked is a launch's wait to start unasked.
+type unasked struct {
+	since time.Duration
+	// asked is set once the other machines have been asked, and heard once they have answered.
+	asked, heard bool
+}
+
+// unbroken reports whether the agent has run without a break since a leader last
+// spoke to it. One that was frozen or restarted may have missed any amount.
+func (a *Agent) unbroken() bool { return a.heardLeader && a.config.Freezes() == a.freezes }
+
+// mayStartAlone reports whether a start would only continue what was running, on a
+// machine that can ask nobody and knows of nothing newer.
+func (s *slot) mayStartAlone() bool {
+	a := s.agent
+	value := a.keeper.App(s.app).Merge(s.heardOf)
+	may := value.May()
+	passed := max(value.Begun.Generation, value.Floor.Generation) >= s.Generation && !may.Allows(s.Version.ID)
+	return s.trial.proved && !a.Connected() && a.unbroken() && !s.displaced() && !passed
+}
+
+// Known is this machine's copy of an app's value, for other machines that ask.
+func (a *Agent) Known(app string) known.App { return a.keeper.App(app) }
+
+// startAlone first gives the sessions time to return. It then asks the machines that
+// are keepers, in case it was cut off before the controllers failed, and checks the
+// files again.
+func (s *slot) startAlone() {
+	a, l := s.agent, s.launch
+	switch v, now := l.unasked, a.loop.Elapsed(); {
+	case v == nil || v.since < a.rewired:
+		l.unasked = &unasked{since: now}
+		a.loop.After(a.wall(aloneAfter), s.changed)
+	case now-v.since < a.wall(aloneAfter):
+	case !v.asked && a.config.AskMachines != nil:
+		v.asked = true
+		a.config.AskMachines(a.keeper.Site().Newest().Machines, s.app, func(value known.App) {
+			s.heardOf, v.heard = s.heardOf.Merge(value), true
+			s.changed()
+		})
+	case v.asked && !v.heard:
+	case s.recheck(l):
+	default:
+		s.startInstance(s.Generation)
+	}
+}

@@ -1,0 +1,233 @@
+// Package appdir keeps a runtime's files. It gives the runtime that embeds it
+// Prepare, Retain, Tail and Purge.
+//
+//	DIR/data/APP        LODESTAR_DATA
+//	DIR/volumes/APP     the volumes of a stateful container's image
+//	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
+//	DIR/logs/APP/       instance.log and hook.log
+//	DIR/tmp/ID          a process's TMPDIR
+//	DIR/users/UID       a link to the name of the app that runs as that user
+//	OWN/releases/ID     what the runtime made of a release; ID.APP is one app's copy
+//	OWN/instances/ID    a live instance's record
+//	OWN/run/ID          its configuration files, its /etc/passwd and its outcome
+//	OWN/ballast         room for records, so that a rollback starts on a full disk
+//
+// All runtimes share DIR, so an app keeps its data when it changes runtime.
+// OWN is DIR or a directory in it.
+package appdir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/ballast"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/runtime/applog"
+)
+
+const ballastSize = 1 << 20
+
+// Install readies a release in dir, and checks it. It is called off the loop.
+type Install func(release digest.Sum, dir string) error
+
+// Tree is one runtime's view of the directory.
+type Tree struct {
+	loop     loop.Loop
+	dir, own string
+	install  func(app string, release digest.Sum, dir string) error
+	perApp   bool
+	ballast  *ballast.File
+	// preparing holds those who wait for each install under way, by its directory.
+	preparing map[string][]func(error)
+}
+
+// Open makes the directories, and empties the trash. own is relative to dir.
+func Open(l loop.Loop, dir, own string, install Install) (*Tree, error) {
+	return open(&Tree{loop: l, dir: dir, own: own, install: func(_ string, id digest.Sum, dir string) error { return install(id, dir) }})
+}
+
+// OpenPerApp opens DIR itself, for a runtime whose apps each need their own copy of a release.
+func OpenPerApp(l loop.Loop, dir string, install func(app string, release digest.Sum, dir string) error) (*Tree, error) {
+	return open(&Tree{loop: l, dir: dir, install: install, perApp: true})
+}
+
+func open(s *Tree) (*Tree, error) {
+	s.preparing = map[string][]func(error){}
+	modes := map[string]os.FileMode{
+		s.Path(): 0o711, s.Path("data"): 0o711, s.Path("services"): 0o755, s.Path("logs"): 0o700, s.Path("tmp"): 0o711,
+		s.Own("releases"): 0o711, s.Own("instances"): 0o700, s.Own("run"): 0o711, s.Own("trash"): 0o700,
+	}
+	if s.own != "" {
+		modes[s.Own()] = 0o700
+	}
+	for path, mode := range modes {
+		if err := errors.Join(os.MkdirAll(path, 0o711), os.Chmod(path, mode)); err != nil {
+			return nil, err
+		}
+	}
+	dir, err := filepath.Abs(s.dir)
+	if err == nil {
+		s.dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.ballast = ballast.At(s.Own("ballast"), ballastSize)
+	trash, _ := os.ReadDir(s.Own("trash")) // it only costs space
+	for _, entry := range trash {
+		s.Warn("cannot empty the trash", release.Remove(s.Own("trash", entry.Name())))
+	}
+	return s, nil
+}
+
+// Path names a file under DIR.
+func (s *Tree) Path(parts ...string) string {
+	return filepath.Join(append([]string{s.dir}, parts...)...)
+}
+
+// Own names a file under OWN.
+func (s *Tree) Own(parts ...string) string { return s.Path(append([]string{s.own}, parts...)...) }
+
+// Release is where a release is installed.
+func (s *Tree) Release(id digest.Sum) string { return s.Own("releases", id.String()) }
+
+// ReleaseFor is where Prepare installs a release for an app.
+func (s *Tree) ReleaseFor(app string, id digest.Sum) string {
+	if s.perApp {
+		return s.Release(id) + "." + app
+	}
+	return s.Release(id)
+}
+
+// Installed yields each installed release, and its directory.
+func (s *Tree) Installed(yield func(id digest.Sum, dir string) bool) {
+	entries, err := os.ReadDir(s.Own("releases"))
+	s.Warn("cannot list the releases", err)
+	for _, entry := range entries {
+		var id digest.Sum
+		name, _, _ := strings.Cut(entry.Name(), ".")
+		if id.UnmarshalText([]byte(name)) == nil && !yield(id, s.Own("releases", entry.Name())) {
+			return
+		}
+	}
+}
+
+// LogPath names the log of an app's latest instance, or latest hook.
+func (s *Tree) LogPath(app string, hook bool) string {
+	if hook {
+		return s.Path("logs", app, "hook.log")
+	}
+	return s.Path("logs", app, "instance.log")
+}
+
+// CreateLog starts that log afresh.
+func (s *Tree) CreateLog(app string, hook bool) (*os.File, error) {
+	if err := os.MkdirAll(s.Path("logs", app), 0o700); err != nil {
+		return nil, err
+	}
+	return applog.Create(s.LogPath(app, hook))
+}
+
+// Prepare implements agent.Runtime.
+func (s *Tree) Prepare(app string, id digest.Sum, done func(error)) {
+	dir := s.ReleaseFor(app, id)
+	if s.preparing[dir] = append(s.preparing[dir], done); len(s.preparing[dir]) > 1 {
+		return
+	}
+	var err error
+	s.loop.Go(func() {
+		s.ballast.Restore()
+		err = s.install(app, id, dir)
+	}, func() {
+		waiting := s.preparing[dir]
+		delete(s.preparing, dir)
+		for _, done := range waiting {
+			done(err)
+		}
+	})
+}
+
+// Tail implements agent.Runtime.
+func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dropped int64)) {
+	var tail []byte
+	var dropped int64
+	s.loop.Go(func() {
+		var err error
+		tail, dropped, err = applog.Tail(s.LogPath(app, hook), limit)
+		s.Warn("cannot read a log", err)
+	}, func() { done(tail, dropped) })
+}
+
+// Purge implements agent.Runtime.
+func (s *Tree) Purge(app string, done func(error)) {
+	var err error
+	s.loop.Go(func() {
+		err = errors.Join(release.Remove(s.Path("data", app)), release.Remove(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
+			release.Remove(s.Path("fetched", app)))
+	}, func() { done(err) })
+}
+
+// Retain implements agent.Runtime. A release moves to the trash on the loop,
+// so that no install can race with its deletion.
+func (s *Tree) Retain(releases []digest.Sum) {
+	for id, dir := range s.Installed {
+		if slices.Contains(releases, id) || s.isPreparing(id) {
+			continue
+		}
+		trash := s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
+		s.Warn("cannot discard a release", os.Rename(dir, trash))
+		s.loop.Go(func() { s.Warn("cannot delete a release", release.Remove(trash)) }, func() {})
+	}
+}
+
+func (s *Tree) isPreparing(id digest.Sum) bool {
+	for dir := range s.preparing {
+		if strings.HasPrefix(dir, s.Release(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Sweep cleans up after each instance that has an entry in dir and no record, as after a loss of power.
+func (s *Tree) Sweep(dir string, clean func(id string) error) {
+	entries, _ := os.ReadDir(dir) // there may be none yet
+	for _, entry := range entries {
+		if _, err := os.Stat(s.Own("instances", entry.Name())); errors.Is(err, os.ErrNotExist) {
+			s.Warn("cannot clean up after an instance", clean(entry.Name()))
+		}
+	}
+}
+
+// WithRoom makes a small write, and gives up ballast for as long as the disk is too full for it.
+func (s *Tree) WithRoom(write func() error) error {
+	err := write()
+	for (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && s.ballast.Shed() {
+		err = write()
+	}
+	return err
+}
+
+// Replace writes a file that readers see whole or not at all.
+func (s *Tree) Replace(path string, data []byte, mode os.FileMode) error {
+	draft := s.Own("trash", filepath.Base(path))
+	err := s.WithRoom(func() error { return os.WriteFile(draft, data, mode) })
+	if err := errors.Join(err, os.Chmod(draft, mode)); err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	return os.Rename(draft, path)
+}
+
+// Warn logs err, if there is one.
+func (s *Tree) Warn(what string, err error) {
+	if err != nil {
+		s.loop.Log().Warn(what, "error", err)
+	}
+}

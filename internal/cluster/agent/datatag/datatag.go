@@ -1,0 +1,88 @@
+// Package datatag notes, beside each app's data, the generation that first wrote it.
+//
+// The agent's own state can be older than the data, or lost. A purge that went by
+// that alone could delete what a later generation wrote, or miss what it should delete.
+package datatag
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/loop"
+)
+
+const digits, copies = 16, 3
+
+// Encode says a number three times, so that a flipped bit is mended. Merely noticed,
+// it would leave data of unknown age, which no later purge could safely delete.
+func Encode(since uint64) string { return strings.Repeat(fmt.Sprintf("%0*x", digits, since), copies) }
+
+// Decode gives the number on which two copies agree, or 0.
+func Decode(tag string) uint64 {
+	if len(tag) != digits*copies {
+		return 0
+	}
+	first, second, third := tag[:digits], tag[digits:2*digits], tag[2*digits:]
+	if first != second && first != third {
+		if first = second; second != third {
+			return 0
+		}
+	}
+	since, _ := strconv.ParseUint(first, 16, 64) // it gives 0 for anything else
+	return since
+}
+
+// Dir is agent.DataTags for the runtimes' directory. A tag is the target of the link
+// since/APP, which needs no block on a full disk.
+type Dir struct {
+	loop       loop.Loop
+	tags, data string
+}
+
+// Open uses the directory that holds data/APP.
+func Open(l loop.Loop, dir string) (*Dir, error) {
+	d := &Dir{loop: l, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
+	return d, os.MkdirAll(d.tags, 0o700)
+}
+
+// All maps each app that has data or a tag to its tag, or to 0 if that is missing.
+func (d *Dir) All() map[string]uint64 {
+	all := map[string]uint64{}
+	for _, dir := range []string{d.data, d.tags} {
+		entries, err := os.ReadDir(dir)
+		d.warn(err)
+		for _, entry := range entries {
+			all[entry.Name()] = d.read(entry.Name())
+		}
+	}
+	return all
+}
+
+func (d *Dir) read(app string) uint64 {
+	target, _ := os.Readlink(filepath.Join(d.tags, app)) // an absent tag reads as 0
+	return Decode(target)
+}
+
+// Set changes an app's tag. 0 deletes it.
+func (d *Dir) Set(app string, since uint64) {
+	if path := filepath.Join(d.tags, app); since == 0 {
+		d.warn(os.Remove(path))
+	} else {
+		d.warn(renameio.Symlink(Encode(since), path))
+	}
+	d.loop.Go(func() { d.warn(files.SyncDir(d.tags)) }, func() {})
+}
+
+func (d *Dir) warn(err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.loop.Log().Warn("cannot keep track of the apps' data", "error", err)
+	}
+}

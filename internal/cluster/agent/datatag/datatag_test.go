@@ -1,0 +1,42 @@
+package datatag
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestar/internal/platform/loop/looptest"
+)
+
+func TestTagsAreReadBackAndDamagedOnesAreNotBelieved(t *testing.T) {
+	dir := t.TempDir()
+	tags, err := Open(looptest.New(t, 1), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tags.Set("db", 3)
+	tags.Set("db", 7)
+	tags.Set("purged", 2)
+	tags.Set("purged", 0)
+	if err := os.MkdirAll(filepath.Join(dir, "data", "untagged"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Symlink("5-4", filepath.Join(dir, "since", "damaged")); err != nil {
+		t.Fatal(err)
+	}
+	if got := tags.All(); !maps.Equal(got, map[string]uint64{"db": 7, "untagged": 0, "damaged": 0}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAnyFlippedBitIsMended(t *testing.T) {
+	const since = 1_893_463_621
+	for bit := range 8 * len(Encode(since)) {
+		tag := []byte(Encode(since))
+		tag[bit/8] ^= 1 << (bit % 8)
+		if got := Decode(string(tag)); got != since {
+			t.Errorf("with bit %d flipped, it reads %d", bit, got)
+		}
+	}
+}

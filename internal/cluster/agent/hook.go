@@ -1,0 +1,134 @@
+package agent
+
+import (
+	"fmt"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/platform/loop"
+)
+
+// rememberedHooks bounds what a scheduled job leaves. Only a claim that is still open can be ordered again.
+const rememberedHooks = 1000
+
+// hook is a hook that is running, or on its way to.
+type hook struct {
+	order.Hook
+	launch   *launch
+	runtime  Runtime
+	timeout  loop.Timer
+	timedOut bool
+}
+
+func (s *slot) acceptHook(ordered order.Hook) {
+	if s.hook != nil || s.Hook.ID == ordered.ID {
+		return
+	}
+	if ended, ok := s.hooks[ordered.ID]; ok {
+		s.Hook = ended
+		return
+	}
+	s.Hook, s.edited = order.HookStatus{ID: ordered.ID, State: order.HookPending}, true
+	s.hook = &hook{Hook: ordered, runtime: s.agent.runtime(ordered.Version.Spec.Runtime)}
+	s.raiseForHook(ordered.Generation, &ordered.Version)
+}
+
+// raiseForHook gives the slot a hook's number. Its version keeps its own, unless
+// it is the hook's version too.
+func (s *slot) raiseForHook(generation uint64, version *order.Version) {
+	s.Generation = max(s.Generation, generation)
+	if s.Version != nil && s.Version.ID == version.ID {
+		s.OrderedBy = max(s.OrderedBy, generation)
+	}
+}
+
+func (s *slot) stepHook() {
+	h := s.hook
+	if s.Hook.State != order.HookPending || s.Purge {
+		return
+	}
+	if h.launch == nil {
+		h.launch = &launch{files: s.prepare(h.Version.Release, h.runtime)}
+	}
+	if h.launch.files.stuck != "" || h.Generation < s.Generation {
+		s.endHook(order.HookDeclined, nil)
+		return
+	}
+	s.request(h.launch)
+}
+
+func (s *slot) permitHook(controller int, permit order.Permit) {
+	h := s.hook
+	if h.launch == nil || s.agent.sessions[controller].role != order.Leader {
+		return
+	}
+	s.changed()
+	v := h.launch.weigh(s.agent, controller, permit)
+	if h.launch = nil; v != granted || s.purgesFirst(permit) {
+		return
+	}
+	started := s.describe(h.Generation, &h.Version, permit.Env)
+	started.Hook = true
+	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
+	if !h.Previous.IsZero() {
+		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()
+	}
+	if h.Rollback {
+		started.Env["LODESTAR_ROLLBACK"] = "1"
+	}
+	s.followHook(started.ID)
+	s.agent.loop.Log().Info("running a hook", "app", s.app, "generation", h.Generation)
+	h.runtime.Start(started)
+}
+
+// adoptHook waits for a hook that an earlier agent started. If the disk has
+// forgotten its ID, the controller still waits for it to end.
+func (s *slot) adoptHook(runtime Runtime, id string, version *order.Version) {
+	if !s.Hook.State.Open() {
+		s.Hook = order.HookStatus{}
+	}
+	s.hook = &hook{Hook: order.Hook{Version: *version}, runtime: runtime}
+	s.followHook(id)
+}
+
+func (s *slot) followHook(id string) {
+	h, limit := s.hook, s.hook.Version.Spec.Hooks.Timeout
+	s.Hook.State, s.edited = order.HookRunning, true
+	s.agent.awake(&h.timeout, s.agent.limit(limit), func() {
+		h.timedOut = true
+		h.runtime.Stop(id)
+	})
+	s.agent.listeners[id] = func(event Event) {
+		if !event.Exited {
+			return
+		}
+		stop(&h.timeout)
+		switch {
+		case h.timedOut:
+			s.failHook(fmt.Sprintf("still running after %v", limit))
+		case event.Refused:
+			s.endHook(order.HookDeclined, nil)
+		case event.Lost:
+			s.endHook(order.HookLost, nil)
+		case event.Problem != "":
+			s.failHook(event.Problem)
+		default:
+			s.endHook(order.HookSucceeded, nil)
+		}
+	}
+}
+
+func (s *slot) failHook(problem string) {
+	s.hook.runtime.Tail(s.app, true, tailBytes, func(tail []byte, dropped int64) {
+		s.endHook(order.HookFailed, &order.Failure{Problem: problem, Tail: tail, Dropped: dropped})
+	})
+}
+
+func (s *slot) endHook(state order.HookState, failure *order.Failure) {
+	s.hook.launch.cancel()
+	s.hook, s.Hook.State, s.Hook.Failure, s.edited = nil, state, failure, true
+	if s.hooks == nil || len(s.hooks) > rememberedHooks {
+		s.hooks = map[uint64]order.HookStatus{}
+	}
+	s.hooks[s.Hook.ID] = order.HookStatus{ID: s.Hook.ID, State: state}
+	s.changed()
+}

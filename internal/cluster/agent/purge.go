@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// DataTags keeps, with each app's data, the first generation that may have written it.
+type DataTags interface {
+	// All has 0 for data with no tag.
+	All() map[string]uint64
+	// Set takes effect before any later write to the data does. 0 deletes the tag.
+	Set(app string, since uint64)
+}
+
+// loadTags lets the data's own tags correct what the agent has stored.
+func (a *Agent) loadTags() {
+	tags := a.config.Tags.All()
+	for _, app := range slices.Sorted(maps.Keys(tags)) {
+		if spec.CheckAppName(app) == nil {
+			a.slot(app).DataSince = max(a.slot(app).DataSince, tags[app])
+		}
+	}
+	for _, s := range a.sorted() {
+		if s.DataSince != tags[s.app] {
+			a.config.Tags.Set(s.app, s.DataSince)
+		}
+		// The purge was done, and the agent ended before it had stored that.
+		s.Purge = s.Purge && s.DataSince < cmp.Or(s.PurgedBy, s.Generation)
+	}
+}
+
+// tag comes before anything that may write the app's data.
+func (s *slot) tag(generation uint64) {
+	if s.DataSince == 0 {
+		s.DataSince, s.edited = generation, true
+		s.agent.config.Tags.Set(s.app, generation)
+	}
+}
+
+// askPurge deletes the app's data, unless that was made after the purge.
+func (s *slot) askPurge(generation uint64) {
+	if s.DataSince < generation {
+		s.Purge, s.PurgedBy, s.edited = true, generation, true
+		s.noteWithdrawal(order.Order{Purge: true, PurgedBy: generation})
+	}
+}
+
+// purgesFirst reports whether a start must wait for data from before a purge to go.
+func (s *slot) purgesFirst(permit order.Permit) bool {
+	if s.DataSince != 0 {
+		s.askPurge(permit.Purge)
+	}
+	return s.Purge
+}
+
+func (s *slot) stepPurge() {
+	if !s.Purge || s.purging {
+		return
+	}
+	if s.stopInstance(); s.instance != nil || s.hook != nil && s.Hook.State == order.HookRunning {
+		return
+	}
+	s.purging = true
+	s.purgeIn(slices.Sorted(maps.Keys(s.agent.config.Runtimes)))
+}
+
+// purgeIn deletes the app's data in each runtime, trying until that works.
+func (s *slot) purgeIn(runtimes []spec.Runtime) {
+	a := s.agent
+	if len(runtimes) == 0 {
+		a.config.Tags.Set(s.app, 0)
+		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true
+		s.changed()
+		return
+	}
+	a.config.Runtimes[runtimes[0]].Purge(s.app, func(err error) {
+		if err == nil {
+			s.purgeIn(runtimes[1:])
+			return
+		}
+		a.loop.Log().Warn("cannot delete an app's data", "app", s.app, "error", err)
+		s.purgeStuck = "cannot delete the app's data: " + err.Error()
+		s.changed()
+		a.loop.After(a.wall(refusalRetry), func() { s.purgeIn(runtimes) })
+	})
+}

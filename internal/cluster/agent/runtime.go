@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
+)
+
+// Instance is one start of an app's command, or of its hook.
+type Instance struct {
+	// ID is unique on the machine, and fit for a file name.
+	ID         string     `cbor:"1,keyasint"`
+	App        string     `cbor:"2,keyasint"`
+	Generation uint64     `cbor:"3,keyasint"`
+	Release    digest.Sum `cbor:"4,keyasint"`
+	Spec       spec.App   `cbor:"5,keyasint"`
+	// Hook runs Spec.Hooks.BeforeRollout in place of Spec.Command, unchecked.
+	Hook bool `cbor:"6,keyasint,omitempty"`
+	// Env is the whole environment but PORT, LODESTAR_DATA and
+	// LODESTAR_SERVICES, which the runtime adds. It holds secrets.
+	Env map[string]string `cbor:"7,keyasint,omitempty"`
+	// Restart is the agent's own, and comes back with a survivor.
+	Restart uint64 `cbor:"8,keyasint,omitempty"`
+}
+
+// Event is a change in an instance.
+type Event struct {
+	ID string
+	// Healthy is the newest verdict. An instance is unhealthy until an event
+	// says otherwise. One without a check is healthy once it has started.
+	Healthy bool
+	// Exited is true in an instance's last event, once all its processes are gone.
+	Exited bool
+	// Problem says why it is unhealthy or has exited. It is empty for an exit
+	// with status 0.
+	Problem string
+	// Lost marks an exit whose status nobody saw.
+	Lost bool
+	// Refused marks the exit of an instance that never started, through a fault
+	// of the machine such as a full disk. It is not held against the release.
+	Refused bool
+	// Port is where the instance listens, if anywhere.
+	Port int
+}
+
+// Runtime runs instances on one machine. Its methods are called on the agent's
+// loop and return at once. Callbacks run on the loop, never inside the call.
+type Runtime interface {
+	// Watch registers the receiver of all events, and returns the instances
+	// that outlived an earlier agent. Their health and exits follow as events.
+	Watch(events func(Event)) (survivors []Instance)
+	// Prepare lays out a release that the depot has, and checks every file,
+	// so that Start is quick. The agent calls it before each Start.
+	Prepare(app string, release digest.Sum, done func(error))
+	// Start starts an instance. A failure to start is an exit. Texts in events
+	// must be valid UTF-8.
+	Start(instance Instance)
+	// Stop ends an instance, by force if it lingers. An exit follows.
+	Stop(id string)
+	// Tail reads up to limit bytes from the end of what an app's latest
+	// instance, or latest hook, printed, and counts the lines before them.
+	Tail(app string, hook bool, limit int, done func(tail []byte, dropped int64))
+	// Purge deletes the data and logs of an app that has no instance.
+	Purge(app string, done func(error))
+	// Retain lets the files of every other release be deleted.
+	Retain(releases []digest.Sum)
+}

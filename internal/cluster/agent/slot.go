@@ -1,0 +1,361 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"strconv"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/spec"
+)
+
+// tailBytes is how much of a failure's log goes to the ground.
+const tailBytes = 2 << 10
+
+// stored is the part of a slot that outlives the agent.
+type stored struct {
+	Generation uint64         `cbor:"1,keyasint,omitempty"`
+	Settled    order.Settled  `cbor:"2,keyasint,omitzero"`
+	Version    *order.Version `cbor:"3,keyasint,omitempty"`
+	// Previous was good before Good. It is kept, so that a rollback needs no fetch.
+	Previous  digest.Sum       `cbor:"4,keyasint,omitzero"`
+	Hook      order.HookStatus `cbor:"5,keyasint,omitzero"`
+	DataSince uint64           `cbor:"6,keyasint,omitempty"`
+	Purge     bool             `cbor:"7,keyasint,omitempty"`
+	// Runtime made the last start, and so has the logs.
+	Runtime spec.Runtime `cbor:"8,keyasint,omitempty"`
+	Ran     bool         `cbor:"9,keyasint,omitempty"`
+	// Good is the version that Settled left running. Its release is kept too.
+	Good *order.Version `cbor:"10,keyasint,omitempty"`
+	// Outside is the Withdrawer that has run the app, if one has.
+	Outside    spec.Runtime `cbor:"11,keyasint,omitempty"`
+	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
+	// OrderedBy is as in order.Slot.
+	OrderedBy uint64 `cbor:"13,keyasint,omitempty"`
+	// PurgedBy is the removal that Purge carries out.
+	PurgedBy uint64 `cbor:"30,keyasint,omitempty"`
+}
+
+// slot is one app on this machine. It has at most one instance and one hook.
+type slot struct {
+	agent *Agent
+	app   string
+	stored
+
+	ack      uint64
+	instance *instance
+	launch   *launch
+	// rest delays the next launch.
+	rest loop.Timer
+	// granted is what the last permit added to the version's environment. It is
+	// never stored, because of the secrets.
+	granted map[string]string
+	trial   trial
+	fetch   *preparation
+	hook    *hook
+	// heardOf is what other machines knew of the app, when no controller was in reach.
+	heardOf known.App
+	// hooks holds how each one ended, so that none is attempted twice.
+	hooks map[uint64]order.HookStatus
+	// purgeStuck is why the last try at a purge failed.
+	purging    bool
+	purgeStuck string
+	// withdrawing is set during a try, and the rest after a failed one.
+	withdrawing     bool
+	withdrawalStuck string
+
+	stepping bool
+	// edited is set when stored may have changed. told is the last status sent.
+	edited bool
+	told   []byte
+	// saving is set from a write until it is durable, or has taken too long.
+	saving loop.Timer
+}
+
+type instance struct {
+	id       string
+	version  *order.Version
+	runtime  Runtime
+	phase    order.Phase
+	port     int
+	stopping bool
+}
+
+// changed schedules a step, and the telling of its result.
+func (s *slot) changed() {
+	if s.stepping {
+		return
+	}
+	s.stepping = true
+	s.agent.loop.Post(func() {
+		s.stepping = false
+		s.stepInstance()
+		s.stepHook()
+		s.stepPurge()
+		s.stepWithdrawal()
+		s.agent.retain()
+		s.publish()
+	})
+}
+
+func (s *slot) save() {
+	s.edited = false
+	var batch disk.Batch
+	batch.Set(slotPrefix+s.app, order.Encode(s.stored))
+	s.agent.config.KV.Write(&batch)
+	var timer loop.Timer
+	saved := func() {
+		if s.saving == timer {
+			if stop(&s.saving); s.launch != nil || s.hook != nil {
+				s.changed()
+			}
+		}
+	}
+	stop(&s.saving)
+	timer = s.agent.loop.After(s.agent.wall(savePatience), saved)
+	s.saving = timer
+	s.agent.config.KV.Sync(saved)
+}
+
+func (s *slot) publish() {
+	if s.edited {
+		s.save()
+	}
+	news := order.Encode(order.FromAgent{Slots: []order.Slot{s.status()}, Host: s.agent.host()})
+	if !bytes.Equal(news, s.told) {
+		s.told = news
+		s.agent.tell(news)
+	}
+}
+
+func (s *slot) status() order.Slot {
+	status := order.Slot{
+		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil || s.Purge,
+		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy,
+	}
+	if !s.Purge {
+		status.DataSince = s.DataSince
+	}
+	if s.Version != nil {
+		status.Version = s.Version.ID
+	}
+	if s.current() {
+		status.Phase, status.Port = s.instance.phase, s.instance.port
+	}
+	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
+		status.Stuck = s.launch.files.stuck
+	}
+	status.Stuck, status.PurgeFailed = cmp.Or(s.purgeStuck, status.Stuck), s.purgeStuck != ""
+	if s.fetch != nil {
+		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.release.Short(), s.fetch.ready, s.fetch.stuck
+	}
+	if s.hook != nil {
+		status.Hook.Ask = s.hook.launch.asking()
+	}
+	return status
+}
+
+func (s *slot) displaced() bool { return new(s.status()).Displaced() }
+
+// current reports whether the slot's version has an instance that is to stay.
+func (s *slot) current() bool {
+	return s.instance != nil && !s.instance.stopping && s.Version != nil && s.instance.version.ID == s.Version.ID
+}
+
+func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
+	if s.Version != nil {
+		releases = append(releases, s.Version.Release, s.Previous)
+	}
+	if s.Version != nil && s.Good != nil {
+		releases = append(releases, s.Good.Release)
+	}
+	if s.instance != nil {
+		releases = append(releases, s.instance.version.Release)
+	}
+	if s.fetch != nil {
+		releases = append(releases, s.fetch.release)
+	}
+	if s.hook != nil {
+		releases = append(releases, s.hook.Version.Release)
+	}
+	return releases
+}
+
+func (s *slot) obey(o order.Order) {
+	s.ack = o.Seq
+	s.changed()
+	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
+		s.Generation, s.OrderedBy, s.edited = o.Generation, o.Generation, true
+		if o.Purge {
+			s.askPurge(o.PurgedBy)
+		} else {
+			s.noteWithdrawal(o)
+		}
+		s.setVersion(o.Run)
+		if o.Settled != nil {
+			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
+				s.Previous = s.Good.Release
+			}
+			s.Settled, s.Good = *o.Settled, o.Run
+		}
+		if o.Stop || o.Settled != nil {
+			s.fetch.cancel()
+			s.fetch = nil
+		}
+	}
+	if o.Fetch != nil {
+		s.fetch.cancel()
+		s.fetch = s.prepare(o.Fetch.Release, s.agent.runtime(o.Fetch.Runtime))
+	}
+	if o.Hook != nil {
+		s.acceptHook(*o.Hook)
+	}
+	if o.CancelHook && s.Hook.State == order.HookPending {
+		s.endHook(order.HookDeclined, nil)
+	}
+}
+
+func (s *slot) setVersion(version *order.Version) {
+	old := s.Version
+	s.Version = version
+	if old != nil && version != nil && old.ID == version.ID {
+		return
+	}
+	s.launch.cancel()
+	s.trial.end()
+	stop(&s.rest)
+	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
+	if s.Ran { // the order before was taken back in time
+		s.judge()
+	}
+}
+
+func stop(timer *loop.Timer) {
+	if *timer != nil {
+		(*timer).Stop()
+		*timer = nil
+	}
+}
+
+// stepInstance moves the slot towards its version. The old instance stops only
+// once the new one's files are checked.
+func (s *slot) stepInstance() {
+	if s.Version == nil {
+		s.stopInstance()
+		return
+	}
+	if s.current() || s.rest != nil || s.Purge || s.Withdrawal != nil && s.Version.Spec.Runtime == s.Outside {
+		return
+	}
+	if s.launch == nil {
+		s.launch = &launch{files: s.prepare(s.Version.Release, s.agent.runtime(s.Version.Spec.Runtime))}
+	}
+	switch {
+	case !s.launch.files.ready:
+	case s.instance != nil:
+		s.stopInstance()
+	case s.mayStartAlone():
+		s.startAlone()
+	default:
+		s.request(s.launch)
+	}
+}
+
+func (s *slot) stopInstance() {
+	if s.instance != nil && !s.instance.stopping {
+		s.instance.stopping = true
+		s.instance.runtime.Stop(s.instance.id)
+	}
+}
+
+func (s *slot) permit(controller int, permit order.Permit) {
+	if s.hook != nil && permit.Ask == s.hook.launch.asking() {
+		s.permitHook(controller, permit)
+	}
+	if permit.Ask == 0 || permit.Ask != s.launch.asking() {
+		return
+	}
+	v := s.launch.weigh(s.agent, controller, permit)
+	// A later order has overtaken it, or the data must go first.
+	if v == granted && (permit.Generation < s.Generation && (permit.Kept || s.displaced()) || s.purgesFirst(permit)) {
+		v = expired
+	}
+	switch {
+	case v == granted && permit.Instead != nil:
+		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
+		s.setVersion(permit.Instead)
+	case v == granted:
+		s.granted, s.OrderedBy = permit.Env, max(permit.Generation, s.OrderedBy)
+		s.startInstance(max(permit.Generation, s.Generation))
+	case v == expired:
+		s.launch = nil
+		s.restFor(s.agent.wall(firstRetry))
+	}
+	s.changed()
+}
+
+func (s *slot) startInstance(generation uint64) {
+	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
+	started := s.describe(generation, s.Version, s.granted)
+	runtime := s.agent.runtime(s.Version.Spec.Runtime)
+	if _, ok := as[Withdrawer](runtime); ok {
+		s.Outside = s.Version.Spec.Runtime
+	}
+	s.follow(runtime, started.ID, s.Version)
+	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
+	runtime.Start(started)
+}
+
+// describe returns a new instance of a version, which may then write data.
+func (s *slot) describe(generation uint64, version *order.Version, granted map[string]string) Instance {
+	s.tag(generation)
+	s.Runtime = version.Spec.Runtime
+	env := map[string]string{}
+	maps.Copy(env, version.Spec.Env)
+	maps.Copy(env, granted)
+	env["LODESTAR_APP"] = s.app
+	env["LODESTAR_CLUSTER"] = s.agent.config.Cluster
+	env["LODESTAR_MACHINE"] = strconv.Itoa(s.agent.config.Machine)
+	env["LODESTAR_GENERATION"] = strconv.FormatUint(generation, 10)
+	return Instance{
+		ID: fmt.Sprintf("%s-%016x", s.app, s.agent.draw()), App: s.app, Generation: generation,
+		Release: version.Release, Spec: version.Spec, Env: env, Restart: version.Restart,
+	}
+}
+
+func (s *slot) follow(runtime Runtime, id string, version *order.Version) {
+	s.instance = &instance{id: id, version: version, runtime: runtime, phase: order.Unhealthy}
+	s.agent.listeners[id] = s.hear
+	if s.current() {
+		s.Ran = true
+		s.judge()
+	}
+}
+
+// adopt takes over an instance that an earlier agent started. What runs
+// outranks a disk that has forgotten it.
+func (s *slot) adopt(runtime Runtime, survivor Instance) {
+	version := order.NewVersion(survivor.Release, survivor.Spec, survivor.Restart)
+	s.tag(survivor.Generation)
+	s.Runtime, s.edited = survivor.Spec.Runtime, true
+	switch {
+	case survivor.Hook:
+		s.adoptHook(runtime, survivor.ID, version)
+		s.raiseForHook(survivor.Generation, version)
+	case s.instance != nil:
+		runtime.Stop(survivor.ID)
+	default:
+		if survivor.Generation > s.Generation {
+			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
+		}
+		if s.follow(runtime, survivor.ID, version); s.current() {
+			s.granted = survivor.Env
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package agent
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/loop"
+)
+
+// Wall-clock times.
+const (
+	// lease is how long a permit may be used, from the check of the files that came
+	// before asking. It is shorter than the silence after which a controller gives a machine up.
+	lease = 2 * time.Second
+	// fresh is how old a check may be, to leave enough of the lease for the permit.
+	fresh = lease / 2
+	// savePatience is how long a start waits for the disk. A full one must not
+	// keep apps down.
+	savePatience = time.Second
+
+	firstRetry   = 500 * time.Millisecond
+	lastRetry    = time.Minute
+	refusalRetry = 5 * time.Second
+)
+
+// preparation gets a release's files ready, and keeps trying until it has.
+type preparation struct {
+	release digest.Sum
+	runtime Runtime
+	ready   bool
+	checked time.Duration
+	// stuck is the error, once there have been two. One may be a damaged chunk
+	// that the next fetch repairs.
+	stuck     string
+	failures  int
+	cancelled bool
+	retry     loop.Timer
+}
+
+func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
+	a, p := s.agent, &preparation{release: release, runtime: runtime}
+	var attempt func()
+	finish := func(err error) {
+		if p.cancelled {
+			return
+		}
+		p.ready, p.checked, p.stuck = err == nil, a.loop.Elapsed(), ""
+		if err != nil {
+			a.loop.Log().Warn("cannot prepare a release", "app", s.app, "release", release.Short(), "error", err)
+			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+				a.dropSpares()
+			}
+			if p.failures > 0 {
+				p.stuck = err.Error()
+			}
+			p.retry = a.loop.After(a.wall(min(lastRetry, firstRetry*time.Duration(1+p.failures/2))), attempt)
+			p.failures++
+		}
+		s.changed()
+	}
+	attempt = func() {
+		if a.config.Depot.Has(release) {
+			runtime.Prepare(s.app, release, finish)
+			return
+		}
+		a.config.Depot.Fetch(release, func(err error) {
+			if err != nil || p.cancelled {
+				finish(err)
+				return
+			}
+			runtime.Prepare(s.app, release, finish)
+		})
+	}
+	// The slot's next step retains the release, and must come first.
+	s.changed()
+	p.retry = a.loop.After(0, attempt)
+	return p
+}
+
+// dropSpares makes room on a full disk. The releases that it gives up only save
+// a rollback its fetch, and the controllers still have them.
+func (a *Agent) dropSpares() {
+	for _, s := range a.sorted() {
+		if !s.Previous.IsZero() {
+			s.Previous, s.edited = digest.Sum{}, true
+			s.changed()
+		}
+	}
+}
+
+func (p *preparation) cancel() {
+	if p != nil {
+		p.cancelled = true
+		p.retry.Stop()
+	}
+}
+
+// launch is the way to one start: the files are checked, then a controller is
+// asked, and the start follows its permit at once.
+type launch struct {
+	files *preparation
+	ask   uint64
+	// since is when the lease began.
+	since   time.Duration
+	unasked *unasked
+}
+
+func (l *launch) cancel() {
+	if l != nil {
+		l.files.cancel()
+	}
+}
+
+func (l *launch) asking() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.ask
+}
+
+// request asks for a permit. The slot is saved first, so that a power cut just
+// after the start cannot make the machine forget its number.
+func (s *slot) request(l *launch) {
+	if l.files.ready && l.ask == 0 && !s.edited && s.saving == nil && !s.recheck(l) {
+		l.ask, l.since = s.agent.draw(), l.files.checked
+	}
+}
+
+// recheck begins another check if the last is no longer fresh, and reports whether it
+// did. Otherwise damage done while a launch waited, for whatever reason, would be started.
+func (s *slot) recheck(l *launch) bool {
+	if s.agent.loop.Elapsed()-l.files.checked <= s.agent.wall(fresh) {
+		return false
+	}
+	l.files = s.prepare(l.files.release, l.files.runtime)
+	return true
+}
+
+type verdict uint8
+
+const (
+	undecided verdict = iota
+	granted
+	// expired means that the launch must begin again, files and all.
+	expired
+)
+
+// weigh takes one permit. Any controller's is sound if the keepers were asked, but
+// while there is a leader, only that one changes what the machine runs.
+func (l *launch) weigh(a *Agent, controller int, permit order.Permit) verdict {
+	switch role := a.sessions[controller].role; {
+	case role == order.Follower, role == order.Leaderless && !permit.Kept:
+		return undecided
+	case role == order.Leaderless && a.led() && permit.Instead != nil:
+		return undecided
+	case a.loop.Elapsed()-l.since > a.wall(lease):
+		return expired
+	}
+	return granted
+}

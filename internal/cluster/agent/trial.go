@@ -1,0 +1,165 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/spec"
+)
+
+const (
+	// mostCrashes is how often a version may exit before it has failed,
+	// without waiting for its deadline.
+	mostCrashes  = 3
+	firstRestart = time.Second
+	lastRestart  = 5 * time.Minute
+	// leastDeadline is in wall time, since a faster fleet clock does not make
+	// a program start sooner.
+	leastDeadline = 10 * time.Second
+)
+
+// trial is the record of a slot's version on this machine.
+type trial struct {
+	deadline, proof loop.Timer
+	overdue         bool
+	crashes         int
+	// proved is true if any instance of the version has been proven here.
+	proved  bool
+	problem string
+	// refusal is why the machine could not make the last start.
+	refusal string
+	// round changes with each proof, which voids a tail that is being read.
+	round   int
+	failing bool
+	failure *order.Failure
+}
+
+func (t *trial) end() {
+	stop(&t.deadline)
+	stop(&t.proof)
+}
+
+func (s *slot) hear(event Event) {
+	s.changed()
+	current := s.current()
+	if event.Exited {
+		s.instance = nil
+		if current && event.Refused {
+			s.trial.end()
+			s.trial.refusal = event.Problem
+			s.restFor(s.agent.wall(refusalRetry))
+		} else if current {
+			s.crashed(cmp.Or(event.Problem, "exit status 0"))
+		}
+		return
+	}
+	s.instance.port = event.Port
+	if !event.Healthy {
+		s.instance.phase = order.Unhealthy
+	} else if s.instance.phase == order.Unhealthy {
+		s.instance.phase = order.Healthy
+	}
+	if current {
+		s.trial.problem = event.Problem
+		s.judge()
+	}
+}
+
+// judge sets the timers that the current instance's health calls for.
+func (s *slot) judge() {
+	t, rollout := &s.trial, s.Version.Spec.Rollout
+	switch s.instance.phase {
+	case order.Unhealthy:
+		stop(&t.proof)
+		if t.overdue {
+			s.fail(fmt.Sprintf("not healthy within %v: %s", rollout.Deadline, cmp.Or(t.problem, "no answer to its health check")))
+		}
+		if t.deadline == nil {
+			s.agent.awake(&t.deadline, s.agent.limit(rollout.Deadline), s.missDeadline)
+		}
+	case order.Healthy:
+		if t.proof == nil {
+			s.agent.awake(&t.proof, time.Duration(rollout.MinHealthy), s.prove)
+		}
+	case order.Idle, order.Proven:
+	}
+}
+
+func (s *slot) prove() {
+	if !s.current() {
+		return
+	}
+	s.trial.end()
+	s.trial = trial{proved: true, round: s.trial.round + 1}
+	s.instance.phase = order.Proven
+	s.changed()
+}
+
+func (s *slot) missDeadline() {
+	s.trial.overdue = true
+	if !s.current() {
+		return
+	}
+	hung := s.trial.proved && s.instance.phase == order.Unhealthy
+	s.judge()
+	if hung {
+		s.stopInstance()
+		s.trial.overdue = false
+		s.changed()
+	}
+}
+
+func (s *slot) crashed(problem string) {
+	t := &s.trial
+	s.agent.loop.Log().Warn("an instance exited", "app", s.app, "problem", problem)
+	t.end() // the next instance has its own deadline, however long it waits for a permit
+	s.restFor(min(lastRestart, firstRestart<<min(t.crashes, 10)))
+	if t.crashes++; t.crashes >= mostCrashes || t.overdue {
+		s.fail(fmt.Sprintf("exited %d times: %s", t.crashes, problem))
+	}
+}
+
+func (s *slot) restFor(d time.Duration) {
+	stop(&s.rest)
+	s.rest = s.agent.loop.After(d, func() {
+		s.rest = nil
+		s.changed()
+	})
+}
+
+// fail marks the version as failing, once its last words have been read.
+func (s *slot) fail(problem string) {
+	if s.trial.failing {
+		return
+	}
+	s.trial.failing = true
+	id, round := s.Version.ID, s.trial.round
+	s.agent.runtime(s.Version.Spec.Runtime).Tail(s.app, false, tailBytes, func(tail []byte, dropped int64) {
+		if s.trial.failing && s.trial.round == round && s.Version.ID == id {
+			s.trial.failure = &order.Failure{Problem: problem, Tail: tail, Dropped: dropped}
+			s.changed()
+		}
+	})
+}
+
+// limit is a spec's time limit, as this machine applies it.
+func (a *Agent) limit(d spec.Duration) time.Duration {
+	return max(time.Duration(d), a.wall(leastDeadline))
+}
+
+// awake sets a timer that starts again if the machine was frozen when it came
+// due, since an app is not to blame for time in which it could not run.
+func (a *Agent) awake(timer *loop.Timer, d time.Duration, f func()) {
+	due := a.loop.Elapsed() + d
+	*timer = a.loop.After(d, func() {
+		*timer = nil
+		if a.loop.Elapsed()-due > a.wall(lease) {
+			a.awake(timer, d, f)
+			return
+		}
+		f()
+	})
+}

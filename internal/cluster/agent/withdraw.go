@@ -1,0 +1,62 @@
+package agent
+
+import "lodestar/internal/cluster/order"
+
+// Withdrawer is a Runtime whose instances set things going outside the machine,
+// which outlive them.
+type Withdrawer interface {
+	Runtime
+	// Withdraw takes down what an app with no instance here left, unless a later
+	// generation has taken it over. What holds data stays, unless data is set.
+	Withdraw(app string, generation uint64, data bool, done func(error))
+}
+
+// withdrawal is a call of Withdraw that has yet to succeed.
+type withdrawal struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Data       bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// noteWithdrawal sees whether an order ends the app's life in such a runtime. A
+// bare Stop does not: the app may be moving to another machine.
+func (s *slot) noteWithdrawal(o order.Order) {
+	switch {
+	case s.Outside == "":
+	case o.Purge:
+		s.Withdrawal = &withdrawal{Generation: o.PurgedBy, Data: true}
+	case o.Settled != nil && (o.Run == nil || o.Run.Spec.Runtime != s.Outside) && s.Withdrawal == nil:
+		s.Withdrawal = &withdrawal{Generation: o.Generation}
+	}
+}
+
+func (s *slot) stepWithdrawal() {
+	w := s.Withdrawal
+	if w == nil || s.withdrawing || s.instance != nil && s.instance.version.Spec.Runtime == s.Outside {
+		return
+	}
+	finish := func() {
+		s.withdrawing = false
+		s.changed()
+	}
+	done := func(err error) {
+		if s.withdrawalStuck = ""; err != nil {
+			s.withdrawalStuck = "cannot take the app down: " + err.Error()
+			s.agent.loop.Log().Warn("cannot take an app down", "app", s.app, "error", err)
+			s.agent.loop.After(s.agent.wall(refusalRetry), finish)
+			s.changed()
+			return
+		}
+		if s.Withdrawal == w {
+			if s.Withdrawal, s.edited = nil, true; w.Data {
+				s.Outside = ""
+			}
+		}
+		finish()
+	}
+	s.withdrawing = true
+	if runtime, ok := as[Withdrawer](s.agent.runtime(s.Outside)); ok {
+		runtime.Withdraw(s.app, w.Generation, w.Data, done)
+	} else { // the machine is no longer set up for it
+		done(nil)
+	}
+}

@@ -1,0 +1,289 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
+)
+
+const controlsTag replica.Tag = "desk"
+
+const (
+	controlsStateKey = "state"
+	answerPrefix     = "answer/"
+	// servedPrefix marks each request that was ever answered, against replays.
+	servedPrefix = "served/"
+	// sourcePrefix has the source of each open fetch.
+	sourcePrefix = "source/"
+)
+
+// controls is the state that belongs to no app. The keepers hold the crew's holds and
+// the machines that are out of service; the log has a copy, for release 7496711,
+// and the answers to the ground's requests.
+type controls struct {
+	c       *Controller
+	stored  disk.Reader
+	state   controlsState
+	answers map[uint64]message.Answer
+
+	oneOffs []*oneOff
+	// receipt is the latest, which may come before the fetch that it speaks of.
+	receipt message.Receipt
+	// reviewed is the keepers' controls as the apps last acted on it.
+	reviewed digest.Short
+}
+
+type controlsState struct {
+	// Holds maps an app, or "" for all, to the crew's reason.
+	Holds    map[string]string  `cbor:"1,keyasint,omitempty"`
+	Machines map[int]known.Duty `cbor:"2,keyasint,omitempty"`
+	// Floor is the last request from before the controllers lost their log.
+	Floor uint64     `cbor:"3,keyasint,omitempty"`
+	Size  known.Size `cbor:"10,keyasint,omitzero"`
+	// Recorded is false if release 7496711 made the last change, without the keepers.
+	Recorded bool `cbor:"30,keyasint,omitempty"`
+}
+
+// noMachine has a duty in any log that has had a hold, and release 7496711 keeps that.
+// Otherwise a log in which that release lifted the last hold would look like one that
+// was lost, and the keepers would bring the hold back at the next upgrade.
+const noMachine = -1
+
+// hold is set with a reason, and lifted without one.
+type hold struct {
+	App    string `cbor:"1,keyasint,omitempty"`
+	Reason string `cbor:"2,keyasint,omitempty"`
+}
+
+type controlsCommand struct {
+	// Answer voids the whole command if its request has been answered before.
+	Answer   *message.Answer `cbor:"1,keyasint,omitempty"`
+	Duty     *known.Duty     `cbor:"2,keyasint,omitempty"`
+	Hold     *hold           `cbor:"3,keyasint,omitempty"`
+	Confirm  []uint64        `cbor:"4,keyasint,omitempty"`
+	Size     *known.Size     `cbor:"10,keyasint,omitempty"`
+	Recorded bool            `cbor:"30,keyasint,omitempty"`
+	Source   *source         `cbor:"95,keyasint,omitempty"`
+	// Again lets Answer follow one that the ground has confirmed.
+	Again bool `cbor:"96,keyasint,omitempty"`
+}
+
+func (command controlsCommand) encode() []byte {
+	if command.Recorded && command.Duty == nil {
+		command.Duty = &known.Duty{Machine: noMachine}
+	}
+	return order.Encode(command)
+}
+
+func newControls(c *Controller) *controls {
+	d := &controls{c: c}
+	d.stored = c.group.Register(controlsTag, d)
+	handle(c, message.KindRequest, d.receive)
+	return d
+}
+
+func (d *controls) Load(stored disk.Reader) {
+	d.state, d.answers = controlsState{Holds: map[string]string{}, Machines: map[int]known.Duty{}}, map[uint64]message.Answer{}
+	if value, ok := stored.Get(controlsStateKey); ok {
+		state := readOwn[controlsState](d.c, value)
+		d.state.Floor, d.state.Size, d.state.Recorded = state.Floor, state.Size, state.Recorded
+		d.c.grow(state.Size.Machines)
+		maps.Copy(d.state.Holds, state.Holds)
+		maps.Copy(d.state.Machines, state.Machines)
+	}
+	stored.Scan(answerPrefix, func(_ string, value []byte) bool {
+		answer := readOwn[message.Answer](d.c, value)
+		d.answers[answer.ID] = answer
+		return true
+	})
+}
+
+// readOwn decodes what a controller wrote, which fails only if that one was newer.
+func readOwn[T any](c *Controller, data []byte) T {
+	value, err := order.Decode[T](data)
+	if err != nil {
+		c.unreadable(err)
+	}
+	return value
+}
+
+func (d *controls) Apply(tx replica.Tx, _ uint64, data []byte) any {
+	command := readOwn[controlsCommand](d.c, data)
+	if answer := command.Answer; answer != nil {
+		if _, unconfirmed := d.answers[answer.ID]; unconfirmed || d.served(answer.ID) && !command.Again {
+			return nil
+		}
+		d.answers[answer.ID] = *answer
+		tx.Set(servedPrefix+keyOf(answer.ID), []byte{1})
+		tx.Set(answerPrefix+keyOf(answer.ID), order.Encode(answer))
+		if _, fetched := d.sourceOf(answer.ID); fetched {
+			tx.Delete(sourcePrefix + keyOf(answer.ID))
+		}
+	}
+	if chosen := command.Source; chosen != nil && !d.served(chosen.Request) {
+		tx.Set(sourcePrefix+keyOf(chosen.Request), order.Encode(chosen))
+	}
+	if command.amend(d.state.Holds, d.state.Machines) || command.Recorded {
+		d.state.Recorded = command.Recorded
+	}
+	if next := command.Size; next != nil && next.Charter > d.state.Size.Charter {
+		d.state.Size = *next
+		d.c.grow(next.Machines)
+	}
+	for _, id := range command.Confirm {
+		delete(d.answers, id)
+		tx.Delete(answerPrefix + keyOf(id))
+	}
+	tx.Set(controlsStateKey, order.Encode(d.state))
+	d.c.reporter.changed(command.Confirm == nil)
+	d.c.wake.Within(0)
+	return nil
+}
+
+// amend applies the command's hold and duty, and reports whether that changed anything.
+func (command controlsCommand) amend(holds map[string]string, duties map[int]known.Duty) (changed bool) {
+	if command.Duty != nil {
+		next, last := *command.Duty, duties[command.Duty.Machine]
+		if next.Request == 0 || next.Request > last.Request {
+			next.Request = max(next.Request, last.Request)
+			duties[next.Machine], changed = next, next != last
+		}
+	}
+	if h := command.Hold; h != nil {
+		changed = changed || holds[h.App] != h.Reason
+		if holds[h.App] = h.Reason; h.Reason == "" {
+			delete(holds, h.App)
+		}
+	}
+	return changed
+}
+
+// current is the keepers' controls.
+func (d *controls) current() known.Controls { return d.c.keeper.Site().Controls }
+
+// review makes the apps take a step if the keepers' controls has changed.
+func (d *controls) review() {
+	if sum := d.current().Sum; sum != d.reviewed {
+		d.reviewed = sum
+		d.c.wake.Within(0)
+		d.c.reporter.changed(true)
+	}
+}
+
+// record has the keepers record a command's hold and duty, while this controller leads.
+func (d *controls) record(command controlsCommand, done func(error)) {
+	c, reign := d.c, d.c.reign
+	revised := func() (known.Controls, bool) {
+		holds, duties := map[string]string{}, map[int]known.Duty{}
+		maps.Copy(holds, d.current().Holds)
+		maps.Copy(duties, d.current().Duties)
+		if !command.amend(holds, duties) {
+			return known.Controls{}, false
+		}
+		return d.current().Revise(holds, duties), true
+	}
+	next, _ := revised()
+	c.keeper.Record(known.Value{Site: &known.Site{Controls: next}}, func() {
+		if _, lost := revised(); reign != c.reign {
+			done(ErrNotLeader)
+		} else if lost { // another change took the same revision
+			d.record(command, done)
+		} else {
+			if duty := command.Duty; duty != nil && d.current().Duties[duty.Machine].Action == message.Enlist {
+				c.enlistCopy(duty.Machine)
+			}
+			done(nil)
+		}
+	})
+}
+
+func (d *controls) unseeded() bool {
+	return !d.state.Recorded && len(d.state.Holds)+len(d.state.Machines) > 0
+}
+
+// seed is what a new leader at a position has to tell the keepers.
+func (d *controls) seed(position known.Position) known.Site {
+	site := known.Site{Log: position, Size: d.state.Size, Request: d.state.Floor}
+	if d.unseeded() {
+		duties := maps.Clone(d.state.Machines)
+		delete(duties, noMachine)
+		site.Controls = d.current().Revise(maps.Clone(d.state.Holds), duties)
+	}
+	return site
+}
+
+func (d *controls) markSeeded() {
+	if d.unseeded() {
+		d.propose(controlsCommand{Recorded: true}, func() {})
+	}
+}
+
+func (d *controls) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
+	d.state.Floor = max(d.state.Floor, readOwn[message.Epoch](d.c, note).Request)
+	tx.Set(controlsStateKey, order.Encode(d.state))
+}
+
+func (d *controls) served(request uint64) bool {
+	_, ok := d.stored.Get(servedPrefix + keyOf(request))
+	return ok
+}
+
+func (d *controls) holds(app string) bool {
+	return d.current().Holds[app] != "" || d.current().Holds[""] != ""
+}
+
+func (d *controls) retired(machine int) bool {
+	return d.current().Duties[machine].Action == message.Retire
+}
+
+// excused reports whether a machine is drained or retired.
+func (d *controls) excused(machine int) bool {
+	action := d.current().Duties[machine].Action
+	return action == message.Drain || action == message.Retire
+}
+
+// propose commits a command, for as long as this controller leads.
+func (d *controls) propose(command controlsCommand, done func()) {
+	c, reign := d.c, d.c.reign
+	c.group.Propose(controlsTag, command.encode(), func(_ any, err error) {
+		if err == nil {
+			done()
+			return
+		}
+		c.loop.After(c.wall(commitRetry), func() {
+			if reign == c.reign {
+				d.propose(command, done)
+			}
+		})
+	})
+}
+
+func (d *controls) confirm(answers []uint64, done func()) {
+	if slices.ContainsFunc(answers, func(id uint64) bool { _, open := d.answers[id]; return open }) {
+		d.propose(controlsCommand{Confirm: answers}, done)
+	} else {
+		done()
+	}
+}
+
+func (d *controls) describe(report *message.Report) {
+	report.Answers, report.Hold = slices.Sorted(maps.Keys(d.answers)), d.current().Holds[""]
+	for _, e := range d.oneOffs {
+		if e.fetch != nil && e.fetch.chosen {
+			report.Answers = append(report.Answers, e.ID)
+		}
+	}
+	for index := range d.c.machines {
+		if d.retired(index) {
+			report.Retired.Add(index)
+		} else if d.excused(index) {
+			report.Drained.Add(index)
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+const (
+	// partsAtOnce bounds the parts of a file in the leader's memory, and partReads those asked of its machine.
+	partsAtOnce, partReads = 128, 8
+	// snapshotPatience is how long a fetch waits for the machine that has its snapshot.
+	snapshotPatience = 24 * time.Hour
+)
+
+// fetch is a file on its way to the ground. It is only in the leader's memory: the
+// request stays open, and a machine keeps the snapshot, until the ground has all of
+// it. So the next leader goes on with the same bytes.
+type fetch struct {
+	// file is the best copy so far, and chosen is set once its machine is asked for a snapshot.
+	file   *message.File
+	chosen bool
+	// refusal is the first reason that a machine gave for having no copy.
+	refusal string
+
+	// Each part is read from the machine, posted, handed to the next hop, and then seen to have arrived.
+	reading, posted, handed, arrived span.Set
+	// overdue rings when all of that has stood still for a round trip.
+	overdue *loop.Alarm
+}
+
+func (f *fetch) sending() bool { return f != nil && f.chosen && f.file.Parts > 0 }
+
+func (d *controls) askMachine(e *oneOff, machine int, read order.ReadFile) {
+	read.Request, read.App, read.Path = e.ID, e.App, e.Path
+	d.c.send(machine, order.ToAgent{ReadFile: &read})
+}
+
+// source is the machine that a fetch is served from. It is in the log before that
+// machine takes a snapshot, so a new leader waits for it, and starts no other.
+type source struct {
+	Request uint64 `cbor:"1,keyasint"`
+	Machine int    `cbor:"2,keyasint"`
+}
+
+func (d *controls) sourceOf(request uint64) (machine int, chosen bool) {
+	if stored, ok := d.stored.Get(sourcePrefix + keyOf(request)); ok {
+		return readOwn[source](d.c, stored).Machine, true
+	}
+	return 0, false
+}
+
+// locate asks the machines that have the app's data when each last changed the
+// file, unless an earlier leader has chosen one.
+func (d *controls) locate(e *oneOff, a *app) {
+	c := d.c
+	e.fetch = &fetch{overdue: loop.NewAlarm(c.loop, func() { d.resend(e) })}
+	if machine, chosen := d.sourceOf(e.ID); chosen && machine < len(c.machines) {
+		d.beginSending(e, machine)
+		return
+	}
+	// A machine that is only restarting may have the file, and asking again costs a round trip.
+	for index, m := range c.machines {
+		if !m.present && !d.retired(index) && !c.passed(m.since, c.grace()) {
+			e.begun = false
+			return
+		}
+	}
+	if !c.node.CanSendParts() {
+		d.finish(e, nil, "none of the cluster's relays has level 2; upgrade one, and run `lodestar levels raise`")
+		return
+	}
+	for _, s := range c.present(a) {
+		if s.DataSince != 0 && (e.Machine == message.AnyMachine || s.machine == e.Machine) {
+			e.owing = append(e.owing, s.machine)
+			d.askMachine(e, s.machine, order.ReadFile{Step: order.LookForFile})
+		}
+	}
+	if len(e.owing) == 0 {
+		d.finish(e, nil, "no machine that was asked is in reach and has data of the app")
+		return
+	}
+	c.loop.After(c.wall(readWait), func() {
+		if len(e.owing) > 0 {
+			d.finish(e, nil, fmt.Sprintf("machines %v did not answer", e.owing))
+		}
+	})
+}
+
+func (d *controls) beginSending(e *oneOff, machine int) {
+	f := e.fetch
+	f.file, f.chosen = &message.File{Machine: machine}, true
+	d.askMachine(e, machine, order.ReadFile{Step: order.TakeSnapshot})
+	d.expectProgress(f)
+	d.c.reporter.changed(true)
+}
+
+// machineReturned asks again for what a machine's last session left unanswered.
+func (d *controls) machineReturned(machine int) {
+	for _, e := range d.oneOffs {
+		if f := e.fetch; f != nil && f.chosen && f.file.Machine == machine {
+			f.reading = nil
+			d.askMachine(e, machine, order.ReadFile{Step: order.TakeSnapshot})
+		}
+	}
+}
+
+func (d *controls) hearFile(machine int, found order.File) {
+	e := d.oneOff(found.Request)
+	if e == nil || e.fetch == nil {
+		return
+	}
+	found.File.Machine = machine
+	if found.Problem != "" {
+		found.Problem = truncate(fmt.Sprintf("machine %d cannot send the file: %s", machine, found.Problem), longestNote)
+	}
+	switch f := e.fetch; {
+	case found.Step == order.LookForFile:
+		d.hearOfCopy(e, found)
+	case !f.chosen || f.file.Machine != machine:
+	case found.Problem != "":
+		d.finish(e, nil, found.Problem)
+	case found.Step == order.TakeSnapshot:
+		if *f.file != found.File {
+			d.withdrawParts(e, f.posted)
+			f.file, f.reading, f.handed, f.arrived = &found.File, nil, found.Handed.Set(), nil
+		}
+		d.sendParts(e)
+	case found.Step == order.ReadPart && found.File == *f.file && f.reading.Has(found.Index):
+		d.postPart(e, found.Index, found.Data)
+	}
+}
+
+// hearOfCopy chooses the copy that was changed last.
+func (d *controls) hearOfCopy(e *oneOff, found order.File) {
+	f, machine := e.fetch, found.File.Machine
+	if !slices.Contains(e.owing, machine) {
+		return
+	}
+	e.owing = slices.DeleteFunc(e.owing, func(owing int) bool { return owing == machine })
+	if f.refusal = cmp.Or(f.refusal, found.Problem); found.Problem == "" &&
+		(f.file == nil || cmp.Or(cmp.Compare(found.File.Modified, f.file.Modified), f.file.Machine-machine) > 0) {
+		f.file = &found.File
+	}
+	switch {
+	case len(e.owing) > 0:
+	case f.file == nil:
+		d.finish(e, nil, f.refusal)
+	default:
+		d.propose(controlsCommand{Source: &source{Request: e.ID, Machine: f.file.Machine}}, func() {
+			if d.oneOff(e.ID) == e {
+				d.beginSending(e, f.file.Machine)
+			}
+		})
+	}
+}
+
+func (e *oneOff) partKey(index int) string {
+	return message.PartKey(e.ID, e.fetch.file.Packed, index)
+}
+
+func (d *controls) postPart(e *oneOff, index int, data []byte) {
+	f := e.fetch
+	f.reading = f.reading.Without(index)
+	f.posted.Add(index, index+1)
+	part := message.Part{Request: e.ID, Time: d.c.now(), File: *f.file, Index: index, Data: data}
+	d.c.node.PostPart(e.partKey(index), wire.Encode(part), func() {
+		f.posted = f.posted.Without(index)
+		f.handed.Add(index, index+1)
+		d.askMachine(e, f.file.Machine, order.ReadFile{Step: order.NoteHanded, Handed: f.handed.Runs()})
+		d.expectProgress(f)
+		d.sendParts(e)
+	})
+	d.sendParts(e)
+}
+
+func (d *controls) withdrawParts(e *oneOff, parts span.Set) {
+	for index := range parts.All {
+		d.c.node.WithdrawPart(e.partKey(index))
+	}
+	e.fetch.posted = e.fetch.posted.Minus(parts)
+}
+
+// sendParts takes what the receipt says, and asks the machine for the next parts that nobody has.
+func (d *controls) sendParts(e *oneOff) {
+	f := e.fetch
+	var arrived span.Set
+	for _, file := range d.receipt.Files {
+		if file.Request == e.ID && file.Packed == f.file.Packed {
+			arrived = file.Parts.Set()
+		}
+	}
+	if len(arrived.Minus(f.arrived)) > 0 {
+		d.expectProgress(f)
+	}
+	// A part that a receipt has shown counts as handed over. So if the next one lacks it,
+	// as that of a new leader on the ground may, it is not sent again before it is overdue.
+	f.arrived, f.handed = arrived, f.handed.Or(arrived)
+	d.withdrawParts(e, f.posted.And(arrived))
+	free := min(partReads, partsAtOnce-f.posted.Count()) - f.reading.Count()
+	for index := range span.Whole(f.file.Parts).Minus(f.handed).Minus(f.posted).Minus(f.reading).First(max(0, free)).All {
+		f.reading.Add(index, index+1)
+		d.askMachine(e, f.file.Machine, order.ReadFile{Step: order.ReadPart, Index: index})
+	}
+}
+
+func (d *controls) expectProgress(f *fetch) {
+	f.overdue.Stop()
+	f.overdue.Within(d.c.node.AnswerTime())
+}
+
+// resend takes for lost the parts that have not arrived. Custody saves time, but only
+// this makes delivery certain. Those still on offer are signed anew too, since their
+// key may have been replaced.
+func (d *controls) resend(e *oneOff) {
+	f, c := e.fetch, d.c
+	if d.oneOff(e.ID) != e {
+		return
+	}
+	if index := f.file.Machine; !c.machines[index].present && (d.retired(index) || c.passed(c.machines[index].since, snapshotPatience)) {
+		d.finish(e, nil, fmt.Sprintf("machine %d, which was sending the file, is out of reach", index))
+		return
+	}
+	if d.expectProgress(f); f.sending() {
+		d.withdrawParts(e, f.posted)
+		f.handed, f.reading = nil, nil
+		d.sendParts(e)
+	}
+}
+
+// hearOfFiles takes what a receipt says of the files under way.
+func (d *controls) hearOfFiles(receipt message.Receipt) {
+	d.receipt = receipt
+	for _, e := range slices.Clone(d.oneOffs) {
+		if e.fetch != nil && slices.Contains(receipt.Answers, e.ID) {
+			d.oneOffs = slices.DeleteFunc(d.oneOffs, func(other *oneOff) bool { return other == e })
+			d.endFetch(e)
+			d.propose(controlsCommand{Answer: &message.Answer{ID: e.ID}, Confirm: []uint64{e.ID}}, e.done)
+		} else if e.fetch.sending() {
+			d.sendParts(e)
+		}
+	}
+}
+
+func (d *controls) endFetch(e *oneOff) {
+	if f := e.fetch; f != nil && f.chosen {
+		f.overdue.Stop()
+		d.withdrawParts(e, f.posted)
+		d.askMachine(e, f.file.Machine, order.ReadFile{Step: order.DropSnapshot})
+	}
+}

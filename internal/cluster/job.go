@@ -1,0 +1,142 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+)
+
+// A job has no instances. One without a schedule is its generation's hook. One
+// with a schedule settles once a machine has its release, and each run is then
+// claimed in the app's value before it starts, as a hook is.
+
+// clockDoubt is how far a run may lie in the future and still be believed.
+const clockDoubt = time.Hour
+
+func scheduled(version *order.Version) bool { return version != nil && version.Spec.Schedule != "" }
+
+// tendJob takes the place of converge.
+func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
+	busy := false
+	for _, s := range slots {
+		if busy = busy || s.Busy || s.Version != 0; s.Version != 0 { // the app was a service before
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+	var ready *slot
+	if scheduled(job) && !busy {
+		if c.settleHomes(a, job, slots) {
+			return
+		}
+		for _, s := range c.choose(a, job, slots).chosen {
+			if c.prefetch(a, s, job); s.Fetched {
+				ready = s
+			}
+		}
+	}
+	switch r := a.record; {
+	case busy:
+	case r.Phase.inProgress() && (ready != nil || !scheduled(job) || r.Phase == reverting):
+		c.finish(a)
+	case ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec):
+		c.claimRun(a, ready)
+	}
+}
+
+// runsOf leaves out those from before the app was last removed.
+func runsOf(a *app) message.Runs {
+	if run := a.known.Run; run.Claim.ID == 0 || run.Claim.Generation > max(a.record.Removed, a.record.Purged) {
+		return run.Runs
+	}
+	return message.Runs{}
+}
+
+// due reports whether a time of the schedule has passed since the last run. However
+// many were missed, one run makes up for them.
+func (c *Controller) due(a *app, job *order.Version) bool {
+	now, runs := c.node.Now(), runsOf(a)
+	if removed := max(a.record.Removed, a.record.Purged); a.scheduledAt.IsZero() || a.scheduledAt.After(now) || a.scheduledAfter != removed {
+		a.scheduledAt, a.scheduledAfter = now, removed
+	}
+	since := time.Unix(runs.Last, 0)
+	if runs.Count == 0 || since.After(now.Add(clockDoubt)) {
+		since = a.scheduledAt
+	}
+	next := job.Spec.Schedule.Next(since)
+	return runs.State == message.RunDeclined || !next.IsZero() && c.reached(next.Unix())
+}
+
+func (c *Controller) claimRun(a *app, s *slot) {
+	run := known.Run{Number: a.known.Run.Number + 1, Runs: runsOf(a)}
+	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.record.Generation, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation}
+	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
+	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
+	c.recordValue(a, known.App{Run: run}, func() {})
+}
+
+// followRun sees an open run to its end, and reports whether there is one. Nothing
+// else happens to the app meanwhile, so no two runs overlap, nor a run and a purge.
+func (c *Controller) followRun(a *app) bool {
+	run, job := a.known.Run, a.record.target()
+	if run.Runs.State != message.RunOpen {
+		return false
+	}
+	claim, wanted := run.Claim, a.known.May().Hook == run.Claim.ID && scheduled(job)
+	lost := func(why string) { c.closeRun(a, message.RunUnknown, "its outcome is unknown: "+why, nil) }
+	if claim.ID == 0 {
+		if !slices.ContainsFunc(c.present(a), func(s *slot) bool { return s.Hook.State == order.HookRunning }) {
+			lost("two controllers claimed it")
+		}
+		return true
+	}
+	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
+		// An agent that is only cut off ends the run at its timeout.
+		if claim.Machine >= len(c.machines) || c.controls.retired(claim.Machine) || job == nil ||
+			c.passed(c.machines[claim.Machine].since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.grace()) {
+			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
+		}
+		return true
+	}
+	s := c.slot(a, claim.Machine)
+	switch state := s.Hook.State; {
+	case s.Hook.ID == claim.ID && state == order.HookSucceeded:
+		c.closeRun(a, message.RunSucceeded, "", nil)
+	case s.Hook.ID == claim.ID && state == order.HookFailed && s.Hook.Failure != nil:
+		c.closeRun(a, message.RunFailed, fmt.Sprintf("on machine %d: %s", s.machine, s.Hook.Failure.Problem), s.Hook.Failure)
+	case s.Hook.ID == claim.ID && state == order.HookDeclined:
+		s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
+		c.closeRun(a, message.RunDeclined, "", nil)
+	case s.Hook.ID == claim.ID && state == order.HookPending && c.controls.holds(a.name):
+		// Its machine was slow to ask. Once declined, the run is claimed again after the hold.
+		if s.acknowledged() {
+			c.order(a, s, order.Order{CancelHook: true})
+		}
+	case s.Hook.ID == claim.ID && state.Open() && wanted:
+		c.permitHook(a, s, job)
+	case state.Open():
+		c.cancelStrayHooks(a, []*slot{s})
+	case s.Hook.ID == claim.ID || c.machines[claim.Machine].incarnation != claim.Incarnation || !wanted:
+		lost(fmt.Sprintf("machine %d lost track of it", claim.Machine))
+	default:
+		version := *job
+		version.Spec = job.Spec.AsRun()
+		c.order(a, s, order.Order{Hook: &order.Hook{ID: claim.ID, Generation: claim.Generation, Version: version}})
+	}
+	return true
+}
+
+func (c *Controller) closeRun(a *app, state message.RunState, why string, failure *order.Failure) {
+	run := a.known.Run
+	if run.Runs.State = state; why != "" {
+		run.Runs.Failures, run.Runs.Failed, run.Runs.Why = run.Runs.Failures+1, run.Runs.Last, truncate(why, longestNote)
+	}
+	run.Runs.Failing = why != "" || run.Runs.Failing && state != message.RunSucceeded
+	c.recordValue(a, known.App{Run: run}, func() {
+		// The log also orders reports, so this entry makes the next one news.
+		c.change(a, func(r *record) { c.keepLog(r, run.Claim.Machine, failure) })
+	})
+}

@@ -1,0 +1,241 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+)
+
+// askPatience is how long, in wall time, an asking that lacks answers keeps
+// later ones waiting.
+const askPatience = syncPatience + 500*time.Millisecond
+
+// goal is what an asking must reach. Each includes those below it.
+type goal uint8
+
+const (
+	nothing goal = iota
+	// looked has found everything that was recorded before it began.
+	looked
+	// recorded will also be found by every later look.
+	recorded
+)
+
+type waiter struct {
+	goal goal
+	// news is merged when the waiter's first asking begins.
+	news known.Value
+	done func()
+	// declaration replaces the goal, if set.
+	declaration *Declaration
+}
+
+// asker runs one asking at a time, for all the waiters that came before it began.
+type asker struct {
+	asking *asking
+	// waiting have joined an asking. queued have come since it began.
+	waiting, queued []*waiter
+	// guests are asked although no roster names them, which makes them sure.
+	guests []lan.Peer
+	awake  bool
+	slow   *loop.Alarm
+}
+
+// asking is two passes over the keepers, with no change of any value in between.
+//
+// One pass is not enough. A keeper could answer, lose its disk, and catch up from
+// others that had yet to store the value; the record would then be a copy short.
+type asking struct {
+	nonce uint64
+	// asked is whom the first pass went to, and pending who has yet to answer this one.
+	asked, pending []*peer
+	// answers are this pass's. first are the first pass's, during the second.
+	answers, first map[lan.Peer]known.Answer
+	// reached is what the first pass reached, once the second has begun.
+	reached goal
+	overdue bool
+}
+
+func (k *Keeper) initAsker() {
+	k.slow = loop.NewAlarm(k.loop, func() {
+		k.asking.overdue = true
+		k.wake()
+		k.changed("")
+	})
+}
+
+// Look calls done once this node holds everything that was recorded before now.
+// That waits for as long as too few keepers answer.
+func (k *Keeper) Look(done func()) { k.wait(&waiter{goal: looked, done: done}) }
+
+// Record adds news, and calls done once all that this node holds is recorded. The
+// values may by then have grown by what the keepers knew.
+func (k *Keeper) Record(news known.Value, done func()) {
+	k.wait(&waiter{goal: recorded, news: news, done: done})
+}
+
+// Survey adds news, and calls done once those in reach have answered, however few.
+func (k *Keeper) Survey(news known.Value, done func()) {
+	k.wait(&waiter{goal: nothing, news: news, done: done})
+}
+
+// Review looks again at whether the log must be trusted.
+func (k *Keeper) Review() { k.wake() }
+
+func (k *Keeper) wait(w *waiter) {
+	k.queued = append(k.queued, w)
+	k.wake()
+}
+
+func (k *Keeper) wake() {
+	if !k.awake && !k.config.Self.Machine {
+		k.awake = true
+		k.loop.Post(k.step)
+	}
+}
+
+// startOver voids the asking. If it went on after a value had grown, two askers
+// could each record what the other had not seen.
+func (k *Keeper) startOver() {
+	k.asking = nil
+	k.slow.Stop()
+	k.wake()
+}
+
+// rewired follows a session's start or end, or a change in a peer's trust.
+func (k *Keeper) rewired(p *peer) {
+	k.changed("")
+	if a := k.asking; a != nil && (k.wanted(p) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
+		k.startOver()
+	}
+	k.wake()
+}
+
+func (k *Keeper) wanted(p *peer) bool {
+	return p.speaks && (!p.node.Machine || k.site.Keeps(p.node) || slices.Contains(k.guests, p.node))
+}
+
+// doubtful reports whether a look would make any keeper sure.
+func (k *Keeper) doubtful() bool {
+	return len(k.site.Rosters)+len(k.guests) > 0 && slices.ContainsFunc(k.peers, func(p *peer) bool { return p.trust != known.Sure && !p.assured && k.wanted(p) })
+}
+
+func (k *Keeper) step() {
+	k.awake = false
+	if a := k.asking; a != nil {
+		k.advance(a)
+	}
+	a := k.asking
+	stuck := a != nil && a.reached == nothing && a.quiet() && len(k.queued) > 0
+	if stuck || a == nil && (len(k.waiting)+len(k.queued) > 0 || k.doubtful()) {
+		k.begin()
+	}
+}
+
+// quiet reports whether no further answer can be expected soon.
+func (a *asking) quiet() bool { return len(a.pending) == 0 || a.overdue }
+
+func (k *Keeper) begin() {
+	for _, w := range k.queued {
+		k.merge(w.news, nil)
+	}
+	k.waiting, k.queued = append(k.waiting, k.queued...), nil
+	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) })}
+	k.pass(k.asking.asked)
+}
+
+func (k *Keeper) pass(peers []*peer) {
+	a := k.asking
+	a.nonce, a.pending, a.answers, a.overdue = k.loop.Rand().Uint64()|1, slices.Clone(peers), map[lan.Peer]known.Answer{}, false
+	k.slow.Stop()
+	k.slow.Within(loop.Wall(k.loop, askPatience))
+	for _, p := range peers {
+		k.sendAll(p, packet{Ask: a.nonce})
+	}
+}
+
+func (k *Keeper) hear(from *peer, m packet) {
+	if a := k.asking; a != nil && m.Answer == a.nonce {
+		a.answers[from.node] = known.Answer{Trust: m.Trust, Stored: !m.Stalled}
+		a.pending = slices.DeleteFunc(a.pending, func(p *peer) bool { return p == from })
+		k.wake()
+	}
+}
+
+// judge says what some answers reach in every roster that counts.
+func (k *Keeper) judge(answer func(lan.Peer) (known.Answer, bool)) goal {
+	if len(k.site.Rosters) == 0 {
+		return nothing
+	}
+	reached := recorded
+	for _, roster := range k.site.Rosters {
+		if tally := roster.Count(answer); !tally.Looked() {
+			return nothing
+		} else if !tally.Stored() {
+			reached = looked
+		}
+	}
+	return reached
+}
+
+func (a *asking) answer(node lan.Peer) (known.Answer, bool) {
+	answer, ok := a.answers[node]
+	answer.Stored = answer.Stored && (a.first == nil || a.first[node].Stored)
+	return answer, ok
+}
+
+func (k *Keeper) waitsFor(g goal) bool {
+	return slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.goal == g })
+}
+
+func (k *Keeper) advance(a *asking) {
+	reached := k.judge(a.answer)
+	switch {
+	case a.reached != nothing && reached >= a.reached:
+		k.assure(a)
+		k.finish(func(w *waiter) bool { return w.declaration == nil && w.goal <= a.reached })
+	case a.reached != nothing:
+		if a.quiet() {
+			k.startOver()
+		}
+	case slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.declaration != nil }):
+		if a.quiet() {
+			k.conclude(a)
+		}
+	case reached == recorded, reached == looked && (k.waitsFor(looked) || k.doubtful()) && (a.quiet() || !k.waitsFor(recorded)):
+		a.reached, a.first = reached, a.answers
+		k.pass(slices.DeleteFunc(slices.Clone(a.asked), func(p *peer) bool { _, ok := a.first[p.node]; return !ok }))
+	case a.quiet() && len(k.site.Rosters) == 0 && k.doubtful():
+		k.assure(a)
+		k.startOver()
+	case a.quiet() && k.waitsFor(nothing):
+		k.finish(func(w *waiter) bool { return w.goal == nothing })
+	case a.quiet() && len(k.waiting) > 0 && k.config.TrustLog != nil && k.config.TrustLog():
+		k.finish(func(*waiter) bool { return true })
+	}
+}
+
+// assure sends what a look found to those that were not sure.
+func (k *Keeper) assure(a *asking) {
+	for _, p := range a.asked {
+		if p.trust != known.Sure && !p.assured {
+			p.assured = true
+			k.sendAll(p, packet{Assure: true})
+		}
+	}
+}
+
+// finish ends the asking, and tells the chosen waiters before any value can change.
+func (k *Keeper) finish(chosen func(*waiter) bool) {
+	k.startOver()
+	waiting := k.waiting
+	k.waiting = slices.DeleteFunc(slices.Clone(waiting), chosen)
+	for _, w := range waiting {
+		if chosen(w) {
+			w.done()
+		}
+	}
+}

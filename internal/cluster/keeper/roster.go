@@ -1,0 +1,142 @@
+package keeper
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/lan"
+)
+
+// Node is what this keeper knows of another, or of itself.
+type Node struct {
+	Trust known.Trust
+	// Stalled is true if its disk took no record when it was last asked.
+	Stalled bool
+}
+
+// Node is false for one that is out of reach, or runs a program with no keeper.
+func (k *Keeper) Node(node lan.Peer) (Node, bool) {
+	if p := k.peer(node); p != nil && p.speaks {
+		return Node{Trust: p.trust, Stalled: p.stalled}, true
+	}
+	return Node{}, false
+}
+
+// InReach lists the nodes that can answer, controllers first.
+func (k *Keeper) InReach() (nodes []lan.Peer) {
+	for _, p := range k.peers {
+		if p.speaks {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
+}
+
+// Voterless reports whether this node neither is a voter nor has one in reach.
+func (k *Keeper) Voterless() bool {
+	for place := range lan.Replicas {
+		if k.peer(lan.Replica(k.site.Voters.Holder(place))) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// AllVoterless reports whether every keeper in reach said so too, when it last answered.
+func (k *Keeper) AllVoterless() bool {
+	return k.Voterless() && !slices.ContainsFunc(k.peers, func(p *peer) bool { return k.wanted(p) && !p.voterless })
+}
+
+// Quorums reports whether those in reach are enough to look, and to record.
+func (k *Keeper) Quorums() (read, write bool) {
+	reached := k.judge(func(peer lan.Peer) (known.Answer, bool) {
+		node, ok := k.Node(peer)
+		return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
+	})
+	return reached >= looked, reached == recorded
+}
+
+// Invite makes some nodes catch up, so that a roster can name them and need not wait.
+// Where nobody knows of any roster there is nothing to catch up on. They must still
+// store that they are whole first, or a power cut would leave a roster of empty disks.
+func (k *Keeper) Invite(guests []lan.Peer) {
+	if !slices.Equal(guests, k.guests) {
+		k.guests = guests
+		k.startOver()
+	}
+}
+
+func (k *Keeper) propose(roster known.Roster) known.Roster {
+	roster.Number, roster.ID, roster.Done = k.site.Newest().Number+1, k.loop.Rand().Uint64()|1, false
+	return roster
+}
+
+func rosterValue(roster known.Roster) known.Value {
+	return known.Value{Site: &known.Site{Rosters: []known.Roster{roster}}}
+}
+
+// Change moves every value to another roster. Until that is done, an asking needs
+// its quorums in both, so nothing that was recorded under the old one is missed.
+func (k *Keeper) Change(roster known.Roster, done func()) {
+	roster = k.propose(roster)
+	k.Record(rosterValue(roster), func() {
+		roster.Done = true
+		k.Record(rosterValue(roster), done)
+	})
+}
+
+// Moment marks the sessions that exist now, for a later Declaration.
+func (k *Keeper) Moment() uint64 { return k.sessions }
+
+// Declaration starts a roster without a look, so whatever only the silent
+// keepers know is given up.
+type Declaration struct {
+	Roster known.Roster
+	// News must bound what is given up, unless a person answers for it.
+	News known.Value
+	// Since, unless 0, demands a write quorum of every roster that counts, from
+	// sessions as old as that Moment. They hold whatever was recorded since, and
+	// once they have stored the declaration the rest can neither look nor record.
+	Since uint64
+
+	made bool
+}
+
+// Fences reports whether the sessions as old as a Moment could make a Declaration.
+func (k *Keeper) Fences(since uint64, also ...known.Roster) bool {
+	return k.fences(k.site.Merge(known.Site{Rosters: also}).Rosters, since, func(p *peer) bool { return p.speaks && !p.stalled })
+}
+
+func (k *Keeper) fences(rosters []known.Roster, since uint64, stores func(*peer) bool) bool {
+	return !slices.ContainsFunc(rosters, func(roster known.Roster) bool {
+		return !roster.Count(func(node lan.Peer) (known.Answer, bool) {
+			p := k.peer(node)
+			return known.Answer{Stored: true}, p != nil && p.session <= since && stores(p)
+		}).Stored()
+	})
+}
+
+// Declare makes a declaration, and says whether enough nodes stored it.
+func (k *Keeper) Declare(d Declaration, done func(made bool)) {
+	k.merge(d.News, nil)
+	d.Roster = k.propose(d.Roster)
+	k.startOver()
+	k.wait(&waiter{goal: recorded, news: rosterValue(d.Roster), declaration: &d, done: func() { done(d.made) }})
+}
+
+// conclude ends the declarations, once all in reach have answered.
+func (k *Keeper) conclude(a *asking) {
+	stored := func(p *peer) bool { return a.answers[p.node].Stored }
+	for _, w := range k.waiting {
+		d := w.declaration
+		if d == nil || d.Roster.Compare(k.site.Newest()) != 0 || !k.fences([]known.Roster{d.Roster}, k.sessions, stored) {
+			continue
+		}
+		if d.made = d.Since == 0 || k.fences(k.site.Rosters[:len(k.site.Rosters)-1], d.Since, stored); d.made {
+			d.Roster.Done = true
+			k.merge(rosterValue(d.Roster), nil)
+			k.assure(a)
+		}
+	}
+	k.finish(func(w *waiter) bool { return w.declaration != nil })
+}

@@ -1,0 +1,210 @@
+// Package known is what a cluster knows to have happened: one value for each app,
+// and one for the site.
+//
+// A value only grows. Copies merge in any order and any number of times, so an
+// old disk is merely one that knows less. Nothing here does anything but compute.
+package known
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// App is one app's value. What its pointers and slices reach is never changed.
+type App struct {
+	Begun   Begun   `cbor:"1,keyasint,omitzero"`
+	Verdict Verdict `cbor:"2,keyasint,omitzero"`
+	Settled Settled `cbor:"3,keyasint,omitzero"`
+	// Purge is the last removal that deletes the app's data.
+	Purge uint64 `cbor:"4,keyasint,omitempty"`
+	// Over is a generation up to which no hook runs, or ever will.
+	Over uint64 `cbor:"5,keyasint,omitempty"`
+	// Claims are the attempts at hooks above Over, in order of ID.
+	Claims []Claim `cbor:"6,keyasint,omitempty"`
+	// Restart is the last request to restart the app.
+	Restart uint64 `cbor:"7,keyasint,omitempty"`
+	Homes   Homes  `cbor:"8,keyasint,omitzero"`
+	Floor   Floor  `cbor:"9,keyasint,omitzero"`
+	Run     Run    `cbor:"10,keyasint,omitzero"`
+	// Shut is the newest intent that was seen paused without its gate. No older gate opens.
+	Shut Revision `cbor:"85,keyasint,omitzero"`
+}
+
+// Revision is one posting of an intent.
+type Revision struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Revision   uint32 `cbor:"2,keyasint"`
+}
+
+// Compare orders revisions, oldest first.
+func (r Revision) Compare(o Revision) int {
+	return cmp.Or(cmp.Compare(r.Generation, o.Generation), cmp.Compare(r.Revision, o.Revision))
+}
+
+// Begun is the newest generation that has begun.
+type Begun struct {
+	Generation uint64       `cbor:"1,keyasint"`
+	Intent     digest.Short `cbor:"2,keyasint,omitempty"`
+	// Version is nil for a removal, and for a return to a good release where none is.
+	Version  *order.Version `cbor:"3,keyasint,omitempty"`
+	Required bool           `cbor:"4,keyasint,omitempty"`
+	Rollback bool           `cbor:"5,keyasint,omitempty"`
+	Remove   bool           `cbor:"6,keyasint,omitempty"`
+	// Sum is set by Extend, and breaks ties.
+	Sum digest.Short `cbor:"7,keyasint,omitempty"`
+}
+
+// Verdict is the newest generation that has worked, failed or begun to remove the
+// app, and what that left as the last good version.
+type Verdict struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Failed     bool   `cbor:"2,keyasint,omitempty"`
+	Note       string `cbor:"3,keyasint,omitempty"`
+	// Good was proven by generation Proven. Prior was good before it.
+	Good        *order.Version `cbor:"4,keyasint,omitempty"`
+	Proven      uint64         `cbor:"5,keyasint,omitempty"`
+	Prior       *order.Version `cbor:"6,keyasint,omitempty"`
+	PriorProven uint64         `cbor:"7,keyasint,omitempty"`
+	Sum         digest.Short   `cbor:"8,keyasint,omitempty"`
+}
+
+// Settled is the newest generation whose outcome is final, short of the crew's revert.
+type Settled struct {
+	Generation uint64        `cbor:"1,keyasint"`
+	State      message.State `cbor:"2,keyasint,omitempty"`
+	Intent     digest.Short  `cbor:"3,keyasint,omitempty"`
+	// Held is a failure that leaves the instances as they are.
+	Held bool `cbor:"4,keyasint,omitempty"`
+	// Outcomes are those that the ground had yet to confirm. Without them it
+	// would take a generation that ran for superseded.
+	Outcomes []message.Outcome `cbor:"5,keyasint,omitempty"`
+	Sum      digest.Short      `cbor:"6,keyasint,omitempty"`
+}
+
+// Claim is one attempt at a hook. Only that start of that machine's agent may make it.
+type Claim struct {
+	ID          uint64     `cbor:"1,keyasint"`
+	Generation  uint64     `cbor:"2,keyasint"`
+	Machine     int        `cbor:"3,keyasint"`
+	Incarnation uint64     `cbor:"4,keyasint"`
+	State       ClaimState `cbor:"5,keyasint,omitempty"`
+}
+
+// ClaimState is what became of an attempt.
+type ClaimState uint8
+
+// The states. Their numbers are stored, and the higher one wins a merge.
+const (
+	// Open may be running.
+	Open ClaimState = iota
+	// Declined has not run, and never will.
+	Declined
+	// Spent is over, and may have run.
+	Spent
+)
+
+// Homes holds the machine of each stateful replica. Revision counts its changes.
+type Homes struct {
+	Revision uint64 `cbor:"1,keyasint"`
+	Machines []int  `cbor:"2,keyasint,omitempty"`
+}
+
+// Floor bounds what the cluster may have done and then forgotten.
+type Floor struct {
+	// Generation may have begun, so nothing older starts, and no hook up to it runs.
+	Generation uint64 `cbor:"1,keyasint,omitempty"`
+	// Settled is known on the ground to have settled.
+	Settled uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+func (b Begun) compare(o Begun) int {
+	return cmp.Or(cmp.Compare(b.Generation, o.Generation), cmp.Compare(b.Intent, o.Intent), cmp.Compare(b.Sum, o.Sum))
+}
+
+func (v Verdict) rank(o Verdict) int {
+	return cmp.Or(cmp.Compare(v.Generation, o.Generation), oneIf(v.Failed)-oneIf(o.Failed))
+}
+
+func (v Verdict) compare(o Verdict) int { return cmp.Or(v.rank(o), cmp.Compare(v.Sum, o.Sum)) }
+
+func (s Settled) rank(o Settled) int {
+	return cmp.Or(cmp.Compare(s.Generation, o.Generation), oneIf(s.State == message.Failed)-oneIf(o.State == message.Failed))
+}
+
+func (s Settled) compare(o Settled) int { return cmp.Or(s.rank(o), cmp.Compare(s.Sum, o.Sum)) }
+
+func (h Homes) compare(o Homes) int {
+	return cmp.Or(cmp.Compare(h.Revision, o.Revision), slices.Compare(h.Machines, o.Machines))
+}
+
+func oneIf(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+func later[T any](x, y T, compare func(T, T) int) T {
+	if compare(y, x) > 0 {
+		return y
+	}
+	return x
+}
+
+func sum(part any) digest.Short { return digest.Of(wire.Encode(part)).Short() }
+
+// Merge returns all that either value knows.
+func (a App) Merge(b App) App {
+	merged := App{
+		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
+		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.compare),
+		Run:   a.Run.Merge(b.Run),
+		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled)},
+		Shut:  later(a.Shut, b.Shut, Revision.Compare),
+	}
+	claims := slices.DeleteFunc(slices.Concat(a.Claims, b.Claims), func(c Claim) bool { return c.Generation <= merged.Over })
+	slices.SortFunc(claims, func(x, y Claim) int { return cmp.Or(cmp.Compare(x.ID, y.ID), cmp.Compare(y.State, x.State)) })
+	merged.Claims = slices.CompactFunc(claims, func(x, y Claim) bool { return x.ID == y.ID })
+	return merged
+}
+
+// Equal reports whether two values know the same.
+func (a App) Equal(b App) bool {
+	return a.Begun.compare(b.Begun) == 0 && a.Verdict.compare(b.Verdict) == 0 && a.Settled.compare(b.Settled) == 0 &&
+		a.Homes.compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) &&
+		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run
+}
+
+// Extend adds decisions to a value. Unlike Merge, it lets no tie displace what is known.
+func (a App) Extend(news App) App {
+	if news.Begun.Generation > a.Begun.Generation {
+		news.Begun.Sum = sum(news.Begun)
+	} else {
+		news.Begun = Begun{}
+	}
+	if news.Verdict.rank(a.Verdict) > 0 {
+		news.Verdict.Sum = sum(news.Verdict)
+	} else {
+		news.Verdict = Verdict{}
+	}
+	if news.Settled.rank(a.Settled) > 0 {
+		news.Settled.Sum = sum(news.Settled)
+	} else {
+		news.Settled = Settled{}
+	}
+	return a.Merge(news)
+}
+
+// Tidy drops the claims that no longer matter. Call it only on a recorded value:
+// any other may lack a claim whose hook is running, which Over would then hide.
+func (a App) Tidy() App {
+	if len(a.Claims) == 0 || len(a.OpenClaims()) > 0 {
+		return a
+	}
+	return a.Merge(App{Over: a.Begun.Generation - uint64(oneIf(!a.HookOver()))})
+}

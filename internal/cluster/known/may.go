@@ -1,0 +1,77 @@
+package known
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// Starts is what may start. All of it runs under Generation's number, and only
+// on data that is newer than Purge.
+type Starts struct {
+	Generation, Purge uint64
+	// Hook is the claim whose hook, or scheduled run, may start, or 0.
+	Hook uint64
+	// Own is the generation's version, and Good the last good one. Either may be nil.
+	Own, Good *order.Version
+}
+
+// May says what may start. It holds for a value that has just been recorded, or
+// just been looked at if it is AtRest.
+func (a App) May() Starts {
+	begun, open := a.Begun, a.OpenClaims()
+	may := Starts{Generation: begun.Generation, Purge: a.Purge}
+	if begun.Generation < a.Floor.Generation || begun.Remove {
+		return may
+	}
+	if a.Verdict.Proven > a.Purge {
+		may.Good = a.Restarted(a.Verdict.Good)
+	}
+	switch {
+	case begun.Version == nil, a.Failed() && !a.Held():
+	case a.HookOver() && len(open) == 0:
+		may.Own = a.Restarted(begun.Version)
+	case !a.HookOver() && !a.Failed() && len(open) == 1 && open[0].Generation == begun.Generation && begun.Generation > a.Floor.Generation:
+		may.Hook = open[0].ID
+	}
+	if run := a.Run; run.Runs.State == message.RunOpen && run.Claim.Generation == begun.Generation && a.AtRest() && len(open) == 0 {
+		may.Hook = run.Claim.ID
+	}
+	return may
+}
+
+// Allows reports whether an instance of a version may start.
+func (s Starts) Allows(version digest.Short) bool {
+	return s.Own != nil && s.Own.ID == version || s.Good != nil && s.Good.ID == version
+}
+
+// AtRest reports whether the newest generation has settled.
+func (a App) AtRest() bool { return a.Settled.Generation == a.Begun.Generation }
+
+// Failed reports whether the newest generation has failed.
+func (a App) Failed() bool { return a.Verdict.Failed && a.Verdict.Generation == a.Begun.Generation }
+
+// Held reports whether it has failed, and its instances stay as they are.
+func (a App) Held() bool { return a.AtRest() && a.Settled.Held }
+
+// HookOver reports whether the newest generation has no hook left to run.
+func (a App) HookOver() bool {
+	begun := a.Begun
+	return begun.Version == nil || len(begun.Version.Spec.Hooks.BeforeRollout) == 0 || a.Over >= begun.Generation ||
+		slices.ContainsFunc(a.Claims, func(c Claim) bool { return c.Generation == begun.Generation && c.State == Spent })
+}
+
+// OpenClaims lists the hooks that may be running.
+func (a App) OpenClaims() []Claim {
+	return slices.DeleteFunc(slices.Clone(a.Claims), func(c Claim) bool { return c.State != Open })
+}
+
+// Restarted is a version as the last request to restart the app has left it.
+func (a App) Restarted(version *order.Version) *order.Version {
+	if version == nil || version.Restart == a.Restart {
+		return version
+	}
+	return order.NewVersion(version.Release, version.Spec, a.Restart)
+}

@@ -1,0 +1,172 @@
+package known
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+// Site is the value that belongs to no app.
+type Site struct {
+	// Rosters are those that count, oldest first: the last that is done, and all
+	// later ones. Rival proposals therefore need no election.
+	Rosters  []Roster `cbor:"1,keyasint,omitempty"`
+	Log      Position `cbor:"2,keyasint,omitzero"`
+	Controls Controls `cbor:"3,keyasint,omitzero"`
+	Size     Size     `cbor:"4,keyasint,omitzero"`
+	// Request is the last of the ground's that may have been done and forgotten.
+	Request  uint64           `cbor:"5,keyasint,omitempty"`
+	Override message.Override `cbor:"6,keyasint,omitzero"`
+	Voters   Voters           `cbor:"7,keyasint,omitzero"`
+}
+
+// Voters says which controllers hold the three places in the Raft group. At
+// first, those are the ones with the places' own numbers.
+type Voters struct {
+	// Revision counts the changes.
+	Revision uint64            `cbor:"1,keyasint,omitempty"`
+	Holders  [lan.Replicas]int `cbor:"2,keyasint"`
+}
+
+// Holder is the controller in a place.
+func (v Voters) Holder(place int) int {
+	if v.Revision == 0 {
+		return place
+	}
+	return v.Holders[place]
+}
+
+// Place is negative for a controller that stands by.
+func (v Voters) Place(controller int) int {
+	for place := range lan.Replicas {
+		if v.Holder(place) == controller {
+			return place
+		}
+	}
+	return -1
+}
+
+// Replace returns the voters with a standby in one place.
+func (v Voters) Replace(place, standby int) Voters {
+	next := Voters{Revision: v.Revision + 1}
+	for other := range next.Holders {
+		next.Holders[other] = v.Holder(other)
+	}
+	next.Holders[place] = standby
+	return next
+}
+
+func (v Voters) compare(o Voters) int {
+	return cmp.Or(cmp.Compare(v.Revision, o.Revision), slices.Compare(v.Holders[:], o.Holders[:]))
+}
+
+// Position is how far the controllers' log has been seen to come. A log that
+// is short of it has gone back.
+type Position struct {
+	Epoch uint64 `cbor:"1,keyasint,omitempty"`
+	Term  uint64 `cbor:"2,keyasint,omitempty"`
+	Index uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Merge returns the furthest that either has come.
+func (p Position) Merge(other Position) Position {
+	switch {
+	case other.Epoch > p.Epoch:
+		return other
+	case other.Epoch < p.Epoch:
+		return p
+	}
+	return Position{Epoch: p.Epoch, Term: max(p.Term, other.Term), Index: max(p.Index, other.Index)}
+}
+
+// Controls is what people have asked of the cluster as a whole.
+type Controls struct {
+	// Revision counts the changes.
+	Revision uint64 `cbor:"1,keyasint,omitempty"`
+	// Holds maps an app, or "" for all, to the crew's reason.
+	Holds  map[string]string `cbor:"2,keyasint,omitempty"`
+	Duties map[int]Duty      `cbor:"3,keyasint,omitempty"`
+	Sum    digest.Short      `cbor:"4,keyasint,omitempty"`
+}
+
+// Duty is the last word on one machine.
+type Duty struct {
+	Machine int            `cbor:"1,keyasint"`
+	Action  message.Action `cbor:"2,keyasint"`
+	// Request orders the ground's words, which may arrive in any order. It is
+	// 0 in the crew's, which always count.
+	Request uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Revise returns the controls that follows this one. It owns the maps.
+func (d Controls) Revise(holds map[string]string, duties map[int]Duty) Controls {
+	next := Controls{Revision: d.Revision + 1, Holds: holds, Duties: duties}
+	next.Sum = sum(next)
+	return next
+}
+
+func (d Controls) compare(o Controls) int {
+	return cmp.Or(cmp.Compare(d.Revision, o.Revision), cmp.Compare(d.Sum, o.Sum))
+}
+
+// Size is how many machines one of the ground's charters gives the cluster.
+type Size struct {
+	Charter  uint64 `cbor:"1,keyasint"`
+	Machines int    `cbor:"2,keyasint"`
+}
+
+func (s Size) compare(o Size) int {
+	return cmp.Or(cmp.Compare(s.Charter, o.Charter), cmp.Compare(s.Machines, o.Machines))
+}
+
+// Merge returns all that either value knows.
+func (s Site) Merge(o Site) Site {
+	rosters := slices.Concat(s.Rosters, o.Rosters)
+	slices.SortFunc(rosters, func(x, y Roster) int { return cmp.Or(x.Compare(y), oneIf(y.Done)-oneIf(x.Done)) })
+	rosters = slices.CompactFunc(rosters, func(x, y Roster) bool { return x.Compare(y) == 0 })
+	for at, roster := range slices.Backward(rosters) {
+		if roster.Done {
+			rosters = rosters[at:]
+			break
+		}
+	}
+	if cmp.Or(cmp.Compare(o.Override.Time, s.Override.Time), cmp.Compare(o.Override.Reason, s.Override.Reason)) > 0 {
+		s.Override = o.Override
+	}
+	return Site{
+		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
+		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare),
+	}
+}
+
+// Equal reports whether two values know the same.
+func (s Site) Equal(o Site) bool {
+	return s.SameMembers(o) && s.Log == o.Log && s.Controls.compare(o.Controls) == 0 && s.Size == o.Size && s.Request == o.Request && s.Override == o.Override
+}
+
+// SameMembers reports whether both have the same voters and rosters.
+func (s Site) SameMembers(o Site) bool {
+	return s.Voters == o.Voters && slices.EqualFunc(s.Rosters, o.Rosters, func(x, y Roster) bool { return x.Compare(y) == 0 && x.Done == y.Done })
+}
+
+// Keeps reports whether a node is in any roster that counts.
+func (s Site) Keeps(node lan.Peer) bool {
+	return slices.ContainsFunc(s.Rosters, func(r Roster) bool { return r.Has(node) })
+}
+
+// Newest is the last roster, or the zero Roster if there is none.
+func (s Site) Newest() Roster {
+	if len(s.Rosters) == 0 {
+		return Roster{}
+	}
+	return s.Rosters[len(s.Rosters)-1]
+}
+
+// Value is a site's value and those of some apps.
+type Value struct {
+	Site *Site          `cbor:"1,keyasint,omitempty"`
+	Apps map[string]App `cbor:"2,keyasint,omitempty"`
+}

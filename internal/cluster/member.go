@@ -1,0 +1,80 @@
+package cluster
+
+import (
+	"lodestar/internal/cluster/keeper"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/voters"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+)
+
+// MemberConfig is what a controller's process has, whether it votes or stands by.
+type MemberConfig struct {
+	Loop loop.Loop
+	KV   disk.KV
+	Net  lan.Net
+	// Number is this controller's, of Count. Those from 3 up begin as standbys.
+	Number, Count int
+	// Restart starts the process again, which takes or leaves a place among the voters.
+	Restart func()
+	// OnSite, if set, is told the site's value at the start, and when that may have changed.
+	OnSite func(known.Site)
+}
+
+// Member is a controller's part in its site. A standby is nothing more than this: a
+// keeper that waits to be named a voter.
+type Member struct {
+	config MemberConfig
+	keeper *keeper.Keeper
+	net    *voters.Net
+	place  int
+	// controller is nil on a standby.
+	controller *Controller
+	restarting bool
+	// takeover runs while a standby has no voter in reach.
+	takeover *loop.Alarm
+}
+
+// Join starts a member. Call it on the loop. It fails on state from a newer version.
+func Join(config MemberConfig) (m *Member, err error) {
+	m = &Member{config: config}
+	m.keeper, err = keeper.New(keeper.Config{
+		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Changed: m.changed,
+		TrustLog: func() bool { return m.controller != nil && m.controller.trustsLog() },
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.takeover = loop.NewAlarm(config.Loop, m.takeOver)
+	current := m.keeper.Site().Voters
+	m.net, m.place = voters.New(config.Loop, config.Net, config.Number, current), current.Place(config.Number)
+	m.changed("")
+	return m, nil
+}
+
+// Place is the member's index in the Raft group. A standby has none.
+func (m *Member) Place() (index int, votes bool) { return m.place, m.place >= 0 }
+
+// Net names the other controllers by their places.
+func (m *Member) Net() lan.Net { return m.net }
+
+func (m *Member) changed(app string) {
+	current := m.keeper.Site().Voters
+	if m.net.Set(current); app == "" && m.config.OnSite != nil {
+		m.config.OnSite(m.keeper.Site())
+	}
+	if place := current.Place(m.config.Number); place != m.place && !m.restarting {
+		m.restarting = true
+		m.config.Loop.Log().Warn("the voters have changed; starting again", "voters", current.Holders, "votes", place >= 0)
+		m.config.KV.Sync(m.config.Restart)
+	}
+	if m.keeper.Voterless() {
+		m.takeover.Within(replacePatience(m.config.Loop))
+	} else {
+		m.takeover.Stop()
+	}
+	if m.controller != nil {
+		m.controller.keeperChanged(app)
+	}
+}

@@ -1,0 +1,141 @@
+package cluster
+
+import (
+	"slices"
+	"strconv"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
+)
+
+// An agent asks before each start. It has no session with other machines, so a
+// controller asks the keepers for it, and answers with what their value allows.
+// The log has no say in that, and so no leader is needed.
+
+func idOf(version *order.Version) digest.Short {
+	if version == nil {
+		return 0
+	}
+	return version.ID
+}
+
+// permitRestarts answers every machine that asks. It serves whenever the app
+// cannot be rolled: without a leader, before the hook is over, and on hold.
+func (c *Controller) permitRestarts(a *app, slots []*slot) {
+	for _, s := range slots {
+		c.permitStart(a, s)
+	}
+}
+
+func (c *Controller) permitStart(a *app, s *slot) {
+	asked := s.Version
+	c.permit(a, s, s.Ask, &s.permitted, func(may known.Starts) (version *order.Version, instead bool) {
+		for _, version := range []**order.Version{&may.Own, &may.Good} {
+			if *version != nil && (*version).Spec.Job { // it has no instances
+				*version = nil
+			}
+		}
+		switch {
+		case asked == idOf(may.Own):
+			return may.Own, false
+		case asked == idOf(may.Good):
+			return may.Good, false
+		case may.Good == nil && a.name == spec.SelfApp: // its agent runs anyway, and waits for its turn
+			return nil, false
+		case may.Good == nil:
+			return may.Own, true
+		case may.Own != nil && may.Own.Spec.Rollout.OnFailure == spec.Hold: // no old code is to start anew
+			return nil, false
+		}
+		return may.Good, true
+	})
+}
+
+func (c *Controller) permitHook(a *app, s *slot, version *order.Version) {
+	claim := s.Hook.ID
+	c.permit(a, s, s.Hook.Ask, &s.hookPermitted, func(may known.Starts) (*order.Version, bool) {
+		if may.Hook != claim {
+			return nil, false
+		}
+		return version, false
+	})
+}
+
+// permit answers an ask with the version that choose picks, if any. The keepers are
+// asked after the agent has asked, so the answer is newer than anything that had
+// begun by then: no generation starts after a later one has.
+func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choose func(known.Starts) (version *order.Version, instead bool)) {
+	if ask == 0 || ask == *answered {
+		return
+	}
+	*answered = ask
+	c.consult(a, func(value known.App, err error) {
+		may := value.May()
+		switch version, instead := choose(may); {
+		case err != nil:
+			*answered = 0
+			c.wake.Within(c.wall(commitRetry))
+		case version == nil, ask != s.Ask && ask != s.Hook.Ask:
+		case instead:
+			c.send(s.machine, order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})
+		default:
+			c.grant(a, s, order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true}, version, value.Homes.Machines)
+		}
+	})
+}
+
+// consult gives a value that is fit for May, unless this controller's role changes first.
+func (c *Controller) consult(a *app, done func(known.App, error)) {
+	reign := c.reign
+	answer := func() {
+		value := c.keeper.App(a.name)
+		switch {
+		case reign != c.reign:
+		case !c.trustsLog():
+			done(value, nil)
+		case c.established && a.agreed != nil:
+			c.group.Barrier(func(err error) {
+				if reign == c.reign && value.Equal(c.keeper.App(a.name)) {
+					done(value, err)
+				} else if reign == c.reign {
+					done(value, ErrNotLeader)
+				}
+			})
+		default:
+			done(value, ErrNotLeader)
+		}
+	}
+	// A look may find a generation that only one keeper has stored. It must be
+	// recorded before it acts, or a later look could miss it and go back.
+	if !c.keeper.App(a.name).AtRest() {
+		c.keeper.Record(known.Value{}, answer)
+		return
+	}
+	c.keeper.Look(func() {
+		if c.keeper.App(a.name).AtRest() {
+			answer()
+		} else {
+			c.keeper.Record(known.Value{}, answer)
+		}
+	})
+}
+
+func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.Version, homes []int) {
+	var err error
+	if permit.Env, err = version.Spec.Unseal(a.name, c.config.Unseal); err != nil {
+		c.loop.Log().Error("cannot permit a start", "app", a.name, "error", err)
+		return
+	}
+	if version.Spec.Stateful {
+		replica := slices.Index(homes, s.machine)
+		if replica < 0 || !c.originalAtHand(s.machine) { // the replica has another home, or may be running on the original
+			return
+		}
+		permit.Env["LODESTAR_REPLICA"] = strconv.Itoa(replica)
+	}
+	c.publish(s.machine, version)
+	c.addServices(permit.Env, version.Spec)
+	c.send(s.machine, order.ToAgent{Permit: &permit})
+}

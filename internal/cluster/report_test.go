@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+func TestABlockedRevertIsReportedWithTheEndOfItsReason(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b", "APP=spoil"))
+	s.Run(time.Hour)
+	s.expect(2, message.Failed)
+	contains(t, s.status().Note, "the revert is blocked on machine")
+	contains(t, s.status().Note, "it has a newer schema; the generation failed first: the instance on machine")
+	contains(t, s.outcomes[2].Note, "it has a newer schema")
+}
+
+func TestACrashLoopIsReportedWithItsCauseAndLastLine(t *testing.T) {
+	s := installed(t, 3)
+	host, id := s.host(1), s.instances(web)[1].ID
+	host.data[web+" is spoilt"] = true
+	host.exit(id, 0, "signal: killed")
+	s.Run(3 * time.Minute)
+	equal(t, "state and healthy", fmt.Sprint(s.status().State, s.status().Healthy), fmt.Sprint(message.Running, 2))
+	contains(t, s.status().Note, "machine 1: exited 3 times: cannot open the data")
+	contains(t, s.status().Note, "it has a newer schema; its last line: last words")
+	delete(host.data, web+" is spoilt")
+	s.Run(10 * time.Minute)
+	equal(t, "healthy and note, once it is mended", fmt.Sprint(s.status().Healthy, s.status().Note), "3")
+}
+
+func TestAnUpgradeStalledByFullDisksIsReportedWithItsOldInstances(t *testing.T) {
+	s := installed(t, 3)
+	s.machines[1].full, s.machines[2].full = true, true
+	next := intent(2, "b")
+	next.Spec.Hooks.BeforeRollout = nil
+	s.deploy(next)
+	s.Run(70 * time.Second)
+	s.expectRunning("a a b")
+	equal(t, "stuck, healthy and old", fmt.Sprint(s.status().Stuck, s.status().Healthy, s.status().Old), "true 1 2")
+	contains(t, s.status().Note, "machine 1 cannot take the release: "+syscall.ENOSPC.Error())
+	s.machines[1].full, s.machines[2].full = false, false
+	s.expect(2, message.Running)
+	equal(t, "stuck, healthy and old, with room", fmt.Sprint(s.status().Stuck, s.status().Healthy, s.status().Old), "false 3 0")
+}

@@ -1,0 +1,44 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/order"
+)
+
+// answerRestarts ends the requests to restart an app once it is known what came
+// of them. Answering when one is recorded would call a restart done that has
+// taken the app down. A rollout meanwhile replaces the instances too, and is waited for.
+func (c *Controller) answerRestarts(a *app, slots []*slot) {
+	waits := func(e *oneOff) bool { return e.restarting && e.App == a.name }
+	if a.record.Phase.inProgress() || !slices.ContainsFunc(c.controls.oneOffs, waits) {
+		return
+	}
+	problem, known := c.restartOutcome(a, slots)
+	for _, e := range slices.Clone(c.controls.oneOffs) {
+		if known && waits(e) {
+			c.controls.finish(e, nil, problem)
+		}
+	}
+}
+
+func (c *Controller) restartOutcome(a *app, slots []*slot) (problem string, known bool) {
+	target := a.record.target()
+	if target == nil || a.record.Phase == held {
+		return "the app stopped running a good release meanwhile", true
+	}
+	chosen := c.choose(a, target, slots).chosen
+	for _, s := range chosen {
+		if s.Version == target.ID && s.Failure != nil && s.Phase != order.Proven {
+			return truncate(fmt.Sprintf("the instance on machine %d: %s", s.machine, s.Failure.Problem), longestNote), true
+		}
+	}
+	switch {
+	case len(chosen) == 0:
+		return "no machine in reach can run the app", true
+	case !slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven }):
+		return "", true
+	}
+	return stuck(chosen), stuck(chosen) != ""
+}

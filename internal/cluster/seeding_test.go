@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+)
+
+// A leader of release 7496711 writes the log, and tells no keeper.
+func TestWhatAnOlderLeaderLoggedReachesTheKeepers(t *testing.T) {
+	s := installed(t, 4)
+	leader := s.leader()
+	older := leader.apps[web].record.clone()
+	older.accept(intent(2, "a"), 0)
+	older.begin(intent(2, "a"), 0)
+	older.settle(running, 0)
+	older.Revision, older.Recorded = older.Revision+1, false
+	leader.group.Propose(appsTag, order.Encode(older), nil)
+	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Hold: &hold{App: web, Reason: "an experiment"}}), nil)
+	s.Run(time.Second)
+	leader.Kill()
+	leader.Start()
+	s.Run(time.Minute)
+
+	s.wipeControllers()
+	s.expect(2, message.Running)
+	s.deploy(intent(2, "a"))
+	s.deploy(intent(3, "c"))
+	s.expectWaiting(3, message.ForCrew)
+	equal(t, "hooks", len(s.hooks), 1)
+}
+
+func TestTheLastHoldStaysLiftedIfAnOlderLeaderLiftedIt(t *testing.T) {
+	s := installed(t, 4)
+	leader := s.leader()
+	leader.Hold(web, "an experiment", func(err error) { equal(t, "the hold's error", err, nil) })
+	s.Run(time.Second)
+	s.deploy(intent(2, "b"))
+	s.expectWaiting(2, message.ForCrew)
+	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Hold: &hold{App: web}}), nil)
+	s.Run(time.Second)
+	leader.Kill()
+	leader.Start()
+	s.expect(2, message.Running)
+}

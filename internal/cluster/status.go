@@ -1,0 +1,119 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// hashedWaiting is how many of an app's waiting intents a report names by hash.
+const hashedWaiting = 8
+
+// status is one app in a report.
+func (c *Controller) status(a *app) message.AppStatus {
+	r, slots := a.record, c.present(a)
+	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.controls.current().Holds[a.name]}
+	target := r.target()
+	if target != nil {
+		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
+		if target.Spec.Replicas == spec.All {
+			status.Replicas = 0
+			for index := range c.machines {
+				status.Replicas += oneIf(c.eligible(a, target, index))
+			}
+		}
+		for _, s := range slots {
+			status.Healthy += oneIf(s.Phase >= order.Healthy && (s.Version == target.ID || !r.Phase.inProgress()))
+			status.Old += oneIf(s.Phase >= order.Healthy && s.Version != target.ID && r.Phase.inProgress())
+		}
+	}
+	if target != nil && target.Spec.Job {
+		status.Replicas = 0
+	}
+	if scheduled(target) {
+		status.Runs = runsOf(a)
+	}
+	if r.Phase.inProgress() {
+		blocker := c.blocker(a, slots)
+		status.Note, status.Stuck = cmp.Or(blocker, r.Note), blocker != ""
+	} else if status.Healthy < status.Replicas {
+		status.Note = cmp.Or(stuck(slots), blockedRevert(r, slots), crashing(slots))
+	}
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
+		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
+	}
+	for at, intent := range r.Waiting {
+		waiting := message.Waiting{Generation: intent.Generation, Revision: intent.Revision, Reason: message.ForRollout}
+		if len(r.Waiting)-at <= hashedWaiting {
+			waiting.Intent = intent.Hash()
+		}
+		if reason, waits := c.obstacle(a, r, intent); waits {
+			waiting.Reason = reason
+		}
+		if waiting.Reason == message.ForRelease {
+			arrived, total := c.intake.Progress(a.name)
+			waiting.Percent = uint8(100 * arrived / max(1, total))
+		}
+		status.Waiting = append(status.Waiting, waiting)
+	}
+	for _, o := range r.Outcomes {
+		if o.Outcome.Generation == r.Generation {
+			o.Outcome.Intent = 0
+		}
+		status.Outcomes = append(status.Outcomes, o.Outcome)
+	}
+	return status
+}
+
+// blocker says why a rollout cannot go on by itself, if it cannot.
+func (c *Controller) blocker(a *app, slots []*slot) string {
+	r, target := a.record, a.record.target()
+	switch {
+	case r.Phase == hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
+		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine)
+	case target != nil && !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:
+		return "no machine in reach has the spec's labels and port free, and is not drained"
+	}
+	return stuck(slots)
+}
+
+// crashing gives the cause, and the last words, of an instance that keeps failing.
+func crashing(slots []*slot) string {
+	for _, s := range slots {
+		if f := s.Failure; f != nil && s.Phase < order.Healthy {
+			note := fmt.Sprintf("machine %d: %s", s.machine, f.Problem)
+			if tail := bytes.TrimSpace(f.Tail); len(tail) > 0 {
+				note += "; its last line: " + string(tail[bytes.LastIndexByte(tail, '\n')+1:])
+			}
+			return truncate(note, longestNote)
+		}
+	}
+	return ""
+}
+
+// blockedRevert says why a failed generation has not given way to the last good release.
+func blockedRevert(r *record, slots []*slot) string {
+	for _, s := range slots {
+		if r.Phase == failed && r.Good != nil && s.Version == r.Good.ID && s.Failure != nil {
+			blocked := fmt.Sprintf("the revert is blocked on machine %d: %s", s.machine, s.Failure.Problem)
+			return truncate(blocked, longestNote) + "; the generation failed first: " + r.Note
+		}
+	}
+	return ""
+}
+
+func stuck(slots []*slot) string {
+	for _, s := range slots {
+		if s.Stuck != "" && s.Version == 0 {
+			return truncate(fmt.Sprintf("machine %d %s", s.machine, s.Stuck), longestNote)
+		} else if problem := cmp.Or(s.Stuck, s.FetchStuck); problem != "" {
+			return truncate(fmt.Sprintf("machine %d cannot take the release: %s", s.machine, problem), longestNote)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// The ground opens every wave itself in the end, so whatever is lost here costs only time.
+
+// mostTickets bounds one notice. The generations that began last have a place.
+const mostTickets = 256
+
+// waveTicket is what a record keeps so as to tell other clusters of a success.
+type waveTicket struct {
+	Generation uint64         `cbor:"1,keyasint"`
+	Began      int64          `cbor:"2,keyasint"`
+	Ticket     message.Ticket `cbor:"3,keyasint"`
+	// Tell includes those of earlier generations, who must hear that their tickets are withdrawn.
+	Tell []contact.Node `cbor:"4,keyasint"`
+}
+
+func (r *record) noteWave(intent message.Intent, now int64) {
+	if len(intent.Wave.Tell) > 0 {
+		tell := slices.Concat(r.Wave.Tell, intent.Wave.Tell)
+		slices.Sort(tell)
+		r.Wave = waveTicket{Generation: intent.Generation, Began: now, Ticket: intent.Wave.Ticket, Tell: slices.Compact(tell)}
+	}
+}
+
+// succeeded asks the keepers' value too, since the log may lack a revert by the crew.
+func (a *app) succeeded(generation uint64) bool {
+	r := a.record
+	return r.Generation == generation && (r.Phase == running || r.Phase == removed) && a.known.Begun.Generation == generation && !a.known.Failed()
+}
+
+// postSuccesses tells each cluster that follows this one which generations run here.
+func (c *Controller) postSuccesses() {
+	ticketed := slices.DeleteFunc(slices.Clone(c.sorted), func(a *app) bool { return a.record.Wave.Generation == 0 })
+	slices.SortStableFunc(ticketed, func(a, b *app) int { return cmp.Compare(b.record.Wave.Began, a.record.Wave.Began) })
+	told := map[contact.Node][]message.Ticket{}
+	for _, a := range ticketed {
+		h := a.record.Wave
+		for _, follower := range h.Tell {
+			tickets := told[follower]
+			if a.succeeded(h.Generation) && len(tickets) < mostTickets {
+				tickets = append(tickets, h.Ticket)
+			}
+			told[follower] = tickets
+		}
+	}
+	for _, follower := range slices.Sorted(maps.Keys(told)) {
+		c.node.Post(message.KindSuccess, follower, "", wire.Encode(message.Success{Tickets: told[follower]}))
+	}
+}
+
+// receiveSuccess never finishes with a notice, so that the node gives it to each new leader.
+func (c *Controller) receiveSuccess(notice message.Notice, _ func()) {
+	success, _ := wire.Decode[message.Success](notice.Body)
+	c.successes[notice.Slot.From] = success.Tickets
+	c.touchAll()
+}
+
+// gateOpen reports whether the clusters of the earlier waves let a paused intent begin.
+func (c *Controller) gateOpen(a *app, r *record, intent message.Intent) bool {
+	takenBack := func(w message.Intent) bool { return (w.Rollback || w.Remove) && w.Generation > intent.Generation }
+	silent := func(canary contact.Node) bool { return !slices.Contains(c.successes[canary], intent.Wave.Ticket) }
+	// A relay may replay a gate that a pause has shut, once the log or every disk has been lost.
+	replayed := known.Revision{Generation: intent.Generation, Revision: intent.Revision}.Compare(a.known.Shut) < 0 || intent.Generation <= r.Floor.Generation
+	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) && !slices.ContainsFunc(r.Waiting, takenBack)
+}
+
+// shut is the newest waiting intent whose gate the ground may have taken away.
+func (r *record) shut() known.Revision {
+	for _, w := range slices.Backward(r.Waiting) {
+		if w.Paused && w.Revision > 0 && w.Wave.Ticket != (message.Ticket{}) && len(w.Wave.Gate) == 0 {
+			return known.Revision{Generation: w.Generation, Revision: w.Revision}
+		}
+	}
+	return known.Revision{}
+}

@@ -1,0 +1,174 @@
+// Package depot is the seam between protocol logic and the bytes of releases.
+//
+// Methods are called on the node's loop and return at once, and callbacks run
+// on the loop. Real depots work on chunk stores and fetch from the site's other
+// members; the simulator's know only sizes.
+package depot
+
+import (
+	"errors"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
+	"lodestar/internal/protocol/message"
+)
+
+// Depot holds one process's releases.
+type Depot interface {
+	// Has reports whether a release is whole and durable here.
+	Has(release digest.Sum) bool
+	// Releases lists those that Has, in order of id.
+	Releases() []digest.Sum
+	// Fetch makes a release whole here from the site's other members, taking
+	// only the chunks that are missing or damaged. It fails if those that can
+	// be reached lack some.
+	Fetch(release digest.Sum, done func(error))
+	// Retain lets every release that is not listed be collected, except one
+	// in use or just uploaded. Nothing is collected before the first call.
+	Retain(releases []digest.Sum)
+	// Damaged lists the releases that scrubbing or use found no longer whole.
+	Damaged() []message.Damage
+	// Watch registers a callback for any change in Releases or Damaged.
+	Watch(changed func())
+}
+
+// ErrAbsent is wrapped by a failure to get what no member within reach has.
+// Any other failure may pass, and is worth trying again.
+var ErrAbsent = errors.New("no member within reach has it")
+
+// Order asks for a patch.
+type Order struct {
+	Target digest.Sum
+	// Base is the same app's release to start from, or zero.
+	Base digest.Sum
+	// Others are releases of other apps that the patch may also draw on.
+	Others []digest.Sum
+	// Repair, if not empty, asks for just these chunks of Target.
+	Repair []uint32
+	// Plain asks for whole chunks, which every version of Lodestar can apply.
+	Plain bool
+	// Format is the newest patch format that the cluster reads. Zero means the newest that there is.
+	Format version.Number
+	// KeyFor, unless it is nil, gives the key to encrypt the patch with, from the
+	// id that it has in the clear. The key must follow from the bytes and not from
+	// the order: two builds of one order can differ, and must not share a key.
+	KeyFor func(plain digest.Sum) message.PatchKey
+	Effort Effort
+}
+
+// Effort is how much time, at both ends, a build may trade for bytes.
+type Effort uint8
+
+// The efforts, from the slowest.
+const (
+	Best Effort = iota
+	Quick
+	Fast
+	// Rough is only for a ground whose builds queue up.
+	Rough
+	// Raw is little more than the chunks that changed, compressed. It is only for a ground that is overrun.
+	Raw
+)
+
+func (e Effort) String() string { return [...]string{"best", "quick", "fast", "rough", "raw"}[e] }
+
+// Estimate is about what a patch will take. Its times are fleet time.
+type Estimate struct {
+	Bytes       int64
+	Make, Apply time.Duration
+}
+
+// Built is a stored patch.
+type Built struct {
+	message.Patch
+	// Hurried is set if Best would make it smaller.
+	Hurried bool
+	// Dearest are the files that cost the most, in order.
+	Dearest []Cost
+}
+
+// Cost is about what one file adds to a patch.
+type Cost struct {
+	Path  string `cbor:"1,keyasint"`
+	Bytes int64  `cbor:"2,keyasint"`
+	// Why says what kept it from costing less, if anything did.
+	Why string `cbor:"3,keyasint,omitempty"`
+}
+
+// Measured is a release against some bases.
+type Measured struct {
+	// Size is the length of its distinct chunks, and Added of those that each base lacks.
+	Size  int64
+	Added []int64
+	// Guesses are of the patch from each base. Dearest is for the nearest one.
+	Guesses []int64
+	Dearest []Cost
+}
+
+// Work is what is known of a patch before it is made.
+type Work struct {
+	// Changed is the length of the chunks that its bases lack, and Guess about its own.
+	Changed, Guess int64
+}
+
+// Room is a disk's, in bytes.
+type Room struct{ Free, Size int64 }
+
+// Reserve is what is held back for urgent work: room for the largest release
+// and its patch, and for the ledger, but no more than a tenth of the disk.
+func (r Room) Reserve(largest int64) int64 { return min(r.Size/10, 2*largest+256<<20) }
+
+// Ground is a ground replica's depot.
+type Ground interface {
+	Depot
+	// Secure makes a release whole and durable here and on at least one other
+	// replica, and keeps it for long enough that an intent can name it.
+	Secure(release digest.Sum, done func(error))
+	// Measure compares a release with some bases. An absent or zero base lacks all of it.
+	Measure(release digest.Sum, bases []digest.Sum, done func(Measured, error))
+	// Build makes a patch, applies it to check it, and stores it durably. It
+	// first fetches any release that it lacks. It begins at once.
+	Build(order Order, done func(Built, error))
+	// Room is that of the disk which holds the depot.
+	Room() Room
+	// Disown ends the time for which an upload is kept, since no intent will name it.
+	Disown(release digest.Sum)
+	// Builders is how many builds keep this replica's processors busy.
+	Builders() int
+	// Estimate says what an order would take at its effort.
+	Estimate(order Order, work Work) Estimate
+	// Piece reads one piece of a stored patch. It is false if the patch is
+	// absent, or was found damaged and dropped.
+	Piece(patch digest.Sum, index int) (message.Piece, bool)
+	// HasPatch reports whether a patch is stored here.
+	HasPatch(patch digest.Sum) bool
+	// FetchPatch copies a patch from another replica.
+	FetchPatch(patch digest.Sum, done func(error))
+	// RetainPatches lets every patch that is not listed be collected, except
+	// one just built.
+	RetainPatches(patches []digest.Sum)
+}
+
+// PieceReader returns the Data of one piece. It may be called off the loop.
+type PieceReader func(index int) ([]byte, bool)
+
+// Decrypted reads the same pieces in the clear.
+func (read PieceReader) Decrypted(key message.PatchKey) PieceReader {
+	return func(index int) ([]byte, bool) {
+		data, ok := read(index)
+		return key.Crypt(index, data), ok
+	}
+}
+
+// ErrBadPatch is returned by Apply for a patch that will never apply here,
+// although its pieces and bases are whole.
+var ErrBadPatch = errors.New("the patch does not apply")
+
+// Cluster is a controller's depot.
+type Cluster interface {
+	Depot
+	// Apply builds a patch's target and makes it durable. If a base proves
+	// damaged, it fails and Damaged lists that base.
+	Apply(patch message.Patch, read PieceReader, done func(error))
+}

@@ -1,0 +1,153 @@
+package ondisk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/store"
+	"lodestar/internal/protocol/message"
+)
+
+// Apply implements depot.Cluster.
+func (d *Depot) Apply(patch message.Patch, read depot.PieceReader, done func(error)) {
+	bases, err := d.resolve(patch.Bases...)
+	letGoBases, letGoTarget := d.store.Hold(bases...), func() {}
+	var target digest.Sum
+	d.config.Loop.Go(func() {
+		if err != nil {
+			return
+		}
+		lease, began := d.store.Lease(), time.Now()
+		defer lease.Close()
+		var m *release.Manifest
+		if m, err = d.unpack(patch, bases, read.Decrypted(patch.Key)); err == nil {
+			target, letGoTarget = m.ID(), d.store.Hold(m.ID())
+			err = d.withMending(append(bases, target), func() error { return d.commit(m) })
+		}
+		if err != nil {
+			d.garbage.Store(true)
+			return
+		}
+		d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(began))
+	}, func() {
+		if err == nil {
+			d.keepUntilRetain(target)
+		}
+		letGoBases()
+		letGoTarget()
+		done(err)
+	})
+}
+
+// resolve finds the releases that abbreviations name.
+func (d *Depot) resolve(shorts ...digest.Short) (ids []digest.Sum, err error) {
+	known := d.store.Known()
+	for _, short := range shorts {
+		i := slices.IndexFunc(known, func(id digest.Sum) bool { return id.Short() == short })
+		if i < 0 {
+			return nil, fmt.Errorf("%w: %s", store.ErrNoManifest, short)
+		}
+		ids = append(ids, known[i])
+	}
+	return ids, nil
+}
+
+func (d *Depot) manifests(ids []digest.Sum) ([]*release.Manifest, error) {
+	manifests := make([]*release.Manifest, len(ids))
+	for i, id := range ids {
+		var err error
+		if manifests[i], err = d.store.Manifest(id); err != nil {
+			return nil, err
+		}
+	}
+	return manifests, nil
+}
+
+// unpack puts a patch's new chunks in the store, and returns its target.
+func (d *Depot) unpack(patch message.Patch, baseIDs []digest.Sum, read depot.PieceReader) (target *release.Manifest, err error) {
+	pieces := &pieceStream{}
+	err = d.withMending(baseIDs, func() error {
+		bases, err := d.manifests(baseIDs)
+		if err != nil {
+			return err
+		}
+		pieces = &pieceStream{read: read, count: message.PieceCount(patch.Size)}
+		if target, err = d.decode(pieces, bases, d.store, d.store); err != nil || target != nil {
+			return err
+		}
+		ids, err := d.resolve(patch.Target)
+		if err == nil {
+			target, err = d.store.Manifest(ids[0])
+		}
+		return err
+	})
+	switch {
+	case err == nil && target.ID().Short() != patch.Target:
+		return nil, fmt.Errorf("%w: it gives release %s, not %s", depot.ErrBadPatch, target.ID().Short(), patch.Target)
+	case err != nil && pieces.lost.Load():
+		return nil, errLostPiece
+	case err != nil && !isDamage(err) && d.ctx.Err() == nil && !errors.As(err, new(*fs.PathError)):
+		return nil, fmt.Errorf("%w: %w", depot.ErrBadPatch, err)
+	}
+	return target, err
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, release.ErrMissing) || errors.Is(err, store.ErrNoManifest)
+}
+
+// withMending runs work again whenever it meets damage that the site's other
+// members can mend. What they cannot is then listed in Damaged.
+func (d *Depot) withMending(ids []digest.Sum, work func() error) error {
+	err := work()
+	for attempt := 0; attempt < 2 && isDamage(err); attempt++ {
+		var unmended error
+		for _, id := range ids {
+			// Reading it all finds the rest of the damage, so one repair is enough.
+			if d.store.Examine(id) {
+				d.notify()
+			}
+			unmended = errors.Join(unmended, d.fetch(d.ctx, id))
+		}
+		// The work may not need what is still missing.
+		if err = work(); unmended != nil {
+			break
+		}
+	}
+	return err
+}
+
+var errLostPiece = errors.New("a piece of the patch is missing")
+
+// pieceStream reads a patch from its pieces.
+type pieceStream struct {
+	read        depot.PieceReader
+	next, count int
+	rest        []byte
+	lost        atomic.Bool
+}
+
+func (p *pieceStream) Read(buf []byte) (int, error) {
+	if len(p.rest) == 0 {
+		if p.next == p.count {
+			return 0, io.EOF
+		}
+		data, ok := p.read(p.next)
+		if !ok {
+			p.lost.Store(true)
+			return 0, errLostPiece
+		}
+		p.rest, p.next = data, p.next+1
+	}
+	n := copy(buf, p.rest)
+	p.rest = p.rest[n:]
+	return n, nil
+}

@@ -1,0 +1,84 @@
+package ondisk
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lodestar/internal/platform/wait"
+)
+
+// collectGarbage deletes nothing before the first Retain. Until then the node has not
+// said what it needs, and a release that only this depot holds could be lost.
+func (d *Depot) collectGarbage() {
+	d.mu.Lock()
+	started := d.retained != nil
+	d.mu.Unlock()
+	if !started {
+		return
+	}
+	dropped, err := d.store.Drop(d.Retains)
+	if dropped {
+		d.notify()
+	}
+	if d.garbage.Swap(false) || dropped {
+		complete := false
+		if err == nil {
+			complete, err = d.store.Sweep()
+		}
+		if !complete {
+			d.sweepAgain.Reset(sweepRetry)
+		}
+	}
+	if err != nil {
+		d.config.Loop.Log().Warn("collecting garbage failed", "error", err)
+	}
+}
+
+const sweepRetry = 10 * time.Second
+
+// findAndMendDamage tries the site's other copies before the node's logic hears
+// of damage, since that may ask the ground.
+func (d *Depot) findAndMendDamage() {
+	if !d.store.Audit() && len(d.store.Damaged()) == 0 {
+		return
+	}
+	for _, damage := range d.store.Damaged() {
+		err := d.fetch(d.ctx, damage.Release)
+		d.config.Loop.Log().Warn("a release was damaged on disk", "release", damage.Release.Short(), "chunks", len(damage.Chunks), "mended", err == nil)
+	}
+	d.notify()
+}
+
+func (d *Depot) scrub() {
+	every := time.Duration(float64(scrubEvery) / d.config.Loop.Speed())
+	for pause := time.Second; wait.For(d.ctx, pause); pause = every/2 + rand.N(every) {
+		d.store.Scrub(d.ctx, scrubRate)
+		d.audit.raise()
+	}
+}
+
+// signal asks for a chore. Requests made while it waits or runs are merged.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// whenRaised rests after each run, so that a chore takes a tenth of a core at most.
+func (d *Depot) whenRaised(s signal, chore func()) {
+	for {
+		select {
+		case <-s:
+		case <-d.ctx.Done():
+			return
+		}
+		start := time.Now()
+		chore()
+		wait.For(d.ctx, 9*time.Since(start))
+	}
+}

@@ -1,0 +1,163 @@
+// Package ondisk has the real depots: a chunk store, filled by patches, uploads
+// and the site's other members. It owns a node's chunks and patches on disk. What to
+// keep, build or send is its caller's to decide, and it never reads the ledger or a link.
+package ondisk
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/store"
+	"lodestar/internal/platform/heaplimit"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+// Config places a depot in its site.
+type Config struct {
+	Dir  string
+	Loop loop.Loop
+	Self lan.Peer
+	// Machines is how many agents the site has.
+	Machines int
+	// Client reaches the other members' Handlers, at URL + "/content/". URL is
+	// "" for a member with no known address. Both are used off the loop.
+	Client *http.Client
+	URL    func(lan.Peer) string
+}
+
+const (
+	// arrivalGrace is how long, by the wall clock, a release that the node's
+	// logic did not ask for is kept for an intent to name it.
+	arrivalGrace = 10 * time.Minute
+	scrubRate    = 32 << 20
+	scrubEvery   = 6 * time.Hour
+)
+
+// Depot is a controller's or an agent's depot. It implements depot.Cluster.
+type Depot struct {
+	config Config
+	store  *store.Store
+	// memory is shared by all the patches that are being worked on.
+	memory *patch.Budget
+	// ctx ends at Close, which waits for workers.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	collect, audit signal
+	// garbage says that chunks of no release may be in the store.
+	garbage atomic.Bool
+	// sweepAgain follows a sweep that had to spare some. Each reads every manifest, so Retain does not hasten it.
+	sweepAgain *time.Timer
+	swarms     swarms
+	// fetches and installs run one at a time for each release and directory.
+	fetches  turns[digest.Sum]
+	installs turns[string]
+
+	mu sync.Mutex
+	// retained is nil before the first Retain. It also holds what arrived since the last.
+	retained map[digest.Sum]bool
+	watchers []func()
+}
+
+// Open loads or creates a depot.
+func Open(config Config) (*Depot, error) {
+	heaplimit.Start()
+	d := &Depot{config: config, memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
+	var err error
+	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
+		return nil, err
+	}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.sweepAgain = time.AfterFunc(0, func() {
+		d.garbage.Store(true)
+		d.collect.raise()
+	})
+	d.audit.raise()
+	d.workers.Go(func() { d.whenRaised(d.collect, d.collectGarbage) })
+	d.workers.Go(func() { d.whenRaised(d.audit, d.findAndMendDamage) })
+	// An agent's copy is never the only one that matters, and is checked at each use.
+	if !config.Self.Machine {
+		d.workers.Go(d.scrub)
+	}
+	return d, nil
+}
+
+// Close stops the depot's work. Calls in progress fail.
+func (d *Depot) Close() error {
+	d.cancel()
+	d.workers.Wait()
+	return d.store.Close()
+}
+
+// Has implements depot.Depot.
+func (d *Depot) Has(id digest.Sum) bool { return d.store.Has(id) }
+
+// Releases implements depot.Depot.
+func (d *Depot) Releases() []digest.Sum {
+	return slices.DeleteFunc(d.store.Known(), func(id digest.Sum) bool { return !d.store.Has(id) })
+}
+
+// Damaged implements depot.Depot.
+func (d *Depot) Damaged() []message.Damage { return d.store.Damaged() }
+
+// Watch implements depot.Depot.
+func (d *Depot) Watch(changed func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.watchers = append(d.watchers, changed)
+}
+
+func (d *Depot) notify() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, changed := range d.watchers {
+		d.config.Loop.Post(changed)
+	}
+}
+
+// Retain implements depot.Depot.
+func (d *Depot) Retain(ids []digest.Sum) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.retained = setOf(ids)
+	d.collect.raise()
+}
+
+// since is the wall time that some work took, as logs show it.
+func since(began time.Time) time.Duration { return time.Since(began).Round(time.Millisecond) }
+
+func setOf(ids []digest.Sum) map[digest.Sum]bool {
+	set := make(map[digest.Sum]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+// keepUntilRetain covers a new release until the caller has had its say.
+func (d *Depot) keepUntilRetain(id digest.Sum) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.retained != nil {
+		d.retained[id] = true
+	}
+}
+
+// keepAWhile covers releases, present or on their way, for arrivalGrace.
+func (d *Depot) keepAWhile(ids ...digest.Sum) {
+	letGo := d.store.Hold(ids...)
+	time.AfterFunc(arrivalGrace, func() {
+		letGo()
+		d.collect.raise()
+	})
+}

@@ -1,0 +1,195 @@
+package ondisk
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/wire"
+)
+
+const (
+	fetchStreams = 4
+	// Batches are small so that chunks arrive nearly in order, which those behind
+	// in line depend on once this member has had to begin again with another peer.
+	batchBytes  = 1 << 20
+	batchChunks = 4096
+)
+
+// Fetch implements depot.Depot.
+func (d *Depot) Fetch(id digest.Sum, done func(error)) {
+	letGo := d.store.Hold(id)
+	var err error
+	d.config.Loop.Go(func() { err = d.fetch(d.ctx, id) }, func() {
+		d.keepUntilRetain(id)
+		letGo()
+		done(err)
+	})
+}
+
+// fetch makes a release whole and durable here.
+func (d *Depot) fetch(ctx context.Context, id digest.Sum) error {
+	defer d.store.Hold(id)()
+	defer d.fetches.take(id)()
+	lease := d.store.Lease()
+	defer lease.Close()
+	m, _ := d.store.Manifest(id)
+	var err error
+	if m == nil || len(d.store.Missing(m)) > 0 {
+		m, err = d.gather(ctx, id, m)
+	} else if d.store.Has(id) {
+		return nil
+	}
+	if err == nil {
+		err = d.commit(m)
+	}
+	if err != nil && m != nil {
+		d.garbage.Store(true)
+	}
+	return err
+}
+
+func (d *Depot) commit(m *release.Manifest) error {
+	if err := d.store.Commit(m); err != nil {
+		return err
+	}
+	d.notify()
+	if len(d.store.Damaged()) > 0 {
+		d.audit.raise() // The new chunks may mend other releases.
+	}
+	return nil
+}
+
+// gather brings the manifest, if m is nil, and the chunks that are missing.
+func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) (*release.Manifest, error) {
+	failure, joined := depot.ErrAbsent, false
+	// pull reports whether there is no use in asking anyone else.
+	pull := func(peer lan.Peer) bool {
+		err := d.pullChunks(ctx, peer, m)
+		if len(d.store.Missing(m)) == 0 {
+			failure = nil
+		} else if err != nil {
+			failure = err
+		}
+		return failure == nil || errors.As(err, new(storeError))
+	}
+asking:
+	for peer := range d.sources(ctx, id) {
+		if m == nil {
+			var err error
+			if m, err = d.pullManifest(ctx, peer, id); err != nil {
+				if !errors.Is(err, errNotFound) {
+					failure = err
+				}
+				continue
+			}
+		}
+		if !joined {
+			joined = true
+			for elder := range d.joinSwarm(ctx, m) {
+				if pull(elder) {
+					break asking
+				}
+			}
+		}
+		if pull(peer) {
+			break
+		}
+	}
+	if failure != nil {
+		return m, fmt.Errorf("fetching release %s: %w", id.Short(), failure)
+	}
+	return m, nil
+}
+
+// storeError is a failure of this node's disk, which no other peer can help.
+type storeError struct{ error }
+
+func (e storeError) Unwrap() error { return e.error }
+
+func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) (*release.Manifest, error) {
+	data, err := d.call(ctx, stallTimeout, peer, http.MethodGet, "manifests/"+id.String(), release.MaxManifest)
+	if err != nil {
+		return nil, err
+	}
+	if digest.Of(data) != id {
+		return nil, fmt.Errorf("%s sent the wrong manifest", peer)
+	}
+	return d.store.Decode(data)
+}
+
+// chunkSource is a peer, as the streams of one pull share it.
+type chunkSource struct {
+	peer     lan.Peer
+	patience time.Duration
+	// received counts chunks.
+	received atomic.Int64
+}
+
+// pullChunks takes whichever of the missing chunks a peer has. Every member
+// asks in the manifest's order, so they can be passed on as they arrive.
+func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, m *release.Manifest) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	source := &chunkSource{peer: peer, patience: stallTimeout}
+	if peer.Machine && d.config.Self.Machine {
+		source.patience = elderTimeout
+		go func(ctx context.Context) {
+			d.watchElder(ctx, peer, m.ID(), &source.received)
+			cancel(errStalled)
+		}(ctx)
+	}
+	streams, ctx := errgroup.WithContext(ctx)
+	streams.SetLimit(fetchStreams)
+	for batch := range m.Batches(d.store.Missing(m), batchBytes, batchChunks) {
+		streams.Go(func() error {
+			chunks := make([]release.Chunk, len(batch))
+			for i, position := range batch {
+				chunks[i] = m.Chunks()[position]
+			}
+			return d.pullBatch(ctx, source, m.ID(), chunks)
+		})
+	}
+	return streams.Wait()
+}
+
+func (d *Depot) pullBatch(ctx context.Context, source *chunkSource, id digest.Sum, chunks []release.Chunk) error {
+	response, err := d.request(ctx, source.patience, source.peer, http.MethodPost, "chunks/"+id.String(), wire.Encode(chunks))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	in, buf := bufio.NewReader(response.Body), make([]byte, release.MaxChunk)
+	for _, chunk := range chunks {
+		if present, err := in.ReadByte(); err != nil {
+			return err
+		} else if present == 0 {
+			continue
+		}
+		data := buf[:chunk.Size]
+		if _, err := io.ReadFull(in, data); err != nil {
+			return err
+		}
+		if release.ChunkOf(data) != chunk {
+			return fmt.Errorf("%s sent a wrong chunk", source.peer)
+		}
+		source.received.Add(1)
+		if err := d.store.Put(chunk, data); err != nil {
+			return storeError{err}
+		}
+	}
+	// Reaching the end lets the connection be used again.
+	_, _ = in.ReadByte()
+	return nil
+}

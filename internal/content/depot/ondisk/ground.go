@@ -1,0 +1,203 @@
+package ondisk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/related"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/upload"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+// groundMemory lets two or three large programs be patched at once.
+const groundMemory = 1 << 30
+
+// Ground is a ground replica's depot. It implements depot.Ground.
+type Ground struct {
+	*Depot
+	patches *patches
+	uploads *upload.Server
+	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
+	uploaded map[digest.Sum]*time.Timer
+
+	finder related.Finder
+}
+
+var (
+	_ depot.Ground  = (*Ground)(nil)
+	_ depot.Cluster = (*Depot)(nil)
+)
+
+// OpenGround loads or creates a ground replica's depot.
+func OpenGround(config Config) (*Ground, error) {
+	if err := os.RemoveAll(filepath.Join(config.Dir, incomingDir)); err != nil {
+		return nil, err
+	}
+	d, err := Open(config)
+	if err != nil {
+		return nil, err
+	}
+	g := &Ground{Depot: d, uploaded: map[digest.Sum]*time.Timer{}}
+	// Patches are made and checked from one budget, so that a check does not wait while memory lies idle.
+	d.memory = patch.NewBudget(groundMemory)
+	if g.patches, err = openPatches(filepath.Join(config.Dir, "patches")); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
+	g.finder.Source, g.finder.Has = d.store, d.store.Has
+	// A restart may have come in the middle of an upload, or between Secure and its intent.
+	// Sparing all for arrivalGrace keeps an intent from naming a release that was just collected.
+	time.AfterFunc(arrivalGrace, d.store.Lease().Close)
+	d.keepAWhile(d.store.Known()...)
+	return g, nil
+}
+
+// Handler serves /content/ to the other replicas.
+func (g *Ground) Handler() http.Handler {
+	mux := g.routes()
+	mux.Handle("POST /content/v1/copies/{id}", withID(g.serveCopy))
+	mux.Handle("GET /content/v1/patches/{id}", withID(g.patches.serve))
+	return mux
+}
+
+func (g *Ground) commitUpload(m *release.Manifest) error {
+	g.keepUpload(m.ID())
+	if g.store.Has(m.ID()) && len(g.store.Missing(m)) == 0 {
+		return nil
+	}
+	return g.commit(m)
+}
+
+// Secure implements depot.Ground. It returns with the faster of the other two
+// replicas, and the slower carries on.
+func (g *Ground) Secure(id digest.Sum, done func(error)) {
+	g.keepAWhile(id)
+	var err error
+	g.config.Loop.Go(func() { err = g.secure(id) }, func() { done(err) })
+}
+
+func (g *Ground) secure(id digest.Sum) error {
+	if err := g.fetch(g.ctx, id); err != nil {
+		return err
+	}
+	peers := g.otherReplicas()
+	answers := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			response, err := g.request(g.ctx, stallTimeout, peer, http.MethodPost, "copies/"+id.String(), nil)
+			if err == nil {
+				err = awaitCopy(response)
+			}
+			answers <- err
+		}()
+	}
+	var failures error
+	for range peers {
+		err := <-answers
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return fmt.Errorf("no other replica could store release %s: %w", id.Short(), failures)
+}
+
+// A replica that is asked to copy a release sends copyBusy every second, so
+// that a long copy can be told from a frozen replica, and then copyDone or why not.
+const (
+	copyBusy = "."
+	copyDone = "done"
+)
+
+func (g *Ground) serveCopy(w http.ResponseWriter, _ *http.Request, id digest.Sum) {
+	g.keepAWhile(id)
+	result := make(chan error, 1)
+	go func() { result <- g.fetch(g.ctx, id) }()
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case err := <-result:
+			if err != nil {
+				_, _ = fmt.Fprintf(w, "%s: %v", g.config.Self, err)
+			} else {
+				_, _ = fmt.Fprint(w, copyDone)
+			}
+			return
+		case <-tick:
+			_, _ = fmt.Fprint(w, copyBusy)
+			_ = http.NewResponseController(w).Flush()
+		}
+	}
+}
+
+func awaitCopy(response *http.Response) error {
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if outcome := strings.TrimLeft(string(answer), copyBusy); err == nil && outcome != copyDone {
+		return errors.New(outcome)
+	}
+	return err
+}
+
+// Piece implements depot.Ground.
+func (g *Ground) Piece(patch digest.Sum, index int) (message.Piece, bool) {
+	return g.patches.piece(patch, index)
+}
+
+// HasPatch implements depot.Ground.
+func (g *Ground) HasPatch(patch digest.Sum) bool { return g.patches.has(patch) }
+
+// RetainPatches implements depot.Ground.
+func (g *Ground) RetainPatches(patches []digest.Sum) {
+	if g.patches.retain(setOf(patches)) {
+		g.config.Loop.Go(g.patches.collect, func() {})
+	}
+}
+
+// FetchPatch implements depot.Ground.
+func (g *Ground) FetchPatch(patch digest.Sum, done func(error)) {
+	var err error
+	g.config.Loop.Go(func() {
+		if g.patches.has(patch) {
+			return
+		}
+		for peer := range g.holders(g.ctx, g.otherReplicas(), "patches", patch) {
+			if err = g.pullPatch(peer, patch); err == nil {
+				return
+			}
+		}
+		if err == nil || errors.Is(err, errNotFound) {
+			err = fmt.Errorf("fetching patch %s: %w", patch.Short(), depot.ErrAbsent)
+		}
+	}, func() { done(err) })
+}
+
+func (g *Ground) pullPatch(peer lan.Peer, id digest.Sum) error {
+	response, err := g.request(g.ctx, stallTimeout, peer, http.MethodGet, "patches/"+id.String(), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	draft, err := g.patches.newDraft()
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := io.Copy(draft, response.Body); err != nil {
+		return err
+	}
+	if draft.tree().PatchID() != id {
+		return fmt.Errorf("%s sent the wrong patch", peer)
+	}
+	return g.patches.commit(draft)
+}

@@ -1,0 +1,75 @@
+package ondisk
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/guess"
+	"lodestar/internal/content/release"
+)
+
+// Measure implements depot.Ground.
+func (g *Ground) Measure(id digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
+	var measured depot.Measured
+	var err error
+	g.config.Loop.Go(func() { measured, err = g.measure(id, bases) }, func() { done(measured, err) })
+}
+
+func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, error) {
+	target, err := g.store.Manifest(id)
+	if err != nil {
+		return depot.Measured{}, fmt.Errorf("%w: %w", depot.ErrAbsent, err)
+	}
+	size := target.UniqueSize()
+	m := depot.Measured{Size: size, Added: slices.Repeat([]int64{size}, len(bases)), Guesses: make([]int64, len(bases))}
+	manifests, nearest := make([]*release.Manifest, len(bases)), -1
+	for i, baseID := range bases {
+		if manifests[i], err = g.store.Manifest(baseID); err != nil {
+			continue
+		}
+		// A base that lacks nothing, as after a canary, says nothing about the others.
+		if m.Added[i] = target.UniqueSize(manifests[i]); m.Added[i] > 0 && (nearest < 0 || m.Added[i] < m.Added[nearest]) {
+			nearest = i
+		}
+	}
+	// A guess reads all that changed, so that of the nearest base stands for the others.
+	var upgrade, install int64
+	var dearest []patch.Cost
+	if slices.Contains(manifests, nil) {
+		install, dearest = g.guess(target, nil, size)
+	}
+	if nearest >= 0 {
+		upgrade, dearest = g.guess(target, manifests[nearest], m.Added[nearest])
+	}
+	for i, base := range manifests {
+		switch {
+		case base == nil:
+			m.Guesses[i] = install
+		case m.Added[i] == 0:
+			m.Guesses[i] = guess.Least
+		default:
+			m.Guesses[i] = min(int64(float64(upgrade)*float64(m.Added[i])/float64(m.Added[nearest])), upgrade+m.Added[i]-m.Added[nearest])
+		}
+	}
+	m.Dearest = costsOf(dearest)
+	return m, nil
+}
+
+// guess falls back on the changed chunks, since a base may be only partly here.
+func (g *Ground) guess(target, base *release.Manifest, changed int64) (int64, []patch.Cost) {
+	bytes, dearest, err := guess.Patch(g.ctx, target, base, g.store)
+	if err != nil {
+		return changed, nil
+	}
+	return bytes, dearest
+}
+
+func costsOf(costs []patch.Cost) (same []depot.Cost) {
+	for _, cost := range costs {
+		same = append(same, depot.Cost{Path: cost.Path, Bytes: cost.Bytes, Why: cost.Why})
+	}
+	return same
+}

@@ -1,0 +1,272 @@
+package ondisk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
+	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/protocol/message"
+)
+
+// patches keeps each patch in a file named by its id:
+//
+//	bytes, the hash of each piece, len(bytes)(8)
+type patches struct {
+	dir string
+	// naming keeps a patch from being deleted as it is stored again.
+	naming sync.RWMutex
+
+	mu       sync.Mutex
+	all      map[digest.Sum]*storedPatch
+	retained map[digest.Sum]bool
+}
+
+type storedPatch struct {
+	// built is zero for a patch from before this start.
+	built time.Time
+	// tree is loaded at first use.
+	tree *pieceTree
+}
+
+type pieceTree struct {
+	*message.PieceTree
+	size int64
+}
+
+// patchGrace is how long a patch is kept for a shipment to name it.
+const patchGrace = time.Minute
+
+func openPatches(dir string) (*patches, error) {
+	if err := files.CheckFormat(dir, 1); err != nil {
+		return nil, err
+	}
+	names, err := files.Names(dir)
+	p := &patches{dir: dir, all: map[digest.Sum]*storedPatch{}}
+	for _, name := range names {
+		var id digest.Sum
+		if id.UnmarshalText([]byte(name)) == nil {
+			p.all[id] = &storedPatch{}
+		}
+	}
+	return p, err
+}
+
+func (p *patches) path(id digest.Sum) string { return filepath.Join(p.dir, id.String()) }
+
+func (p *patches) has(id digest.Sum) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.all[id] != nil
+}
+
+// piece drops a patch that proves damaged.
+func (p *patches) piece(id digest.Sum, index int) (message.Piece, bool) {
+	p.mu.Lock()
+	stored := p.all[id]
+	p.mu.Unlock()
+	if stored == nil {
+		return message.Piece{}, false
+	}
+	if file, err := os.Open(p.path(id)); err == nil {
+		defer file.Close()
+		if tree := p.treeOf(id, stored, file); tree != nil {
+			if index < 0 || index >= message.PieceCount(tree.size) {
+				return message.Piece{}, false
+			}
+			piece := tree.Piece(index, make([]byte, message.PieceLen(tree.size, index)))
+			_, err := file.ReadAt(piece.Data, int64(index)*message.PieceSize)
+			if proven, ok := piece.PatchID(); err == nil && ok && proven == id {
+				return piece, true
+			}
+		}
+	}
+	p.remove(id, stored)
+	return message.Piece{}, false
+}
+
+func (p *patches) treeOf(id digest.Sum, stored *storedPatch, file *os.File) *pieceTree {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if stored.tree == nil {
+		if tree := readTree(file); tree != nil && tree.PatchID() == id {
+			stored.tree = tree
+		}
+	}
+	return stored.tree
+}
+
+func readTree(file *os.File) *pieceTree {
+	var last [8]byte
+	end, err := file.Seek(-int64(len(last)), io.SeekEnd)
+	if err == nil {
+		_, err = file.ReadAt(last[:], end)
+	}
+	size := int64(binary.BigEndian.Uint64(last[:]))
+	if err != nil || size < 0 || size > end {
+		return nil
+	}
+	hashes := make([]byte, message.PieceCount(size)*sha256.Size)
+	if _, err := file.ReadAt(hashes, size); err != nil {
+		return nil
+	}
+	return newPieceTree(size, hashes)
+}
+
+func newPieceTree(size int64, hashes []byte) *pieceTree {
+	leaves := make([]digest.Sum, len(hashes)/sha256.Size)
+	for i := range leaves {
+		copy(leaves[i][:], hashes[i*sha256.Size:])
+	}
+	return &pieceTree{message.NewPieceTree(size, leaves), size}
+}
+
+// remove does nothing if the patch has been stored again.
+func (p *patches) remove(id digest.Sum, stored *storedPatch) {
+	p.naming.Lock()
+	defer p.naming.Unlock()
+	p.mu.Lock()
+	current := p.all[id] == stored
+	if current {
+		delete(p.all, id)
+	}
+	p.mu.Unlock()
+	if current {
+		_ = os.Remove(p.path(id))
+	}
+}
+
+// retain reports whether there is anything to collect.
+func (p *patches) retain(ids map[digest.Sum]bool) bool {
+	p.mu.Lock()
+	p.retained = ids
+	p.mu.Unlock()
+	return len(p.unwanted()) > 0
+}
+
+func (p *patches) unwanted() map[digest.Sum]*storedPatch {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	unwanted := map[digest.Sum]*storedPatch{}
+	for id, stored := range p.all {
+		if !p.retained[id] && time.Since(stored.built) > patchGrace {
+			unwanted[id] = stored
+		}
+	}
+	return unwanted
+}
+
+func (p *patches) collect() {
+	for id, stored := range p.unwanted() {
+		p.remove(id, stored)
+	}
+}
+
+// serve sends a patch's bytes, and stops short if it is damaged.
+func (p *patches) serve(w http.ResponseWriter, r *http.Request, id digest.Sum) {
+	if !p.has(id) {
+		http.NotFound(w, r)
+		return
+	}
+	for index := 0; r.Method != http.MethodHead; index++ {
+		piece, ok := p.piece(id, index)
+		if !ok {
+			return
+		}
+		if _, err := w.Write(piece.Data); err != nil {
+			return
+		}
+	}
+}
+
+// patchDraft hashes a patch's pieces as it is written.
+type patchDraft struct {
+	file   files.Draft
+	size   int64
+	piece  hash.Hash
+	hashes []byte
+	// dearest are the files that cost the most.
+	dearest []patch.Cost
+}
+
+func (p *patches) newDraft() (*patchDraft, error) {
+	file, err := files.NewDraft(p.dir)
+	return &patchDraft{file: file, piece: sha256.New()}, err
+}
+
+// encrypted copies a draft, and checks that it read the bytes that the key is for.
+func (p *patches) encrypted(plain *patchDraft, key message.PatchKey) (*patchDraft, error) {
+	draft, err := p.newDraft()
+	if err != nil {
+		return nil, err
+	}
+	hashes, buf := plain.allHashes(), make([]byte, message.PieceSize)
+	for index := 0; index < message.PieceCount(plain.size) && err == nil; index++ {
+		data := buf[:message.PieceLen(plain.size, index)]
+		if _, err = plain.file.ReadAt(data, int64(index)*message.PieceSize); err != nil {
+			break
+		}
+		if message.PieceHash(data) != digest.Sum(hashes[index*sha256.Size:]) {
+			err = errors.New("the patch was damaged on disk after it was checked")
+			break
+		}
+		key.Stream(index).XORKeyStream(data, data)
+		_, err = draft.Write(data)
+	}
+	if err != nil {
+		draft.Discard()
+		return nil, err
+	}
+	return draft, nil
+}
+
+func (d *patchDraft) Write(data []byte) (int, error) {
+	if _, err := d.file.Write(data); err != nil {
+		return 0, err
+	}
+	for rest := data; len(rest) > 0; {
+		if d.size > 0 && d.size%message.PieceSize == 0 {
+			d.hashes = d.piece.Sum(d.hashes)
+			d.piece.Reset()
+		}
+		n := min(len(rest), int(message.PieceSize-d.size%message.PieceSize))
+		d.piece.Write(rest[:n])
+		rest, d.size = rest[n:], d.size+int64(n)
+	}
+	return len(data), nil
+}
+
+func (d *patchDraft) Discard() { d.file.Discard() }
+
+func (d *patchDraft) reader() io.Reader { return io.NewSectionReader(d.file, 0, d.size) }
+
+func (d *patchDraft) allHashes() []byte { return d.piece.Sum(bytes.Clone(d.hashes)) }
+
+func (d *patchDraft) tree() *pieceTree { return newPieceTree(d.size, d.allHashes()) }
+
+func (p *patches) commit(draft *patchDraft) error {
+	if _, err := draft.file.Write(binary.BigEndian.AppendUint64(draft.allHashes(), uint64(draft.size))); err != nil {
+		return err
+	}
+	tree := draft.tree()
+	stored := &storedPatch{built: time.Now(), tree: tree}
+	p.naming.RLock()
+	defer p.naming.RUnlock()
+	if err := draft.file.Commit(tree.PatchID().String()); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.all[tree.PatchID()] = stored
+	return nil
+}

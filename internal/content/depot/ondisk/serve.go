@@ -1,0 +1,102 @@
+package ondisk
+
+import (
+	"io"
+	"net/http"
+	"strconv"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/wire"
+)
+
+// Handler serves /content/ to the site's other members. Whoever mounts it
+// must admit only them.
+func (d *Depot) Handler() http.Handler { return d.routes() }
+
+func (d *Depot) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("HEAD /content/v1/releases/{id}", withID(d.serveHas))
+	mux.Handle("GET /content/v1/manifests/{id}", withID(d.serveManifest))
+	mux.Handle("POST /content/v1/chunks/{id}", withID(d.serveChunks))
+	mux.Handle("POST /content/v1/swarms/{id}/{machine}/{lacking}", withID(d.serveJoin))
+	return mux
+}
+
+func withID(serve func(http.ResponseWriter, *http.Request, digest.Sum)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var id digest.Sum
+		if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		serve(w, r, id)
+	}
+}
+
+func (d *Depot) serveHas(w http.ResponseWriter, r *http.Request, id digest.Sum) {
+	if !d.store.Has(id) {
+		http.NotFound(w, r)
+	}
+}
+
+func (d *Depot) serveManifest(w http.ResponseWriter, r *http.Request, id digest.Sum) {
+	m, err := d.store.Manifest(id)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	_, _ = w.Write(m.Encode())
+}
+
+// serveChunks answers each chunk asked for with a 0, or with a 1 and its bytes.
+func (d *Depot) serveChunks(w http.ResponseWriter, r *http.Request, id digest.Sum) {
+	body, _ := io.ReadAll(io.LimitReader(r.Body, 64*batchChunks))
+	chunks, err := wire.Decode[[]release.Chunk](body)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	buf := make([]byte, 1, 1+release.MaxChunk)
+	for _, chunk := range chunks {
+		d.awaitChunk(w, r, id, chunk)
+		buf[0] = 1
+		if buf, err = d.store.Append(buf[:1], chunk); err != nil {
+			buf[0] = 0
+		}
+		if _, err := w.Write(buf); err != nil {
+			return
+		}
+	}
+}
+
+// awaitChunk holds an agent's answer while its own fetch may yet bring the
+// chunk. Replicas never wait, since two of them could wait for each other.
+func (d *Depot) awaitChunk(w http.ResponseWriter, r *http.Request, id digest.Sum, chunk release.Chunk) {
+	if !d.config.Self.Machine || d.store.Arrival(chunk) == nil {
+		return
+	}
+	fetching := d.fetches.current(id)
+	if fetching == nil {
+		return
+	}
+	_ = http.NewResponseController(w).Flush()
+	for arrival := d.store.Arrival(chunk); arrival != nil; arrival = d.store.Arrival(chunk) {
+		select {
+		case <-arrival:
+		case <-fetching:
+			return
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+func (d *Depot) serveJoin(w http.ResponseWriter, r *http.Request, id digest.Sum) {
+	machine, err := strconv.Atoi(r.PathValue("machine"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	_, _ = w.Write(wire.Encode(d.swarms.join(id, machine)))
+}

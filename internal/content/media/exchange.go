@@ -1,0 +1,147 @@
+package media
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// Exchange hands notices to and from a running node. Its methods block, and are
+// called off the loop.
+type Exchange struct {
+	Loop loop.Loop
+	Node *custody.Node
+	// KV is the node's.
+	KV disk.KV
+}
+
+// ErrRefused is wrapped by Inject for notices that the node will not take.
+var ErrRefused = errors.New("a notice was refused")
+
+// Inject returns once every notice that the node takes is durable.
+func (e Exchange) Inject(ctx context.Context, notices [][]byte) error {
+	_, err := loop.Ask(ctx, e.Loop, func(done func(struct{}, error)) {
+		var refusal error
+		for _, signed := range notices {
+			if err := e.Node.Inject(signed); err != nil {
+				refusal = fmt.Errorf("%w: %w", ErrRefused, err)
+			}
+		}
+		e.KV.Sync(func() { done(struct{}{}, refusal) })
+	})
+	return err
+}
+
+// NoticesPath, followed by a site's name, is where a replica serves its Exchange
+// to the site's other members.
+const NoticesPath = "/media/v1/notices/"
+
+// ServeHTTP answers with a Label of the notices that wait here for a site.
+func (e Exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	label, err := loop.Ask(r.Context(), e.Loop, func(done func(Label, error)) {
+		label := Label{Site: strings.TrimPrefix(r.URL.Path, NoticesPath)}
+		members := e.Node.Charter().Members
+		i := slices.IndexFunc(members, func(m message.Member) bool { return m.Name == label.Site })
+		if i < 0 {
+			done(label, fmt.Errorf("the fleet has no site named %q", label.Site))
+			return
+		}
+		label.To, label.ForGround = members[i].Node, members[i].Role == message.Ground
+		label.Notices = e.Node.Carry(label.To)
+		done(label, nil)
+	})
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	}
+	_, _ = w.Write(wire.Encode(label))
+}
+
+const gatherTimeout = 3 * time.Second
+
+// Gather addresses a file to a site, with the newest notices that wait for it
+// on any of the replicas at urls. It asks them all, since the leader signs a
+// notice only when it can leave, and the others do not have it before.
+func Gather(ctx context.Context, client *http.Client, urls []string, site string) (Label, error) {
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
+	labels, failures := make([]Label, len(urls)), make([]error, len(urls))
+	var asking sync.WaitGroup
+	for i, base := range urls {
+		asking.Go(func() { labels[i], failures[i] = ask(ctx, client, base+NoticesPath+url.PathEscape(site)) })
+	}
+	asking.Wait()
+	answered := slices.Index(failures, nil)
+	if answered < 0 {
+		return Label{}, errors.Join(errors.New("no replica answered"), errors.Join(failures...))
+	}
+	var all [][]byte
+	for _, label := range labels {
+		all = append(all, label.Notices...)
+	}
+	labels[answered].Notices = newest(all)
+	return labels[answered], nil
+}
+
+func ask(ctx context.Context, client *http.Client, target string) (Label, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return Label{}, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return Label{}, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxLabel))
+	if err != nil {
+		return Label{}, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return Label{}, fmt.Errorf("%s: %.200s", request.URL.Host, bytes.TrimSpace(answer))
+	}
+	return wire.Decode[Label](answer)
+}
+
+// newest keeps one notice for each slot. The charter comes first, since it may
+// name the keys that sign the rest.
+func newest(all [][]byte) (kept [][]byte) {
+	var parsed []message.Notice
+	places := map[message.Slot]int{}
+	for _, signed := range all {
+		notice, err := message.ParseNotice(signed)
+		switch at, seen := places[notice.Slot]; {
+		case err != nil:
+		case !seen:
+			places[notice.Slot], parsed, kept = len(kept), append(parsed, notice), append(kept, signed)
+		case notice.Stamp.Compare(parsed[at].Stamp) > 0:
+			parsed[at], kept[at] = notice, signed
+		}
+	}
+	if at := slices.IndexFunc(parsed, func(n message.Notice) bool { return n.Slot.Kind == message.KindCharter }); at > 0 {
+		kept[0], kept[at] = kept[at], kept[0]
+	}
+	return kept
+}
+
+// Keep drops the notices whose kind keep refuses.
+func (l *Label) Keep(keep func(message.Kind) bool) {
+	l.Notices = slices.DeleteFunc(l.Notices, func(signed []byte) bool {
+		notice, _ := message.ParseNotice(signed)
+		return !keep(notice.Slot.Kind)
+	})
+}

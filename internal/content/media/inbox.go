@@ -1,0 +1,147 @@
+package media
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/disk/files"
+)
+
+const (
+	inboxName = "inbox"
+	suffix    = ".media"
+	lookEvery = time.Second
+	// retryAfter spaces attempts after a failure that may pass, such as a full disk.
+	retryAfter = 10 * time.Second
+	// claimWithin is how long a file's releases are kept for an intent to claim them.
+	claimWithin = 24 * time.Hour
+)
+
+// ErrWrongSite is returned for a file that was exported for another site.
+var ErrWrongSite = errors.New("the media file is for another site")
+
+// Deliver checks a file and leaves it in the data directory of one of a site's
+// nodes, which takes it in within a second, or when it next starts.
+func Deliver(ctx context.Context, r io.Reader, data string, site contact.Node, unseal Unseal) (Contents, error) {
+	inbox := filepath.Join(data, inboxName)
+	for _, dir := range []string{data, inbox} {
+		if _, err := os.Stat(dir); err == nil {
+			continue
+		}
+		if err := errors.Join(os.MkdirAll(dir, 0o755), files.SyncDir(filepath.Dir(dir))); err != nil {
+			return Contents{}, err
+		}
+		adoptOwner(dir)
+	}
+	return Copy(ctx, filepath.Join(inbox, rand.Text()+suffix), r, func(file *Reader) error {
+		if file.To != site {
+			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
+		}
+		return file.Decrypt(unseal)
+	})
+}
+
+// Depot is where an Inbox puts releases.
+type Depot interface {
+	// Unload stores a file's releases, and keeps them until letGo is called.
+	Unload(file *Reader) (letGo func(), err error)
+	// Retains reports whether the node's logic has asked to keep a release.
+	Retains(id digest.Sum) bool
+}
+
+// Inbox takes in the files that Deliver leaves for a node.
+type Inbox struct {
+	Data   string
+	Depot  Depot
+	Unseal Unseal
+	// Inject hands notices to the node, and returns once they are durable.
+	Inject func(ctx context.Context, notices [][]byte) error
+	Log    *slog.Logger
+}
+
+// arrival is a file that has been tried. It stays in the inbox until its
+// releases are claimed, so that a restart in between loses nothing.
+type arrival struct {
+	at       time.Time
+	releases []digest.Sum
+	// letGo is nil if the attempt failed.
+	letGo func()
+}
+
+// Run watches the inbox until ctx ends.
+func (in Inbox) Run(ctx context.Context) {
+	dir, arrivals := filepath.Join(in.Data, inboxName), map[string]arrival{}
+	for tick := time.Tick(lookEvery); ctx.Err() == nil; {
+		entries, _ := os.ReadDir(dir)
+		for _, entry := range entries {
+			path := filepath.Join(dir, entry.Name())
+			if a := arrivals[path]; strings.HasSuffix(path, suffix) && a.letGo == nil && time.Since(a.at) > retryAfter {
+				arrivals[path] = in.take(ctx, path)
+			}
+		}
+		for path, a := range arrivals {
+			unclaimed := slices.ContainsFunc(a.releases, func(id digest.Sum) bool { return !in.Depot.Retains(id) })
+			if a.letGo != nil && (!unclaimed || time.Since(a.at) > claimWithin) {
+				_ = os.Remove(path)
+				a.letGo()
+				delete(arrivals, path)
+			}
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (in Inbox) take(ctx context.Context, path string) arrival {
+	a, err := in.unload(ctx, path)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		in.Log.Error("carried media were damaged after their import; import them again", "error", err)
+		_ = os.Remove(path)
+	case err != nil:
+		in.Log.Warn("carried media will be tried again", "error", err)
+	default:
+		in.Log.Info("took in carried media", "releases", len(a.releases))
+	}
+	a.at = time.Now()
+	return a
+}
+
+func (in Inbox) unload(ctx context.Context, path string) (arrival, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return arrival{}, err
+	}
+	defer file.Close()
+	reader, err := NewReader(file)
+	if err == nil {
+		err = reader.Decrypt(in.Unseal)
+	}
+	if err != nil {
+		return arrival{}, err
+	}
+	letGo, err := in.Depot.Unload(reader)
+	if err != nil {
+		return arrival{}, err
+	}
+	if err := in.Inject(ctx, reader.Notices); errors.Is(err, ErrRefused) {
+		in.Log.Error("carried media hold a notice that this site cannot take", "error", err)
+	} else if err != nil {
+		letGo()
+		return arrival{}, err
+	}
+	return arrival{releases: reader.Releases, letGo: letGo}, nil
+}

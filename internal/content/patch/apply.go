@@ -1,0 +1,357 @@
+package patch
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/patch/delta"
+	"lodestar/internal/content/patch/mix"
+	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/content/patch/scratch"
+	"lodestar/internal/content/release"
+)
+
+// ApplyOptions are Apply's settings. The zero value is ready.
+type ApplyOptions struct {
+	// MaxSize refuses a target that is larger. Zero means release.MaxSize.
+	MaxSize int64
+	// TempDir holds what is inflated. "" means the system's.
+	TempDir string
+	// Memory is for the units being decoded, and may be shared with other calls. Nil means ApplyMemory.
+	Memory *Budget
+}
+
+// Apply reads a patch and returns its target. held must include every release
+// that the patch's Header names, and source must serve their chunks. The
+// target's other chunks go to sink, even if Apply fails later.
+//
+// The patch may be hostile. The result matches Header.Target, which guards
+// against accidents only: a caller that knows the whole id must compare it.
+func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, source release.Source, sink release.Sink, o ApplyOptions) (*release.Manifest, error) {
+	r := bufio.NewReader(patch)
+	header, err := ReadHeader(r)
+	if err != nil {
+		return nil, err
+	}
+	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
+	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: source, tempDir: o.TempDir}, sink: sink, limit: limit}
+	a.memory = cmp.Or(o.Memory, NewBudget(ApplyMemory))
+	var first *release.Manifest
+	space := limit
+	for _, id := range header.Bases {
+		i := slices.IndexFunc(held, func(m *release.Manifest) bool { return m.ID().Short() == id })
+		if i < 0 {
+			return nil, fmt.Errorf("%w: it needs release %s", ErrBase, id)
+		}
+		first, space = cmp.Or(first, held[i]), space+held[i].Size()
+		a.roots = append(a.roots, newRoot(len(a.roots), held[i].Entries()))
+	}
+	entries, err := a.readListing(r, first, max(limit, 16<<20))
+	if err != nil {
+		return nil, err
+	}
+	a.roots[0] = newRoot(0, entries)
+	a.innerLimit = min(space*maxExpansion*maxDepth+1<<20, maxScratch)
+	a.store = scratch.New(o.TempDir, a.innerLimit)
+	err = errors.Join(a.apply(r), a.store.Close())
+	if errors.Is(err, scratch.ErrFull) || isUnsuitable(err) {
+		return nil, malformed("%w", err)
+	} else if err != nil {
+		return nil, err
+	}
+
+	for i, file := range a.roots[0].parts {
+		if entry := a.roots[0].files.entry(i); file != nil {
+			entry.Chunks = file.chunks
+		} else if err := a.grow(entry.Size()); err != nil {
+			return nil, err
+		}
+	}
+	target, err := release.New(entries)
+	if err != nil {
+		return nil, malformed("%w", err)
+	} else if target.ID().Short() != header.Target {
+		return nil, malformed("it yields release %s, not %s", target.ID().Short(), header.Target)
+	}
+	return target, nil
+}
+
+type applier struct {
+	forest
+	sink   release.Sink
+	memory *Budget
+	// size counts the bytes of the target's files so far, and innerSize those of their parts.
+	size, innerSize   atomic.Int64
+	limit, innerLimit int64
+}
+
+func (a *applier) grow(n int64) error {
+	if a.size.Add(n) > a.limit {
+		return malformed("its target is past the limit of %d bytes", a.limit)
+	}
+	return nil
+}
+
+// Put implements release.Sink for the target's new chunks.
+func (a *applier) Put(chunk release.Chunk, data []byte) error {
+	if err := cmp.Or(a.grow(int64(chunk.Size)), a.ctx.Err()); err != nil {
+		return err
+	}
+	return a.sink.Put(chunk, data)
+}
+
+func (a *applier) apply(r *bufio.Reader) error {
+	plan, err := readSection(r, maxPlan)
+	if err != nil {
+		return err
+	}
+	var arena offheap.Arena
+	units, err := a.codePlan(mix.NewDecoder(&arena, planTableBits, plan))
+	arena.Free()
+	if err != nil {
+		return err
+	}
+	if err := a.openBases(); err != nil {
+		return err
+	}
+	if err := a.decodeUnits(r, units); err != nil {
+		return err
+	}
+	if _, err := r.ReadByte(); err == nil {
+		return malformed("it goes on after its end")
+	} else if err != io.EOF {
+		return err
+	}
+	return a.buildAll()
+}
+
+// openBases opens the containers whose parts the plan names, a depth at a time.
+func (a *applier) openBases() error {
+	var nodes []*node
+	for _, root := range a.roots[1:] {
+		nodes = append(nodes, root.parts...)
+	}
+	for len(nodes) > 0 {
+		nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == nil || n.mentioned == nil && (n.isFile() || !n.needsCuts) })
+		if err := each(a.ctx, nodes, a.prepare); err != nil {
+			return err
+		}
+		var deeper []*node
+		for _, n := range nodes {
+			deeper = slices.AppendSeq(deeper, maps.Values(n.mentioned))
+			n.parts = nil
+		}
+		nodes = deeper
+	}
+	return nil
+}
+
+func (a *applier) prepare(n *node) error {
+	if n.needsCuts && !n.isFile() {
+		if err := n.cut(); err != nil {
+			return err
+		}
+	}
+	if n.mentioned == nil {
+		return nil
+	}
+	if err := a.open(n, n.mentioned[container.RecipePart] != nil); err != nil {
+		return err
+	}
+	for index := range n.mentioned {
+		if index >= len(n.parts) {
+			return malformed("its plan names a part that %q lacks", n.name)
+		}
+	}
+	return nil
+}
+
+func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
+	group, ctx := errgroup.WithContext(a.ctx)
+	group.SetLimit(workers())
+	var fresh int64
+	start := func(runs []freshRun) error {
+		u, err := a.layOut(runs)
+		if err != nil {
+			return err
+		} else if fresh += int64(u.targetSize); fresh > a.limit+a.innerLimit {
+			return scratch.ErrFull
+		}
+		length, err := readLength(r, maxDelta(u.targetSize))
+		if err != nil {
+			return err
+		}
+		head, _ := r.Peek(min(length, delta.HeadSize)) // reading the whole will meet any error again
+		models, bulk := delta.DecodeDemand(head, length, u.sourceSize, u.targetSize)
+		giveBack, err := a.makeRoom(ctx, u, a.memory, models, bulk)
+		if err != nil {
+			return err
+		}
+		arena := &offheap.Arena{Disk: u.Disk}
+		var encoded []byte
+		err = offheap.Guard(func() error {
+			encoded = offheap.Spill[byte](arena, length)
+			return cutShort(u.Disk.Fill(encoded, r))
+		})
+		group.Go(func() error {
+			defer giveBack()
+			defer arena.Free()
+			if err != nil {
+				return err
+			}
+			return a.withUnit(u, u.sources, func() error { return a.decode(u, encoded) })
+		})
+		return err
+	}
+	for _, runs := range units {
+		if err := start(runs); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+	}
+	return group.Wait()
+}
+
+// decode makes a unit's runs, and puts each where its node will need it.
+func (a *applier) decode(u *unit, encoded []byte) error {
+	if err := delta.Decode(a.ctx, u.Unit, encoded); errors.Is(err, delta.ErrMalformed) {
+		return malformed("%w", err)
+	} else if err != nil {
+		return err
+	}
+	type output struct {
+		freshRun
+		data []byte
+	}
+	outputs := make([]output, 0, len(u.Targets))
+	rest := u.Data[u.sourceSize:]
+	for i, size := range u.Targets {
+		outputs, rest = append(outputs, output{u.runs[i], rest[:size]}), rest[size:]
+	}
+	return each(a.ctx, outputs, func(o output) (err error) {
+		switch {
+		case u.Disk != nil && o.owner.isFile():
+			o.run().chunks, err = split(u.Disk.Blob(o.data), a)
+		case u.Disk != nil:
+			o.run().blob, err = a.keep(u.Disk.Blob(o.data))
+		case o.owner.isFile():
+			o.run().chunks, err = release.Split(o.data, a)
+		default:
+			o.run().blob, err = a.store.Keep(o.data)
+		}
+		return err
+	})
+}
+
+// buildAll builds the target's nodes, each after those that it is built from.
+func (a *applier) buildAll() error {
+	var levels [][]*node
+	var collect func(parent *node)
+	collect = func(parent *node) {
+		for _, n := range parent.parts {
+			if n == nil {
+				continue
+			}
+			for len(levels) <= n.level {
+				levels = append(levels, nil)
+			}
+			levels[n.level] = append(levels[n.level], n)
+			collect(n)
+		}
+	}
+	collect(a.roots[0])
+	for _, level := range levels {
+		if err := each(a.ctx, level, a.build); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *applier) build(n *node) (err error) {
+	switch n.method {
+	case copied:
+		if n.same == n {
+			return malformed("its plan copies a file from itself")
+		}
+		err = a.splice(n, []run{{from: n.same}})
+	case spliced:
+		err = a.splice(n, n.runs)
+	case assembled:
+		err = a.assemble(n)
+	}
+	if err != nil {
+		return err
+	}
+	if n.size = sizeOf(n.chunks); !n.isFile() {
+		if n.size = n.blob.Size(); a.innerSize.Add(n.size) > a.innerLimit {
+			return scratch.ErrFull
+		}
+	}
+	return nil
+}
+
+func (a *applier) splice(n *node, runs []run) error {
+	var blobs []scratch.Blob
+	for _, r := range runs {
+		from := r.source()
+		if !r.fresh && r.first+r.count > len(r.from.chunks) {
+			return malformed("its plan names chunks that a file lacks")
+		}
+		var err error
+		switch {
+		case r.fresh:
+		case !n.isFile():
+			r.blob, err = a.view(from)
+		case r.from.isFile():
+			r.chunks, err = from.chunks(), a.grow(sizeOf(from.chunks()))
+		default:
+			r.chunks, err = split(a.blobOf(from), a)
+		}
+		if err != nil {
+			return err
+		}
+		if n.chunks = append(n.chunks, r.chunks...); !n.isFile() {
+			blobs = append(blobs, r.blob)
+		}
+	}
+	if !n.isFile() {
+		n.blob = scratch.Join(blobs...)
+	}
+	return nil
+}
+
+// view returns an extent as a blob that any goroutine may read.
+func (a *applier) view(e extent) (scratch.Blob, error) {
+	if !e.node.isFile() {
+		return a.blobOf(e), nil
+	}
+	return a.keep(a.blobOf(e))
+}
+
+func (a *applier) assemble(n *node) (err error) {
+	closer, parts := a.closer(n, a.memory), blobsOf(n.parts)
+	if n.isFile() {
+		w := &chunker{sink: a}
+		if err := closer.Close(a.ctx, w, n.format, parts); err != nil {
+			return err
+		}
+		n.chunks, err = w.finish()
+		return err
+	}
+	w := a.store.NewWriter()
+	if err := closer.Close(a.ctx, w, n.format, parts); err != nil {
+		return err
+	}
+	n.blob, err = w.Blob()
+	return err
+}

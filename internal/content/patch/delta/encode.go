@@ -1,0 +1,218 @@
+package delta
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"math/bits"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"lodestar/internal/content/patch/match"
+	"lodestar/internal/content/patch/mix"
+	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/content/patch/version"
+)
+
+const (
+	zstdWindow = 16 << 20
+	// Bytes learnt from, and flags coded in each lane, that each take about half a second.
+	primingWork, flagWork = 1 << 20, 3 << 20
+	// mostFlags is for a delta that saves so much that it has time to spare.
+	mostFlags    = 32 << 20
+	randomStride = 16
+	// cachedTableBits keeps the models within a core's own cache.
+	cachedTableBits = 19
+)
+
+// Unlimited is a value for Options.Modelled.
+const Unlimited = 1 << 40
+
+// Options steer Encode. The decoder needs none of them.
+type Options struct {
+	// Hints pair the starts of targets with the starts of their likely sources.
+	Hints []match.Hint
+	// Thorough spends more time on the search.
+	Thorough bool
+	// Rough searches sparsely, and keeps nearly all edits from the models.
+	Rough bool
+	// Raw takes executables and floats for any other bytes.
+	Raw bool
+	// Modelled is how many new bytes may go through the slow, strong coder. The rest go through zstd.
+	Modelled int
+	// Cores is the most that the decoder can be expected to give this unit.
+	Cores int
+}
+
+// EncodeDemand estimates the memory that Encode needs: for its tables, and
+// for all that can go to a Disk, the unit included.
+func EncodeDemand(sourceSize, targetSize int, o Options) (tables, bulk int) {
+	size, models := sourceSize+targetSize, min(64*targetSize, 96<<20)
+	if o.Rough {
+		models = min(models, zstdWindow)
+	}
+	if o.Raw {
+		return models, 2 * size
+	}
+	// The search is over before the models are made. It works on a copy, beside the source's addresses.
+	return max(match.Demand(size, o.stride(size)), models), 2*size + size/2
+}
+
+// Encode writes the delta from u's sources to its targets, and says what each target cost. It may change u's data.
+func Encode(ctx context.Context, w io.Writer, u Unit, o Options) (costs []Cost, err error) {
+	err = offheap.Guard(func() error {
+		costs, err = encode(ctx, w, u, o)
+		return err
+	})
+	return costs, err
+}
+
+func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error) {
+	if !o.Raw && u.suitsFloats(o) {
+		return u.encodeFloats(w)
+	}
+	arena := u.arena()
+	defer arena.Free()
+	var flags byte
+	var fixes []fix
+	executables := false
+	if !o.Raw {
+		fixes, executables = normalize(u)
+	}
+	if executables {
+		flags |= flagExecutables
+	}
+	a := align(arena, u, executables, o)
+
+	targetAt, work := u.targetAt(), a.work
+	// Learning from the source takes time that only a small delta can spare.
+	modelled := min(work.literals, a.modelled)
+	priming := min(bits.Len(uint(min(a.modelled, primingWork)/(work.literals+work.edits+1))), maxPriming)
+	flags |= byte(priming) << primingShift
+	size := 32*len(a.segments) + 4*work.edits + modelled + min(modelled<<priming, targetAt)
+	// So does a flag for each of many bytes after an edit.
+	patience, flagsAllowed := len(patiences)-1, min(o.Modelled*2, flagWork)*len(a.lanes)
+	if o.Modelled == Unlimited {
+		flagsAllowed = max(flagsAllowed, min(work.saved(u)/2, mostFlags))
+	}
+	for patience > 0 && min(work.bursts*patiences[patience], len(u.Data)-targetAt) > flagsAllowed {
+		patience--
+	}
+	flags |= byte(patience) << patienceShift
+	tableBits := chooseTableBits(u, size, len(a.lanes), work)
+	if o.Rough {
+		tableBits = min(tableBits, cachedTableBits)
+	}
+
+	j := newJob(ctx, arena, u, flags, tableBits)
+	j.sourceRegions, j.targetRegions = u.regions(0, u.Sources), u.regions(targetAt, u.Targets)
+	j.bulk, j.fixes = a.bulk, fixes
+	for _, r := range a.lanes {
+		l := j.addLane(r, mix.NewEncoder(arena, tableBits))
+		l.allowance = a.modelled / len(a.lanes)
+	}
+	if err := j.code(a.segments, a.references, a.corrections); err != nil {
+		return nil, err
+	}
+	// Differences hold few long matches, and zstd's best search is slow to find that out.
+	err := j.frame(w, o.Thorough && a.bulkSize < 4<<20)
+	return j.costs(), err
+}
+
+// chooseTableBits takes about how many bytes the models will see.
+func chooseTableBits(u Unit, size, lanes int, work workload) int {
+	wanted, most := bits.Len(uint(size))+4, maxTableBits(u.Version, lanes)
+	if u.Version >= version.Second {
+		wanted++
+	}
+	// A large source needs the memory for its addresses. With little to code, the last doubling gains under 1%.
+	if u.Version >= version.Second && u.targetAt() > 100<<20 || lanes == 1 && work.literals+work.edits < 1<<18 {
+		most--
+	}
+	return min(max(wanted, mix.MinTableBits), most)
+}
+
+// frame puts together what the lanes wrote.
+func (j *job) frame(w io.Writer, thorough bool) error {
+	for _, l := range j.lanes {
+		if len(l.stored) > 0 {
+			j.flags |= flagStored
+		}
+		if l.overspent {
+			j.flags |= flagZstd
+		}
+	}
+	if j.flags&flagZstd != 0 {
+		if err := j.eachLane(func(l *lane) (err error) {
+			l.stored, err = compress(j.arena, l.stored, thorough)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	out := []byte{j.flags, byte(j.tableBits | (len(j.lanes)-1)<<5)}
+	for i, l := range j.lanes[1:] {
+		out = append(binary.AppendUvarint(out, uint64(l.Start-j.lanes[i].Start)), j.data[l.Start-guardSize:l.Start]...)
+	}
+	parts := [][]byte{out}
+	length := func(part []byte) []byte { return binary.AppendUvarint(nil, uint64(len(part))) }
+	for i, l := range j.lanes {
+		code := l.coder.Finish()
+		if j.flags&flagStored != 0 {
+			parts = append(parts, length(l.stored), l.stored)
+		}
+		if i < len(j.lanes)-1 {
+			parts = append(parts, length(code))
+		}
+		parts = append(parts, code)
+	}
+	for _, part := range parts {
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A zstd encoder takes up to 50 MB, so the whole process shares a few.
+var (
+	compressing = make(chan struct{}, 4)
+	compressors = map[bool]*sync.Pool{false: {}, true: {}}
+)
+
+func compress(arena *offheap.Arena, data []byte, thorough bool) (_ []byte, err error) {
+	compressing <- struct{}{}
+	defer func() { <-compressing }()
+	z, ok := compressors[thorough].Get().(*zstd.Encoder)
+	if !ok {
+		level := zstd.SpeedDefault
+		if thorough {
+			level = zstd.SpeedBestCompression
+		}
+		z, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(zstdWindow),
+			zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false))
+		if err != nil {
+			return nil, err
+		}
+	}
+	defer compressors[thorough].Put(z)
+	return z.EncodeAll(data, offheap.Spill[byte](arena, z.MaxEncodedSize(len(data)))[:0]), nil
+}
+
+// LooksRandom reports whether data is too evenly spread to compress: its bytes
+// coincide about as seldom as chance has them do.
+func LooksRandom(data []byte) bool {
+	const least = 32
+	var counts [256]int
+	for _, b := range data {
+		counts[b]++
+	}
+	pairs := 0
+	for _, n := range counts {
+		pairs += n * (n - 1) / 2
+	}
+	expected := len(data) * (len(data) - 1) / 512
+	// The standard deviation is a little under len(data)/22.
+	return len(data) >= least && pairs <= expected+expected/32+len(data)/5
+}

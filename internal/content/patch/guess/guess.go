@@ -1,0 +1,102 @@
+// Package guess says about how large a patch will be, in a small part of the time that it takes to make.
+//
+// It samples the chunks that changed, and looks for the samples in those that they replace. It opens
+// no container: what is compressed is judged by how much of it changed, and by how its length did.
+package guess
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/release"
+)
+
+// What a patch takes for each thing that the samples show. They were fitted to
+// real releases, and journal/measurements.md says how right they are.
+const (
+	// A new file, against what zstd makes of its samples alone.
+	newFile = 0.45
+	// A program's new bytes, its edits, and its compressed debugging sections.
+	newCode, perEdit, debugging = 0.8, 6, 0.004
+	// What looks new in another file is mostly like its old bytes, so far as the file has not grown.
+	editedText, addedText = 0.02, 0.55
+	// Streams that are coded again symbol by symbol, and those that are inflated.
+	recoded, inflated = 0.14, 0.06
+	// Weights, alone and against those that they were tuned from.
+	newFloats, tunedFloats = 0.84, 0.35
+	// Each file that changes costs this much besides.
+	perFile = 24
+)
+
+// Least is the guess for a patch that brings no new bytes.
+const Least = 100
+
+// Patch guesses the length of the patch from base, which may be nil, to target, and which files cost the most.
+func Patch(ctx context.Context, target, base *release.Manifest, source release.Source) (bytes int64, dearest []patch.Cost, err error) {
+	s := newSurvey(target, base, source)
+	if err := s.run(ctx); err != nil {
+		return 0, nil, err
+	}
+	bytes = Least + perFile*int64(s.changedFiles)
+	for _, f := range s.files {
+		if cost := f.cost(); cost.Bytes > 0 {
+			bytes, dearest = bytes+cost.Bytes, append(dearest, cost)
+		}
+	}
+	slices.SortStableFunc(dearest, func(a, b patch.Cost) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return bytes, dearest[:min(len(dearest), patch.MostCosts)], nil
+}
+
+// file is what the samples show of one that changed. Its lengths are in bytes.
+type file struct {
+	path            string
+	format          container.Format
+	program, floats bool
+	// paired is set if the base has a file of much the same name, from whose length its own differs by growth.
+	paired bool
+	growth float64
+	// near is what the base has but for a few bytes. Of the rest, fresh is what
+	// compression leaves, and packed is what will not compress.
+	near, fresh, packed float64
+	// edits is about how many times bytes were put in, taken out or moved.
+	edits float64
+}
+
+func (f *file) cost() patch.Cost {
+	var plain, packed float64
+	cost := patch.Cost{Path: f.path}
+	switch {
+	case f.floats && f.paired:
+		plain = tunedFloats * f.fresh
+	case f.floats:
+		plain = newFloats * f.fresh
+	case !f.paired:
+		plain = newFile * f.fresh
+	case f.program || f.format == container.Carved:
+		plain = newCode*f.fresh + perEdit*f.edits
+	default:
+		plain = (editedText + addedText*min(1, f.growth/(f.near+f.fresh+1))) * f.fresh
+	}
+	switch {
+	case f.format == container.None || f.format == container.Tar:
+		if packed = f.packed; packed > plain {
+			cost.Why = "compressed in an unknown way, or encrypted: it goes as plain bytes"
+		}
+	case !f.paired:
+		packed = (1 + newFile) / 2 * f.packed
+	case f.format == container.Recoded || f.format == container.Carved:
+		packed = recoded * f.packed
+	case f.program:
+		packed = debugging * f.packed
+	default:
+		packed = min(f.packed, max(inflated*f.packed, newFile*f.growth))
+	}
+	if !f.paired {
+		cost.Why = cmp.Or(cost.Why, "new")
+	}
+	cost.Bytes = int64(plain + packed)
+	return cost
+}

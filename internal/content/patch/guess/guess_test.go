@@ -1,0 +1,74 @@
+package guess_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/guess"
+	"lodestar/internal/content/patch/patchtest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/release/releasetest"
+)
+
+func read(t *testing.T, chunks release.Sink, files map[string][]byte) *release.Manifest {
+	t.Helper()
+	if files == nil {
+		return nil
+	}
+	dir := t.TempDir()
+	for name, data := range files {
+		patchtest.Must(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	m, err := release.Read(t.Context(), dir, chunks)
+	patchtest.Must(t, err)
+	return m
+}
+
+func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
+	type files = map[string][]byte
+	noise, text := patchtest.Random(1, 2<<20), patchtest.Text(2, 1<<20)
+	holed := slices.Clone(noise)
+	for at := 0; at < len(holed); at += 40_000 {
+		copy(holed[at:], patchtest.Random(uint64(at+2), 4000))
+	}
+	for _, c := range []struct {
+		name, dearest, why string
+		base, target       files
+	}{
+		{"a first install", "secret", "plain bytes", nil, files{"secret": noise, "notes": text}},
+		{"changes in every chunk", "secret", "plain bytes", files{"secret": noise, "notes": text}, files{"secret": holed, "notes": text}},
+		{"a file that moved and grew", "b-2", "plain bytes", files{"b-1": noise}, files{"b-2": slices.Concat(patchtest.Random(9, 100_000), noise)}},
+		{"one byte", "a", "", files{"a": {1}}, files{"a": {2}}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			chunks := &releasetest.Memory{}
+			base, target := read(t, chunks, c.base), read(t, chunks, c.target)
+			guessed, dearest, err := guess.Patch(t.Context(), target, base, chunks)
+			var made bytes.Buffer
+			_, makeErr := patch.Make(t.Context(), &made, target, chunks, patch.MakeOptions{Base: base, Effort: patch.Fast})
+			patchtest.Must(t, err, makeErr)
+			const slack = 100
+			if size := int64(made.Len()); guessed > 2*size+slack || guessed < size/2 {
+				t.Errorf("guessed %d for %d", guessed, size)
+			}
+			if c.why != "" && (dearest[0].Path != c.dearest || !strings.Contains(dearest[0].Why, c.why)) {
+				t.Errorf("the dearest are %v", dearest)
+			}
+		})
+	}
+}
+
+func TestNothingChangedAndNothingThere(t *testing.T) {
+	chunks := &releasetest.Memory{}
+	m, empty := read(t, chunks, map[string][]byte{"a": patchtest.Text(1, 100_000)}), read(t, chunks, map[string][]byte{"a": {}})
+	for _, pair := range [][2]*release.Manifest{{m, m}, {empty, m}, {empty, nil}} {
+		if guessed, dearest, err := guess.Patch(t.Context(), pair[0], pair[1], chunks); guessed > 200 || len(dearest) > 0 || err != nil {
+			t.Errorf("guessed %d, %v, %v", guessed, dearest, err)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package guess
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/patch/delta"
+	"lodestar/internal/content/patch/exe"
+	"lodestar/internal/content/patch/floats"
+	"lodestar/internal/content/patch/version"
+	"lodestar/internal/content/release"
+)
+
+const (
+	// At most so many places are sampled, evenly over what changed.
+	places   = 256
+	mostSpan = 8 << 10
+	// probeSize is how much of a place is compressed, to see how well it does.
+	probeSize = 16 << 10
+	// packedAbove is the share that compression leaves of what is compressed already.
+	packedAbove = 0.9
+	// workers is how many goroutines share a guess, since a deploy waits for it. It is fixed, so that the guess is.
+	workers = 4
+)
+
+// It cannot fail with these options.
+var compressor = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(probeSize), zstd.WithAllLitEntropyCompression(true))
+	return encoder
+})
+
+type survey struct {
+	source release.Source
+	// added and gone are the files with chunks that only the target has, and only the base.
+	added, gone []change
+	// stride is how many bytes each place stands for.
+	stride       float64
+	changedFiles int
+	files        []*file
+	places       []*place
+}
+
+type change struct {
+	release.Entry
+	own []release.Chunk
+}
+
+// changesOf lists each chunk of m that other lacks, once.
+func changesOf(m, other *release.Manifest) (changes []change, bytes int64) {
+	seen := map[release.Chunk]bool{}
+	if other != nil {
+		for _, chunk := range other.Chunks() {
+			seen[chunk] = true
+		}
+	}
+	for _, entry := range m.Entries() {
+		c := change{Entry: entry}
+		for _, chunk := range entry.Chunks {
+			if !seen[chunk] {
+				seen[chunk], c.own, bytes = true, append(c.own, chunk), bytes+int64(chunk.Size)
+			}
+		}
+		if len(c.own) > 0 {
+			changes = append(changes, c)
+		}
+	}
+	return changes, bytes
+}
+
+func newSurvey(target, base *release.Manifest, source release.Source) *survey {
+	added, bytes := changesOf(target, base)
+	s := &survey{source: source, added: added, changedFiles: len(added)}
+	if s.stride = max(float64(bytes)/places, min(float64(bytes), windowsPerPlace*windowSize)); base != nil {
+		s.gone, _ = changesOf(base, target)
+	}
+	return s
+}
+
+// sample takes the places, evenly over what changed.
+func (s *survey) sample() error {
+	var group errgroup.Group
+	group.SetLimit(workers)
+	next := s.stride / 2
+	for _, c := range s.added {
+		var f *file
+		for _, chunk := range c.own {
+			var offsets []int
+			for ; next < float64(chunk.Size); next += s.stride {
+				offsets = append(offsets, int(max(0, next-s.stride/2)))
+			}
+			if next -= float64(chunk.Size); len(offsets) == 0 {
+				continue
+			}
+			if f == nil {
+				f = &file{path: c.Path}
+				s.files = append(s.files, f)
+				group.Go(func() error { return s.sniff(f, c.Chunks[0]) })
+			}
+			taken := make([]place, len(offsets))
+			for i := range taken {
+				taken[i].file, s.places = f, append(s.places, &taken[i])
+			}
+			group.Go(func() error { return s.take(taken, chunk, offsets) })
+		}
+	}
+	return group.Wait()
+}
+
+func (s *survey) run(ctx context.Context) error {
+	if err := s.sample(); err != nil {
+		return err
+	}
+	s.pair()
+	var gone []release.Chunk
+	for _, c := range s.gone {
+		gone = append(gone, c.own...)
+	}
+	if err := align(ctx, s.places, gone, s.source); err != nil {
+		return err
+	}
+	share := s.stride / windowsPerPlace
+	for _, p := range s.places {
+		p.file.floats = p.file.floats || p.floats && p.file.format == container.None
+		p.file.edits += float64(p.edits()) * s.stride / float64(p.span)
+		for w, equal := range p.best {
+			switch {
+			case equal == windowSize:
+			case equal >= windowSize/2, p.file.paired && p.ratio <= packedAbove && isTable(p.windows[w][:]):
+				p.file.near += share
+			case p.ratio > packedAbove:
+				p.file.packed += share
+			default:
+				p.file.fresh += share * p.ratio
+			}
+		}
+	}
+	return nil
+}
+
+func (s *survey) sniff(f *file, first release.Chunk) error {
+	head, err := s.source.Append(nil, first)
+	head = head[:min(len(head), container.SniffSize)]
+	f.format, f.program = container.Sniff(version.Newest, f.path, head), exe.MayKnow(head)
+	return err
+}
+
+// take fills in a place at each of some offsets in a chunk.
+func (s *survey) take(places []place, chunk release.Chunk, offsets []int) error {
+	data, err := s.source.Append(nil, chunk)
+	if err != nil {
+		return err
+	}
+	places[0].floats = floats.Likely(data)
+	for i, from := range offsets {
+		p, from := &places[i], max(0, min(from, len(data)-min(mostSpan, int(s.stride))))
+		probe := data[max(0, min(from, len(data)-probeSize)):]
+		if p.span, p.ratio, probe = min(len(data)-from, int(s.stride), mostSpan), 1, probe[:min(len(probe), probeSize)]; !delta.LooksRandom(probe) {
+			p.ratio = min(1, float64(len(compressor().EncodeAll(probe, nil)))/float64(len(probe)))
+		}
+		for w := range p.windows {
+			copy(p.windows[w][:], data[from+p.offset(w):])
+		}
+	}
+	return nil
+}
+
+// pair finds the sampled files' earlier selves: by path, or else the nearest in length with the same alias.
+func (s *survey) pair() {
+	sizes, byPath, byAlias := map[string]int64{}, map[string]int64{}, map[string][]int64{}
+	for _, c := range s.added {
+		sizes[c.Path] = c.Size()
+	}
+	for _, c := range s.gone {
+		byPath[c.Path] = c.Size()
+	}
+	for _, c := range s.gone {
+		if _, stays := sizes[c.Path]; !stays {
+			byAlias[patch.Alias(c.Path)] = append(byAlias[patch.Alias(c.Path)], c.Size())
+		}
+	}
+	for _, f := range s.files {
+		earlier := byAlias[patch.Alias(f.path)]
+		if size, ok := byPath[f.path]; ok {
+			earlier = []int64{size}
+		}
+		f.paired, f.growth = len(earlier) > 0, math.Inf(1)
+		for _, size := range earlier {
+			f.growth = min(f.growth, math.Abs(float64(sizes[f.path]-size)))
+		}
+	}
+}

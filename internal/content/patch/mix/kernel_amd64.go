@@ -1,0 +1,5 @@
+package mix
+
+import "golang.org/x/sys/cpu"
+
+var vectorized = cpu.X86.HasAVX2

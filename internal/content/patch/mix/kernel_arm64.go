@@ -1,0 +1,3 @@
+package mix
+
+const vectorized = true

@@ -1,0 +1,8 @@
+//go:build amd64 || arm64
+
+package offheap
+
+import "unsafe"
+
+//go:noescape
+func prefetch(address unsafe.Pointer)

@@ -1,0 +1,172 @@
+package patch
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/release"
+)
+
+// survey is what Make knows after opening the containers that changed.
+type survey struct {
+	// held finds a node of the bases by its identity, and chunks a place there by a chunk's sum.
+	held   map[digest.Sum]*node
+	chunks map[digest.Sum]place
+	// wanted has the first node of the target with each identity.
+	wanted map[digest.Sum]*node
+	// nodes lists those of the bases, outermost first.
+	nodes []*node
+}
+
+type place struct {
+	node  *node
+	index int
+}
+
+func (n *node) identify() {
+	if len(n.chunks) == 1 {
+		n.identity = n.chunks[0].Sum
+		return
+	}
+	h := sha256.New()
+	h.Write([]byte("chunks"))
+	for _, chunk := range n.chunks {
+		h.Write(chunk.Sum[:])
+	}
+	// Flipping a bit keeps it from being the sum of any one chunk.
+	h.Sum(n.identity[:0])[0] ^= 1
+}
+
+func (v *survey) addBase(n *node) {
+	v.nodes = append(v.nodes, n)
+	if _, ok := v.held[n.identity]; !ok {
+		v.held[n.identity] = n
+	}
+	v.addChunks(n, 0, len(n.chunks))
+}
+
+func (v *survey) addChunks(n *node, from, to int) {
+	for i := from; i < to; i++ {
+		if _, ok := v.chunks[n.chunks[i].Sum]; !ok {
+			v.chunks[n.chunks[i].Sum] = place{n, i}
+		}
+	}
+}
+
+// missing counts the bytes of the chunks that are nowhere else.
+func (v *survey) missing(chunks []release.Chunk) (size int64) {
+	for _, chunk := range chunks {
+		if _, ok := v.chunks[chunk.Sum]; !ok {
+			size += int64(chunk.Size)
+		}
+	}
+	return size
+}
+
+// survey opens, a depth at a time, the containers that only one side has.
+func (m *maker) survey() (*survey, error) {
+	v := &survey{held: map[digest.Sum]*node{}, wanted: map[digest.Sum]*node{}, chunks: map[digest.Sum]place{}}
+	targets, bases := m.roots[0].parts, []*node(nil)
+	for _, root := range m.roots[1:] {
+		bases = append(bases, root.parts...)
+	}
+	for parts := 0; len(targets)+len(bases) > 0; {
+		if err := each(m.ctx, slices.Concat(targets, bases), func(n *node) (err error) {
+			if !n.isFile() {
+				err = n.cut()
+			}
+			n.identify()
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		for _, n := range bases {
+			v.addBase(n)
+		}
+		changed, vanished := m.differences(v, targets, bases)
+		if err := each(m.ctx, slices.Concat(changed, vanished), func(n *node) error { return m.open(n, n.inTarget()) }); err != nil {
+			return nil, err
+		}
+		targets, bases = nil, nil
+		for _, n := range changed {
+			// A part takes a step of the plan; its run and the nodes that it names take more.
+			if parts += len(n.parts); parts > maxSteps/5 {
+				parts -= len(n.parts)
+				n.parts, n.format = nil, container.None
+			}
+			targets = append(targets, n.parts...)
+		}
+		for _, n := range vanished {
+			bases = append(bases, n.parts...)
+		}
+	}
+	return v, nil
+}
+
+// differences picks, among the newest nodes of each side, those that may be worth opening.
+func (m *maker) differences(v *survey, targets, bases []*node) (changed, vanished []*node) {
+	// A large file that keeps nearly all its chunks is patched as it is, so that work follows what changed.
+	const large, nearlyAll = 32 << 20, 32
+	keptAsItIs := map[*node]bool{}
+	anyNew := false
+	for _, n := range targets {
+		if v.wanted[n.identity] != nil || v.holdsAbove(n) {
+			continue
+		}
+		if v.wanted[n.identity] = n; v.held[n.identity] != nil {
+			continue
+		}
+		anyNew = true
+		if n.size < large || v.missing(n.chunks) > n.size/nearlyAll || m.spares(v.missing(n.chunks), n.size) || v.liesDeeperInBase(n) {
+			changed = append(changed, n)
+			continue
+		}
+		for _, chunk := range n.chunks {
+			keptAsItIs[v.chunks[chunk.Sum].node] = true
+		}
+	}
+	for _, n := range bases {
+		if (anyNew || !n.isFile()) && m.isSearched(n) && v.wanted[n.identity] == nil && v.held[n.identity] == n && !keptAsItIs[n] {
+			vanished = append(vanished, n)
+		}
+	}
+	if m.effort == Raw {
+		return nil, nil
+	}
+	// In a hurry, what has next to nothing to be compared with goes as it is.
+	if m.effort.hurried() && len(changed) > 0 && changed[0].isFile() && 16*totalSize(vanished) < totalSize(changed) {
+		return nil, nil
+	}
+	return changed, vanished
+}
+
+func totalSize(nodes []*node) (size int64) {
+	for _, n := range nodes {
+		size += n.size
+	}
+	return size
+}
+
+// A base may have compressed what the target has plain, as with an image's layers. Its
+// nodes then come to light a depth later than the target's, which the next two allow for.
+
+// holdsAbove reports whether a container around a node has turned out to be in the bases.
+func (v *survey) holdsAbove(n *node) bool {
+	for n = n.parent; n.depth > 0; n = n.parent {
+		if held := v.held[n.identity]; held != nil && !held.isRecipe() {
+			return true
+		}
+	}
+	return false
+}
+
+// liesDeeperInBase reports whether a member's chunks were found in a stream's whole text, which must be opened to reach its like.
+func (v *survey) liesDeeperInBase(n *node) bool {
+	isText := func(n *node) bool { return n != nil && n.parent.format.HasRecipe() && n.index == container.TextPart }
+	return !isText(n) && slices.ContainsFunc(n.chunks, func(chunk release.Chunk) bool { return isText(v.chunks[chunk.Sum].node) })
+}
+
+// isSearched reports whether a base's node is of the release that the target replaces, or of a related one.
+func (m *maker) isSearched(n *node) bool { return n.root().index <= m.searched }

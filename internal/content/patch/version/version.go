@@ -1,0 +1,17 @@
+// Package version numbers the formats of a patch, for the packages that code its parts.
+//
+// A released format is frozen: whatever decides a decoder's output must
+// keep its behaviour for that number.
+package version
+
+// Number is a patch's first byte.
+type Number uint8
+
+// The formats.
+const (
+	// First is that of release 7496711.
+	First Number = 1 + iota
+	Second
+
+	Newest = Second
+)

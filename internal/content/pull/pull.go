@@ -1,0 +1,202 @@
+// Package pull takes an image from a registry, as the files of an OCI layout.
+// It is for an operator's computer: no node talks to a registry.
+package pull
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/distribution/reference"
+	"github.com/opencontainers/go-digest"
+	"github.com/opencontainers/image-spec/specs-go"
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+	"golang.org/x/sync/errgroup"
+	"oras.land/oras-go/v2/content"
+	"oras.land/oras-go/v2/registry/remote"
+
+	"lodestar/internal/content/image"
+	"lodestar/internal/content/release"
+)
+
+// ErrBadName is wrapped by a failure that is in what was asked for, and would come again.
+var ErrBadName = errors.New("no such image")
+
+const (
+	mostManifests = 1000
+	blobsAtOnce   = 3
+	attempts      = 3
+)
+
+// Image is one image in a registry. Its tag is read once, so all its platforms are of one build.
+type Image struct {
+	name       reference.Named
+	repository *remote.Repository
+	root       oci.Descriptor
+	store      release.Store
+	// documents are the manifests and indexes so far, and blobs the rest.
+	documents map[digest.Digest][]byte
+	blobs     image.Layout
+}
+
+// Open finds an image by a name as docker takes it. Its blobs will go to store.
+func Open(ctx context.Context, name string, store release.Store) (*Image, error) {
+	named, err := reference.ParseDockerRef(name)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w; a name is like registry.example.org/team/web:1.4", ErrBadName, err)
+	}
+	i := &Image{name: named, store: store, documents: map[digest.Digest][]byte{}, blobs: image.Layout{}}
+	if i.repository, i.root, err = resolve(ctx, named); err != nil {
+		return nil, i.explain(err)
+	}
+	return i, nil
+}
+
+// ID tells this build from any other, whichever of its platforms are fetched.
+func (i *Image) ID() [sha256.Size]byte { return sha256.Sum256([]byte(i.root.Digest)) }
+
+// Release fetches the image's builds for Linux on some architectures, or on all if none is given.
+func (i *Image) Release(ctx context.Context, architectures []string) (*release.Manifest, error) {
+	w := walk{Image: i, architectures: architectures, files: image.Layout{}, wanted: map[string]oci.Descriptor{}}
+	if err := w.visit(ctx, i.root); err != nil {
+		return nil, i.explain(err)
+	}
+	for _, architecture := range architectures {
+		if image.IsIndex(i.root.MediaType) && !slices.Contains(w.offered, architecture) {
+			return nil, fmt.Errorf("%w: it has no build for linux/%s, only for [%s]", ErrBadName, architecture, strings.Join(w.offered, ", "))
+		}
+	}
+	if err := i.fetchBlobs(ctx, w.wanted); err != nil {
+		return nil, i.explain(err)
+	}
+	for name := range w.wanted {
+		w.files[name] = i.blobs[name]
+	}
+	entry := oci.Descriptor{MediaType: i.root.MediaType, Digest: i.root.Digest, Size: i.root.Size, Annotations: map[string]string{oci.AnnotationRefName: i.name.String()}}
+	if err := w.files.Finish(oci.Index{Versioned: specs.Versioned{SchemaVersion: 2}, Manifests: []oci.Descriptor{entry}}, i.store); err != nil {
+		return nil, err
+	}
+	return release.OfFiles(w.files)
+}
+
+// walk gathers what some architectures need of an image.
+type walk struct {
+	*Image
+	architectures, offered []string
+	files                  image.Layout
+	wanted                 map[string]oci.Descriptor
+	visited                int
+}
+
+func (w *walk) visit(ctx context.Context, entry oci.Descriptor) error {
+	if w.visited++; w.visited > mostManifests {
+		return fmt.Errorf("%w: it lists more than %d manifests", release.ErrInvalid, mostManifests)
+	}
+	data, err := w.document(ctx, entry)
+	if err != nil {
+		return err
+	}
+	if err := w.files.AddBlob(data, entry.Digest, w.store); err != nil {
+		return err
+	}
+	var listed struct {
+		Config            oci.Descriptor
+		Layers, Manifests []oci.Descriptor
+	}
+	if err := json.Unmarshal(data, &listed); err != nil {
+		return fmt.Errorf("%w: the manifest %s: %w", release.ErrInvalid, entry.Digest, err)
+	}
+	for _, child := range listed.Manifests {
+		if w.takes(child.Platform) {
+			if err := w.visit(ctx, child); err != nil {
+				return err
+			}
+		}
+	}
+	if image.IsIndex(entry.MediaType) {
+		return nil
+	}
+	var size int64
+	for _, blob := range append(listed.Layers, listed.Config) {
+		name, err := image.BlobPath(blob.Digest)
+		if err != nil || blob.Size < 0 || blob.Size > release.MaxSize-size {
+			return fmt.Errorf("%w: %s is not the manifest of an image of up to %d GB", release.ErrInvalid, entry.Digest, release.MaxSize/1_000_000_000)
+		}
+		w.wanted[name], size = blob, size+blob.Size
+	}
+	return nil
+}
+
+func (w *walk) takes(platform *oci.Platform) bool {
+	if platform == nil {
+		return true
+	}
+	if platform.OS == "linux" && !slices.Contains(w.offered, platform.Architecture) {
+		w.offered = append(w.offered, platform.Architecture)
+	}
+	return platform.OS == "linux" && (len(w.architectures) == 0 || slices.Contains(w.architectures, platform.Architecture))
+}
+
+func (i *Image) document(ctx context.Context, entry oci.Descriptor) (data []byte, err error) {
+	if data, ok := i.documents[entry.Digest]; ok {
+		return data, nil
+	}
+	if entry.Digest.Validate() != nil || entry.Size > image.LargestDocument {
+		return nil, fmt.Errorf("%w: %q is not a manifest", release.ErrInvalid, entry.Digest)
+	}
+	if data, err = content.FetchAll(ctx, i.repository.Manifests(), entry); err == nil {
+		i.documents[entry.Digest] = data
+	}
+	return data, err
+}
+
+func (i *Image) fetchBlobs(ctx context.Context, wanted map[string]oci.Descriptor) error {
+	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return i.blobs[name] != nil })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(blobsAtOnce)
+	var mu sync.Mutex
+	for _, name := range lacking {
+		group.Go(func() error {
+			chunks, err := i.fetchBlob(ctx, wanted[name])
+			// A long download may be cut. A refusal, or a full disk here, would only come again.
+			for attempt := 1; errors.Is(err, errCut) && attempt < attempts; attempt++ {
+				chunks, err = i.fetchBlob(ctx, wanted[name])
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				i.blobs[name] = chunks
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+var errCut = errors.New("the download broke off")
+
+func (i *Image) fetchBlob(ctx context.Context, blob oci.Descriptor) ([]release.Chunk, error) {
+	body, err := i.repository.Blobs().Fetch(ctx, blob)
+	if err != nil {
+		return nil, fmt.Errorf("the blob %s: %w", blob.Digest, err)
+	}
+	defer body.Close()
+	checked := content.NewVerifyReader(body, blob)
+	chunks, err := release.SplitStream(ctx, checked, i.store)
+	if err == nil {
+		err = checked.Verify()
+	} else if ctx.Err() == nil && !errors.As(err, new(*fs.PathError)) {
+		err = fmt.Errorf("%w: %w", errCut, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the blob %s: %w", blob.Digest, err)
+	}
+	return chunks, nil
+}

@@ -1,0 +1,247 @@
+package release
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Write creates a release's files in dir, which must be empty or absent. It
+// does not sync them: a directory is verified before it is used.
+func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if present, err := os.ReadDir(dir); err != nil {
+		return err
+	} else if len(present) > 0 {
+		return fmt.Errorf("%s is not empty", dir)
+	}
+	for _, entry := range m.entries {
+		if entry.Kind != Dir {
+			continue
+		}
+		if err := os.Mkdir(filepath.Join(dir, entry.Path), 0o700); err != nil {
+			return err
+		}
+	}
+	if err := eachSpan(ctx, dir, m, func(s span, buf []byte) error { return s.write(source, buf) }); err != nil {
+		return err
+	}
+	// Links come last, so nothing is written through one. Going backwards
+	// closes a read-only directory after what it holds.
+	for _, entry := range m.entries {
+		if err := writeLink(dir, entry); err != nil {
+			return err
+		}
+	}
+	for _, entry := range slices.Backward(m.entries) {
+		if entry.Kind == Dir || entry.Kind == File && len(entry.Chunks) > spanChunks {
+			if err := os.Chmod(filepath.Join(dir, entry.Path), fileMode(entry.Mode)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writeLink(dir string, entry Entry) error {
+	switch entry.Kind {
+	case Symlink:
+		return os.Symlink(entry.Link, filepath.Join(dir, entry.Path))
+	case HardLink:
+		return os.Link(filepath.Join(dir, entry.Link), filepath.Join(dir, entry.Path))
+	}
+	return nil
+}
+
+// span is a run of one file's chunks, so that a large file is worked on in parallel.
+type span struct {
+	path   string
+	offset int64
+	chunks []Chunk
+	// whole is true if it is all of its file, and last if it ends that.
+	whole, last bool
+	mode        uint32
+}
+
+const spanChunks = 32
+
+func spansOf(full string, entry Entry) (spans []span) {
+	if len(entry.Chunks) <= spanChunks {
+		return []span{{path: full, chunks: entry.Chunks, whole: true, last: true, mode: entry.Mode}}
+	}
+	var offset int64
+	for chunks := range slices.Chunk(entry.Chunks, spanChunks) {
+		spans = append(spans, span{path: full, offset: offset, chunks: chunks})
+		offset += Entry{Chunks: chunks}.Size()
+	}
+	spans[len(spans)-1].last = true
+	return spans
+}
+
+// eachSpan works on all of a release's files in dir, and gives work a buffer of
+// MaxChunk bytes. It lists few spans at a time, since there may be millions.
+func eachSpan(ctx context.Context, dir string, m *Manifest, work func(s span, buf []byte) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var mu sync.Mutex
+	var spans []span
+	entries := m.entries
+	next := func() (s span, ok bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		for ; len(spans) == 0 && len(entries) > 0; entries = entries[1:] {
+			if entries[0].Kind == File {
+				spans = spansOf(filepath.Join(dir, entries[0].Path), entries[0])
+			}
+		}
+		if ok = len(spans) > 0; ok {
+			s, spans = spans[0], spans[1:]
+		}
+		return s, ok
+	}
+	for range workers() {
+		group.Go(func() error {
+			buf := make([]byte, MaxChunk)
+			for s, ok := next(); ok; s, ok = next() {
+				if err := errors.Join(ctx.Err(), work(s, buf)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s span) write(source Source, buf []byte) (err error) {
+	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for _, chunk := range s.chunks {
+		if buf, err = source.Append(buf[:0], chunk); err != nil {
+			return err
+		}
+		if err := writeSparse(file, buf, s.offset); err != nil {
+			return err
+		}
+		s.offset += int64(len(buf))
+	}
+	if s.last && len(s.chunks) > 0 && buf[len(buf)-1] == 0 { // it may end in a hole
+		if err := file.Truncate(s.offset); err != nil {
+			return err
+		}
+	}
+	if s.whole {
+		return file.Chmod(fileMode(s.mode))
+	}
+	return nil
+}
+
+// writeSparse leaves a hole for each block of zeros, so that a disk image takes
+// no more room on a machine than at its source.
+func writeSparse(file *os.File, data []byte, offset int64) error {
+	var zeros [4096]byte
+	pending := 0 // data from here on has yet to be written
+	for at := 0; at < len(data); {
+		end := min(len(data), at+len(zeros)-int((offset+int64(at))%int64(len(zeros))))
+		if bytes.Equal(data[at:end], zeros[:end-at]) {
+			if _, err := file.WriteAt(data[pending:at], offset+int64(pending)); err != nil {
+				return err
+			}
+			pending = end
+		}
+		at = end
+	}
+	_, err := file.WriteAt(data[pending:], offset+int64(pending))
+	return err
+}
+
+// Verify reads every byte in dir, and says how it differs from a release, if it does.
+// Names that the release lacks are returned apart, since a running app may add some.
+func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
+	found := 0
+	err = walk(dir, func(name string, info fs.FileInfo) error {
+		entry, ok := m.Find(name)
+		if !ok {
+			if extra = append(extra, name); info.IsDir() {
+				return filepath.SkipDir
+			}
+			return nil
+		}
+		if !matches(dir, entry, info) {
+			return fmt.Errorf("%s differs from the release", filepath.Join(dir, name))
+		}
+		found++
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if found < len(m.entries) {
+		return nil, fmt.Errorf("%s lacks %d of the release's files", dir, len(m.entries)-found)
+	}
+	return extra, eachSpan(ctx, dir, m, span.verify)
+}
+
+func matches(dir string, entry Entry, info fs.FileInfo) bool {
+	switch entry.Kind {
+	case Dir:
+		// A new directory inherits set-group-id from its parent.
+		return info.IsDir() && info.Mode().Perm() == fileMode(entry.Mode).Perm()
+	case Symlink:
+		target, err := os.Readlink(filepath.Join(dir, entry.Path))
+		return err == nil && target == entry.Link
+	case HardLink:
+		first, err := os.Lstat(filepath.Join(dir, entry.Link))
+		return err == nil && os.SameFile(first, info)
+	}
+	return info.Mode() == fileMode(entry.Mode) && info.Size() == entry.Size()
+}
+
+func (s span) verify(buf []byte) error {
+	if len(s.chunks) == 0 {
+		return nil
+	}
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, chunk := range s.chunks {
+		n, err := file.ReadAt(buf[:chunk.Size], s.offset)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if ChunkOf(buf[:n]) != chunk {
+			return fmt.Errorf("%s differs from the release near byte %d", s.path, s.offset)
+		}
+		s.offset += int64(n)
+	}
+	return nil
+}
+
+// Remove deletes what Write made, read-only directories included.
+func Remove(dir string) error {
+	if os.RemoveAll(dir) == nil {
+		return nil
+	}
+	err := filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			err = os.Chmod(name, 0o700)
+		}
+		return err
+	})
+	return errors.Join(err, os.RemoveAll(dir))
+}

@@ -1,0 +1,233 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"weak"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/protocol/message"
+)
+
+// holding is what is known of a committed release. Each commit makes a new one.
+type holding struct {
+	// damage is nil while the release is believed whole.
+	damage *message.Damage
+}
+
+// ErrNoManifest is returned for a release whose manifest is absent or damaged.
+var ErrNoManifest = errors.New("the release is not here")
+
+func (s *Store) manifestPath(id digest.Sum) string { return filepath.Join(s.manifestDir, id.String()) }
+
+func (s *Store) loadCatalog() error {
+	names, err := files.Names(s.manifestDir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var id digest.Sum
+		if id.UnmarshalText([]byte(name)) == nil {
+			s.releases[id] = &holding{}
+		}
+	}
+	// A killed process may have renamed a manifest without syncing the name.
+	return files.SyncDir(s.manifestDir)
+}
+
+// Has reports whether a release is durable and, as far as is known, whole.
+func (s *Store) Has(id digest.Sum) bool {
+	held := s.holding(id)
+	return held != nil && held.damage == nil
+}
+
+func (s *Store) holding(id digest.Sum) *holding {
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	return s.releases[id]
+}
+
+// Known lists the releases, whole or damaged, in order of id.
+func (s *Store) Known() []digest.Sum {
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	return slices.SortedFunc(maps.Keys(s.releases), digest.Sum.Compare)
+}
+
+// Damaged lists what the releases that are no longer whole lack, in order of id.
+func (s *Store) Damaged() []message.Damage {
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	var damaged []message.Damage
+	for _, held := range s.releases {
+		if held.damage != nil {
+			damaged = append(damaged, *held.damage)
+		}
+	}
+	slices.SortFunc(damaged, func(a, b message.Damage) int { return a.Release.Compare(b.Release) })
+	return damaged
+}
+
+// Manifest returns a release's manifest, even if some of its chunks are lost.
+func (s *Store) Manifest(id digest.Sum) (*release.Manifest, error) {
+	s.catalog.Lock()
+	held, cached := s.releases[id], s.manifests[id].Value()
+	s.catalog.Unlock()
+	if held != nil && cached != nil {
+		return cached, nil
+	}
+	return s.readManifest(id, held)
+}
+
+func (s *Store) readManifest(id digest.Sum, held *holding) (*release.Manifest, error) {
+	if held == nil {
+		return nil, fmt.Errorf("%w: %s", ErrNoManifest, id.Short())
+	}
+	data, err := os.ReadFile(s.manifestPath(id))
+	// A shortage says nothing of the file. Taken for damage, it would have a sweep free the release's chunks.
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return nil, err
+	}
+	if err != nil || digest.Of(data) != id {
+		if s.setDamage(id, held, &message.Damage{Release: id}) {
+			s.damaged()
+		}
+		return nil, fmt.Errorf("%w: the manifest of %s is damaged", ErrNoManifest, id.Short())
+	}
+	return s.Decode(data)
+}
+
+// Decode is release.Decode, except that all who use one manifest at a time share
+// one copy of it. That of a large release takes a hundred megabytes.
+func (s *Store) Decode(data []byte) (*release.Manifest, error) {
+	id := digest.Of(data)
+	turn := &s.decoding[id[0]]
+	turn.Lock()
+	defer turn.Unlock()
+	s.catalog.Lock()
+	m := s.manifests[id].Value()
+	s.catalog.Unlock()
+	if m != nil {
+		return m, nil
+	}
+	m, err := release.Decode(data)
+	if err == nil {
+		s.catalog.Lock()
+		defer s.catalog.Unlock()
+		s.shareLocked(m)
+	}
+	return m, err
+}
+
+func (s *Store) shareLocked(m *release.Manifest) {
+	if s.manifests[m.ID()].Value() != nil {
+		return
+	}
+	s.manifests[m.ID()] = weak.Make(m)
+	runtime.AddCleanup(m, func(id digest.Sum) {
+		s.catalog.Lock()
+		defer s.catalog.Unlock()
+		if s.manifests[id].Value() == nil {
+			delete(s.manifests, id)
+		}
+	}, m.ID())
+}
+
+// setDamage does nothing if the release has changed since it was examined.
+func (s *Store) setDamage(id digest.Sum, examined *holding, damage *message.Damage) (changed bool) {
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	if old := examined.damage; s.releases[id] != examined || old != nil && slices.Equal(old.Chunks, damage.Chunks) {
+		return false
+	}
+	s.releases[id] = &holding{damage: damage}
+	return true
+}
+
+// Check reads a release's manifest from disk and looks up each of its chunks,
+// without reading them. It reports whether what Damaged says has changed.
+func (s *Store) Check(id digest.Sum) (changed bool) {
+	held := s.holding(id)
+	m, err := s.readManifest(id, held)
+	if err != nil {
+		return s.holding(id) != held
+	}
+	if missing := s.Missing(m); len(missing) > 0 {
+		return s.setDamage(id, held, &message.Damage{Release: id, Chunks: missing})
+	}
+	// A chunk that several releases share is repaired for all of them.
+	return held.damage != nil && s.Commit(m) == nil
+}
+
+// Examine is Check after reading every chunk of the release.
+func (s *Store) Examine(id digest.Sum) (changed bool) {
+	if m, err := s.Manifest(id); err == nil {
+		buf := make([]byte, 0, release.MaxChunk)
+		for _, chunk := range m.Chunks() {
+			_, _ = s.Append(buf, chunk)
+		}
+	}
+	return s.Check(id)
+}
+
+// Audit checks every release.
+func (s *Store) Audit() (changed bool) {
+	for _, id := range s.Known() {
+		changed = s.Check(id) || changed
+	}
+	return changed
+}
+
+// Commit makes a release durable. It fails with release.ErrMissing unless every
+// chunk is here. The caller should Hold the release until it is retained.
+func (s *Store) Commit(m *release.Manifest) error {
+	lease := s.Lease()
+	defer lease.Close()
+	if err := s.whole(m); err != nil {
+		return err
+	}
+	draft, err := files.NewDraft(s.manifestDir)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(m.Encode()); err != nil {
+		return err
+	}
+	var draftErr error
+	var both sync.WaitGroup
+	both.Go(func() { draftErr = draft.Sync() })
+	err = s.sync()
+	both.Wait()
+	// Looking again catches chunks that another goroutine's failed sync dropped.
+	if err := errors.Join(err, draftErr, s.whole(m)); err != nil {
+		return err
+	}
+
+	s.naming.RLock()
+	defer s.naming.RUnlock()
+	if err := draft.Commit(m.ID().String()); err != nil {
+		return err
+	}
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	s.releases[m.ID()] = &holding{}
+	s.shareLocked(m)
+	return nil
+}
+
+func (s *Store) whole(m *release.Manifest) error {
+	if missing := s.Missing(m); len(missing) > 0 {
+		return fmt.Errorf("%w: release %s lacks %d", release.ErrMissing, m.ID().Short(), len(missing))
+	}
+	return nil
+}

@@ -1,0 +1,9 @@
+package store
+
+import (
+	"testing"
+
+	"lodestar/internal/platform/disk/files/filestest"
+)
+
+func TestMain(m *testing.M) { filestest.Main(m) }

@@ -1,0 +1,338 @@
+// Package store keeps releases on disk as deduplicated chunks in pack files.
+//
+// Chunks are durable before the manifest that names them appears, and a
+// manifest is gone before its chunks are freed. Nothing is ever moved, so
+// collection needs no spare space. Every read is checked against its hash.
+// It knows no other node, and leaves what to keep and where to mend from to its depot.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"weak"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
+)
+
+// Store is one process's chunks and manifests. It is safe for concurrent use.
+// Its locks are taken in the order in which they are declared.
+type Store struct {
+	packDir, manifestDir string
+	// damaged is told that a chunk or manifest was found bad.
+	damaged func()
+
+	// naming is held to read while a manifest is committed, and to write while
+	// some are deleted.
+	naming sync.RWMutex
+	// sealing serialises syncs, sweeps and changes to index files.
+	sealing sync.Mutex
+
+	writing  sync.Mutex
+	active   *pack
+	unsealed []*pack
+	nextPack int
+	closed   bool
+
+	mu     sync.Mutex
+	packs  []*pack
+	chunks map[digest.Sum]place
+	// epoch advances at each collection, which spares chunks used since the
+	// oldest lease began.
+	epoch  uint32
+	leases map[*Lease]struct{}
+	// arrived is closed by the next Put, if anyone waits.
+	arrived chan struct{}
+
+	// decoding has a lock for each first byte of a manifest's id.
+	decoding [256]sync.Mutex
+
+	catalog   sync.Mutex
+	releases  map[digest.Sum]*holding
+	holds     map[digest.Sum]int
+	manifests map[digest.Sum]weak.Pointer[release.Manifest]
+}
+
+type place struct {
+	pack         *pack
+	offset, size uint32
+	used         uint32
+}
+
+// Open loads or creates a store. It calls damaged, from any goroutine, when a
+// read finds bad bytes; Audit then says which releases they belong to.
+func Open(dir string, damaged func()) (*Store, error) {
+	s := &Store{
+		packDir: filepath.Join(dir, "packs"), manifestDir: filepath.Join(dir, "manifests"), damaged: damaged,
+		chunks: map[digest.Sum]place{}, leases: map[*Lease]struct{}{},
+		releases: map[digest.Sum]*holding{}, holds: map[digest.Sum]int{}, manifests: map[digest.Sum]weak.Pointer[release.Manifest]{},
+	}
+	if err := files.CheckFormat(dir, 1); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.loadPacks(), s.loadCatalog()); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the chunk store: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) loadPacks() error {
+	names, err := files.Names(s.packDir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var number int
+		if _, err := fmt.Sscanf(name, "%d", &number); err != nil {
+			continue
+		}
+		s.nextPack = max(s.nextPack, number+1)
+		if !strings.HasSuffix(name, ".pack") {
+			continue
+		}
+		p := &pack{path: filepath.Join(s.packDir, name)}
+		if p.file, err = os.OpenFile(p.path, os.O_RDWR, 0); err != nil {
+			return err
+		}
+		s.packs = append(s.packs, p)
+		records, err := p.load()
+		if err != nil {
+			return err
+		}
+		for _, r := range records {
+			s.addLocked(p, r)
+		}
+	}
+	return nil
+}
+
+// Close ends the store. Chunks of no committed release may be lost.
+func (s *Store) Close() error {
+	s.roll()
+	err := s.sync()
+	s.sealing.Lock()
+	defer s.sealing.Unlock()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.closed = true
+	for _, p := range s.packs {
+		err = errors.Join(err, p.file.Close())
+	}
+	s.packs = nil
+	return err
+}
+
+func (s *Store) addLocked(p *pack, r record) {
+	if old, ok := s.chunks[r.chunk.Sum]; ok {
+		old.pack.live--
+	}
+	s.chunks[r.chunk.Sum] = place{pack: p, offset: r.offset, size: r.chunk.Size, used: s.epoch}
+	p.live++
+}
+
+// holdsLocked reports whether a record is the copy of its chunk that is in use.
+func (s *Store) holdsLocked(p *pack, r record) bool {
+	at := s.chunks[r.chunk.Sum]
+	return at.pack == p && at.offset == r.offset
+}
+
+func (s *Store) forget(p *pack, records ...record) (forgot bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range records {
+		if s.holdsLocked(p, r) {
+			delete(s.chunks, r.chunk.Sum)
+			p.live--
+			forgot = true
+		}
+	}
+	return forgot
+}
+
+// use reports whether a chunk is here, and spares it from collection while any open lease lasts.
+func (s *Store) use(chunk release.Chunk) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at, ok := s.chunks[chunk.Sum]
+	if ok && at.used != s.epoch {
+		at.used = s.epoch
+		s.chunks[chunk.Sum] = at
+	}
+	return ok && at.size == chunk.Size
+}
+
+// Missing returns the first position of each of a release's chunks that is not
+// here. Those that are here stay while a lease taken earlier lasts.
+func (s *Store) Missing(m *release.Manifest) []uint32 {
+	var missing []uint32
+	seen := map[release.Chunk]bool{}
+	for i, chunk := range m.Chunks() {
+		if !s.use(chunk) && !seen[chunk] {
+			missing, seen[chunk] = append(missing, uint32(i)), true
+		}
+	}
+	return missing
+}
+
+// Arrival returns nil if a chunk is here, and otherwise a channel that is
+// closed when it might be.
+func (s *Store) Arrival(chunk release.Chunk) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.chunks[chunk.Sum]; ok {
+		return nil
+	}
+	if s.arrived == nil {
+		s.arrived = make(chan struct{})
+	}
+	return s.arrived
+}
+
+// Append implements release.Source. A damaged chunk is dropped.
+func (s *Store) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
+	s.mu.Lock()
+	at := s.chunks[chunk.Sum]
+	s.mu.Unlock()
+	if at.pack != nil && at.size == chunk.Size {
+		grown := slices.Grow(buf, int(chunk.Size))[:len(buf)+int(chunk.Size)]
+		_, err := at.pack.file.ReadAt(grown[len(buf):], int64(at.offset)+int64(headerSize))
+		if err == nil && release.ChunkOf(grown[len(buf):]) == chunk {
+			return grown, nil
+		}
+		if !errors.Is(err, os.ErrClosed) && s.forget(at.pack, record{chunk, at.offset}) {
+			s.noteDamage(at.pack)
+		}
+	}
+	return buf, fmt.Errorf("%w: %s", release.ErrMissing, chunk.Sum)
+}
+
+func (s *Store) noteDamage(p *pack) {
+	s.sealing.Lock()
+	// If this fails, the damage is only found once more after a restart.
+	_ = dropIndexes(p)
+	s.sealing.Unlock()
+	s.damaged()
+}
+
+var recordBuffers = sync.Pool{New: func() any { return new([headerSize + release.MaxChunk]byte) }}
+
+// Put implements release.Sink. The chunk becomes durable with the next Commit,
+// and stays until then if a lease is open.
+func (s *Store) Put(chunk release.Chunk, data []byte) error {
+	if s.use(chunk) {
+		return nil
+	}
+	buf := recordBuffers.Get().(*[headerSize + release.MaxChunk]byte)
+	defer recordBuffers.Put(buf)
+	encoded := appendRecord(buf[:0], chunk, data)
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.use(chunk) {
+		return nil
+	}
+	p, err := s.activeLocked()
+	if err != nil {
+		return err
+	}
+	if _, err := p.file.WriteAt(encoded, p.size); err != nil {
+		return err
+	}
+	r := record{chunk, uint32(p.size)}
+	p.records, p.size = append(p.records, r), r.end()
+	if p.size >= packSize || len(p.records) >= packRecords {
+		// Syncing full packs as they come leaves little for Commit to wait for.
+		s.active = nil
+		go s.sync() //nolint:errcheck // A failure drops the chunks, which Commit then notices.
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addLocked(p, r)
+	if s.arrived != nil {
+		close(s.arrived)
+		s.arrived = nil
+	}
+	return nil
+}
+
+func (s *Store) activeLocked() (*pack, error) {
+	if s.closed {
+		return nil, os.ErrClosed
+	}
+	if s.active != nil {
+		return s.active, nil
+	}
+	path := filepath.Join(s.packDir, packName(s.nextPack))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	s.nextPack++
+	s.active = &pack{path: path, file: file}
+	s.unsealed = append(s.unsealed, s.active)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.packs = append(s.packs, s.active)
+	return s.active, nil
+}
+
+// roll ends the active pack, so that the next sync seals it.
+func (s *Store) roll() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.active = nil
+}
+
+// sync makes every chunk put so far durable, or drops it from the index.
+func (s *Store) sync() error {
+	s.sealing.Lock()
+	defer s.sealing.Unlock()
+	s.writing.Lock()
+	packs := slices.Clone(s.unsealed)
+	s.writing.Unlock()
+	var err error
+	for _, p := range packs {
+		err = errors.Join(err, s.syncPack(p))
+	}
+	return err
+}
+
+func (s *Store) syncPack(p *pack) error {
+	s.writing.Lock()
+	from, to, full := p.synced, len(p.records), p != s.active
+	s.writing.Unlock()
+	var err error
+	if from < to {
+		if err = p.file.Sync(); err == nil && from == 0 {
+			err = files.SyncDir(s.packDir)
+		}
+	}
+
+	s.writing.Lock()
+	p.synced = to
+	if err != nil {
+		// The kernel may have dropped the pages, so a second sync would prove nothing.
+		s.forget(p, p.records[from:]...)
+	}
+	records := p.records
+	if full {
+		p.records = nil
+		s.unsealed = slices.DeleteFunc(s.unsealed, func(other *pack) bool { return other == p })
+	}
+	s.writing.Unlock()
+
+	if full {
+		s.mu.Lock()
+		records = slices.DeleteFunc(records, func(r record) bool { return !s.holdsLocked(p, r) })
+		s.mu.Unlock()
+		p.writeIndex(records)
+	}
+	return err
+}

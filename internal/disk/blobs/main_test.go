@@ -1,9 +1,0 @@
-package blobs
-
-import (
-	"testing"
-
-	"lodestar/internal/disk/files/filestest"
-)
-
-func TestMain(m *testing.M) { filestest.Main(m) }

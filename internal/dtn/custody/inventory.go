@@ -1,0 +1,120 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+const (
+	// maxIdleHoldings bounds how many patches that nobody wants an inventory lists.
+	maxIdleHoldings = 256
+	// maxHoldings keeps an inventory within one bundle.
+	maxHoldings = 50_000
+)
+
+// postInventory has the inventory taken when a contact can next carry it.
+func (n *Node) postInventory(lazy bool) {
+	if n.fleet.Self == n.fleet.Ground || !n.active() {
+		return
+	}
+	slot := message.Slot{Kind: message.KindInventory, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}
+	n.flood.PostFresh(slot, func() []byte { return wire.Encode(n.takeInventory()) }, lazy)
+}
+
+func (n *Node) takeInventory() fleet.Inventory {
+	s := fleet.Inventory{Incarnation: n.endpoint.Incarnation, At: n.links.Now().UnixMilli(), Charter: n.fleet.Charter.Version, Shipment: n.fleet.Self.Shipped, Signals: n.routedSignals()}
+	if n.fleet.Self.Role == message.Relay {
+		s.Custody, s.Cached = n.hold.Pinned, n.hold.Used-n.hold.Pinned+n.hold.PartSpace()
+		s.Reserved, s.Status = n.fleet.Self.Reserved, n.fleet.Self.Status
+		s.Delivered, s.Surveys, s.Failing = n.fleet.Delivered(), n.fleet.Self.Surveys, n.fleet.Failing(n.links.Now())
+	}
+	var idle []*pieces.Patch
+	for _, p := range n.hold.All() {
+		if p.Rejected {
+			s.Rejected = append(s.Rejected, p.Short)
+		}
+		switch _, own := p.Wanted[n.fleet.Self.Node]; {
+		case n.fleet.Self.Role == message.Relay && len(p.Held) == 0 && !own:
+		case len(p.Wanted) == 0 && len(p.Claims) == 0:
+			idle = append(idle, p)
+		case len(s.Holdings) < maxHoldings:
+			s.Holdings = append(s.Holdings, n.holdingOf(p))
+		}
+	}
+	slices.SortStableFunc(idle, func(a, b *pieces.Patch) int { return cmp.Compare(b.Touched, a.Touched) })
+	for _, p := range idle[:min(len(idle), maxIdleHoldings)] {
+		s.Holdings = append(s.Holdings, n.holdingOf(p))
+	}
+	return s
+}
+
+func (n *Node) holdingOf(p *pieces.Patch) fleet.Holding {
+	h := fleet.Holding{Patch: p.Short, Pieces: p.Held.Runs()}
+	if p.Built {
+		h.Pieces = span.Whole(p.Count).Runs()
+	}
+	if n.fleet.Self.Role == message.Relay {
+		for _, c := range p.Claims {
+			h.Owed = append(h.Owed, fleet.OwedRuns{Cluster: c.Cluster, Pieces: c.Pieces.Runs()})
+		}
+	}
+	return h
+}
+
+// believe replaces what was known of a site with its new inventory.
+func (n *Node) believe(from *peer, s *fleet.Inventory) {
+	taken := time.UnixMilli(s.At)
+	restarted, charterLost := from.Incarnation != s.Incarnation, s.Charter < from.SeenCharter
+	first := from.InventoryAt.Before(from.Contact.Start.Add(-inventoryWait))
+	if restarted && from.Incarnation != 0 {
+		n.fleet.Restarts.Add(n.links.Now())
+	}
+	from.CheckRelays(s)
+	from.Believe(s)
+	n.fleet.Presume(s.Delivered, n.links.Now())
+	if signal := s.Signals[n.fleet.Self.Node]; signal != nil {
+		if err := from.channel.ReceiveSignal(signal); err != nil {
+			n.loop.Log().Warn("dropped a signal", "from", from.Name, "error", err)
+		}
+	}
+	from.channel.Settle(taken)
+	if restarted || charterLost {
+		n.flood.OfferAgain(from.Site)
+	}
+	if n.onStatus != nil && from.Role == message.Relay && s.Status != nil {
+		n.onStatus()
+	}
+	if from.Role == message.Cluster || from.Served() {
+		n.releaseDelivered(from.Site)
+		n.checkShipmentSeen(from.Site)
+		if n.onRejected != nil && len(s.Rejected) > 0 {
+			n.onRejected(from.Node, s.Rejected)
+		}
+	}
+	if from.Open && first && taken.After(from.Contact.Start.Add(-inventoryWait)) {
+		from.quietUntil = 0
+		n.startAfresh(from)
+	}
+	n.changed(from.Site)
+}
+
+// routedSignals are for the senders that this node has no link back to.
+func (n *Node) routedSignals() (routed map[contact.Node][]byte) {
+	for node, s := range n.peers {
+		if s.channel.Answered() && !slices.Contains(n.fleet.Neighbours, s.Site) {
+			if routed == nil {
+				routed = map[contact.Node][]byte{}
+			}
+			routed[node] = s.channel.Signal()
+		}
+	}
+	return routed
+}

@@ -1,0 +1,215 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// LandingTime covers reassembly, repair that is spread out, an fsync and
+	// the error of corrected clocks.
+	LandingTime = 20 * time.Second
+	// SignalDelay gathers acceptances into one signal.
+	SignalDelay = 30 * time.Second
+	// RefreshGap is how often news is sent in a contact that lasts longer.
+	RefreshGap = time.Hour
+	// Nearby is the longest delay at which a link hears of its losses in time.
+	Nearby = 30 * time.Second
+)
+
+// belief is what another site holds, by its inventory and its signals since.
+type belief struct {
+	Has  map[digest.Short]span.Set
+	Owes map[digest.Short]pieces.Claims
+	// InventoryAt is when its latest inventory was taken, and KnownAt the latest
+	// moment at which Has is known to have been true.
+	InventoryAt, KnownAt time.Time
+	// Landed are pieces accepted since its latest inventory.
+	Landed []*Sending
+	// presumed pieces were sent to it with no answer. The last was due at PresumedAt.
+	presumed   map[digest.Short]presumption
+	PresumedAt time.Time
+	// vouched is the first word that a relay gave of each patch, to be checked by its next inventory.
+	vouched map[digest.Short]vouch
+	// silent, once worked out, is when it will have missed two contacts.
+	silent      time.Time
+	Incarnation uint32
+	SeenCharter uint64
+	// Spoke is set by each inventory, and cleared as a contact to the site opens.
+	Spoke           bool
+	SeenShipment    message.Stamp
+	Custody, Cached int64
+	// Reserved and Status are a relay's, for its own program.
+	Reserved int64
+	Status   []byte
+	// Surveys are of its links that have left the plan, by receiver.
+	Surveys map[contact.Node]contact.Survey
+	failing map[contact.Node]int64
+}
+
+// Sending is a piece that this node has given to a link, with the custody that
+// goes with it.
+type Sending struct {
+	Patch   *pieces.Patch
+	Index   int
+	Bound   []pieces.Bound
+	Class   link.Class
+	Created time.Time
+	// Arrives is zero until it has left.
+	Arrives time.Time
+	// Missed is when the neighbour was seen to lack it although it was due.
+	Missed time.Time
+}
+
+// Run is pieces of one patch that were sent alike, and are due in the same minute.
+type Run struct {
+	// Sending is the first of them.
+	*Sending
+	span.Span
+}
+
+// Accept records a piece that the site has accepted.
+func (b *belief) Accept(f *Sending) {
+	b.Landed = append(b.Landed, f)
+	b.note(f)
+}
+
+func (b *belief) note(f *Sending) {
+	has := b.Has[f.Patch.Short]
+	has.Add(f.Index, f.Index+1)
+	b.Has[f.Patch.Short] = has
+	for _, to := range f.Bound {
+		b.Owes[f.Patch.Short] = b.Owes[f.Patch.Short].With(to, span.Span{Lo: f.Index, Hi: f.Index + 1})
+	}
+	b.KnownAt = Later(b.KnownAt, f.Arrives)
+}
+
+// Believe replaces what was known of a site with its new inventory.
+func (b *belief) Believe(s *Inventory) {
+	taken := time.UnixMilli(s.At)
+	*b = belief{
+		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
+		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
+		SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
+		Surveys: s.Surveys, failing: s.Failing,
+		Landed: slices.DeleteFunc(b.Landed, func(f *Sending) bool { return taken.After(f.Arrives.Add(LandingTime)) }),
+	}
+	for _, h := range s.Holdings {
+		b.Has[h.Patch] = h.Pieces.Set()
+		for _, o := range h.Owed {
+			b.Owes[h.Patch] = append(b.Owes[h.Patch], pieces.Claim{Bound: pieces.Bound{Cluster: o.Cluster}, Pieces: o.Pieces.Set()})
+		}
+	}
+	for _, f := range b.Landed {
+		if !b.Has[f.Patch.Short].Has(f.Index) {
+			b.note(f)
+		}
+	}
+}
+
+// Lacks is the pieces of a patch that a cluster is neither known nor presumed to have.
+func (f *Fleet) Lacks(cluster *Site, p *pieces.Patch) span.Set {
+	lacking := f.Unconfirmed(cluster, p)
+	if presumed := cluster.Presumed(p); len(presumed) > 0 {
+		return lacking.Minus(presumed)
+	}
+	return lacking
+}
+
+// Unconfirmed is the pieces of a patch that a cluster is not known to have.
+func (f *Fleet) Unconfirmed(cluster *Site, p *pieces.Patch) span.Set {
+	has, listed := cluster.Has[p.Short]
+	if !listed && f.Self != f.Ground && cluster.SeenShipment.Compare(cluster.Shipped) > 0 {
+		// It has seen a newer shipment than this node, which no longer wants the patch.
+		return nil
+	}
+	return span.Whole(p.Count).Minus(has)
+}
+
+// AsOf is when a relay had what it is believed to have, and had passed on no more
+// than it has said. Signals tell only of the first, so a recent inventory is preferred.
+func (b *belief) AsOf() time.Time {
+	if b.KnownAt.Sub(b.InventoryAt) < 3*time.Minute {
+		return b.InventoryAt
+	}
+	return b.KnownAt
+}
+
+// SilentFrom is when a relay counts as out of service if no inventory has come.
+// One missed contact is only weather.
+func (f *Fleet) SilentFrom(relay *Site, started time.Time) time.Time {
+	if relay.silent.IsZero() {
+		relay.silent = Later(relay.InventoryAt, started)
+		for range 2 {
+			heard, ok := f.Arrival(relay.Node, f.Self.Node, relay.silent.Add(2*RefreshGap))
+			if relay.silent = heard.Add(LandingTime); !ok {
+				relay.silent = contact.Forever
+				break
+			}
+		}
+	}
+	return relay.silent
+}
+
+// StillBound reports whether custody of a piece is worth taking.
+func (f *Fleet) StillBound(p *pieces.Patch, to pieces.Bound, index int) bool {
+	cluster := f.Sites[to.Cluster]
+	switch {
+	case cluster == nil:
+		// It may be in a charter that is still on its way.
+		return true
+	case Recalled(p, cluster, to):
+		return false
+	default:
+		return cluster == f.Self || !cluster.Has[p.Short].Has(index)
+	}
+}
+
+// Recalled reports whether a shipment since a claim was made leaves its patch out.
+func Recalled(p *pieces.Patch, cluster *Site, to pieces.Bound) bool {
+	if _, wanted := p.Wanted[cluster.Node]; cluster.SeenShipment.Compare(cluster.Shipped) <= 0 {
+		return !wanted && cluster.Shipped.Compare(to.Stamp) > 0
+	}
+	_, listed := cluster.Has[p.Short]
+	return !listed && cluster.SeenShipment.Compare(to.Stamp) > 0
+}
+
+// Later is the later of two times.
+func Later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// ClassOf is the class in which pieces of a priority travel.
+func ClassOf(priority message.Priority) link.Class { return link.Urgent + link.Class(priority) }
+
+// PriorityOf undoes ClassOf. A spare copy counts as bulk.
+func PriorityOf(class link.Class) message.Priority {
+	return message.Priority(min(max(class, link.Urgent), link.Bulk) - link.Urgent)
+}
+
+// Confirms reports whether a site's inventory shows that it has the present shipment, which
+// bears this stamp. A ground that lost its disks unnoticed can give one stamp to two shipments.
+// The site would keep the lost one for good, so the inventory must list the patches too.
+func (s *Site) Confirms(stamp message.Stamp) bool {
+	if s.SeenShipment != stamp {
+		return false
+	}
+	for _, job := range s.Jobs {
+		for _, p := range job.Patches {
+			if _, listed := s.Has[p.Short]; !listed {
+				return false
+			}
+		}
+	}
+	return true
+}

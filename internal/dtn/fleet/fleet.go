@@ -1,0 +1,148 @@
+// Package fleet is what one node knows of the fleet: the sites and links in the
+// charter, what each cluster wants, and what each site is believed to hold.
+// It has no clock, disk or link: custody tells it the news, and schedule reads it.
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/message"
+)
+
+// Fleet is the charter, indexed from this node's point of view.
+type Fleet struct {
+	node         contact.Node
+	Charter      message.Charter
+	Plan         *contact.Plan
+	Sites        map[contact.Node]*Site
+	Self, Ground *Site
+	Restarts     Restarts
+	// searches remembers routes, since jobs and forecasts ask for the same often.
+	searches map[search]contact.Routes
+	// These lists are in order of node number. Clusters are all the destinations,
+	// and so include the relays.
+	Neighbours, Clusters, Relays []*Site
+}
+
+// New is empty until Adopt.
+func New(self contact.Node) *Fleet { return &Fleet{node: self} }
+
+// Adopt takes up a charter. It keeps what is known of the sites that stay, and
+// returns those that have left.
+func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*Site) {
+	f.Charter, f.Plan, f.searches = charter, plan, map[search]contact.Routes{}
+	retired = f.listSites()
+	f.findRegions()
+	for _, peer := range f.Neighbours {
+		peer.Reaches = f.reachableFrom(peer)
+	}
+	return retired
+}
+
+// Meet makes a neighbour of a site that a link has found outside the plan. It
+// reports whether the site was none before.
+func (f *Fleet) Meet(peer *Site) bool {
+	if peer.Reaches != nil {
+		return false
+	}
+	peer.Reaches = f.reachableFrom(peer)
+	peer.Reaches[f.Ground.Node] = peer.Role != message.Cluster
+	f.Neighbours = append(slices.Clip(f.Neighbours), peer)
+	return true
+}
+
+func (f *Fleet) listSites() (retired []*Site) {
+	known := f.Sites
+	f.Sites = map[contact.Node]*Site{}
+	self, _ := f.Charter.Member(f.node)
+	for _, member := range f.Charter.Members {
+		if self.Role == message.Cluster && member.Role == message.Cluster && !f.linked(member.Node) {
+			continue // clusters forward nothing, so it can never matter here
+		}
+		s := known[member.Node]
+		if s == nil {
+			s = &Site{belief: belief{Has: map[digest.Short]span.Set{}, Owes: map[digest.Short]pieces.Claims{}}}
+		}
+		s.Member, f.Sites[member.Node] = member, s
+	}
+	for _, s := range sorted.Values(known) {
+		switch {
+		case s == f.Self:
+			// A retired site goes on running what it has.
+			f.Sites[s.Node] = s
+		case f.Sites[s.Node] == nil:
+			retired = append(retired, s)
+		}
+	}
+	f.Self, f.Ground = f.Sites[f.node], f.Sites[f.Charter.Ground().Node]
+	f.Neighbours, f.Clusters, f.Relays = nil, nil, nil
+	for _, s := range sorted.Values(f.Sites) {
+		s.Onward, s.Region, s.silent, s.Reaches = nil, nil, time.Time{}, nil
+		for _, node := range f.Plan.Neighbours(s.Node) {
+			if next := f.Sites[node]; next != nil {
+				s.Onward = append(s.Onward, next)
+			}
+		}
+		switch s.Role {
+		case message.Cluster:
+			f.Clusters = append(f.Clusters, s)
+		case message.Relay:
+			f.Relays, f.Clusters = append(f.Relays, s), append(f.Clusters, s)
+		}
+	}
+	f.Neighbours = f.Self.Onward
+	return retired
+}
+
+// linked reports whether a node is this one, or has a link from it or to it.
+func (f *Fleet) linked(node contact.Node) bool {
+	self := f.node
+	return node == self || slices.Contains(f.Plan.Neighbours(self), node) || slices.Contains(f.Plan.Neighbours(node), self)
+}
+
+func (f *Fleet) findRegions() {
+	for _, s := range f.Clusters {
+		s.Region = &Region{}
+		if s.Role == message.Relay {
+			s.Region.Relays = []*Site{s}
+		}
+		if s.Role == message.Cluster || s != f.Self {
+			s.Region.Clusters = []*Site{s}
+		}
+	}
+	for _, relay := range f.Relays {
+		for _, next := range relay.Onward {
+			if into, from := relay.Region, next.Region; from != nil && from != into {
+				into.Relays, into.Clusters = append(into.Relays, from.Relays...), append(into.Clusters, from.Clusters...)
+				for _, moved := range slices.Concat(from.Relays, from.Clusters) {
+					moved.Region = into
+				}
+			}
+		}
+	}
+}
+
+func (f *Fleet) reachableFrom(peer *Site) map[contact.Node]bool {
+	reached := map[contact.Node]bool{peer.Node: true}
+	for todo := []*Site{peer}; len(todo) > 0; todo = todo[1:] {
+		if todo[0].Role != message.Relay {
+			continue
+		}
+		for _, next := range todo[0].Onward {
+			if next != f.Self && !reached[next.Node] {
+				reached[next.Node] = true
+				todo = append(todo, next)
+			}
+		}
+	}
+	return reached
+}
+
+// IsLastHop reports whether this node is a relay, and a site a cluster.
+func (f *Fleet) IsLastHop(peer *Site) bool { return f.Self != f.Ground && peer.Role == message.Cluster }

@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+)
+
+// NextContact is a link's contact that is open at a time, or else its next one.
+func (f *Fleet) NextContact(from, to *Site, at time.Time) (contact.Contact, bool) {
+	return f.Plan.Next(from.Node, to.Node, at)
+}
+
+// Arrival is the earliest that a notice leaving one site at a given time can
+// reach another, by the plan.
+func (f *Fleet) Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool) {
+	return f.Routes(from, to, leaving).Arrival(to)
+}
+
+type search struct {
+	from contact.Node
+	at   int64
+	// within is nil unless the search is confined to one region.
+	within *Region
+}
+
+// The ground remembers searches for every open pair's forecast, and other nodes
+// only those of their latest bookings.
+const groundSearchesPerSite, otherSearches = 64, 256
+
+// Routes is exact to the second, and for the sites in to's region.
+func (f *Fleet) Routes(from, to contact.Node, leaving time.Time) contact.Routes {
+	key := search{from: from, at: leaving.Unix()}
+	if s := f.Sites[to]; s != nil && from == f.Ground.Node {
+		key.within = s.Region
+	}
+	routes, known := f.searches[key]
+	if known {
+		return routes
+	}
+	limit := otherSearches
+	if f.Self == f.Ground {
+		limit = groundSearchesPerSite * len(f.Sites)
+	}
+	if len(f.searches) >= limit {
+		clear(f.searches)
+	}
+	routes = f.Plan.Earliest(contact.Query{
+		From: from, At: time.Unix(key.at, 0),
+		Forwards: func(node contact.Node) bool {
+			s := f.Sites[node]
+			return s != nil && s.Role == message.Relay
+		},
+		AvoidLink: func(l contact.Link) bool {
+			s := f.Sites[l.To]
+			return key.within != nil && (s == nil || s.Region != key.within)
+		},
+	})
+	f.searches[key] = routes
+	return routes
+}
+
+// AnswerDue is when word of a piece that reaches a site at some time should be
+// back here, to the minute. It is contact.Forever if the plan has no way back.
+func (f *Fleet) AnswerDue(from *Site, arrives time.Time) time.Time {
+	const slack = SignalDelay + LandingTime
+	back, ok := f.Arrival(from.Node, f.Self.Node, arrives.Truncate(time.Minute).Add(time.Minute+slack))
+	if !ok {
+		return contact.Forever
+	}
+	return back.Add(slack)
+}

@@ -1,0 +1,179 @@
+// Package flood signs, stores and passes on notices. Each slot holds only its
+// newest notice, which every neighbour with a use for it is offered. It reads only
+// the bodies of charters and inventories, and leaves the sending to its owner.
+package flood
+
+import (
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+// Config is what a flood is made of.
+type Config struct {
+	Loop  loop.Loop
+	KV    disk.KV
+	Trust message.Trust
+	Fleet *fleet.Fleet
+	Links link.Links
+	// Act is given each charter, inventory and shipment as it is stored.
+	Act func(*Notice)
+	// Share gives a notice that no link brought to the site's other replicas.
+	Share func(*Notice)
+	// Lifted is called when Lift has risen, for the site's other replicas.
+	Lifted func()
+}
+
+// Flood holds the newest verified notice of every slot, what this site has to
+// say, and what each neighbour has yet to be sent.
+type Flood struct {
+	config Config
+	loop   loop.Loop
+	fleet  *fleet.Fleet
+
+	routes   map[route]*routeNotices
+	handlers map[message.Kind]func(message.Notice, func())
+	outbox   outbox
+	parts    parts
+	queues   map[contact.Node]*noticeQueue
+	active   bool
+	lift     uint64
+	onEpoch  func(uint64)
+}
+
+// New is empty until Load, and offers nothing until Activate.
+func New(config Config) *Flood {
+	f := &Flood{
+		config: config, loop: config.Loop, fleet: config.Fleet, routes: map[route]*routeNotices{},
+		handlers: map[message.Kind]func(message.Notice, func()){}, queues: map[contact.Node]*noticeQueue{},
+	}
+	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}}
+	f.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(f.loop, f.flush), retry: loop.NewAlarm(f.loop, f.retry)}
+	return f
+}
+
+// Activate starts offering notices, and stamping this site's with its group's epoch and term.
+func (f *Flood) Activate(epoch, term uint64) {
+	f.active = true
+	f.outbox.stamp.Epoch, f.outbox.stamp.Term = epoch, term+f.lift
+	f.outbox.activated = f.loop.Elapsed()
+	for _, peer := range f.fleet.Neighbours {
+		f.OfferAll(peer)
+	}
+}
+
+// Deactivate withdraws all that was posted.
+func (f *Flood) Deactivate() {
+	f.active = false
+	for _, slot := range sortedSlots(f.outbox.posted) {
+		f.Withdraw(slot)
+	}
+	for key := range f.parts.handed {
+		f.WithdrawPart(key)
+	}
+}
+
+// Handle registers the receiver of one kind of notice for this site.
+func (f *Flood) Handle(kind message.Kind, receive func(notice message.Notice, done func())) {
+	f.handlers[kind] = receive
+}
+
+// Rechartered is for a new charter. Nodes that have it no longer take what a
+// replaced key signed, so with a new key all is signed again.
+func (f *Flood) Rechartered(newKey bool) {
+	for _, p := range f.outbox.unsigned {
+		p.parked = false
+	}
+	if newKey {
+		f.signAgain()
+	}
+}
+
+func (f *Flood) signAgain() {
+	for _, slot := range sortedSlots(f.outbox.posted) {
+		f.queuePosting(f.outbox.posted[slot], false)
+	}
+}
+
+// Forget withdraws what was posted for a site that has left the fleet.
+func (f *Flood) Forget(gone contact.Node) {
+	for _, slot := range sortedSlots(f.outbox.posted) {
+		if slot.To == gone {
+			f.Withdraw(slot)
+		}
+	}
+	delete(f.queues, gone)
+}
+
+// Carry lists the signed notices held for a site.
+func (f *Flood) Carry(to contact.Node) (signed [][]byte) {
+	f.signPosted(true)
+	for _, held := range f.all() {
+		if held.Slot.To == to || held.Slot.To == message.Everyone {
+			signed = append(signed, held.Signed)
+		}
+	}
+	return signed
+}
+
+// ForSibling lists what another replica of this site should hold, the charter first.
+func (f *Flood) ForSibling() (signed [][]byte) {
+	list := f.all()
+	slices.SortStableFunc(list, func(a, b *Notice) int { return urgency(a.Slot.Kind) - urgency(b.Slot.Kind) })
+	for _, held := range list {
+		if held.Slot.From != f.fleet.Self.Node || held.Slot.Kind == message.KindCharter {
+			signed = append(signed, held.Signed)
+		}
+	}
+	return signed
+}
+
+func (f *Flood) actOn(held *Notice) {
+	switch slot := held.Slot; {
+	case slot.Kind == message.KindCharter:
+		f.config.Act(held)
+	case slot.From == f.fleet.Self.Node:
+	case slot.Kind == message.KindInventory, slot.Kind == message.KindShipment:
+		f.config.Act(held)
+	case slot.To == f.fleet.Self.Node:
+		f.loop.Post(func() { f.deliver(held) })
+	case slot.Kind == message.KindReceipt:
+		f.dropArrived(held)
+	}
+}
+
+// DeliverAll gives the receivers the notices that they have not finished with.
+func (f *Flood) DeliverAll() {
+	for _, held := range slices.Backward(f.all()) {
+		f.deliver(held)
+	}
+}
+
+func (f *Flood) deliver(held *Notice) {
+	receive := f.handlers[held.Slot.Kind]
+	if !f.active || receive == nil || held.Slot.To != f.fleet.Self.Node || held.handled || held.gone {
+		return
+	}
+	if notice, ok := f.Read(held); ok {
+		receive(notice, func() { held.handled = true })
+	}
+}
+
+// Read decrypts a notice that is for this site. One that was stored before its
+// sender's key was replaced fails, and its sender repeats it if it still matters.
+func (f *Flood) Read(held *Notice) (message.Notice, bool) {
+	if held.Slot.To != f.fleet.Self.Node {
+		return held.Notice, true
+	}
+	notice, err := held.Decrypt(f.config.Trust)
+	if err != nil {
+		f.loop.Log().Warn("passing over a notice that cannot be decrypted", "kind", held.Slot.Kind, "error", err)
+		held.handled = true
+	}
+	return notice, err == nil
+}

@@ -1,0 +1,282 @@
+package flood
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// The least time between two versions of one slot. These are the status
+	// budget: whatever its machines do, a cluster sends no more than this.
+	statusGap  = 45 * time.Second
+	commandGap = 2 * time.Second
+	// statusBurst is how many reports may be saved up, and sent at the commandGap.
+	statusBurst = 8
+	lazyGap     = 10 * time.Minute
+	// relayInventoryGap is shorter than lazyGap because senders wait for room.
+	relayInventoryGap = time.Minute
+	// cutoffDelay gives a new leader's notices time to arrive before its cutoff
+	// retires the last leader's copies.
+	cutoffDelay = time.Hour
+	// answerSlack is how long past the plan's round trip an answer may take.
+	answerSlack = 30 * time.Minute
+)
+
+// outbox holds what this site has to say. A posting is signed only when a
+// contact can take it, so most versions of a report are never signed at all.
+type outbox struct {
+	posted       map[message.Slot]*posting
+	unsigned     []*posting
+	stamp        message.Stamp
+	activated    time.Duration
+	alarm, retry *loop.Alarm
+}
+
+type posting struct {
+	slot message.Slot
+	body []byte
+	// priority is set only for a large body.
+	priority *message.Priority
+	// make, if set, gives the body at the moment of signing.
+	make func() []byte
+	// waiting is set while the body is not signed, and lazy if it may wait long.
+	waiting, lazy bool
+	// parked is set while no open contact could take it.
+	parked   bool
+	signed   *Notice
+	signedAt time.Duration
+	// paidUntil is when the versions so far would have ended, a statusGap apart.
+	paidUntil time.Duration
+	// answerBy is when the other end's confirmation is overdue.
+	answerBy time.Duration
+}
+
+// Withdraw stops offering a notice. Copies under way may still arrive.
+func (f *Flood) Withdraw(slot message.Slot) {
+	if p := f.outbox.posted[slot]; p != nil {
+		delete(f.outbox.posted, slot)
+		p.waiting = false
+		if p.signed != nil {
+			p.signed.gone = true
+			delete(f.route(slot).slots, slot)
+		}
+	}
+}
+
+// Posted reports whether a slot's notice is being offered.
+func (f *Flood) Posted(slot message.Slot) bool { return f.outbox.posted[slot] != nil }
+
+// Stamp is that of the latest notice that this site signed.
+func (f *Flood) Stamp() message.Stamp { return f.outbox.stamp }
+
+// PostFresh is Post for a body that is made at the moment of signing.
+func (f *Flood) PostFresh(slot message.Slot, body func() []byte, lazy bool) {
+	p, _ := f.posting(slot)
+	p.make = body
+	f.queuePosting(p, lazy)
+}
+
+// Hurry signs what a neighbour has a use for, however lazily it was posted.
+func (f *Flood) Hurry(peer *fleet.Site) {
+	for _, p := range f.outbox.unsigned {
+		if f.useful(p.slot, peer) {
+			p.lazy, p.parked = false, false
+		}
+	}
+	f.flush()
+}
+
+// CheckAnswers looks now for postings whose confirmation is overdue.
+func (f *Flood) CheckAnswers() { f.outbox.retry.Within(0) }
+
+// Post offers a notice until it is replaced or withdrawn. A lazy one may wait
+// some minutes, or ride along with other news.
+func (f *Flood) Post(slot message.Slot, body []byte, lazy bool) {
+	if !f.active {
+		return
+	}
+	if slot.Kind == message.KindCharter {
+		f.postCharter(slot, body)
+		return
+	}
+	p, isNew := f.posting(slot)
+	if isNew || !bytes.Equal(p.body, body) || p.waiting {
+		p.body = body
+		f.queuePosting(p, lazy)
+	}
+}
+
+// Prioritize has a posted notice, if it is large, wait its turn among the pieces.
+func (f *Flood) Prioritize(slot message.Slot, priority message.Priority) {
+	if p := f.outbox.posted[slot]; p != nil && len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
+		p.priority = &priority
+		f.queuePosting(p, false)
+	}
+}
+
+// postCharter takes effect at once, and outlives this replica's leadership.
+func (f *Flood) postCharter(slot message.Slot, body []byte) {
+	f.outbox.stamp.Count++
+	held := &Notice{Notice: message.Notice{Slot: slot, Stamp: f.outbox.stamp, Body: body}}
+	if !f.isNews(held, true) {
+		return
+	}
+	// A charter that rotates the ground's key is signed with the new one.
+	f.actOn(held)
+	held.Signed = message.Sign(held.Notice, f.config.Trust)
+	f.saveNotice(held)
+	f.keep(held)
+	f.config.Share(held)
+}
+
+func (f *Flood) posting(slot message.Slot) (p *posting, isNew bool) {
+	if p = f.outbox.posted[slot]; p != nil {
+		return p, false
+	}
+	p = &posting{slot: slot}
+	f.outbox.posted[slot] = p
+	return p, true
+}
+
+func (f *Flood) queuePosting(p *posting, lazy bool) {
+	if p.waiting && (lazy || !p.lazy) {
+		return
+	}
+	if !p.waiting {
+		f.outbox.unsigned = append(f.outbox.unsigned, p)
+	}
+	p.waiting, p.lazy = true, lazy
+	f.outbox.alarm.Within(0)
+}
+
+func (f *Flood) flush() { f.signPosted(false) }
+
+// signPosted signs the postings that are due and have a contact, or all.
+func (f *Flood) signPosted(all bool) {
+	list := f.outbox.unsigned
+	f.outbox.unsigned = nil
+	kept := list[:0]
+	for _, p := range list {
+		switch {
+		case !p.waiting:
+		case all || !p.parked && f.signsNow(p):
+			f.sign(p)
+		default:
+			kept = append(kept, p)
+		}
+	}
+	clear(list[len(kept):])
+	f.outbox.unsigned = append(kept, f.outbox.unsigned...)
+}
+
+// signsNow otherwise has the posting wait for its time, or for a contact.
+func (f *Flood) signsNow(p *posting) bool {
+	open, closing := f.contactFor(p.slot)
+	wait := f.signWait(p, closing)
+	if p.parked = !open; open && wait > 0 {
+		f.outbox.alarm.Within(wait)
+	}
+	return open && wait <= 0
+}
+
+// contactFor reports whether an open contact can take a slot's notice, and
+// whether one such has only just opened or is about to close.
+func (f *Flood) contactFor(slot message.Slot) (open, atEdge bool) {
+	for _, peer := range f.fleet.Neighbours {
+		if peer.Open && f.useful(slot, peer) {
+			open, atEdge = true, atEdge || peer.AtEdge
+		}
+	}
+	return open, atEdge
+}
+
+func (f *Flood) signWait(p *posting, atEdge bool) time.Duration {
+	gap := statusGap
+	switch {
+	case p.signed == nil:
+		return 0
+	case atEdge && !p.lazy, p.slot.Kind.FromGround() && !p.lazy:
+		gap = commandGap
+	case p.lazy && f.fleet.Self.Role == message.Relay:
+		gap = relayInventoryGap
+	case p.lazy:
+		gap = lazyGap
+	case p.slot.Kind == message.KindReport:
+		gap = min(max(commandGap, p.paidUntil-p.signedAt-statusBurst*statusGap), statusGap)
+	}
+	return p.signedAt + gap - f.loop.Elapsed()
+}
+
+func (f *Flood) sign(p *posting) {
+	if p.make != nil {
+		p.body = p.make()
+	}
+	p.paidUntil = min(max(p.paidUntil, f.loop.Elapsed()), f.loop.Elapsed()+statusBurst*statusGap) + statusGap
+	f.outbox.stamp.Count++
+	// A leader whose term was lost with the ground's disks may have used this stamp, and the site would see no news.
+	if to := f.fleet.Sites[p.slot.To]; p.slot.Kind == message.KindShipment && to != nil && to.SeenShipment == f.outbox.stamp {
+		f.outbox.stamp.Count++
+	}
+	held := &Notice{Notice: message.Notice{Slot: p.slot, Stamp: f.outbox.stamp, Body: p.body, Priority: p.priority}}
+	if f.fleet.Self.Role != message.Relay && f.loop.Elapsed()-f.outbox.activated > cutoffDelay {
+		held.Cutoff = held.Stamp
+		for slot, other := range f.route(p.slot).slots {
+			if !slot.Kind.Standing() && other.Stamp.Compare(held.Cutoff) < 0 {
+				held.Cutoff = other.Stamp
+			}
+		}
+	}
+	held.Signed = message.Sign(held.Notice, f.config.Trust)
+	p.waiting, p.parked, p.signed, p.signedAt = false, false, held, f.loop.Elapsed()
+	f.expectAnswer(p)
+	f.keep(held)
+}
+
+func (f *Flood) expectAnswer(p *posting) {
+	if p.slot.Kind.Standing() && p.slot.Kind != message.KindShipment {
+		return
+	}
+	wait := f.AnswerTime(p.slot.To)
+	p.answerBy = f.loop.Elapsed() + wait
+	f.outbox.retry.Within(wait)
+}
+
+// AnswerTime is how long a site may take to confirm what is sent to it now.
+func (f *Flood) AnswerTime(to contact.Node) time.Duration {
+	now, self := f.config.Links.Now(), f.fleet.Self.Node
+	if there, ok := f.fleet.Arrival(self, to, now); ok {
+		if back, ok := f.fleet.Arrival(to, self, there.Add(lazyGap)); ok {
+			return back.Sub(now) + answerSlack
+		}
+	}
+	return 24 * time.Hour
+}
+
+// retry stamps anew the notices that are overdue, so that every hop takes them
+// for news. Custody saves time, but only this makes delivery certain.
+func (f *Flood) retry() {
+	overdue, soonest := map[message.Slot]*posting{}, time.Duration(math.MaxInt64)
+	for slot, p := range f.outbox.posted {
+		cluster := f.fleet.Sites[slot.To]
+		switch wait := p.answerBy - f.loop.Elapsed(); {
+		case p.answerBy == 0, p.waiting, cluster == nil:
+		case slot.Kind == message.KindShipment && cluster.Confirms(p.signed.Stamp):
+		case wait > 0:
+			soonest = min(soonest, wait)
+		default:
+			overdue[slot] = p
+		}
+	}
+	if soonest < math.MaxInt64 {
+		f.outbox.retry.Within(max(soonest, answerSlack))
+	}
+	for _, slot := range sortedSlots(overdue) {
+		f.queuePosting(overdue[slot], false)
+	}
+}

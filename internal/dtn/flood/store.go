@@ -1,0 +1,268 @@
+package flood
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+const noticePrefix = "custody/notice/"
+
+// route is a sender and an addressee.
+type route struct{ from, to contact.Node }
+
+type routeNotices struct {
+	slots map[message.Slot]*Notice
+	// cutoff is the highest that the sender has declared.
+	cutoff message.Stamp
+	// highest has the highest stamp, even if it has left its slot.
+	highest *Notice
+}
+
+// Notice is a stored message.Notice.
+type Notice struct {
+	message.Notice
+	Signed []byte
+	// Inventory is the body of a KindInventory notice.
+	Inventory *fleet.Inventory
+	// passed lists the neighbours that have it.
+	passed []contact.Node
+	// gone is set once it is replaced or withdrawn; queues then skip it.
+	gone bool
+	// handled is set once its effect at this site is durable.
+	handled bool
+	// sentOneWay is set once a part has gone to a ground that cannot answer.
+	sentOneWay bool
+}
+
+func (f *Flood) route(slot message.Slot) *routeNotices {
+	key := route{slot.From, slot.To}
+	if f.routes[key] == nil {
+		f.routes[key] = &routeNotices{slots: map[message.Slot]*Notice{}}
+	}
+	return f.routes[key]
+}
+
+// all lists the notices, each sender's oldest first.
+func (f *Flood) all() (list []*Notice) {
+	for _, r := range f.routes {
+		list = slices.AppendSeq(list, maps.Values(r.slots))
+	}
+	slices.SortFunc(list, func(a, b *Notice) int {
+		return cmp.Or(cmp.Compare(a.Slot.From, b.Slot.From), a.Stamp.Compare(b.Stamp), compareSlots(a.Slot, b.Slot))
+	})
+	return list
+}
+
+func compareSlots(a, b message.Slot) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Key, b.Key))
+}
+
+func sortedSlots[V any](m map[message.Slot]V) []message.Slot {
+	return slices.SortedFunc(maps.Keys(m), compareSlots)
+}
+
+func noticeKey(slot message.Slot) string {
+	return fmt.Sprintf("%s%d/%d/%d/%s", noticePrefix, slot.Kind, slot.From, slot.To, slot.Key)
+}
+
+// Stored yields the signed notices that a node has kept in a KV.
+func Stored(kv disk.Reader) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		kv.Scan(noticePrefix, func(_ string, value []byte) bool { return yield(slices.Clone(value)) })
+	}
+}
+
+// Load reads the stored notices, and acts on them.
+func (f *Flood) Load() {
+	f.loadLift()
+	var stored []*Notice
+	for signed := range Stored(f.config.KV) {
+		opened, err := message.ParseNotice(signed)
+		held := &Notice{Notice: opened, Signed: signed}
+		if err = errors.Join(err, held.parse()); err != nil {
+			f.loop.Log().Error("a stored notice is unreadable", "error", err)
+			continue
+		}
+		stored = append(stored, held)
+	}
+	// The charter names the sites that the others speak of.
+	slices.SortStableFunc(stored, func(a, b *Notice) int { return cmp.Compare(urgency(a.Slot.Kind), urgency(b.Slot.Kind)) })
+	for _, held := range stored {
+		if _, known := f.sender(held.Slot); known && f.isNews(held, false) {
+			f.compare(held, nil, true)
+			f.keep(held)
+		}
+	}
+}
+
+func (held *Notice) parse() error {
+	if held.Slot.Kind != message.KindInventory {
+		return nil
+	}
+	body, err := wire.Decode[fleet.Inventory](held.Body)
+	held.Inventory = &body
+	return err
+}
+
+// Receive verifies and stores a notice from a neighbour, or from nil for
+// a sibling or carried media. It returns the notice if it is news.
+func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
+	signed = slices.Clone(signed)
+	opened, err := message.ParseNotice(signed)
+	if err != nil {
+		return nil, err
+	}
+	slot := opened.Slot
+	if known := f.route(slot).slots[slot]; known != nil && slices.Equal(known.Signed, signed) {
+		known.PassedBy(via)
+		return nil, nil
+	}
+	if _, err = message.Verify(signed, f.config.Trust); err != nil {
+		return nil, err
+	}
+	if slot.From == f.fleet.Self.Node && slot.Kind != message.KindCharter {
+		f.overtaken(opened.Stamp)
+		return nil, nil
+	}
+	if err = f.checkAddress(slot); err != nil {
+		return nil, err
+	}
+	held := &Notice{Notice: opened, Signed: signed}
+	if err = held.parse(); err != nil {
+		return nil, err
+	}
+	f.dropRetired(held)
+	news := f.isNews(held, via != nil && via.Node == slot.From)
+	if f.compare(held, via, news); !news {
+		return nil, nil
+	}
+	held.PassedBy(via)
+	f.saveNotice(held)
+	f.keep(held)
+	return held, nil
+}
+
+// dropRetired forgets a notice for another site that would outrank a verified one, if its key
+// has been replaced since. The addressee refuses it, and its sender cannot verify it and so
+// never moves past its stamp: it would block the slot for good.
+func (f *Flood) dropRetired(fresh *Notice) {
+	slot, r := fresh.Slot, f.route(fresh.Slot)
+	known := r.slots[slot]
+	if known == nil || f.fleet.Self.Role != message.Relay || slot.Kind == message.KindCharter || slot.To == f.fleet.Self.Node || fresh.Stamp.Compare(known.Stamp) > 0 {
+		return
+	}
+	if _, err := message.Verify(known.Signed, f.config.Trust); err != nil {
+		known.gone = true
+		delete(r.slots, slot)
+		// The same key may have set these. Both only save traffic, and are learned again.
+		r.highest, r.cutoff = nil, message.Stamp{}
+	}
+}
+
+// checkAddress keeps a site from speaking for another role. A signature shows only who
+// sent a notice, and a relay or cluster could otherwise sign an intent or a charter.
+func (f *Flood) checkAddress(slot message.Slot) error {
+	from, known := f.sender(slot)
+	switch {
+	case !known:
+		return fmt.Errorf("the notice is from node %d, which is not in the fleet", slot.From)
+	case slot.Kind.FromGround() != (from.Node == f.fleet.Ground.Node), from.Role == message.Relay && slot.Kind != message.KindInventory,
+		slot.Kind == message.KindPart,
+		(slot.Kind == message.KindCharter) != (slot.To == message.Everyone):
+		return fmt.Errorf("%s may not send this notice of kind %d", from.Name, slot.Kind)
+	case slot.Kind == message.KindInventory:
+		// Any site may need one, for its signals.
+	case f.fleet.Self.Role != message.Relay && slot.To != f.fleet.Self.Node && slot.To != message.Everyone:
+		return fmt.Errorf("the notice is for node %d, not for %s", slot.To, f.fleet.Self.Name)
+	}
+	return nil
+}
+
+// sender finds a notice's. A cluster keeps no Site for the other clusters, and hears only of their successes.
+func (f *Flood) sender(slot message.Slot) (message.Member, bool) {
+	if site := f.fleet.Sites[slot.From]; site != nil {
+		return site.Member, true
+	}
+	member, listed := f.fleet.Charter.Member(slot.From)
+	return member, listed && slot.Kind == message.KindSuccess
+}
+
+// PassedBy notes that a neighbour has the notice.
+func (held *Notice) PassedBy(peer *fleet.Site) {
+	if peer != nil && !slices.Contains(held.passed, peer.Node) {
+		held.passed = append(held.passed, peer.Node)
+	}
+}
+
+// isNews reports whether a notice should replace what its slot holds. direct
+// is set if it came straight from its sender.
+func (f *Flood) isNews(fresh *Notice, direct bool) bool {
+	r := f.route(fresh.Slot)
+	known := r.slots[fresh.Slot]
+	switch {
+	case fresh.Slot.Kind == message.KindCharter:
+		charter, err := wire.Decode[message.Charter](fresh.Body)
+		return err == nil && charter.Version > f.fleet.Charter.Version && charter.Ground().Node == f.fleet.Ground.Node
+	case fresh.Slot.From == f.fleet.Self.Node:
+		return false
+	case fresh.Inventory != nil && known != nil && fresh.Inventory.Incarnation != known.Inventory.Incarnation:
+		return direct || fresh.Inventory.Follows(known.Inventory, f.config.Links.Now())
+	case known != nil:
+		return fresh.Stamp.Compare(known.Stamp) > 0
+	default:
+		return !r.below(fresh) || fresh.Slot.To == f.fleet.Self.Node
+	}
+}
+
+// below reports whether the sender has since withdrawn a notice.
+func (r *routeNotices) below(held *Notice) bool {
+	return !held.Slot.Kind.Standing() && held.Stamp.Compare(r.cutoff) < 0
+}
+
+func (f *Flood) saveNotice(held *Notice) {
+	var batch disk.Batch
+	batch.Set(noticeKey(held.Slot), held.Signed)
+	f.config.KV.Write(&batch)
+}
+
+// keep puts a notice in its slot, acts on it, and queues it for the neighbours.
+func (f *Flood) keep(held *Notice) {
+	r := f.route(held.Slot)
+	if old := r.slots[held.Slot]; old != nil {
+		old.gone = true
+	}
+	r.slots[held.Slot] = held
+	if held.Cutoff.Compare(r.cutoff) > 0 {
+		r.cutoff = held.Cutoff
+		f.dropWithdrawn(r)
+	}
+	f.actOn(held)
+	for _, peer := range f.fleet.Neighbours {
+		f.Offer(held, peer)
+	}
+}
+
+func (f *Flood) dropWithdrawn(r *routeNotices) {
+	var batch disk.Batch
+	for _, slot := range sortedSlots(r.slots) {
+		held := r.slots[slot]
+		if waiting := slot.To == f.fleet.Self.Node && f.active && !held.handled; r.below(held) && !waiting {
+			held.gone = true
+			delete(r.slots, slot)
+			batch.Delete(noticeKey(slot))
+		}
+	}
+	if len(batch.Changes) > 0 {
+		f.config.KV.Write(&batch)
+	}
+}

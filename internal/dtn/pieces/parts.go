@@ -1,0 +1,68 @@
+package pieces
+
+import (
+	"slices"
+
+	"lodestar/internal/protocol/message"
+)
+
+// A relay keeps the parts of fetched files in the room that pieces leave. A part
+// gives way to any piece, so a fetch never holds up a release. That loses nothing:
+// the file's machine keeps its snapshot until the ground has all of it.
+
+const (
+	// partPrefix is too long to be the start of a patch's id by chance.
+	partPrefix = "fetched-part/"
+	// maxPart allows for a part's description and signature.
+	maxPart   = message.PartSize + 1<<10
+	partSpace = maxPart + Overhead
+	// partShare is the part of a relay's capacity that parts may take, so that most of its cache stays.
+	partShare = 4
+)
+
+// Parts lists the keys of those held, the oldest first. The caller must not change it.
+func (s *Store) Parts() []string { return s.parts }
+
+// PartSpace is the disk that they take.
+func (s *Store) PartSpace() int64 { return int64(len(s.parts)) * partSpace }
+
+// KeepPart stores a part that is not held, if there is room, and says whether it is durable.
+func (s *Store) KeepPart(key string, sealed []byte, done func(stored bool)) {
+	needed, capacity := s.PartSpace()+partSpace, s.owner.Capacity()
+	short := s.Used + needed - capacity
+	if len(sealed) > maxPart || needed > capacity/partShare || short > 0 && !s.evict(short, false) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
+		done(false)
+		return
+	}
+	s.parts = append(s.parts, key)
+	s.config.Blobs.Sync(func(err error) {
+		if err != nil {
+			s.DropPart(key)
+		}
+		done(err == nil)
+	})
+}
+
+// ReadPart is false for one that has given way, or was damaged.
+func (s *Store) ReadPart(key string) ([]byte, bool) { return s.config.Blobs.Get(partPrefix + key) }
+
+// DropPart frees a part's room, if it is held.
+func (s *Store) DropPart(key string) {
+	if at := slices.Index(s.parts, key); at >= 0 {
+		s.parts = slices.Delete(s.parts, at, at+1)
+		s.config.Blobs.Delete(partPrefix + key)
+		// One that came back after a crash would cross the link again.
+		s.config.Blobs.Sync(func(error) {})
+	}
+}
+
+// displaceParts frees the room that pieces need and parts have taken, from idle cache if it can.
+func (s *Store) displaceParts(space int64) {
+	short := func() int64 { return s.Used + space + s.PartSpace() - s.owner.Capacity() }
+	if len(s.parts) == 0 || short() <= 0 || s.evict(short(), false) {
+		return
+	}
+	for len(s.parts) > 0 && short() > 0 {
+		s.DropPart(s.parts[len(s.parts)-1])
+	}
+}

@@ -1,0 +1,169 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
+)
+
+// bookJob books some pieces of each of a job's patches, and returns those that
+// would miss the deadline.
+func (b *Booking) bookJob(j *ranked, pieces []span.Set, result *outcome) (late []span.Set) {
+	if b.deadline < never {
+		late = make([]span.Set, len(pieces))
+	}
+	for i, p := range j.Patches {
+		if len(pieces[i]) == 0 {
+			continue
+		}
+		b.listCopies(p)
+		for _, l := range b.lots(j.Cluster, p, pieces[i]) {
+			if rest := b.bookLot(j, p, l, result); len(rest) > 0 {
+				late[i] = late[i].Or(rest)
+			}
+		}
+	}
+	return late
+}
+
+// bookLot sends a lot by the soonest route until that is full, then by the next.
+func (b *Booking) bookLot(j *ranked, p *pieces.Patch, l lot, result *outcome) (late span.Set) {
+	cluster, asked := b.vertices[j.Cluster], j.Cluster.Asked[p.Short]
+	for _, s := range b.senders {
+		s.notBefore = -never
+	}
+	for len(l.pieces) > 0 {
+		size := float64(message.PieceLen(p.Size, l.pieces[0].Lo)) + pieceFraming
+		b.seed(j, l, asked)
+		route, ok := b.search(cluster, size)
+		if b.deadline < never && (len(route) == 0 || route[len(route)-1].lands > b.deadline) {
+			return l.pieces
+		}
+		if len(route) == 0 {
+			arrives := cluster.at
+			if !ok {
+				arrives = never
+			}
+			b.endCustody(j.Cluster, p, l, arrives)
+			if arrives > result.arrives {
+				*result = outcome{arrives: arrives, route: l.routeTo(cluster)}
+			}
+			return nil
+		}
+		if some := l.pieces.First(b.fit(j, route, size, l.pieces.Count())); len(some) > 0 {
+			b.take(j, p, lot{some, l.copies}, route, result)
+			l.pieces = l.pieces.Minus(some)
+		}
+	}
+	return nil
+}
+
+// pieceFraming is what a bundle and a proof add to a piece.
+const pieceFraming = 400
+
+// seed starts a search from the sites that have a lot.
+func (b *Booking) seed(j *ranked, l lot, asked *fleet.Asked) {
+	for _, s := range b.senders {
+		s.at, s.toll, s.via, s.holder, s.done = never, 0, leg{}, false, false
+	}
+	cluster := b.vertices[j.Cluster]
+	cluster.at, cluster.toll, cluster.holder = never, 0, false
+	for _, c := range l.copies {
+		if c.vertex.holder = true; c.at+c.toll < c.vertex.at+c.vertex.toll {
+			c.vertex.at, c.vertex.toll = c.at, c.toll
+		}
+	}
+	for _, s := range b.senders[1:] {
+		if s.holder && asked != nil && s.Role == message.Relay && s != cluster {
+			s.at = max(s.at, b.at(asked.HeardBy(s.Site)))
+		}
+	}
+}
+
+// fit is how many pieces a route has room for. If a relay has none, the next
+// search will not land there until it has.
+func (b *Booking) fit(j *ranked, route []leg, size float64, wanted int) int {
+	count := max(1, int(min(volume(route, size, b.deadline)/size, math.MaxInt32)))
+	for k := 0; k+1 < len(route) && b.limited; k++ {
+		relay, piece := route[k].edge.to, int64(size)+pieces.Overhead
+		// Filling every sliver of storage would cost far more time than it gains.
+		least := max(piece, min(piece*int64(wanted), relay.Storage/50))
+		room, retry := b.room(relay, j.Priority, route[k].lands, route[k+1].leaves, least)
+		if room < least {
+			if relay.notBefore = retry; retry <= route[k].lands {
+				relay.notBefore = never
+			}
+			return 0
+		}
+		count = min(count, int(room/piece))
+	}
+	return count
+}
+
+// take books a route for a lot.
+func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *outcome) {
+	set := l.pieces
+	bytes := pieces.Bytes(p.Size, set)
+	framed := float64(bytes) + pieceFraming*float64(set.Count())
+	if b.rehearsal != nil {
+		b.rehearsal.take(route, framed, result)
+		return
+	}
+	b.postpone(j, route, framed)
+	first := b.firstHop(l, route[0])
+	if route[0].window == route[0].edge.open {
+		for _, r := range set.And(p.Held) {
+			b.parcels[first] = append(b.parcels[first], Parcel{Patch: p, Span: r, Class: fleet.ClassOf(j.Priority), worth: 1 / (j.score + pieceFraming)})
+		}
+	}
+	if first != nil {
+		a := b.account(p)
+		a.bound = append(a.bound, boundPieces{first, j.Cluster, set})
+	}
+	// Only the ground is asked for routes and loads.
+	hops := l.routeTo(route[0].edge.from)
+	arrives, risk := -never, 0.0
+	for k, hop := range route {
+		// A hop that is faster than the one before it still ends after it.
+		left := max(hop.take(framed), arrives)
+		if k == 0 {
+			b.endCustody(j.Cluster, p, l, left)
+		}
+		b.occupy(hop.edge.from, p, set, hop.edge.from.at, left)
+		arrives, risk = left+hop.window.delay, max(risk, b.risk(hop.window, left))
+		if b.fleet.Self == b.fleet.Ground && !b.trial {
+			hop.window.load(j, bytes)
+			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.edge.from.Node, To: hop.edge.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
+		}
+		b.addCopy(p, copyAt{vertex: hop.edge.to, pieces: set, at: arrives, first: first, booked: true, route: hops})
+	}
+	if arrives > result.arrives {
+		*result = outcome{arrives: arrives, risk: risk, route: hops, window: route[len(route)-1].window}
+	}
+}
+
+// firstHop is the neighbour to which this node gives a piece that goes on by a
+// route. It is nil if the piece has left this node already.
+func (b *Booking) firstHop(l lot, start leg) *fleet.Site {
+	if start.edge.from == b.senders[0] {
+		return start.edge.to.Site
+	}
+	for _, c := range l.copies {
+		if c.vertex == start.edge.from && c.first != nil {
+			return c.first
+		}
+	}
+	return nil
+}
+
+func (s *window) load(j *ranked, bytes int64) {
+	if k := len(s.cargo) - 1; k >= 0 && s.cargo[k].Cluster == j.Cluster.Node && s.cargo[k].App == j.App {
+		s.cargo[k].Bytes += bytes
+		return
+	}
+	s.cargo = append(s.cargo, Cargo{Cluster: j.Cluster.Node, App: j.App, Priority: j.Priority, Bytes: bytes})
+}

@@ -1,0 +1,127 @@
+package schedule
+
+import (
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/message"
+)
+
+// A relay may not evict what it has custody of, so senders book its storage as
+// they book contacts. This file keeps that account within a booking.
+
+// stay holds, for each piece, the period after the last in which the relay has
+// custody of it. It is zero if the relay has none now.
+type stay []int16
+
+// occupy books storage for some pieces from one time until another.
+func (b *Booking) occupy(relay *vertex, p *pieces.Patch, set span.Set, from, until float64) {
+	if relay.used == nil || b.trial || until <= 0 {
+		return
+	}
+	a := b.account(p)
+	if a.stays == nil {
+		a.stays = make([]stay, len(b.senders))
+	}
+	if a.stays[relay.place] == nil {
+		a.stays[relay.place] = make(stay, p.Count)
+	}
+	ends := a.stays[relay.place]
+	end := int16(periodOf(until) + 1)
+	was, space := end, int64(0)
+	book := func() {
+		for k := max(int(was), periodOf(from)); k < int(end); k++ {
+			relay.used[k] += space
+		}
+	}
+	for _, r := range set {
+		for lo, hi := r.Lo, r.Lo; lo < r.Hi; lo = hi {
+			if ends[lo] != was {
+				book()
+				was, space = ends[lo], 0
+			}
+			for ; hi < r.Hi && ends[hi] == was; hi++ {
+				ends[hi] = max(was, end)
+			}
+			space += pieces.Bytes(p.Size, span.Set{{Lo: lo, Hi: hi}}) + pieces.Overhead*int64(hi-lo)
+		}
+	}
+	book()
+}
+
+// room is the most that a relay can take for a stay. If that is under
+// least, it also returns the time from which to try again.
+func (b *Booking) room(relay *vertex, priority message.Priority, from, until float64, least int64) (bytes int64, retry float64) {
+	// The margin covers what the relay takes from others meanwhile.
+	limit := relay.Limit(priority) - relay.Storage/100
+	bytes = limit
+	for k := periodOf(from); k <= periodOf(until) && relay.used != nil; k++ {
+		if bytes = min(bytes, limit-relay.used[k]); bytes < least {
+			for k < periods && limit-relay.used[k] < least {
+				k++
+			}
+			if k == periods {
+				return 0, never
+			}
+			return 0, float64(k) * period
+		}
+	}
+	return bytes, 0
+}
+
+// overfull reports whether any relay is booked beyond what bulk may take.
+func (b *Booking) overfull() bool {
+	for _, s := range b.senders {
+		limit := s.Limit(message.Bulk) - s.Storage/100
+		for _, used := range s.used {
+			if used > limit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// limitStorage books the custody that relays have already, until it left in an
+// earlier booking that ignored storage. Otherwise a job would not see the space
+// that lower-ranked jobs hold.
+func (b *Booking) limitStorage(custody []custodyUntil) {
+	b.limited, b.held = true, custody
+	for _, held := range custody {
+		b.occupy(b.vertices[held.relay], held.patch, held.pieces, 0, held.until)
+	}
+}
+
+// custodyUntil is how long a relay will keep custody that it has already.
+type custodyUntil struct {
+	relay  *fleet.Site
+	patch  *pieces.Patch
+	pieces span.Set
+	until  float64
+}
+
+// endCustody notes when the relays that have custody of a lot for a cluster
+// will be free of it.
+func (b *Booking) endCustody(cluster *fleet.Site, p *pieces.Patch, l lot, until float64) {
+	for _, c := range l.copies {
+		if b.rehearsal == nil && !b.trial && l.owedTo(c, cluster) {
+			b.custody = append(b.custody, custodyUntil{c.vertex.Site, p, l.pieces, until})
+			b.occupy(c.vertex, p, l.pieces, 0, until)
+		}
+	}
+}
+
+// largeShare of a contact is what makes a job or a patch large.
+const largeShare = 0.05
+
+// postpone moves a large bulk lot's first hop to the next contact, if relays are
+// short of storage and that costs it nothing. It then holds the space less long.
+func (b *Booking) postpone(j *ranked, route []leg, bytes float64) {
+	first := route[0]
+	if !b.limited || len(route) < 2 || first.edge.from != b.senders[0] || j.Priority != message.Bulk || first.window.share(j.remaining) < largeShare {
+		return
+	}
+	if hop, ok := first.edge.earliest(b.at(first.window.contact.End), -never, bytes); ok && hop.lands <= route[1].leaves {
+		route[0], first.edge.to.at = hop, hop.lands
+	}
+}

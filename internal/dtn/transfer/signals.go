@@ -1,0 +1,126 @@
+package transfer
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/platform/loop"
+)
+
+const (
+	// signalRanges is how far back a signal repeats itself. The inventory settles
+	// anything older.
+	signalRanges = 24
+	// maxNumber keeps custody numbers within an int.
+	maxNumber = 1 << 62
+)
+
+// signals is what this node has to tell a neighbour of its bundles. Each signal
+// repeats the ones before, so losing any but the last costs nothing.
+type signals struct {
+	series            uint64
+	Accepts, refusals span.Set
+	// owed counts the times that the latest news should still be sent.
+	signalsOwed int
+	signalDue   bool
+	signalAlarm *loop.Alarm
+}
+
+// answer accepts or refuses custody of a bundle.
+func (c *Channel) answer(custody bundle.Custody, accept bool) {
+	if custody.Series != c.series {
+		c.series, c.Accepts, c.refusals = custody.Series, nil, nil
+	}
+	set, delay := &c.Accepts, fleet.SignalDelay
+	if !accept {
+		// The sender is wasting its contact until it hears.
+		set, delay = &c.refusals, time.Second
+	}
+	set.Add(int(custody.Number), int(custody.Number)+1)
+	*set = (*set)[max(0, len(*set)-signalRanges):]
+	c.signalsOwed = 2
+	if !slices.Contains(c.end.Fleet.Neighbours, c.peer) {
+		c.end.Routed()
+	} else if c.peer.AtEdge && c.peer.Contact.End.Sub(c.end.Links.Now()) <= ClosingTime {
+		c.signalAlarm.Within(ClosingTime / 4)
+	} else {
+		c.signalAlarm.Within(delay)
+	}
+}
+
+// SignalNow sends the news that is owed without waiting for more.
+func (c *Channel) SignalNow() {
+	if c.signalsOwed > 0 && c.peer.Open {
+		c.signalDue = true
+		c.end.Links.Wake(c.peer.Node)
+	}
+}
+
+// NextSignal is false if none is due.
+func (c *Channel) NextSignal() (link.Outgoing, bool) {
+	if !c.signalDue {
+		return link.Outgoing{}, false
+	}
+	c.signalDue = false
+	c.signalsOwed--
+	c.lastNumber++
+	b := c.envelope(AdminService, c.lastNumber, c.end.Links.Now())
+	b.Flags |= bundle.AdminRecord
+	b.Payload = c.Signal()
+	return link.Outgoing{Class: link.Control, Bytes: b.Encode()}, true
+}
+
+// Answered reports whether a signal would say anything.
+func (s *signals) Answered() bool { return len(s.Accepts)+len(s.refusals) > 0 }
+
+// Signal is the record that says what was accepted and refused.
+func (s *signals) Signal() []byte {
+	sequence := func(set span.Set) []bundle.Sequence {
+		if len(set) == 0 {
+			return nil
+		}
+		one := bundle.Sequence{Series: s.series}
+		for _, r := range set {
+			one.Ranges = append(one.Ranges, bundle.Range{First: uint64(r.Lo), Count: uint64(r.Hi - r.Lo)})
+		}
+		return []bundle.Sequence{one}
+	}
+	return bundle.Signal{Accepted: sequence(s.Accepts), Refused: sequence(s.refusals.Minus(s.Accepts))}.Encode()
+}
+
+// ReceiveSignal ends the flights that a signal accepts or refuses. Each incarnation numbers
+// its own, so a signal for an earlier one must end none: they never arrived.
+func (c *Channel) ReceiveSignal(record []byte) error {
+	signal, err := bundle.DecodeSignal(record)
+	if err != nil || c.end.Incarnation == 0 {
+		return err
+	}
+	for _, s := range slices.Concat(signal.Accepted, signal.Refused) {
+		// A signal repeats the ones before, and may be for a flight that is over.
+		if k := len(s.Ranges) - 1; k >= 0 && s.Series == uint64(c.end.Incarnation) && s.Ranges[k].First+s.Ranges[k].Count > c.signalled {
+			c.signalled = s.Ranges[k].First + s.Ranges[k].Count
+			c.peer.Answered()
+		}
+	}
+	covers := func(sequences []bundle.Sequence, number uint64) bool {
+		return slices.ContainsFunc(sequences, func(s bundle.Sequence) bool {
+			k := sort.Search(len(s.Ranges), func(k int) bool { return s.Ranges[k].First > number }) - 1
+			return s.Series == uint64(c.end.Incarnation) && k >= 0 && number-s.Ranges[k].First < s.Ranges[k].Count
+		})
+	}
+	for _, f := range c.underWay() {
+		switch {
+		case f.Orphan:
+		case covers(signal.Accepted, f.number):
+			c.accepted(f)
+		case covers(signal.Refused, f.number):
+			c.refused(f)
+		}
+	}
+	return nil
+}

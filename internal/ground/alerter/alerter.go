@@ -1,0 +1,123 @@
+// Package alerter has the ground's leader note each alert as it begins and ends,
+// and post those events to webhooks. It runs beside the loop, in real processes only.
+package alerter
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/wait"
+)
+
+// These are wall time.
+const (
+	// Silence raises alerts as much as news does, so the leader looks by the clock.
+	lookEvery = 2 * time.Second
+	// replicaGrace lets a replica restart, or the three start in turn, without calling anyone.
+	replicaGrace = 10 * time.Second
+)
+
+// mostNews bounds one command.
+const mostNews = 500
+
+// Alerter belongs to one replica.
+type Alerter struct {
+	Loop   loop.Loop
+	Ground *ground.Ground
+	Log    *slog.Logger
+}
+
+// finding is one look at the fleet.
+type finding struct {
+	alerts   []api.Alert
+	noted    map[string]bool
+	webhooks []ledger.Webhook
+}
+
+// Run works whenever the replica leads, until the context ends.
+func (a Alerter) Run(ctx context.Context) {
+	var posting sync.Map
+	sighted := map[string]time.Time{}
+	for wait.For(ctx, lookEvery) {
+		found, _ := loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(a.look(), nil) })
+		if news := found.news(sighted, time.Now()); len(news.Begun)+len(news.Ended) > 0 {
+			// What fails is found again by the next look, here or on the next leader.
+			if a.commit(ctx, news) == nil {
+				found, _ = loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(finding{webhooks: a.webhooks()}, nil) })
+			}
+		}
+		for _, hook := range found.webhooks {
+			if hook.Next == hook.First {
+				continue
+			}
+			if _, busy := posting.LoadOrStore(hook.ID, true); !busy {
+				go func() {
+					defer posting.Delete(hook.ID)
+					a.drain(ctx, hook.ID)
+				}()
+			}
+		}
+	}
+}
+
+func (a Alerter) look() finding {
+	view, leading := a.Ground.Alerting()
+	if !leading {
+		return finding{}
+	}
+	found := finding{noted: map[string]bool{}, webhooks: view.Ledger.Webhooks()}
+	found.alerts, _ = view.Alerts()
+	for alert := range view.Ledger.NotedAlerts() {
+		found.noted[alert.Key()] = true
+	}
+	return found
+}
+
+func (a Alerter) webhooks() []ledger.Webhook {
+	if view, leading := a.Ground.Alerting(); leading {
+		return view.Ledger.Webhooks()
+	}
+	return nil
+}
+
+// news is how the alerts differ from those noted. sighted keeps when each that
+// has yet to be noted was first found.
+func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.Alerting) {
+	holding := map[string]bool{}
+	for _, alert := range f.alerts {
+		key := alert.Key()
+		if holding[key] = true; f.noted[key] {
+			continue
+		}
+		if sighted[key].IsZero() {
+			sighted[key] = now
+		}
+		if (alert.Kind != api.ReplicaDown || now.Sub(sighted[key]) >= replicaGrace) && len(news.Begun) < mostNews {
+			news.Begun = append(news.Begun, alert)
+		}
+	}
+	for key := range sighted {
+		if !holding[key] || f.noted[key] {
+			delete(sighted, key)
+		}
+	}
+	for key := range f.noted {
+		if !holding[key] && len(news.Ended) < mostNews {
+			news.Ended = append(news.Ended, key)
+		}
+	}
+	slices.Sort(news.Ended)
+	return news
+}
+
+func (a Alerter) commit(ctx context.Context, news ledger.Alerting) error {
+	_, err := loop.Ask(ctx, a.Loop, func(done func(struct{}, error)) { a.Ground.NoteAlerts(news, func(err error) { done(struct{}{}, err) }) })
+	return err
+}

@@ -1,0 +1,99 @@
+package amend_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/amend"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+var (
+	authority = keys.SeededAuthority(1)
+	epoch     = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+func planText(start int, links ...string) (text []byte) {
+	for _, link := range links {
+		text = fmt.Appendf(text, "a contact +%d +9999 %s 1000\na range +0 +9999 %[2]s 1\n", start, link)
+	}
+	return text
+}
+
+// fleet is ground (1) - hobart (2) - davis (3).
+func fleet(t *testing.T) (spec.Fleet, message.Charter) {
+	t.Helper()
+	fleet := spec.Fleet{
+		Ground:   spec.Site{Name: spec.GroundName, Node: 1},
+		Relays:   []spec.Relay{{Site: spec.Site{Name: "hobart", Node: 2}, Storage: 1e9}},
+		Clusters: []spec.Cluster{{Site: spec.Site{Name: "davis", Node: 3}, Machines: 1, Quota: 1e9}},
+	}
+	plan, err := contact.Parse("", planText(0, "1 2", "2 1", "2 3", "3 2"), epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	charter := authority.Charter(fleet, plan.Encode())
+	charter.Retired = []contact.Node{9}
+	return fleet, charter
+}
+
+func TestAChangeThatWouldLoseOrCutOffASiteMustBeMeant(t *testing.T) {
+	old, charter := fleet(t)
+	facts := amend.Facts{Keys: map[string]uint32{"davis": 2}, Rollouts: map[string][]string{"davis": {"generation 4 of nav"}}}
+	present := charter.Fingerprint(old).String()
+	for name, c := range map[string]struct {
+		edit    func(*api.NewFleet)
+		refusal string
+	}{
+		"a cluster left out": {func(w *api.NewFleet) { w.Fleet.Clusters = nil }, "generation 4 of nav"},
+		"and named":          {func(w *api.NewFleet) { w.Fleet.Clusters, w.Retire = nil, []string{"davis"} }, ""},
+		"named, but left in": {func(w *api.NewFleet) { w.Retire = []string{"davis"} }, "still in this fleet"},
+		"the only relay":     {func(w *api.NewFleet) { w.Fleet.Relays = nil }, "davis would hear from no site"},
+		"a retired number": {func(w *api.NewFleet) {
+			w.Fleet.Relays = append(w.Fleet.Relays, spec.Relay{Site: spec.Site{Name: "new", Node: 9}, Storage: 1e9})
+		}, "node 9 was retired"},
+		"a key that is there":       {func(w *api.NewFleet) { w.Fleet.Clusters[0].KeyVersion = 1 }, ""},
+		"one that is not":           {func(w *api.NewFleet) { w.Fleet.Clusters[0].KeyVersion = 2 }, "--revoke-key davis"},
+		"after a theft":             {func(w *api.NewFleet) { w.Fleet.Clusters[0].KeyVersion, w.RevokeKey = 2, []string{"davis"} }, ""},
+		"an older directory":        {func(w *api.NewFleet) { w.Fleet.Clusters[0].Quota, w.History = 5, []string{"other"} }, "davis: quota"},
+		"one that is meant":         {func(w *api.NewFleet) { w.Fleet.Clusters[0].Quota, w.History, w.Overwrite = 5, []string{"other"}, true }, ""},
+		"one that knew the present": {func(w *api.NewFleet) { w.Fleet.Clusters[0].Quota, w.History = 5, []string{present, "next"} }, ""},
+	} {
+		var input api.NewFleet
+		input.Fleet, _ = fleet(t)
+		c.edit(&input)
+		draft, err := amend.Fleet(old, charter, input, authority.Members(input.Fleet), facts, epoch)
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s: got %v, want %q", name, err, c.refusal)
+		}
+		if err == nil && (!slices.Contains(draft.Charter.Retired, 9) || slices.Contains(draft.Charter.Retired, 3) != (input.Retire != nil)) {
+			t.Errorf("%s: retired %v", name, draft.Charter.Retired)
+		}
+	}
+}
+
+func TestRelativeTimesKeepTheirEpochOnlyInAnEditOfThePlan(t *testing.T) {
+	_, charter := fleet(t)
+	later := epoch.Add(time.Hour)
+	for name, c := range map[string]struct {
+		input api.NewPlan
+		first time.Time
+	}{
+		"an edit":        {api.NewPlan{File: planText(0, "1 2", "1 3")}, epoch},
+		"a given epoch":  {api.NewPlan{File: planText(0, "1 2"), Epoch: later}, later},
+		"absolute times": {api.NewPlan{File: []byte("a contact 2030/01/01-01:00:00 2030/01/02-00:00:00 1 2 9\na range 2030/01/01-01:00:00 2030/01/02-00:00:00 1 2 1\n")}, later},
+		"another plan":   {api.NewPlan{File: planText(60, "1 2")}, time.Time{}},
+	} {
+		plan, _, err := amend.ReadPlan(c.input, charter, epoch)
+		if c.first.IsZero() != (err != nil) || err == nil && !plan.Schedule().Contacts[0].Start.Equal(c.first) {
+			t.Errorf("%s: got %v and %v", name, plan, err)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package amend
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+)
+
+// ReadPlan parses a plan file. If no epoch is given, its relative times count
+// from the last plan's, provided that it is an edit of that plan. A file that has
+// no start in common with it could mean either epoch, and is refused.
+func ReadPlan(input api.NewPlan, charter message.Charter, last time.Time) (plan *contact.Plan, epoch time.Time, err error) {
+	if epoch = input.Epoch; epoch.IsZero() {
+		epoch = last
+	}
+	if plan, err = contact.Parse(input.Name, input.File, epoch); err != nil {
+		return nil, epoch, api.Errorf(api.Invalid, "%v", err)
+	}
+	if !input.Epoch.IsZero() {
+		return plan, epoch, nil
+	}
+	old, err := contact.Decode(charter.Plan)
+	if err != nil {
+		return nil, epoch, err
+	}
+	starts := map[int64]bool{}
+	for _, c := range old.Schedule().Contacts {
+		starts[c.Start.UnixMilli()] = true
+	}
+	if slices.ContainsFunc(plan.Schedule().Contacts, func(c contact.Contact) bool { return !c.Start.Equal(contact.Dawn) && starts[c.Start.UnixMilli()] }) {
+		return plan, epoch, nil
+	}
+	if later, err := contact.Parse(input.Name, input.File, epoch.Add(time.Second)); err == nil && bytes.Equal(later.Encode(), plan.Encode()) {
+		return plan, epoch, nil // it has no relative times
+	}
+	return nil, epoch, api.Errorf(api.Invalid, "%s has relative times, and is no edit of the present plan; say what they count from with --epoch (the last was %s)", input.Name, stamp(last))
+}

@@ -1,0 +1,120 @@
+package amend
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+)
+
+// Facts is what the ground knows of its sites, beyond the charter.
+type Facts struct {
+	// Keys counts the signing keys that a site last said it holds. It is 0 if it has not said.
+	Keys map[string]uint32
+	// Rollouts describes those that wait for a site.
+	Rollouts map[string][]string
+}
+
+// checkLineage refuses a directory that has never described the fleet as it is,
+// and so would undo what someone else has applied.
+func (d *Draft) checkLineage(input api.NewFleet, present digest.Short) error {
+	if input.Overwrite || len(input.History) == 0 || len(d.Changes) == 0 || slices.Contains(input.History, present.String()) {
+		return nil
+	}
+	return api.Errorf(api.Conflict,
+		"this directory is older than the fleet, which was since changed from another; applying it would: %s. Use that directory, or give --overwrite", Summary(d.Changes))
+}
+
+// checkKey refuses a key that a site says it lacks: nothing that the site signs
+// would be believed, and a replaced key never comes back.
+func (d *Draft) checkKey(member message.Member, input api.NewFleet, facts Facts) error {
+	switch held := facts.Keys[member.Name]; {
+	case member.Role == message.Ground, held > member.Keys.Version:
+	case held == 0, slices.Contains(input.RevokeKey, member.Name):
+		d.warn("every node of %s must have its new keys file by now, or what it signs is refused", member.Name)
+	default:
+		return api.Errorf(api.Conflict, "at its last report %s lacked key version %d, and would be cut off; install its new keys files first, "+
+			"or give --revoke-key %[1]s if the old key is stolen", member.Name, member.Keys.Version)
+	}
+	return nil
+}
+
+// retire drops the sites that the fleet no longer lists, if each was named.
+func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFleet, facts Facts, now time.Time) error {
+	var unnamed, effects []string
+	lostRelay := false
+	for _, was := range old.Members {
+		if _, stays := d.Charter.Member(was.Node); stays {
+			continue
+		}
+		d.change("retire %s %s", was.Role, was.Name)
+		d.Charter.Retired, lostRelay = append(slices.Clip(d.Charter.Retired), was.Node), lostRelay || was.Role == message.Relay
+		if !slices.Contains(input.Retire, was.Name) {
+			unnamed = append(unnamed, was.Name)
+		}
+		if was.Role == message.Cluster {
+			effects = append(effects, was.Name+" goes on running its apps, but the ground will neither hear nor steer it")
+		}
+		for _, rollout := range facts.Rollouts[was.Name] {
+			effects = append(effects, fmt.Sprintf("a wave of %s waits for %s; `lodestar status` will say whether it must be promoted", rollout, was.Name))
+		}
+	}
+	slices.Sort(d.Charter.Retired)
+	for _, name := range input.Retire {
+		if slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool { return m.Name == name }) {
+			return api.Errorf(api.Invalid, "%s is still in this fleet; take it out of fleet.yaml, and run init again", name)
+		}
+	}
+	if lostRelay {
+		if names := d.stranded(old, plan, now); len(names) > 0 {
+			effects = append(effects, fmt.Sprintf("%s would hear from no site known there, and unless a new plan links one, "+
+				"needs the new charter on carried media (`lodestar export`), or new files from init", strings.Join(names, ", ")))
+		}
+	}
+	if len(unnamed) > 0 {
+		return api.Errorf(api.Conflict, "this would retire %s for good%s. If that is meant, give --retire %s",
+			strings.Join(unnamed, ", "), strings.Join(slices.Insert(effects, 0, ""), "; "), strings.Join(unnamed, ","))
+	}
+	d.Warnings = append(d.Warnings, effects...)
+	return nil
+}
+
+// stranded names the sites that the plan brings nothing from a site that they
+// already know. They could not check the charter that names the others.
+func (d *Draft) stranded(old message.Charter, plan *contact.Plan, now time.Time) (names []string) {
+	ground := old.Ground().Node
+	routes, served := d.routes(plan, ground, now), map[contact.Node]bool{ground: true}
+	for _, sender := range old.Members {
+		at, reached := routes.Arrival(sender.Node)
+		if sender.Node == ground {
+			at, reached = now, true
+		}
+		if _, stays := d.Charter.Member(sender.Node); !stays || !reached || sender.Role == message.Cluster {
+			continue
+		}
+		for _, receiver := range plan.Neighbours(sender.Node) {
+			_, planned := plan.Next(sender.Node, receiver, at)
+			served[receiver] = served[receiver] || planned
+		}
+	}
+	for _, was := range old.Members {
+		if _, stays := d.Charter.Member(was.Node); stays && !served[was.Node] {
+			names = append(names, was.Name)
+		}
+	}
+	return names
+}
+
+// Summary is a list of changes in one line.
+func Summary(changes []string) string {
+	const most = 20
+	if len(changes) > most {
+		changes = append(changes[:most:most], "...")
+	}
+	return strings.Join(changes, "; ")
+}

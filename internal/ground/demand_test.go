@@ -1,0 +1,117 @@
+package ground
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+)
+
+func TestASiteThatMayRunTheFirstReleaseGetsItsPatchFormat(t *testing.T) {
+	for _, c := range []struct {
+		at             level.Level
+		reported, want version.Number
+		encrypted      bool
+	}{
+		{level.First, version.First, version.First, false},
+		{level.First, version.Second, version.First, false},
+		{level.Second, version.First, version.First, true},
+		{level.Second, 0, version.First, false},
+		{level.Second, 0, version.Second, true},
+		{level.Second, version.Second, version.Second, false},
+	} {
+		if got := patchFormat(c.at, c.reported, c.encrypted); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestDemand(t *testing.T) {
+	d := lt.New()
+	want := func(held []digest.Sum, intents ...planner.Intent) {
+		t.Helper()
+		got := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App))
+		for i := range got.Intents {
+			got.Intents[i].Generation, got.Intents[i].Size, got.Intents[i].Work = 0, 0, depot.Work{}
+		}
+		if !reflect.DeepEqual(got.Intents, intents) || !slices.Equal(got.Held, held) {
+			t.Fatalf("got %+v\nwant %+v, holding %v", got, intents, held)
+		}
+	}
+	intent := func(version int, needed, open bool) planner.Intent {
+		return planner.Intent{Release: lt.Release(version), Priority: message.Routine, Saved: d.Now, Needed: needed, Open: open}
+	}
+	first := []digest.Sum{lt.Release(1)}
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	migration := lt.Deploy(2, "a")
+	migration.Required = true
+	d.Submit(migration)
+	d.Submit(lt.Deploy(3, "a"))
+	d.Submit(lt.Deploy(4, "a"))
+	want(first, intent(1, false, false), intent(2, true, true), intent(3, false, true), intent(4, true, true))
+
+	remove := lt.Act(api.Remove, "a")
+	d.Submit(remove)
+	want(first, intent(2, true, true))
+	remove.Abandon = true
+	d.Submit(remove)
+	d.Submit(lt.Deploy(5, "a"))
+	want(nil, intent(5, true, true))
+}
+
+// openSky reaches every cluster at once, at the fixture's time.
+type openSky struct{ *lt.Fixture }
+
+func (s openSky) Now() time.Time { return s.Fixture.Now }
+
+func (openSky) Arrival(_, _ contact.Node, leaving time.Time) (time.Time, bool) { return leaving, true }
+
+func TestADeployBehindAPileIsPutOffOnlyForAWhile(t *testing.T) {
+	for name, after := range map[string]func(d *lt.Fixture, demands *demands, deploy func(message.Priority)){
+		"its time": func(d *lt.Fixture, demands *demands, _ func(message.Priority)) {
+			d.Now = d.Now.Add(time.Hour)
+			demands.review()
+		},
+		"a clock's error": func(d *lt.Fixture, demands *demands, _ func(message.Priority)) {
+			d.Now = d.Now.AddDate(-1, 0, 0)
+			demands.review()
+		},
+		"an urgent one": func(_ *lt.Fixture, _ *demands, deploy func(message.Priority)) { deploy(message.Urgent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, version := lt.New(), 0
+			var last planner.Demand
+			demands := &demands{
+				ledger: d.Ledger, set: func(demand planner.Demand) { last = demand }, told: map[ledger.Change]told{}, clock: openSky{d}, reviewAt: func(time.Time) {},
+			}
+			deploy := func(priority message.Priority) {
+				version++
+				submission := lt.Deploy(version, "a")
+				submission.Required, submission.Priority = true, &priority
+				d.SubmitAs(lt.Admin, submission, 1, 1)
+				demands.update(ledger.Change{Cluster: "a", App: lt.App})
+			}
+			for range mostPiled + 10 {
+				deploy(message.Routine)
+			}
+			if len(last.Intents) != mostPiled || last.Until.IsZero() {
+				t.Fatalf("the planner was told of %d intents, until %v", len(last.Intents), last.Until)
+			}
+			if after(d, demands, deploy); len(last.Intents) != version || !last.Until.IsZero() {
+				t.Fatalf("afterwards the planner was told of %d intents of %d, until %v", len(last.Intents), version, last.Until)
+			}
+		})
+	}
+}

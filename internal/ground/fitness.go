@@ -1,0 +1,85 @@
+package ground
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/ground/inspect"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/level"
+)
+
+// inspect marks a deploy as refused if its release, which is here, cannot run
+// as its spec says.
+func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
+	if g.config.Open == nil || submit.Refused != nil {
+		done(submit, nil)
+		return
+	}
+	clusters, _ := g.ledger.Targets(submit.Submission)
+	old := slices.IndexFunc(clusters, func(name string) bool {
+		return submit.Submission.ReleaseFor(name) == id && g.ledger.Fleet().Level(name) < level.Second
+	})
+	var fault, unread error
+	g.loop.Go(func() {
+		manifest, chunks, err := g.config.Open(id)
+		if unread = err; err == nil {
+			_, fault = inspect.Release(submit.Submission.Spec, manifest, chunks)
+			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
+			if fault == nil && old >= 0 {
+				fault = inspect.FirstLevel(submit.Submission.Spec, manifest, chunks, clusters[old])
+			}
+		}
+		if errors.Is(fault, release.ErrMissing) {
+			unread = fault
+		}
+	}, func() {
+		if unread != nil {
+			done(submit, api.Errorf(api.Unavailable, "reading release %s: %v", id.Short(), unread))
+			return
+		}
+		if fault != nil {
+			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
+		}
+		done(submit, nil)
+	})
+}
+
+// checkReleases refuses a target with no release, and a release with no target.
+// The ground would keep that, and no quota would count it.
+func checkReleases(submission api.Submission, clusters []string) *api.Error {
+	for _, name := range slices.Sorted(maps.Keys(submission.Releases)) {
+		if len(clusters) > 0 && !slices.Contains(clusters, name) {
+			return api.Errorf(api.Conflict, "%q has a release, but is not a target; repeat the deploy", api.Excerpt(name))
+		}
+	}
+	for _, name := range clusters {
+		if len(submission.Releases) > 0 && submission.ReleaseFor(name).IsZero() {
+			return api.Errorf(api.Conflict, "%s is a target, but has no release; repeat the deploy", name)
+		}
+	}
+	return nil
+}
+
+// checkNeeds refuses a deploy that would wait for an app that the fleet has
+// never had.
+func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission) *api.Error {
+	for _, name := range slices.Sorted(maps.Keys(submission.Spec.Needs)) {
+		if g.ledger.App(name) != nil || submission.Spec.Needs[name] == 0 {
+			continue
+		}
+		known, _ := g.view.For(caller).Apps()
+		if nearest, ok := yamlfile.Nearest(name, known); ok {
+			return api.Errorf(api.NotFound, "spec.needs: there is no app named %q; did you mean %q?", name, nearest)
+		}
+		return api.Errorf(api.NotFound, "spec.needs: there is no app named %q; deploy it first", name)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package inspect
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/spec"
+)
+
+// checkCommands refuses a program of the release that the kernel would not start.
+func checkCommands(app spec.App, manifest *release.Manifest, chunks release.Source) error {
+	for _, use := range []struct {
+		field   string
+		command []string
+		// An instance may write its own health check before that is run.
+		mayAppear bool
+	}{
+		{"spec.command", app.Command, false},
+		{"spec.hooks.beforeRollout", app.Hooks.BeforeRollout, false},
+		{"spec.health.exec", app.Health.Exec, true},
+	} {
+		if len(use.command) == 0 || !strings.Contains(use.command[0], "/") || strings.Contains(use.command[0], "$(") {
+			continue // only the machine knows where it is
+		}
+		name := use.command[0]
+		switch entry, found, inside := follow(manifest, name); {
+		case !inside, !found && use.mayAppear:
+		case !found:
+			return fmt.Errorf("%s: the artifact has no %s%s", use.field, name, elsewhere(manifest, name))
+		default:
+			if err := checkProgram(entry, chunks); err != nil {
+				return fmt.Errorf("%s: %s %w", use.field, name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// follow resolves a path as the kernel would. Of one that leaves the release,
+// nothing can be known.
+func follow(manifest *release.Manifest, name string) (entry release.Entry, found, inside bool) {
+	const mostLinks = 40
+	if path.IsAbs(name) {
+		return entry, false, false
+	}
+	at, rest, links := ".", strings.Split(name, "/"), 0
+	for len(rest) > 0 {
+		next := path.Join(at, rest[0])
+		if rest = rest[1:]; !filepath.IsLocal(next) {
+			return entry, false, false
+		}
+		if entry, found = manifest.Find(next); next == "." {
+			entry, found = release.Entry{Kind: release.Dir}, true
+		}
+		switch {
+		case !found, links > mostLinks:
+			return entry, false, true
+		case entry.Kind != release.Symlink:
+			at = next
+		case path.IsAbs(entry.Link):
+			return entry, false, false
+		default:
+			rest, links = append(strings.Split(entry.Link, "/"), rest...), links+1
+		}
+	}
+	if entry.Kind == release.HardLink {
+		entry, found = manifest.Find(entry.Link)
+	}
+	return entry, found, true
+}
+
+// elsewhere suggests a file of the same name in another directory.
+func elsewhere(manifest *release.Manifest, name string) string {
+	for _, entry := range manifest.Entries() {
+		if entry.Kind != release.Dir && strings.EqualFold(path.Base(entry.Path), path.Base(name)) {
+			return fmt.Sprintf("; did you mean %q?", "./"+entry.Path)
+		}
+	}
+	return ""
+}
+
+func checkProgram(entry release.Entry, chunks release.Source) error {
+	switch {
+	case entry.Kind == release.Dir:
+		return errors.New("is a directory")
+	case entry.Mode&0o111 == 0:
+		return fmt.Errorf("has mode %04o, and is not executable; run chmod +x on it, or name its interpreter first", entry.Mode)
+	case len(entry.Chunks) == 0:
+		return errors.New("is empty")
+	}
+	start, err := chunks.Append(nil, entry.Chunks[0])
+	if err != nil {
+		return fmt.Errorf("cannot be read: %w", err)
+	}
+	line, _, _ := bytes.Cut(start, []byte("\n"))
+	switch {
+	case bytes.HasPrefix(line, []byte("\ufeff#!")):
+		return errors.New("has a byte order mark before its #!; save it as UTF-8 without one")
+	// Perl alone takes a carriage return after its options for white space.
+	case bytes.HasPrefix(line, []byte("#!")) && bytes.HasSuffix(line, []byte("\r")) && !bytes.Contains(line, []byte("/perl -")):
+		return errors.New("has Windows (CRLF) line ends, so its #! line cannot work; save it with LF line ends")
+	}
+	return nil
+}

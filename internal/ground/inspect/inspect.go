@@ -1,0 +1,48 @@
+// Package inspect finds at submission what a cluster would otherwise report
+// hours later: that a release is unfit for its spec. The ground calls it on every
+// deploy, and the command line before an upload.
+package inspect
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/content/filetree"
+	"lodestar/internal/content/image"
+	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/kube"
+)
+
+// Release returns the first fault, and notes on what may be one.
+func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (notes []string, err error) {
+	// The files are anyone's, and a fault in a parser must not end a replica.
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = fmt.Errorf("it cannot be read: %v", fault)
+		}
+	}()
+	switch app.Runtime {
+	case spec.Process:
+		return noteBytecode(manifest, chunks), checkCommands(app, manifest, chunks)
+	case spec.Container:
+		images, err := image.Check(filetree.Release(manifest, chunks), app.Command)
+		return noteImages(app, images), err
+	case spec.Kubernetes:
+		return kube.Check(manifest, chunks)
+	}
+	return nil, nil
+}
+
+// FirstLevel refuses a release that is sound, but that a cluster of the first level would misread:
+// it would not find an inflated image by a former name or digest, and would leave its pods to pull from elsewhere.
+func FirstLevel(app spec.App, manifest *release.Manifest, chunks release.Source, cluster string) error {
+	if app.Runtime != spec.Kubernetes {
+		return nil
+	}
+	opened, err := kube.Open(filetree.Release(manifest, chunks))
+	if slices.ContainsFunc(opened.Images, func(i *image.Image) bool { return i.Inflated }) {
+		return fmt.Errorf("its images are stored inflated, which needs level 2; deploy the artifact to %s, or run `lodestar levels raise %[1]s`", cluster)
+	}
+	return err
+}

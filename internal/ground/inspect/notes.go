@@ -1,0 +1,90 @@
+package inspect
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"lodestar/internal/content/filetree"
+	"lodestar/internal/content/image"
+	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/spec"
+)
+
+// noteBytecode finds Python's compiled files that are tied to their sources'
+// times, which a release does not keep. Giving a source the time that its .pyc
+// names would be no remedy: a stale one would then run in its place.
+func noteBytecode(manifest *release.Manifest, chunks release.Source) []string {
+	// A release may have thousands, nearly always made in one way.
+	const mostRead, header, hashBased = 16, 8, 1
+	read := 0
+	for _, entry := range manifest.Entries() {
+		if path.Ext(entry.Path) != ".pyc" || path.Base(path.Dir(entry.Path)) != "__pycache__" || len(entry.Chunks) == 0 {
+			continue
+		}
+		if start, err := chunks.Append(nil, entry.Chunks[0]); err == nil && len(start) >= header && binary.LittleEndian.Uint32(start[4:])&hashBased == 0 {
+			return []string{fmt.Sprintf("Python will not use .pyc files such as %q, since a release keeps no times. "+
+				"To start sooner, make them with python -m compileall -f --invalidation-mode checked-hash.", entry.Path)}
+		}
+		if read++; read == mostRead {
+			break
+		}
+	}
+	return nil
+}
+
+// noteImages says where a container will not be as it is under Docker.
+func noteImages(app spec.App, images []*image.Image) (notes []string) {
+	for _, found := range images {
+		notes = append(notes, noteCapabilities(app, found)...)
+		for _, volume := range slices.Sorted(maps.Keys(found.Config.Config.Volumes)) {
+			if !app.Stateful && !app.HasVolumeAt(volume) {
+				notes = append(notes, fmt.Sprintf("What is written in the image's volume %q lasts for one start. To keep it, set stateful: true.", volume))
+			}
+		}
+		if name := found.Config.Config.StopSignal; name != "" && app.Stop.Signal == "" {
+			if _, err := spec.ParseSignal(name); err != nil {
+				notes = append(notes, fmt.Sprintf("The image's stop signal %q is unknown, so it gets SIGTERM.", name))
+			}
+		}
+	}
+	slices.Sort(notes)
+	const mostNotes = 10
+	notes = slices.Compact(notes)
+	return notes[:min(len(notes), mostNotes)]
+}
+
+func noteCapabilities(app spec.App, found *image.Image) (notes []string) {
+	for program, numbers := range found.FileCapabilities {
+		var lacking []string
+		for _, number := range numbers {
+			name := spec.CapabilityNumbered(number).Name()
+			granted := name == "NET_BIND_SERVICE" || slices.ContainsFunc(app.Capabilities, func(c spec.Capability) bool { return c.Number() == number })
+			if name != "" && !granted {
+				lacking = append(lacking, name)
+			}
+		}
+		if lacking != nil {
+			notes = append(notes, fmt.Sprintf("%q runs without its file capabilities. If the app needs them, set capabilities: [%s].", program, strings.Join(lacking, ", ")))
+		}
+	}
+	return notes
+}
+
+// Platforms notes an architecture that a container's image has no build for. It is no fault:
+// the app's spec may keep it off those machines, or they may have been replaced since they reported.
+func Platforms(manifest *release.Manifest, chunks release.Source, architectures []string) (note string) {
+	images, err := image.Read(filetree.Release(manifest, chunks))
+	if err != nil {
+		return ""
+	}
+	for _, architecture := range architectures {
+		if _, err := image.Only(images, architecture); err != nil {
+			return fmt.Sprintf("The image has no build for linux/%s, and will fail on those machines.", architecture)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"iter"
+	"net/url"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+)
+
+// Alerts are found afresh from the views, which no rule reads. The ledger keeps
+// which of them the leader has noted, and each webhook's queue of events. One
+// command changes both, so a new leader neither misses an event nor makes it twice.
+
+const (
+	alertPrefix   = "alert/"   // KIND/SUBJECT
+	webhookPrefix = "webhook/" // ID
+	eventPrefix   = "event/"   // ID/NUMBER, oldest first
+
+	mostWebhooks = 16
+	// mostEvents bounds the queue of a webhook that has gone for good.
+	mostEvents = 100_000
+)
+
+// Alerting is a change to the alerts or their webhooks. It has one part.
+type Alerting struct {
+	// Begun and Ended, a list of keys, are the leader's findings. Repeating them changes nothing.
+	Begun  []api.Alert `cbor:"1,keyasint,omitempty"`
+	Ended  []string    `cbor:"2,keyasint,omitempty"`
+	Posted *Posting    `cbor:"3,keyasint,omitzero"`
+	// Add and Remove are an operator's.
+	Add    *Webhook `cbor:"4,keyasint,omitzero"`
+	Remove string   `cbor:"5,keyasint,omitempty"`
+}
+
+// Posting is how far a webhook has taken its events, and why no further.
+type Posting struct {
+	Webhook string `cbor:"1,keyasint"`
+	// Before is the number of the first event that it has not taken.
+	Before  uint64 `cbor:"2,keyasint,omitempty"`
+	Failure string `cbor:"3,keyasint,omitempty"`
+}
+
+// Webhook is an address, and its queue: the events from First to before Next.
+type Webhook struct {
+	ID   string `cbor:"1,keyasint"`
+	Host string `cbor:"2,keyasint"`
+	// Sealed has the address and the secret, for the ground's key alone. Fingerprint is the address's.
+	Sealed      []byte       `cbor:"3,keyasint"`
+	Fingerprint digest.Short `cbor:"9,keyasint"`
+	Added       int64        `cbor:"4,keyasint"`
+	First       uint64       `cbor:"5,keyasint,omitempty"`
+	Next        uint64       `cbor:"6,keyasint,omitempty"`
+	Dropped     uint64       `cbor:"7,keyasint,omitempty"`
+	Failure     string       `cbor:"8,keyasint,omitempty"`
+}
+
+// WebhookID follows from the secret too, so that a late Posting cannot empty
+// the queue of the same address added anew.
+func WebhookID(input api.NewWebhook) string {
+	return digest.Of([]byte(input.URL + "\n" + input.Secret + "\n" + input.RequestID)).String()[:10]
+}
+
+// HostOf is the part of a webhook's address that is no secret.
+func HostOf(address string) string {
+	if parsed, err := url.Parse(address); err == nil {
+		return parsed.Host
+	}
+	return ""
+}
+
+// Event is an alert's beginning or end, in one webhook's queue.
+type Event struct {
+	Number uint64    `cbor:"1,keyasint"`
+	Time   int64     `cbor:"2,keyasint"`
+	Ended  bool      `cbor:"3,keyasint,omitempty"`
+	Alert  api.Alert `cbor:"4,keyasint"`
+}
+
+// NotedAlert finds an alert that has begun and not ended.
+func (l *Ledger) NotedAlert(key string) (api.Alert, bool) {
+	return get[api.Alert](l.state, alertPrefix+key)
+}
+
+// NotedAlerts yields them all.
+func (l *Ledger) NotedAlerts() iter.Seq[api.Alert] { return scan[api.Alert](l.state, alertPrefix, "") }
+
+// Webhooks lists them in order of ID.
+func (l *Ledger) Webhooks() []Webhook {
+	return slices.Collect(scan[Webhook](l.state, webhookPrefix, ""))
+}
+
+// Webhook finds one.
+func (l *Ledger) Webhook(id string) (Webhook, bool) { return get[Webhook](l.state, webhookPrefix+id) }
+
+// Events yields what waits for a webhook, oldest first.
+func (l *Ledger) Events(hook Webhook) iter.Seq[Event] {
+	return scan[Event](l.state, eventPrefix+hook.ID+"/", oldestFirst(hook.First))
+}
+
+func oldestFirst(number uint64) string { return newestFirst(^number) }
+
+func eventKey(id string, number uint64) string { return eventPrefix + id + "/" + oldestFirst(number) }
+
+func (u *update) noteAlerts() {
+	if posted := u.Alerting.Posted; posted != nil {
+		if hook, ok := u.Webhook(posted.Webhook); ok {
+			u.dequeue(&hook, posted.Before)
+			hook.Failure = posted.Failure
+			u.put(webhookPrefix+hook.ID, hook)
+		}
+		return
+	}
+	var events []Event
+	for _, key := range u.Alerting.Ended {
+		if alert, noted := get[api.Alert](u.tx, alertPrefix+key); noted {
+			u.tx.Delete(alertPrefix + key)
+			events = append(events, Event{Ended: true, Alert: alert})
+		}
+	}
+	for _, alert := range u.Alerting.Begun {
+		if _, noted := u.tx.Get(alertPrefix + alert.Key()); !noted {
+			u.put(alertPrefix+alert.Key(), alert)
+			events = append(events, Event{Alert: alert})
+		}
+	}
+	for _, hook := range u.Webhooks() {
+		u.enqueue(hook, events)
+	}
+}
+
+func (u *update) enqueue(hook Webhook, events []Event) {
+	for _, event := range events {
+		event.Number, event.Time = hook.Next, u.Time
+		u.put(eventKey(hook.ID, hook.Next), event)
+		if hook.Next++; hook.Next-hook.First > mostEvents {
+			u.dequeue(&hook, hook.First+1)
+			hook.Dropped++
+		}
+	}
+	u.put(webhookPrefix+hook.ID, hook)
+}
+
+func (u *update) dequeue(hook *Webhook, before uint64) {
+	for ; hook.First < min(before, hook.Next); hook.First++ {
+		u.tx.Delete(eventKey(hook.ID, hook.First))
+	}
+}
+
+func (u *update) changeWebhooks() (Result, api.AuditEntry) {
+	if input := u.Alerting.Add; input != nil {
+		return u.administer(u.addWebhook), api.AuditEntry{Action: "add-webhook", Detail: input.ID + ": " + input.Host}
+	}
+	return u.administer(u.removeWebhook), api.AuditEntry{Action: "remove-webhook", Detail: u.Alerting.Remove}
+}
+
+// addWebhook tells the new one of the alerts that hold already, so that it hears
+// of no end without its beginning.
+func (u *update) addWebhook() *api.Error {
+	input, hooks := *u.Alerting.Add, u.Webhooks()
+	if at := slices.IndexFunc(hooks, func(hook Webhook) bool { return hook.Fingerprint == input.Fingerprint }); at >= 0 {
+		return api.Errorf(api.Conflict, "webhook %s has that address already", hooks[at].ID)
+	}
+	if len(hooks) >= mostWebhooks {
+		return api.Errorf(api.OverQuota, "there are %d webhooks already, which is the most", mostWebhooks)
+	}
+	var events []Event
+	for _, alert := range slices.SortedFunc(u.NotedAlerts(), api.Alert.Compare) {
+		events = append(events, Event{Alert: alert})
+	}
+	input.Added = u.Time
+	u.enqueue(input, events)
+	return nil
+}
+
+func (u *update) removeWebhook() *api.Error {
+	hook, ok := u.Webhook(u.Alerting.Remove)
+	if !ok {
+		return api.Errorf(api.NotFound, "there is no webhook %q", u.Alerting.Remove)
+	}
+	u.dequeue(&hook, hook.Next)
+	u.tx.Delete(webhookPrefix + hook.ID)
+	return nil
+}

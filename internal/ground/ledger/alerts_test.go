@@ -1,0 +1,58 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
+)
+
+func TestEachAlertEntersAWebhooksQueueOnceAndLeavesOnlyWhenTaken(t *testing.T) {
+	d := lt.New()
+	note := func(news ledger.Alerting) { d.Do(ledger.Command{Alerting: &news}) }
+	machine, relay := api.Alert{Kind: api.MachineDown, Subject: "a/machine/0"}, api.Alert{Kind: api.RelaySilent, Subject: "hub"}
+	note(ledger.Alerting{Begun: []api.Alert{machine, relay}})
+	input := ledger.Webhook{ID: "x", Host: "example.org"}
+	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &input}})
+	id := input.ID
+	want := func(events ...string) {
+		t.Helper()
+		d.Load(d.State)
+		hook, _ := d.Webhook(id)
+		var got []string
+		for event := range d.Events(hook) {
+			got = append(got, fmt.Sprint(event.Number, event.Ended, " ", event.Alert.Subject))
+		}
+		if !slices.Equal(got, events) {
+			t.Fatalf("the queue is %q, not %q", got, events)
+		}
+	}
+	// An old leader and a new one find the same.
+	for range 2 {
+		note(ledger.Alerting{Begun: []api.Alert{machine}, Ended: []string{relay.Key()}})
+	}
+	want("0 false hub", "1 false a/machine/0", "2 true hub")
+	for _, before := range []uint64{2, 1} {
+		note(ledger.Alerting{Posted: &ledger.Posting{Webhook: id, Before: before}})
+	}
+	want("2 true hub")
+
+	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Remove: id}})
+	note(ledger.Alerting{Posted: &ledger.Posting{Webhook: id, Before: 3}})
+	for key := range d.State {
+		if strings.Contains(key, id) {
+			t.Errorf("%s outlived its webhook", key)
+		}
+	}
+}
+
+func TestAlertsAreNotedOnlyOnceEveryReplicaReadsThem(t *testing.T) {
+	if lt.NewAt(level.First).Allows(ledger.Command{Alerting: &ledger.Alerting{}}) == nil {
+		t.Fatal("a replica of the first level would be sent a command that stops it")
+	}
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// Files under way take room on the ground's disks, and on a cluster's machines.
+	mostFetches          = 8
+	mostFetchesOfCluster = 2
+	// staleFetch is the age in seconds from which a fetch counts only against its own
+	// cluster, so that silent ones do not take every turn for good.
+	staleFetch = 3 * 24 * 60 * 60
+	// The ground keeps KeptFiles of each cluster's fetched files, each for KeptDays.
+	KeptFiles, KeptDays = 4, 7
+)
+
+// KeptFile is a fetched file that the ground keeps. Its bytes are not in the ledger.
+type KeptFile struct {
+	Request uint64       `cbor:"1,keyasint"`
+	Packed  digest.Short `cbor:"3,keyasint"`
+	// Expires is in Unix seconds.
+	Expires int64 `cbor:"4,keyasint"`
+}
+
+// AwaitsFile reports whether a request is a fetch that has no answer yet.
+func (s *Site) AwaitsFile(id uint64) bool {
+	return slices.ContainsFunc(s.OneOffs, func(r message.Request) bool { return r.ID == id && r.Action == message.Fetch })
+}
+
+// KeptFile finds the file that answered a fetch, unless it has gone by a time in Unix seconds.
+func (s *Site) KeptFile(id uint64, now int64) (KeptFile, bool) {
+	if at := slices.IndexFunc(s.Fetched, func(kept KeptFile) bool { return kept.Request == id && now < kept.Expires }); at >= 0 {
+		return s.Fetched[at], true
+	}
+	return KeptFile{}, false
+}
+
+func (u *update) checkFetch(clusters []string) *api.Error {
+	inFleet, ofCluster := len(clusters), map[string]int{}
+	for _, site := range u.Sites() {
+		for _, request := range site.OneOffs {
+			if request.Action != message.Fetch {
+				continue
+			}
+			ofCluster[site.Name]++
+			if oneOff, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(request.ID)); u.Time-oneOff.Saved < staleFetch {
+				inFleet++
+			}
+		}
+	}
+	for _, name := range clusters {
+		if has := u.fleet.Level(name); has < level.Second {
+			return api.Errorf(api.Conflict, "fetch needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %[2]s`", level.Second, name, has)
+		}
+		if inFleet > mostFetches || ofCluster[name] >= mostFetchesOfCluster {
+			return api.Errorf(api.OverQuota, "%s cannot send another file yet: at most %d may be on their way from a cluster, and %d from the fleet", name, mostFetchesOfCluster, mostFetches)
+		}
+	}
+	return nil
+}
+
+// takeFile records the ground's own answer to a fetch.
+func (u *update) takeFile() {
+	site, answer := u.sites[u.Fetched.Cluster], u.Fetched.Body
+	if site == nil || !site.AwaitsFile(answer.ID) {
+		return
+	}
+	if answer.File != nil {
+		site.Fetched = append(site.Fetched, KeptFile{Request: answer.ID, Packed: answer.File.Packed, Expires: u.Time + KeptDays*24*60*60})
+		site.Fetched = site.Fetched[max(0, len(site.Fetched)-KeptFiles):]
+	}
+	u.answer(site, answer)
+}
+
+// purgeFiles ends the fetches, finished or not, that were asked for before a purge
+// which the cluster has carried out. Until then the purge may yet be cancelled.
+func (u *update) purgeFiles(site *Site, app string, purge Step) {
+	u.dropFiles(site, "the app was purged", func(id uint64) bool {
+		asked, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(id))
+		return asked.Request.App == app && asked.Saved <= purge.Saved
+	})
+}
+
+// discardFiles ends a fetch on all its clusters, finished or not.
+func (u *update) discardFiles() (Result, api.AuditEntry) {
+	id := *u.Discard
+	asked, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(id))
+	entry := api.AuditEntry{Action: "discard", App: asked.Request.App, Clusters: asked.Clusters, Detail: fmt.Sprintf("request %d", id)}
+	if asked.Request.Action != message.Fetch {
+		return Result{Refusal: api.Errorf(api.NotFound, "request %d is no fetch", id)}, entry
+	}
+	if refusal := u.Caller.Check(api.Deployer, asked.Request.App, asked.Clusters); refusal != nil {
+		return Result{Refusal: refusal}, entry
+	}
+	for _, cluster := range asked.Clusters {
+		if site := u.sites[cluster]; site != nil {
+			u.dropFiles(site, "it was discarded by "+u.Caller.Name, func(other uint64) bool { return other == id })
+		}
+	}
+	return Result{}, entry
+}
+
+// dropFiles forgets some of a cluster's fetched files, and answers those that are under way with a problem.
+func (u *update) dropFiles(site *Site, problem string, goes func(request uint64) bool) {
+	if rest := slices.DeleteFunc(slices.Clone(site.Fetched), func(kept KeptFile) bool { return goes(kept.Request) }); len(rest) < len(site.Fetched) {
+		site.Fetched = rest
+		u.saveSite(site)
+	}
+	for _, request := range slices.Clone(site.OneOffs) {
+		if request.Action == message.Fetch && goes(request.ID) {
+			u.answer(site, message.Answer{ID: request.ID, Time: u.Time, Problem: problem})
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+)
+
+func askForFile(d *ledgertest.Fixture) ledger.Result {
+	oneOff := api.OneOff{Action: "fetch", App: ledgertest.Deploy(1).App, Targets: ledgertest.On("a"), Path: "dump"}
+	return d.Do(ledger.Command{Caller: &ledgertest.Admin, Ask: &oneOff})
+}
+
+func takeFile(d *ledgertest.Fixture, id uint64) {
+	d.Do(ledger.Command{Fetched: &ledger.Heard[message.Answer]{Cluster: "a", Body: message.Answer{ID: id, File: &message.File{Parts: 1}}}})
+}
+
+func TestOnlyTheLastFilesAreKeptAndOnlyForAWeek(t *testing.T) {
+	d := ledgertest.New()
+	d.Submit(ledgertest.Deploy(1, "a"))
+	for range ledger.KeptFiles + 1 {
+		takeFile(d, askForFile(d).Number)
+	}
+	site := d.Site("a")
+	_, first := site.KeptFile(1, 0)
+	kept, second := site.KeptFile(2, 0)
+	if _, late := site.KeptFile(2, kept.Expires); first || !second || late {
+		t.Errorf("kept are the first: %v, the second: %v, and that after its expiry: %v", first, second, late)
+	}
+	id := askForFile(d).Number
+	d.Do(ledger.Command{Answer: &ledger.Heard[message.Answer]{Cluster: "a", Body: message.Answer{ID: id, File: &message.File{Parts: 1}}}})
+	if reply, _ := d.Reply(id, "a"); reply.File != nil {
+		t.Error("a cluster's own answer passed for a file")
+	}
+}
+
+func TestFilesGoOnceTheClusterHasPurgedTheirApp(t *testing.T) {
+	d := ledgertest.New()
+	d.Submit(ledgertest.Deploy(1, "a"))
+	whole, open := askForFile(d).Number, askForFile(d).Number
+	takeFile(d, whole)
+	purge := ledgertest.Act(api.Remove, "a")
+	purge.Purge = true
+	generation := d.Submit(purge).Number
+	if _, kept := d.Site("a").KeptFile(whole, 0); !kept || !d.Site("a").AwaitsFile(open) {
+		t.Fatal("a purge that may yet be cancelled took the files")
+	}
+	d.Report("a", generation, message.Removed)
+	reply, _ := d.Reply(open, "a")
+	if _, kept := d.Site("a").KeptFile(whole, 0); kept || d.Site("a").AwaitsFile(open) || reply.Problem == "" {
+		t.Errorf("after the purge, the file is kept: %v, and the open fetch has %+v", kept, reply)
+	}
+}
+
+func TestFetchesAreRefusedBelowLevelTwoAndPastTheLimit(t *testing.T) {
+	for at, want := range map[level.Level]string{level.First: "levels raise a", level.Second: "at most 2"} {
+		d := ledgertest.NewAt(at)
+		d.Submit(ledgertest.Deploy(1, "a"))
+		askForFile(d)
+		askForFile(d)
+		if refusal := askForFile(d).Refusal; refusal == nil || !strings.Contains(refusal.Message, want) {
+			t.Errorf("level %v gave %v", at, refusal)
+		}
+	}
+}
+
+func TestADiscardedFetchEndsAndGivesUpItsTurn(t *testing.T) {
+	d := ledgertest.New()
+	d.Submit(ledgertest.Deploy(1, "a"))
+	first, second := askForFile(d).Number, askForFile(d).Number
+	if refusal := d.Do(ledger.Command{Caller: &ledgertest.Admin, Discard: &first}).Refusal; refusal != nil {
+		t.Fatal(refusal)
+	}
+	takeFile(d, first)
+	if _, kept := d.Site("a").KeptFile(first, 0); kept || d.Site("a").AwaitsFile(first) || !d.Site("a").AwaitsFile(second) || askForFile(d).Refusal != nil {
+		t.Errorf("the cluster is left with %+v", d.Site("a"))
+	}
+}

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+)
+
+// A gate lets a cluster open its own wave, on the word of the earlier waves'
+// clusters. The ground opens the wave too, when their reports reach it.
+
+// mostInGate bounds the clusters whose word one cluster waits for.
+const mostInGate = 16
+
+// Hearing is what the proposer found out for a generation's gates.
+type Hearing struct {
+	Ticket message.Ticket `cbor:"1,keyasint"`
+	// Hears lists, for some clusters, those of earlier waves that reach them without the ground.
+	Hears map[string][]string `cbor:"2,keyasint"`
+}
+
+// Hearing is nil if no cluster of a submission could open its own wave.
+func (l *Ledger) Hearing(submit Submit, clusters []string, reaches func(from, to contact.Node) bool) *Hearing {
+	app := submit.Submission.App
+	waves, refusal := l.draftWaves(app, submit.Submission.Waves, clusters)
+	if refusal != nil || waves == nil || waves.Manual || !l.Raised() {
+		return nil
+	}
+	hears := map[string][]string{}
+	var earlier []string
+	for _, wave := range waves.Clusters {
+		able := slices.DeleteFunc(slices.Clone(wave), func(cluster string) bool { return !l.fleet.Encrypts(cluster, app) })
+		for _, follower := range able {
+			var heard []string
+			for _, canary := range earlier {
+				if len(heard) <= mostInGate && reaches(l.fleet.Node(canary), l.fleet.Node(follower)) {
+					heard = append(heard, canary)
+				}
+			}
+			if len(heard) > 0 && len(heard) <= mostInGate {
+				hears[follower] = heard
+			}
+		}
+		earlier = append(earlier, able...)
+	}
+	if len(hears) == 0 {
+		return nil
+	}
+	return &Hearing{Hears: hears}
+}
+
+// firstWave is a cluster's part in a generation that is being saved.
+func (l *Ledger) firstWave(waves *Waves, cluster string) (wave message.Wave, follows bool) {
+	if waves == nil || waves.Hearing == nil {
+		return wave, false
+	}
+	for follower, heard := range waves.Hearing.Hears {
+		if slices.Contains(heard, cluster) {
+			wave.Tell = append(wave.Tell, l.fleet.Node(follower))
+		}
+	}
+	slices.Sort(wave.Tell)
+	if follows = len(waves.Hearing.Hears[cluster]) > 0; follows {
+		wave.Gate = l.gate(waves, cluster, slices.Concat(waves.Clusters[:waves.Of(cluster)-1]...))
+	}
+	if follows || len(wave.Tell) > 0 {
+		wave.Ticket = waves.Hearing.Ticket
+	}
+	return wave, follows
+}
+
+// gate is nil unless a cluster hears every one that has yet to succeed.
+func (l *Ledger) gate(waves *Waves, cluster string, unproven []string) (gate []contact.Node) {
+	for _, canary := range unproven {
+		if !slices.Contains(waves.Hearing.Hears[cluster], canary) {
+			return nil
+		}
+		gate = append(gate, l.fleet.Node(canary))
+	}
+	return gate
+}
+
+// regate works out the gates of a generation again. One that has only grown shorter
+// is sent again if shorten is set, since the longer one most often opens as soon.
+func (u *update) regate(app string, generation Generation, shorten bool) {
+	waves := generation.Waves
+	if waves == nil || waves.Hearing == nil {
+		return
+	}
+	var unproven []string
+	halted := false
+	for _, wave := range waves.Clusters {
+		for _, cluster := range wave {
+			pair := u.Pair(cluster, app)
+			if pair == nil || pair.step(generation.Number) == nil || !pair.step(generation.Number).Follows {
+				continue
+			}
+			step, gate := pair.step(generation.Number), u.gate(waves, cluster, unproven)
+			if halted || step.Paused || !step.Queued {
+				gate = nil
+			}
+			retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
+			if halted || (gate == nil) != (step.Wave.Gate == nil) || (shorten || retired) && !slices.Equal(gate, step.Wave.Gate) {
+				u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows = gate, !halted })
+			}
+		}
+		// A wave that opened by itself can fail before the ground has opened it.
+		so := u.Progress(app, Generation{Number: generation.Number, Waves: &Waves{Clusters: [][]string{wave}, Open: 1}})
+		unproven, halted = append(unproven, so.Silent...), halted || len(so.Failed)+len(so.Skipped) > 0
+	}
+}
+
+// noticeOpening records that a cluster has opened its own wave.
+func (u *update) noticeOpening(pair *Pair, step *Step) {
+	status := pair.Reported()
+	ran := status.Generation == step.Generation && !step.clashes(status) || step.Settled() && step.Outcome.State != message.Superseded
+	if ran && step.Queued && step.Wave.Ticket != (message.Ticket{}) {
+		step.Queued, step.Wave.Gate, step.Revision = false, nil, step.Revision+1
+		u.saveStep(pair, *step)
+	}
+}
+
+// gated reports whether the step may begin at any time, although it is held back.
+func (s Step) gated() bool { return s.Follows && s.Queued }

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// Level is a site's.
+func (f *Fleet) Level(site string) level.Level { return f.levels[site] }
+
+// Encrypts reports whether an app's intents and patches for a site are encrypted.
+func (f *Fleet) Encrypts(site, app string) bool {
+	return f.Level(site) >= level.Second && !message.Public(app)
+}
+
+// CheckLevels refuses a deploy that one of its sites would misread, by skipping
+// a field that it does not know.
+func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Error {
+	if submission.Action != api.Deploy {
+		return nil
+	}
+	for _, name := range sites {
+		site, _ := l.fleet.Cluster(name)
+		needed, field := submission.Spec.For(name, site.Labels).Level()
+		if submission.App == spec.SelfApp && needed > level.First {
+			return api.Errorf(api.Invalid, "%s cannot be used in an upgrade, which every version must be able to read", field)
+		}
+		if has := l.fleet.Level(name); needed > has {
+			return api.Errorf(api.Conflict, "%s needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %s`", field, needed, name, has, name)
+		}
+	}
+	return nil
+}
+
+// ChangingProgram reports whether a site may yet change its program, so that its
+// last report says nothing of the level that it will have.
+func (l *Ledger) ChangingProgram(site string) bool {
+	pair := l.Pair(site, spec.SelfApp)
+	return pair != nil && pair.Open(pair.Newest())
+}
+
+// raiseLevels notes which upgrade brought each site the level that it is raised to.
+func (u *update) raiseLevels(next message.Charter) *api.Error {
+	raised := slices.DeleteFunc(slices.Clone(next.Members), func(m message.Member) bool {
+		return u.Pair(m.Name, spec.SelfApp) == nil || m.Level <= u.fleet.Level(m.Name)
+	})
+	if at := slices.IndexFunc(raised, func(m message.Member) bool { return u.ChangingProgram(m.Name) }); at >= 0 {
+		return api.Errorf(api.Conflict, "%s was sent a generation of %s meanwhile; raise its level once that has settled", raised[at].Name, spec.SelfApp)
+	}
+	for _, member := range raised {
+		pair := u.Pair(member.Name, spec.SelfApp)
+		for step := range u.past(pair) {
+			if step.Outcome.State == message.Removed || step.Outcome.State == message.Running && !step.LastGood {
+				pair.site.RaisedUnder = step.Origin
+				break
+			}
+		}
+		u.saveSite(pair.site)
+	}
+	return nil
+}
+
+// checkRetreat keeps a site from going back to a program that is below its
+// level, and so could read neither its own records nor its next intent.
+func (l *Ledger) checkRetreat(pair *Pair, step Step) *api.Error {
+	since := pair.site.RaisedUnder
+	if pair.App != spec.SelfApp || since == 0 || step.LastGood || step.Origin >= since {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "%s was raised to level %v under generation %d of %s, and cannot go back to an earlier program or the installed one; deploy another upgrade",
+		pair.Cluster, l.fleet.Level(pair.Cluster), since, spec.SelfApp)
+}

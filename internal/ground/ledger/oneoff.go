@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+)
+
+// mostOneOffs bounds the unanswered one-offs of one cluster.
+const mostOneOffs = 100
+
+// OneOff is a saved one-off. Its ID is the same on all its clusters.
+type OneOff struct {
+	Request  message.Request `cbor:"1,keyasint"`
+	By       string          `cbor:"2,keyasint"`
+	Saved    int64           `cbor:"3,keyasint"`
+	Clusters []string        `cbor:"4,keyasint"`
+}
+
+// OneOffs yields them newest first, from an ID down.
+func (l *Ledger) OneOffs(from uint64) iter.Seq[OneOff] {
+	return scan[OneOff](l.state, oneOffPrefix, newestFirst(from))
+}
+
+// Reply reads one cluster's answer to a one-off.
+func (l *Ledger) Reply(id uint64, cluster string) (message.Answer, bool) {
+	return get[message.Answer](l.state, replyKey(id, cluster))
+}
+
+func replyKey(id uint64, cluster string) string { return replyPrefix + newestFirst(id) + "/" + cluster }
+
+func (s *Site) awaits(id uint64) bool {
+	return slices.ContainsFunc(s.OneOffs, func(r message.Request) bool { return r.ID == id })
+}
+
+func (u *update) ask() Result {
+	request, refusal := u.Ask.Message()
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	clusters, refusal := u.oneOffTargets(request)
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	request.ID = max(u.meta.OneOffs, u.meta.Jumped) + 1
+	u.meta.OneOffs = request.ID
+	u.saveMeta()
+	u.put(oneOffPrefix+newestFirst(request.ID), OneOff{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
+	for _, cluster := range clusters {
+		site := u.sites[cluster]
+		site.OneOffs = append(site.OneOffs, request)
+		u.saveSite(site)
+	}
+	return Result{Number: request.ID}
+}
+
+func (u *update) oneOffTargets(request message.Request) (clusters []string, refusal *api.Error) {
+	if request.App == "" {
+		if refusal = u.Caller.CheckAdmin(); refusal == nil {
+			clusters, refusal = u.fleet.Select(u.Ask.Targets)
+		}
+	} else if clusters, refusal = u.running(request.App, u.Ask.Targets, func(*Pair) bool { return true }); refusal == nil {
+		refusal = u.Caller.Check(api.Deployer, request.App, clusters)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	for _, name := range clusters {
+		if u.fleet.IsBare(name) {
+			return nil, u.fleet.unknown(name)
+		}
+		cluster, _ := u.fleet.Cluster(name)
+		if machines := max(cluster.Machines, u.sites[name].Report.Machines); request.Machine >= machines {
+			return nil, api.Errorf(api.NotFound, "%s has machines 0 to %d, and no %d", name, machines-1, request.Machine)
+		}
+		if len(u.sites[name].OneOffs) >= mostOneOffs {
+			return nil, api.Errorf(api.OverQuota, "%s has %d requests to answer already", name, mostOneOffs)
+		}
+	}
+	if request.Action == message.Fetch {
+		return clusters, u.checkFetch(clusters)
+	}
+	return clusters, nil
+}
+
+func (u *update) reply() {
+	site, answer := u.sites[u.Answer.Cluster], u.Answer.Body
+	if site == nil || !site.awaits(answer.ID) {
+		return
+	}
+	answer.File = nil
+	u.answer(site, answer)
+}
+
+func (u *update) answer(site *Site, answer message.Answer) {
+	u.put(replyKey(answer.ID, site.Name), answer)
+	site.OneOffs = slices.DeleteFunc(site.OneOffs, func(r message.Request) bool { return r.ID == answer.ID })
+	u.saveSite(site)
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"slices"
+	"strconv"
+)
+
+// Required, staged and held steps may all still run, so a pair can have any number.
+// Its record holds the latest, and pages hold the rest, which a deploy leaves alone.
+
+// pageLength is how many steps, or holdings, a page has.
+const pageLength = 32
+
+// pages counts those that a pair's record leaves out.
+type pages struct {
+	Steps    int `cbor:"1,keyasint,omitempty"`
+	Holdings int `cbor:"2,keyasint,omitempty"`
+}
+
+func pageKey(pair *Pair, list string, page int) string {
+	return pagePrefix + pair.Cluster + "/" + pair.App + "/" + list + strconv.Itoa(page)
+}
+
+// savePair stores a pair in which anything may have changed.
+func (u *update) savePair(pair *Pair) {
+	pair.rewrites++
+	u.storePair(pair, &Pair{})
+}
+
+// storePair leaves the pages that are the same in stored. It is for a pair that
+// has since gained and lost steps, and changed none.
+func (u *update) storePair(pair, stored *Pair) {
+	pair.knownShare = 0
+	record := *pair
+	if u.Raised() {
+		sameStep := func(a, b *Step) bool { return a.Generation == b.Generation }
+		sameHolding := func(a, b *Holding) bool { return *a == *b }
+		record.Steps = storePages(u, pair, "s", &pair.Pages.Steps, pair.Steps, stored.Steps, sameStep)
+		record.Holdings = storePages(u, pair, "h", &pair.Pages.Holdings, pair.Holdings, stored.Holdings, sameHolding)
+		record.Pages = pair.Pages
+	}
+	u.index(pair)
+	u.put(pairPrefix+pair.Cluster+"/"+pair.App, &record)
+	u.changed(Change{pair.Cluster, pair.App})
+}
+
+// storePages brings one list's count of pages up to date, and returns what they leave.
+func storePages[T any](u *update, pair *Pair, list string, count *int, items, stored []T, same func(a, b *T) bool) []T {
+	had := *count
+	*count = max(0, len(items)/pageLength-1)
+	for page := range *count {
+		from, to := page*pageLength, (page+1)*pageLength
+		kept := page < had && to <= len(stored)
+		for i := from; kept && i < to; i++ {
+			kept = same(&items[i], &stored[i])
+		}
+		if !kept {
+			u.put(pageKey(pair, list, page), items[from:to])
+		}
+	}
+	for page := *count; page < had; page++ {
+		u.tx.Delete(pageKey(pair, list, page))
+	}
+	return items[*count*pageLength:]
+}
+
+func (u *update) deletePair(pair *Pair) {
+	storePages[Step](u, pair, "s", &pair.Pages.Steps, nil, nil, nil)
+	storePages[Holding](u, pair, "h", &pair.Pages.Holdings, nil, nil, nil)
+	u.tx.Delete(pairPrefix + pair.Cluster + "/" + pair.App)
+	delete(u.apps[pair.App].pairs, pair.Cluster)
+}
+
+// loadPages completes a pair's record.
+func (l *Ledger) loadPages(pair *Pair) {
+	pair.Steps = withPages(l, pair, "s", pair.Pages.Steps, pair.Steps)
+	pair.Holdings = withPages(l, pair, "h", pair.Pages.Holdings, pair.Holdings)
+}
+
+func withPages[T any](l *Ledger, pair *Pair, list string, count int, rest []T) []T {
+	lists := make([][]T, count, count+1)
+	for page := range lists {
+		lists[page], _ = get[[]T](l.state, pageKey(pair, list, page))
+	}
+	return slices.Concat(append(lists, rest)...)
+}
+
+// Rewrites counts the changes to a pair, since the ledger was loaded, that did more
+// than add a step. While it stays the same, so does each step that the pair still has.
+func (p *Pair) Rewrites() int { return p.rewrites }

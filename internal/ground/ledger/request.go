@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/wire"
+)
+
+// Request identifies an operator's request across retries.
+type Request struct {
+	Key digest.Sum `cbor:"1,keyasint"`
+	// Content tells a retry from another request under the same id.
+	Content digest.Short `cbor:"2,keyasint"`
+}
+
+// NewRequest is zero if there is no id. Each caller has ids of its own.
+func NewRequest(caller api.Caller, id string, content any) Request {
+	if id == "" {
+		return Request{}
+	}
+	return Request{Key: digest.Of(wire.Encode([]string{caller.Name, id})), Content: digest.Of(wire.Encode(content)).Short()}
+}
+
+type answer struct {
+	Content digest.Short `cbor:"1,keyasint"`
+	Result  Result       `cbor:"2,keyasint"`
+}
+
+// Answered returns the result that a request has had. Refusals are kept too, or
+// a copy still under way could be saved after its caller was told otherwise.
+func (l *Ledger) Answered(request Request) (Result, bool) {
+	earlier, ok := get[answer](l.state, answerPrefix+request.Key.String())
+	if ok && earlier.Content != request.Content {
+		return Result{Refusal: api.Errorf(api.Conflict, "this request id was already used for a different request")}, true
+	}
+	return earlier.Result, ok
+}

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// Reuse names the releases of a deploy that takes those of an earlier generation.
+// The proposer calls it, so the log holds an ordinary deploy.
+func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission, *api.Error) {
+	app := l.apps[deploy.App]
+	if app == nil {
+		return deploy, api.Errorf(api.NotFound, "there is no app named %s, so it has no release to take", deploy.App)
+	}
+	kept, named := app.Releases(), deploy
+	named.ReleaseOf, named.Running, named.Releases, named.Sources = 0, false, map[string]digest.Sum{}, nil
+	for i, cluster := range clusters {
+		step, from, refusal := l.reused(deploy, cluster)
+		if refusal != nil {
+			return deploy, refusal
+		}
+		if !slices.Contains(kept, step.Release) {
+			return deploy, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy its artifact again", step.Generation, deploy.App)
+		}
+		// A version names a release, so it comes with that, and not from the new file.
+		if named.Releases[cluster] = step.Release; i == 0 {
+			named.Release, named.Version = step.Release, step.Version
+		} else if named.Version != step.Version {
+			named.Version = ""
+		}
+		origin, _ := l.Generation(deploy.App, step.Origin)
+		named.NoteSource(cluster, origin.Sources[from])
+	}
+	if len(named.AllReleases()) == 1 {
+		named.Releases = nil
+	}
+	return named, nil
+}
+
+// reused finds the step whose release a target takes, and the cluster that it was on.
+func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *api.Error) {
+	if deploy.Running {
+		if step, ok := l.reportedGood(l.Pair(cluster, deploy.App)); ok {
+			return step, cluster, nil
+		}
+		return Step{}, "", api.Errorf(api.Conflict, "%s has reported no release of %s as running; name a generation, or give the artifact", cluster, deploy.App)
+	}
+	if step, _ := l.Step(cluster, deploy.App, deploy.ReleaseOf); step.Origin != 0 {
+		return step, cluster, nil
+	}
+	generation, _ := l.Generation(deploy.App, deploy.ReleaseOf)
+	all, alike := map[digest.Sum]string{}, map[digest.Sum]string{}
+	for _, other := range generation.Clusters {
+		if step, _ := l.Step(other, deploy.App, generation.Number); step.Origin != 0 {
+			if all[step.Release] = other; l.sameArchitectures(cluster, other) {
+				alike[step.Release] = other
+			}
+		}
+	}
+	if len(all) == 0 {
+		return Step{}, "", api.Errorf(api.NotFound, "%s has no generation %d with a release", deploy.App, deploy.ReleaseOf)
+	}
+	if len(all) == 1 {
+		alike = all
+	}
+	for _, other := range alike {
+		if len(alike) == 1 {
+			step, _ := l.Step(other, deploy.App, generation.Number)
+			return step, other, nil
+		}
+	}
+	return Step{}, "", api.Errorf(api.Conflict, "generation %d of %s has %d releases, and none is known to be the one for %s; give the artifact", generation.Number, deploy.App, len(all), cluster)
+}
+
+func (l *Ledger) sameArchitectures(a, b string) bool {
+	return l.sites[a] != nil && l.sites[b] != nil && l.sites[a].Report.Architectures != 0 && l.sites[a].Report.Architectures == l.sites[b].Report.Architectures
+}
+
+// reportedGood is the newest step that its cluster reported running, unless the app was removed since.
+func (l *Ledger) reportedGood(pair *Pair) (Step, bool) {
+	if pair == nil {
+		return Step{}, false
+	}
+	var chosen digest.Sum
+	for step := range l.past(pair) {
+		switch {
+		case step.Outcome.State == message.Removed:
+			return Step{}, false
+		case step.Origin != 0 && step.Release == chosen, step.Origin != 0 && step.Outcome.State == message.Running && chosen.IsZero():
+			return step, true
+		case step.LastGood && step.Outcome.State == message.Running && pair.Shown != nil && pair.Shown.Status.Generation == step.Generation:
+			// The cluster chose, perhaps one whose own success was never heard.
+			chosen = pair.Shown.Release
+		}
+	}
+	return Step{}, false
+}

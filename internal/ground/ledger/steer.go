@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// revise changes whether a step may begin, unless it has begun or been passed.
+func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool {
+	if pair == nil {
+		return false
+	}
+	step := pair.step(generation)
+	if step == nil || pair.Begun(*step) {
+		return false
+	}
+	held, gate := step.HeldBack(), step.Wave.Gate
+	if change(step); step.HeldBack() != held || !slices.Equal(step.Wave.Gate, gate) {
+		step.Revision, step.Revised = step.Revision+1, u.Time
+	}
+	u.saveStep(pair, *step)
+	u.savePair(pair)
+	return true
+}
+
+func (u *update) steer() Result {
+	order := *u.Steer
+	app := u.apps[order.App]
+	if app == nil {
+		return Result{Refusal: api.Errorf(api.NotFound, "there is no app named %s", order.App)}
+	}
+	if order.Generation == 0 {
+		order.Generation = app.Newest
+	}
+	generation, ok := u.Generation(order.App, order.Generation)
+	if !ok {
+		return Result{Refusal: api.Errorf(api.NotFound, "%s has no generation %d", order.App, order.Generation)}
+	}
+	steer := u.steerSteps
+	if order.Verb == api.NextWave {
+		steer = u.steerWaves
+	}
+	return Result{Number: generation.Number, Refusal: steer(order, generation)}
+}
+
+func (u *update) steerWaves(order api.Steering, generation Generation) *api.Error {
+	waves := generation.Waves
+	if waves == nil || waves.Open == len(waves.Clusters) {
+		return api.Errorf(api.Conflict, "generation %d of %s has no wave waiting", generation.Number, order.App)
+	}
+	if refusal := cmp.Or(waves.checkNext(order), u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open])); refusal != nil {
+		return refusal
+	}
+	u.openWave(order.App, generation)
+	return nil
+}
+
+// checkNext refuses an order that names a wave other than the next.
+func (w *Waves) checkNext(order api.Steering) *api.Error {
+	switch next := w.Open + 1; {
+	case order.Wave != 0 && order.Wave < next:
+		return api.Errorf(api.Conflict, "wave %d of generation %d of %s is open already", order.Wave, order.Generation, order.App)
+	case order.Wave > next:
+		return api.Errorf(api.Conflict, "the next wave of generation %d of %s is %d, not %d", order.Generation, order.App, next, order.Wave)
+	}
+	return nil
+}
+
+// Pin makes the command for an order. A promotion is made to name its generation
+// and wave, and one that may mean another than the next is refused. Other
+// refusals are left to the log.
+func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error) {
+	command, app := Command{Caller: &caller, Steer: &order}, l.apps[order.App]
+	if order.Verb != api.NextWave || app == nil {
+		return command, nil
+	}
+	order.Generation = cmp.Or(order.Generation, app.Newest)
+	generation, _ := l.Generation(order.App, order.Generation)
+	waves := generation.Waves
+	// A promotion that cannot name its wave goes to the log without rights. It is then
+	// refused and audited there, and cannot open whichever wave is next by that time.
+	switch {
+	case waves == nil || waves.Open == len(waves.Clusters):
+		caller.Grants = nil
+		return command, nil
+	case caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open]) != nil:
+		caller.Grants, order.Wave = nil, 0
+		return command, nil
+	case order.Wave == 0 && !waves.Manual && waves.Open > 1:
+		return command, api.Errorf(api.Conflict, "wave %d of generation %d of %s is open, perhaps by itself; to open wave %d too, on %s, name it with --wave %[4]d",
+			waves.Open, order.Generation, order.App, waves.Open+1, strings.Join(waves.Clusters[waves.Open], ", "))
+	}
+	order.Wave = cmp.Or(order.Wave, waves.Open+1)
+	return command, waves.checkNext(order)
+}
+
+func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
+	// Until there are bare sites, an older replica may be here, and it refuses their names.
+	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.Upgraded())
+	if refusal != nil {
+		return refusal
+	}
+	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !slices.Contains(generation.Clusters, c) })
+	if refusal := u.Caller.Check(api.Deployer, order.App, clusters); refusal != nil {
+		return refusal
+	}
+	change := func(step *Step) { step.Paused = order.Verb == api.Pause }
+	if order.Verb == api.Reprioritise {
+		change = func(step *Step) { step.Priority = *order.Priority }
+		for _, cluster := range clusters {
+			if refusal := u.Caller.CheckUrgent(order.App, cluster); refusal != nil && *order.Priority == message.Urgent {
+				return refusal
+			}
+		}
+	}
+	changed := false
+	for _, cluster := range clusters {
+		changed = u.revise(u.Pair(cluster, order.App), generation.Number, change) || changed
+	}
+	if u.regate(order.App, generation, false); !changed {
+		return api.Errorf(api.Conflict, "generation %d of %s is not waiting for any of those clusters", generation.Number, order.App)
+	}
+	return nil
+}

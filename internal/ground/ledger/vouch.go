@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"lodestar/api"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
+)
+
+// Vouching is the note of a new epoch of the ground.
+type Vouching struct {
+	By   string `cbor:"1,keyasint"`
+	Time int64  `cbor:"2,keyasint"`
+	// Suspend is set if revocations may have been lost.
+	Suspend bool `cbor:"46,keyasint,omitempty"`
+}
+
+// NewEpoch implements replica.Machine. Generations and reports may be missing,
+// so counters jump past any that a cluster may have seen, and status is unknown.
+func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
+	vouching := read[Vouching](note)
+	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
+	u.digest = stateDigest{}
+	if vouching.Suspend {
+		u.suspend(vouching.By)
+	}
+	// Epochs follow the clock, which keeps two restores of one backup apart.
+	u.meta.Reformed, u.meta.Jumped = epoch, max(u.highestNumber()+generationJump, epoch)
+	for _, site := range u.Sites() {
+		site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, message.Report{}, message.Stamp{}, nil, nil
+		site.EpochRequests = nil // their answers are gone, so they must be answered again
+		u.saveSite(site)
+		for _, pair := range site.Pairs() {
+			if pair.Shown != nil {
+				pair.Shown, pair.ShownBefore = nil, pair.Shown.Status.Generation
+			}
+			pair.Unlisted = false
+			u.savePair(pair)
+		}
+	}
+	u.audit(api.AuditEntry{By: vouching.By, Action: "vouch"})
+}

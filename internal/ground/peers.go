@@ -1,0 +1,69 @@
+package ground
+
+import (
+	"fmt"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+)
+
+// copyMemory is how long, in wall time, a copy is named after it last tried to join.
+const copyMemory = time.Minute
+
+// peerNews is what this replica has found out about the three, outside their log.
+type peerNews [lan.Replicas]struct {
+	// differs is set if its ledger was last found unlike this one's.
+	differs bool
+	// copyHost is a second computer with its identity, until copyUntil.
+	copyHost  string
+	copyUntil time.Duration
+}
+
+// NoteCopy raises an alert for a computer that the LAN has kept out, because another already has its identity.
+func (g *Ground) NoteCopy(index int, host string) {
+	if index >= 0 && index < lan.Replicas {
+		g.peers[index].copyHost, g.peers[index].copyUntil = host, g.loop.Elapsed()+loop.Wall(g.loop, copyMemory)
+	}
+}
+
+func (g *Ground) copyOf(index int) string {
+	if g.loop.Elapsed() >= g.peers[index].copyUntil {
+		return ""
+	}
+	return g.peers[index].copyHost
+}
+
+// HearAccount takes another replica's. Its digest says something only if both have applied as much.
+func (g *Ground) HearAccount(other api.Replica) {
+	if other.Copy != "" {
+		g.NoteCopy(other.Index, other.Copy)
+	}
+	own := g.group.Status()
+	if other.Index >= 0 && other.Index < lan.Replicas && other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {
+		g.peers[other.Index].differs = other.Digest != g.Digest()
+	}
+}
+
+func (g *Ground) peerAlerts(now time.Time) (alerts []api.Alert) {
+	add := func(kind api.AlertKind, index int, text string) {
+		alerts = append(alerts, api.Alert{Kind: kind, Subject: fmt.Sprintf("ground/%d", index), Since: now, Message: text})
+	}
+	var unlike []int
+	for index, peer := range g.peers {
+		if g.copyOf(index) != "" {
+			add(api.ReplicaCopied, index, fmt.Sprintf("two computers have its identity; the one at %s is kept out", peer.copyHost))
+		}
+		if peer.differs {
+			unlike = append(unlike, index)
+		}
+	}
+	if len(unlike) > 1 {
+		unlike = []int{g.config.Index}
+	}
+	for _, index := range unlike {
+		add(api.ReplicaDiffers, index, "its ledger differs from another replica's; see `lodestar replicas` and docs/troubleshooting.md")
+	}
+	return alerts
+}

@@ -1,0 +1,176 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/dtn/contact"
+)
+
+// queue sets a demand for an app of its own, each of whose patches takes some seconds to build.
+func (r *rig) queue(app, held, intents string, seconds int64) {
+	d := r.demand(10, held, intents)
+	d.App = app
+	for k := range d.Intents {
+		d.Intents[k].Size, d.Intents[k].Work = 1000*mb, depot.Work{Changed: seconds * mb, Guess: seconds * mb}
+	}
+	r.planner.Set(d)
+	r.Run(time.Millisecond)
+}
+
+func (r *rig) fillBuilders() {
+	for i := range 6 {
+		r.queue(fmt.Sprint("large", i), fmt.Sprint("x", i), fmt.Sprintf("y%d:routine", i), 100)
+	}
+}
+
+func TestAQueuedBuildInheritsPriority(t *testing.T) {
+	for _, intents := range []string{"b:urgent", "b:routine c:urgent"} {
+		r := newRig(t, nil)
+		r.fillBuilders()
+		r.queue("app", "a", "b:routine", 30)
+		r.queue("app", "a", intents, 30)
+		if r.Run(61 * time.Second); len(r.built) != len(strings.Fields(intents)) || !slices.Contains(r.built, "a>b") {
+			t.Errorf("%s: built %v", intents, r.built)
+		}
+	}
+}
+
+func TestShortBuildsGoFirstAndUnwantedOnesNotAtAll(t *testing.T) {
+	r := newRig(t, nil)
+	r.fillBuilders()
+	r.queue("short", "a", "b:routine", 5)
+	r.queue("brief", "c", "d:routine", 1)
+	r.queue("undone", "e", "f:routine", 5)
+	r.queue("undone", "e", "f:routine e:routine", 5)
+	r.Run(time.Hour)
+	if r.built[0] != "c>d" || r.built[3] != "a>b" || slices.Contains(r.built, "e>f") || len(r.built) != 8 {
+		t.Fatalf("built %v", r.built)
+	}
+}
+
+func TestEffortFollowsTheLink(t *testing.T) {
+	const slow, fast = 10_000, 100_000_000
+	for _, c := range []struct {
+		name          string
+		opens, closes time.Duration
+		rate          int64
+		want, later   string
+	}{
+		{"a distant window", 6 * time.Hour, 7 * time.Hour, fast, "a>b", "a>b"},
+		{"a slow link", 0, 100 * time.Hour, slow, "a>b", "a>b"},
+		// Nothing leaves in this rig, so each hurried patch is found to have missed its window.
+		{"a fast link", 0, 100 * time.Hour, fast, "hurried:a>b", "a>b"},
+		{"a window that is about to close", 0, time.Minute, slow * 100, "hurried:a>b", "a>b"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			window := func(opens, closes time.Duration) contact.Contact {
+				return contact.Contact{From: 1, To: 10, Start: epoch.Add(opens), End: epoch.Add(closes), Rate: c.rate}
+			}
+			r := newRig(t, nil, window(c.opens, c.closes), window(200*time.Hour, 201*time.Hour))
+			r.queue("app", "a", "b:routine", 100)
+			if r.Run(101 * time.Second); len(r.built) == 0 || r.built[0] != c.want {
+				t.Fatalf("built %v, not %s", r.built, c.want)
+			}
+			if r.Run(time.Hour); r.shipped(10) != "routine ["+c.later+"]" {
+				t.Fatalf("later shipped %s", r.shipped(10))
+			}
+		})
+	}
+}
+
+func TestEffortFollowsTheQueue(t *testing.T) {
+	r := newRig(t, nil, contact.Contact{From: 1, To: 10, Start: epoch.Add(6 * time.Hour), End: epoch.Add(100 * time.Hour), Rate: mb})
+	const apps = 40
+	for i := range apps {
+		r.queue(fmt.Sprint("app", i), fmt.Sprint("x", i), fmt.Sprintf("y%d:routine", i), 100)
+	}
+	shipped := func() (all, hurried int) {
+		for _, one := range r.planner.cluster(10).pairs {
+			for _, e := range one.path {
+				all, hurried = all+1, hurried+strings.Count(r.names[e.Patch.ID.Short()], "hurried")
+			}
+		}
+		return all, hurried
+	}
+	// At the best effort they would take 2,000 s.
+	r.Run(800 * time.Second)
+	if all, hurried := shipped(); all != apps || hurried == 0 {
+		t.Fatalf("%d patches are shipped, %d of them hurried", all, hurried)
+	}
+	r.Run(2 * time.Hour)
+	if all, hurried := shipped(); all != apps || hurried > 0 {
+		t.Fatalf("once idle, %d patches are shipped, %d of them hurried", all, hurried)
+	}
+}
+
+// pile is a demand for versions 1 to newest, of which the ledger lists the last 20 and keeps the last 10.
+func (r *rig) pile(newest int) Demand {
+	d := r.demand(10, "v0", "")
+	for version := max(1, newest-19); version <= newest; version++ {
+		release := r.release(fmt.Sprint("v", version))
+		d.Intents = append(d.Intents, Intent{
+			Release: release, Priority: 1, Saved: epoch.Add(time.Duration(version) * time.Hour), Open: true, Needed: version == newest,
+			AfterGap: version == newest-19, Size: 100 * mb,
+		})
+		if version <= newest-10 {
+			d.Gone = append(d.Gone, release)
+		}
+	}
+	return d
+}
+
+func TestAPileThatHasLeftTheGroundIsFolded(t *testing.T) {
+	sizes := map[string]int64{}
+	r := newRig(t, sizes)
+	r.planner.lookUp = allSent
+	for version := 1; version <= 300; version++ {
+		sizes[fmt.Sprintf("v%d>v%d", version-1, version)] = mb
+		shipped := r.ship(r.pile(version))
+		if steps := strings.Count(shipped, ">"); steps > 50 || !strings.HasPrefix(shipped, "routine [v0>") || !strings.HasSuffix(shipped, fmt.Sprintf(">v%d]", version)) {
+			t.Fatalf("at version %d, shipped %s", version, shipped)
+		}
+	}
+	if len(r.built) > 310 || len(r.planner.byKey) > 130 {
+		t.Fatalf("%d patches were built, and %d are kept", len(r.built), len(r.planner.byKey))
+	}
+
+	// A replica that starts afresh goes on from what there is. It may try a merge.
+	before, built := r.shipped(10), len(r.built)
+	delete(r.planner.clusters, 10)
+	if after := r.ship(r.pile(300)); len(r.built) > built+1 || !strings.HasSuffix(after, ">v300]") {
+		t.Fatalf("shipped %s and then %s, after building %v", before, after, r.built[built:])
+	}
+}
+
+func TestAPileWithNoPatchesTakesFewBuilds(t *testing.T) {
+	r := newRig(t, nil)
+	if shipped := r.ship(r.pile(900)); shipped != "routine [v0>v900]" || len(r.built) > 12 {
+		t.Fatalf("shipped %s, after building %v", shipped, r.built)
+	}
+}
+
+func TestNoPatchStartsFromAReleaseThatARepeatedDeployFrees(t *testing.T) {
+	r := newRig(t, nil)
+	r.ship(r.demand(10, "a", "b:routine"))
+	d := r.demand(10, "b a", "c:routine")
+	if d.Keep = d.Keep[1:]; r.ship(d) != "routine [a>c]" {
+		t.Fatalf("shipped %s", r.shipped(10))
+	}
+}
+
+func TestMergedPatchesTakeBoundedRoom(t *testing.T) {
+	r, intents := newRig(t, nil), ""
+	for name := 'b'; name <= 'z'; name++ {
+		intents += fmt.Sprintf(" %c:routine", name)
+		r.planner.Set(r.demand(10, "a", intents))
+		r.Run(5 * time.Second)
+	}
+	if merged := r.planner.keys(func(e *edge) bool { return e.Merged }); len(merged) > idleMerged+2 || r.shipped(10) != "routine [a>z]" {
+		t.Fatalf("%d merged patches are kept, and %s is shipped", len(merged), r.shipped(10))
+	}
+}

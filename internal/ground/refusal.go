@@ -1,0 +1,45 @@
+package ground
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/loop"
+)
+
+// repeatWithin is the wall time in which the same refusal is audited once, so
+// that retries and polls do not fill the log.
+const repeatWithin = time.Minute
+
+// Audited is the error for a refusal that the ledger made, and so has on record.
+type Audited struct{ Refusal *api.Error }
+
+func (a Audited) Error() string { return a.Refusal.Error() }
+func (a Audited) Unwrap() error { return a.Refusal }
+
+// Attempt is what a refused request was for.
+type Attempt struct{ Action, App, RequestID string }
+
+// AuditRefusal records a refusal that was made outside the ledger.
+func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.Error, done func(error)) {
+	if !g.Serving() {
+		g.loop.Post(func() { done(api.Errorf(api.Unavailable, "the ground's group is not running")) })
+		return
+	}
+	period := g.config.Node.Now().Truncate(loop.Wall(g.loop, repeatWithin)).Unix()
+	// No operator's request id can be this, since it is not text.
+	request := ledger.NewRequest(caller, fmt.Sprintf("\xff%d %q %q", period, attempt, refusal.Message), nil)
+	if _, repeated := g.ledger.Answered(request); repeated {
+		g.loop.Post(func() { done(nil) })
+		return
+	}
+	g.propose(ledger.Refusal(caller, request, attempt.Action, attempt.App, refusal), func(_ uint64, err error) {
+		if _, recorded := errors.AsType[Audited](err); recorded {
+			err = nil
+		}
+		done(err)
+	})
+}

@@ -1,0 +1,71 @@
+package ground
+
+import (
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+)
+
+// After a vouching, the ledger may describe another ground or an older fleet than
+// this replica was installed with, until an admin next applies the fleet.
+
+const elsewhereText = "this ground was restored at other addresses than the fleet knows, so it sends nothing; if it is no drill, run `lodestar fleet apply DIR --move-ground`"
+
+func (g *Ground) unconfirmed() bool {
+	fleet := g.ledger.Fleet()
+	return fleet != nil && fleet.AppliedIn < g.ledger.Reformed()
+}
+
+// elsewhere reports whether the ledger was restored on other computers. The
+// ground that it came from may be running, and two would steer one fleet.
+func (g *Ground) elsewhere() bool {
+	if !g.unconfirmed() || len(g.config.Addresses) == 0 {
+		return false
+	}
+	fleet := g.ledger.Fleet()
+	home := fleet.Home
+	if len(home) == 0 {
+		home = fleet.Charter.Ground().Addresses
+	}
+	return len(home) > 0 && !slices.ContainsFunc(home, func(address string) bool { return slices.Contains(g.config.Addresses, address) })
+}
+
+// behind reports whether this replica's files are newer than the ledger's fleet,
+// which may then trust a key that was replaced, or a site that was retired.
+func (g *Ground) behind() bool {
+	if !g.unconfirmed() {
+		return false
+	}
+	fleet, history := g.ledger.Fleet(), g.config.History
+	if at := slices.Index(history, fleet.Charter.Fingerprint(fleet.Spec)); at >= 0 && at < len(history)-1 {
+		return true
+	}
+	installed := map[contact.Node]uint32{}
+	for _, site := range g.config.Fleet.Sites() {
+		installed[site.Node] = site.KeyVersion
+	}
+	return slices.ContainsFunc(fleet.Charter.Members, func(member message.Member) bool {
+		return installed[member.Node] > member.Keys.Version
+	})
+}
+
+// checkConfirmed refuses what would spread, or seal secrets by, a fleet that may be out of date.
+func (g *Ground) checkConfirmed() *api.Error {
+	if g.behind() {
+		return api.Errorf(api.Conflict, "the ground was restored to an older fleet than it is installed with; run `lodestar fleet apply` with the newest directory first")
+	}
+	return nil
+}
+
+// notice is what an admin has yet to do after a restore, or empty.
+func (g *Ground) notice() string {
+	if g.elsewhere() {
+		return elsewhereText
+	}
+	if refusal := g.checkConfirmed(); refusal != nil {
+		return refusal.Message
+	}
+	return ""
+}

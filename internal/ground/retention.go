@@ -1,0 +1,166 @@
+package ground
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/loop"
+)
+
+const (
+	// tidyAfter is the fleet time between a change and the collection of what it freed.
+	tidyAfter = time.Hour
+	// A failed fetch is repeated after a wall time that doubles between these.
+	firstPause, longestPause = time.Second, time.Hour
+	parallelFetches          = 2
+)
+
+// retention keeps in this replica's depot every release that the ledger and the
+// planner need, and lets the rest go.
+type retention struct {
+	loop    loop.Loop
+	depot   depot.Depot
+	ledger  *ledger.Ledger
+	planned func() []digest.Sum
+	read    func(done func(error))
+
+	// missing holds the releases to fetch. True marks one that is being
+	// fetched, or has failed since the last retry.
+	missing    map[digest.Sum]bool
+	fetching   int
+	pause      time.Duration
+	tidy, redo *loop.Alarm
+}
+
+func newRetention(g *Ground) *retention {
+	r := &retention{
+		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read,
+		missing: map[digest.Sum]bool{}, pause: firstPause,
+	}
+	r.tidy, r.redo = loop.NewAlarm(g.loop, r.collect), loop.NewAlarm(g.loop, r.retry)
+	r.depot.Watch(func() {
+		if len(r.depot.Damaged()) > 0 {
+			r.redo.Within(loop.Wall(r.loop, r.pause))
+		}
+	})
+	return r
+}
+
+func (r *retention) update(change ledger.Change) {
+	r.tidy.Within(tidyAfter)
+	if change.Cluster == "" {
+		r.retry()
+		return
+	}
+	for _, pair := range r.ledger.Touched(change) {
+		app := r.ledger.App(pair.App)
+		if r.expired(app) {
+			continue
+		}
+		for _, holding := range pair.Holdings {
+			if !holding.Gone {
+				r.want(holding.Release)
+			}
+		}
+		// A replica that catches up can miss all the time that a cluster held one.
+		for _, release := range app.Offered {
+			r.want(release)
+		}
+	}
+	r.fetch()
+}
+
+func (r *retention) want(release digest.Sum) {
+	if !r.missing[release] && !r.depot.Has(release) {
+		r.missing[release] = false
+	}
+}
+
+func (r *retention) expired(app *ledger.App) bool {
+	at, ok := r.ledger.Expiry(app)
+	return ok && r.loop.Now().Unix() >= at
+}
+
+// wanted lists the releases that this replica should have, in order.
+func (r *retention) wanted() []digest.Sum { return r.pick(func(digest.Sum) bool { return true }) }
+
+// lacking lists those of them that it does not have.
+func (r *retention) lacking() []digest.Sum {
+	return r.pick(func(release digest.Sum) bool { return !r.depot.Has(release) })
+}
+
+func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
+	take := func(release digest.Sum) bool {
+		if chosen(release) {
+			picked = append(picked, release)
+		}
+		return true
+	}
+	slices.Values(r.planned())(take)
+	for _, app := range r.ledger.Apps() {
+		if !r.expired(app) {
+			app.EachRelease(take)
+		}
+	}
+	slices.SortFunc(picked, digest.Sum.Compare)
+	return slices.Compact(picked)
+}
+
+// retry looks afresh at everything, those that failed too.
+func (r *retention) retry() {
+	clear(r.missing)
+	for _, release := range r.lacking() {
+		r.missing[release] = false
+	}
+	r.fetch()
+}
+
+func (r *retention) fetch() {
+	if r.fetching == parallelFetches {
+		return
+	}
+	for _, release := range slices.SortedFunc(maps.Keys(r.missing), digest.Sum.Compare) {
+		if r.missing[release] || r.fetching == parallelFetches {
+			continue
+		}
+		r.missing[release] = true
+		r.fetching++
+		r.depot.Fetch(release, func(err error) {
+			r.fetching--
+			if err != nil {
+				r.loop.Log().Warn("cannot copy a release from the other replicas", "release", release.Short(), "error", err)
+				r.redo.Within(loop.Wall(r.loop, r.pause))
+				r.pause = min(2*r.pause, longestPause)
+			} else if delete(r.missing, release); len(r.missing) == 0 {
+				r.pause = firstPause
+			}
+			r.fetch()
+		})
+	}
+}
+
+// collect trusts only a ledger that is known to be current: an old one would
+// let go of releases that this replica is counted on to hold.
+func (r *retention) collect() {
+	r.read(func(err error) {
+		if err != nil {
+			r.tidy.Within(tidyAfter)
+			return
+		}
+		wanted := r.wanted()
+		r.depot.Retain(wanted)
+		maps.DeleteFunc(r.missing, func(release digest.Sum, _ bool) bool {
+			_, found := slices.BinarySearchFunc(wanted, release, digest.Sum.Compare)
+			return !found
+		})
+		for _, app := range r.ledger.Apps() {
+			if at, ok := r.ledger.Expiry(app); ok && !r.expired(app) {
+				r.tidy.Within(time.Unix(at, 0).Sub(r.loop.Now()))
+			}
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground"
+	"lodestar/internal/protocol/keys"
+)
+
+// VerdictPath is where a replica tells the other two what its disk says of a token.
+const VerdictPath = "/access/v1/"
+
+// peerPatience is how long a replica that cannot prove itself current waits for the others.
+const peerPatience = time.Second
+
+// Peers reaches the other two replicas inside the site.
+type Peers struct {
+	Client *http.Client
+	URLs   []string
+}
+
+type credentialKey struct{}
+
+// credential is a request's token, and whom it stood for when the request came.
+type credential struct {
+	token  string
+	caller api.Caller
+}
+
+func callerOf(ctx context.Context) api.Caller { return ctx.Value(credentialKey{}).(credential).caller }
+
+func (s *Server) guard(next http.Handler, identify func(context.Context, string) (api.Caller, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		caller, err := identify(r.Context(), token)
+		s.auditRefusal(caller, w, r, func(w http.ResponseWriter, r *http.Request) {
+			if refusal := api.CheckInput(r.URL.Query()); err == nil && refusal != nil {
+				err = refusal
+			}
+			if err != nil {
+				refuse(w, err)
+				return
+			}
+			w.Header().Set("Cache-Control", "no-store")
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential{token, caller})))
+		})
+	})
+}
+
+// authenticate names the operator with its error, if the token is a known one.
+func (s *Server) authenticate(ctx context.Context, token string) (api.Caller, error) {
+	if !strings.HasPrefix(token, keys.PassPrefix) {
+		return onLoop(ctx, s, func(done func(api.Caller, error)) { s.ground.Authenticate(token, done) })
+	}
+	if err := s.config.CheckPass(token, time.Now()); err != nil {
+		return api.Caller{}, api.Errorf(api.Unauthenticated, "%v", err)
+	}
+	// No token can have this name.
+	return api.Administrator("the holder of authority.key"), nil
+}
+
+// recognise is authenticate for what must work while the group is down.
+func (s *Server) recognise(ctx context.Context, token string) (api.Caller, error) {
+	if s.serving(ctx) || strings.HasPrefix(token, keys.PassPrefix) {
+		soon, cancel := context.WithTimeout(ctx, peerPatience)
+		defer cancel()
+		if caller, err := s.authenticate(soon, token); api.KindOf(err) != api.Unavailable {
+			return caller, err
+		}
+	}
+	verdict, _, err := s.bestVerdict(ctx, token)
+	if err == nil && verdict.Refusal != nil {
+		err = verdict.Refusal
+	}
+	return verdict.Caller, err
+}
+
+func (s *Server) serving(ctx context.Context) bool {
+	serving, _ := onLoop(ctx, s, func(done func(bool, error)) { done(s.ground.Serving(), nil) })
+	return serving
+}
+
+func (s *Server) ownVerdict(ctx context.Context, hash digest.Sum) (ground.Verdict, error) {
+	return onLoop(ctx, s, func(done func(ground.Verdict, error)) { done(s.ground.Judge(hash), nil) })
+}
+
+// bestVerdict is that of the newest disk in reach, since this replica's may be
+// from before a revocation. It counts the peers whose word it has.
+func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Verdict, heard int, err error) {
+	hash := digest.Of([]byte(token))
+	if best, err = s.ownVerdict(ctx, hash); err != nil {
+		return best, 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	verdicts, statuses := make([]ground.Verdict, len(s.config.Peers.URLs)), make([]int, len(s.config.Peers.URLs))
+	var asking sync.WaitGroup
+	for i, base := range s.config.Peers.URLs {
+		asking.Go(func() { verdicts[i], statuses[i] = s.config.Peers.ask(ctx, base+VerdictPath+hash.String()) })
+	}
+	asking.Wait()
+	for _, verdict := range verdicts {
+		if cmp.Or(cmp.Compare(verdict.Epoch, best.Epoch), cmp.Compare(verdict.Applied, best.Applied)) > 0 {
+			best = verdict
+		}
+	}
+	for _, status := range statuses {
+		// A replica of the first level gives no verdict, so any disk that is not empty must do.
+		if status == http.StatusOK || status == http.StatusNotFound && best.Epoch != 0 {
+			heard++
+		}
+	}
+	return best, heard, nil
+}
+
+// ask gives a status of 0 if there was no whole answer.
+func (p Peers) ask(ctx context.Context, url string) (verdict ground.Verdict, status int) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return verdict, 0
+	}
+	response, err := p.Client.Do(request)
+	if err != nil {
+		return verdict, 0
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&verdict) != nil {
+		return ground.Verdict{}, 0
+	}
+	return verdict, response.StatusCode
+}
+
+// ServeVerdict serves VerdictPath. Whoever mounts it must admit only the site's replicas.
+func (s *Server) ServeVerdict(w http.ResponseWriter, r *http.Request) {
+	var hash digest.Sum
+	if err := hash.UnmarshalText([]byte(strings.TrimPrefix(r.URL.Path, VerdictPath))); err != nil {
+		refuse(w, api.Errorf(api.Invalid, "%v", err))
+	} else if verdict, err := s.ownVerdict(r.Context(), hash); err != nil {
+		refuse(w, err)
+	} else {
+		_ = json.NewEncoder(w).Encode(verdict) // the asker has gone
+	}
+}
+
+func (s *Server) addVouch() {
+	operation := huma.Operation{OperationID: "vouch", Method: http.MethodPost, Path: "/v1/vouch", Summary: "Let a waiting ground go on from the best log in reach"}
+	huma.Register(s.api, operation, func(ctx context.Context, _ *nothing) (*body[nothing], error) {
+		given := ctx.Value(credentialKey{}).(credential)
+		verdict, heard, err := s.bestVerdict(ctx, given.token)
+		if err != nil {
+			return nil, err
+		}
+		if verdict.Refusal != nil && !strings.HasPrefix(given.token, keys.PassPrefix) {
+			return nil, verdict.Refusal
+		}
+		return onLoop(ctx, s, func(done func(*body[nothing], error)) {
+			if heard < s.ground.Replica().Connected {
+				done(nil, api.Errorf(api.Unavailable, "a replica in reach did not say whether it knows your token; try again, or on a replica that has the ground's state"))
+				return
+			}
+			done(&body[nothing]{}, s.ground.Vouch(given.caller))
+		})
+	})
+}

@@ -1,0 +1,161 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"lodestar/api"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/status"
+)
+
+const (
+	// auditPatience is how long a refusal waits for its entry in the audit log.
+	auditPatience = 2 * time.Second
+	// searchFor is how long one answer searches the audit log. A client that has
+	// waited much longer asks another replica.
+	searchFor = 400 * time.Millisecond
+)
+
+type attemptKey struct{}
+
+// attempt is what is known of a request, in case it is refused.
+type attempt struct {
+	http.ResponseWriter
+	ground.Attempt
+	// harmless is set if it would have changed nothing, and audited if the ledger refused it.
+	harmless, audited bool
+	status            int
+	answer            bytes.Buffer
+}
+
+// attemptOf gives a stand-in for a request that needs no token.
+func attemptOf(ctx context.Context) *attempt {
+	if a, ok := ctx.Value(attemptKey{}).(*attempt); ok {
+		return a
+	}
+	return &attempt{}
+}
+
+func (a *attempt) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *attempt) WriteHeader(status int) {
+	a.status = status
+	a.ResponseWriter.WriteHeader(status)
+}
+
+func (a *attempt) Write(data []byte) (int, error) {
+	if a.status >= http.StatusBadRequest {
+		a.answer.Write(data)
+	}
+	return a.ResponseWriter.Write(data)
+}
+
+func nameAttempt(ctx huma.Context, next func(huma.Context)) {
+	a := attemptOf(ctx.Context())
+	a.Action = ctx.Operation().OperationID
+	a.harmless = a.harmless || a.Action == "read-spec"
+	next(ctx)
+}
+
+// describe takes from a request's body the fields that all kinds of request name alike.
+func (a *attempt) describe(request any) {
+	if trial, ok := request.(api.Trial); ok {
+		request, a.harmless = trial.Submission, !trial.Earnest
+	}
+	if _, ok := request.(api.Comparison); ok {
+		a.harmless = true
+	}
+	if submission, ok := request.(api.Submission); ok {
+		a.Action = string(submission.Action)
+	}
+	if reflect.TypeOf(request).Kind() != reflect.Struct {
+		return
+	}
+	for field, value := range reflect.ValueOf(request).Fields() {
+		switch field.Name {
+		case "App":
+			a.App = value.String()
+		case "RequestID":
+			a.RequestID = value.String()
+		case "DryRun":
+			a.harmless = value.Bool()
+		}
+	}
+}
+
+// auditRefusal serves a request, and audits a known operator's refusal wherever
+// it was made. Of a read or a dry run, only a want of rights counts.
+func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+	a := &attempt{ResponseWriter: w, harmless: r.Method == http.MethodGet}
+	resource, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
+	a.Action, a.App, a.RequestID = api.Excerpt(resource), r.URL.Query().Get("app"), r.URL.Query().Get("requestId")
+	serve(a, r.WithContext(context.WithValue(r.Context(), attemptKey{}, a)))
+
+	var refusal api.Error
+	if caller.Name == "" || a.audited || json.Unmarshal(a.answer.Bytes(), &refusal) != nil {
+		return
+	}
+	rights := refusal.Kind == api.Forbidden || refusal.Kind == api.Unauthenticated
+	if !rights && (a.harmless || !slices.Contains([]api.Kind{api.Invalid, api.NotFound, api.Conflict, api.OverQuota}, refusal.Kind)) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), auditPatience)
+	defer cancel()
+	if _, err := onLoop(ctx, s, func(done func(nothing, error)) { s.ground.AuditRefusal(caller, a.Attempt, &refusal, empty(done)) }); err != nil {
+		s.config.Loop.Log().Warn("a refusal is not in the audit log", "by", caller.Name, "action", a.Action, "refusal", refusal.Message, "error", err)
+	}
+}
+
+func (s *Server) addAudit() {
+	type search struct {
+		App   string `query:"app"`
+		By    string `query:"by" doc:"One operator's entries"`
+		Match string `query:"match" doc:"Words that an entry must all contain, in any case"`
+		From  uint64 `query:"from" doc:"The highest number wanted"`
+		Limit int    `query:"limit" minimum:"0"`
+	}
+	operation := huma.Operation{OperationID: "audit", Method: http.MethodGet, Path: "/v1/audit", Summary: "What operators did or were refused, newest first"}
+	huma.Register(s.api, operation, func(ctx context.Context, in *search) (*body[api.AuditPage], error) {
+		found, words := api.AuditPage{Entries: []api.AuditEntry{}, Next: in.From}, strings.Fields(strings.ToLower(in.Match))
+		limit := min(cmp.Or(in.Limit, api.MaxPage), api.MaxPage)
+		// Each part takes one short turn on the loop.
+		for began := time.Now(); ; {
+			wanted := api.Page{From: found.Next}
+			if len(words) == 0 {
+				wanted.Limit = limit - len(found.Entries)
+			}
+			part, err := onLoop(ctx, s, func(done func(api.AuditPage, error)) {
+				ground.Read(s.ground, callerOf(ctx), func(view status.View) (api.AuditPage, error) { return view.Audit(in.App, in.By, wanted) }, done)
+			})
+			if err != nil {
+				return nil, err
+			}
+			found.Entries = append(found.Entries, slices.DeleteFunc(part.Entries, func(entry api.AuditEntry) bool { return !hasWords(entry, words) })...)
+			if found.Next = part.Next; len(found.Entries) > limit {
+				found.Entries, found.Next = found.Entries[:limit], found.Entries[limit].Number
+			}
+			if found.Next == 0 || len(found.Entries) == limit || time.Since(began) > searchFor {
+				return &body[api.AuditPage]{found}, nil
+			}
+		}
+	})
+}
+
+func hasWords(entry api.AuditEntry, words []string) bool {
+	fields := append([]string{entry.By, entry.Action, entry.App, entry.Detail}, entry.Clusters...)
+	if entry.Refused != "" {
+		fields = append(fields, "refused", entry.Refused)
+	}
+	text := strings.ToLower(strings.Join(fields, " "))
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+}

@@ -1,0 +1,313 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
+)
+
+// nearlyFull is the share of a quota, or of a relay's storage, that raises an alert.
+const nearlyFull = 0.9
+
+// alertList is the alerts of one state of the group, kept for a second. Every open
+// console asks for them, and finding them reads every pair.
+type alertList struct {
+	found    bool
+	applied  uint64
+	troubles [lan.Replicas]replica.Trouble
+	alerts   []api.Alert
+}
+
+// Alerts lists what needs a person, causes before symptoms.
+func (v View) Alerts() ([]api.Alert, error) {
+	current := alertList{found: true, applied: v.Group.Status().Applied}
+	for index := range current.troubles {
+		current.troubles[index] = v.Group.TroubleOf(index)
+	}
+	if known := v.alerts; !known.found || known.applied != current.applied || known.troubles != current.troubles {
+		current.alerts = v.findAlerts(current.troubles)
+		*v.alerts = current
+	}
+	alerts := []api.Alert{}
+	for _, alert := range v.alerts.alerts {
+		if v.sees(alert.App, alert.Cluster) {
+			alerts = append(alerts, alert)
+		}
+	}
+	return alerts, nil
+}
+
+func (v View) findAlerts(troubles [lan.Replicas]replica.Trouble) []api.Alert {
+	alerts := slices.Concat(v.replicaAlerts(troubles), v.relayAlerts(), v.webhookAlerts(), v.lackAlerts())
+	for _, site := range v.Ledger.Sites() {
+		var own []api.Alert
+		if !site.Bare {
+			own = slices.Concat(v.contactAlerts(site), v.clusterAlerts(site))
+		}
+		alerts = append(alerts, own...)
+		for _, pair := range site.Pairs() {
+			alerts = append(alerts, v.appAlerts(pair, own)...)
+		}
+	}
+	for i, alert := range alerts {
+		// A report dates a trouble only by its own time, which moves on with each.
+		if since, noted := v.Noted(alert.Key()); noted {
+			alerts[i].Since = since
+		}
+	}
+	slices.SortFunc(alerts, api.Alert.Compare)
+	return alerts
+}
+
+func (v View) replicaAlerts(troubles [lan.Replicas]replica.Trouble) (alerts []api.Alert) {
+	texts := map[replica.Trouble]string{
+		replica.OutOfReach: "it is out of the other replicas' reach", replica.NotJoined: "it has not rejoined the other replicas", replica.DiskStalled: "its disk takes no writes",
+	}
+	if v.Notice != nil && v.Notice() != "" {
+		alerts = append(alerts, api.Alert{Kind: api.GroundRestored, Subject: "ground", Since: v.now, Message: v.Notice()})
+	}
+	if v.PeerAlerts != nil {
+		alerts = append(alerts, v.PeerAlerts(v.now)...)
+	}
+	for index, trouble := range troubles {
+		if trouble != replica.Sound {
+			alerts = append(alerts, api.Alert{
+				Kind: api.ReplicaDown, Subject: fmt.Sprintf("ground/%d", index), Since: v.now, Message: texts[trouble] + "; the ground stops if another fails",
+			})
+		}
+	}
+	return alerts
+}
+
+func (v View) relayAlerts() (alerts []api.Alert) {
+	relays, _ := v.Relays()
+	for _, relay := range relays {
+		alert := api.Alert{Subject: relay.Name, Relay: relay.Name, Reported: relay.AsOf}
+		if since, silent := v.silentRelays()[contact.Node(relay.Node)]; silent {
+			alert.Kind, alert.Since, alert.Message = api.RelaySilent, since, "the relay has never been heard, and has missed two chances to report"
+			if relay.AsOf != nil {
+				alert.Message = "the relay is silent, and has missed two chances to report"
+			}
+			alerts = append(alerts, alert)
+		}
+		if relay.Problem != "" {
+			alert.Kind, alert.Since, alert.Message = api.RelayProblem, *relay.AsOf, relay.Problem
+			alerts = append(alerts, alert)
+		}
+		// What it has cached gives way to new custody, and so does not fill it.
+		if used := relay.Custody + relay.Reserved; float64(used) > nearlyFull*float64(relay.Storage) {
+			alert.Kind, alert.Since = api.RelayFull, *relay.AsOf
+			alert.Message = fmt.Sprintf("the relay's storage is nearly full: it must keep %s of %s", units.Size(used), units.Size(relay.Storage))
+			alerts = append(alerts, alert)
+		}
+	}
+	return alerts
+}
+
+// contactAlerts says whether a cluster is heard, and can be reached.
+func (v View) contactAlerts(site *ledger.Site) (alerts []api.Alert) {
+	alert := api.Alert{Subject: site.Name, Cluster: site.Name, Since: v.now}
+	switch notice := v.planNotice(); {
+	case !v.inContact(site.Name, v.now.Truncate(time.Minute)):
+		alert.Kind, alert.Message = api.NoContact, "the contact plan has no route to it and back"
+		alerts = append(alerts, alert)
+		alert.Cause = site.Name
+	case !v.inContact(site.Name, v.now.Add(notice).Truncate(time.Minute)):
+		alert.Kind, alert.Message = api.PlanEnding, fmt.Sprintf("its last planned contact ends within %.0f hours; apply a longer plan", notice.Hours())
+		alerts = append(alerts, alert)
+	}
+	alert.Kind, alert.Message = api.ClusterOverdue, "it has never reported, although the plan has given it the chance"
+	last := v.Started()
+	if _, moment := site.Latest(); moment != nil {
+		last = taken(*moment)
+		alert.Reported, alert.Message = &last, "its report is overdue"
+	}
+	// A ground that restarts must not take a cluster that it never heard for a new one.
+	_, noted := v.Noted(alert.Key())
+	if alert.Since = v.overdueFrom(site.Name, last); !v.now.After(alert.Since) && (!noted || alert.Reported != nil) {
+		return alerts
+	}
+	if silent := v.cutOffBy(site.Name); len(silent) > 0 {
+		alert.Cause = silent[0]
+	}
+	return append(alerts, alert)
+}
+
+func (v View) inContact(cluster string, at time.Time) bool {
+	_, out := v.outbound(cluster, at)
+	_, back := v.inbound(cluster, at)
+	return out && back
+}
+
+// planNotice is how long before a plan's end that is worth an alert. Those who
+// write short plans renew them often, so it is a quarter of the plan's length.
+func (v View) planNotice() time.Duration {
+	const least, most = 12 * time.Hour, 7 * 24 * time.Hour
+	if v.memo.notice == 0 {
+		first, last := v.now, v.now
+		for _, planned := range v.Network.Plan().Schedule().Contacts {
+			first, last = slices.MinFunc([]time.Time{first, planned.Start}, time.Time.Compare), slices.MaxFunc([]time.Time{last, planned.End}, time.Time.Compare)
+		}
+		v.memo.notice = min(max(last.Sub(first)/4, least), most)
+	}
+	return v.memo.notice
+}
+
+// clusterAlerts are those of a cluster's quota and of its latest report.
+func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
+	if limits, _ := v.Ledger.Fleet().Cluster(site.Name); float64(site.Used()) > nearlyFull*float64(limits.Quota) {
+		alerts = append(alerts, api.Alert{
+			Kind: api.QuotaFull, Subject: site.Name, Cluster: site.Name, Since: v.now,
+			Message: fmt.Sprintf("its quota is nearly used: %s of %s", units.Size(site.Used()), limits.Quota),
+		})
+	}
+	report, moment := site.Latest()
+	if moment == nil {
+		return alerts
+	}
+	add := func(kind api.AlertKind, subject, text string) {
+		alerts = append(alerts, api.Alert{Kind: kind, Subject: subject, Cluster: site.Name, Since: taken(*moment), Reported: new(taken(*moment)), Message: text})
+	}
+	if site.Recovering != nil {
+		add(api.ClusterRecovering, site.Name, "its controllers have lost their state, and have asked for a new epoch")
+	}
+	if len(report.Problems) > 0 {
+		add(api.ClusterProblem, site.Name, strings.Join(report.Problems, "; "))
+	}
+	if report.Hold != "" {
+		add(api.ClusterHeld, site.Name, "held by the crew: "+report.Hold)
+	}
+	for index := range lan.Replicas {
+		if report.ControllersDown.Has(index) {
+			add(api.ControllerDown, fmt.Sprintf("%s/controller/%d", site.Name, index), "the controller is down; no rollout goes on if another fails")
+		}
+	}
+	for index := range report.Machines {
+		if report.Down.Has(index) && !report.Retired.Has(index) {
+			add(api.MachineDown, fmt.Sprintf("%s/machine/%d", site.Name, index), "the machine is down")
+		}
+	}
+	return alerts
+}
+
+// appAlerts gives what a pair's cluster reported amiss, and what keeps its
+// newest generation from beginning. site holds the alerts of the cluster itself.
+func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert) {
+	add := func(kind api.AlertKind, since time.Time, reported *time.Time, text, cause string) {
+		alerts = append(alerts, api.Alert{
+			Kind: kind, Subject: pairName(pair.App, pair.Cluster), App: pair.App, Cluster: pair.Cluster, Since: since, Reported: reported, Message: text, Cause: cause,
+		})
+	}
+	step := pair.Newest()
+	if kind := troubleOf(pair); kind != "" {
+		seen := v.observed(pair)
+		text, since, cause := troubleText(kind, seen), seen.Time, v.causeOf(api.Alert{Kind: kind, Subject: pairName(pair.App, pair.Cluster)}, seen, site)
+		if failed, _ := v.Ledger.Step(pair.Cluster, pair.App, seen.Generation); kind == api.RolloutFailed && failed.Settled() {
+			since, cause = api.Unix(min(failed.Outcome.Time, since.Unix())), ""
+		}
+		// A fix that is on its way does not make a failure old news.
+		if step.Generation > seen.Generation {
+			text += fmt.Sprintf("; generation %d is pending", step.Generation)
+		}
+		add(kind, since, &seen.Time, text, cause)
+	}
+	// Nothing else can halt it, and most steps that wait are merely on their way.
+	if pair.Begun(step) || !step.HeldBack() && len(pair.Reported().Waiting) == 0 {
+		return alerts
+	}
+	if reason, halted := v.pending(pair, step); halted {
+		since, cause := v.now, ""
+		if step.Paused {
+			since = api.Unix(max(step.Saved, step.Revised))
+		}
+		if step.Queued {
+			cause = v.failedCanary(pair, step)
+		} else if pair.Site().Report.Hold != "" && !step.Paused {
+			cause = pair.Cluster
+		}
+		add(api.RolloutHalted, since, nil, fmt.Sprintf("generation %d: %s", step.Generation, reason), cause)
+	}
+	return alerts
+}
+
+// causeOf picks among a cluster's alerts one that began no later than an app's, and
+// could account for it. A wrong cause would hide a crash behind an old dead machine.
+func (v View) causeOf(alert api.Alert, seen *api.Observed, site []api.Alert) string {
+	since := func(alert api.Alert) time.Time {
+		if noted, ok := v.Noted(alert.Key()); ok {
+			return noted
+		}
+		return seen.Time
+	}
+	var machines []string
+	for _, earlier := range site {
+		switch {
+		case since(earlier).After(since(alert)):
+		case earlier.Kind == api.ClusterProblem:
+			return earlier.Subject
+		case earlier.Kind == api.MachineDown:
+			machines = append(machines, earlier.Subject)
+		}
+	}
+	if len(machines) == 0 || alert.Kind == api.AppDegraded && seen.Replicas-seen.Healthy > len(machines) {
+		return ""
+	}
+	return machines[0]
+}
+
+func pairName(app, cluster string) string { return app + " on " + cluster }
+
+// troubleOf is empty if the latest that was shown of a pair needs no one.
+func troubleOf(pair *ledger.Pair) api.AlertKind {
+	if pair.Shown == nil {
+		return ""
+	}
+	switch shown := pair.Shown.Status; {
+	case pair.Shown.Moment != nil && shown.State != message.Removed:
+		return api.AppMissing
+	case shown.State == message.Failed:
+		return api.RolloutFailed
+	case shown.State == message.RollingOut && (shown.Stuck || shown.Note != ""):
+		return api.RolloutStuck
+	case shown.State == message.Running && shown.Healthy < shown.Replicas:
+		return api.AppDegraded
+	case shown.Runs.Failing:
+		return api.JobFailed
+	}
+	return ""
+}
+
+func troubleText(kind api.AlertKind, seen *api.Observed) string {
+	switch kind {
+	case api.RolloutFailed:
+		return fmt.Sprintf("generation %d failed: %s", seen.Generation, cmp.Or(seen.Reason, "its cause has not come yet"))
+	case api.RolloutStuck:
+		return fmt.Sprintf("generation %d is stuck: %s", seen.Generation, strings.Trim(seen.Reason+"; "+seen.Remnant(), "; "))
+	case api.JobFailed:
+		return seen.Runs.String()
+	case api.AppMissing:
+		return fmt.Sprintf("the cluster has lost its record of generation %d", seen.Generation)
+	}
+	return seen.Ailment()
+}
+
+// failedCanary is the subject of a failure that halts a step's wave, if there is one.
+func (v View) failedCanary(pair *ledger.Pair, step ledger.Step) string {
+	generation, _ := v.Ledger.Generation(pair.App, step.Generation)
+	for _, cluster := range v.Ledger.Progress(pair.App, generation).Failed {
+		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && troubleOf(canary) == api.RolloutFailed {
+			return pairName(pair.App, cluster)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,48 @@
+package status
+
+import (
+	"slices"
+
+	"lodestar/api"
+)
+
+// Explain says where the newest generation is, for each matching cluster.
+func (v View) Explain(query api.Query) ([]api.Journey, error) {
+	if err := v.checkApp(query.App); err != nil {
+		return nil, err
+	}
+	rows, err := v.Status(query)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, api.Errorf(api.NotFound, "%s was never deployed to those clusters", query.App)
+	}
+	journeys := make([]api.Journey, len(rows))
+	for i, row := range rows {
+		pair := v.Ledger.Pair(row.Cluster, row.App)
+		step := pair.Newest()
+		generation, _ := v.Ledger.Generation(row.App, step.Generation)
+		journey := api.Journey{
+			Status: row, Saved: api.Unix(step.Saved), By: generation.By, IntentArrived: pair.Confirmed(step),
+			Outcome: v.outcome(row.App, row.Cluster, generation),
+		}
+		report, _ := pair.Site().Latest()
+		journey.Problems = slices.Clone(report.Problems)
+		if required, ok := v.Ledger.Step(row.Cluster, row.App, step.After); ok && !required.Settled() {
+			journey.After = step.After
+		}
+		forecast := v.forecast(pair)
+		journey.Forecast = v.describe(pair, step, row.ETA, forecast)
+		if !journey.IntentArrived && (pair.Arrived(step) || len(v.cutOffBy(row.Cluster)) == 0) {
+			journey.IntentDue = optional(v.intentArrival(pair, step))
+		}
+		for _, place := range forecast.Places {
+			journey.Places = append(journey.Places, api.Place{
+				Name: v.name(place.Node), Held: place.Held, Sending: place.Sending, AsOf: optional(place.AsOf, !place.AsOf.IsZero()),
+			})
+		}
+		journeys[i] = journey
+	}
+	return journeys, nil
+}

@@ -1,0 +1,114 @@
+package status
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// Saved describes a generation that is in the ledger.
+func (v View) Saved(app string, number uint64) api.Saved {
+	generation, _ := v.Ledger.Generation(app, number)
+	saved := api.Saved{App: app, Generation: number, Clusters: []api.Target{}}
+	for _, cluster := range generation.Clusters {
+		pair := v.Ledger.Pair(cluster, app)
+		if pair == nil {
+			continue
+		}
+		step, _ := v.Ledger.Step(cluster, app, number)
+		target := v.target(pair, step, generation)
+		if pair.Open(step) {
+			forecast := v.forecast(pair)
+			target.ETA = v.eta(pair, step, forecast)
+			target.Forecast = v.describe(pair, step, target.ETA, forecast)
+		}
+		limits, _ := v.Ledger.Fleet().Cluster(cluster)
+		target.QuotaLeft = int64(limits.Quota) - pair.Site().Used()
+		saved.Clusters = append(saved.Clusters, target)
+	}
+	return withRelease(saved)
+}
+
+// Quote describes a generation that is not saved.
+func (v View) Quote(app string, draft ledger.Draft) api.Saved {
+	saved := api.Saved{App: app, Generation: draft.Generation.Number, Follows: new(uint64)}
+	if known := v.Ledger.App(app); known != nil {
+		*saved.Follows = known.Newest
+	}
+	forecasts := v.guessDrafts(draft.Pairs)
+	for i, pair := range draft.Pairs {
+		step := pair.Newest()
+		target := v.target(pair, step, draft.Generation)
+		forecast := forecasts[guessKeyOf(pair)]
+		target.ETA = v.etaOf(pair, step, v.specOf(pair, step, draft.Generation), forecast)
+		target.Forecast, target.QuotaLeft = v.describe(pair, step, target.ETA, forecast), draft.QuotaLeft[i]
+		saved.Clusters = append(saved.Clusters, target)
+	}
+	return withRelease(saved)
+}
+
+// guessDrafts books nothing for a step that would join others whose patches are put off.
+func (v View) guessDrafts(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
+	var booked []*ledger.Pair
+	forecasts := map[guessKey]planner.Forecast{}
+	for _, pair := range pairs {
+		step := pair.Newest()
+		switch planned := v.planned(pair); {
+		case planned.Deferred && step.Priority != message.Urgent:
+			holding, _ := pair.Holding(step.Release)
+			planned.Bytes += v.patchSize(pair, holding)
+			forecasts[guessKeyOf(pair)] = planned
+		case needsBytes(pair):
+			booked = append(booked, pair)
+		}
+	}
+	maps.Copy(forecasts, v.guess(booked))
+	return forecasts
+}
+
+func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Generation) api.Target {
+	target := api.Target{Name: pair.Cluster, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(pair.Cluster)}
+	if step.Origin != step.Generation {
+		target.Restores = step.Origin
+		restored, _ := v.Ledger.Step(pair.Cluster, pair.App, step.Origin)
+		target.FailedBefore = restored.Outcome.State == message.Failed
+	}
+	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
+	if step.LastGood && !slices.ContainsFunc(pair.Steps, func(s ledger.Step) bool { return s.Outcome.State == message.Running }) {
+		target.Changes = []string{"a stop, unless a release has succeeded there unreported"}
+	}
+	return target
+}
+
+// originOf is the deploy that a step runs. That may be latest, which may be unsaved.
+func (v View) originOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) ledger.Generation {
+	if step.Origin != latest.Number {
+		latest, _ = v.Ledger.Generation(pair.App, step.Origin)
+	}
+	return latest
+}
+
+func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) spec.App {
+	return v.originOf(pair, step, latest).SpecOn(pair.Cluster)
+}
+
+// common is the value that all items share, or else empty.
+func common[T any](items []T, value func(T) string) string {
+	if len(items) == 0 || slices.ContainsFunc(items, func(item T) bool { return value(item) != value(items[0]) }) {
+		return ""
+	}
+	return value(items[0])
+}
+
+// withRelease names the release and the version that all the targets share.
+func withRelease(saved api.Saved) api.Saved {
+	saved.Release = common(saved.Clusters, func(t api.Target) string { return t.Release })
+	saved.Version = common(saved.Clusters, func(t api.Target) string { return t.Version })
+	return saved
+}

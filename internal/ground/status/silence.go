@@ -1,0 +1,121 @@
+package status
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/protocol/spec"
+)
+
+// A site reports at least hourly while it is in contact. A report is overdue
+// once the next should have been here for a while.
+const (
+	reportEvery  = time.Hour
+	overdueAfter = 15 * time.Minute
+)
+
+// overdueFrom is when a site that last reported at some time is overdue.
+func (v View) overdueFrom(site string, last time.Time) time.Time {
+	next := last.Add(reportEvery)
+	if !v.now.After(next) {
+		return next // or later, which needs no search yet
+	}
+	if due, planned := v.inbound(site, next); planned {
+		return due.Add(overdueAfter).UTC().Truncate(time.Second)
+	}
+	return next
+}
+
+type reportOf struct {
+	cluster string
+	moment  ledger.Moment
+}
+
+func (v View) isOverdue(cluster string, moment ledger.Moment) bool {
+	overdue, known := v.memo.overdue[reportOf{cluster, moment}]
+	if !known {
+		overdue = v.now.After(v.overdueFrom(cluster, taken(moment)))
+		v.memo.overdue[reportOf{cluster, moment}] = overdue
+	}
+	return overdue
+}
+
+// silentRelays are those that have missed two chances to report, and since
+// when. One missed contact is only weather.
+func (v View) silentRelays() map[contact.Node]time.Time {
+	if v.memo.silent != nil {
+		return v.memo.silent
+	}
+	v.memo.silent = map[contact.Node]time.Time{}
+	heard := map[contact.Node]time.Time{}
+	for _, use := range v.Network.Relays() {
+		heard[use.Node] = use.AsOf
+	}
+	for _, relay := range v.Ledger.Fleet().Spec.Relays {
+		last, ever := heard[relay.Node]
+		if !ever {
+			if since, noted := v.Noted(api.Alert{Kind: api.RelaySilent, Subject: relay.Name}.Key()); noted {
+				v.memo.silent[relay.Node] = since
+				continue
+			}
+			last = v.Started()
+		}
+		if since := v.overdueFrom(relay.Name, v.overdueFrom(relay.Name, last)); v.now.After(since) {
+			v.memo.silent[relay.Node] = since
+		}
+	}
+	return v.memo.silent
+}
+
+// cutOffBy names the silent relays on the way to a site, if no planned route goes round them.
+func (v View) cutOffBy(site string) []string {
+	silent := v.silentRelays()
+	if len(silent) == 0 {
+		return nil
+	}
+	fleet := v.Ledger.Fleet()
+	if v.memo.routes == nil {
+		query := contact.Query{From: fleet.Spec.Ground.Node, At: v.now, Forwards: v.isRelay}
+		v.memo.routes = new(v.Network.Plan().Earliest(query))
+		query.AvoidLink = func(link contact.Link) bool { return !silent[link.To].IsZero() }
+		v.memo.detours = v.Network.Plan().Earliest(query)
+	}
+	if _, detour := v.memo.detours.Arrival(fleet.Node(site)); detour {
+		return nil
+	}
+	var names []string
+	for _, hop := range v.memo.routes.Path(fleet.Node(site)) {
+		if !silent[hop.To].IsZero() {
+			names = append(names, v.name(hop.To))
+		}
+	}
+	return names
+}
+
+func (v View) isRelay(node contact.Node) bool {
+	return slices.ContainsFunc(v.Ledger.Fleet().Spec.Relays, func(relay spec.Relay) bool { return relay.Node == node })
+}
+
+// silentOnTheWay names the silent relays that a step's intent or bytes have yet to pass.
+func (v View) silentOnTheWay(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) []string {
+	silent, names := v.silentRelays(), map[string]bool{}
+	if len(silent) == 0 {
+		return nil
+	}
+	if !pair.Arrived(step) || forecast.Bytes > 0 {
+		for _, name := range v.cutOffBy(pair.Cluster) {
+			names[name] = true
+		}
+	}
+	for _, hop := range forecast.Route {
+		if !silent[hop.From].IsZero() {
+			names[v.name(hop.From)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}

@@ -1,0 +1,41 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+)
+
+// Webhooks lists them, for an admin.
+func (v View) Webhooks() ([]api.Webhook, error) {
+	if refusal := v.caller.CheckAdmin(); refusal != nil {
+		return nil, refusal
+	}
+	hooks := []api.Webhook{}
+	for _, hook := range v.Ledger.Webhooks() {
+		hooks = append(hooks, v.Webhook(hook))
+	}
+	return hooks, nil
+}
+
+// Webhook describes one, without its secret.
+func (v View) Webhook(hook ledger.Webhook) api.Webhook {
+	opened, _ := v.OpenWebhook(hook)                            // One that cannot be opened fails, and says why.
+	address, _ := url.Parse(cmp.Or(opened.URL, "//"+hook.Host)) // It was checked, and nil prints as nothing.
+	return api.Webhook{ID: hook.ID, URL: address.Redacted(), Added: api.Unix(hook.Added), Waiting: hook.Next - hook.First, Dropped: hook.Dropped, Failure: hook.Failure}
+}
+
+func (v View) webhookAlerts() (alerts []api.Alert) {
+	for _, hook := range v.Ledger.Webhooks() {
+		if hook.Failure != "" {
+			alerts = append(alerts, api.Alert{
+				Kind: api.WebhookFailing, Subject: "webhook " + hook.ID, Since: v.now,
+				Message: fmt.Sprintf("%s takes no alerts, so they are kept for it: %s", hook.Host, hook.Failure),
+			})
+		}
+	}
+	return alerts
+}

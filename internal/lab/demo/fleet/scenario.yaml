@@ -1,5 +1,0 @@
-name: demo
-seed: 1
-duration: 1h
-drain: 0s
-apps: []

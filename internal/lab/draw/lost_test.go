@@ -1,0 +1,31 @@
+package draw_test
+
+import (
+	"testing"
+
+	"lodestar/internal/lab/draw"
+	"lodestar/internal/lab/sim"
+)
+
+func TestAWidestSeedLosesAnOpAndGoesOn(t *testing.T) {
+	for seed := uint64(draw.FirstWidest); seed < draw.FirstWidest+2000; seed++ {
+		drawn, err := draw.New(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if ops := drawn.Scenario.Ops; len(ops) == 0 || ops[len(ops)-1].At <= drawn.Scenario.Duration {
+			continue
+		}
+		outcome, err := drawn.Play(t.Context(), sim.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if outcome.Err() != nil {
+			t.Fatalf("seed %d: %s", seed, outcome.Report())
+		}
+		if len(outcome.Lost) > 0 {
+			return
+		}
+	}
+	t.Error("no seed lost an op")
+}

@@ -1,0 +1,23 @@
+links:
+  - {from: '*', to: '*', loss: 0.0022, burst: 6, corrupt: 0.0002, duplicate: 0.0009, reorder: 0.0023}
+outages:
+  - {from: 5, to: 2, start: 26s, end: 23m6s}
+  - {from: 2, to: 5, start: 26s, end: 11m46s}
+  - {from: 5, to: 2, start: 1h54m0s, end: 2h6m47s}
+  - {from: 2, to: 5, start: 5h22m9s, end: 5h28m9s}
+  - {from: 2, to: 5, start: 8h57m5s, end: 9h6m35s}
+  - {from: 19, to: 47, start: 9m52s, end: 29m21s}
+  - {from: 47, to: 19, start: 2h13m59s, end: 2h23m50s}
+  - {from: 19, to: 47, start: 3h21m0s, end: 3h29m44s}
+  - {from: 47, to: 19, start: 5h34m33s, end: 5h42m6s}
+  - {from: 19, to: 47, start: 6h42m58s, end: 6h48m18s}
+  - {from: 47, to: 2, start: 2h4m48s, end: 2h26m44s}
+  - {from: 47, to: 2, start: 3h39m24s, end: 3h58m21s}
+  - {from: 47, to: 2, start: 4h52m33s, end: 5h14m17s}
+  - {from: 47, to: 2, start: 5h32m25s, end: 5h59m34s}
+  - {from: 2, to: 4, start: 1h30m48s, end: 1h46m55s}
+  - {from: 4, to: 2, start: 4h23m36s, end: 4h30m57s}
+  - {from: 2, to: 4, start: 4h32m34s, end: 4h47m6s}
+  - {from: 4, to: 2, start: 6h11m37s, end: 6h29m32s}
+  - {from: 2, to: 4, start: 6h57m28s, end: 7h16m39s}
+  - {from: 4, to: 2, start: 7h39m38s, end: 8h1m48s}

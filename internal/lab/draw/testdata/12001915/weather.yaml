@@ -1,0 +1,22 @@
+links:
+  - {from: '*', to: '*', loss: 0.0041, burst: 3, corrupt: 0.0002, duplicate: 0.0063, reorder: 0.0107, mtu: 0}
+outages:
+  - {from: 16, to: 42, start: 16m6s, end: 38m34s}
+  - {from: 42, to: 16, start: 9h35m59s, end: 9h56m8s}
+  - {from: 11, to: 42, start: 6s, end: 13m42s}
+  - {from: 11, to: 42, start: 5h12m23s, end: 5h19m22s}
+  - {from: 42, to: 11, start: 6h43m22s, end: 7h3m8s}
+  - {from: 11, to: 42, start: 6h43m22s, end: 7h3m8s}
+  - {from: 42, to: 11, start: 8h33m5s, end: 8h41m0s}
+  - {from: 11, to: 42, start: 11h1m59s, end: 11h25m1s}
+  - {from: 12, to: 16, start: 2h30m30s, end: 2h45m31s}
+  - {from: 12, to: 16, start: 5h2m27s, end: 5h11m36s}
+  - {from: 16, to: 12, start: 10h3m44s, end: 10h19m27s}
+  - {from: 12, to: 42, start: 4h1m32s, end: 4h15m12s}
+  - {from: 42, to: 12, start: 8h56m56s, end: 9h16m19s}
+  - {from: 22, to: 16, start: 4m24s, end: 17m15s}
+  - {from: 16, to: 22, start: 59m33s, end: 1h8m59s}
+  - {from: 22, to: 16, start: 2h27m51s, end: 2h34m24s}
+  - {from: 16, to: 22, start: 6h0m46s, end: 6h15m48s}
+  - {from: 16, to: 22, start: 8h3m25s, end: 8h14m5s}
+  - {from: 22, to: 16, start: 8h3m25s, end: 8h14m5s}

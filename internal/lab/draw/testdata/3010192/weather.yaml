@@ -1,0 +1,33 @@
+links:
+  - {from: '*', to: '*', loss: 0.0017, burst: 3, corrupt: 0.0002, duplicate: 0.0072, reorder: 0.0117, mtu: 0}
+outages:
+  - {from: 23, to: 45, start: 9h51m47s, end: 10h2m57s}
+  - {from: 45, to: 23, start: 9h51m47s, end: 10h14m6s}
+  - {from: 23, to: 45, start: 10h55m41s, end: 11h2m43s}
+  - {from: 45, to: 23, start: 10h52m10s, end: 11h2m43s}
+  - {from: 23, to: 45, start: 14h23m47s, end: 14h48m9s}
+  - {from: 45, to: 41, start: 10h44m10s, end: 10h51m45s}
+  - {from: 41, to: 23, start: 1m30s, end: 11m55s}
+  - {from: 41, to: 23, start: 1h14m8s, end: 1h34m57s}
+  - {from: 41, to: 23, start: 2h28m9s, end: 2h39m0s}
+  - {from: 41, to: 23, start: 9h51m20s, end: 10h8m32s}
+  - {from: 9, to: 45, start: 1h1m13s, end: 1h10m59s}
+  - {from: 9, to: 45, start: 5h51m45s, end: 5h59m21s}
+  - {from: 9, to: 45, start: 10h52m42s, end: 11h4m19s}
+  - {from: 9, to: 45, start: 13h23m27s, end: 13h45m56s}
+  - {from: 45, to: 9, start: 14h19m6s, end: 14h29m8s}
+  - {from: 9, to: 45, start: 14h19m6s, end: 14h24m7s}
+  - {from: 45, to: 9, start: 15h3m41s, end: 15h19m41s}
+  - {from: 45, to: 9, start: 15h53m50s, end: 16h20m7s}
+  - {from: 23, to: 9, start: 1h2m50s, end: 1h17m57s}
+  - {from: 9, to: 23, start: 5h1m7s, end: 5h18m50s}
+  - {from: 23, to: 9, start: 8h31m6s, end: 8h49m25s}
+  - {from: 9, to: 23, start: 12h19m44s, end: 12h32m19s}
+  - {from: 23, to: 9, start: 12h13m26s, end: 12h32m19s}
+  - {from: 23, to: 9, start: 15h10m29s, end: 15h24m33s}
+  - {from: 27, to: 41, start: 3h35m47s, end: 3h53m22s}
+  - {from: 27, to: 41, start: 4h7m6s, end: 4h32m57s}
+  - {from: 41, to: 27, start: 6h56m53s, end: 7h7m31s}
+  - {from: 27, to: 41, start: 6h56m53s, end: 7h2m12s}
+  - {from: 27, to: 41, start: 8h57m34s, end: 9h4m34s}
+  - {from: 41, to: 27, start: 10h17m57s, end: 10h38m54s}

@@ -1,0 +1,21 @@
+links:
+  - {from: '*', to: '*', loss: 0.0032, burst: 1, corrupt: 0.0002, duplicate: 0.0061, reorder: 0.0071, mtu: 1280}
+outages:
+  - {from: 41, to: 2, start: 3h16m52s, end: 3h22m19s}
+  - {from: 2, to: 41, start: 4h54m35s, end: 5h5m8s}
+  - {from: 2, to: 15, start: 7m45s, end: 23m10s}
+  - {from: 15, to: 41, start: 2h51m28s, end: 3h5m3s}
+  - {from: 41, to: 15, start: 5h51m54s, end: 6h0m55s}
+  - {from: 41, to: 48, start: 1h27m50s, end: 1h44m11s}
+  - {from: 15, to: 19, start: 1h12m30s, end: 1h22m59s}
+  - {from: 19, to: 15, start: 1h12m30s, end: 1h33m27s}
+  - {from: 15, to: 19, start: 5h54m45s, end: 6h9m23s}
+  - {from: 48, to: 19, start: 23s, end: 9m23s}
+  - {from: 19, to: 48, start: 2h55m39s, end: 3h6m17s}
+  - {from: 48, to: 19, start: 3h38m18s, end: 3h49m7s}
+  - {from: 19, to: 48, start: 4h57m14s, end: 5h8m34s}
+  - {from: 15, to: 18, start: 2m12s, end: 11m54s}
+  - {from: 15, to: 18, start: 3h6m58s, end: 3h13m7s}
+  - {from: 18, to: 15, start: 3h11m4s, end: 3h19m16s}
+  - {from: 48, to: 18, start: 4h27m58s, end: 4h35m11s}
+  - {from: 18, to: 48, start: 5h53m1s, end: 6h1m6s}

@@ -1,0 +1,23 @@
+links:
+  - {from: '*', to: '*', loss: 0.0006, burst: 4, corrupt: 0.0002, duplicate: 0.0021, reorder: 0.0032, mtu: 0}
+outages:
+  - {from: 6, to: 18, start: 16m32s, end: 28m0s}
+  - {from: 18, to: 6, start: 2h47m36s, end: 3h4m47s}
+  - {from: 6, to: 18, start: 2h39m1s, end: 3h4m47s}
+  - {from: 50, to: 6, start: 5h35m56s, end: 5h45m21s}
+  - {from: 49, to: 50, start: 2h55m30s, end: 3h0m58s}
+  - {from: 49, to: 50, start: 5h51m34s, end: 6h0m30s}
+  - {from: 49, to: 6, start: 3s, end: 28m8s}
+  - {from: 49, to: 12, start: 13m18s, end: 20m45s}
+  - {from: 49, to: 12, start: 1h1m40s, end: 1h9m25s}
+  - {from: 12, to: 49, start: 2h4m41s, end: 2h17m44s}
+  - {from: 12, to: 49, start: 2h53m23s, end: 3h0m54s}
+  - {from: 49, to: 12, start: 6h55m50s, end: 7h8m22s}
+  - {from: 6, to: 2, start: 4h10m34s, end: 4h21m13s}
+  - {from: 6, to: 2, start: 6h16m29s, end: 6h41m25s}
+  - {from: 2, to: 50, start: 13m12s, end: 20m27s}
+  - {from: 2, to: 50, start: 1h32m11s, end: 1h56m39s}
+  - {from: 2, to: 50, start: 3h16m0s, end: 3h30m53s}
+  - {from: 18, to: 4, start: 1h11m15s, end: 1h22m30s}
+  - {from: 4, to: 6, start: 2h15m58s, end: 2h27m45s}
+  - {from: 4, to: 6, start: 5h18m9s, end: 5h23m17s}

@@ -1,0 +1,3 @@
+links:
+  - {from: '*', to: '*', loss: 0.0529, burst: 8, corrupt: 0.0002, duplicate: 0.0048, reorder: 0.0040, mtu: 0}
+outages:

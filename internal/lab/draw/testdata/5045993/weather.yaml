@@ -1,0 +1,24 @@
+links:
+  - {from: '*', to: '*', loss: 0.0008, burst: 2, corrupt: 0.0002, duplicate: 0.0012, reorder: 0.0022, mtu: 0}
+outages:
+  - {from: 14, to: 23, start: 4m54s, end: 19m31s}
+  - {from: 23, to: 14, start: 4h56m11s, end: 5h7m2s}
+  - {from: 23, to: 38, start: 7m16s, end: 21m45s}
+  - {from: 23, to: 38, start: 3h17m59s, end: 3h24m46s}
+  - {from: 38, to: 23, start: 6h35m42s, end: 6h46m25s}
+  - {from: 38, to: 30, start: 2h1m47s, end: 2h8m37s}
+  - {from: 38, to: 30, start: 8h13m36s, end: 8h24m39s}
+  - {from: 30, to: 23, start: 1h29m50s, end: 1h36m0s}
+  - {from: 23, to: 30, start: 2h11m9s, end: 2h16m17s}
+  - {from: 23, to: 30, start: 5h34m40s, end: 5h45m51s}
+  - {from: 30, to: 23, start: 6h36m1s, end: 6h47m20s}
+  - {from: 8, to: 38, start: 2h31m23s, end: 2h38m53s}
+  - {from: 38, to: 8, start: 3h53m30s, end: 4h7m24s}
+  - {from: 8, to: 38, start: 6h26m57s, end: 6h44m52s}
+  - {from: 8, to: 23, start: 57m10s, end: 1h13m16s}
+  - {from: 8, to: 23, start: 1h54m12s, end: 2h22m50s}
+  - {from: 8, to: 23, start: 2h51m43s, end: 3h8m34s}
+  - {from: 23, to: 8, start: 2h57m20s, end: 3h8m34s}
+  - {from: 23, to: 8, start: 7h36m47s, end: 7h46m29s}
+  - {from: 30, to: 3, start: 2m12s, end: 24m44s}
+  - {from: 3, to: 30, start: 7h12m53s, end: 7h18m32s}

@@ -1,0 +1,266 @@
+package score
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+)
+
+// A cluster starts nothing while too few of its keepers answer. The lab witnesses who
+// they are. The checker counts their quorums by itself, from the faults.
+
+const (
+	// dropping is how long a node is silent before it is replaced.
+	dropping = 300
+	// looking is how long a node that is back takes to catch up, if a keeper freezes meanwhile.
+	looking = 5
+	// mostKeepers is how many machines are keepers.
+	mostKeepers = 6
+	// fewestKeepers is the size of a roster from which none is dropped.
+	fewestKeepers = 3
+)
+
+// What a node may have forgotten.
+const (
+	sure = iota
+	restarted
+	emptied
+)
+
+// keeperNode is a controller or a machine, as the faults leave it.
+type keeperNode struct {
+	faults []scenario.Fault
+	// out is set while it is silent, and stalled while it cannot write.
+	out, stalled bool
+	doubt        int
+	// sureAt is when it will have caught up, if it and the read quorum last.
+	sureAt float64
+}
+
+func (n *keeperNode) failing() bool { return n.out || n.stalled }
+
+func (n *keeperNode) update(t float64) {
+	n.out, n.stalled = false, false
+	for _, f := range n.faults {
+		if t < during(f).from || t >= during(f).to+rejoining {
+			continue
+		}
+		switch f.Kind {
+		// A machine's keeper has room in reserve, and a slow one answers in the end.
+		case scenario.FillDisk:
+			n.stalled = n.stalled || f.Target.Role == scenario.Controller
+		case scenario.Wipe, scenario.CorruptDisk:
+			n.out, n.doubt = true, emptied
+		case scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.StaleDisk:
+			n.out, n.doubt = true, max(n.doubt, restarted)
+		// Machines pass on no answers, so the leader cannot count a controller that only they reach.
+		case scenario.Pause, scenario.Partition, scenario.Split:
+			n.out = true
+		}
+	}
+}
+
+func (n *keeperNode) catchUp(t float64, read, assured bool) {
+	if !read || n.failing() {
+		n.sureAt = never
+	} else if n.sureAt = min(n.sureAt, t+looking); assured || t >= n.sureAt {
+		n.doubt = sure
+	}
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// keepers follows a cluster's quorums through a run.
+type keepers struct {
+	*site
+	// nodes are by target, as rosters name them.
+	nodes       map[string]*keeperNode
+	controllers []*keeperNode
+	// rosters are those that may count, oldest first.
+	rosters []record.Event
+}
+
+func (k *keepers) node(target string) *keeperNode {
+	if k.nodes[target] == nil {
+		k.nodes[target] = &keeperNode{}
+	}
+	return k.nodes[target]
+}
+
+// quorums says whether each of some rosters has enough keepers to look, and to record.
+func (k *keepers) quorums(rosters []record.Event) (read, write bool) {
+	read = slices.ContainsFunc(k.controllers, func(n *keeperNode) bool { return !n.out }) // only they ask
+	write = read
+	for _, roster := range rosters {
+		var size, silent, unsure, empty, writing int
+		for name := range strings.FieldsSeq(roster.Name) {
+			n := k.node(name)
+			size, silent, writing = size+1, silent+count(n.out), writing+count(!n.failing())
+			unsure, empty = unsure+count(!n.out && n.doubt != sure), empty+count(!n.out && n.doubt == emptied)
+		}
+		needed, lost := min(size, (size+3)/2), 2+count(size >= 7)
+		read, write = read && silent+max(empty, min(unsure, lost)) < needed, write && writing >= needed
+	}
+	return read, write
+}
+
+func (k *keepers) lastDone() []record.Event {
+	for at, roster := range slices.Backward(k.rosters) {
+		if roster.State == record.Done {
+			return k.rosters[at : at+1]
+		}
+	}
+	return k.rosters
+}
+
+// retire drops the rosters before one that is done. A cluster that is struck just then
+// may not have spread that, so it takes a moment's calm, or a time with no wait.
+func (k *keepers) retire(t float64, waits bool) {
+	for at, roster := range slices.Backward(k.rosters) {
+		struck := func(f scenario.Fault) bool { return roster.T <= during(f).from && during(f).from <= roster.T+looking }
+		spread := roster.T+looking <= t && !slices.ContainsFunc(slices.Concat(k.onControllers, k.onMachines), struck)
+		if roster.State == record.Done && (spread || !waits && roster.T+k.notice <= t) {
+			k.rosters = k.rosters[at:]
+			return
+		}
+	}
+}
+
+// findWaits finds the stretches in which too few keepers answer. It also reports a
+// roster that a working cluster has neglected.
+func (s *site) findWaits(cluster string, events []record.Event, neglected func(t float64, what string)) {
+	k := &keepers{site: s, nodes: map[string]*keeperNode{}}
+	for index := range s.controllers() {
+		k.controllers = append(k.controllers, k.node(scenario.Target{Role: scenario.Controller, Site: cluster, Index: index}.String()))
+	}
+	faults := slices.Concat(s.onControllers, s.onMachines)
+	var overrides []float64
+	for _, t := range s.overrides {
+		overrides = append(overrides, t-rounding) // judged by the roster that it replaced
+	}
+	times := slices.Clone(overrides)
+	var rosters []record.Event
+	for _, e := range events {
+		if e.Kind == record.Roster {
+			times, rosters = append(times, e.T, e.T+s.notice), append(rosters, e)
+			continue
+		}
+		seated := scenario.Target{Role: scenario.Controller, Site: cluster, Index: e.Machine}
+		faults = append(faults, scenario.Fault{Kind: scenario.Kill, Target: seated, At: time.Duration(e.T * float64(time.Second))})
+	}
+	for _, f := range faults {
+		n := k.node(f.Target.String())
+		n.faults = append(n.faults, f)
+		times = append(times, during(f).from, during(f).from+dropping+s.patience, during(f).to+rejoining, during(f).to+dropping+s.patience+rounding)
+	}
+	for _, t := range times {
+		times = append(times, t+looking)
+	}
+	slices.Sort(times)
+
+	// The ground declares only for keepers that answer, and have forgotten too much.
+	// That has been so since forgetful, and must be over by declared.
+	waiting, forgetful, declared := never, never, never
+	for len(times) > 0 || declared != never {
+		t := declared
+		if len(times) > 0 && times[0] <= t {
+			t, times = times[0], times[1:]
+		}
+		assured := t >= declared
+		for ; len(rosters) > 0 && rosters[0].T <= t; rosters = rosters[1:] {
+			k.rosters, assured = append(k.rosters, rosters[0]), assured || rosters[0].State == record.Done
+		}
+		k.retire(t, waiting != never)
+		for _, n := range k.nodes {
+			n.update(t)
+		}
+		if slices.Contains(overrides, t) {
+			s.givenUp = append(s.givenUp, stretch{t, k.remembers(t)})
+		}
+		read, write := k.quorums(k.rosters)
+		_, fences := k.quorums(k.lastDone())
+		if read = read || assured; read || !fences {
+			declared = never
+		} else if declared == never {
+			forgetful, declared = t, s.recovered(t)
+		}
+		for _, n := range k.nodes {
+			n.catchUp(t, read, assured)
+		}
+		if !read || !write {
+			waiting = min(waiting, t)
+		} else if waiting != never {
+			s.noteWait(stretch{waiting, t}, forgetful)
+			waiting, forgetful = never, never
+		} else if what := k.overdue(t); what != "" {
+			neglected(t, what)
+		}
+	}
+	if waiting != never {
+		s.noteWait(stretch{waiting, never}, forgetful)
+	}
+}
+
+// remembers is the first time from t at which a keeper that has kept its disk must have been heard.
+func (k *keepers) remembers(t float64) float64 {
+	first := never
+	for _, roster := range k.lastDone() {
+		for name := range strings.FieldsSeq(roster.Name) {
+			n, back := k.node(name), t
+			for _, f := range n.faults {
+				if silences(f) && during(f).from <= t && t < during(f).to+rejoining {
+					back = max(back, during(f).to+k.notice)
+				}
+			}
+			if n.doubt != emptied {
+				first = min(first, back)
+			}
+		}
+	}
+	return first
+}
+
+// overdue names a node that a working cluster should long since have dropped from its
+// roster, or taken back. Otherwise a cluster could excuse its waits by a bad roster.
+func (k *keepers) overdue(t float64) string {
+	since := t - dropping - k.patience
+	if len(k.rosters) != 1 || t > k.end || k.mayHaveWaited(t-dropping, t) {
+		return ""
+	}
+	names := strings.Fields(k.rosters[0].Name)
+	for _, name := range names {
+		silent := func(f scenario.Fault) bool {
+			return silences(f) && during(f).from <= since+rounding && t < during(f).to
+		}
+		if len(names) > fewestKeepers && slices.ContainsFunc(k.node(name).faults, silent) {
+			return name + " is still a keeper"
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(k.nodes)) {
+		faults := k.nodes[name].faults
+		over := slices.ContainsFunc(faults, func(f scenario.Fault) bool { return during(f).to <= since })
+		recent := slices.ContainsFunc(faults, func(f scenario.Fault) bool { return during(f).from <= t && since < during(f).to })
+		// An added machine is a keeper only once the ground's word has come, and a full roster needs no more.
+		if over && !recent && !slices.Contains(names, name) && faults[0].Target.Index < k.machines && len(names) < mostKeepers {
+			return name + " is still no keeper"
+		}
+	}
+	return ""
+}
+
+func (s *site) noteWait(wait stretch, forgetful float64) {
+	if forgetful != never && wait.to+s.notice >= s.answered(wait.from, 0) { // the ground may have declared a roster
+		wait.to = max(wait.to, s.recovered(forgetful))
+		s.reforming = append(s.reforming, wait)
+	}
+	s.waits = append(s.waits, wait)
+}

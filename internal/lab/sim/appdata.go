@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"lodestar/internal/cluster/agent/datatag"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/platform/disk"
+)
+
+// An app's data directory is modelled as the oldest and newest generation that
+// wrote to it. Only apps that the scenario purges have one.
+
+const (
+	dataPrefix = "data/"
+	tagPrefix  = "since/"
+)
+
+// All implements agent.DataTags.
+func (r *runtime) All() map[string]uint64 {
+	tags := map[string]uint64{}
+	r.data().Scan(dataPrefix, func(key string, _ []byte) bool {
+		tags[key[len(dataPrefix):]] = 0
+		return true
+	})
+	r.data().Scan(tagPrefix, func(key string, value []byte) bool {
+		tags[key[len(tagPrefix):]] = datatag.Decode(string(value))
+		return true
+	})
+	return tags
+}
+
+// Set implements agent.DataTags.
+func (r *runtime) Set(app string, since uint64) {
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: tagPrefix + app, Value: []byte(datatag.Encode(since)), Delete: since == 0}}})
+	r.data().Sync(func() {})
+}
+
+func (r *runtime) data() disk.KV { return r.process.Volume(appsVolume) }
+
+func (r *runtime) writers(app string) (oldest, newest uint64, exists bool) {
+	value, exists := r.data().Get(dataPrefix + app)
+	if !exists {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:]), true
+}
+
+func (r *runtime) dataEvent(kind record.Kind, app string, generation, writer uint64) {
+	r.run.witness(record.Event{
+		Kind: kind, T: record.Seconds(r.run.now()), Cluster: r.cluster, Machine: r.machine, App: app, Generation: generation, Writer: writer,
+	})
+}
+
+// useData is an instance or a hook reading its data directory, and writing to it.
+func (r *runtime) useData(app string, generation uint64) {
+	if !slices.ContainsFunc(r.run.scenario.Ops, func(op scenario.Op) bool { return op.Purge && op.App == app }) {
+		return
+	}
+	oldest, newest, exists := r.writers(app)
+	if exists {
+		r.dataEvent(record.Found, app, generation, oldest)
+	} else {
+		oldest = generation
+	}
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, min(oldest, generation)), max(newest, generation))
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Value: value}}})
+	r.data().Sync(func() {})
+}
+
+// deleteData calls done once the deletion is on disk.
+func (r *runtime) deleteData(app string, done func()) {
+	_, newest, exists := r.writers(app)
+	if !exists {
+		r.process.Post(done)
+		return
+	}
+	r.dataEvent(record.Purged, app, 0, newest)
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Delete: true}}})
+	r.data().Sync(done)
+}
+
+// leftData is what the machines that are up still hold, as a generation after
+// all others would find it.
+func (r *run) leftData() (events []record.Event) {
+	for _, c := range r.scenario.Fleet.Clusters {
+		for index := range c.Machines {
+			n := r.nodes[scenario.Target{Role: scenario.Machine, Site: c.Name, Index: index}]
+			if !n.host.Reachable() {
+				continue
+			}
+			n.runtime.data().Scan(dataPrefix, func(key string, _ []byte) bool {
+				app := key[len(dataPrefix):]
+				oldest, _, _ := n.runtime.writers(app)
+				events = append(events, record.Event{
+					Kind: record.Found, T: record.Seconds(r.now()), Cluster: c.Name, Machine: index, App: app, Generation: math.MaxInt64, Writer: oldest,
+				})
+				return true
+			})
+		}
+	}
+	return events
+}

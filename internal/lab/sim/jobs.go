@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/spec"
+)
+
+// Job is the next generation of the one app that is a job.
+type Job struct {
+	At       time.Duration
+	Clusters []string
+	// Every is its schedule, in minutes that divide an hour. With none it runs once.
+	Every  int `json:",omitempty"`
+	Takes  time.Duration
+	Broken bool `json:",omitempty"`
+}
+
+const (
+	jobApp     = "job"
+	jobTimeout = 5 * time.Minute
+)
+
+func (r *run) playJobs() {
+	jobs, version := r.plannedJobs, len(r.jobs.Deploys)+1
+	if version > len(jobs) {
+		return
+	}
+	job, wanted := jobs[version-1], spec.DefaultApp()
+	wanted.Job, wanted.Command, wanted.Timeout = true, []string{"./job"}, spec.Duration(jobTimeout)
+	if wanted.Env = map[string]string{play.VersionEnv: strconv.Itoa(version)}; job.Broken {
+		wanted.Env[play.BrokenEnv] = "1"
+	}
+	if job.Every > 0 {
+		wanted.Schedule = spec.Schedule(fmt.Sprintf("*/%d * * * *", job.Every))
+	}
+	submission := api.Submission{
+		Action: api.Deploy, App: jobApp, RequestID: fmt.Sprint("job-", version), Targets: api.Targets{Clusters: job.Clusters},
+		Release: r.catalog.Release(jobApp, version), Spec: wanted,
+	}
+	r.deploy(job.At, submission, func(generation uint64) {
+		r.jobs.Deploys = append(r.jobs.Deploys, score.JobDeploy{
+			Generation: generation, Saved: r.now(), Clusters: job.Clusters, Every: time.Duration(job.Every) * time.Minute, Broken: job.Broken,
+		})
+		r.playJobs()
+	})
+}
+
+// witnessRun notes when a run will end, unless it is cut short.
+func (r *runtime) witnessRun(in *instance) {
+	version, _ := strconv.Atoi(in.Env[play.VersionEnv]) // the lab wrote it
+	takes := r.run.plannedJobs[version-1].Takes
+	in.run = &score.JobRun{Cluster: r.cluster, Machine: r.machine, Generation: in.Generation, Version: version, From: r.run.now(), To: r.run.now() + takes}
+	r.run.jobs.Runs = append(r.run.jobs.Runs, in.run)
+}
+
+func (r *run) noteJob(status api.Status) { r.jobs.Outcomes = r.withOutcome(r.jobs.Outcomes, status) }
+
+// withOutcome adds a row's generation, if it is shown settled for the first time.
+func (r *run) withOutcome(outcomes []score.Outcome, status api.Status) []score.Outcome {
+	if !status.Observed.Settled() {
+		return outcomes
+	}
+	outcome := score.Outcome{Site: status.Cluster, Generation: status.Observed.Generation, Failed: status.Observed.State == "failed"}
+	if slices.ContainsFunc(outcomes, func(old score.Outcome) bool { old.At = 0; return old == outcome }) {
+		return outcomes
+	}
+	outcome.At = r.now()
+	return append(outcomes, outcome)
+}
+
+func (r *run) jobsSoFar() score.Jobs {
+	jobs := r.jobs
+	jobs.Faults, jobs.Calm = r.played, r.calmAfter
+	return jobs
+}

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"fmt"
+
+	"lodestar/internal/lab/score"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+)
+
+// compareLedgers notes the first time that two ground replicas have made
+// different ledgers of one log.
+func (r *run) compareLedgers() {
+	type place struct{ epoch, term, applied uint64 }
+	digests := map[place]string{}
+	for index := range lan.Replicas {
+		n := r.groundReplica(index)
+		if r.ledgersDiffer || !n.host.Reachable() || n.ground.Replica().Phase != replica.Running {
+			continue
+		}
+		state, digest := n.ground.Replica(), n.ground.Digest()
+		at := place{state.Epoch, state.Term, state.Applied}
+		if other, ok := digests[at]; ok && other != digest {
+			text := fmt.Sprintf("at %v, ground replica %d has another ledger after entry %d", r.now(), index, at.applied)
+			r.ledgersDiffer, r.findings = true, append(r.findings, score.Finding{Promise: score.Saved, Text: text})
+		}
+		digests[at] = digest
+	}
+}

@@ -1,0 +1,44 @@
+package config
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"lodestar/internal/platform/disk/files"
+)
+
+// URLs are those of the ground's API.
+func (in *Installation) URLs() []string {
+	var urls []string
+	for _, address := range in.Fleet.Ground.Addresses {
+		urls = append(urls, "https://"+address.Plus(APIPort).String())
+	}
+	return urls
+}
+
+// Env is the environment with which the command line acts as the first operator.
+func (in *Installation) Env() []string {
+	return []string{
+		"LODESTAR_ADDR=" + strings.Join(in.URLs(), ","),
+		"LODESTAR_TOKEN=" + in.Authority.AdminToken(),
+		"LODESTAR_CACERT=" + filepath.Join(in.Dir, CAFile),
+	}
+}
+
+// WriteEnv writes Env into dir, for a shell to source.
+func (in *Installation) WriteEnv(dir string) error {
+	var script []byte
+	for _, variable := range in.Env() {
+		name, value, _ := strings.Cut(variable, "=")
+		if !plainWord.MatchString(value) {
+			value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		}
+		script = fmt.Appendf(script, "export %s=%s\n", name, value)
+	}
+	return files.Replace(filepath.Join(dir, EnvFile), script, 0o600)
+}
+
+// plainWord matches what a shell needs no quotes around.
+var plainWord = regexp.MustCompile(`^[\w,./:-]*$`)

@@ -1,0 +1,169 @@
+// Package config reads a node's directory, and writes the directories of a
+// whole fleet.
+//
+// A node's directory holds node.yaml, which people may edit; keys and charter,
+// which they may not; and data, which the node owns.
+package config
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/spec"
+)
+
+// FileName is the configuration's name in a node's directory.
+const FileName = "node.yaml"
+
+const apiVersion = "lodestar/v1"
+
+// Role is what a process does. Each is also the command that runs it.
+type Role string
+
+// The roles.
+const (
+	Ground     Role = "ground"
+	Relay      Role = "relay"
+	Controller Role = "controller"
+	Agent      Role = "agent"
+)
+
+// Node is a node.yaml.
+type Node struct {
+	APIVersion string `yaml:"apiVersion"`
+	Role       Role   `yaml:"role"`
+	Site       string `yaml:"site"`
+	// Index is a replica's or a machine's number in its site.
+	Index int `yaml:"index"`
+	// Data is relative to the file, until Read resolves it.
+	Data string `yaml:"data"`
+	// Listen is the first of the node's ports. An agent may have none.
+	Listen spec.Address `yaml:"listen,omitempty"`
+	// Replicas and Machines are where the site's members listen.
+	Replicas []spec.Address `yaml:"replicas,omitempty,flow"`
+	Machines []spec.Address `yaml:"machines,omitempty,flow"`
+	// MachineCount is how many agents the cluster has.
+	MachineCount int `yaml:"machineCount,omitempty"`
+	// Datagrams go to Radio if there is one, and otherwise to the charter's addresses.
+	Radio    spec.Address   `yaml:"radio,omitempty"`
+	Gateways []spec.Gateway `yaml:"gateways,omitempty"`
+	Clock    Clock          `yaml:"clock,omitempty"`
+	// Labels describe an agent's machine, for the specs that choose machines.
+	Labels map[string]string `yaml:"labels,omitempty"`
+	// AppUser is who an agent runs all apps as, in place of a user for each.
+	AppUser string `yaml:"appUser,omitempty"`
+	// Kubernetes lets an agent run kubernetes apps.
+	Kubernetes spec.KubernetesAccess `yaml:"kubernetes,omitempty"`
+	LogLevel   slog.Level            `yaml:"logLevel,omitempty"`
+
+	// Dir holds the file.
+	Dir string `yaml:"-"`
+}
+
+// Clock makes fleet time differ from the wall clock, for rehearsals: it reads
+// Epoch at the wall time Start, and runs Speed times as fast. The zero Clock is
+// the wall clock.
+type Clock struct {
+	Epoch time.Time `yaml:"epoch"`
+	Start time.Time `yaml:"start"`
+	Speed float64   `yaml:"speed"`
+}
+
+// IsZero reports whether c is the wall clock.
+func (c Clock) IsZero() bool { return c == Clock{} }
+
+// Now is fleet time.
+func (c Clock) Now() time.Time {
+	if c.IsZero() {
+		return time.Now()
+	}
+	return c.Epoch.Add(time.Duration(float64(time.Since(c.Start)) * c.Speed))
+}
+
+// A node's ports count from its address. The first is used twice: by the
+// site's sessions over TCP, and by links over UDP.
+const (
+	ContentPort = 1 + iota
+	MetricsPort
+	APIPort
+)
+
+// Read reads and checks a node.yaml.
+func Read(path string) (Node, error) {
+	node := Node{Data: "data"}
+	if _, err := yamlfile.Read(path, &node); err != nil {
+		return node, err
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	node.Dir = dir
+	if !filepath.IsAbs(node.Data) {
+		node.Data = filepath.Join(dir, node.Data)
+	}
+	return node, err
+}
+
+// CheckVersion refuses a file of another version.
+func (n Node) CheckVersion() error {
+	if n.APIVersion != "" && n.APIVersion != apiVersion {
+		return yamlfile.Field("apiVersion", "this version of Lodestar reads %s, not %q", apiVersion, n.APIVersion)
+	}
+	return nil
+}
+
+// Validate reports the first mistake, as a yamlfile.Field.
+func (n Node) Validate() error {
+	switch {
+	case n.APIVersion == "":
+		return yamlfile.Field("apiVersion", "%s is needed", apiVersion)
+	case n.Role != Ground && n.Role != Relay && n.Role != Controller && n.Role != Agent:
+		return yamlfile.Field("role", "%q is not ground, relay, controller or agent", n.Role)
+	case n.Site == "":
+		return yamlfile.Field("site", "the site's name is needed")
+	case n.Data == "":
+		return yamlfile.Field("data", "a directory is needed")
+	case n.Index < 0 || (n.Role != Agent && n.Index >= max(lan.Replicas, len(n.Replicas))):
+		return yamlfile.Field("index", "%d is out of range", n.Index)
+	case n.Role != Relay && len(n.Replicas) < lan.Replicas, n.Role == Ground && len(n.Replicas) > lan.Replicas:
+		return yamlfile.Field("replicas", "it must list %d addresses, not %d", lan.Replicas, len(n.Replicas))
+	case len(n.Replicas) > lan.MostControllers:
+		return yamlfile.Field("replicas", "it may list %d addresses at most, not %d", lan.MostControllers, len(n.Replicas))
+	case n.Role == Controller && (n.MachineCount < 1 || n.MachineCount > spec.MaxMachines):
+		return yamlfile.Field("machineCount", "it must be from 1 to %d", spec.MaxMachines)
+	case n.Role != Agent && n.Listen.IsZero():
+		return yamlfile.Field("listen", "an address is needed")
+	case !n.Clock.IsZero() && (n.Clock.Speed <= 0 || n.Clock.Epoch.IsZero() || n.Clock.Start.IsZero()):
+		return yamlfile.Field("clock", "it needs an epoch, a start and a speed above 0")
+	}
+	return n.Kubernetes.Check()
+}
+
+// Peer is the node's name inside its site.
+func (n Node) Peer() lan.Peer { return lan.Peer{Machine: n.Role == Agent, Index: n.Index} }
+
+// Target is the node's name in the fleet, and its directory under init's output.
+func (n Node) Target() string {
+	switch n.Role {
+	case Ground:
+		return fmt.Sprintf("ground/%d", n.Index)
+	case Relay:
+		return "relay/" + n.Site
+	case Controller:
+		return fmt.Sprintf("cluster/%s/controller/%d", n.Site, n.Index)
+	}
+	return fmt.Sprintf("cluster/%s/machine/%d", n.Site, n.Index)
+}
+
+// Path is the node's configuration file.
+func (n Node) Path() string { return filepath.Join(n.Dir, FileName) }
+
+// ReplicaURLs are where the site's replicas serve its other members.
+func (n Node) ReplicaURLs() (urls []string) {
+	for _, address := range n.Replicas {
+		urls = append(urls, "https://"+address.Plus(ContentPort).String())
+	}
+	return urls
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"lodestar/api"
+	"lodestar/internal/ground"
+)
+
+// addFleet gives the leader's view of the fleet. It leaves out the alerts'
+// messages, which may quote an app's log, since this port asks for no token.
+func (r *reading) addFleet(g *ground.Ground) {
+	view, leading := g.LeadersView()
+	if !leading {
+		return
+	}
+	alerts, _ := view.Alerts()
+	counts := map[api.AlertKind]float64{}
+	for _, alert := range alerts {
+		counts[alert.Kind]++
+		r.gauge("alert", "Something that needs a person.", 1,
+			"kind", string(alert.Kind), "subject", alert.Subject, "app", alert.App, "cluster", alert.Cluster, "cause", alert.Cause)
+	}
+	for _, kind := range api.AlertKinds {
+		r.gauge("alerts", "How many alerts of a kind hold.", counts[kind], "kind", string(kind))
+	}
+	clusters, _ := view.Clusters(api.Targets{})
+	for _, cluster := range clusters {
+		r.gauge("cluster_pending_apps", "Apps whose newest generation has yet to settle.", float64(cluster.Pending), "cluster", cluster.Name)
+		r.gauge("cluster_quota_bytes", "The cluster's quota.", float64(cluster.Quota), "cluster", cluster.Name)
+		r.gauge("cluster_quota_used_bytes", "How much of its quota is taken.", float64(cluster.QuotaUsed), "cluster", cluster.Name)
+		if cluster.Observed != nil {
+			r.gauge("cluster_report_age_seconds", "The age of its latest report.", float64(cluster.Observed.AgeSeconds), "cluster", cluster.Name)
+		}
+	}
+}

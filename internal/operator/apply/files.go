@@ -1,0 +1,223 @@
+// Package apply reads a directory of app files, and decides what is its own to prune.
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/spec"
+)
+
+// File is one app's.
+type File struct {
+	spec.AppFile
+	// Path opens it. Name is its path within the directory, with slashes.
+	Path, Name string
+}
+
+// Directory is what apply was given.
+type Directory struct {
+	Path string
+	// Whole is unset if only one file of it was given.
+	Whole bool
+	// Files has each app after those that it needs.
+	Files []File
+	// Foreign are the YAML files of other programs that lie outside any artifact.
+	Foreign []string
+}
+
+// Read takes one app file, or all that are under a directory. It fails if any has a mistake.
+func Read(path string) (Directory, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Directory{}, exit.BadInput.Wrap(err)
+	}
+	if !info.IsDir() {
+		file, err := readFile(path, filepath.Base(path))
+		return Directory{Path: filepath.Dir(path), Files: []File{file}}, err
+	}
+	names, err := yamlUnder(path)
+	if err != nil {
+		return Directory{}, exit.BadInput.Errorf("reading %s: %w", path, err)
+	}
+	dir, unread := Directory{Path: path, Whole: true}, map[string]error{}
+	for _, name := range names {
+		if file, err := readFile(filepath.Join(path, name), name); err != nil {
+			unread[name] = err
+		} else {
+			dir.Files = append(dir.Files, file)
+		}
+	}
+	mistakes, used := dir.duplicates(), dir.used()
+	for _, name := range names {
+		if unread[name] == nil {
+			continue
+		}
+		switch file := filepath.Join(path, name); {
+		case kindOf(file) == ours:
+			mistakes = append(mistakes, unread[name])
+		case isWithin(file, used):
+		case kindOf(file) == foreign:
+			dir.Foreign = append(dir.Foreign, file)
+		default:
+			mistakes = append(mistakes, unread[name])
+		}
+	}
+	if len(mistakes) > 0 {
+		return dir, exit.BadInput.Wrap(Join(mistakes))
+	}
+	if len(dir.Files) == 0 {
+		return dir, exit.BadInput.Errorf("%s holds no app file, whose name would end in .yaml or .yml", path)
+	}
+	dir.Files = inOrder(dir.Files)
+	return dir, nil
+}
+
+// Join lists the first of some errors. Its exit code is that of the first.
+func Join(errs []error) error {
+	const most = 20
+	if len(errs) > most {
+		errs = append(errs[:most:most], fmt.Errorf("and %d more", len(errs)-most))
+	}
+	return errors.Join(errs...)
+}
+
+func readFile(path, name string) (File, error) {
+	file, err := spec.ReadApp(path)
+	switch {
+	case err != nil:
+	case file.Spec.Targets.IsZero():
+		err = exit.BadInput.Errorf("%s: spec.targets is needed, as {clusters: [a, b]} or {labels: {key: value}}", path)
+	case !file.NamesRelease():
+		err = exit.BadInput.Errorf("%s: spec.artifact is needed", path)
+	}
+	return File{AppFile: file, Path: path, Name: name}, err
+}
+
+// yamlUnder passes over hidden names, such as .git, and over Helm charts.
+func yamlUnder(dir string) (names []string, err error) {
+	root := dir + string(filepath.Separator) // so that a link to a directory is entered
+	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || path == root {
+			return err
+		}
+		hidden, extension := strings.HasPrefix(entry.Name(), "."), strings.ToLower(filepath.Ext(path))
+		if entry.IsDir() {
+			if _, err := os.Stat(filepath.Join(path, "Chart.yaml")); hidden || err == nil {
+				return fs.SkipDir
+			}
+		} else if !hidden && (extension == ".yaml" || extension == ".yml") {
+			name, err := filepath.Rel(dir, path)
+			names = append(names, filepath.ToSlash(name))
+			return err
+		}
+		return nil
+	})
+	return names, err
+}
+
+// kind is what a file that is no valid app file looks like.
+type kind int
+
+const (
+	unknown kind = iota
+	ours
+	foreign
+)
+
+var (
+	ourVersion = regexp.MustCompile(`(?im)^\W*apiVersion"?:\s*["']?lodestar\b`)
+	anyVersion = regexp.MustCompile(`(?m)^apiVersion:`)
+	ourField   = regexp.MustCompile(`\b(artifact|targets)"?:`)
+	ourSection = regexp.MustCompile(`(?m)^\W*(metadata|spec|kind)"?:`)
+	anySection = regexp.MustCompile(`(?m)^[\w.-]+:(\s|$)`)
+	kindIsOurs = regexp.MustCompile(`(?m)^kind:\s*["']?App\b`)
+)
+
+func kindOf(path string) kind {
+	file, err := os.Open(path)
+	if err != nil {
+		return unknown
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, yamlfile.MaxSize))
+	if plain, err := yamlfile.Text(text); err == nil {
+		text = []byte(plain)
+	}
+	switch versioned := anyVersion.Match(text); {
+	case ourVersion.Match(text), ourSection.Match(text) && ourField.Match(text) && (!versioned || kindIsOurs.Match(text)):
+		return ours
+	case versioned, anySection.Match(text) && !ourSection.Match(text) && !ourField.Match(text):
+		return foreign
+	}
+	return unknown
+}
+
+// used holds the artifacts and other files that the apps' files name.
+func (d Directory) used() map[string]bool {
+	used := map[string]bool{}
+	for _, file := range d.Files {
+		for _, path := range file.Sources {
+			used[absolute(path)] = true
+		}
+	}
+	return used
+}
+
+func isWithin(path string, paths map[string]bool) bool {
+	for path = absolute(path); !paths[path]; path = filepath.Dir(path) {
+		if path == filepath.Dir(path) {
+			return false
+		}
+	}
+	return true
+}
+
+func absolute(path string) string {
+	if whole, err := filepath.Abs(path); err == nil {
+		return whole
+	}
+	return path
+}
+
+func (d Directory) duplicates() (mistakes []error) {
+	first := map[string]string{}
+	for _, file := range d.Files {
+		if other, seen := first[file.Metadata.Name]; seen {
+			mistakes = append(mistakes, fmt.Errorf("%s and %s both describe the app %s; give it one file, with spec.overrides for what differs", other, file.Path, file.Metadata.Name))
+		}
+		first[file.Metadata.Name] = file.Path
+	}
+	return mistakes
+}
+
+func inOrder(files []File) (ordered []File) {
+	waiting := map[string]File{}
+	for _, file := range files {
+		waiting[file.Metadata.Name] = file
+	}
+	var place func(app string)
+	place = func(app string) {
+		if file, ok := waiting[app]; ok {
+			delete(waiting, app)
+			for _, needed := range slices.Sorted(maps.Keys(file.Spec.Needs)) {
+				place(needed)
+			}
+			ordered = append(ordered, file)
+		}
+	}
+	for _, file := range files {
+		place(file.Metadata.Name)
+	}
+	return ordered
+}

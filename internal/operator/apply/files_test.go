@@ -1,0 +1,46 @@
+package apply
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestAFileIsKnownForWhoseItIsHoweverItWasSaved(t *testing.T) {
+	for text, want := range map[string]kind{"apiVersion: v1\nkind: Pod\n": foreign, "# web\napiVersion: lodestar/v1\nmoons: 2\n": ours} {
+		wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, saved := range []string{text, "\ufeff" + text, strings.ReplaceAll(text, "\n", "\r"), wide} {
+			path := filepath.Join(t.TempDir(), "a.yaml")
+			if err := os.WriteFile(path, []byte(saved), 0o600); err != nil || kindOf(path) != want {
+				t.Errorf("%q is of kind %d: %v", saved, kindOf(path), err)
+			}
+		}
+	}
+}
+
+func TestADirectoryIsReadWhateverItsSubdirectoriesAreCalled(t *testing.T) {
+	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	for _, name := range []string{"caf\xe9/a.yaml", "chart\xe9/Chart.yaml", ".git/b.yaml"} {
+		if err := os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o700); err != nil {
+			t.Skip(err) // Not every file system takes such a name.
+		}
+		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.Symlink(dir, link); err != nil {
+		t.Fatal(err)
+	}
+	for _, root := range []string{dir, dir + "/", link} {
+		if names, err := yamlUnder(root); err != nil || !slices.Equal(names, []string{"caf\xe9/a.yaml"}) {
+			t.Errorf("under %s: %q, %v", root, names, err)
+		}
+	}
+}

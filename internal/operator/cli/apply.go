@@ -1,0 +1,320 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/operator/apply"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func init() { register(newApply) }
+
+// applied is what apply did to an app, or would do.
+type applied struct {
+	App        string       `json:"app"`
+	Action     string       `json:"action"`
+	Generation uint64       `json:"generation"`
+	Clusters   []api.Target `json:"clusters,omitempty"`
+}
+
+const actionSaved, actionUnchanged, actionRemoved = "saved", "unchanged", "removed"
+
+type applier struct {
+	term   *terminal
+	client *api.Client
+
+	path, setName, message string
+	prune, dryRun          bool
+	priority               message.Priority
+}
+
+func newApply(term *terminal) *cobra.Command {
+	a := applier{priority: message.Routine}
+	command := &cobra.Command{
+		Use:   "apply -f PATH",
+		Short: "Deploy what differs from an app file, or a directory of them",
+		Example: `  lodestar apply -f fleet/ --prune --dry-run
+  lodestar apply -f fleet/ --prune -m "$(git log -1 --oneline)"`,
+		GroupID: groupApps,
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVarP(&a.path, "file", "f", "", "an app file, or a directory of them")
+	flags.BoolVar(&a.prune, "prune", false, "remove what this directory put there earlier and no longer describes; data is kept")
+	flags.BoolVar(&a.dryRun, "dry-run", false, "show the differences and their forecast, and save nothing")
+	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default found from the files)")
+	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
+	priorityFlag(command, &a.priority)
+	requireFlags(command, "file")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		a.client, a.term = client, &terminal{out: term.out, err: &lockedWriter{to: term.err}, format: term.format}
+		return a.run(cmd.Context())
+	})
+}
+
+func (a *applier) run(ctx context.Context) error {
+	dir, err := apply.Read(a.path)
+	if err != nil {
+		return err
+	}
+	for _, path := range dir.Foreign {
+		fmt.Fprintf(a.term.err, "Passing over %s, which is no app file.\n", plain(path))
+	}
+	claims, err := a.client.Claims(ctx)
+	if err != nil {
+		return err
+	}
+	set := dir.Set(a.setName, claims)
+	if err := set.CheckPrune(); a.prune && err != nil {
+		return err
+	}
+	changes, err := a.compare(ctx, dir.Files, set.Identities(ctx, identify))
+	if err != nil {
+		return err
+	}
+	results, failures := a.save(ctx, changes)
+	if len(failures) > 0 && a.prune {
+		// An app that failed may be the replacement of one that is gone.
+		a.prune = false
+		failures = append(failures, fmt.Errorf("nothing was pruned, since %d of the apps failed", len(failures)))
+	}
+	results, claims, more := a.tidy(ctx, set, changes, results)
+	if failures = append(failures, more...); !a.dryRun {
+		if err := a.client.Claim(ctx, claims); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	return apply.Join(append(failures, a.term.print(results, func(w io.Writer) { a.print(w, results) })))
+}
+
+// change is a file, and how it differs from what is wanted.
+type change struct {
+	file apply.File
+	// deploy has the identities in place of its releases, so it serves only to compare.
+	deploy     api.Submission
+	identities []apply.Identity
+	api.Difference
+	failed bool
+}
+
+// compare finds every mistake that can be found before anything is saved.
+func (a *applier) compare(ctx context.Context, files []apply.File, identities apply.Identities) ([]*change, error) {
+	changes, deploys, mistakes := make([]*change, len(files)), make([]api.Submission, len(files)), make([]error, len(files))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, file := range files {
+		changes[i] = &change{file: file}
+		readers.Go(func() error {
+			if err := a.describe(ctx, changes[i], identities); err != nil {
+				mistakes[i] = fmt.Errorf("%s: %w", file.Path, err)
+			}
+			deploys[i] = changes[i].deploy
+			return ctx.Err()
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	if mistakes = slices.DeleteFunc(mistakes, func(err error) bool { return err == nil }); len(mistakes) > 0 {
+		return nil, apply.Join(mistakes)
+	}
+	differences, err := a.client.Compare(ctx, deploys)
+	if err != nil {
+		return nil, err
+	}
+	for i, difference := range differences {
+		if changes[i].Difference = difference; difference.Refusal != nil {
+			mistakes = append(mistakes, fmt.Errorf("%s: %w", files[i].Path, difference.Refusal))
+		}
+	}
+	return changes, apply.Join(mistakes)
+}
+
+// describe fills in a change's deploy and identities.
+func (a *applier) describe(ctx context.Context, c *change, identities apply.Identities) error {
+	if c.deploy = api.DeployOf(c.file.AppFile); !c.deploy.Release.IsZero() {
+		return nil
+	}
+	identify := func(name string) error {
+		identity, err := identities.Of(c.deploy.App, name)
+		c.deploy.Release, c.identities = identity.Release, append(c.identities, identity)
+		return err
+	}
+	if c.file.Spec.Artifact != "" {
+		return identify(c.file.Spec.Artifact)
+	}
+	clusters, err := a.client.Clusters(ctx, c.deploy.Targets)
+	if err != nil {
+		return err
+	}
+	c.deploy.Releases = map[string]digest.Sum{}
+	for _, cluster := range clusters {
+		name, err := sourcesOf(c.file.AppFile).of(cluster)
+		if err != nil {
+			return err
+		}
+		if err := identify(name); err != nil {
+			return err
+		}
+		c.deploy.Releases[cluster.Name] = c.deploy.Release
+	}
+	return nil
+}
+
+// save deploys what differs, a few apps at once, and each after those that it needs.
+func (a *applier) save(ctx context.Context, changes []*change) (results []applied, failures []error) {
+	const atOnce = 4
+	all, errs, ended := make([]applied, len(changes)), make([]error, len(changes)), map[string]chan struct{}{}
+	var savers errgroup.Group
+	savers.SetLimit(atOnce)
+	for i, c := range changes {
+		var needed []chan struct{}
+		for app := range c.deploy.Spec.Needs {
+			if ended[app] != nil {
+				needed = append(needed, ended[app])
+			}
+		}
+		end := make(chan struct{})
+		ended[c.App] = end
+		savers.Go(func() error {
+			defer close(end)
+			for _, other := range needed {
+				<-other
+			}
+			all[i], errs[i] = a.saveOne(ctx, c, len(needed) > 0)
+			return nil
+		})
+	}
+	_ = savers.Wait()
+	results = []applied{}
+	for i, c := range changes {
+		if c.failed = errs[i] != nil; c.failed {
+			failures = append(failures, fmt.Errorf("%s: %w", c.file.Path, errs[i]))
+		} else {
+			results = append(results, all[i])
+		}
+	}
+	return results, failures
+}
+
+func (a *applier) saveOne(ctx context.Context, c *change, needsOthers bool) (applied, error) {
+	for len(c.Differing) > 0 {
+		deploy := api.DeployOf(c.file.AppFile)
+		deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
+		if a.dryRun && needsOthers {
+			// The ground would refuse it for needing apps that this trial has not saved.
+			deploy.Spec.Needs = a.savedNeeds(ctx, deploy.Spec.Needs)
+		}
+		prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
+		if err != nil {
+			return applied{}, err
+		}
+		saved, err := prepared.send(prepared.submission, a.dryRun, nil)
+		prepared.close()
+		if api.KindOf(err) == api.Conflict {
+			// Another pipeline may have saved the same meanwhile.
+			if again, _ := a.client.Compare(ctx, []api.Submission{c.deploy}); len(again) == 1 && again[0].Refusal == nil && len(again[0].Differing) == 0 {
+				c.Difference = again[0]
+				continue
+			}
+		}
+		if err == nil && len(c.TurnedBack) > 0 {
+			fmt.Fprintf(a.term.err, "%s was rolled back on %s, and %s undoes that.\n", c.App, strings.Join(c.TurnedBack, ","), plain(c.file.Path))
+		}
+		return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters}, err
+	}
+	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation}, nil
+}
+
+// savedNeeds leaves out the apps that the ground has never had.
+func (a *applier) savedNeeds(ctx context.Context, needs map[string]uint64) map[string]uint64 {
+	apps, _ := a.client.Apps(ctx)
+	known := map[string]uint64{}
+	for app, generation := range needs {
+		if slices.Contains(apps, app) {
+			known[app] = generation
+		}
+	}
+	return known
+}
+
+// tidy removes what is no longer described, or says that it stays, and gives the claims that must change.
+func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, results []applied) (_ []applied, claims []api.Claim, failures []error) {
+	remove := func(app string, clusters []string) (removed bool) {
+		// Dropping an upgrade's file must not take a site back to the program that it was installed with.
+		if len(clusters) == 0 || app == spec.SelfApp {
+			return false
+		}
+		if !a.prune {
+			fmt.Fprintf(a.term.err, "No file puts %s on %s any more; --prune removes it.\n", app, strings.Join(clusters, ","))
+			return false
+		}
+		removal := api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority}
+		saved, err := sendPlain(ctx, a.client, removal, a.dryRun)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("removing %s: %w", app, err))
+			return false
+		}
+		results = slices.DeleteFunc(results, func(r applied) bool { return r.App == app && r.Action == actionUnchanged })
+		results = append(results, applied{App: app, Action: actionRemoved, Generation: saved.Generation, Clusters: saved.Clusters})
+		return true
+	}
+	for _, c := range changes {
+		if c.failed {
+			continue
+		}
+		if len(c.Differing) > 0 {
+			// The deploy read its archives itself. If a claim were wrong about one, the app would differ for ever.
+			c.identities = slices.DeleteFunc(c.identities, func(i apply.Identity) bool { return i.Claimed })
+		}
+		if claim, held := set.Claim(c.file, c.Targeted, c.identities); remove(c.App, set.Untargeted(c.App, c.Targeted)) || !held {
+			claims = append(claims, claim)
+		}
+	}
+	for _, claim := range set.Gone() {
+		if remove(claim.App, claim.Clusters) || len(claim.Clusters) == 0 {
+			claims = append(claims, api.Claim{App: claim.App, Set: claim.Set, File: claim.File})
+		}
+	}
+	return results, claims, failures
+}
+
+func (a *applier) print(w io.Writer, results []applied) {
+	count := map[string]int{}
+	for _, result := range results {
+		if count[result.Action]++; result.Action != actionUnchanged {
+			fmt.Fprintf(w, "%s, generation %d:\n", result.App, result.Generation)
+			printTargets(w, api.Saved{Clusters: result.Clusters})
+			fmt.Fprintln(w)
+		}
+	}
+	summary := "%d saved, %d removed, %d unchanged.\n"
+	if a.dryRun {
+		summary = "Nothing was saved. %d would be saved, %d removed and %d unchanged.\n"
+	}
+	fmt.Fprintf(w, summary, count[actionSaved], count[actionRemoved], count[actionUnchanged])
+}
+
+// lockedWriter lets several deploys write their notes.
+type lockedWriter struct {
+	mu sync.Mutex
+	to io.Writer
+}
+
+func (w *lockedWriter) Write(data []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.to.Write(data)
+}

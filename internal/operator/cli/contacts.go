@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/exit"
+)
+
+func init() { register(newContacts) }
+
+func newContacts(term *terminal) *cobra.Command {
+	var site string
+	within := 24 * time.Hour
+	command := &cobra.Command{Use: "contacts", Short: "List the coming contacts, or apply a new plan", GroupID: groupFleet, Args: cobra.NoArgs}
+	command.Flags().StringVar(&site, "site", "", "only those to and from this cluster or relay")
+	durationFlag(command, &within, "within", "how far ahead to look (default 24h)")
+	_ = command.RegisterFlagCompletionFunc("site", completeClusters)
+	command.AddCommand(newContactsApply(term))
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		contacts, err := client.Contacts(cmd.Context(), site, within)
+		if err != nil {
+			return err
+		}
+		return term.print(contacts, func(w io.Writer) {
+			out := newTable(w, "FROM", "TO", "OPENS", "LASTS", "RATE", "DELAY", "BOOKED", "REALLY")
+			for _, c := range contacts {
+				opens, lasts := stamp(c.Start), span(int64(c.End.Sub(c.Start).Seconds()))
+				if c.Start.Equal(contact.Dawn) {
+					opens = "always"
+				}
+				if c.End.Equal(contact.Forever) {
+					lasts = "for ever"
+				}
+				out.row(c.From, c.To, opens, lasts, size(c.Rate)+"/s", span(int64(c.DelaySeconds)), size(c.Booked), really(c.Real))
+			}
+			out.end()
+		})
+	})
+}
+
+// really says how a link has differed from its plan.
+func really(link *api.RealLink) string {
+	if link == nil {
+		return "-"
+	}
+	var parts []string
+	if link.Rate > 0 {
+		parts = append(parts, size(link.Rate)+"/s")
+	}
+	switch {
+	case link.LateSeconds >= 30:
+		parts = append(parts, "opens "+span(link.LateSeconds)+" late")
+	case link.LateSeconds <= -30:
+		parts = append(parts, "opens "+span(-link.LateSeconds)+" early")
+	}
+	if link.LastsSeconds > 0 {
+		parts = append(parts, "lasts "+span(link.LastsSeconds))
+	}
+	if link.Planned > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d kept", link.Kept, link.Planned))
+	}
+	if link.Unplanned > 0 {
+		parts = append(parts, fmt.Sprintf("%d unplanned", link.Unplanned))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "-")
+}
+
+func newContactsApply(term *terminal) *cobra.Command {
+	var plan api.NewPlan
+	var epoch string
+	command := &cobra.Command{
+		Use: "apply FILE", Short: "Replace the contact plan", Args: cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&epoch, "epoch", "", "the RFC 3339 time that relative times count from (default: the last plan's, for an edit of it)")
+	command.Flags().BoolVar(&plan.DryRun, "dry-run", false, "show what would change and save nothing")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) (err error) {
+		if plan.Epoch, err = parseTime("--epoch", epoch); err != nil {
+			return err
+		}
+		plan.Name = args[0]
+		if plan.File, err = readPlanFile(plan.Name); err != nil {
+			return exit.BadInput.Wrap(err)
+		}
+		amendment, err := client.ApplyPlan(cmd.Context(), plan)
+		if err != nil {
+			return err
+		}
+		return printAmendment(term, amendment)
+	})
+}
+
+func readPlanFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, contact.MaxFileSize+1))
+	if len(data) > contact.MaxFileSize {
+		return nil, fmt.Errorf("%s is larger than %s, the limit for a plan", path, size(contact.MaxFileSize))
+	}
+	return data, err
+}
+
+func printAmendment(term *terminal, amendment api.Amendment) error {
+	return term.print(amendment, func(w io.Writer) {
+		for _, change := range amendment.Changes {
+			fmt.Fprintln(w, plain(change))
+		}
+		for _, warning := range amendment.Warnings {
+			fmt.Fprintln(w, "Warning:", plain(warning))
+		}
+		switch {
+		case amendment.Applied:
+			fmt.Fprintln(w, "Saved.")
+		case len(amendment.Changes) == 0:
+			fmt.Fprintln(w, "Nothing changes.")
+		default:
+			fmt.Fprintln(w, "Nothing was saved.")
+		}
+	})
+}

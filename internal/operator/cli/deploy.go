@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/spec"
+)
+
+func init() { register(newDeploy) }
+
+type deployOptions struct {
+	submitOptions
+	file, artifact, release string
+}
+
+func newDeploy(term *terminal) *cobra.Command {
+	var options deployOptions
+	command := &cobra.Command{
+		Use:   "deploy -f app.yaml (--cluster a,b | -l key=value)",
+		Short: "Install or upgrade an app",
+		Example: `  lodestar deploy -f app.yaml --cluster moon-01 --dry-run
+  lodestar deploy -f app.yaml -l region=mars --wave ring=canary -m "new maps"
+  lodestar deploy -f app.yaml -l region=mars --release running --priority urgent`,
+		GroupID: groupApps,
+		Args:    cobra.NoArgs,
+	}
+	options.bind(command, api.Deploy)
+	command.Flags().StringVarP(&options.file, "file", "f", "", "the app's spec")
+	command.Flags().StringVar(&options.artifact, "artifact", "", "a directory, an archive or docker://IMAGE, in place of the spec's")
+	command.Flags().BoolVar(&options.submission.Required, "required", false, "this generation may not be skipped")
+	command.Flags().StringVar(&options.release, "release", "", "in place of an artifact, the release of this generation, or 'running': what each cluster last reported good")
+	command.MarkFlagsMutuallyExclusive("artifact", "release")
+	requireFlags(command, "file")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		return options.deploy(cmd, term, client)
+	})
+}
+
+func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.Client) error {
+	file, err := spec.ReadApp(o.file)
+	if err != nil {
+		return err
+	}
+	submission, err := o.finish(cmd, file.Metadata.Name)
+	if err != nil {
+		return err
+	}
+	if submission.Targets.IsZero() {
+		submission.Targets = api.Targets(file.Spec.Targets)
+	}
+	if submission.Targets.IsZero() {
+		return api.ErrNoTargets
+	}
+	submission.Spec, submission.Required = file.Spec.App, submission.Required || file.Spec.Required
+	submission.Secrets, submission.Version = file.Secrets, file.Metadata.Version
+	sources := sourcesOf(file)
+	switch {
+	case cmd.Flags().Changed("release"):
+		if submission.Running = o.release == "running"; !submission.Running {
+			if submission.ReleaseOf, err = strconv.ParseUint(o.release, 10, 64); err != nil || submission.ReleaseOf == 0 {
+				return exit.BadInput.Errorf("--release takes a generation's number or the word running, not %q", o.release)
+			}
+		}
+	case o.artifact != "":
+		sources.one = o.artifact
+	case file.NamesRelease():
+		submission.Release = file.Spec.Release
+	default:
+		return exit.BadInput.Errorf("%s: spec.artifact is needed, unless --artifact or --release gives one", o.file)
+	}
+	// A wrong token or cluster should not wait for gigabytes to be read.
+	if _, err := client.Status(cmd.Context(), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true}); err != nil {
+		return err
+	}
+	deploy, err := prepareDeploy(cmd.Context(), term, client, submission, sources)
+	if err != nil {
+		return err
+	}
+	defer deploy.close()
+	return o.report(cmd.Context(), term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
+		progress, end := progressBar(term, "Uploading")
+		defer end()
+		return deploy.send(submission, o.dryRun, progress)
+	})
+}
+
+// preparedDeploy has its artifacts open, unless it names a release that the ground has.
+type preparedDeploy struct {
+	artifactOpener
+	artifacts api.Artifacts
+}
+
+func prepareDeploy(ctx context.Context, term *terminal, client *api.Client, submission api.Submission, sources artifactSources) (_ *preparedDeploy, err error) {
+	deploy := &preparedDeploy{artifactOpener: artifactOpener{ctx: ctx, term: term, client: client, submission: submission}}
+	if submission.Reuses() || !submission.Release.IsZero() {
+		return deploy, nil
+	}
+	if deploy.artifacts, err = deploy.open(sources); err != nil {
+		deploy.close()
+	}
+	return deploy, err
+}
+
+func (d *preparedDeploy) send(submission api.Submission, dryRun bool, progress func(sent, total int64)) (api.Saved, error) {
+	switch {
+	case d.artifacts == nil:
+		return sendPlain(d.ctx, d.client, submission, dryRun)
+	case dryRun:
+		return d.client.TryDeployEach(d.ctx, submission, d.artifacts)
+	}
+	return d.client.DeployEach(d.ctx, submission, d.artifacts, progress)
+}
+
+// progressBar draws only on a terminal, and only once there is something to move.
+func progressBar(term *terminal, label string) (progress func(done, total int64), end func()) {
+	bars := mpb.New(mpb.WithOutput(term.err), mpb.WithWidth(40))
+	var bar *mpb.Bar
+	var first sync.Once
+	progress = func(done, total int64) {
+		if total == 0 {
+			return
+		}
+		first.Do(func() {
+			bar = bars.AddBar(0, mpb.BarRemoveOnComplete(), mpb.PrependDecorators(decor.Name(label+" ")),
+				mpb.AppendDecorators(decor.CountersKiloByte("% .1f of % .1f  "), decor.AverageSpeed(decor.SizeB1000(0), "% .1f")))
+		})
+		bar.SetTotal(total, false)
+		bar.SetCurrent(done)
+	}
+	return progress, func() {
+		if bar != nil {
+			bar.Abort(true)
+		}
+		bars.Wait()
+	}
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/internal/content/media"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func init() { register(newExport) }
+
+type exportOptions struct {
+	node    string
+	journey time.Duration
+}
+
+func newExport(term *terminal) *cobra.Command {
+	options := exportOptions{journey: 24 * time.Hour}
+	command := &cobra.Command{
+		Use:     "export CLUSTER FILE",
+		Short:   "Write what a cluster lacks to a file, to be carried there",
+		GroupID: groupFleet,
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			contents, err := options.export(cmd, args[0], args[1])
+			if err != nil {
+				return err
+			}
+			return printContents(term, "Exported", contents)
+		},
+	}
+	bindConnection(command)
+	command.Flags().StringVar(&options.node, "config", "", "at a cluster: a controller's node.yaml")
+	durationFlag(command, &options.journey, "journey", "how long until the file is imported; 0 leaves the links sending too (default 24h)")
+	return command
+}
+
+func (o exportOptions) export(cmd *cobra.Command, site, path string) (media.Contents, error) {
+	ctx := cmd.Context()
+	// The ground counts on a file once it is asked for, so find out first that it can be written.
+	if err := media.Writable(path); err != nil {
+		return media.Contents{}, exit.BadInput.Wrap(err)
+	}
+	if o.node != "" {
+		return exportReports(ctx, o.node, site, path)
+	}
+	client, err := dial(cmd)
+	if err != nil {
+		return media.Contents{}, err
+	}
+	defer client.Close()
+	download, err := client.Export(ctx, site, o.journey)
+	if err != nil {
+		return media.Contents{}, err
+	}
+	defer download.Close()
+	contents, err := media.Copy(ctx, path, download, media.Any)
+	if err != nil {
+		return contents, fmt.Errorf("%w; export again, since the links now leave these releases out", err)
+	}
+	return contents, nil
+}
+
+func exportReports(ctx context.Context, nodePath, site, path string) (media.Contents, error) {
+	if site != spec.GroundName {
+		return media.Contents{}, exit.BadInput.Errorf("with --config, a cluster exports its reports: lodestar export %s FILE --config NODE", spec.GroundName)
+	}
+	node, secrets, err := readController(nodePath)
+	if err != nil {
+		return media.Contents{}, err
+	}
+	secure, err := secrets.Identity.MutualTLS()
+	if err != nil {
+		return media.Contents{}, err
+	}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
+	label, err := media.Gather(ctx, client, node.ReplicaURLs(), site)
+	if err != nil {
+		return media.Contents{}, err
+	}
+	if label.Keep(func(kind message.Kind) bool { return !kind.FromGround() }); len(label.Notices) == 0 {
+		return media.Contents{}, errors.New("the cluster has no report yet; its controllers may still be starting")
+	}
+	var file bytes.Buffer
+	if err := media.Write(ctx, &file, label, nil); err != nil {
+		return media.Contents{}, err
+	}
+	return media.Copy(ctx, path, &file, media.Any)
+}
+
+func readController(path string) (config.Node, config.Secrets, error) {
+	node, err := config.Read(path)
+	if err != nil {
+		return node, config.Secrets{}, err
+	}
+	if node.Role != config.Controller {
+		return node, config.Secrets{}, exit.BadInput.Errorf("%s has the role %s, and media go through a controller", path, node.Role)
+	}
+	secrets, err := node.Secrets()
+	return node, secrets, err
+}
+
+func printContents(term *terminal, verb string, contents media.Contents) error {
+	return term.print(contents, func(w io.Writer) {
+		fmt.Fprintf(w, "%s %s for %s (releases: %d, notices: %d).\n", verb, units.Size(contents.Bytes), contents.Site, contents.Releases, contents.Notices)
+	})
+}

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/wire"
+)
+
+func init() { register(newFleet) }
+
+func newFleet(term *terminal) *cobra.Command {
+	var change api.NewFleet
+	apply := &cobra.Command{
+		Use: "apply DIR", Short: "Add or retire sites, or change quotas, labels or keys", Args: cobra.ExactArgs(1),
+		Example: `  lodestar init -f fleet.yaml --out fleet
+  lodestar fleet apply fleet --dry-run`,
+	}
+	apply.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
+	apply.Flags().Var((*names)(&change.Retire), "retire", "retire these sites, which DIR leaves out, for good")
+	apply.Flags().Var((*names)(&change.RevokeKey), "revoke-key", "replace the keys of these sites although they lack the new ones, which cuts them off meanwhile")
+	apply.Flags().BoolVar(&change.MoveGround, "move-ground", false, "let a ground that was restored at other addresses take the fleet over")
+	apply.Flags().BoolVar(&change.Overwrite, "overwrite", false, "apply DIR although the fleet was last changed from another directory")
+	command := &cobra.Command{Use: "fleet", Short: "Change the running fleet", GroupID: groupFleet}
+	command.AddCommand(operatorCommand(apply, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		installed, err := config.ReadCharter(args[0])
+		if err != nil {
+			return err
+		}
+		change.Fleet, change.Members = installed.Fleet, wire.Encode(installed.Charter.Members)
+		for _, fingerprint := range installed.History {
+			change.History = append(change.History, fingerprint.String())
+		}
+		amendment, err := client.ApplyFleet(cmd.Context(), change)
+		if err != nil {
+			return err
+		}
+		return printAmendment(term, amendment)
+	}))
+	return command
+}

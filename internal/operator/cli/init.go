@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/spec"
+)
+
+func init() { register(newInitCommand) }
+
+func newInitCommand(term *terminal) *cobra.Command {
+	var file, out string
+	cmd := &cobra.Command{
+		Use:     "init -f fleet.yaml --out DIR",
+		Short:   "Write each node's keys and configuration",
+		GroupID: groupNodes,
+		Args:    cobra.NoArgs,
+		RunE:    func(*cobra.Command, []string) error { return runInit(term, file, out) },
+	}
+	cmd.Flags().StringVarP(&file, "file", "f", "fleet.yaml", "the fleet file")
+	cmd.Flags().StringVar(&out, "out", "", "the directory to write to")
+	requireFlags(cmd, "out")
+	return cmd
+}
+
+func runInit(term *terminal, file, out string) error {
+	fleet, err := spec.ReadFleet(file)
+	if err != nil {
+		return err
+	}
+	if len(fleet.Ground.Addresses) == 0 {
+		fmt.Fprintf(term.err, "%s gives no addresses, so every node listens on this computer's loopback.\n", file)
+		fleet = config.OnLoopback(fleet)
+	}
+	earlier, err := config.ReadCharter(out)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	fleet.Epoch = cmp.Or(fleet.Epoch, earlier.Fleet.Epoch, time.Now().Truncate(time.Second))
+	plan, err := readFirstPlan(term, file, fleet)
+	if err != nil {
+		return exit.BadInput.Wrap(err)
+	}
+	if err := config.CheckAddresses(fleet, plan); err != nil {
+		return exit.BadInput.Errorf("%s: %w", file, err)
+	}
+	installation, err := config.Open(out, fleet, plan.Encode())
+	if err != nil {
+		return err
+	}
+	nodes := installation.Nodes()
+	if err := installation.Write(nodes); err != nil {
+		return err
+	}
+
+	type written struct {
+		Target string      `json:"target"`
+		Role   config.Role `json:"role"`
+		Config string      `json:"config"`
+	}
+	var result []written
+	for _, node := range nodes {
+		result = append(result, written{node.Target(), node.Role, node.Path()})
+	}
+	return term.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %d nodes of %d sites under %s.\n", len(nodes), len(fleet.Sites()), out)
+		fmt.Fprintf(w, "Move each node's directory to its computer and start it there, as in:\n  lodestar ground --config %s\n", nodes[0].Path())
+		fmt.Fprintf(w, "Then reach the ground with:\n  source %s\n", filepath.Join(out, config.EnvFile))
+	})
+}
+
+// readFirstPlan reads the plan that nodes start with.
+func readFirstPlan(term *terminal, fleetFile string, fleet spec.Fleet) (*contact.Plan, error) {
+	path := cmp.Or(fleet.Contacts, "contacts.ionrc")
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(filepath.Dir(fleetFile), path)
+	}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) && fleet.Contacts == "" {
+		fmt.Fprintf(term.err, "There is no %s, so the fleet starts with no contacts.\n", path)
+		return new(contact.Plan), nil
+	} else if err != nil {
+		return nil, err
+	}
+	plan, err := contact.Parse(path, data, fleet.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	known := map[contact.Node]bool{}
+	for _, site := range fleet.Sites() {
+		known[site.Node] = true
+	}
+	for _, node := range plan.Nodes() {
+		if !known[node] {
+			return nil, fmt.Errorf("%s has contacts for node %d, which is not in %s", path, node, fleetFile)
+		}
+	}
+	return plan, nil
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/level"
+)
+
+func init() { register(newLevels) }
+
+func newLevels(term *terminal) *cobra.Command {
+	command := &cobra.Command{
+		Use: "levels", Short: "List the sites' levels, or raise them after an upgrade", GroupID: groupFleet, Args: cobra.NoArgs,
+	}
+	command.AddCommand(newRaise(term))
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		levels, err := client.Levels(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return term.print(levels, func(w io.Writer) {
+			out := newTable(w, "SITE", "ROLE", "LEVEL", "PROGRAMS", "NOTE")
+			for _, row := range levels {
+				programs := "no report"
+				if row.Programs > 0 {
+					programs = strconv.Itoa(row.Programs)
+				}
+				out.row(row.Site, row.Role, row.Level, programs, levelNote(row))
+			}
+			out.end()
+		})
+	})
+}
+
+func levelNote(row api.SiteLevel) string {
+	switch {
+	case row.Programs > 0 && row.Programs < row.Level:
+		return "a node is out of reach, or runs an older program and takes only the upgrade"
+	case row.Level == level.Top.Number():
+		return ""
+	case row.Role == "cluster":
+		return "not encrypted; " + cmp.Or(row.Obstacle, "ready to be raised")
+	}
+	return cmp.Or(row.Obstacle, "ready to be raised")
+}
+
+func newRaise(term *terminal) *cobra.Command {
+	var change api.Raise
+	command := &cobra.Command{
+		Use: "raise SITE... | --all", Short: "Raise sites to the highest level, for good",
+		Example: `  lodestar levels raise ground mars
+  lodestar levels raise --all --dry-run`,
+	}
+	command.Flags().BoolVar(&change.All, "all", false, "raise every site that is ready")
+	command.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, sites []string) error {
+		change.Sites = sites
+		amendment, err := client.RaiseLevels(cmd.Context(), change)
+		if err != nil {
+			return err
+		}
+		return printAmendment(term, amendment)
+	})
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
+)
+
+func init() { register(newLogs) }
+
+func newLogs(term *terminal) *cobra.Command {
+	oneOff := api.OneOff{Action: message.ReadLogs.String()}
+	var machine int
+	var budget string
+	command := appCommand("logs APP (--cluster a,b | -l key=value)", "Ask clusters for the end of an app's logs")
+	bindTargets(command, &oneOff.Targets)
+	command.Flags().IntVar(&machine, "machine", 0, "only this machine's (default all)")
+	command.Flags().StringVar(&budget, "budget", "4KiB", "bytes from each cluster, up to 32KiB")
+	command.Flags().BoolVar(&oneOff.Hook, "hook", false, "the latest hook's log, and not the instances'")
+	return oneOffCommand(term, command, &oneOff, func(args []string) error {
+		if command.Flags().Changed("machine") {
+			oneOff.Machine = &machine
+		}
+		bytes, err := units.ParseSize(budget)
+		oneOff.App, oneOff.Budget = args[0], int(bytes)
+		return exit.BadInput.Wrap(err)
+	})
+}

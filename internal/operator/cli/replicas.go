@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+)
+
+func init() { register(newReplicas) }
+
+func newReplicas(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "replicas", Short: "Show the health of the ground's replicas, or vouch for the survivors", GroupID: groupFleet, Args: cobra.NoArgs}
+	vouch := &cobra.Command{
+		Use: "vouch", Short: "Let a waiting ground go on from the best log that two replicas have", Args: cobra.NoArgs,
+	}
+	command.AddCommand(operatorCommand(vouch, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		if err := client.Vouch(cmd.Context()); err != nil {
+			return err
+		}
+		tokens, err := client.Tokens(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(tokens, func(token api.Token) bool { return token.Suspended }) {
+			fmt.Fprintln(term.err, "The other tokens are suspended, since a revocation may have been lost. Check `lodestar token list`, and run `lodestar token resume`.")
+		}
+		return showReplicas(cmd, term, client)
+	}))
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error { return showReplicas(cmd, term, client) })
+}
+
+func showReplicas(cmd *cobra.Command, term *terminal, client *api.Client) error {
+	replicas, err := client.Replicas(cmd.Context())
+	if err != nil {
+		return err
+	}
+	return term.print(replicas, func(w io.Writer) {
+		out := newTable(w, "URL", "INDEX", "PHASE", "HEALTHY", "VERSION", "LEDGER", "DISK FREE", "NOTE")
+		for _, replica := range replicas {
+			if replica.Error != "" {
+				out.row(replica.URL, "", replica.Phase, false, "", "", "", replica.Error)
+			} else {
+				out.row(replica.URL, replica.Index, replica.Phase, replica.Healthy, replica.Version, ledgerText(replica), diskText(replica), replicaNote(replica))
+			}
+		}
+		out.end()
+	})
+}
+
+func ledgerText(replica api.Replica) string {
+	if replica.Digest == "" {
+		return ""
+	}
+	return fmt.Sprintf("%.8s at %d", replica.Digest, replica.Applied)
+}
+
+func diskText(replica api.Replica) string {
+	if replica.DiskSize == 0 {
+		return ""
+	}
+	return size(replica.DiskFree) + " of " + size(replica.DiskSize)
+}
+
+func replicaNote(replica api.Replica) string {
+	switch {
+	case len(replica.WaitingFor) > 0:
+		return fmt.Sprintf("waits for %v: start or replace them, or run `lodestar replicas vouch`", replica.WaitingFor)
+	case replica.Phase == "waiting":
+		return "waits for `lodestar replicas vouch`"
+	case replica.Differs:
+		return "its ledger differs from the others'; see docs/troubleshooting.md"
+	case replica.Stalled:
+		return "its disk takes no writes"
+	case replica.Leader < 0:
+		return "knows no leader"
+	case replica.Notice != "":
+		return replica.Notice
+	case replica.Short:
+		return "short of disk: the last of it is for urgent deploys"
+	case replica.Lacking > 0:
+		return fmt.Sprintf("lacks %d releases", replica.Lacking)
+	case replica.Leader == replica.Index:
+		return "leader"
+	}
+	return ""
+}

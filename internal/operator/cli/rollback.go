@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+)
+
+func init() { register(newRollback) }
+
+func newRollback(term *terminal) *cobra.Command {
+	var options submitOptions
+	var to string
+	command := appCommand("rollback APP (--cluster a,b | -l key=value)", "Return an app to an earlier release")
+	options.bind(command, api.Rollback)
+	command.Flags().StringVar(&to, "to", "", "a generation, or last-good, which the cluster resolves and which needs no bytes")
+	completeWords(command, "to", "last-good")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		if options.submission.LastGood = to == "last-good"; to != "" && to != "last-good" {
+			generation, err := strconv.ParseUint(to, 10, 64)
+			if err != nil || generation == 0 {
+				return exit.BadInput.Errorf("--to takes a generation's number or last-good, not %q", to)
+			}
+			options.submission.To = generation
+		}
+		return options.run(cmd, term, client, args[0])
+	})
+}

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+)
+
+func init() { register(newRollout) }
+
+func newRollout(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "rollout", Short: "Pause or resume a generation, or open its next wave", GroupID: groupApps}
+	command.AddCommand(
+		steerCommand(term, api.Steering{Verb: api.Pause}, "pause", "Keep a generation from beginning, on the clusters that this reaches in time"),
+		steerCommand(term, api.Steering{Verb: api.Resume}, "resume", "Let a paused generation begin"),
+		steerCommand(term, api.Steering{Verb: api.NextWave}, "promote", "Open the next wave now, whatever the earlier ones have reported"),
+	)
+	return command
+}
+
+// steerCommand changes a saved generation.
+func steerCommand(term *terminal, steering api.Steering, name, short string) *cobra.Command {
+	command := appCommand(name+" APP", short)
+	command.GroupID = ""
+	command.Flags().Uint64Var(&steering.Generation, "generation", 0, "the generation (default the newest)")
+	if steering.Verb != api.NextWave {
+		bindTargets(command, &steering.Targets)
+	} else {
+		command.Flags().IntVar(&steering.Wave, "wave", 0, "open this wave and no other; needed once a wave can have opened by itself")
+	}
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		steering.App = args[0]
+		saved, err := client.Steer(cmd.Context(), steering)
+		if err != nil {
+			return err
+		}
+		return term.print(saved, func(w io.Writer) {
+			fmt.Fprintf(w, "Saved the change to generation %d of %s.\n", saved.Generation, saved.App)
+			printTargets(w, saved)
+			if steering.Verb == api.Pause {
+				fmt.Fprintln(w, "The pause is on its way. It races the release, and any wave that opens without the ground; status says when it has arrived.")
+			}
+		})
+	})
+}

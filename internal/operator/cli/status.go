@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/spec"
+)
+
+func init() { register(newStatus) }
+
+func newStatus(term *terminal) *cobra.Command {
+	var query api.Query
+	var watch bool
+	command := appCommand("status [APP]", "Show what is desired and what was observed on each cluster")
+	command.Args = cobra.MaximumNArgs(1)
+	bindTargets(command, &query.Targets)
+	command.Flags().BoolVarP(&watch, "watch", "w", false, "go on, and print each row that changes")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		if len(args) > 0 {
+			query.App = args[0]
+		}
+		if watch {
+			return watchStatus(cmd.Context(), term, client, query)
+		}
+		rows, err := client.Status(cmd.Context(), query)
+		if err != nil {
+			return err
+		}
+		if len(rows) == 0 && !term.json() {
+			fmt.Fprintln(term.err, "Nothing that matches has been deployed.")
+			return nil
+		}
+		return term.print(rows, func(io.Writer) { printStatus(term, rows) })
+	})
+}
+
+// watchStatus prints the rows that are news: a table, or one JSON list a line.
+func watchStatus(ctx context.Context, term *terminal, client *api.Client, query api.Query) error {
+	printed := map[[2]string]api.Status{}
+	err := client.Watch(ctx, query, func(update api.Update) error {
+		var news []api.Status
+		for _, row := range update.Rows {
+			gist := row
+			if row.Observed != nil {
+				gist.Observed = new(*row.Observed)
+				gist.Observed.AgeSeconds = 0
+			}
+			if row.Reported != nil {
+				gist.Reported = new(*row.Reported)
+				gist.Reported.AgeSeconds = 0
+			}
+			if key := [2]string{row.App, row.Cluster}; !reflect.DeepEqual(printed[key], gist) {
+				printed[key], news = gist, append(news, row)
+			}
+		}
+		switch {
+		case len(news) == 0:
+			return nil
+		case term.json():
+			return json.NewEncoder(term.out).Encode(news)
+		}
+		fmt.Fprintln(term.out, stamp(update.Now))
+		printStatus(term, news)
+		_, err := fmt.Fprintln(term.out)
+		return err
+	})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func printStatus(term *terminal, rows []api.Status) {
+	if term.format == formatWide {
+		printWideStatus(term.out, rows)
+		return
+	}
+	var lines []annotated
+	for _, row := range rows {
+		generation, state, healthy, release := fmt.Sprint("- > ", row.Desired.Generation), "unknown", "", ""
+		asOf, overdue := "no report", false
+		if seen := row.Observed; seen != nil {
+			if generation = fmt.Sprint(seen.Generation); seen.Generation != row.Desired.Generation {
+				generation += fmt.Sprint(" > ", row.Desired.Generation)
+			}
+			state, healthy, release = seen.Condition(), fmt.Sprintf("%d/%d", seen.Healthy, seen.Replicas), versioned(seen.Release, versionOf(row))
+			asOf, overdue = span(seen.AgeSeconds)+" ago", seen.Overdue
+		} else if row.Reported != nil {
+			state, asOf, overdue = "waiting", span(row.Reported.AgeSeconds)+" ago", row.Reported.Overdue
+		}
+		notes := statusNotes(row)
+		if overdue {
+			notes = slices.Insert(notes, 0, "a newer report is OVERDUE")
+		}
+		lines = append(lines, annotated{[]any{row.App, row.Cluster, generation, state, healthy, asOf, optionalStamp(row.ETA), release}, notes})
+	}
+	printAnnotated(term.out, []any{"APP", "CLUSTER", "GENERATION", "STATE", "HEALTHY", "AS OF", "ETA", "RELEASE"}, 2, lines)
+}
+
+func printWideStatus(w io.Writer, rows []api.Status) {
+	out := newTable(w, "APP", "CLUSTER", "DESIRED", "OBSERVED", "STATE", "RELEASE", "HEALTHY", "AS OF", "ETA", "NOTE")
+	for _, row := range rows {
+		note := strings.Join(statusNotes(row), "; ")
+		if seen := row.Observed; seen != nil {
+			out.row(row.App, row.Cluster, row.Desired.Generation, seen.Generation, seen.Condition(), versioned(seen.Release, versionOf(row)),
+				fmt.Sprintf("%d/%d", seen.Healthy, seen.Replicas), ageText(seen.AgeSeconds, seen.Overdue), optionalStamp(row.ETA), note)
+		} else if row.Reported != nil {
+			out.row(row.App, row.Cluster, row.Desired.Generation, "", "waiting", "", "", sightingText(row.Reported), optionalStamp(row.ETA), note)
+		} else {
+			out.row(row.App, row.Cluster, row.Desired.Generation, "", "unknown", "", "", "no report", optionalStamp(row.ETA), note)
+		}
+	}
+	out.end()
+}
+
+// versionOf leaves Lodestar's own to the notes.
+func versionOf(row api.Status) string {
+	if row.App == spec.SelfApp {
+		return ""
+	}
+	return row.Observed.Version
+}
+
+func statusNotes(row api.Status) (notes []string) {
+	if row.App == spec.SelfApp && row.Observed != nil && row.Observed.Version != "" {
+		notes = append(notes, "version "+row.Observed.Version)
+	}
+	if row.Hold != "" {
+		notes = append(notes, "held by the crew: "+row.Hold)
+	}
+	if row.Observed != nil && row.Observed.Reason != "" {
+		notes = append(notes, row.Observed.Reason)
+	}
+	if row.Observed != nil && row.Observed.Runs != nil {
+		notes = append(notes, row.Observed.Runs.String())
+	}
+	if remnant := row.Observed.Remnant(); remnant != "" {
+		notes = append(notes, remnant)
+	}
+	for _, waiting := range row.Waiting {
+		if waiting.Generation != row.Desired.Generation {
+			notes = append(notes, fmt.Sprintf("generation %d: %s", waiting.Generation, waiting.Reason))
+		}
+	}
+	if row.Pending != "" {
+		notes = append(notes, fmt.Sprintf("generation %d: %s", row.Desired.Generation, row.Pending))
+	}
+	if row.PauseMissed {
+		notes = append(notes, "its pause came too late")
+	}
+	return notes
+}

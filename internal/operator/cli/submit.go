@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+)
+
+// submitOptions are the flags of every command that makes a generation.
+type submitOptions struct {
+	submission   api.Submission
+	ifGeneration uint64
+	at           string
+	waves        []string
+	manual       bool
+	tolerate     int
+	dryRun       bool
+}
+
+func (o *submitOptions) bind(command *cobra.Command, action api.Action) {
+	o.submission.Action = action
+	bindTargets(command, &o.submission.Targets)
+	flags := command.Flags()
+	o.submission.Priority = new(o.submission.EffectivePriority())
+	priorityFlag(command, o.submission.Priority)
+	flags.Uint64Var(&o.ifGeneration, "if-generation", 0, "refuse unless this is the app's newest generation (0: it has none)")
+	flags.StringVar(&o.submission.RequestID, "request-id", "", "repeating the command with this id returns the first answer")
+	flags.StringVarP(&o.submission.Message, "message", "m", "", "a note for the history")
+	flags.BoolVar(&o.submission.Abandon, "abandon", false, "waive required generations that have not begun")
+	flags.BoolVar(&o.dryRun, "dry-run", false, "show the forecast and save nothing")
+	if action == api.Cancel {
+		return
+	}
+	flags.StringVar(&o.at, "at", "", "send now, but begin at this RFC 3339 time")
+	flags.StringArrayVar(&o.waves, "wave", nil, "targets that go first, as a,b or key=value; repeat for more waves")
+	flags.BoolVar(&o.manual, "manual", false, "open each later wave only by 'lodestar rollout promote'")
+	flags.IntVar(&o.tolerate, "tolerate", 0, "clusters of earlier waves that may still be silent when the next opens")
+}
+
+// finish returns the submission that the flags describe.
+func (o *submitOptions) finish(command *cobra.Command, app string) (api.Submission, error) {
+	submission := o.submission
+	submission.App = app
+	if command.Flags().Changed("if-generation") {
+		submission.IfGeneration = &o.ifGeneration
+	}
+	var err error
+	if submission.NotBefore, err = parseTime("--at", o.at); err != nil {
+		return submission, err
+	}
+	if len(o.waves) == 0 {
+		if o.manual || o.tolerate != 0 {
+			return submission, exit.BadInput.Errorf("--manual and --tolerate need a --wave")
+		}
+		return submission, nil
+	}
+	submission.Waves = &api.Waves{Manual: o.manual, Tolerate: o.tolerate}
+	for _, wave := range o.waves {
+		targets, err := parseWave(wave)
+		if err != nil {
+			return submission, exit.BadInput.Errorf("--wave %q: %v", wave, err)
+		}
+		submission.Waves.First = append(submission.Waves.First, targets)
+	}
+	return submission, nil
+}
+
+// run submits what needs no upload.
+func (o *submitOptions) run(cmd *cobra.Command, term *terminal, client *api.Client, app string) error {
+	submission, err := o.finish(cmd, app)
+	if err == nil {
+		err = submission.Validate()
+	}
+	if err != nil {
+		return err
+	}
+	return o.report(cmd.Context(), term, submission, func(submission api.Submission) (api.Saved, error) {
+		return sendPlain(cmd.Context(), client, submission, o.dryRun)
+	})
+}
+
+// sendPlain saves or tries a submission that needs no upload.
+func sendPlain(ctx context.Context, client *api.Client, submission api.Submission, dryRun bool) (api.Saved, error) {
+	if dryRun {
+		return client.Try(ctx, api.Trial{Submission: submission})
+	}
+	return client.Submit(ctx, submission)
+}
+
+// report sends a submission and prints the answer. If none comes, it says how
+// to ask again without making a second generation.
+func (o *submitOptions) report(ctx context.Context, term *terminal, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
+	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
+	saved, err := send(submission)
+	if !o.dryRun && (api.KindOf(err) == api.Unavailable || (err != nil && errors.Is(err, ctx.Err()))) {
+		return fmt.Errorf("%w; it may or may not be saved: repeat the command with --request-id %s", err, plain(submission.RequestID))
+	}
+	if err != nil {
+		return err
+	}
+	return term.print(saved, func(w io.Writer) {
+		heading := "Saved generation %d of %s.\n"
+		if o.dryRun {
+			heading = "Nothing was saved. This would be generation %d of %s.\n"
+		}
+		fmt.Fprintf(w, heading, saved.Generation, saved.App)
+		printTargets(w, saved)
+	})
+}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+)
+
+func init() { register(newWait) }
+
+func newWait(term *terminal) *cobra.Command {
+	var query api.Query
+	var generation uint64
+	var timeout time.Duration
+	command := appCommand("wait APP [--generation N]", "Wait until a generation has settled on its clusters")
+	bindTargets(command, &query.Targets)
+	command.Flags().Uint64Var(&generation, "generation", 0, "the generation (default the newest)")
+	durationFlag(command, &timeout, "timeout", "give up after this long by the wall clock (default never)")
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		ctx, cancel := limited(cmd.Context(), timeout)
+		defer cancel()
+		query.App = args[0]
+		// With no timeout, a mistyped number would wait for ever, so Wait refuses it.
+		if timeout > 0 && generation > 0 {
+			if err := client.WaitSaved(ctx, query.App, generation); errors.Is(err, context.DeadlineExceeded) {
+				return exit.TimedOut.Errorf("found no generation %d of %s within %s", generation, query.App, timeout)
+			} else if err != nil {
+				return err
+			}
+		}
+		rows, err := client.Wait(ctx, query, generation)
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = exit.TimedOut.Errorf("%s has not settled everywhere after %s", query.App, timeout)
+		}
+		if rows == nil {
+			return err
+		}
+		for _, row := range rows {
+			if ailment := row.Observed.Ailment(); ailment != "" {
+				fmt.Fprintf(term.err, "The rollout of %s on %s succeeded, but the app is now %s\n", row.App, row.Cluster, plain(ailment))
+			}
+		}
+		return errors.Join(err, term.print(rows, func(w io.Writer) { printWideStatus(w, rows) }))
+	})
+}
+
+// limited takes a timeout of zero for none.
+func limited(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}

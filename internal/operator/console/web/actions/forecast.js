@@ -1,0 +1,72 @@
+// What a submission would cost and when it would land, before it is saved.
+
+import {post} from '../api.js';
+import {h, redraw} from '../dom.js';
+import {count, size, span, sum} from '../format.js';
+import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
+
+const typingPause = 150, refreshEvery = 10_000;
+
+const ask = (trial, replica) => post('trials', trial, {replica}).catch(error => replica && error.kind === 'unavailable' ? ask(trial) : Promise.reject(error));
+
+// Forecaster keeps a trial's answer in step with a form.
+export class Forecaster {
+  question = '';
+  asked = 0;
+  answer = null;
+  error = null;
+  // first is the earliest answer for this app.
+  first = null;
+
+  // follow is called at each drawing, with null while the form is incomplete.
+  // replica, if it is given, is the one that holds the release, and can inspect it.
+  follow(trial, replica) {
+    const question = trial ? JSON.stringify(trial) : '';
+    if (question !== this.question) Object.assign(this, {question, asked: 0, answer: null, error: null});
+    if (!trial || Date.now() - this.asked < refreshEvery) return;
+    this.asked = Date.now();
+    setTimeout(async () => {
+      if (question !== this.question) return;
+      const outcome = await ask(trial, replica).then(answer => ({answer, error: null}), error => ({answer: null, error}));
+      if (question === this.question) Object.assign(this, outcome);
+      if (this.answer && this.answer.app !== this.first?.app) this.first = this.answer;
+      redraw();
+    }, typingPause);
+  }
+
+  renew() { this.question = ''; }
+
+  // pinned is refused if someone else has saved a generation since the forecast.
+  pinned(submission) { return {...submission, ifGeneration: this.answer?.follows}; }
+
+  describe() {
+    const overtaken = this.answer && this.answer.follows !== this.first.follows;
+    return h('div.forecast', problem(this.error),
+      overtaken && h('p', {role: 'alert'}, warning(`Generation ${this.answer.follows} was saved since your first forecast. This would come after it.`)),
+      this.answer ? forecast(this.answer) : this.question && !this.error && muted('Forecasting…'));
+  }
+}
+
+function forecast({app, generation, clusters}) {
+  const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
+  const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
+  const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
+  return [
+    h('p', {role: 'status'}, 'Nothing is saved yet. This would be ', h('b', `generation ${generation} of ${app}`), ` on ${count(clusters.length, 'cluster')}, with ${toSend(total)} to deliver.`),
+    h('div.tall', table(clusters.toSorted((a, b) => (a.wave ?? 0) - (b.wave ?? 0)), target => target.name, {
+      'Cluster': target => [h('span.nowrap', target.name), h('small.nowrap', (target.forecast.route ?? []).slice(0, -1).map((hop, i) => `${i ? ' →' : 'by'} ${hop.to}`))],
+      'Wave#': clusters.some(target => target.wave) && (target => target.wave),
+      'Changes': target => target.restores ? [`back to generation ${target.restores} `, target.failedBefore && warning('it failed there')] : target.changes?.join(', ') ?? 'none',
+      'To send#': target => [toSend(target.forecast), target.forecast.earlier > 0 && h('small.nowrap', `${size(target.forecast.earlier)} of earlier versions`)],
+      'Quota left#': target => size(target.quotaLeft),
+      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
+      'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
+    })),
+    silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
+    clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),
+    delays.length === 0 ? h('p.muted', 'It delays no other release that you may see.') : [
+      h('h3', `It delays ${count(delays.length, 'other release')}`),
+      fold('delays', delays, 4, shown => h('ul', shown.map(delay => h('li', `${delay.app} on ${delay.cluster}, by ${span(delay.seconds * 1000)}`)))),
+    ],
+  ];
+}

@@ -1,0 +1,67 @@
+// The ground's list of what needs a person.
+
+import {h} from './dom.js';
+import {count, inConsoleWords, names, relative, sentence} from './format.js';
+import {anyApp, now, read} from './live.js';
+import {appLink, badge, clusterLink, fold, muted, table, when} from './parts.js';
+import {href} from './route.js';
+
+// Every page asks, so the last list is still here when the ground falls silent.
+export const readAlerts = () => read('alerts', anyApp);
+
+// Each kind has a state's looks, a title, and a noun for a count of them.
+const kinds = {
+  'replica-down': ['failed', 'Replica down', 'replica down', 'replicas down'],
+  'replica-copied': ['failed', 'Replica copied', 'replica copied', 'replicas copied'],
+  'replica-differs': ['failed', 'Ledger differs', 'ledger differs', 'ledgers differ'],
+  'ground-restored': ['halted', 'Restored', 'restore to confirm', 'restores to confirm'],
+  'no-contact': ['failed', 'No contact', 'without contact'],
+  'relay-problem': ['failed', 'Relay problem', 'relay problem', 'relay problems'],
+  'relay-silent': ['failed', 'Relay silent', 'relay silent', 'relays silent'],
+  'cluster-overdue': ['degraded', 'Overdue', 'overdue'],
+  'cluster-recovering': ['degraded', 'Recovering', 'recovering'],
+  'cluster-problem': ['failed', 'Problem', 'cluster problem', 'cluster problems'],
+  'controller-down': ['failed', 'Controller down', 'controller down', 'controllers down'],
+  'machine-down': ['failed', 'Machine down', 'machine down', 'machines down'],
+  'rollout-failed': ['failed', 'Failed', 'failed'],
+  'rollout-stuck': ['stuck', 'Stuck', 'stuck'],
+  'app-degraded': ['degraded', 'Degraded', 'degraded'],
+  'job-failed': ['failed', 'Job failed', 'job failed', 'jobs failed'],
+  'app-missing': ['degraded', 'Missing', 'missing'],
+  'app-lacking': ['degraded', 'Not applied', 'not applied'],
+  'cluster-held': ['halted', 'Held', 'held'],
+  'rollout-halted': ['halted', 'Halted', 'halted'],
+  'plan-ending': ['degraded', 'Plan ending', 'near the plan’s end'],
+  'relay-full': ['degraded', 'Nearly full', 'relay nearly full', 'relays nearly full'],
+  'quota-full': ['degraded', 'Quota', 'quota nearly used', 'quotas nearly used'],
+  'webhook-failing': ['degraded', 'Webhook', 'webhook failing', 'webhooks failing'],
+};
+const kindOf = kind => kinds[kind] ?? ['degraded', kind, kind];
+
+const counted = (kind, alerts) => count(alerts.length, kindOf(kind)[2], kindOf(kind).at(-1));
+export const tally = alerts => [...Map.groupBy(alerts, alert => alert.kind)].map(([kind, found]) => counted(kind, found)).join(', ');
+
+// troubles says what is wrong with a cluster itself.
+export const troubles = (alerts, cluster) => [...Map.groupBy(alerts?.filter(alert => alert.cluster === cluster && !alert.app) ?? [], alert => alert.kind)]
+  .map(([kind, found]) => found[0].subject === cluster ? found[0].message : counted(kind, found));
+
+function what(group) {
+  const [first] = group, subjects = names(group.map(alert => alert.subject), 2);
+  if (first.app) return [appLink(first.app, first.cluster), muted(` on ${names(group.map(alert => alert.cluster), 1)}`)];
+  return first.cluster ? clusterLink(first.cluster, subjects) : h('a', {href: href('fleet')}, subjects);
+}
+
+// alertsTable keeps the ground's order, with one line for those that say the same.
+export function alertsTable(alerts, most) {
+  const groups = [...Map.groupBy(alerts, alert => `${alert.kind} ${alert.app} ${alert.subject === alert.cluster || alert.app ? '' : alert.cluster} ${alert.message}`)];
+  const earliest = (group, field) => Math.min(now(), ...group.map(alert => Date.parse(alert[field])));
+  return fold('alerts', groups, most, shown => table(shown, ([key]) => key, {
+    'State': ([, [first]]) => badge(...kindOf(first.kind).slice(0, 2)),
+    'What': ([, group]) => h('span.subject', {title: group.map(alert => alert.subject).join(', ')}, what(group)),
+    'Why': ([, [first]]) => [
+      h('span.clip.long', {title: inConsoleWords(first.message)}, sentence(inConsoleWords(first.message))),
+      first.cause && first.cause !== first.subject && h('small', `perhaps because of ${first.cause}`),
+    ],
+    'Since': ([, group]) => [when(earliest(group, 'since')), group[0].reported && h('small.nowrap', `reported ${relative(earliest(group, 'reported'))}`)],
+  }));
+}

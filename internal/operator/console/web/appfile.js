@@ -1,0 +1,19 @@
+// The file that is wanted of an app, as lodestar get prints it.
+
+import {withQuery} from './api.js';
+import {closeDialog, openDialog} from './dialog.js';
+import {h} from './dom.js';
+import {names} from './format.js';
+import {read} from './live.js';
+import {button} from './parts.js';
+
+export function showAppFile(app) {
+  openDialog(`The file of ${app}`, () => {
+    const claim = read('claims', app)?.find(other => other.app === app);
+    return [
+      claim && h('p', `It was applied from ${claim.file}. The next apply undoes what is changed here.`),
+      read(withQuery('wanted', {app}), app)?.map(wanted => [h('h3', `Generation ${wanted.generation}, on ${names(wanted.clusters)}`), h('div.log', h('pre', {tabindex: 0}, wanted.file))]),
+      h('footer', button('Close', closeDialog)),
+    ];
+  });
+}

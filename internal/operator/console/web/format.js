@@ -1,0 +1,59 @@
+// Times are shown in UTC, and sizes in powers of 1,000, as on the command line.
+
+import {now} from './live.js';
+
+export const minute = 60_000, hour = 60 * minute, day = 24 * hour;
+
+export function size(bytes) {
+  const units = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
+  const power = Math.min(Math.floor(Math.log10(Math.max(Math.abs(bytes), 1) * 1.0005) / 3), units.length - 1);
+  return `${Number((bytes / 1000 ** power).toPrecision(3))} ${units[power]}`;
+}
+
+// brief gives one unit, rounded down.
+export function brief(milliseconds) {
+  if (milliseconds < minute) return `${Math.floor(milliseconds / 1000)}s`;
+  if (milliseconds < hour) return `${Math.floor(milliseconds / minute)}m`;
+  return milliseconds < 2 * day ? `${Math.floor(milliseconds / hour)}h` : `${Math.floor(milliseconds / day)}d`;
+}
+
+export function span(milliseconds) {
+  const rest = milliseconds % (milliseconds < 2 * day ? hour : day);
+  return milliseconds >= hour && rest >= (milliseconds < 2 * day ? minute : hour) ? `${brief(milliseconds)} ${brief(rest)}` : brief(milliseconds);
+}
+
+export const instant = time => typeof time === 'string' ? Date.parse(time) : time;
+export const iso = time => new Date(time).toISOString().replace(/\.\d+/, '');
+
+const dates = new Intl.DateTimeFormat('en-GB', {timeZone: 'UTC', day: 'numeric', month: 'short'});
+export const date = time => dates.format(instant(time));
+export const timeOfDay = time => iso(time).slice(11, 16);
+
+// clock leaves out the date if it is today's.
+export const clock = time => Math.floor(instant(time) / day) === Math.floor(now() / day) ? timeOfDay(time) : `${date(time)} ${timeOfDay(time)}`;
+
+export function relative(time) {
+  const ahead = instant(time) - now();
+  return ahead > 0 ? `in ${span(ahead)}` : `${span(-ahead)} ago`;
+}
+
+// ageOf a report is never less than the ground said, whatever the cluster's clock.
+export const ageOf = sighting => Math.max(sighting.ageSeconds * 1000, now() - (sighting.taken ?? Date.parse(sighting.time)));
+
+export const count = (n, noun, plural = `${noun}s`) => `${n.toLocaleString('en')} ${n === 1 ? noun : plural}`;
+export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+export const byName = new Intl.Collator('en', {numeric: true}).compare;
+export const sentence = text => text && text[0].toUpperCase() + text.slice(1);
+export const labelsOf = cluster => Object.entries(cluster.labels).map(([key, value]) => `${key}=${value}`);
+
+export const names = (list, most = 3) => list.length > most + 1 ? `${list.slice(0, most).join(', ')} and ${list.length - most} more` : list.join(', ');
+
+// The ground's messages name the command line's flags, of which the console has its own forms.
+const remedies = [
+  ['use --priority routine', 'choose the routine priority'],
+  ['a role made with --privileged', 'a privileged role'],
+  ['waive it with --abandon', 'tick “Waive required generations”'],
+  ['rollback --abandon waives it', 'roll back with “Waive required generations” ticked'],
+  ['run `lodestar login --sso`', 'sign on again'],
+];
+export const inConsoleWords = text => remedies.reduce((changed, [flag, words]) => changed.replaceAll(flag, words), text ?? '');

@@ -1,0 +1,74 @@
+// Every app on every cluster, in one grid.
+
+import {draw, h} from '../dom.js';
+import {ageOf, brief, byName, count, labelsOf, span} from '../format.js';
+import {live, read} from '../live.js';
+import {badge, choice, empty, filter, heading, muted, warning} from '../parts.js';
+import {appMatcher, href, matcher} from '../route.js';
+import {failsMeanwhile, needsAttention, observedState, reasonOf, stateOf, states, underWay, waits} from '../state.js';
+
+const kinds = {all: () => true, attention: needsAttention, moving: underWay};
+
+// Only the lines in view are drawn, and some to spare for the arrow keys.
+const lineHeight = 34, spare = 6;
+
+function inView(total) {
+  const fitting = Math.ceil(window.innerHeight / lineHeight) + 2 * spare;
+  const above = Math.floor((document.querySelector('.grid')?.scrollTop ?? 0) / lineHeight) - spare;
+  const first = Math.max(0, Math.min(above, total - fitting));
+  return [first, first + fitting];
+}
+
+export function appsPage(query) {
+  const clusters = read('clusters');
+  return [
+    heading('Apps', filter('apps', 'Filter apps or teams'), filter('clusters', 'Clusters or labels'),
+      choice('show', 'Show', [['all', 'All'], ['attention', 'Need attention'], ['moving', 'Under way']])),
+    clusters && grid(query, clusters),
+  ];
+}
+
+function grid(query, clusters) {
+  if (live.apps.size === 0) return empty(['No app is deployed yet. ', h('a', {href: href('deploy')}, 'Deploy one.')]);
+  const wantedApp = appMatcher(query.apps), wantedCluster = matcher(query.clusters), kind = Object.hasOwn(kinds, query.show) ? kinds[query.show] : kinds.all;
+  const picked = new Set(clusters.filter(cluster => wantedCluster(cluster.name, ...labelsOf(cluster))).map(cluster => cluster.name));
+  const lines = [...live.apps].filter(([, rows]) => [...rows.values()].some(wantedApp))
+    .map(([app, rows]) => ({app, rows: [...rows.values()].filter(row => picked.has(row.cluster))}))
+    .filter(line => line.rows.some(kind)).sort((a, b) => byName(a.app, b.app));
+  if (lines.length === 0) return empty('No app matches.');
+  const used = new Set(lines.flatMap(line => line.rows.map(row => row.cluster)));
+  const columns = clusters.filter(cluster => used.has(cluster.name)), place = new Map(columns.map((cluster, i) => [cluster.name, i + 2]));
+  const [first, last] = inView(lines.length);
+  return h('section.card',
+    h('header', h('h2', `${count(lines.length, 'app')} on ${count(columns.length, 'cluster')}`), h('div.aside.legend',
+      ['running', 'rolling-out', 'pending', 'halted', 'stuck', 'degraded', 'down', 'failed'].map(state => badge(state)), warning('report overdue'),
+      muted('Above: the generation. Below: the last report and its age'))),
+    h('div.grid', {
+      role: 'grid', 'aria-label': 'Apps by clusters', 'aria-colcount': columns.length + 1, 'aria-rowcount': lines.length + 1, 'data-chart': true, tabindex: 0, onscroll: draw,
+      style: {'--columns': columns.length, '--lines': lines.length, '--line-height': `${lineHeight}px`, '--longest-name': Math.max(...lines.map(line => line.app.length))},
+    },
+    h('div.line.head', {role: 'row', 'aria-rowindex': 1}, h('span.name', {role: 'columnheader'}, 'App'), columns.map(columnHead)),
+    h('div.lines', {role: 'rowgroup', style: {'padding-top': `${first * lineHeight}px`}}, lines.slice(first, last).map((line, i) =>
+      h('div.line', {key: line.app, role: 'row', 'aria-rowindex': first + i + 2, 'data-line': true},
+        h('div.name', {role: 'rowheader'}, h('a', {href: href('app', {name: line.app}), title: line.app, tabindex: -1, 'data-stop': true}, line.app)),
+        line.rows.sort((a, b) => place.get(a.cluster) - place.get(b.cluster)).map(row => cell(row, place.get(row.cluster))))))));
+}
+
+const reportAge = seen => seen ? `${brief(ageOf(seen))}${seen.overdue ? '!' : ''}` : 'no report';
+
+const columnHead = cluster => h('div', {key: cluster.name, role: 'columnheader', class: cluster.observed?.overdue && 'overdue'},
+  h('a', {href: href('cluster', {name: cluster.name}), tabindex: -1}, cluster.name), h('small', reportAge(cluster.observed)));
+
+function cell(row, column) {
+  const state = stateOf(row), seen = row.observed, generation = waits(row) ? row.desired.generation : seen.generation;
+  const summary = [
+    `${row.app} on ${row.cluster}: generation ${generation} ${states[state].word.toLowerCase()}`, reasonOf(row),
+    seen ? `generation ${seen.generation} was ${observedState(seen)} ${span(ageOf(seen))} ago` : row.reported ? `it was waiting ${span(ageOf(row.reported))} ago` : 'no report yet',
+    (seen ?? row.reported)?.overdue && 'a newer report is overdue',
+  ].filter(Boolean).join('; ');
+  const earlier = seen && waits(row) && `${states[observedState(seen)].sign}${seen.generation} · `;
+  return h('div', {key: row.cluster, role: 'gridcell', 'aria-colindex': column, style: {'grid-column': column}},
+    h('a.cell', {
+      href: href('app', {name: row.app, cluster: row.cluster}), title: summary, tabindex: -1, 'data-stop': true, class: `${state}${seen?.overdue ? ' overdue' : ''}`,
+    }, `${states[state].sign}${generation}`, h('small', {class: failsMeanwhile(row) && 'alert'}, earlier, reportAge(seen))));
+}

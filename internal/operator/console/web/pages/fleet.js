@@ -1,0 +1,75 @@
+// Clusters, their machines, and the relays' storage.
+
+import {changeMachine} from '../actions/request.js';
+import {readAlerts, troubles} from '../alerts.js';
+import {withQuery} from '../api.js';
+import {h} from '../dom.js';
+import {byName, labelsOf, relative, size} from '../format.js';
+import {levelsCard} from '../levels.js';
+import {hasRole, read, rows} from '../live.js';
+import {age, appLink, badge, button, card, clusterLink, empty, filter, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
+import {requestsCard} from '../requests.js';
+import {matcher} from '../route.js';
+import {reasonOf, stateOf, states} from '../state.js';
+import {lanes, legend, readContacts, timeline} from '../timeline.js';
+import {webhooksCard} from '../webhooks.js';
+
+const quota = cluster => h('span.gauge', meter(cluster.quota, {held: cluster.quotaUsed}), `${size(cluster.quotaUsed)} of ${size(cluster.quota)}`);
+const machinesUp = cluster => cluster.observed ? `${cluster.machines - cluster.machinesDown - (cluster.machinesRetired ?? 0)} of ${cluster.machines}` : `? of ${cluster.machines}`;
+const reach = cluster => cluster.reach ? when(cluster.reach) : muted('not planned');
+
+export function fleetPage(query) {
+  const wanted = matcher(query.sites);
+  const clusters = read('clusters')?.filter(cluster => wanted(cluster.name, ...labelsOf(cluster))), relays = read('relays')?.filter(relay => wanted(relay.name));
+  return [
+    heading('Fleet', muted(read('replica') && `The ground runs ${read('replica').version}`), filter('sites', 'Filter names or labels')),
+    clusters && card('Clusters', null, table(clusters, cluster => cluster.name, {
+      'Cluster': cluster => h('span.nowrap', clusterLink(cluster.name)), 'Labels': cluster => muted(labelsOf(cluster).join(' ')),
+      'Last report': cluster => age(cluster.observed), 'Machines up#': machinesUp, 'Apps#': cluster => cluster.apps, 'To settle#': cluster => cluster.pending,
+      'Quota': quota, 'Sent now, arrives': reach, 'Version': cluster => cluster.version,
+      'Trouble': cluster => troubles(readAlerts(), cluster.name).map(warning),
+    })),
+    relays?.length > 0 && card('Relay storage', h('span.legend', h('span', h('i.swatch.held'), 'in custody'), h('span', h('i.swatch.sending'), 'cached')),
+      table(relays, relay => relay.name, {
+        'Relay': relay => relay.name, 'Storage': relay => h('span.gauge.long', meter(relay.storage, {held: relay.custody, sending: relay.cached}), size(relay.storage)),
+        'In custody#': relay => relay.asOf && size(relay.custody), 'Cached#': relay => relay.asOf && size(relay.cached),
+        'Last report': relay => [relay.asOf ? relative(relay.asOf) : muted('no report yet'), relay.silent && [' ', warning('silent')]], 'Version': relay => relay.version,
+      })),
+    levelsCard(),
+    hasRole('admin') && webhooksCard(),
+  ];
+}
+
+export function clusterPage({name = ''}) {
+  const clusters = read('clusters'), cluster = clusters?.find(other => other.name === name);
+  if (!cluster) return [heading(name), clusters && empty('There is no such cluster, or you may not see it. Relays and the ground have no page of their own.')];
+  const machines = read(withQuery('machines', {cluster: name})), contacts = readContacts(24, name);
+  const order = Object.keys(states);
+  const apps = rows().filter(row => row.cluster === name).sort((a, b) => order.indexOf(stateOf(a)) - order.indexOf(stateOf(b)) || byName(a.app, b.app));
+  const facts = {'Last report': age(cluster.observed), 'Machines up': machinesUp(cluster), 'Quota': quota(cluster), 'Sent now, arrives': reach(cluster), 'Labels': labelsOf(cluster).join(' ')};
+  return [
+    heading(name, troubles(readAlerts(), name).map(warning)),
+    h('dl.facts.card', Object.entries(facts).map(([title, value]) => h('div', h('dt', title), h('dd', value)))),
+    machines && machinesCard(cluster, machines),
+    contacts && card('The next 24 hours', legend(), timeline(lanes(contacts, clusters), 24)),
+    requestsCard({cluster: name}),
+    card('Apps', null, apps.length === 0 ? empty('No app was deployed here.') : table(apps, row => row.app, {
+      'App': row => appLink(row.app, name), 'Desired': row => badge(stateOf(row), `${states[stateOf(row)].word} ${row.desired.generation}`),
+      'Last report': row => lastSeen(row), 'Age': row => age(sightingOf(row)), 'Should run': row => row.eta && when(row.eta), 'Why': reasonOf,
+    })),
+  ];
+}
+
+const looks = {up: 'running', down: 'failed', unknown: 'pending', drained: 'halted', retired: 'removed'};
+
+function machinesCard(cluster, machines) {
+  const lookOf = machine => machine.duty === 'retired' || machine.state === 'up' ? machine.duty ?? 'up' : machine.state;
+  const signOf = look => look === 'unknown' ? '?' : states[looks[look]].sign;
+  const group = (role, title) => [h('h3', title), h('ul.machines', {class: cluster.observed?.overdue && 'old'}, machines.filter(machine => machine.role === role).map(machine => {
+    const summary = `${role} ${machine.index}: ${[machine.state, machine.duty].filter(Boolean).join(', ')}`;
+    return h('li', {class: looks[lookOf(machine)], title: summary, 'aria-label': summary}, `${signOf(lookOf(machine))} ${machine.index}`);
+  }))];
+  const tally = [...Map.groupBy(machines, lookOf)].map(([look, found]) => h('span.badge', {class: looks[look]}, `${signOf(look)} ${found.length} ${look}`));
+  return card('Machines', [tally, age(cluster.observed), hasRole('admin') && button('Drain or enlist', () => changeMachine(cluster))],
+    group('controller', 'Controllers'), group('worker', 'Workers'));
+}

@@ -1,0 +1,79 @@
+package schema
+
+// A description's first paragraph goes in the manual's reference. Editors show all of it.
+var appKeys = map[string]string{
+	"apiVersion":       "`lodestar/v1`, if given.",
+	"kind":             "`App` (the default) or `Job`.",
+	"metadata.name":    "Up to 63 lower-case letters, digits and inner hyphens.",
+	"metadata.version": "Up to 64 bytes, shown beside the release's hash.",
+
+	"spec.artifact": "A directory, tar, zip or image archive, relative to this file; or `docker://IMAGE`.\n\n" +
+		"A tar may be under gzip, zstd, xz or bzip2, and a zip's entries under Deflate, bzip2, LZMA, xz or zstd. The first bytes tell which. " +
+		"A release keeps paths, bytes, empty directories, modes, hard links and symbolic links. " +
+		"It drops order, owners, times, extended attributes and set-id bits. " +
+		"A directory that an archive only implies gets mode 0755, as do the entries of a zip with no Unix modes. Of two entries with one name, the later wins.\n\n" +
+		"These are refused: a damaged or empty archive; an encrypted zip; Deflate64, PPMd, xz's ARM64 and RISC-V filters and zstd dictionaries; " +
+		"a path that is absolute, has `..`, passes through a symbolic link or is over 4,000 bytes; a device, pipe or socket; " +
+		"and more than 64 GB, 2,000,000 entries or 256 MiB of manifest.\n\n" +
+		"Python ignores a `.pyc` that is tied to its source's time: compile with `--invalidation-mode checked-hash`.",
+	"spec.artifacts": "In its place, one for each architecture: `{amd64: x86.tar, arm64: arm.tar}`.\n\n" +
+		"Each cluster gets the one for the architecture that it has reported. Its label `architecture` overrides that, and serves before its first report or below level 2. " +
+		"A cluster runs one release, so one with mixed machines needs a multi-platform image, or `machines`.",
+	"spec.release":  "In their place, the hash of a release that the ground has.",
+	"spec.targets":  "`{clusters: [a, b]}` or `{labels: {key: value}}`. `apply` needs it.",
+	"spec.required": "`true`: this generation is never skipped.",
+	"spec.secrets": "Variables that only the cluster can read, each `{file: PATH}` or `{env: NAME}`. 16 KiB in all.\n\n" +
+		"A file loses its last line ending. A release that has a file with just a secret of six or more bytes in it is refused.",
+	"spec.runtime": "`process` (the default), `container` or `kubernetes`.",
+	"spec.command": "A list, run in the release's directory with no shell. Write `./name` for a file of the release.\n\n" +
+		"One that is missing, is not executable or has a CRLF `#!` line is refused. For a container, it replaces the image's entrypoint and command. " +
+		"If it exits with 0 within 90 s, as a daemon does, the processes that it left are the instance, until one fails or all have ended.",
+	"spec.env":      "Variables, which viewers can read.",
+	"spec.replicas": "Instances on each cluster, or `all`; default 1. With fewer machines, fewer run.",
+
+	"spec.health": "One check. With none, staying up is healthy.\n\n" +
+		"Checks begin 5 ms after the start and slow to one a second, or every 10 s once proven. Each may take 5 s. " +
+		"A proven instance is unhealthy after three failures in a row, and is restarted if it stays so for `rollout.deadline`. " +
+		"One that crashes is restarted after 1 s, doubling up to 5 minutes.",
+	"spec.health.http": "A path that answers below 400 on `127.0.0.1:$PORT`.",
+	"spec.health.exec": "A command that exits with 0.",
+	"spec.health.tcp":  "`true`: the port accepts a connection.",
+
+	"spec.rollout.maxUnavailable": "Replicas replaced at once, or a percentage; default 1.\n\nA percentage is rounded down, but never to none.",
+	"spec.rollout.minHealthy":     "How long a new instance must stay healthy to be proven; default `10s`.",
+	"spec.rollout.deadline":       "How long each has to become healthy; default `5m`.",
+	"spec.rollout.onFailure":      "`revert` (the default), or `hold`, which leaves the instances as they are.",
+
+	"spec.hooks.beforeRollout": "A command that runs before any instance is replaced.\n\nIt runs on one machine, one with the app's data if there is any, and ends with its first process.",
+	"spec.hooks.onUnknown": "What follows a hook whose outcome nobody saw: `fail` (the default) or `continue`.\n\n" +
+		"If its machine dies, `fail` fails the generation after 130 s. `continue` waits until that machine returns or is retired, as later generations do in either case.",
+	"spec.hooks.timeout": "A hook that takes longer has failed; default `30m`.",
+
+	"spec.port":     "A fixed `PORT`, even below 1024. Two apps with the same one never share a machine.",
+	"spec.machines": "Labels that a machine needs, from its `node.yaml`.",
+	"spec.resources.memory": "Such as `512MiB`. An instance that passes it is killed.\n\n" +
+		"A root agent uses a control group, and does not count swap. Otherwise the instance's processes are measured once a second.",
+	"spec.resources.cpu": "A number of cores.\n\n" +
+		"A container may have a fraction. A process is bound to that many, rounded up, and can unbind itself: this guards against mistakes, not a hostile app.",
+	"spec.stateful":  "`true`: each replica keeps its number and its machine.",
+	"spec.needs":     "`{db: 4}`: begin only once `db` has run here at generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
+	"spec.discover":  "Apps whose addresses it is given, with no waiting. It may list itself.",
+	"spec.overrides": "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace.",
+	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +
+		"By default it is the image's user, but `nobody`, or the agent's `appUser`, in place of root. Write `root` for root: another name for user 0 is refused. " +
+		"If the user changes, the old instance is without its data directory while a hook runs.",
+	"spec.team": "Teams share each window equally, urgent work apart from the rest.\n\nApps with none count as one team.",
+	"spec.files": "Configuration files by name, each `{text: TEXT}` or `{file: PATH}`.\n\n" +
+		"They are UTF-8, and count towards the spec's 32 KiB. Each start gets its own read-only copies. In a container, one with an absolute name also appears at that path.",
+	"spec.stop.signal": "What asks an instance to end; default the image's, or `SIGTERM`.\n\n" +
+		"It goes to a process's group, and to each process whose parent has exited. In a container it goes to process 1 alone, which ignores a signal that it has no handler for.",
+	"spec.stop.grace": "The time until `SIGKILL`, up to `1h`; default `10s`.\n\nThe lab does not speed this up.",
+	"spec.volumes": "Directories of the machine, each `{host: PATH}`, with `readOnly` and a container's `path`.\n\n" +
+		"A machine that lacks one is passed over. The instance joins the group that owns it, unless that is root's. " +
+		"An empty directory of root's is given to the app's user, and no other owner changes. " +
+		"Under a root agent, a process sees later mounts only if the machine's are shared, as systemd makes them.",
+	"spec.devices":      "Such as `[/dev/ttyUSB0]`.\n\nA container gets its own node for each. A process needs the machine's node to let it in.",
+	"spec.capabilities": "Such as `[NET_RAW]`.",
+	"spec.schedule":     "When a job runs: cron's five fields, in UTC.",
+	"spec.timeout":      "How long a job's run may take; default `1h`.\n\nA run whose machine goes silent is given up after that, with an unknown outcome.",
+}

@@ -1,0 +1,61 @@
+package schema
+
+// siteKeys are those that the ground, a relay and a cluster have in common.
+var siteKeys = map[string]string{
+	"name": "Up to 63 letters, digits, dots, dashes and underscores. The ground needs none.",
+	"node": "Its number in the contact plan, above 0. Keys follow the number, so never reuse one.",
+
+	"keyVersion":    "Raised to replace its signing key.",
+	"lanKeyVersion": "Raised to replace its members' certificates.",
+
+	"addresses": "`HOST` or `HOST:PORT` of the relay, or of the three replicas and then up to two standbys.\n\n" +
+		"If no site has any, all nodes go on loopback. One that cannot be reached is refused, such as `0.0.0.0`, or IPv6 next to an IPv4 neighbour.",
+	"radio": "A `HOST:PORT` that takes all its datagrams. Without one, they go to each neighbour's addresses.",
+
+	"gateways.protocol": "`tcpcl` (version 4, the default) or `stcp`.",
+	"gateways.connect":  "The gateway's address; port 4556 unless given.",
+	"gateways.listen":   "Where the gateway connects to. TCPCL needs this or `connect`; STCP needs both.",
+	"gateways.peers":    "The node numbers behind it.",
+}
+
+var fleetKeys = map[string]string{
+	"relays.storage":            "The disk that it may use.\n\nNotices and its own state take 1%, and a fifth up to 32 MiB. Bulk work may fill 80% of the rest, routine 95%, and urgent all.",
+	"clusters.machines":         "How many agents, numbered from 0; at most 10,000.",
+	"clusters.quota":            "The most content that it holds, counted once.",
+	"clusters.labels":           "What `-l key=value` selects.",
+	"clusters.machineAddresses": "One for each machine, so that agents can serve releases and metrics. Without them, agents only dial out.\n\nA node fetches from machines that you add only once it has started with the new `node.yaml`.",
+
+	"contacts": "The first contact plan, relative to this file; default `contacts.ionrc`.",
+	"epoch":    "What its relative times count from; default the first `init`.",
+}
+
+var nodeKeys = map[string]string{
+	"apiVersion": "`lodestar/v1`.",
+	"role":       "`ground`, `relay`, `controller` or `agent`.",
+	"site":       "Its site's name.",
+	"index":      "Its number there.",
+	"data":       "The data directory, relative to this file. To change it, move the one that `init` made.",
+	"listen": "Use `0.0.0.0:7400` behind a translated address.\n\n" +
+		"If it is the computer's own name, and that stands for a loopback address there, the node listens everywhere.",
+	"replicas":     "Where its site's replicas listen.",
+	"machines":     "Where its agents listen.",
+	"machineCount": "How many agents there are.",
+	"radio":        "As in the fleet file.",
+	"gateways":     "As in the fleet file.",
+	"clock":        "For rehearsals: fleet time reads `epoch` at the wall time `start`, and runs `speed` times as fast.",
+	"labels":       "An agent's, for `spec.machines`.",
+	"appUser":      "One user for all apps, in place of one each.",
+
+	"kubernetes.kubeconfig": "With a token or a client certificate; credential plugins are not run.\n\n" +
+		"Its current context is used, and it is read again after a failure. Its namespace is the default for objects and holds the inventories, so give all agents the same.\n\n" +
+		"Its user needs get, create, patch and delete on what apps contain and on Secrets; get, create, update and delete on ConfigMaps; and list and delete on Pods. " +
+		"For custom kinds it also needs list, and get on their definitions; to resize a StatefulSet's claims, list and patch on those.",
+	"kubernetes.registry": "The `HOST:PORT` where the agent serves images to Kubernetes.\n\n" +
+		"It is read-only, has no tags and lists nothing: it serves whoever knows a digest. Of several platforms, it serves the agent's own. " +
+		"When an app moves to another machine its pods are rolled, unless all agents have one name here that leads to the right machine.",
+	"kubernetes.listen":      "Where to listen, if that differs.",
+	"kubernetes.certificate": "The registry's PEM file. Without one, the nodes must allow plain HTTP.",
+	"kubernetes.key":         "Its key.",
+
+	"logLevel": "`debug`, `info` (the default), `warn` or `error`.",
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package offheap
-
-func useHugePages([]byte) {}

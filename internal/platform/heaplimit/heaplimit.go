@@ -1,0 +1,39 @@
+// Package heaplimit bounds the garbage in a large heap. Left alone, the collector
+// lets as much pile up as is live, which doubles the memory for a large release.
+package heaplimit
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+)
+
+// The garbage allowed is the usual up to allowance, and never under leastPercent
+// of what is live, which bounds the extra collecting.
+const (
+	allowance    = 64 << 20
+	leastPercent = 15
+)
+
+// Start bounds the garbage for good, unless GOGC says how to collect.
+func Start() {
+	if os.Getenv("GOGC") == "" {
+		started.Do(func() { adjust(struct{}{}) })
+	}
+}
+
+var started sync.Once
+
+// adjust runs again after each collection.
+func adjust(struct{}) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(percentFor(live[0].Value.Uint64()))
+	runtime.AddCleanup(new(*byte), adjust, struct{}{})
+}
+
+func percentFor(live uint64) int {
+	return int(max(100*allowance/max(live, allowance), leastPercent))
+}

@@ -1,0 +1,70 @@
+// Package lan is the seam between protocol logic and a site's local network.
+//
+// A site's three replicas keep sessions with each other, and each agent keeps
+// one with every controller. The transport dials, authenticates and watches
+// for silence, so logic above it needs no heartbeats and can sleep when idle.
+package lan
+
+import "fmt"
+
+// Replicas is the size of the ground's group, and of each cluster's.
+const Replicas = 3
+
+// MostControllers bounds a cluster's controllers, with those that stand by.
+const MostControllers = Replicas + 2
+
+// Peer is a member of the same site.
+type Peer struct {
+	Machine bool // an agent; otherwise a ground replica or a controller
+	Index   int
+}
+
+// Replica names a ground replica or a controller.
+func Replica(index int) Peer { return Peer{Index: index} }
+
+// Machine names an agent.
+func Machine(index int) Peer { return Peer{Machine: true, Index: index} }
+
+func (p Peer) String() string {
+	if p.Machine {
+		return fmt.Sprintf("machine/%d", p.Index)
+	}
+	return fmt.Sprintf("replica/%d", p.Index)
+}
+
+// Channel separates the protocols that share a session.
+type Channel uint8
+
+// The channels. Their numbers are part of the wire format.
+const (
+	Raft Channel = iota + 1
+	Custody
+	Agents
+	Controllers
+	Keepers
+	Voters
+	Files
+)
+
+// Handler hears one channel, on the node's loop.
+//
+// Between Up and Down, a peer's messages arrive once and in order. Those sent
+// near a Down may be lost. A restarted peer always causes a Down and an Up.
+type Handler interface {
+	Up(peer Peer)
+	Down(peer Peer)
+	Receive(peer Peer, message []byte)
+}
+
+// Net is a node's sessions.
+type Net interface {
+	// Handle registers a channel's handler, and posts an Up for each session
+	// that already exists.
+	Handle(channel Channel, handler Handler)
+	// Send never blocks, and drops the message if there is no session. It
+	// owns message, which may hold up to MaxMessage bytes.
+	Send(to Peer, channel Channel, message []byte)
+}
+
+// MaxMessage bounds one message.
+const MaxMessage = 16 << 20

@@ -1,0 +1,177 @@
+// Package realloop is loop.Loop in a real process.
+package realloop
+
+import (
+	"container/heap"
+	"context"
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"lodestar/internal/platform/loop"
+)
+
+// Config sets fleet time. Its zero value is the system clock.
+type Config struct {
+	// Now tells fleet time, which runs Speed times faster than the wall clock.
+	Now   func() time.Time
+	Speed float64
+	Log   *slog.Logger
+}
+
+// Loop runs callbacks on the goroutine that calls Run. Before that, the
+// goroutine that made it counts as the loop.
+type Loop struct {
+	config  Config
+	started time.Time
+	rand    *rand.Rand
+	timers  timers
+	set     uint64 // timers ever set
+
+	wake chan struct{}
+	mu   struct {
+		sync.Mutex
+		posted []func()
+	}
+}
+
+var _ loop.Loop = (*Loop)(nil)
+
+// New returns a loop that is not yet running.
+func New(config Config) *Loop {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Speed == 0 {
+		config.Speed = 1
+	}
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // it never fails
+	return &Loop{
+		config: config, started: time.Now(),
+		rand: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1),
+	}
+}
+
+// Run calls callbacks until ctx ends.
+func (l *Loop) Run(ctx context.Context) {
+	sleep := time.NewTimer(0)
+	defer sleep.Stop()
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		posted := l.mu.posted
+		l.mu.posted = nil
+		l.mu.Unlock()
+		for _, f := range posted {
+			f()
+		}
+		for now := l.Elapsed(); len(l.timers) > 0 && l.timers[0].due <= now; {
+			t := l.timers[0]
+			t.Stop()
+			t.f()
+		}
+		sleep.Stop()
+		if len(l.timers) > 0 {
+			sleep.Reset(time.Duration(float64(l.timers[0].due-l.Elapsed()) / l.config.Speed))
+		}
+		select {
+		case <-ctx.Done():
+		case <-l.wake:
+		case <-sleep.C:
+		}
+	}
+}
+
+// Now is fleet time. It may be called from any goroutine.
+func (l *Loop) Now() time.Time { return l.config.Now().UTC() }
+
+// Elapsed is fleet time since New. It may be called from any goroutine.
+func (l *Loop) Elapsed() time.Duration { return loop.Wall(l, time.Since(l.started)) }
+
+// Speed is how many times faster fleet time runs than the wall clock.
+func (l *Loop) Speed() float64 { return l.config.Speed }
+
+// Rand is seeded by the operating system.
+func (l *Loop) Rand() *rand.Rand { return l.rand }
+
+// Log is the node's logger.
+func (l *Loop) Log() *slog.Logger { return l.config.Log }
+
+// Post calls f on the loop. It never blocks.
+func (l *Loop) Post(f func()) {
+	l.mu.Lock()
+	l.mu.posted = append(l.mu.posted, f)
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Go runs work on a goroutine of its own, and then done on the loop.
+func (l *Loop) Go(work, done func()) {
+	go func() {
+		work()
+		l.Post(done)
+	}()
+}
+
+// never is longer than any process runs, and short enough not to overflow.
+const never = 100 * 365 * 24 * time.Hour
+
+// After calls f once d of fleet time has elapsed.
+func (l *Loop) After(d time.Duration, f func()) loop.Timer {
+	l.set++
+	// A timer is never due at once, or a chain of them could starve the posts.
+	t := &timer{heap: &l.timers, due: l.Elapsed() + min(max(d, 1), never), order: l.set, f: f}
+	heap.Push(&l.timers, t)
+	return t
+}
+
+type timer struct {
+	heap  *timers
+	index int // -1 once it has left the heap
+	due   time.Duration
+	order uint64
+	f     func()
+}
+
+func (t *timer) Stop() {
+	if t.index >= 0 {
+		heap.Remove(t.heap, t.index)
+	}
+}
+
+// timers is a heap, with the earliest first.
+type timers []*timer
+
+func (h *timers) Len() int { return len(*h) }
+
+func (h *timers) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return a.due < b.due || a.due == b.due && a.order < b.order
+}
+
+func (h *timers) Swap(i, j int) {
+	s := *h
+	s[i], s[j] = s[j], s[i]
+	s[i].index, s[j].index = i, j
+}
+
+func (h *timers) Push(x any) {
+	t, _ := x.(*timer)
+	t.index = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *timers) Pop() any {
+	s, last := *h, len(*h)-1
+	t := s[last]
+	s[last], t.index, *h = nil, -1, s[:last]
+	return t
+}

@@ -1,0 +1,44 @@
+package realloop_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/internal/platform/loop/looptest"
+)
+
+func TestCallbacksRunInOrderUnlessStopped(t *testing.T) {
+	l := looptest.New(t, 36000)
+	var got []string
+	note := func(s string) func() { return func() { got = append(got, s) } }
+	l.After(math.MaxInt64, note("never"))
+	l.After(time.Hour, func() {
+		if l.Elapsed() < time.Hour {
+			t.Errorf("an hour's timer ran after %v", l.Elapsed())
+		}
+		l.Go(func() {}, note("done"))
+	})
+	l.Post(note("first"))
+	l.Post(func() {
+		l.Post(note("third"))
+		note("second")()
+		l.After(0, note("stopped")).Stop()
+	})
+	l.Await(func() bool { return len(got) == 4 })
+	if want := []string{"first", "second", "third", "done"}; !slices.Equal(got, want) {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestPostsAndTimersDoNotStarveEachOther(t *testing.T) {
+	l := looptest.New(t, 1)
+	var post, tick func()
+	posts, ticks := 0, 0
+	post = func() { posts++; l.Post(post) }
+	tick = func() { ticks++; l.After(0, tick) }
+	post()
+	tick()
+	l.Await(func() bool { return posts > 100 && ticks > 100 })
+}

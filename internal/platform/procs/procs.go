@@ -1,0 +1,121 @@
+// Package procs reads the machine's processes from /proc.
+package procs
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Process is one as it was when it was read.
+type Process struct {
+	PID, Parent, Group, Session int
+	// Zombie is true once it has exited, until its parent has waited for it.
+	Zombie bool
+	// Start is in clock ticks since the boot.
+	Start int64
+	// Resident is in bytes, and counts pages that it shares with others.
+	Resident int64
+}
+
+// Find reads one process. It is false if there is none.
+func Find(pid int) (Process, bool) {
+	// Positions among the fields after the name, which may hold anything.
+	const state, parent, group, session, threads, start, resident = 0, 1, 2, 3, 17, 19, 21
+	stat := read(pid, "stat")
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	if len(fields) <= resident {
+		return Process{}, false
+	}
+	number := func(at int) int64 {
+		n, _ := strconv.ParseInt(fields[at], 10, 64) // the kernel wrote it
+		return n
+	}
+	return Process{
+		PID: pid, Parent: int(number(parent)), Group: int(number(group)), Session: int(number(session)),
+		// A first thread that has ended shows as a zombie while the others run on.
+		Zombie: fields[state] == "Z" && number(threads) <= 1,
+		Start:  number(start), Resident: number(resident) * int64(os.Getpagesize()),
+	}, true
+}
+
+// read gives nothing for a process that has ended, or that is not ours to read.
+func read(pid int, file string) []byte {
+	data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	return data
+}
+
+// Arguments include the program's name.
+func (p Process) Arguments() []string { return p.list("cmdline") }
+
+// Environment is what it started with, unless it has written over that.
+func (p Process) Environment() []string { return p.list("environ") }
+
+func (p Process) list(file string) []string {
+	return strings.Split(strings.TrimSuffix(string(read(p.PID, file)), "\x00"), "\x00")
+}
+
+// User is the real user id, or -1.
+func (p Process) User() int {
+	if uid, ok := p.field("status", "Uid:"); ok {
+		return int(uid)
+	}
+	return -1
+}
+
+// InUse is the memory that the kernel could not take back by dropping a cache.
+// Pages that processes share are divided among them.
+func (p Process) InUse() int64 {
+	anonymous, ok := p.field("smaps_rollup", "Pss_Anon:")
+	shared, _ := p.field("smaps_rollup", "Pss_Shmem:")
+	if !ok { // a process can bar others from its mappings
+		anonymous, _ = p.field("status", "RssAnon:")
+	}
+	return (anonymous + shared) << 10
+}
+
+func (p Process) field(file, name string) (value int64, ok bool) {
+	_, rest, _ := bytes.Cut(read(p.PID, file), []byte("\n"+name))
+	_, err := fmt.Sscan(string(rest), &value)
+	return value, err == nil
+}
+
+// Table is many processes.
+type Table []Process
+
+// List reads every process.
+func List() (all Table) {
+	entries, _ := os.ReadDir("/proc") // without it, there is nothing to find
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if p, ok := Find(pid); ok {
+				all = append(all, p)
+			}
+		}
+	}
+	return all
+}
+
+// Where keeps the processes that match.
+func (t Table) Where(matches func(Process) bool) Table {
+	return slices.DeleteFunc(slices.Clone(t), func(p Process) bool { return !matches(p) })
+}
+
+// Trees keeps the processes that match, and all their descendants.
+func (t Table) Trees(matches func(Process) bool) (found Table) {
+	children := map[int]Table{}
+	for _, p := range t {
+		if matches(p) {
+			found = append(found, p)
+		} else {
+			children[p.Parent] = append(children[p.Parent], p)
+		}
+	}
+	for i := 0; i < len(found); i++ {
+		found = append(found, children[found[i].PID]...)
+	}
+	return found
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/wire"
+)
+
+// A backup is backupMagic and then frames, up to one whose part is final:
+//
+//	| length: 4 bytes, big-endian | part: CBOR | SHA-256 of the last sum and the part |
+const backupMagic = "lodestar state\n"
+
+var errDamagedBackup = errors.New("the backup is damaged or cut short")
+
+func chain(previous, body []byte) []byte {
+	hash := sha256.New()
+	hash.Write(previous)
+	hash.Write(body)
+	return hash.Sum(nil)
+}
+
+// Backup writes the machines' state as of this call to w, off the loop. Call it
+// from a Barrier to include everything committed.
+func (g *Group) Backup(w io.Writer, done func(error)) {
+	keys := newDump(g.store)
+	g.backups = append(g.backups, keys)
+	frame, sum := []byte(backupMagic), []byte(nil)
+	out := part{Header: &header{Meta: g.store.meta, Last: g.store.at(g.store.Applied)}}
+	var write func()
+	write = func() {
+		out.Items, out.Final = keys.next(), keys.done()
+		var err error
+		g.loop.Go(func() {
+			body := wire.Encode(out)
+			sum = chain(sum, body)
+			_, err = w.Write(slices.Concat(binary.BigEndian.AppendUint32(frame, uint32(len(body))), body, sum))
+		}, func() {
+			if err == nil && !out.Final && !slices.Contains(g.backups, keys) {
+				err = errors.New("the replica's state was replaced during the backup")
+			}
+			if err != nil || out.Final {
+				g.backups = slices.DeleteFunc(g.backups, func(d *dump) bool { return d == keys })
+				done(err)
+				return
+			}
+			frame, out = nil, part{}
+			write()
+		})
+	}
+	write()
+}
+
+// Restore loads a backup into the empty KV of a stopped replica, and leaves it
+// to the caller to sync. The group uses it only after a Reform. Restore reads
+// no further than the backup's end.
+func Restore(kv disk.KV, backup io.Reader) error {
+	if s, err := openStore(kv); err != nil {
+		return err
+	} else if s.Identity.Lineage.Epoch != 0 {
+		return errors.New("the replica already has state; restore into an empty data directory")
+	}
+	magic := make([]byte, len(backupMagic))
+	if _, err := io.ReadFull(backup, magic); err != nil || string(magic) != backupMagic {
+		return errors.New("this is not a Lodestar backup")
+	}
+	var leftovers disk.Batch // of a restore that failed
+	kv.Scan(statePrefix, func(key string, _ []byte) bool {
+		leftovers.Delete(key)
+		return true
+	})
+	kv.Write(&leftovers)
+
+	restored := emptyMeta()
+	restored.Slot++
+	for sum := []byte(nil); ; {
+		var in part
+		var err error
+		first := sum == nil
+		if in, sum, err = readFrame(backup, sum); err != nil {
+			return err
+		}
+		if first != (in.Header != nil) {
+			return errDamagedBackup
+		}
+		if h := in.Header; first {
+			if err := checkVersion("the backup", h.Meta.Version); err != nil {
+				return err
+			}
+			restored.Identity.Lineage.Epoch, restored.Term = h.Meta.Identity.Lineage.Epoch, h.Meta.Term
+			restored.Base, restored.Applied, restored.AppliedEpoch = h.Last, h.Last.Index, h.Meta.AppliedEpoch
+		}
+		var b disk.Batch
+		setItems(&b, restored.Slot, in.Items)
+		if in.Final {
+			b.Set(MetaKey, wire.Encode(restored))
+		}
+		kv.Write(&b)
+		if in.Final {
+			return nil
+		}
+	}
+}
+
+func readFrame(r io.Reader, previous []byte) (in part, sum []byte, err error) {
+	var length uint32
+	if err := binary.Read(r, binary.BigEndian, &length); err != nil {
+		return in, nil, fmt.Errorf("%w: %w", errDamagedBackup, err)
+	}
+	if length > lan.MaxMessage {
+		return in, nil, errDamagedBackup
+	}
+	frame := make([]byte, length+sha256.Size)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return in, nil, fmt.Errorf("%w: %w", errDamagedBackup, err)
+	}
+	body, sum := frame[:length], frame[length:]
+	if !bytes.Equal(sum, chain(previous, body)) {
+		return in, nil, errDamagedBackup
+	}
+	in, err = wire.Decode[part](body)
+	return in, sum, err
+}

@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+)
+
+// stallAfter is how long a sync may take before the disk counts as stalled.
+// Like every duration in this package, it is wall time.
+const stallAfter = 1500 * time.Millisecond
+
+// Config is what a replica runs on. It uses the keys under "replica/".
+type Config struct {
+	Loop  loop.Loop
+	KV    disk.KV
+	Net   lan.Net
+	Index int // 0, 1 or 2
+}
+
+// Group is one replica's part in the group.
+//
+// Events only record what happened and call wake. One step then draws all the
+// consequences, so that whatever arrives together shares a write and a sync.
+type Group struct {
+	loop  loop.Loop
+	kv    disk.KV
+	net   lan.Net
+	log   *slog.Logger
+	index int
+
+	store   *store
+	spaces  []*space
+	peers   []*peer
+	backups []*dump
+
+	joining
+	consensus
+	requests
+
+	started, awake bool
+	syncs          int // under way
+	stall          *loop.Alarm
+	stalled        bool
+	stalledAt      time.Duration
+	// slow is set if the disk's last stall ended by itself within reformPatience.
+	slow  bool
+	leave *loop.Alarm
+
+	watchers []func(Status)
+	watched  Status
+}
+
+// New reads the replica's disk. It fails on a format from the future.
+func New(config Config) (*Group, error) {
+	s, err := openStore(config.KV)
+	if err != nil {
+		return nil, fmt.Errorf("opening the replicated log: %w", err)
+	}
+	g := &Group{
+		loop: config.Loop, kv: config.KV, net: config.Net, index: config.Index,
+		log: config.Loop.Log(), store: s,
+	}
+	for index := range lan.Replicas {
+		if index != g.index {
+			g.peers = append(g.peers, &peer{index: index})
+		}
+	}
+	g.durable = s.Identity
+	g.proposer = g.loop.Rand().Uint64()
+	g.stall = loop.NewAlarm(g.loop, func() {
+		g.log.Warn("the disk accepts no writes; it may be full")
+		if !g.stalled {
+			g.stalled, g.stalledAt = true, g.loop.Elapsed()
+		}
+		g.wake()
+	})
+	g.leave = loop.NewAlarm(g.loop, g.wake)
+	g.lapse = loop.NewAlarm(g.loop, g.reformLapsed)
+	g.election = loop.NewAlarm(g.loop, g.campaign)
+	g.nudge = loop.NewAlarm(g.loop, g.heartbeat)
+	g.expiry = loop.NewAlarm(g.loop, g.expire)
+	return g, nil
+}
+
+// Register adds a machine, before Start, and returns its key space.
+func (g *Group) Register(tag Tag, machine Machine) disk.Reader {
+	taken := slices.ContainsFunc(g.spaces, func(s *space) bool { return s.tag == tag })
+	if g.started || taken || tag == "" || strings.Contains(string(tag), "/") {
+		panic(fmt.Sprintf("replica: cannot register %q", tag))
+	}
+	s := &space{store: g.store, tag: tag, machine: machine, changed: map[string]disk.Change{}}
+	s.locate()
+	g.spaces = append(g.spaces, s)
+	return s
+}
+
+func (g *Group) space(tag Tag) *space {
+	for _, s := range g.spaces {
+		if s.tag == tag {
+			return s
+		}
+	}
+	// Skipping the command would leave this replica different from the others.
+	panic(fmt.Sprintf("replica: this program has no state machine %q", tag))
+}
+
+// Start loads the machines, before it returns, and begins to read the peers.
+func (g *Group) Start() {
+	g.started = true
+	g.load()
+	g.net.Handle(lan.Raft, handler{g})
+	g.wake()
+}
+
+func (g *Group) load() {
+	for _, s := range g.spaces {
+		s.locate()
+	}
+	for _, s := range g.spaces {
+		s.machine.Load(s)
+	}
+	g.sweep(statePrefix)
+}
+
+// Status is the replica's present view.
+func (g *Group) Status() Status {
+	s := Status{
+		Leader: NoLeader, Stalled: g.stalled,
+		Epoch: g.store.AppliedEpoch, Term: g.store.Term, Applied: g.store.Applied,
+		HighestEpoch: g.highestEpoch(),
+	}
+	count := func(i identity) {
+		if i.Members != 0 && i.Lineage.Epoch == s.HighestEpoch {
+			s.Holders++
+		}
+	}
+	count(g.store.Identity)
+	for _, p := range g.peers {
+		if p.heard != nil {
+			s.Connected++
+			count(p.heard.Identity)
+		}
+	}
+	switch {
+	case g.node != nil:
+		s.Phase, s.Leader = Running, g.route.leader()
+		s.Leading = s.Leader == g.index && g.store.at(s.Applied).Term == s.Term
+	case g.fetch != nil || g.admitting:
+		s.Phase = CatchingUp
+	default:
+		for _, p := range g.peers {
+			if g.awaited.has(p.index) {
+				s.WaitingFor = append(s.WaitingFor, p.index)
+			}
+		}
+	}
+	return s
+}
+
+// Watch calls watcher soon, and after each change of Status other than in its counts.
+func (g *Group) Watch(watcher func(Status)) {
+	g.watchers = append(g.watchers, watcher)
+	g.loop.Post(func() { watcher(g.Status()) })
+}
+
+func (g *Group) wake() {
+	if g.started && !g.awake {
+		g.awake = true
+		g.loop.Post(g.step)
+	}
+}
+
+func (g *Group) step() {
+	g.awake = false
+	g.join()
+	g.follow()
+	g.submit()
+	g.advance()
+	g.announce()
+	g.transmit()
+	g.answerBarriers()
+	g.notify()
+}
+
+func (g *Group) notify() {
+	status := g.Status()
+	g.watched.Applied, g.watched.Connected, g.watched.Holders = status.Applied, status.Connected, status.Holders
+	if reflect.DeepEqual(status, g.watched) {
+		return
+	}
+	g.watched = status
+	g.log.Info("replica group", "phase", status.Phase, "waitingFor", status.WaitingFor,
+		"leader", status.Leader, "epoch", status.Epoch, "term", status.Term, "applied", status.Applied)
+	for _, watcher := range g.watchers {
+		watcher(status)
+	}
+}
+
+// sync is KV.Sync, watched for a stall.
+func (g *Group) sync(done func()) {
+	g.syncs++
+	g.stall.Within(g.wall(stallAfter))
+	g.kv.Sync(func() {
+		if g.stalled {
+			g.slow = g.loop.Elapsed()-g.stalledAt < g.wall(reformPatience)
+		}
+		g.stalled = false
+		g.stall.Stop()
+		if g.syncs--; g.syncs > 0 {
+			g.stall.Within(g.wall(stallAfter))
+		}
+		done()
+		g.wake()
+	})
+}
+
+func (g *Group) wall(d time.Duration) time.Duration { return loop.Wall(g.loop, d) }

@@ -1,0 +1,146 @@
+package keys
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+)
+
+// A site's encryption key is its signing key, taken as an X25519 key (RFC 7748,
+// section 4.1). So every charter has it already, and keyVersion replaces it.
+
+func encryptionKey(seed [32]byte) *ecdh.PrivateKey {
+	scalar := sha512.Sum512(seed[:])
+	return exchangeKey([32]byte(scalar[:32]))
+}
+
+func encryptionPublic(signing [32]byte) (*ecdh.PublicKey, error) {
+	point, err := new(edwards25519.Point).SetBytes(signing[:])
+	if err != nil {
+		return nil, err
+	}
+	return ecdh.X25519().NewPublicKey(point.BytesMontgomery())
+}
+
+// Level is this site's, by the adopted charter.
+func (r *Ring) Level() level.Level { return r.known.Load().members[r.private.Node].Level }
+
+// Encrypts reports whether the levels of this site and another allow encryption.
+func (r *Ring) Encrypts(peer contact.Node) bool {
+	members := r.known.Load().members
+	return min(members[r.private.Node].Level, members[peer].Level) >= level.Second
+}
+
+// pairKey is what two sites encrypt under. Its IV is a MAC of the message, as in
+// SIV, so no nonce is stored that an old or empty disk could repeat.
+type pairKey struct {
+	mac   [32]byte
+	block cipher.Block
+}
+
+// pairing names a pairKey by the other site, and the version of this one's key.
+type pairing struct {
+	peer    contact.Node
+	version int
+}
+
+func (r *Ring) pairKey(known *directory, p pairing) (*pairKey, error) {
+	if key, ok := known.pairKeys.Load(p); ok {
+		return key.(*pairKey), nil
+	}
+	member, err := known.member(p.peer)
+	if err != nil {
+		return nil, err
+	}
+	public, err := encryptionPublic(member.Keys.Signing)
+	if err != nil {
+		return nil, err
+	}
+	shared, err := encryptionKey(r.private.Signing[p.version]).ECDH(public)
+	if err != nil {
+		return nil, err
+	}
+	low, high := min(p.peer, r.private.Node), max(p.peer, r.private.Node)
+	secret := expand(shared, "notice cipher", low, high)
+	key := &pairKey{mac: expand(shared, "notice mac", low, high), block: must(aes.NewCipher(secret[:]))}
+	known.pairKeys.Store(p, key)
+	return key, nil
+}
+
+func (k *pairKey) iv(context, plain []byte) []byte {
+	return mac(k.mac, binary.BigEndian.AppendUint32(nil, uint32(len(context))), context, plain)[:aes.BlockSize]
+}
+
+func mac(key [32]byte, parts ...[]byte) []byte {
+	sum := hmac.New(sha256.New, key[:])
+	for _, part := range parts {
+		sum.Write(part)
+	}
+	return sum.Sum(nil)
+}
+
+// Encrypt makes plain readable only by this site and one other, and only with
+// the same context. It adds 16 bytes.
+func (r *Ring) Encrypt(peer contact.Node, context, plain []byte) ([]byte, error) {
+	known := r.known.Load()
+	key, err := r.pairKey(known, pairing{peer, known.version})
+	if err != nil {
+		return nil, err
+	}
+	out := slices.Concat(key.iv(context, plain), plain)
+	cipher.NewCTR(key.block, out[:aes.BlockSize]).XORKeyStream(out[aes.BlockSize:], plain)
+	return out, nil
+}
+
+// Decrypt reverses the other site's Encrypt. It tries each of this site's keys,
+// since the other may not have heard of the newest.
+func (r *Ring) Decrypt(peer contact.Node, context, encrypted []byte) ([]byte, error) {
+	if len(encrypted) < aes.BlockSize {
+		return nil, errors.New("the ciphertext is cut short")
+	}
+	known, iv, plain := r.known.Load(), encrypted[:aes.BlockSize], make([]byte, len(encrypted)-aes.BlockSize)
+	for version := range slices.Backward(r.private.Signing) {
+		key, err := r.pairKey(known, pairing{peer, version})
+		if err != nil {
+			return nil, err
+		}
+		if cipher.NewCTR(key.block, iv).XORKeyStream(plain, encrypted[aes.BlockSize:]); hmac.Equal(key.iv(context, plain), iv) {
+			return plain, nil
+		}
+	}
+	return nil, fmt.Errorf("node %d encrypted it with a key that has been replaced, or to one that is not in this node's keys file", peer)
+}
+
+// Alias stands for a name where relays must tell names apart. Only this site
+// can make it. It outlasts a change of keys, which would otherwise move every
+// notice to a new slot.
+func (r *Ring) Alias(name string) string {
+	return base64.RawURLEncoding.EncodeToString(mac(r.aliasKey, []byte(name))[:9])
+}
+
+// Fingerprint is a hash that only this site can make. It outlasts a change of keys.
+func (r *Ring) Fingerprint(data []byte) digest.Short {
+	return digest.Sum(mac(expand(r.private.Exchange[:], "fingerprint"), data)).Short()
+}
+
+// PatchKey is the key for a patch with this hash. Every ground replica derives
+// the same one, so equal patches stay equal pieces, and no key serves two.
+func (r *Ring) PatchKey(plain digest.Sum) message.PatchKey {
+	key := expand(r.private.Signing[r.known.Load().version][:], "patch", plain)
+	return message.PatchKey(key[:len(message.PatchKey{})])
+}

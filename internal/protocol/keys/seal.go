@@ -1,0 +1,56 @@
+package keys
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/level"
+)
+
+// Seal encrypts a secret so that only one site can read it, and only under the
+// same label. Its output is random, so it is no part of a replicated command's effect.
+//
+// At the first level it uses the site's exchange key, which is never replaced.
+func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error) {
+	member, err := r.known.Load().member(to)
+	if err != nil {
+		return nil, err
+	}
+	var public *ecdh.PublicKey
+	if member.Level >= level.Second {
+		public, err = encryptionPublic(member.Keys.Signing)
+	} else {
+		public, err = ecdh.X25519().NewPublicKey(member.Keys.Exchange[:])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return hpke.Seal(must(hpke.NewDHKEMPublicKey(public)), hpke.HKDFSHA256(), hpke.AES256GCM(), sealInfo(label), secret)
+}
+
+// Unseal reads what Seal made for this site.
+func (r *Ring) Unseal(label string, sealed []byte) ([]byte, error) {
+	return r.private.Unseal(label, sealed)
+}
+
+// Unseal reads what Ring.Seal made for this site, to any key that it has had.
+func (p Private) Unseal(label string, sealed []byte) ([]byte, error) {
+	open := func(key *ecdh.PrivateKey) ([]byte, error) {
+		return hpke.Open(must(hpke.NewDHKEMPrivateKey(key)), hpke.HKDFSHA256(), hpke.AES256GCM(), sealInfo(label), sealed)
+	}
+	for _, seed := range slices.Backward(p.Signing) {
+		if secret, err := open(encryptionKey(seed)); err == nil {
+			return secret, nil
+		}
+	}
+	secret, err := open(exchangeKey(p.Exchange))
+	if err != nil {
+		return nil, fmt.Errorf("the secret %q is damaged, or was sealed to a key that is not in this node's keys file: %w", label, err)
+	}
+	return secret, nil
+}
+
+func sealInfo(label string) []byte { return []byte("lodestar secret 1 " + label) }

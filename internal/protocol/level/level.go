@@ -1,0 +1,28 @@
+// Package level numbers the sets of formats that a site reads and writes.
+//
+// A node skips fields that it does not know, so it would misread, without a
+// word, whatever needs a higher level than its own. A site's level is raised
+// only once all its nodes have it, and until then the site can go back.
+package level
+
+import "strconv"
+
+// Level is a set of formats. Each includes those below it.
+type Level uint8
+
+// The levels. Their numbers are part of the wire format.
+const (
+	// First is release 7496711, which names no level.
+	First Level = iota
+	// Second adds encryption, patch format 2 and the spec fields that came with them.
+	Second
+
+	// Top is the highest that this program has.
+	Top = Second
+)
+
+// String counts from 1, as users do.
+func (l Level) String() string { return strconv.Itoa(l.Number()) }
+
+// Number is the level as users see it.
+func (l Level) Number() int { return int(l) + 1 }

@@ -1,0 +1,134 @@
+package message
+
+import (
+	"encoding/json"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
+)
+
+// Role is what a site does.
+type Role uint8
+
+// The roles. Only relays forward.
+const (
+	Ground Role = iota + 1
+	Relay
+	Cluster
+)
+
+func (r Role) String() string { return name(r, "unknown", "ground", "relay", "cluster") }
+
+// Charter is what every node knows of the fleet: who is in it, their keys, and
+// when they can talk. Nodes start with one, and the ground sends newer ones.
+type Charter struct {
+	Version uint64   `cbor:"1,keyasint"`
+	Members []Member `cbor:"2,keyasint"`
+	// Plan is a contact plan in its wire form.
+	Plan []byte `cbor:"3,keyasint"`
+	// Retired are the numbers of former sites, in order. Keys follow the number,
+	// so none is ever given to another.
+	Retired []contact.Node `cbor:"46,keyasint,omitempty"`
+}
+
+// Member is one site.
+type Member struct {
+	Node contact.Node `cbor:"1,keyasint"`
+	Name string       `cbor:"2,keyasint"`
+	Role Role         `cbor:"3,keyasint"`
+	// Storage is how many bytes of disk a relay may use.
+	Storage int64      `cbor:"4,keyasint,omitempty"`
+	Keys    PublicKeys `cbor:"5,keyasint,omitzero"`
+	// Addresses are where the site takes datagrams from those with no radio.
+	Addresses []string `cbor:"6,keyasint,omitempty"`
+	// Machines is set once a cluster's count has changed since its installation.
+	Machines int `cbor:"7,keyasint,omitempty"`
+	// Level says which formats the site is sent, and may write. It never falls.
+	Level level.Level `cbor:"21,keyasint,omitempty"`
+}
+
+// PublicKeys are a site's.
+type PublicKeys struct {
+	// Version counts the site's signing keys, from 0.
+	Version uint32 `cbor:"1,keyasint,omitempty"`
+	// Signing is an Ed25519 key, and Exchange an X25519 key.
+	Signing  [32]byte `cbor:"2,keyasint"`
+	Exchange [32]byte `cbor:"3,keyasint"`
+	// Endorsement is the fleet authority's signature on the ground's keys. It
+	// lets a node accept them however many versions it has missed.
+	Endorsement []byte `cbor:"4,keyasint,omitempty"`
+}
+
+// Member finds a site by its node number.
+func (c Charter) Member(node contact.Node) (Member, bool) {
+	for _, member := range c.Members {
+		if member.Node == node {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// Level is a site's, and the first for a node that is not a member.
+func (c Charter) Level(node contact.Node) level.Level {
+	member, _ := c.Member(node)
+	return member.Level
+}
+
+// KeepLevels gives the members the levels that an earlier charter has for them,
+// since only an administrator's command raises one. No new site is above the ground.
+func (c Charter) KeepLevels(earlier Charter) {
+	levels := make(map[contact.Node]level.Level, len(earlier.Members))
+	for _, member := range earlier.Members {
+		levels[member.Node] = member.Level
+	}
+	ground := earlier.Ground().Level
+	for i, member := range c.Members {
+		kept, known := levels[member.Node]
+		if !known {
+			kept = min(member.Level, ground)
+		}
+		c.Members[i].Level = kept
+	}
+}
+
+// Ground is the ground's entry, or the zero Member if there is none.
+func (c Charter) Ground() Member {
+	for _, member := range c.Members {
+		if member.Role == Ground {
+			return member
+		}
+	}
+	return Member{}
+}
+
+// AsStrictAs is the charter with every retirement and replaced key of an earlier
+// one. A ground that was restored from a backup may have forgotten them.
+func (c Charter) AsStrictAs(earlier Charter) Charter {
+	c.Retired = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Retired, earlier.Retired))))
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m Member) bool { return slices.Contains(earlier.Retired, m.Node) })
+	for _, was := range earlier.Members {
+		if was.Keys.Version == 0 {
+			continue
+		}
+		if at := slices.IndexFunc(c.Members, func(m Member) bool { return m.Node == was.Node }); at >= 0 && c.Members[at].Keys.Version < was.Keys.Version {
+			c.Members[at].Keys = was.Keys
+		}
+	}
+	return c
+}
+
+// Fingerprint names what `fleet apply` can change, of a fleet and its charter.
+func (c Charter) Fingerprint(fleet spec.Fleet) digest.Short {
+	// As the API carries it. No fleet fails to encode.
+	text, _ := json.Marshal(fleet)
+	var addresses []string
+	for _, member := range c.Members {
+		addresses = append(addresses, member.Addresses...)
+	}
+	return digest.Of(wire.Encode([]any{text, addresses})).Short()
+}

@@ -1,0 +1,58 @@
+package message
+
+import "lodestar/internal/content/digest"
+
+// EpochRequest is posted by a controller whose cluster cannot go on by itself, as when
+// too many of its keepers have lost their disks. Its key is made from its Nonce,
+// since a wiped cluster's stamps start again.
+type EpochRequest struct {
+	// Nonce is drawn when the controller starts to request an epoch.
+	Nonce uint64 `cbor:"1,keyasint"`
+	// Epoch is the highest that the controllers in reach hold; 0 if all are empty.
+	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// Report is fresh on machines and health, but its generations may be old,
+	// and it may leave out releases that are held.
+	Report Report `cbor:"3,keyasint"`
+}
+
+// Epoch answers an EpochRequest, under the empty key. The cluster ignores it if it has
+// recovered by itself meanwhile, so the ground goes on accepting reports of the
+// old epoch until it has one of the new. That one may lack intents and
+// releases, which the ground then sends again.
+type Epoch struct {
+	// Nonce is the epoch request's, so that replaying an old answer does nothing.
+	Nonce uint64 `cbor:"1,keyasint"`
+	// Epoch is above the epoch request's, and above any issued to this cluster before.
+	Epoch uint64 `cbor:"2,keyasint"`
+	// Floors has every app that the cluster was ever sent.
+	Floors []Floor `cbor:"3,keyasint,omitempty"`
+	// Request is the highest ID that the cluster was sent. No restart at or
+	// below it is done, since it may have been already.
+	Request uint64 `cbor:"4,keyasint,omitempty"`
+	// Keepers is the last roster that the cluster reported.
+	Keepers Keepers `cbor:"30,keyasint,omitzero"`
+	// Public sends it in the clear, to a controller that is below its site's level.
+	Public bool `cbor:"21,keyasint,omitempty"`
+}
+
+// Floor bounds what a cluster may have done with an app, and forgotten.
+type Floor struct {
+	App string `cbor:"1,keyasint"`
+	// Generation is the newest that was saved for this cluster. Its hook does
+	// not run, and no older generation begins.
+	Generation uint64 `cbor:"2,keyasint"`
+	// Reported is the newest generation that the ground has seen begin there.
+	// Settled is the newest that it saw run, fail or be removed.
+	Reported uint64 `cbor:"3,keyasint,omitempty"`
+	Settled  uint64 `cbor:"4,keyasint,omitempty"`
+	// Good is the last intent that the ground saw running there, for a cluster
+	// whose machines have forgotten it too. Large ones may be left out.
+	Good *Intent `cbor:"5,keyasint,omitempty"`
+	// Purge is the last that the ground saw begin there. A machine that was away may
+	// still have older data.
+	Purge uint64 `cbor:"30,keyasint,omitempty"`
+	// A relay is also told how Settled ended, and its Intent.Hash.
+	State  State        `cbor:"80,keyasint,omitempty"`
+	Note   string       `cbor:"81,keyasint,omitempty"`
+	Intent digest.Short `cbor:"82,keyasint,omitempty"`
+}

@@ -1,0 +1,50 @@
+package message
+
+import (
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
+)
+
+// Intent is an app's whole desired state on one cluster.
+type Intent struct {
+	App        string `cbor:"1,keyasint"`
+	Generation uint64 `cbor:"2,keyasint"`
+	// Release is zero for a removal, and for a rollback to the last good one.
+	Release digest.Sum `cbor:"3,keyasint,omitzero"`
+	Spec    spec.App   `cbor:"4,keyasint,omitzero"`
+	// Required generations are never skipped.
+	Required bool `cbor:"5,keyasint,omitempty"`
+	// After is this cluster's last required generation before this one, which
+	// must settle first. It is zero if there is none, or it was abandoned.
+	After uint64 `cbor:"6,keyasint,omitempty"`
+	// Keep lists the other releases that the cluster must not delete.
+	Keep     []digest.Short `cbor:"7,keyasint,omitempty"`
+	Rollback bool           `cbor:"8,keyasint,omitempty"`
+	LastGood bool           `cbor:"9,keyasint,omitempty"`
+	Remove   bool           `cbor:"10,keyasint,omitempty"`
+	Purge    bool           `cbor:"11,keyasint,omitempty"`
+	// Revision orders the postings of one generation. A higher one replaces a
+	// lower one that has not begun.
+	Revision uint32 `cbor:"12,keyasint,omitempty"`
+	// Paused stages the release without beginning. NotBefore does so until a
+	// time, in Unix seconds. Older generations go on meanwhile.
+	Paused    bool  `cbor:"13,keyasint,omitempty"`
+	NotBefore int64 `cbor:"14,keyasint,omitempty"`
+	// Size is the release's, for a relay, which must set storage aside for it.
+	Size int64 `cbor:"20,keyasint,omitempty"`
+	// LastPurge is the last purge before this generation that the ground has
+	// released and not seen done. So no order of arrival can skip it.
+	LastPurge uint64 `cbor:"30,keyasint,omitempty"`
+	// Purged is the last that the ground has seen done. A cluster may forget that,
+	// while a machine that was away still has the data.
+	Purged uint64 `cbor:"31,keyasint,omitempty"`
+	Wave   Wave   `cbor:"85,keyasint,omitzero"`
+}
+
+// Hash tells apart two intents with one number, as a restored ground could
+// make. It covers only what never changes between postings of an intent, and has
+// 28 bits, which every report repeats for every app.
+func (i Intent) Hash() digest.Short {
+	return digest.Of(wire.Encode([]any{i.App, i.Generation, i.Release, i.Remove, i.LastGood, i.Spec.Command, i.Spec.Env})).Short() >> 36
+}

@@ -1,0 +1,260 @@
+package message
+
+import (
+	"cmp"
+	"fmt"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
+)
+
+// Report is a cluster's whole status, posted under the empty key. It lists
+// every app that the cluster knows, so each report stands alone.
+type Report struct {
+	// Epoch and Index place the report in the cluster's log. Between reports
+	// that tie, the notice's stamp decides.
+	Epoch uint64 `cbor:"1,keyasint,omitempty"`
+	Index uint64 `cbor:"2,keyasint,omitempty"`
+	// Confirmed is the highest Index, of this epoch, whose outcomes a receipt has made the cluster drop.
+	Confirmed uint64 `cbor:"19,keyasint,omitempty"`
+	// Time is when it was observed, in Unix seconds. It orders nothing.
+	Time int64 `cbor:"3,keyasint,omitempty"`
+	// Apps are in order of name. A removed app stays listed.
+	Apps []AppStatus `cbor:"-"`
+	// Held lists the releases that are whole on a controller and being kept.
+	Held []digest.Short `cbor:"-"`
+	// Damage is what the cluster could not repair from its own copies.
+	Damage []Damage `cbor:"6,keyasint,omitempty"`
+	// Machines counts the cluster's machines. Down lists those out of reach.
+	Machines int    `cbor:"7,keyasint,omitempty"`
+	Down     Bitmap `cbor:"8,keyasint,omitempty"`
+	// ControllersDown lists the controllers out of the reporter's reach.
+	ControllersDown Bitmap `cbor:"9,keyasint,omitempty"`
+	// PatchFormat is the newest patch format that the cluster reads.
+	PatchFormat uint8 `cbor:"10,keyasint,omitempty"`
+	// Logs lists the IDs of the logs that no Receipt has confirmed.
+	Logs []uint32 `cbor:"11,keyasint,omitempty"`
+	// Heard is the highest ground epoch that the reporter has had a notice of.
+	Heard uint64 `cbor:"12,keyasint,omitempty"`
+	// Answers lists the IDs of the answers that no Receipt has confirmed.
+	Answers []uint64 `cbor:"13,keyasint,omitempty"`
+	// Drained and Retired machines are given no instances.
+	Drained Bitmap `cbor:"14,keyasint,omitempty"`
+	Retired Bitmap `cbor:"15,keyasint,omitempty"`
+	// Hold is the crew's reason, while they hold every app.
+	Hold string `cbor:"16,keyasint,omitempty"`
+	// Keepers is the cluster's roster, which the ground hands back if all forget it.
+	Keepers Keepers `cbor:"17,keyasint,omitzero"`
+	// Architectures are those of the machines that have answered.
+	Architectures spec.Architectures `cbor:"18,keyasint,omitempty"`
+	// Problems are those of the whole cluster, in words: why nothing may start,
+	// a keeper that cannot write, two computers with one identity.
+	Problems []string `cbor:"31,keyasint,omitempty"`
+	// Override is the crew's last, until a Receipt confirms it.
+	Override Override `cbor:"32,keyasint,omitzero"`
+	// Nonce asks the ground for an Epoch with what it knows of a relay's upgrades.
+	Nonce uint64 `cbor:"80,keyasint,omitempty"`
+	// Version is that of the reporter's program.
+	Version string `cbor:"20,keyasint,omitempty"`
+	// Level is the highest that every node of the site has, its agents too.
+	Level level.Level `cbor:"21,keyasint,omitempty"`
+	// Keys counts the signing keys that the reporter holds, those not yet in use too.
+	Keys uint32 `cbor:"40,keyasint,omitempty"`
+}
+
+// Keepers names the nodes whose disks hold what a cluster has done.
+type Keepers struct {
+	// Number orders a cluster's rosters. It is 0 if there is none.
+	Number      uint64 `cbor:"1,keyasint,omitempty"`
+	Controllers Bitmap `cbor:"2,keyasint,omitempty"`
+	Machines    Bitmap `cbor:"3,keyasint,omitempty"`
+}
+
+// Override is the crew's word that a cluster shall go on without the keepers
+// that it waits for.
+type Override struct {
+	// Time is in Unix seconds.
+	Time   int64  `cbor:"1,keyasint"`
+	Reason string `cbor:"2,keyasint,omitempty"`
+}
+
+// Compare orders one cluster's reports, oldest first.
+func (r Report) Compare(other Report) int {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Index, other.Index))
+}
+
+// AppStatus is one app on one cluster.
+type AppStatus struct {
+	App string `cbor:"1,keyasint"`
+	// Generation is the newest that has begun, or 0 if all are still Waiting.
+	Generation uint64 `cbor:"2,keyasint,omitempty"`
+	// Intent is that generation's Intent.Hash.
+	Intent digest.Short `cbor:"3,keyasint,omitempty"`
+	State  State        `cbor:"4,keyasint,omitempty"`
+	// Release is what the instances run or are moving to. After a revert it is
+	// the last good one, and 0 if nothing should run.
+	Release  digest.Short `cbor:"5,keyasint,omitempty"`
+	Healthy  int          `cbor:"6,keyasint,omitempty"`
+	Replicas int          `cbor:"7,keyasint,omitempty"`
+	// Waiting lists the newer generations that have arrived, oldest first.
+	Waiting []Waiting `cbor:"8,keyasint,omitempty"`
+	// Outcomes lists all that no Receipt has confirmed, oldest first. So a
+	// generation below Generation that never had one arrived too late, or not
+	// at all, and was superseded.
+	Outcomes []Outcome `cbor:"9,keyasint,omitempty"`
+	// Note says what its rollout is stuck on, or why replicas are missing.
+	Note string `cbor:"10,keyasint,omitempty"`
+	// Runs is a scheduled job's.
+	Runs Runs `cbor:"80,keyasint,omitzero"`
+	// Hold is the crew's reason, while they hold this app.
+	Hold string `cbor:"11,keyasint,omitempty"`
+	// Old counts the healthy instances of other releases or specs, during a rollout.
+	Old int `cbor:"30,keyasint,omitempty"`
+	// Stuck is true if the rollout cannot go on by itself. Note says why.
+	Stuck bool `cbor:"31,keyasint,omitempty"`
+}
+
+// State is how far a generation has come.
+type State uint8
+
+// The states. Their numbers are part of the wire format. Only an Outcome can
+// be Superseded.
+const (
+	RollingOut State = iota + 1
+	Running
+	Failed
+	Removed
+	Superseded
+)
+
+// Settled reports whether the generation has an outcome.
+func (s State) Settled() bool { return s > RollingOut }
+
+func (s State) String() string {
+	return name(s, "unknown", "rolling-out", "running", "failed", "removed", "superseded")
+}
+
+// Waiting is a generation that has arrived and not begun.
+type Waiting struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Reason     Reason `cbor:"2,keyasint,omitempty"`
+	// Percent is how much of the app's patches has arrived, for ForRelease.
+	Percent  uint8  `cbor:"3,keyasint,omitempty"`
+	Revision uint32 `cbor:"4,keyasint,omitempty"`
+	// Intent is its Intent.Hash. Only the newest few have one.
+	Intent digest.Short `cbor:"5,keyasint,omitempty"`
+}
+
+// Is reports whether what waits may be the intent with some hash.
+func (w Waiting) Is(intent digest.Short) bool { return w.Intent == 0 || w.Intent == intent }
+
+// Reason is what a generation waits for.
+type Reason uint8
+
+// The reasons. Their numbers are part of the wire format.
+const (
+	ForRelease Reason = iota
+	ForRequired
+	ForRollout
+	ForHook
+	ForDecision
+	ForResume
+	ForTime
+	ForCrew
+	ForNeed
+)
+
+func (r Reason) String() string {
+	return name(r,
+		"its release has not all arrived",
+		"an earlier required generation must settle first",
+		"the rollout before it is finishing",
+		"the machine that ran an earlier hook has not confirmed that it is over",
+		"the outcome of a required generation was lost; rollback --abandon waives it",
+		"it is staged, and paused",
+		"it is staged, and its time has not come",
+		"the crew has put it on hold",
+		"an app that it needs has not reached its generation")
+}
+
+// Outcome is how one generation ended. The crew's revert turns one that was
+// Running into Failed.
+type Outcome struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	State      State  `cbor:"2,keyasint"`
+	// Time is when, in Unix seconds.
+	Time int64 `cbor:"3,keyasint,omitempty"`
+	// Note says why it failed, or that its hook's outcome is unknown.
+	Note string `cbor:"4,keyasint,omitempty"`
+	// Intent is its Intent.Hash, unless it was superseded or the status names it anyway.
+	Intent digest.Short `cbor:"5,keyasint,omitempty"`
+}
+
+func name[T ~uint8](value T, names ...string) string {
+	if int(value) < len(names) {
+		return names[value]
+	}
+	return fmt.Sprintf("unknown (%d)", uint8(value))
+}
+
+// Bitmap is a set of small numbers, a bit for each.
+type Bitmap []byte
+
+// Add puts a number in the set.
+func (b *Bitmap) Add(number int) {
+	for len(*b) <= number/8 {
+		*b = append(*b, 0)
+	}
+	(*b)[number/8] |= 1 << (number % 8)
+}
+
+// Has reports whether a number is in the set.
+func (b Bitmap) Has(number int) bool {
+	return number/8 < len(b) && b[number/8]&(1<<(number%8)) != 0
+}
+
+// Members lists the set's numbers, in order.
+func (b Bitmap) Members() (numbers []int) {
+	for number := range 8 * len(b) {
+		if b.Has(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// Log is the end of what an instance or a hook printed. Each has its own key,
+// and is posted until a Receipt lists its ID.
+type Log struct {
+	ID         uint32 `cbor:"1,keyasint"`
+	App        string `cbor:"2,keyasint"`
+	Generation uint64 `cbor:"3,keyasint,omitempty"`
+	Machine    int    `cbor:"4,keyasint,omitempty"`
+	// Tail is the app's own bytes. They need not be text.
+	Tail []byte `cbor:"5,keyasint,omitempty"`
+	// Dropped counts the lines before Tail.
+	Dropped int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Receipt tells a cluster what the ground has stored. The ground posts one,
+// under the empty key, while the newest report lists anything to confirm.
+type Receipt struct {
+	// Epoch and Index are that report's. They confirm its outcomes.
+	Epoch uint64 `cbor:"1,keyasint,omitempty"`
+	Index uint64 `cbor:"2,keyasint,omitempty"`
+	// Logs are those of the report's Logs that have arrived.
+	Logs []uint32 `cbor:"3,keyasint,omitempty"`
+	// Answers are those of the report's Answers that have arrived.
+	Answers []uint64 `cbor:"4,keyasint,omitempty"`
+	// Term is that of the report's stamp. A cluster that has not reached it learns
+	// that a copy of its controllers has spoken for it.
+	Term uint64 `cbor:"30,keyasint,omitempty"`
+	// Unlist lets the cluster leave an app out of its reports once the outcome
+	// of its purge is confirmed.
+	Unlist bool `cbor:"31,keyasint,omitempty"`
+	// Override is the time of the report's Override.
+	Override int64 `cbor:"32,keyasint,omitempty"`
+	// Files are those of which only some parts have arrived.
+	Files []Arrived `cbor:"95,keyasint,omitempty"`
+}

@@ -1,0 +1,213 @@
+package message
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"unicode/utf8"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/wire"
+)
+
+// Held and Apps are nine tenths of a report, and reports are most of what a
+// cluster sends. So those two travel as packed numbers, in about half of the
+// space that CBOR's keys and headers would take.
+
+type reportFields Report // without its methods
+
+type wireReport struct {
+	reportFields
+	Packed []byte `cbor:"4,keyasint,omitempty"`
+	// Rollouts and Runs hold, by place in Apps, what the packed form has no room for.
+	Rollouts map[int]rollout `cbor:"30,keyasint,omitempty"`
+	Runs     map[int]Runs    `cbor:"81,keyasint,omitempty"`
+}
+
+type rollout struct {
+	_     struct{} `cbor:",toarray"`
+	Old   int
+	Stuck bool
+}
+
+// MarshalCBOR writes the report's wire form.
+func (r Report) MarshalCBOR() ([]byte, error) {
+	var p packer
+	p.report(&r)
+	rollouts, runs := map[int]rollout{}, map[int]Runs{}
+	for i, app := range r.Apps {
+		if app.Old != 0 || app.Stuck {
+			rollouts[i] = rollout{Old: app.Old, Stuck: app.Stuck}
+		}
+		if app.Runs != (Runs{}) {
+			runs[i] = app.Runs
+		}
+	}
+	return wire.Encode(wireReport{reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs}), nil
+}
+
+// UnmarshalCBOR reads what MarshalCBOR wrote.
+func (r *Report) UnmarshalCBOR(data []byte) error {
+	read, err := wire.Decode[wireReport](data)
+	if err != nil {
+		return err
+	}
+	*r = Report(read.reportFields)
+	p := packer{data: read.Packed, reading: true}
+	if p.report(r); p.broken {
+		return errors.New("the report's apps are malformed")
+	}
+	for i := range r.Apps {
+		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
+	}
+	return nil
+}
+
+// packer writes values or reads them, so that one walk defines both directions.
+// It changes a value only when reading.
+type packer struct {
+	data            []byte
+	reading, broken bool
+}
+
+func (p *packer) report(r *Report) {
+	list(p, &r.Held, p.hash)
+	list(p, &r.Apps, func(app *AppStatus) { p.app(r, app) })
+	// The intents' hashes come last, since release 7496711 neither writes nor reads so far.
+	if p.reading && len(p.data) == 0 {
+		return
+	}
+	for _, app := range r.Apps {
+		for i := range app.Waiting {
+			number(p, &app.Waiting[i].Intent)
+		}
+		for i := range app.Outcomes {
+			number(p, &app.Outcomes[i].Intent)
+		}
+	}
+}
+
+// The parts of an app that most reports leave out. The state takes the low bits.
+const (
+	stateMask  = 1<<3 - 1
+	hasWaiting = 1 << (iota + 2)
+	hasOutcomes
+	hasTexts
+	isHeld
+)
+
+func (p *packer) app(r *Report, app *AppStatus) {
+	held := slices.Index(r.Held, app.Release)
+	flags := app.State&stateMask | bit(len(app.Waiting) > 0, hasWaiting) | bit(len(app.Outcomes) > 0, hasOutcomes) |
+		bit(app.Note+app.Hold != "", hasTexts) | bit(held >= 0, isHeld)
+	number(p, &flags)
+	assign(p, &app.State, flags&stateMask)
+	p.text(&app.App)
+	number(p, &app.Generation)
+	number(p, &app.Intent)
+	number(p, &app.Healthy)
+	number(p, &app.Replicas)
+	if flags&isHeld == 0 {
+		number(p, &app.Release)
+	} else if number(p, &held); held >= 0 && held < len(r.Held) {
+		assign(p, &app.Release, r.Held[held])
+	} else {
+		p.broken = true
+	}
+	if flags&hasWaiting != 0 {
+		list(p, &app.Waiting, func(w *Waiting) {
+			relative(p, &w.Generation, app.Generation)
+			number(p, &w.Reason)
+			number(p, &w.Percent)
+			number(p, &w.Revision)
+		})
+	}
+	if flags&hasOutcomes != 0 {
+		list(p, &app.Outcomes, func(o *Outcome) {
+			relative(p, &o.Generation, app.Generation)
+			number(p, &o.State)
+			relative(p, &o.Time, r.Time)
+			p.text(&o.Note)
+		})
+	}
+	if flags&hasTexts != 0 {
+		p.text(&app.Note)
+		p.text(&app.Hold)
+	}
+}
+
+func bit(set bool, flag State) State {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func assign[T any](p *packer, field *T, value T) {
+	if p.reading {
+		*field = value
+	}
+}
+
+type integer interface {
+	~int | ~int64 | ~uint8 | ~uint32 | ~uint64
+}
+
+func number[T integer](p *packer, value *T) {
+	if !p.reading {
+		p.data = binary.AppendUvarint(p.data, uint64(*value))
+		return
+	}
+	read, size := binary.Uvarint(p.data)
+	p.broken = p.broken || size <= 0 || uint64(T(read)) != read
+	*value, p.data = T(read), p.data[max(0, size):]
+}
+
+// relative packs a value as its distance from a near one, in zigzag form.
+func relative[T integer](p *packer, value *T, near T) {
+	distance := int64(*value - near)
+	zigzag := uint64(distance<<1 ^ distance>>63)
+	number(p, &zigzag)
+	assign(p, value, near+T(int64(zigzag>>1)^-int64(zigzag&1)))
+}
+
+// take returns the next bytes, or nil if there are too few.
+func (p *packer) take(size int) []byte {
+	if size < 0 || size > len(p.data) {
+		p.broken = true
+		return nil
+	}
+	taken := p.data[:size]
+	p.data = p.data[size:]
+	return taken
+}
+
+func (p *packer) hash(value *digest.Short) {
+	if !p.reading {
+		p.data = binary.BigEndian.AppendUint64(p.data, uint64(*value))
+	} else if read := p.take(8); read != nil {
+		*value = digest.Short(binary.BigEndian.Uint64(read))
+	}
+}
+
+func (p *packer) text(value *string) {
+	size := len(*value)
+	if number(p, &size); p.reading {
+		*value = string(p.take(size))
+		p.broken = p.broken || !utf8.ValidString(*value)
+	} else {
+		p.data = append(p.data, *value...)
+	}
+}
+
+// list grows as items are really read, so a declared length allocates nothing.
+func list[T any](p *packer, items *[]T, item func(*T)) {
+	count := len(*items)
+	number(p, &count)
+	for i := 0; i < count && !p.broken; i++ {
+		if p.reading {
+			*items = append(*items, *new(T))
+		}
+		item(&(*items)[i])
+	}
+}

@@ -1,0 +1,63 @@
+package message
+
+// Action is what a request asks for.
+type Action uint8
+
+// The actions. Their numbers are part of the wire format.
+const (
+	// ReadLogs asks for the end of an app's logs.
+	ReadLogs Action = iota + 1
+	// Restart replaces an app's instances, as a rollout would, with no hook.
+	Restart
+	// Drain moves a machine's instances away, except stateful ones.
+	Drain
+	// Retire gives a machine up, with its data and any hook that it was running.
+	Retire
+	// Enlist undoes Drain and Retire.
+	Enlist
+	// Fetch asks for a file of an app's data directory, from level 2.
+	Fetch
+)
+
+func (a Action) String() string {
+	return name(a, "unknown", "logs", "restart", "drain", "retire", "enlist", "fetch")
+}
+
+// The bytes of logs in one answer.
+const (
+	DefaultLogBudget = 4 << 10
+	MaxLogBudget     = 32 << 10
+)
+
+// AnyMachine asks for the logs of all an app's machines.
+const AnyMachine = -1
+
+// Request is a one-off. Each has its own key, so none replaces another, and is
+// posted until its Answer arrives.
+type Request struct {
+	// ID is above that of every earlier request to the cluster.
+	ID     uint64 `cbor:"1,keyasint"`
+	Action Action `cbor:"2,keyasint"`
+	// App is for ReadLogs, Restart and Fetch. Machine is for all but Restart.
+	App     string `cbor:"3,keyasint,omitempty"`
+	Machine int    `cbor:"4,keyasint,omitempty"`
+	// Budget is shared by the machines' logs. 0 is DefaultLogBudget.
+	Budget int `cbor:"5,keyasint,omitempty"`
+	// Hook asks for the latest hook's log, and not the instances'.
+	Hook bool `cbor:"6,keyasint,omitempty"`
+	// Path is for Fetch.
+	Path string `cbor:"95,keyasint,omitempty"`
+}
+
+// Answer says what came of a request. Each has its own key, and is posted until
+// a Receipt lists its ID.
+type Answer struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// Time is when the cluster acted, in Unix seconds.
+	Time int64 `cbor:"2,keyasint,omitempty"`
+	// Problem says why the request was not carried out, or not in full.
+	Problem string `cbor:"3,keyasint,omitempty"`
+	Logs    []Log  `cbor:"4,keyasint,omitempty"`
+	// File is set by the ground, once it has every Part.
+	File *File `cbor:"95,keyasint,omitempty"`
+}

@@ -1,0 +1,88 @@
+package message
+
+import (
+	"fmt"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/wire"
+)
+
+// Shipment lists every patch that one cluster still needs, for all its apps.
+// A newer shipment recalls whatever it leaves out.
+type Shipment struct {
+	Jobs []Job `cbor:"1,keyasint,omitempty"`
+}
+
+// Job is the patches that lead from releases the cluster holds to the release
+// of one intent. It is of no use until all of them have arrived.
+type Job struct {
+	_        struct{} `cbor:",toarray"`
+	App      string
+	Team     string
+	Priority Priority
+	// Since is when the oldest intent that waits for the job was saved, in
+	// Unix seconds. It only ranks jobs, so that none starves.
+	Since int64
+	// Waiting counts the intents that it settles.
+	Waiting int
+	// Goal is set if its result must run, rather than just being a step.
+	Goal bool
+	// Patches are in the order in which they apply.
+	Patches []Patch
+}
+
+// Patch names what turns base releases, or nothing, into a target release.
+type Patch struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is PatchID of the patch's pieces.
+	ID     digest.Sum
+	Size   int64
+	Target digest.Short
+	// Bases must all be whole for the patch to apply. A patch that repairs
+	// its target has none.
+	Bases []digest.Short
+	// Key is kept out of the array, which older relays would refuse if it grew.
+	Key PatchKey `cbor:"-"`
+}
+
+type shipmentFields Shipment // without its methods
+
+type wireShipment struct {
+	shipmentFields
+	Keys map[digest.Short]PatchKey `cbor:"21,keyasint,omitempty"`
+}
+
+func (s Shipment) keys() map[digest.Short]PatchKey {
+	keys := map[digest.Short]PatchKey{}
+	for _, job := range s.Jobs {
+		for _, patch := range job.Patches {
+			if !patch.Key.IsZero() {
+				keys[patch.ID.Short()] = patch.Key
+			}
+		}
+	}
+	return keys
+}
+
+// MarshalCBOR includes the patches' keys. Sign takes them out before it leaves the site.
+func (s Shipment) MarshalCBOR() ([]byte, error) {
+	return wire.Encode(wireShipment{shipmentFields(s), s.keys()}), nil
+}
+
+// UnmarshalCBOR reads what MarshalCBOR wrote.
+func (s *Shipment) UnmarshalCBOR(data []byte) error {
+	read, err := wire.Decode[wireShipment](data)
+	*s = Shipment(read.shipmentFields)
+	for _, job := range s.Jobs {
+		for k, patch := range job.Patches {
+			job.Patches[k].Key = read.Keys[patch.ID.Short()]
+		}
+	}
+	return err
+}
+
+func (j Job) String() string { return fmt.Sprint(j.Priority, j.Patches) }
+
+func (p Patch) String() string {
+	return fmt.Sprintf("%v(%d B, %v to %v)", p.ID.Short(), p.Size, p.Bases, p.Target)
+}

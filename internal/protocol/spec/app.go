@@ -1,0 +1,191 @@
+// Package spec holds what operators write of an app and of the fleet, and reads
+// and checks those files. It knows nothing of a running fleet, so whatever depends
+// on one, such as a cluster's existence, is the ground's to check.
+package spec
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/platform/units"
+)
+
+// App is how an app runs, with every default filled in.
+type App struct {
+	Runtime  Runtime           `cbor:"1,keyasint,omitempty" yaml:"runtime"  json:"runtime,omitempty"`
+	Command  []string          `cbor:"2,keyasint,omitempty" yaml:"command"  json:"command,omitempty"`
+	Env      map[string]string `cbor:"3,keyasint,omitempty" yaml:"env"      json:"env,omitempty"`
+	Replicas Replicas          `cbor:"4,keyasint,omitempty" yaml:"replicas" json:"replicas"`
+	Health   Health            `cbor:"5,keyasint,omitzero"  yaml:"health"   json:"health,omitzero"`
+	Rollout  Rollout           `cbor:"6,keyasint,omitzero"  yaml:"rollout"  json:"rollout"`
+	Hooks    Hooks             `cbor:"7,keyasint,omitzero"  yaml:"hooks"    json:"hooks"`
+	// Port is the instances' PORT. With 0, each gets a free one.
+	Port int `cbor:"8,keyasint,omitempty" yaml:"port" json:"port,omitempty"`
+	// Machines are the labels that a machine needs, to run the app.
+	Machines  map[string]string `cbor:"9,keyasint,omitempty" yaml:"machines" json:"machines,omitempty"`
+	Resources Resources         `cbor:"10,keyasint,omitzero" yaml:"resources" json:"resources,omitzero"`
+	// Stateful replicas are numbered, and each stays on its machine.
+	Stateful bool `cbor:"11,keyasint,omitempty" yaml:"stateful" json:"stateful,omitempty"`
+	// Needs maps other apps to the least generation that must have run on the
+	// cluster before this one begins.
+	Needs map[string]uint64 `cbor:"12,keyasint,omitempty" yaml:"needs" json:"needs,omitempty"`
+	// Discover lists further apps whose addresses the instances are told.
+	Discover []string `cbor:"13,keyasint,omitempty" yaml:"discover" json:"discover,omitempty"`
+	// Overrides are resolved on the ground, by For.
+	Overrides []Override `cbor:"14,keyasint,omitempty" yaml:"overrides" json:"overrides,omitempty"`
+	// Sealed maps variables to secrets that only one cluster can read.
+	Sealed map[string][]byte `cbor:"15,keyasint,omitempty" yaml:"-" json:"-"`
+	// User is who a container runs as, in place of its image's user.
+	User string `cbor:"20,keyasint,omitempty" yaml:"user" json:"user,omitempty"`
+	// Team is whose share of a window the app's releases take.
+	Team string `cbor:"21,keyasint,omitempty" yaml:"team" json:"team,omitempty"`
+	// Files are configuration files, by their names.
+	Files map[string]File `cbor:"65,keyasint,omitempty" yaml:"files" json:"files,omitempty"`
+	Stop  Stop            `cbor:"66,keyasint,omitzero" yaml:"stop" json:"stop,omitzero"`
+	// Volumes, Devices and Capabilities reach beyond what is the app's own.
+	Volumes      []Volume     `cbor:"67,keyasint,omitempty" yaml:"volumes" json:"volumes,omitempty"`
+	Devices      []string     `cbor:"68,keyasint,omitempty" yaml:"devices" json:"devices,omitempty"`
+	Capabilities []Capability `cbor:"69,keyasint,omitempty" yaml:"capabilities" json:"capabilities,omitempty"`
+	// Job is a file's kind. Its command runs to its end, within Timeout: once
+	// for each generation, or at each time of Schedule.
+	Job      bool     `cbor:"80,keyasint,omitempty" yaml:"-" json:"job,omitempty"`
+	Schedule Schedule `cbor:"81,keyasint,omitempty" yaml:"schedule" json:"schedule,omitempty"`
+	Timeout  Duration `cbor:"82,keyasint,omitempty" yaml:"timeout" json:"timeout,omitempty"`
+}
+
+// DefaultApp is an app whose file sets nothing.
+func DefaultApp() App {
+	return App{
+		Runtime:  Process,
+		Replicas: 1,
+		Rollout:  Rollout{MaxUnavailable: 1, MinHealthy: Duration(10 * time.Second), Deadline: Duration(5 * time.Minute), OnFailure: Revert},
+		Hooks:    Hooks{OnUnknown: Fail, Timeout: Duration(30 * time.Minute)},
+	}
+}
+
+// Uses lists the apps whose addresses the instances are told, in order.
+func (a App) Uses() []string {
+	names := slices.AppendSeq(slices.Clone(a.Discover), maps.Keys(a.Needs))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Override gives some clusters their own values.
+type Override struct {
+	// It applies to a cluster that is in Clusters, if there are any, and has all of Labels.
+	Clusters []string          `cbor:"1,keyasint,omitempty" yaml:"clusters" json:"clusters,omitempty"`
+	Labels   map[string]string `cbor:"2,keyasint,omitempty" yaml:"labels" json:"labels,omitempty"`
+	// Env adds to the app's. The other fields replace the app's where they are set.
+	Env       map[string]string `cbor:"3,keyasint,omitempty" yaml:"env" json:"env,omitempty"`
+	Replicas  Replicas          `cbor:"4,keyasint,omitempty" yaml:"replicas" json:"replicas,omitempty"`
+	Machines  map[string]string `cbor:"5,keyasint,omitempty" yaml:"machines" json:"machines,omitempty"`
+	Resources Resources         `cbor:"6,keyasint,omitzero" yaml:"resources" json:"resources,omitzero"`
+}
+
+// For is the app as one cluster runs it. Later overrides beat earlier ones.
+func (a App) For(cluster string, labels map[string]string) App {
+	overrides := a.Overrides
+	a.Overrides = nil
+	for _, o := range overrides {
+		if (len(o.Clusters) == 0 || slices.Contains(o.Clusters, cluster)) && Selects(o.Labels, labels) {
+			a = a.with(o)
+		}
+	}
+	return a
+}
+
+func (a App) with(o Override) App {
+	env := map[string]string{}
+	maps.Copy(env, a.Env)
+	maps.Copy(env, o.Env)
+	a.Env, a.Replicas = env, cmp.Or(o.Replicas, a.Replicas)
+	a.Resources = Resources{Memory: cmp.Or(o.Resources.Memory, a.Resources.Memory), CPU: cmp.Or(o.Resources.CPU, a.Resources.CPU)}
+	if len(o.Machines) > 0 {
+		a.Machines = o.Machines
+	}
+	return a
+}
+
+// Selects reports whether labels has every pair of selector.
+func Selects(selector, labels map[string]string) bool {
+	for key, wanted := range selector {
+		if value, ok := labels[key]; !ok || value != wanted {
+			return false
+		}
+	}
+	return true
+}
+
+// Resources limits one instance. Zero is no limit.
+type Resources struct {
+	Memory units.Size `cbor:"1,keyasint,omitempty" yaml:"memory" json:"memory,omitempty"`
+	// CPU is in cores.
+	CPU float64 `cbor:"2,keyasint,omitempty" yaml:"cpu" json:"cpu,omitempty"`
+}
+
+// Runtime says what runs an app's instances.
+type Runtime string
+
+// The runtimes.
+const (
+	Process    Runtime = "process"
+	Container  Runtime = "container"
+	Kubernetes Runtime = "kubernetes"
+)
+
+// Health says how to check an instance. With no field set, staying up is healthy.
+type Health struct {
+	// HTTP is a path on the instance's port that answers with a 2xx or 3xx status.
+	HTTP string `cbor:"1,keyasint,omitempty" yaml:"http" json:"http,omitempty"`
+	// Exec is a command that exits with 0.
+	Exec []string `cbor:"2,keyasint,omitempty" yaml:"exec" json:"exec,omitempty"`
+	// TCP asks only that the instance's port accepts a connection.
+	TCP bool `cbor:"65,keyasint,omitempty" yaml:"tcp" json:"tcp,omitempty"`
+}
+
+// checks counts the kinds of check that are asked for.
+func (h Health) checks() (count int) {
+	for _, asked := range []bool{h.HTTP != "", len(h.Exec) > 0, h.TCP} {
+		if asked {
+			count++
+		}
+	}
+	return count
+}
+
+// Rollout says how instances are replaced.
+type Rollout struct {
+	MaxUnavailable Portion `cbor:"1,keyasint,omitempty" yaml:"maxUnavailable" json:"maxUnavailable"`
+	// MinHealthy is how long a new instance must stay healthy before it counts.
+	MinHealthy Duration `cbor:"2,keyasint,omitempty" yaml:"minHealthy" json:"minHealthy"`
+	// Deadline is how long each new instance has to become healthy.
+	Deadline  Duration  `cbor:"3,keyasint,omitempty" yaml:"deadline"  json:"deadline"`
+	OnFailure OnFailure `cbor:"4,keyasint,omitempty" yaml:"onFailure" json:"onFailure"`
+}
+
+// OnFailure says what follows a failed rollout.
+type OnFailure string
+
+// Revert returns to the last good release. Hold leaves the instances as they are.
+const (
+	Revert OnFailure = "revert"
+	Hold   OnFailure = "hold"
+)
+
+// Hooks are commands that run at most once per generation and cluster.
+type Hooks struct {
+	BeforeRollout []string  `cbor:"1,keyasint,omitempty" yaml:"beforeRollout" json:"beforeRollout,omitempty"`
+	OnUnknown     OnUnknown `cbor:"2,keyasint,omitempty" yaml:"onUnknown"     json:"onUnknown"`
+	Timeout       Duration  `cbor:"3,keyasint,omitempty" yaml:"timeout"       json:"timeout"`
+}
+
+// OnUnknown says what follows a hook whose machine died under it.
+type OnUnknown string
+
+// Fail fails the generation. Continue rolls it out.
+const (
+	Fail     OnUnknown = "fail"
+	Continue OnUnknown = "continue"
+)

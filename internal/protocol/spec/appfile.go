@@ -1,0 +1,186 @@
+package spec
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/yamlfile"
+)
+
+// Limits on an app. A spec travels whole in every intent, so it must be small.
+const (
+	MaxAppSize     = 32 << 10
+	MaxReplicas    = 10_000
+	longestAppName = 63
+	maxDuration    = Duration(7 * 24 * time.Hour)
+)
+
+const (
+	appVersion = "lodestar/v1"
+	appKind    = "App"
+)
+
+// AppFile is the file that `lodestar deploy -f` and `lodestar apply -f` read.
+type AppFile struct {
+	APIVersion string `yaml:"apiVersion"`
+	Kind       string `yaml:"kind"`
+	Metadata   struct {
+		Name string `yaml:"name"`
+		// Version is the release's name for people. It stays on the ground.
+		Version string `yaml:"version"`
+	} `yaml:"metadata"`
+	Spec struct {
+		// Artifact is a path, which ReadApp resolves against the file's directory, or an image's name after RegistryPrefix.
+		Artifact string `yaml:"artifact"`
+		// Artifacts has one for each architecture, in its place.
+		Artifacts map[string]string `yaml:"artifacts"`
+		// Release names one that the ground has, in place of either.
+		Release  digest.Sum              `yaml:"release"`
+		Targets  Targets                 `yaml:"targets"`
+		Required bool                    `yaml:"required"`
+		Secrets  map[string]SecretSource `yaml:"secrets"`
+		App      `yaml:",inline"`
+	} `yaml:"spec"`
+	// Secrets are the values that ReadApp found for Spec.Secrets.
+	Secrets Secrets `yaml:"-"`
+	// Sources are the paths that ReadApp found in the file.
+	Sources []string `yaml:"-"`
+}
+
+// Targets picks clusters by name, or by having all the given labels.
+type Targets struct {
+	Clusters []string          `yaml:"clusters" json:"clusters,omitempty"`
+	Labels   map[string]string `yaml:"labels" json:"labels,omitempty"`
+}
+
+// IsZero reports whether no target is given.
+func (t Targets) IsZero() bool { return len(t.Clusters) == 0 && len(t.Labels) == 0 }
+
+// NamesRelease reports whether the file says what to run.
+func (f AppFile) NamesRelease() bool {
+	return f.Spec.Artifact != "" || len(f.Spec.Artifacts) > 0 || !f.Spec.Release.IsZero()
+}
+
+func (f AppFile) sources(path string) []string {
+	paths := slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts))
+	for _, file := range f.Spec.Files {
+		paths = append(paths, beside(path, file.Source))
+	}
+	for _, secret := range f.Spec.Secrets {
+		paths = append(paths, beside(path, secret.File))
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
+}
+
+// ReadApp reads and checks an app file. Its artifact may be empty, since the
+// command line can give one.
+func ReadApp(path string) (AppFile, error) {
+	file := NewAppFile()
+	source, err := yamlfile.Read(path, &file)
+	if err != nil {
+		return AppFile{}, err
+	}
+	file.Spec.Artifact = artifactBeside(path, file.Spec.Artifact)
+	for architecture, artifact := range file.Spec.Artifacts {
+		file.Spec.Artifacts[architecture] = artifactBeside(path, artifact)
+	}
+	file.Sources = file.sources(path)
+	if err := cmp.Or(readFiles(path, file.Spec.Files), file.Validate()); err != nil {
+		return AppFile{}, source.Locate(err)
+	}
+	if file.Secrets, err = readSecrets(path, file.Spec.Secrets); err == nil {
+		err = file.Secrets.Validate(file.Spec.App)
+	}
+	return file, source.Locate(err)
+}
+
+// ParseApp checks an app file's text. It reads no file or variable that the
+// text names, so it is safe on behalf of someone else.
+func ParseApp(name string, text []byte) (AppFile, error) {
+	file := NewAppFile()
+	source, err := yamlfile.Parse(name, text, &file)
+	if err != nil {
+		return file, err
+	}
+	return file, source.Locate(refuseSources(file.Spec.Files))
+}
+
+// NewAppFile is a file that sets nothing.
+func NewAppFile() AppFile {
+	file := AppFile{APIVersion: appVersion, Kind: appKind}
+	file.Spec.App = DefaultApp()
+	return file
+}
+
+// RegistryPrefix begins an artifact that is an image in a registry.
+const RegistryPrefix = "docker://"
+
+func artifactBeside(file, artifact string) string {
+	if strings.HasPrefix(artifact, RegistryPrefix) {
+		return artifact
+	}
+	return beside(file, artifact)
+}
+
+// beside resolves a path that is written in a file.
+func beside(file, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(file), path)
+}
+
+// CheckVersion refuses a file of another version.
+func (f *AppFile) CheckVersion() error {
+	if f.APIVersion != appVersion {
+		return yamlfile.Field("apiVersion", "this version reads %s, not %q", appVersion, f.APIVersion)
+	}
+	return nil
+}
+
+// Validate returns the file's first mistake. It also gives the spec the file's kind.
+func (f *AppFile) Validate() error {
+	if f.Spec.Job = f.Kind == jobKind; f.Kind != appKind && !f.Spec.Job {
+		return yamlfile.Field("kind", "expected %s or %s, not %q", appKind, jobKind, f.Kind)
+	}
+	if err := CheckAppName(f.Metadata.Name); err != nil {
+		return yamlfile.Field("metadata.name", "%v", err)
+	}
+	if err := CheckReleaseVersion(f.Metadata.Version); err != nil {
+		return yamlfile.Field("metadata.version", "%v", err)
+	}
+	for _, architecture := range slices.Sorted(maps.Keys(f.Spec.Artifacts)) {
+		switch field := "spec.artifacts." + architecture; {
+		case f.Spec.Artifact != "":
+			return yamlfile.Field("spec.artifacts", "give either artifact or artifacts")
+		case ArchitectureNamed(architecture) == 0:
+			return yamlfile.Field(field, "expected an architecture: %s", strings.Join(ArchitectureNames, ", "))
+		case f.Spec.Artifacts[architecture] == "":
+			return yamlfile.Field(field, "expected a directory, an archive or an image")
+		}
+	}
+	if _, ok := f.Spec.Needs[f.Metadata.Name]; ok {
+		return yamlfile.Field("spec.needs."+f.Metadata.Name, "an app cannot wait for itself; to find its other replicas, list it under discover")
+	}
+	if (f.Spec.Artifact != "" || len(f.Spec.Artifacts) > 0) && !f.Spec.Release.IsZero() {
+		return yamlfile.Field("spec.release", "give an artifact or a release, not both")
+	}
+	return f.Spec.Validate()
+}
+
+// CheckReleaseVersion refuses what would not fit beside a hash in a table.
+func CheckReleaseVersion(version string) error {
+	const longest = 64
+	if len(version) > longest || !utf8.ValidString(version) || strings.ContainsFunc(version, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return fmt.Errorf("a version is one line of at most %d bytes, such as 1.4.2", longest)
+	}
+	return nil
+}

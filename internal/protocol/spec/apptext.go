@@ -1,0 +1,35 @@
+package spec
+
+import (
+	"encoding/json"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/yamlfile"
+)
+
+// Text is the file as ReadApp reads it, with every default written out.
+func (f AppFile) Text() string {
+	type metadata struct {
+		Name    string `json:"name"`
+		Version string `json:"version,omitempty"`
+	}
+	type body struct {
+		Release  digest.Sum              `json:"release,omitzero"`
+		Targets  Targets                 `json:"targets,omitzero"`
+		Required bool                    `json:"required,omitempty"`
+		Secrets  map[string]SecretSource `json:"secrets,omitempty"`
+		App
+	}
+	if f.Spec.Job {
+		f.Kind, f.Spec.Job = jobKind, false
+	}
+	// Plain data always encodes, and JSON is YAML.
+	text, _ := json.Marshal(map[string]any{
+		"apiVersion": f.APIVersion, "kind": f.Kind, "metadata": metadata{f.Metadata.Name, f.Metadata.Version},
+		"spec": body{f.Spec.Release, f.Spec.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App},
+	})
+	if pretty, err := yamlfile.FromJSON(text); err == nil {
+		return string(pretty)
+	}
+	return string(text) + "\n"
+}

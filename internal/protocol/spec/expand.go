@@ -1,0 +1,68 @@
+package spec
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// FilesVariable names the directory of an app's Files. It is set only if there are any.
+const FilesVariable = "LODESTAR_FILES"
+
+const servicePrefix = "LODESTAR_SERVICE_"
+
+// ServiceVariable names the variable that holds an address of another app.
+func ServiceVariable(app string) string {
+	return servicePrefix + strings.ToUpper(strings.ReplaceAll(app, "-", "_"))
+}
+
+// reference matches $(NAME), and $$(NAME), which stands for that text.
+var reference = regexp.MustCompile(`\$?\$\(([A-Za-z_][A-Za-z0-9_.]*)\)`)
+
+// expand replaces the references that lookUp knows. All else stays as it is
+// typed, since shells and configuration files have their own uses for $.
+func expand(text string, lookUp func(name string) (string, bool)) string {
+	return reference.ReplaceAllStringFunc(text, func(match string) string {
+		value, known := lookUp(reference.FindStringSubmatch(match)[1])
+		switch {
+		case !known:
+			return match
+		case match[1] == '$':
+			return match[1:]
+		}
+		return value
+	})
+}
+
+func isOwnVariable(name string) bool {
+	return name == FilesVariable || strings.HasPrefix(name, servicePrefix) || slices.Contains(reservedEnv, name)
+}
+
+// ExpandCommand fills in references to the variables that Lodestar sets. The
+// app's own are left out: a shell's $(date) must not depend on what env holds,
+// and anyone on a machine can read a command's arguments.
+func ExpandCommand(command []string, env map[string]string) []string {
+	expanded := make([]string, len(command))
+	for i, argument := range command {
+		expanded[i] = expand(argument, func(name string) (string, bool) { return env[name], isOwnVariable(name) })
+	}
+	return expanded
+}
+
+// Expand is the file's text, with references to any of an instance's variables filled in.
+func (f File) Expand(env map[string]string) string {
+	return expand(f.Text, func(name string) (string, bool) {
+		value, set := env[name]
+		return value, set || isOwnVariable(name)
+	})
+}
+
+// commandWithReference is the path of a command that ExpandCommand would change, or "".
+func (a App) commandWithReference() string {
+	for _, command := range a.commands() {
+		if !slices.Equal(command.argv, ExpandCommand(command.argv, nil)) {
+			return command.path
+		}
+	}
+	return ""
+}

@@ -1,0 +1,223 @@
+package spec
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/platform/yamlfile"
+)
+
+// Limits on a fleet.
+const (
+	MaxSites      = 10_000
+	MaxMachines   = 10_000 // in one cluster
+	MaxKeyVersion = 1_000
+)
+
+// GroundName is the ground's name, which no other site may take.
+const GroundName = "ground"
+
+// Fleet is a fleet.yaml: the sites, and where their nodes listen.
+type Fleet struct {
+	Ground   Site      `yaml:"ground" json:"ground" cbor:"1,keyasint"`
+	Relays   []Relay   `yaml:"relays" json:"relays,omitempty" cbor:"2,keyasint,omitempty"`
+	Clusters []Cluster `yaml:"clusters" json:"clusters,omitempty" cbor:"3,keyasint,omitempty"`
+	// Contacts is the path of the first contact plan, relative to this file.
+	Contacts string `yaml:"contacts" json:"-" cbor:"-"`
+	// Epoch is what that plan's relative times count from.
+	Epoch time.Time `yaml:"epoch" json:"-" cbor:"4,keyasint,omitzero"`
+}
+
+// Site is what the ground, a relay and a cluster have in common.
+type Site struct {
+	Name string       `yaml:"name" json:"name" cbor:"1,keyasint"`
+	Node contact.Node `yaml:"node" json:"node" cbor:"2,keyasint"`
+	// KeyVersion is raised to replace the site's signing key.
+	KeyVersion uint32 `yaml:"keyVersion" json:"keyVersion,omitempty" cbor:"3,keyasint,omitempty"`
+	// LANKeyVersion is raised to replace every certificate inside the site.
+	LANKeyVersion uint32 `yaml:"lanKeyVersion" json:"-" cbor:"-"`
+	// Addresses are those of a relay, or of a site's three replicas and then of a
+	// cluster's standbys.
+	Addresses []Address `yaml:"addresses" json:"-" cbor:"-"`
+	// Radio is where the site hands over its datagrams. Without one, it sends
+	// them straight to its neighbours' Addresses.
+	Radio Address `yaml:"radio" json:"-" cbor:"-"`
+	// Gateways carry the bundles of some neighbours, in place of datagrams.
+	Gateways []Gateway `yaml:"gateways" json:"-" cbor:"-"`
+}
+
+// Relay is a site that forwards.
+type Relay struct {
+	Site    `yaml:",inline"`
+	Storage units.Size `yaml:"storage" json:"storage" cbor:"10,keyasint"`
+}
+
+// Cluster is a site that runs apps.
+type Cluster struct {
+	Site `yaml:",inline"`
+	// Machines counts the agents, which are numbered from 0.
+	Machines int `yaml:"machines" json:"machines" cbor:"10,keyasint"`
+	// Quota bounds one copy of the cluster's content.
+	Quota  units.Size        `yaml:"quota" json:"quota" cbor:"11,keyasint"`
+	Labels map[string]string `yaml:"labels" json:"labels,omitempty" cbor:"12,keyasint,omitempty"`
+	// MachineAddresses, if given, lets agents fetch from each other.
+	MachineAddresses []Address `yaml:"machineAddresses" json:"-" cbor:"-"`
+}
+
+// ReadFleet reads and checks a fleet file.
+func ReadFleet(path string) (Fleet, error) {
+	fleet := Fleet{Ground: Site{Name: GroundName}}
+	_, err := yamlfile.Read(path, &fleet)
+	return fleet, err
+}
+
+// ParseFleet is ReadFleet for a file in memory.
+func ParseFleet(name string, data []byte) (Fleet, error) {
+	fleet := Fleet{Ground: Site{Name: GroundName}}
+	_, err := yamlfile.Parse(name, data, &fleet)
+	return fleet, err
+}
+
+// Sites lists the ground, the relays and the clusters, in that order.
+func (f Fleet) Sites() []Site {
+	sites := []Site{f.Ground}
+	for _, relay := range f.Relays {
+		sites = append(sites, relay.Site)
+	}
+	for _, cluster := range f.Clusters {
+		sites = append(sites, cluster.Site)
+	}
+	return sites
+}
+
+// Cluster finds a cluster by name.
+func (f Fleet) Cluster(name string) (Cluster, bool) {
+	for _, cluster := range f.Clusters {
+		if cluster.Name == name {
+			return cluster, true
+		}
+	}
+	return Cluster{}, false
+}
+
+// Validate reports the first mistake, as a yamlfile.Field.
+func (f Fleet) Validate() error {
+	if len(f.Relays)+len(f.Clusters) > MaxSites {
+		return fmt.Errorf("a fleet has at most %d relays and clusters", MaxSites)
+	}
+	check := fleetCheck{
+		names: map[string]string{}, nodes: map[contact.Node]string{}, ports: map[Address]string{},
+		addressed: len(f.Ground.Addresses) > 0,
+	}
+	if f.Ground.Name != GroundName && f.Ground.Name != "" {
+		return yamlfile.Field("ground.name", "the ground's name is always %q", GroundName)
+	}
+	f.Ground.Name = GroundName
+	if err := check.site("ground", f.Ground, lan.Replicas, 0); err != nil {
+		return err
+	}
+	for i, relay := range f.Relays {
+		if err := check.relay(fmt.Sprintf("relays[%d]", i), relay); err != nil {
+			return err
+		}
+	}
+	for i, cluster := range f.Clusters {
+		if err := check.cluster(fmt.Sprintf("clusters[%d]", i), cluster); err != nil {
+			return err
+		}
+	}
+	return check.gateways(f)
+}
+
+// fleetCheck remembers which field took each name, node number and port.
+type fleetCheck struct {
+	names     map[string]string
+	nodes     map[contact.Node]string
+	ports     map[Address]string
+	addressed bool
+}
+
+var (
+	siteNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	labelKeyPattern = regexp.MustCompile(`^[^\s=,!]+$`)
+)
+
+func (c fleetCheck) site(path string, site Site, nodes, standbys int) error {
+	switch {
+	case site.Name == "":
+		return yamlfile.Field(path+".name", "a name is needed")
+	case len(site.Name) > 63 || !siteNamePattern.MatchString(site.Name):
+		return yamlfile.Field(path+".name", "%q must be up to 63 letters, digits, dots, dashes and underscores, and begin with a letter or digit", site.Name)
+	case c.names[site.Name] != "":
+		return yamlfile.Field(path+".name", "%q is already the name of %s", site.Name, c.names[site.Name])
+	case site.Node == 0:
+		return yamlfile.Field(path+".node", "a node number above 0 is needed")
+	case c.nodes[site.Node] != "":
+		return yamlfile.Field(path+".node", "%d is already the node number of %s", site.Node, c.nodes[site.Node])
+	case site.KeyVersion > MaxKeyVersion:
+		return yamlfile.Field(path+".keyVersion", "it may be at most %d", MaxKeyVersion)
+	case !c.addressed && len(site.Addresses) > 0:
+		return yamlfile.Field(path+".addresses", "the ground has none; give addresses to every site or to none")
+	case c.addressed && standbys > 0 && (len(site.Addresses) < nodes || len(site.Addresses) > nodes+standbys):
+		return yamlfile.Field(path+".addresses", "it must list %d, and up to %d standbys after them, not %d", nodes, standbys, len(site.Addresses))
+	case c.addressed && standbys == 0 && len(site.Addresses) != nodes:
+		return yamlfile.Field(path+".addresses", "it must list %d, not %d", nodes, len(site.Addresses))
+	}
+	c.names[site.Name], c.nodes[site.Node] = path, site.Name
+	// Sites are on separate networks, so they may use the same addresses.
+	clear(c.ports)
+	return c.addresses(path+".addresses", site.Addresses)
+}
+
+func (c fleetCheck) addresses(path string, addresses []Address) error {
+	for i, address := range addresses {
+		field := fmt.Sprintf("%s[%d]", path, i)
+		if address.Host == "" {
+			return yamlfile.Field(field, "an address is needed")
+		}
+		for offset := range PortsPerNode {
+			port := address.Plus(offset)
+			if c.ports[port] != "" {
+				return yamlfile.Field(field, "%s is taken by %s; a node uses %d ports in a row", port, c.ports[port], PortsPerNode)
+			}
+			c.ports[port] = field
+		}
+	}
+	return nil
+}
+
+func (c fleetCheck) relay(path string, relay Relay) error {
+	if err := c.site(path, relay.Site, 1, 0); err != nil {
+		return err
+	}
+	if relay.Storage <= 0 {
+		return yamlfile.Field(path+".storage", "a size such as 50GB is needed")
+	}
+	return nil
+}
+
+func (c fleetCheck) cluster(path string, cluster Cluster) error {
+	if err := c.site(path, cluster.Site, lan.Replicas, lan.MostControllers-lan.Replicas); err != nil {
+		return err
+	}
+	switch listed := len(cluster.MachineAddresses); {
+	case cluster.Machines < 1 || cluster.Machines > MaxMachines:
+		return yamlfile.Field(path+".machines", "it must be from 1 to %d", MaxMachines)
+	case cluster.Quota <= 0:
+		return yamlfile.Field(path+".quota", "a size such as 200GB is needed")
+	case listed > 0 && listed != cluster.Machines:
+		return yamlfile.Field(path+".machineAddresses", "it lists %d, but there are %d machines", listed, cluster.Machines)
+	}
+	for _, key := range slices.Sorted(maps.Keys(cluster.Labels)) {
+		if len(key) > 253 || !labelKeyPattern.MatchString(key) {
+			return yamlfile.Field(path+".labels."+key, "a label's key has 1 to 253 characters, and no space, comma, = or !")
+		}
+	}
+	return c.addresses(path+".machineAddresses", cluster.MachineAddresses)
+}

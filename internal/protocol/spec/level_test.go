@@ -1,0 +1,30 @@
+package spec
+
+import (
+	"reflect"
+	"testing"
+
+	"lodestar/internal/protocol/level"
+)
+
+// A default that the first level lacks would keep every app off its sites.
+func TestTheDefaultAppRunsAtTheFirstLevel(t *testing.T) {
+	if needed, field := DefaultApp().Level(); needed != level.First {
+		t.Errorf("%s needs level %v", field, needed)
+	}
+}
+
+func TestAFieldThatTheFirstLevelLacksIsNamed(t *testing.T) {
+	type later struct {
+		Port   int      `cbor:"1,keyasint"  yaml:"port"`
+		Volume []string `cbor:"65,keyasint" yaml:"volume"`
+		Note   string   `cbor:"66,keyasint" yaml:"note"   level:"any"`
+	}
+	firstFields[reflect.TypeFor[later]()] = []string{"1"}
+	defer delete(firstFields, reflect.TypeFor[later]())
+	for want, value := range map[string]later{"": {Port: 1, Volume: []string{}, Note: "n"}, "spec.volume": {Volume: []string{"data"}}} {
+		if got := laterField(reflect.ValueOf(value), "spec"); got != want {
+			t.Errorf("%+v: got %q, want %q", value, got, want)
+		}
+	}
+}

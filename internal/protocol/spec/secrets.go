@@ -1,0 +1,112 @@
+package spec
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"lodestar/internal/platform/yamlfile"
+)
+
+// MaxSecretsSize bounds the names and values of an app's secrets together.
+const MaxSecretsSize = 16 << 10
+
+// SecretSource says where the operator's machine keeps a secret, so that the
+// app file never holds one.
+type SecretSource struct {
+	File string `yaml:"file" json:"file,omitempty"`
+	Env  string `yaml:"env" json:"env,omitempty"`
+}
+
+// Secrets maps variables to their values, in the clear.
+type Secrets map[string]string
+
+// UnmarshalText refuses a secret that is written in the file, without quoting it.
+func (*SecretSource) UnmarshalText([]byte) error { return errNoSource }
+
+var errNoSource = errors.New("expected {file: PATH} or {env: VARIABLE}")
+
+func readSecrets(appFile string, sources map[string]SecretSource) (Secrets, error) {
+	secrets := Secrets{}
+	for _, name := range slices.Sorted(maps.Keys(sources)) {
+		var err error
+		if secrets[name], err = sources[name].read(appFile); err != nil {
+			return nil, yamlfile.Field("spec.secrets."+name, "%v", err)
+		}
+	}
+	return secrets, nil
+}
+
+func (s SecretSource) read(appFile string) (string, error) {
+	if (s.File == "") == (s.Env == "") {
+		return "", errNoSource
+	}
+	if value, ok := os.LookupEnv(s.Env); ok {
+		return value, nil
+	} else if s.Env != "" {
+		return "", fmt.Errorf("%s is not set", s.Env)
+	}
+	file, err := os.Open(beside(appFile, s.File))
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, 2*MaxSecretsSize))
+	// An editor's byte order mark and last line ending are no part of a password.
+	return strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(string(data), "\ufeff"), "\n"), "\r"), err
+}
+
+// Validate returns the first mistake in an app's secrets. It never quotes a value.
+func (s Secrets) Validate(app App) error {
+	size := 0
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		path := "spec.secrets." + name
+		if err := checkEnvName(path, name); err != nil {
+			return err
+		}
+		inOverride := slices.ContainsFunc(app.Overrides, func(o Override) bool { _, ok := o.Env[name]; return ok })
+		if _, inEnv := app.Env[name]; inEnv || inOverride {
+			return yamlfile.Field(path, "it is under env too")
+		}
+		if size += len(name) + len(s[name]); size > MaxSecretsSize {
+			return yamlfile.Field(path, "the secrets take more than %d bytes", MaxSecretsSize)
+		}
+		if hasNUL(s[name]) || !utf8.ValidString(s[name]) {
+			return yamlfile.Field(path, "the value is not text; encode it, for example in base64")
+		}
+	}
+	return nil
+}
+
+// Seal returns the App.Sealed of an app, given a way to seal to one cluster.
+func (s Secrets) Seal(app string, seal func(label string, secret []byte) ([]byte, error)) (map[string][]byte, error) {
+	sealed := map[string][]byte{}
+	for name, value := range s {
+		var err error
+		if sealed[name], err = seal(secretLabel(app, name), []byte(value)); err != nil {
+			return nil, fmt.Errorf("sealing the secret %s: %w", name, err)
+		}
+	}
+	return sealed, nil
+}
+
+// Unseal reverses Secrets.Seal.
+func (a App) Unseal(app string, unseal func(label string, sealed []byte) ([]byte, error)) (Secrets, error) {
+	secrets := Secrets{}
+	for _, name := range slices.Sorted(maps.Keys(a.Sealed)) {
+		value, err := unseal(secretLabel(app, name), a.Sealed[name])
+		if err != nil {
+			return nil, fmt.Errorf("opening the secret %s: %w", name, err)
+		}
+		secrets[name] = string(value)
+	}
+	return secrets, nil
+}
+
+// secretLabel binds a secret to its app and name, so no other app can be given it.
+func secretLabel(app, name string) string { return app + "/" + name }

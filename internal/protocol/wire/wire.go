@@ -1,0 +1,55 @@
+// Package wire is the one CBOR encoding of stored and transmitted values.
+// Hashes and signatures are taken over it, so its options can never change.
+package wire
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+var encoder, decoder, ownDecoder = modes()
+
+func modes() (_ cbor.EncMode, strict, lenient cbor.DecMode) {
+	options := cbor.CoreDetEncOptions()
+	options.Time = cbor.TimeUnixDynamic
+	enc, err := options.EncMode()
+	if err != nil {
+		panic(err)
+	}
+	limits := cbor.DecOptions{MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22}
+	if strict, err = limits.DecMode(); err != nil {
+		panic(err)
+	}
+	limits.UTF8 = cbor.UTF8DecodeInvalid
+	if lenient, err = limits.DecMode(); err != nil {
+		panic(err)
+	}
+	return enc, strict, lenient
+}
+
+// Encode is deterministic: equal values give equal bytes. It panics on a type
+// that CBOR cannot hold, which is a mistake in the program.
+func Encode(value any) []byte {
+	data, err := encoder.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", value, err))
+	}
+	return data
+}
+
+// Decode reads untrusted bytes. It ignores fields that T lacks, so that nodes
+// of different versions work together.
+func Decode[T any](data []byte) (T, error) { return decode[T](decoder, data) }
+
+// DecodeOwn reads what the caller encoded itself. Unlike Decode it takes text
+// that is not UTF-8, as Encode does.
+func DecodeOwn[T any](data []byte) (T, error) { return decode[T](ownDecoder, data) }
+
+func decode[T any](mode cbor.DecMode, data []byte) (T, error) {
+	var value T
+	if err := mode.Unmarshal(data, &value); err != nil {
+		return value, fmt.Errorf("decoding %T: %w", value, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,192 @@
+// Package applog writes, bounds and reads the files that hold instances' output.
+//
+// A Writer keeps a log in two parts, and drops the older when the newer is full.
+// The Kubernetes runtime, and what release 7496711 started, append straight to their
+// files, so Bound frees the old end by punching a hole, which needs no help from the writer.
+package applog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lodestar/internal/platform/wait"
+
+	"golang.org/x/sys/unix"
+)
+
+// Keep is how many bytes of a log are kept at least. It takes at most twice that.
+const Keep = 4 << 20
+
+const (
+	quietPoll = 4 * time.Second
+	busyPoll  = 20 * time.Millisecond
+)
+
+const (
+	olderSuffix = ".1"
+	markSuffix  = ".trimmed"
+)
+
+// Create returns a new, empty log. The newer part of the one before it is kept
+// with ".previous" added to its name.
+func Create(path string) (*os.File, error) {
+	var err error
+	for _, failure := range []error{os.Rename(path, path+".previous"), os.Remove(path + olderSuffix), os.Remove(path + markSuffix)} {
+		err = errors.Join(err, ignoreAbsent(failure))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return open(path)
+}
+
+func open(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+func ignoreAbsent(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// mark is how much of a log has been freed.
+type mark struct{ offset, lines int64 }
+
+func (m mark) save(path string) error {
+	return os.WriteFile(path+markSuffix, fmt.Appendln(nil, m.offset, m.lines), 0o600)
+}
+
+// parts reads a log's two files as one. Either may be absent.
+type parts struct {
+	older, newer    *os.File
+	olderSize, size int64
+}
+
+func (p parts) ReadAt(data []byte, offset int64) (n int, err error) {
+	if offset < p.olderSize {
+		if n, err = p.older.ReadAt(data[:min(int64(len(data)), p.olderSize-offset)], offset); err != nil || n == len(data) {
+			return n, err
+		}
+	}
+	more, err := p.newer.ReadAt(data[n:], offset+int64(n)-p.olderSize)
+	return n + more, err
+}
+
+func openPart(path string) (*os.File, int64, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, 0, ignoreAbsent(err)
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	return file, size, err
+}
+
+// locked runs f on a log and its mark, apart from any other rotation, trim or tail.
+func locked(path string, f func(log parts, trimmed mark) error) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	_ = unix.Flock(int(dir.Fd()), unix.LOCK_EX) // where there are no locks, a tail can be out of order
+	older, olderSize, err := openPart(path + olderSuffix)
+	if err != nil {
+		return err
+	}
+	defer older.Close()
+	newer, newerSize, err := openPart(path)
+	if err != nil {
+		return err
+	}
+	defer newer.Close()
+	log := parts{older: older, newer: newer, olderSize: olderSize, size: olderSize + newerSize}
+	var trimmed mark
+	text, _ := os.ReadFile(path + markSuffix) // without it, only the count of lines is short
+	if _, err := fmt.Sscan(string(text), &trimmed.offset, &trimmed.lines); err != nil || trimmed.offset < 0 || trimmed.offset > log.size {
+		trimmed = mark{}
+	}
+	return f(log, trimmed)
+}
+
+// Bound keeps a log that has no Writer small until ctx ends. It looks more often while the log grows.
+func Bound(ctx context.Context, path string, failed func(error)) {
+	var size, trimmedAt int64
+	for pause, ended := busyPoll, false; !ended; {
+		ended = !wait.For(ctx, pause)
+		info, err := os.Stat(path)
+		if err != nil {
+			return
+		}
+		if pause = min(2*pause, quietPoll); info.Size()-size > Keep/16 {
+			pause = busyPoll
+		}
+		if size = info.Size(); size-trimmedAt > 2*Keep || size < trimmedAt {
+			trimmedAt = max(0, size-Keep)
+			if err := trim(path); err != nil {
+				failed(err)
+			}
+		}
+	}
+}
+
+func trim(path string) error {
+	return locked(path, func(log parts, trimmed mark) error {
+		end := log.size - Keep
+		if end <= trimmed.offset {
+			return nil
+		}
+		lines, err := countLines(log, trimmed.offset, end)
+		if err != nil {
+			return err
+		}
+		if unix.Fallocate(int(log.newer.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, end) != nil {
+			// Where there are no holes, the only bound is to begin again.
+			rest, _ := countLines(log, end, log.size) // without it, only the count of lines is short
+			return errors.Join(log.newer.Truncate(0), mark{lines: trimmed.lines + lines + rest}.save(path))
+		}
+		return mark{end, trimmed.lines + lines}.save(path)
+	})
+}
+
+// Tail returns up to limit bytes from the end of a log, starting at a line if
+// one starts there, and the number of lines before them.
+func Tail(path string, limit int) (tail []byte, dropped int64, err error) {
+	err = locked(path, func(log parts, trimmed mark) error {
+		// One byte more shows whether the first line is whole.
+		start := max(trimmed.offset, log.size-int64(limit)-1)
+		if dropped, err = countLines(log, trimmed.offset, start); err != nil {
+			return err
+		}
+		dropped += trimmed.lines
+		if tail, err = io.ReadAll(io.NewSectionReader(log, start, log.size-start)); err != nil || start == 0 && len(tail) <= limit {
+			return err
+		}
+		if _, rest, _ := bytes.Cut(tail, []byte("\n")); len(rest) > 0 {
+			tail, dropped = rest, dropped+1
+		}
+		tail = tail[max(0, len(tail)-limit):]
+		return nil
+	})
+	return tail, dropped, ignoreAbsent(err)
+}
+
+type lineCounter int64
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	*c += lineCounter(bytes.Count(data, []byte("\n")))
+	return len(data), nil
+}
+
+func countLines(file io.ReaderAt, from, to int64) (int64, error) {
+	var lines lineCounter
+	_, err := io.Copy(&lines, io.NewSectionReader(file, from, to-from))
+	return int64(lines), err
+}

@@ -1,0 +1,73 @@
+package applog
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Writer appends to a log, and keeps it bounded on any file system. It never
+// fails, so that a full disk costs an app some output and nothing else.
+type Writer struct {
+	path string
+	file *os.File
+	// lost counts the bytes that could not be written since the last that were.
+	lost int
+}
+
+// NewWriter writes to the log that Create made at a path.
+func NewWriter(path string) *Writer { return &Writer{path: path} }
+
+func (w *Writer) Write(data []byte) (int, error) {
+	err := w.ready()
+	if err == nil && w.lost > 0 {
+		if _, err = fmt.Fprintf(w.file, "\nlodestar: %d bytes of output could not be written\n", w.lost); err == nil {
+			w.lost = 0
+		}
+	}
+	written := 0
+	if err == nil {
+		written, _ = w.file.Write(data)
+	}
+	w.lost += len(data) - written
+	return len(data), nil
+}
+
+// ready opens the log, and begins another if it is full or has been deleted.
+func (w *Writer) ready() (err error) {
+	if w.file != nil {
+		var stat syscall.Stat_t
+		if err := syscall.Fstat(int(w.file.Fd()), &stat); err == nil && stat.Nlink > 0 && stat.Size < Keep {
+			return nil
+		}
+		w.Close()
+		if err := rotate(w.path); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(filepath.Dir(w.path), 0o700); err != nil {
+		return err
+	}
+	w.file, err = open(w.path)
+	return err
+}
+
+// Close closes the file.
+func (w *Writer) Close() {
+	w.file.Close()
+	w.file = nil
+}
+
+// rotate makes a log its own older part, and drops the part before that.
+func rotate(path string) error {
+	return ignoreAbsent(locked(path, func(log parts, trimmed mark) error {
+		lines, _ := countLines(log, 0, log.olderSize) // without it, only the count of lines is short
+		if err := os.Rename(path, path+olderSuffix); err != nil {
+			return errors.Join(err, os.Truncate(path, 0))
+		}
+		_ = mark{lines: trimmed.lines + lines}.save(path)
+		return nil
+	}))
+}

@@ -1,0 +1,121 @@
+// Package cgroup gives an instance a control group, on either version.
+//
+// On version 2 they lie under /lodestar. They cannot lie under the agent's own,
+// since a group that divides its memory can hold no process, and systemd would
+// fail to start the agent there again. On version 1 they lie under the agent's.
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const root = "/sys/fs/cgroup"
+
+func isVersion2(dir string) bool {
+	var mount unix.Statfs_t
+	return unix.Statfs(dir, &mount) == nil && mount.Type == unix.CGROUP2_SUPER_MAGIC
+}
+
+// Unified reports whether the machine has version 2 alone.
+func Unified() bool { return isVersion2(root) }
+
+// Name is an instance's group, as runc takes it.
+func Name(id string) string {
+	if Unified() {
+		return "/lodestar/" + id
+	}
+	return "lodestar-" + id
+}
+
+// Dir is the directory of a group with the memory controller.
+type Dir string
+
+// Of is where an instance's group is, or would be.
+func Of(id string) Dir {
+	if Unified() {
+		return Dir(filepath.Join(root, Name(id)))
+	}
+	var own string
+	groups, _ := os.ReadFile("/proc/self/cgroup") // without it, the group is not found either
+	for line := range strings.Lines(string(groups)) {
+		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); len(fields) == 3 && slices.Contains(strings.Split(fields[1], ","), "memory") {
+			own = filepath.Join(root, "memory", fields[2])
+		}
+	}
+	if _, err := os.Stat(own); err != nil { // in a container, the mount is the agent's own group
+		own = filepath.Join(root, "memory")
+	}
+	return Dir(filepath.Join(own, Name(id)))
+}
+
+// Create makes the group, with a limit on its memory.
+func (d Dir) Create(limit int64) error {
+	file := "memory.limit_in_bytes"
+	if Unified() {
+		file = "memory.max"
+		parent := Dir(filepath.Dir(string(d)))
+		if err := Dir(root).write("cgroup.subtree_control", "+memory"); err != nil {
+			return err
+		}
+		if err := errors.Join(os.MkdirAll(string(parent), 0o755), parent.write("cgroup.subtree_control", "+memory")); err != nil {
+			return err
+		}
+	}
+	if err := os.Mkdir(string(d), 0o755); err != nil {
+		return err
+	}
+	if err := d.write(file, strconv.FormatInt(limit, 10)); err != nil {
+		return errors.Join(err, d.Remove())
+	}
+	return nil
+}
+
+func (d Dir) write(name, text string) error {
+	file, err := os.OpenFile(filepath.Join(string(d), name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Close())
+}
+
+// Enter arranges that a child of this thread begins in the group. On version 1
+// the thread itself moves there, so it must end once it has forked.
+func (d Dir) Enter(child *syscall.SysProcAttr) (err error) {
+	if !isVersion2(string(d)) {
+		return d.write("tasks", "0")
+	}
+	child.UseCgroupFD = true
+	child.CgroupFD, err = unix.Open(string(d), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	return err
+}
+
+// RanOut reports whether the kernel has killed a process of the group for want of memory.
+func (d Dir) RanOut() bool {
+	for _, name := range []string{"memory.events", "memory.oom_control"} {
+		text, _ := os.ReadFile(filepath.Join(string(d), name)) // each version has one of them
+		_, rest, _ := strings.Cut(string(text), "\noom_kill ")
+		var kills int
+		if _, err := fmt.Sscan(rest, &kills); err == nil {
+			return kills > 0
+		}
+	}
+	return false
+}
+
+// Remove deletes a group that has no process, if it is there.
+func (d Dir) Remove() error {
+	if err := unix.Rmdir(string(d)); err != nil && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("removing %s: %w", d, err)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package container
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/runtime/process"
+)
+
+// imageVolume is a directory that an image declares with VOLUME.
+type imageVolume struct{ target, dir string }
+
+// imageVolumes lists those that need a directory. A stateful app keeps them all,
+// outside its data directory: it could put a link there to any of the machine's
+// files. Any other app has them in its writable layer, and is given those that the image lacks.
+func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig) (volumes []imageVolume) {
+	for _, name := range slices.Sorted(maps.Keys(config.Volumes)) {
+		target := path.Join("/", name)
+		if target == "/" || strings.HasPrefix(target+"/", "/lodestar/") || launch.Spec.HasVolumeAt(target) {
+			continue
+		}
+		dir := url.PathEscape(target[1:])
+		if launch.Spec.Stateful {
+			volumes = append(volumes, imageVolume{target, l.Path("volumes", launch.App, dir)})
+		} else if _, err := inImage(launch, target); err != nil {
+			volumes = append(volumes, imageVolume{target, filepath.Join(l.bundle(launch.ID), "volumes", dir)})
+		}
+	}
+	return volumes
+}
+
+// inImage is where the unpacked image has a path. It fails if that has nothing.
+func inImage(launch process.Launch, target string) (string, error) {
+	found, err := securejoin.SecureJoin(filepath.Join(launch.Files, rootDir), target)
+	if err == nil {
+		_, err = os.Lstat(found)
+	}
+	return found, err
+}
+
+// seedVolumes gives each new volume what the image has there, as Docker does.
+func seedVolumes(launch process.Launch, volumes []imageVolume, runAs user) error {
+	for _, volume := range volumes {
+		if _, err := os.Lstat(volume.dir); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := seed(launch, volume, runAs); err != nil {
+			return fmt.Errorf("making the volume %s: %w", volume.target, err)
+		}
+	}
+	return nil
+}
+
+func seed(launch process.Launch, volume imageVolume, runAs user) error {
+	parent := filepath.Dir(volume.dir)
+	draft := filepath.Join(parent, "%draft-"+launch.ID) // no escaped name begins so
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
+	source, err := inImage(launch, volume.target)
+	if err == nil {
+		err = copyTree(source, draft)
+	} else {
+		err = errors.Join(os.Mkdir(draft, 0o755), os.Chmod(draft, 0o755))
+	}
+	var top unix.Stat_t
+	if err := cmp.Or(err, unix.Lstat(draft, &top)); err != nil {
+		return err
+	}
+	if top.Uid == 0 { // the image expects to run as root, and may not be allowed to
+		err = os.Lchown(draft, int(runAs.uid), int(runAs.gid))
+	}
+	// A volume is never seeded again, so a loss of power must not leave it in part.
+	if launch.Spec.Stateful {
+		err = cmp.Or(err, syncFileSystem(parent))
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(draft, volume.dir)
+}
+
+func syncFileSystem(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
+}
+
+// copyTree copies directories, files and links, with their owners, modes and times.
+func copyTree(from, to string) error {
+	return filepath.Walk(from, func(source string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		target, stat := to+source[len(from):], info.Sys().(*syscall.Stat_t)
+		switch info.Mode().Type() {
+		case fs.ModeDir:
+			err = os.Mkdir(target, 0o700)
+		case 0:
+			err = copyFile(source, target)
+		case fs.ModeSymlink:
+			link, err := os.Readlink(source)
+			return errors.Join(err, os.Symlink(link, target), os.Lchown(target, int(stat.Uid), int(stat.Gid)))
+		default:
+			return nil
+		}
+		return cmp.Or(err, os.Lchown(target, int(stat.Uid), int(stat.Gid)), os.Chmod(target, info.Mode()), os.Chtimes(target, time.Time{}, info.ModTime()))
+	})
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close())
+}

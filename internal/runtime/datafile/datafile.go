@@ -1,0 +1,69 @@
+// Package datafile reads a file of an app's data directory, and keeps a snapshot
+// of it while it goes to the ground. It changes nothing in that directory.
+package datafile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"lodestar/internal/protocol/message"
+)
+
+var errTooLarge = fmt.Errorf("it is over the limit of %d GiB", message.MaxFile>>30)
+
+// Dir is a machine's data directories and snapshots. Its methods block.
+type Dir struct {
+	data, snapshots string
+	// taking is held while a snapshot is made, so that a second leader waits for the first one's.
+	taking sync.Mutex
+}
+
+// Open takes two directories that each hold one for each app.
+func Open(data, snapshots string) *Dir {
+	d := &Dir{data: data, snapshots: snapshots}
+	d.sweep()
+	return d
+}
+
+// Modified gives the time of a file's last change, in Unix nanoseconds.
+func (d *Dir) Modified(app, path string) (int64, error) {
+	file, info, err := d.open(app, path)
+	if err != nil {
+		return 0, err
+	}
+	return info.ModTime().UnixNano(), file.Close()
+}
+
+// open follows no link out of the app's directory, since the agent may read
+// what the app may not. Nor does it wait on a named pipe.
+func (d *Dir) open(app, path string) (*os.File, os.FileInfo, error) {
+	root, err := os.OpenRoot(filepath.Join(d.data, app))
+	if err != nil {
+		return nil, nil, cause(err)
+	}
+	defer root.Close()
+	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, cause(err)
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = errors.New("it is not a regular file")
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, info, nil
+}
+
+// cause leaves out the path, which the operator knows.
+func cause(err error) error {
+	if failed, ok := errors.AsType[*os.PathError](err); ok {
+		return failed.Err
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+// Package health paces an instance's checks, and turns them into events.
+// Each runtime brings its own check, and the agent decides what follows.
+package health
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/wait"
+)
+
+// The pace of health checks, in wall time.
+const (
+	quickestCheck = 5 * time.Millisecond
+	retryCheck    = time.Second
+	steadyCheck   = 10 * time.Second
+	checkTimeout  = 5 * time.Second
+	// mostMisses is how many checks in a row a proven instance may fail.
+	mostMisses = 3
+)
+
+// Watch reports changes of health until ctx ends. Checks start quick and
+// slow down with age, so a start is noticed within an eighth of the time that it took.
+// With a nil check, the instance is healthy at once.
+func Watch(ctx context.Context, instance agent.Instance, speed float64, check func(context.Context) error, emit func(agent.Event)) {
+	var last agent.Event
+	report := func(err error) {
+		event := agent.Event{ID: instance.ID, Healthy: err == nil}
+		if err != nil {
+			event.Problem = strings.ToValidUTF8(err.Error(), "?")
+		}
+		if event != last && ctx.Err() == nil {
+			last = event
+			emit(event)
+		}
+	}
+	if check == nil {
+		report(nil)
+		return
+	}
+	trial := time.Duration(float64(instance.Spec.Rollout.MinHealthy) / speed)
+	changed, misses := time.Now(), 0
+	for gap := quickestCheck; wait.For(ctx, gap); {
+		limited, cancel := context.WithTimeout(ctx, checkTimeout)
+		err := check(limited)
+		cancel()
+		proven := last.Healthy && time.Since(changed) > trial
+		if misses++; err == nil {
+			misses = 0
+		}
+		if err == nil || !proven || misses >= mostMisses {
+			if last.Healthy != (err == nil) {
+				changed = time.Now()
+			}
+			report(err)
+		}
+		switch {
+		case proven && err == nil:
+			gap = steadyCheck
+		case proven:
+			gap = retryCheck
+		case last.Healthy:
+			gap = min(max(trial/4, quickestCheck), retryCheck)
+		default:
+			gap = min(max(time.Since(changed)/8, quickestCheck), retryCheck)
+		}
+	}
+}

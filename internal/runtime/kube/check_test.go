@@ -1,0 +1,41 @@
+package kube
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	it "lodestar/internal/content/image/imagetest"
+	"lodestar/internal/content/release"
+)
+
+func TestWhatCannotWorkIsRefusedBeforeItIsSent(t *testing.T) {
+	pod := func(image string) string {
+		return "{apiVersion: v1, kind: Pod, metadata: {generateName: a-}, spec: {containers: [{image: '" + image + "'}]}}"
+	}
+	pin := "@sha256:" + strings.Repeat("0", 64)
+	for _, c := range []struct{ manifest, link, want string }{
+		{pod("docker.io/library/web:1"), "", "[] <nil>"},
+		{pod("index.docker.io/web:1") + "\n---\n{}\n---\n" + pod("web:1"), "", "[] <nil>"},
+		{pod("web:2" + pin), "", "must find it by itself.] <nil>"},
+		{pod("web:1" + pin), "", "does not have the digest in web:1@"},
+		{pod("web" + pin), "", "does not have the digest in web@"},
+		{pod("web:1"), "d", "[] <nil>"},
+		{pod("web:1"), "../common/a.yaml", "link is a link to ../common/a.yaml"},
+		{pod("web:1"), "../common", "link is a link to ../common"},
+		{pod("web:1"), "/d/a.yaml", "link is a link to /d/a.yaml"},
+		{"{apiVersion: v1, kind: ConfigMap, metadata: {name: a}, data: {port: 80}}", "", "ConfigMap a: data.port must be text"},
+	} {
+		dir := it.Files{"d/a.yaml": []byte(c.manifest), "web.tar": it.Image{Name: "web:1"}.Docker().Tar()}.Write(t.TempDir())
+		if c.link != "" {
+			must(0, os.Symlink(c.link, filepath.Join(dir, "link")))
+		}
+		artifact := must(release.Open(t.Context(), dir))
+		if got := fmt.Sprintln(Check(artifact.Manifest, artifact)); !strings.Contains(got, c.want) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+		artifact.Close()
+	}
+}

@@ -1,0 +1,249 @@
+package kube
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	largestAnswer  = 64 << 20
+	// FieldManager is whom the API server records as the author of the fields that are applied.
+	FieldManager = "lodestar"
+)
+
+// Client talks to one API server. It is safe for concurrent use.
+type Client struct {
+	kubeconfig string
+	connection atomic.Pointer[connection]
+	// resources maps an API version and kind to a resource.
+	resources sync.Map
+}
+
+// NewClient reads a kubeconfig when it is first needed, and again after a
+// failure, so that credentials can be replaced.
+func NewClient(kubeconfig string) *Client { return &Client{kubeconfig: kubeconfig} }
+
+func (c *Client) connect() (conn *connection, err error) {
+	if conn = c.connection.Load(); conn != nil {
+		return conn, nil
+	}
+	if conn, err = connect(c.kubeconfig); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	c.connection.Store(conn)
+	return conn, nil
+}
+
+// Namespace is the kubeconfig's, for objects that name none.
+func (c *Client) Namespace() (string, error) {
+	conn, err := c.connect()
+	if err != nil {
+		return "", err
+	}
+	return conn.namespace, nil
+}
+
+func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
+	conn, err := c.connect()
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	var sent []byte
+	if body != nil {
+		// A write is seen through, lest it land after the one that follows it.
+		ctx = context.WithoutCancel(ctx)
+		if sent, err = json.Marshal(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, conn.server+path, bytes.NewReader(sent))
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {FieldManager}}
+	if _, merges := body.(mergePatch); merges {
+		request.Header.Set("Content-Type", "application/merge-patch+json")
+	} else if method == http.MethodPatch {
+		request.Header.Set("Content-Type", "application/apply-patch+yaml")
+	}
+	if conn.token != "" {
+		request.Header.Set("Authorization", "Bearer "+conn.token)
+	}
+	if err = conn.exchange(request, answer); errors.Is(err, ErrUnavailable) && c.connection.CompareAndSwap(conn, nil) {
+		conn.http.CloseIdleConnections()
+	}
+	return err
+}
+
+func (c *connection) exchange(request *http.Request, answer any) error {
+	response, err := c.http.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("%w: %w", ErrUnavailable, failure.Err)
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, largestAnswer))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return Decode(data, answer)
+	}
+	var status struct{ Message string }
+	_ = json.Unmarshal(data, &status) // a proxy's answer is not JSON
+	return refusal{response.StatusCode, cmp.Or(status.Message, response.Status)}
+}
+
+type resource struct {
+	Name, Kind string
+	Namespaced bool
+}
+
+func versionPath(apiVersion string) string {
+	if strings.Contains(apiVersion, "/") {
+		return "/apis/" + apiVersion
+	}
+	return "/api/" + apiVersion
+}
+
+func (c *Client) resource(ctx context.Context, ref Ref) (resource, error) {
+	key := ref.APIVersion + " " + ref.Kind
+	if known, ok := c.resources.Load(key); ok {
+		return known.(resource), nil
+	}
+	var list struct{ Resources []resource }
+	if err := c.do(ctx, http.MethodGet, versionPath(ref.APIVersion), nil, &list); err != nil && !errors.Is(err, ErrNotFound) {
+		return resource{}, err
+	}
+	for _, r := range list.Resources {
+		if r.Kind == ref.Kind && !strings.Contains(r.Name, "/") {
+			c.resources.Store(key, r)
+			return r, nil
+		}
+	}
+	return resource{}, fmt.Errorf("%w in %s", ErrUnknownKind, ref.APIVersion)
+}
+
+// Definition reads the definition of a custom kind.
+func (c *Client) Definition(ctx context.Context, kind Ref) (Object, error) {
+	r, err := c.resource(ctx, kind)
+	if err != nil {
+		return nil, err
+	}
+	return c.Get(ctx, Ref{APIVersion: "apiextensions.k8s.io/v1", Kind: "CustomResourceDefinition", Name: r.Name + "." + path.Dir(kind.APIVersion)})
+}
+
+// Place gives an object the namespace that it will have, or none.
+func (c *Client) Place(ctx context.Context, object Object) error {
+	r, err := c.resource(ctx, object.Ref())
+	if err != nil {
+		return err
+	}
+	if !r.Namespaced {
+		delete(object.Map("metadata"), "namespace")
+		return nil
+	}
+	usual, err := c.Namespace()
+	object.Set(cmp.Or(object.Ref().Namespace, usual), "metadata", "namespace")
+	return err
+}
+
+// call acts on an object, or with no name on its collection.
+func (c *Client) call(ctx context.Context, method string, ref Ref, query string, body any) (answer Object, err error) {
+	r, err := c.resource(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	path := versionPath(ref.APIVersion)
+	if r.Namespaced && ref.Namespace != "" {
+		path += "/namespaces/" + url.PathEscape(ref.Namespace)
+	}
+	path = strings.TrimSuffix(path+"/"+r.Name+"/"+url.PathEscape(ref.Name), "/")
+	err = c.do(ctx, method, path+"?"+query, body, &answer)
+	return answer, err
+}
+
+// Get reads an object.
+func (c *Client) Get(ctx context.Context, ref Ref) (Object, error) {
+	return c.call(ctx, http.MethodGet, ref, "", nil)
+}
+
+// List returns the first 500 objects of a kind that match a label selector. With
+// no namespace, they are of every one.
+func (c *Client) List(ctx context.Context, kind Ref, selector string) ([]Object, error) {
+	list, err := c.call(ctx, http.MethodGet, kind, "limit=500&labelSelector="+url.QueryEscape(selector), nil)
+	for _, item := range list.List("items") {
+		item["apiVersion"], item["kind"] = kind.APIVersion, kind.Kind
+	}
+	return list.List("items"), err
+}
+
+// Apply is a server-side apply that wins any conflict, and refuses unknown fields.
+func (c *Client) Apply(ctx context.Context, object Object) (Object, error) {
+	return c.ApplyAs(ctx, FieldManager, object)
+}
+
+// ApplyAs is Apply under another manager's name, which leaves the fields of the rest.
+func (c *Client) ApplyAs(ctx context.Context, manager string, object Object) (Object, error) {
+	return c.call(ctx, http.MethodPatch, object.Ref(), "force=true&fieldValidation=Strict&fieldManager="+url.QueryEscape(manager), object)
+}
+
+type mergePatch Object
+
+// Patch sets one field of an object that was read, unless that has changed since.
+func (c *Client) Patch(ctx context.Context, object Object, value any, path ...string) (Object, error) {
+	patch := Object{}
+	patch.Set(object.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
+	patch.Set(value, path...)
+	return c.call(ctx, http.MethodPatch, object.Ref(), "", mergePatch(patch))
+}
+
+// CouldCreate says why the server would refuse an object, were its name free.
+func (c *Client) CouldCreate(ctx context.Context, object Object) error {
+	ref := object.Ref()
+	ref.Name = ""
+	// The name is looked at last.
+	if _, err := c.call(ctx, http.MethodPost, ref, "dryRun=All", object); !errors.Is(err, ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+// Save creates an object or, if it has a resourceVersion, replaces that version.
+func (c *Client) Save(ctx context.Context, object Object) (Object, error) {
+	ref, method := object.Ref(), http.MethodPut
+	if object.Text("metadata", "resourceVersion") == "" {
+		ref.Name, method = "", http.MethodPost
+	}
+	return c.call(ctx, method, ref, "", object)
+}
+
+// Delete deletes an object that was read, and not a later one of the same name.
+func (c *Client) Delete(ctx context.Context, object Object) error {
+	return c.delete(ctx, object, "Background")
+}
+
+// DeleteAlone is Delete, but leaves what the object has made.
+func (c *Client) DeleteAlone(ctx context.Context, object Object) error {
+	return c.delete(ctx, object, "Orphan")
+}
+
+func (c *Client) delete(ctx context.Context, object Object, propagation string) error {
+	options := Object{"propagationPolicy": propagation, "preconditions": Object{"uid": object.Text("metadata", "uid")}}
+	if _, err := c.call(ctx, http.MethodDelete, object.Ref(), "", options); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package kube
+
+import (
+	"errors"
+	"net/http"
+	"regexp"
+	"slices"
+)
+
+var (
+	// ErrUnavailable marks a failure that is no fault of the request.
+	ErrUnavailable = errors.New("the Kubernetes API is unavailable")
+	// ErrNotFound is for an object that does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrUnknownKind is for a kind that the server does not have.
+	ErrUnknownKind = errors.New("this Kubernetes cluster has no such kind")
+	// ErrConflict is for an object that someone else has just written.
+	ErrConflict = errors.New("conflict")
+	// ErrInvalid is for an object, or a change to one, that breaks its kind's rules.
+	ErrInvalid = errors.New("invalid")
+	// ErrNotYet marks a refusal that may end by itself, or be the release's fault.
+	ErrNotYet = errors.New("not yet")
+)
+
+// refusal is an API server's answer to a request that failed.
+type refusal struct {
+	code    int
+	message string
+}
+
+var (
+	outages = []int{http.StatusUnauthorized, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
+	// A misspelt field is answered with 500, as is a webhook that is down. Only the words differ.
+	malformed = regexp.MustCompile(`failed to (create typed|convert)`)
+	// These pass when another object has come or gone.
+	passing = regexp.MustCompile(`already allocated|looking up service account|is (being terminated|terminating)|exceeded quota|status unknown for quota`)
+)
+
+func (r refusal) Error() string {
+	if slices.Contains(outages, r.code) {
+		return ErrUnavailable.Error() + ": " + r.message
+	}
+	return r.message
+}
+
+func (r refusal) Is(target error) bool {
+	switch target {
+	case ErrUnavailable:
+		return slices.Contains(outages, r.code)
+	case ErrNotFound:
+		return r.code == http.StatusNotFound
+	case ErrConflict:
+		return r.code == http.StatusConflict
+	case ErrInvalid:
+		return r.code == http.StatusUnprocessableEntity && !passing.MatchString(r.message)
+	case ErrNotYet:
+		return r.code == http.StatusConflict || passing.MatchString(r.message) ||
+			r.code == http.StatusInternalServerError && !malformed.MatchString(r.message)
+	}
+	return false
+}
+
+type notYet struct{ error }
+
+func (notYet) Is(target error) bool { return target == ErrNotYet }
+
+// NotYet makes an error, or nil, into one that is only ErrNotYet.
+func NotYet(err error) error {
+	if err == nil {
+		return nil
+	}
+	return notYet{err}
+}

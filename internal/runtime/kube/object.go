@@ -1,0 +1,98 @@
+// Package kube reads a release of Kubernetes manifests and images, and talks to
+// an API server.
+// The ground uses it to check a release. What to apply or delete is for package kubernetes to decide.
+package kube
+
+import (
+	"encoding/json"
+	"strings"
+)
+
+// Object is a manifest, or a part of one, as JSON decodes it.
+type Object map[string]any
+
+// Get returns the value at a path of keys, or nil.
+func (o Object) Get(path ...string) any {
+	var value any = map[string]any(o)
+	for _, key := range path {
+		inner, _ := value.(map[string]any)
+		value = inner[key]
+	}
+	return value
+}
+
+// Text returns the string at a path, or "".
+func (o Object) Text(path ...string) string {
+	text, _ := o.Get(path...).(string)
+	return text
+}
+
+// Number returns the whole number at a path, or 0.
+func (o Object) Number(path ...string) int64 {
+	text, _ := o.Get(path...).(json.Number)
+	number, _ := text.Int64()
+	return number
+}
+
+// Map returns the object at a path, or nil.
+func (o Object) Map(path ...string) Object {
+	inner, _ := o.Get(path...).(map[string]any)
+	return inner
+}
+
+// List returns the objects in the list at a path.
+func (o Object) List(path ...string) (objects []Object) {
+	list, _ := o.Get(path...).([]any)
+	for _, item := range list {
+		if inner, ok := item.(map[string]any); ok {
+			objects = append(objects, inner)
+		}
+	}
+	return objects
+}
+
+// Set puts a value at a path, and makes the way to it.
+func (o Object) Set(value any, path ...string) {
+	for _, key := range path[:len(path)-1] {
+		if o.Map(key) == nil {
+			o[key] = map[string]any{}
+		}
+		o = o.Map(key)
+	}
+	o[path[len(path)-1]] = value
+}
+
+// Clone returns a copy that shares nothing.
+func (o Object) Clone() (clone Object) {
+	text, _ := json.Marshal(o) // it came from JSON
+	_ = Decode(text, &clone)
+	return clone
+}
+
+// Deleting reports whether the object has been deleted, and waits for its finalizers.
+func (o Object) Deleting() bool { return o.Get("metadata", "deletionTimestamp") != nil }
+
+// Ref names an object.
+type Ref struct {
+	APIVersion string `json:"apiVersion"`
+	Kind       string `json:"kind"`
+	Namespace  string `json:"namespace,omitempty"`
+	Name       string `json:"name"`
+}
+
+// Ref names the object as its own fields do.
+func (o Object) Ref() Ref {
+	return Ref{o.Text("apiVersion"), o.Text("kind"), o.Text("metadata", "namespace"), o.Text("metadata", "name")}
+}
+
+// Type is the kind, after its API group if it has one: Service, or apps/Deployment.
+func (r Ref) Type() string { return r.APIVersion[:strings.LastIndex(r.APIVersion, "/")+1] + r.Kind }
+
+// Same reports whether both name one object, perhaps in different API versions.
+func (r Ref) Same(other Ref) bool {
+	return r.Name == other.Name && r.Namespace == other.Namespace && r.Type() == other.Type()
+}
+
+func (r Ref) String() string {
+	return r.Kind + " " + strings.TrimPrefix(r.Namespace+"/"+r.Name, "/")
+}

@@ -1,0 +1,136 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/runtime/applog"
+	"lodestar/internal/runtime/health"
+	"lodestar/internal/runtime/kube"
+)
+
+const (
+	firstRetry, lastRetry = 20 * time.Millisecond, time.Second
+	// leastDeadline is the agent's, in wall time.
+	leastDeadline = 10 * time.Second
+)
+
+var errOvertaken = errors.New("another machine has taken the app over")
+
+// instance applies one version of an app, and follows it.
+type instance struct {
+	agent.Instance
+	runtime *Runtime
+	client  *kube.Client
+	log     io.Writer
+
+	change change
+	// refused is the first refusal that a rollback went past.
+	refused error
+	// deleteHooks are to run when the app is removed.
+	deleteHooks []kube.Object
+	// owned is all that the version has. followed are those with a health of their own.
+	owned    []kube.Ref
+	followed []*followed
+	// proven is true if the version has been ready before.
+	proven, pruned bool
+	// initializing is true if the last check found a pod held by an init container.
+	initializing bool
+	// told is what was last logged about waiting.
+	told string
+}
+
+func newInstance(r *Runtime, started agent.Instance, log io.Writer) *instance {
+	return &instance{Instance: started, runtime: r, client: r.client, log: log}
+}
+
+func (in *instance) say(format string, args ...any) {
+	fmt.Fprintf(in.log, "%s %s\n", in.runtime.config.Loop.Now().UTC().Format(time.RFC3339), fmt.Sprintf(format, args...))
+}
+
+// tell logs how things stand, and reports whether that is news.
+func (in *instance) tell(ctx context.Context, text string) bool {
+	if text == in.told || errors.Is(ctx.Err(), context.Canceled) {
+		return false
+	}
+	in.told = text
+	in.say("%s", text)
+	return true
+}
+
+// deadline is the rollout's, in wall time.
+func (in *instance) deadline() time.Duration {
+	return max(time.Duration(float64(in.Spec.Rollout.Deadline)/in.runtime.config.Loop.Speed()), leastDeadline)
+}
+
+// run returns nil once ctx ends, or why the objects could not be applied.
+func (in *instance) run(ctx context.Context) error {
+	r := in.runtime
+	ctx, cancel := context.WithCancel(ctx)
+	var bounding sync.WaitGroup
+	defer bounding.Wait()
+	defer cancel()
+	bounding.Go(func() {
+		applog.Bound(ctx, r.LogPath(in.App, false), func(err error) { r.Warn("cannot bound a log", err) })
+	})
+	if err := in.rollOut(ctx); err != nil && ctx.Err() == nil {
+		in.say("%v", err)
+		return err
+	}
+	health.Watch(ctx, in.Instance, r.config.Loop.Speed(), in.check, r.emit)
+	return nil
+}
+
+// await repeats a step while it is kube.ErrNotYet. The agent hears why, and keeps the deadline.
+func (in *instance) await(ctx context.Context, step func() error) error {
+	for began := time.Now(); ; {
+		err := step()
+		if !errors.Is(err, kube.ErrNotYet) {
+			return err
+		}
+		if in.tell(ctx, err.Error()) && in.ID != "" {
+			in.runtime.emit(agent.Event{ID: in.ID, Problem: strings.ToValidUTF8(err.Error(), "?")})
+		}
+		if !wait.For(ctx, min(max(time.Since(began)/8, firstRetry), lastRetry)) {
+			return err
+		}
+	}
+}
+
+// held loads the inventory. It fails for an instance that was cut off while
+// another began, which would otherwise undo newer work.
+func (in *instance) held(ctx context.Context) (*inventory, error) {
+	v, err := loadInventory(ctx, in.client, in.App)
+	if err == nil && (v.Holder != in.ID || v.Generation > in.Generation) {
+		return nil, errOvertaken
+	}
+	return v, err
+}
+
+// record changes the inventory.
+func (in *instance) record(ctx context.Context, edit func(*inventory)) error {
+	v, err := in.held(ctx)
+	if err != nil {
+		return err
+	}
+	edit(v)
+	if err = v.save(ctx); err == nil {
+		in.change = v.Change
+	}
+	return err
+}
+
+// about puts an object's name before an error, or returns nil.
+func about(object kube.Object, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%v: %w", object.Ref(), err)
+}

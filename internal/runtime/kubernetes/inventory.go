@@ -1,0 +1,131 @@
+package kubernetes
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+const (
+	// ownerLabel is on all that an app owns. Without it, nothing is changed or deleted.
+	ownerLabel      = "lodestar/app"
+	inventoryKey    = "inventory"
+	inventoryFormat = 1
+	mostGood        = 32
+)
+
+// inventory lists what an app may have made. An object enters it before it is
+// applied and leaves after it is deleted, so no crash can orphan one.
+type inventory struct {
+	Format int `json:"format"`
+	// Generation and Holder are those of the last instance to apply anything.
+	// They keep a machine that was cut off from undoing newer work.
+	Generation uint64     `json:"generation"`
+	Holder     string     `json:"holder"`
+	Objects    []kube.Ref `json:"objects"`
+	// Adopted are objects that were handed to a version which has yet to work. A
+	// revert gives them back, where it would prune what that version made.
+	Adopted []kube.Ref `json:"adopted,omitempty"`
+	// Good are the latest versions that have been ready, the newest last.
+	Good []string `json:"good,omitempty"`
+	// Change is how the version that was applied last came to be.
+	Change change `json:"change,omitzero"`
+
+	app    string
+	client *kube.Client
+	stored kube.Object
+}
+
+// change outlives the agent, so that a restart or a move repeats no hook or Job.
+type change struct {
+	Version string `json:"version"`
+	// Event is Helm's word for it. It is empty if that is not known.
+	Event string `json:"event,omitempty"`
+	// Run is different for each change, and marks the hooks that were made for it.
+	Run string `json:"run"`
+	// Done names the hooks and Jobs that have completed.
+	Done []string `json:"done,omitempty"`
+	// Failure is a hook's, which stands for the rest of the generation.
+	Failure string `json:"failure,omitempty"`
+}
+
+const install, upgrade, rollback = "install", "upgrade", "rollback"
+
+// begin gives the inventory to an instance.
+func (v *inventory) begin(generation uint64, holder, version string) {
+	next := change{Version: version, Event: upgrade, Run: holder}
+	switch {
+	case v.Change.Version == version:
+		if next = v.Change; generation != v.Generation && next.Failure != "" {
+			next.Run, next.Failure = holder, ""
+		}
+	case v.Change.Version == "" && v.Holder != "": // an older agent kept no record
+		if generation == v.Generation {
+			next.Event = ""
+		}
+	case slices.Contains(v.Good, version):
+		next.Event = rollback
+	case len(v.Good) == 0 && v.Change.Event != upgrade:
+		next.Event = install
+	}
+	v.Generation, v.Holder, v.Change = generation, holder, next
+}
+
+// succeed notes that the last version is ready. Versions that it has gone back
+// past are upgrades again, since a rollback's hooks may have undone theirs.
+func (v *inventory) succeed() {
+	if at := slices.Index(v.Good, v.Change.Version); at >= 0 {
+		v.Good = v.Good[:at]
+	}
+	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
+	v.Adopted = nil
+}
+
+func loadInventory(ctx context.Context, client *kube.Client, app string) (*inventory, error) {
+	v := &inventory{app: app, client: client, stored: kube.Object{"apiVersion": "v1", "kind": "ConfigMap"}}
+	v.stored.Set("lodestar."+app, "metadata", "name")
+	if err := client.Place(ctx, v.stored); err != nil {
+		return nil, err
+	}
+	ref := v.stored.Ref()
+	stored, err := client.Get(ctx, ref)
+	if errors.Is(err, kube.ErrNotFound) {
+		return v, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal([]byte(stored.Text("data", inventoryKey)), v); err != nil {
+		return nil, fmt.Errorf("%v is not an inventory: %w", ref, err)
+	}
+	if v.Format > inventoryFormat {
+		return nil, fmt.Errorf("%v has format %d, and this version reads up to %d", ref, v.Format, inventoryFormat)
+	}
+	v.stored = stored
+	return v, nil
+}
+
+// save fails if anyone else has written since the inventory was loaded.
+func (v *inventory) save(ctx context.Context) error {
+	v.Format = inventoryFormat
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	v.stored.Set(string(text), "data", inventoryKey)
+	saved, err := v.client.Save(ctx, v.stored)
+	if err != nil {
+		return fmt.Errorf("%v: %w", v.stored.Ref(), err)
+	}
+	v.stored = saved
+	return nil
+}
+
+func (v *inventory) add(ref kube.Ref) {
+	v.Objects = append(slices.DeleteFunc(v.Objects, ref.Same), ref)
+}
+
+func owner(object kube.Object) string { return object.Text("metadata", "labels", ownerLabel) }

@@ -1,0 +1,94 @@
+package kubernetes
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// rank orders objects so that each comes after what it may need.
+func rank(object kube.Object) int {
+	switch ref := object.Ref(); {
+	case isAdmission(ref): // a webhook could refuse its own server
+		return 4
+	case podOf(object) != nil:
+		return 2
+	case isCustom(ref):
+		return 3
+	case strings.HasSuffix(ref.Kind, "RoleBinding"):
+		return 1
+	}
+	return 0
+}
+
+func isAdmission(ref kube.Ref) bool {
+	return strings.HasPrefix(ref.Type(), "admissionregistration.k8s.io/")
+}
+
+func isCustom(ref kube.Ref) bool {
+	group, _, _ := strings.Cut(ref.APIVersion, "/")
+	return strings.Contains(group, ".") && !strings.HasSuffix(group, ".k8s.io")
+}
+
+// holdsData reports whether deleting an object would delete what no release can bring back.
+func holdsData(ref kube.Ref) bool {
+	return strings.HasPrefix(ref.Type(), "snapshot.storage.k8s.io/") && ref.Kind != "VolumeSnapshotClass" ||
+		slices.Contains([]string{kube.Claim, "PersistentVolume", kube.Definition}, ref.Type())
+}
+
+// replaceable reports whether an object's manifest is all that there is to it.
+// A custom object is not: it may stand for a database.
+func replaceable(ref kube.Ref) bool {
+	group, _, _ := strings.Cut(ref.Type(), "/")
+	return slices.Contains([]string{
+		"ConfigMap", "Secret", "Service", "Pod", "ResourceQuota", "apps", "batch", "policy",
+		"rbac.authorization.k8s.io", "networking.k8s.io", "discovery.k8s.io", "scheduling.k8s.io", "node.k8s.io",
+	}, group) || slices.Contains([]string{"storage.k8s.io/StorageClass", "storage.k8s.io/CSIDriver"}, ref.Type())
+}
+
+// governs reports whether an object can refuse or alter others. One that has
+// left the release must not keep the release from becoming ready.
+func governs(ref kube.Ref) bool {
+	return isAdmission(ref) || slices.Contains([]string{"ResourceQuota", "LimitRange", "autoscaling/HorizontalPodAutoscaler"}, ref.Type())
+}
+
+// exclusives names what an object has that a second one may not be able to have
+// beside it, as when a release renames it.
+func exclusives(object kube.Object) (names []string) {
+	add := func(what string, value any) {
+		if value != nil && value != "" && value != "None" && fmt.Sprint(value) != "0" {
+			names = append(names, fmt.Sprint(what, " ", value))
+		}
+	}
+	switch object.Ref().Type() {
+	case "Service":
+		add("cluster IP", object.Get("spec", "clusterIP"))
+		add("load balancer IP", object.Get("spec", "loadBalancerIP"))
+		for _, port := range object.List("spec", "ports") {
+			add("node port", port["nodePort"])
+		}
+	case "networking.k8s.io/Ingress":
+		for _, rule := range object.List("spec", "rules") {
+			for _, path := range rule.List("http", "paths") {
+				add("route", rule.Text("host")+path.Text("path"))
+			}
+		}
+	}
+	pod := podOf(object)
+	if !strings.HasPrefix(object.Ref().Type(), "apps/") && object.Ref().Type() != "Pod" {
+		return names // a Job shares a claim only for a while
+	}
+	for _, volume := range pod.List("spec", "volumes") {
+		add("claim in "+object.Ref().Namespace, volume.Get("persistentVolumeClaim", "claimName"))
+	}
+	for _, container := range pod.List("spec", "containers") {
+		for _, port := range container.List("ports") {
+			if add("host port", port["hostPort"]); pod.Get("spec", "hostNetwork") == true {
+				add("host port", port["containerPort"])
+			}
+		}
+	}
+	return names
+}

@@ -1,0 +1,119 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// makeWay prunes at once what has left the release and could keep it from
+// becoming ready, such as a Service's earlier name that still has its node port.
+func (in *instance) makeWay(ctx context.Context, objects []kube.Object) error {
+	v, err := in.held(ctx)
+	if err != nil {
+		return err
+	}
+	var needed []string
+	for _, object := range objects {
+		needed = append(needed, exclusives(object)...)
+	}
+	return in.prune(ctx, v, func(live kube.Object) bool {
+		return governs(live.Ref()) || slices.ContainsFunc(exclusives(live), func(name string) bool { return slices.Contains(needed, name) })
+	})
+}
+
+// settle follows a version's becoming ready.
+func (in *instance) settle(ctx context.Context) error {
+	v, err := in.held(ctx)
+	if errors.Is(err, errOvertaken) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := in.storeDeleteHooks(ctx, v); err != nil {
+		return err
+	}
+	if err := in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) }); err != nil {
+		return err
+	}
+	v.succeed()
+	return v.save(ctx)
+}
+
+// isData reports whether only a purge may delete an object. Charts make passwords
+// in hooks, since Helm never deletes those.
+func isData(live kube.Object) bool {
+	kind := live.Ref().Type()
+	return holdsData(live.Ref()) || len(live.HookEvents()) > 0 && (kind == "Secret" || kind == "ConfigMap")
+}
+
+// prune deletes those of the inventory's objects that are due and are not the
+// instance's, the last applied first. What it has done is saved, even if it fails.
+func (in *instance) prune(ctx context.Context, v *inventory, due func(live kube.Object) bool) (err error) {
+	before := len(v.Objects)
+	for i := before - 1; i >= 0 && err == nil; i-- {
+		ref := v.Objects[i]
+		if slices.ContainsFunc(in.owned, ref.Same) {
+			continue
+		}
+		var over bool
+		if over, err = in.letGo(ctx, v, ref, due); err != nil {
+			err = fmt.Errorf("deleting %v: %w", ref, err)
+		} else if over {
+			v.Objects = slices.Delete(v.Objects, i, i+1)
+		}
+	}
+	if len(v.Objects) == before {
+		return err
+	}
+	return errors.Join(err, v.save(context.WithoutCancel(ctx)))
+}
+
+// letGo deletes an object if it may, and reports whether the app is done with it.
+func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due func(kube.Object) bool) (bool, error) {
+	live, err := in.client.Get(ctx, ref)
+	switch {
+	case errors.Is(err, kube.ErrNotFound) || errors.Is(err, kube.ErrUnknownKind):
+		return true, nil
+	case err != nil:
+		return false, err
+	case owner(live) != in.App:
+		return true, nil
+	case !due(live):
+		return false, nil
+	case live.Kept():
+		in.say("left %v, which is marked to be kept", ref)
+		return true, nil
+	case slices.ContainsFunc(v.Adopted, ref.Same):
+		in.say("left %v, which was there before the version that failed", ref)
+		return true, nil
+	}
+	if ref.Type() == kube.Definition {
+		if used, err := in.isUsed(ctx, live); err != nil && interrupts(err) {
+			return false, err
+		} else if used || err != nil {
+			in.say("left %v, since objects of that kind may remain", ref)
+			return true, nil
+		}
+	}
+	if err := in.client.Delete(ctx, live); err != nil {
+		return false, err
+	}
+	in.say("pruned %v", ref)
+	return true, nil
+}
+
+// isUsed reports whether deleting a definition would delete anyone's objects.
+func (in *instance) isUsed(ctx context.Context, definition kube.Object) (bool, error) {
+	for _, version := range definition.List("spec", "versions") {
+		if version["served"] == true {
+			kind := kube.Ref{APIVersion: definition.Text("spec", "group") + "/" + version.Text("name"), Kind: definition.Text("spec", "names", "kind")}
+			objects, err := in.client.List(ctx, kind, "")
+			return len(objects) > 0, err
+		}
+	}
+	return true, nil
+}

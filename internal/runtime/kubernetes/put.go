@@ -1,0 +1,175 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+var errLeaving = kube.NotYet(errors.New("waiting for the one before it to be deleted"))
+
+// put makes an object what its manifest says, by the gentlest means that the
+// server accepts. live is nil if there is none.
+func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Object, error) {
+	ref := object.Ref()
+	switch {
+	case live == nil:
+		return in.client.Apply(ctx, object)
+	case live.Deleting():
+		return nil, errLeaving
+	case holdsData(ref):
+		in.keepOneWayChanges(object, live)
+		return in.client.Apply(ctx, object)
+	}
+	applied, refusal := in.applyAlone(ctx, object, live)
+	if !errors.Is(refusal, kube.ErrInvalid) || !replaceable(ref) {
+		return applied, refusal
+	}
+	// Nothing is given up for a manifest that is wrong in itself.
+	if err := in.client.CouldCreate(ctx, withoutAddresses(object)); err != nil {
+		return nil, err
+	}
+	if live.Map("spec") != nil && ref.Type() != kube.Job && ref.Type() != "Pod" {
+		if applied, refusal = in.applyAfresh(ctx, object); !errors.Is(refusal, kube.ErrInvalid) {
+			return applied, refusal
+		}
+	}
+	live, err := in.client.Get(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	return nil, in.replace(ctx, object, live, refusal)
+}
+
+// applyAlone is an apply that removes whatever an earlier release set and this one does not.
+func (in *instance) applyAlone(ctx context.Context, object, live kube.Object) (kube.Object, error) {
+	if err := in.client.Own(ctx, live); err != nil {
+		return nil, err
+	}
+	return in.client.Apply(ctx, object)
+}
+
+// applyAfresh also drops the defaults that the server filled in, and what others
+// added. They may not fit the new spec, as rollingUpdate does not fit Recreate.
+func (in *instance) applyAfresh(ctx context.Context, object kube.Object) (kube.Object, error) {
+	live, err := in.client.Get(ctx, object.Ref())
+	if err != nil {
+		return nil, err
+	}
+	whole := object.Clone()
+	whole["spec"] = live["spec"]
+	if live, err = in.client.Apply(ctx, whole); err != nil {
+		return nil, err
+	}
+	return in.applyAlone(ctx, object, live)
+}
+
+// withoutAddresses is a Service that does not collide with the one that it would replace.
+func withoutAddresses(object kube.Object) kube.Object {
+	if object = object.Clone(); object.Ref().Type() == "Service" {
+		for _, port := range object.List("spec", "ports") {
+			delete(port, "nodePort")
+		}
+		delete(object.Map("spec"), "healthCheckNodePort")
+		if object.Text("spec", "clusterIP") != "None" {
+			delete(object.Map("spec"), "clusterIP")
+			delete(object.Map("spec"), "clusterIPs")
+		}
+	}
+	return object
+}
+
+// replace deletes an object that cannot be changed, unless data would go with it.
+func (in *instance) replace(ctx context.Context, object, live kube.Object, refusal error) error {
+	isSet := live.Ref().Type() == kube.StatefulSet
+	switch {
+	case live.Kept() && object.Kept():
+		return fmt.Errorf("%w; it is not replaced, since it is marked to be kept", refusal)
+	case kube.OthersWrote(live):
+		return fmt.Errorf("%w; it is not replaced, since it holds keys that others wrote", refusal)
+	case isSet && !podsFit(object, live) && live.Text("spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted") == "Delete":
+		return fmt.Errorf("%w; it is not replaced, since its claims would be deleted with it", refusal)
+	}
+	if isSet {
+		if err := in.growClaims(ctx, object); err != nil {
+			return err
+		}
+	}
+	in.say("replacing %v: %v", live.Ref(), refusal)
+	if !isSet || !podsFit(object, live) {
+		return in.discard(ctx, live)
+	}
+	if err := in.client.DeleteAlone(ctx, live); err != nil {
+		return err
+	}
+	return errLeaving
+}
+
+// discard deletes an object to make room, and has the caller come back.
+func (in *instance) discard(ctx context.Context, live kube.Object) error {
+	if err := in.client.Delete(ctx, live); err != nil {
+		return err
+	}
+	return errLeaving
+}
+
+// podsFit reports whether a StatefulSet can take over the running pods of another.
+func podsFit(set, old kube.Object) bool {
+	sameName := func(x, y kube.Object) bool { return x.Ref().Name == y.Ref().Name }
+	return reflect.DeepEqual(set.Get("spec", "selector"), old.Get("spec", "selector")) && set.Text("spec", "serviceName") == old.Text("spec", "serviceName") &&
+		slices.EqualFunc(set.List("spec", "volumeClaimTemplates"), old.List("spec", "volumeClaimTemplates"), sameName)
+}
+
+// growClaims gives a StatefulSet's claims the size of their templates, which its controller never does.
+func (in *instance) growClaims(ctx context.Context, set kube.Object) error {
+	selector := ""
+	for key := range set.Map("spec", "selector", "matchLabels") {
+		selector += "," + key + "=" + set.Text("spec", "selector", "matchLabels", key)
+	}
+	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: set.Ref().Namespace}, selector[min(1, len(selector)):])
+	for _, template := range set.List("spec", "volumeClaimTemplates") {
+		made := regexp.MustCompile("^" + regexp.QuoteMeta(template.Ref().Name+"-"+set.Ref().Name) + `-\d+$`)
+		for _, claim := range claims {
+			if err == nil && made.MatchString(claim.Ref().Name) && kube.Storage(claim) < kube.Storage(template) {
+				_, err = in.client.Patch(ctx, claim, template.Get(storagePath...), storagePath...)
+				err = about(claim, err)
+			}
+		}
+	}
+	return err
+}
+
+var storagePath = []string{"spec", "resources", "requests", "storage"}
+
+// keepOneWayChanges puts in a manifest what Kubernetes cannot take back, so that
+// an earlier release can be applied after a later one.
+func (in *instance) keepOneWayChanges(object, live kube.Object) {
+	switch object.Ref().Type() {
+	case kube.Claim:
+		if kube.Storage(object) < kube.Storage(live) {
+			in.say("%v stays at %v, since a claim cannot shrink", object.Ref(), live.Get(storagePath...))
+			object.Set(live.Get(storagePath...), storagePath...)
+		}
+		for _, field := range []string{"storageClassName", "volumeName"} {
+			if object.Get("spec", field) == nil && live.Get("spec", field) != nil {
+				object.Set(live.Get("spec", field), "spec", field)
+			}
+		}
+	case kube.Definition:
+		stored, _ := live.Get("status", "storedVersions").([]any)
+		for _, version := range live.List("spec", "versions") {
+			listed := slices.ContainsFunc(object.List("spec", "versions"), func(v kube.Object) bool { return v.Text("name") == version.Text("name") })
+			if !listed && slices.Contains(stored, version["name"]) {
+				in.say("%v keeps version %s, in which objects may be stored", object.Ref(), version.Text("name"))
+				version["storage"] = false
+				versions, _ := object.Get("spec", "versions").([]any)
+				object.Set(append(versions, map[string]any(version)), "spec", "versions")
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/procs"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/shim"
+)
+
+// findSurvivors opens the recorded instances that still run, and the hooks whose
+// outcome nobody has heard. It ends what is left of the rest, so none runs twice.
+func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
+	entries, err := os.ReadDir(r.Own("instances"))
+	if err != nil {
+		return nil, err
+	}
+	var ending sync.WaitGroup
+	defer ending.Wait()
+	for _, entry := range entries {
+		in := &instance{runtime: r, adopted: true}
+		in.record, err = readRecord(r.Own("instances", entry.Name()), entry.Name())
+		switch {
+		case errors.Is(err, errDamaged):
+			r.Warn("ending an instance", fmt.Errorf("the record of %s: %w", entry.Name(), err))
+			in.Instance.ID = entry.Name()
+		case err != nil:
+			return nil, err
+		case in.Shim == 0 && in.PID == 0: // release 7496711 may have died just after the start
+			for _, p := range procs.List().Where(func(p procs.Process) bool { return p.Session == p.PID && in.marks(p) }) {
+				in.PID, in.Birth = cmp.Or(in.PID, p.PID), cmp.Or(in.Birth, birth(p.PID))
+			}
+		}
+		if in.lives() && in.open() == nil || in.Instance.Hook && isOfThisBoot(in.ShimBirth) && shim.ReadOutcome(in.outcomePath()) != nil {
+			survivors = append(survivors, in)
+			continue
+		}
+		ending.Go(func() {
+			in.endStrays(min(in.Instance.Spec.Stop.Period(), spec.DefaultGrace)) // the agent's start waits for it
+			in.cleanUp()
+		})
+	}
+	return survivors, nil
+}
+
+// Marker is the variable by which an instance's processes can be found.
+func Marker(id string) string { return "LODESTAR_INSTANCE=" + id }
+
+func (in *instance) marks(p procs.Process) bool {
+	return slices.Contains(p.Environment(), Marker(in.Instance.ID))
+}
+
+// strays finds an instance's processes when no shim can be asked to.
+func (in *instance) strays() procs.Table {
+	// Some programs write over their environment, but those stay in their
+	// session. Its number could be another's by now, hence the test of the user.
+	session, data := -1, unix.Stat_t{}
+	if now := birth(in.PID); isOfThisBoot(in.Birth) && (now == "" || now == in.Birth) && unix.Stat(in.launch().Data, &data) == nil && data.Uid != 0 {
+		session = in.PID
+	}
+	return procs.List().Trees(func(p procs.Process) bool {
+		return p.Session == session && p.User() == int(data.Uid) || in.marks(p) || slices.Equal(p.Arguments(), shim.Command(in.Instance.ID).Args)
+	}).Where(func(p procs.Process) bool { return !p.Zombie })
+}
+
+// endStrays stops them, and waits until they are gone. One that has been killed
+// runs no more, so a disk that hangs and keeps it from exiting is not waited for.
+func (in *instance) endStrays(grace time.Duration) {
+	const poll, patience = 50 * time.Millisecond, 5 * time.Second
+	killAt, signalled := time.Now().Add(grace), map[int]bool{}
+	if !in.killAt.IsZero() { // its group has had the signal
+		killAt, signalled[in.PID] = in.killAt, true
+	}
+	for giveUpAt := time.Now().Add(grace + patience); time.Now().Before(giveUpAt); time.Sleep(poll) {
+		strays := in.strays()
+		if len(strays) == 0 {
+			return
+		}
+		for _, p := range strays {
+			hasParent := slices.ContainsFunc(strays, func(other procs.Process) bool { return other.PID == p.Parent })
+			if time.Now().After(killAt) { // a process may be gone already
+				_ = unix.Kill(p.PID, unix.SIGKILL)
+			} else if !hasParent && !signalled[p.Group] && p.Group > 1 && p.Group != unix.Getpgrp() {
+				signalled[p.Group] = true
+				_ = unix.Kill(-p.Group, cmp.Or(in.StopSignal, unix.SIGTERM))
+			}
+		}
+	}
+}
+
+// ReapInherited waits for the instances that exited while this process was
+// another program, as it is during an upgrade. Call it before New.
+func ReapInherited() {
+	for _, p := range procs.List() {
+		if p.Zombie && p.Parent == os.Getpid() && p.Session == p.PID {
+			_, _ = unix.Wait4(p.PID, nil, unix.WNOHANG, nil)
+		}
+	}
+}
+
+// StopAll stops every process and container that an agent has left in its
+// directory, each with its signal and grace period. That agent must not be running.
+func StopAll(dir string) error {
+	var records []string
+	for _, own := range []string{".", string(spec.Container)} {
+		entries, err := os.ReadDir(filepath.Join(dir, own, "instances"))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			records = append(records, filepath.Join(dir, own, "instances", entry.Name()))
+		}
+	}
+	var stopping sync.WaitGroup
+	for _, path := range records {
+		r, err := readRecord(path, filepath.Base(path))
+		if err != nil || !r.lives() {
+			continue
+		}
+		stopping.Go(func() {
+			r.askToStop()
+			for end := time.Now().Add(r.Instance.Spec.Stop.Period() + time.Second); r.lives() && time.Now().Before(end); {
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+	}
+	stopping.Wait()
+	return nil
+}
+
+// askToStop sends the stop signal, or has the shim send it. The process may be gone already.
+func (r *record) askToStop() {
+	if r.Shim != 0 {
+		_ = unix.Kill(r.Shim, unix.SIGTERM)
+	} else {
+		_ = unix.Kill(-r.PID, cmp.Or(r.StopSignal, unix.SIGTERM))
+	}
+}

@@ -1,0 +1,231 @@
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/runtime/applog"
+	"lodestar/internal/runtime/cgroup"
+	"lodestar/internal/runtime/shim"
+)
+
+// instance is one command's processes, and the goroutine that looks after them.
+type instance struct {
+	record
+	runtime *Runtime
+	// adopted is true if an earlier agent started it. Otherwise shim is to be sent request.
+	adopted bool
+	shim    *shim.Shim
+	request shim.Request
+	// handle becomes readable when the watched process exits. It is nil if that has gone already.
+	handle  *os.File
+	outcome *shim.Outcome
+	stopped context.Context
+	stop    context.CancelFunc
+	// killAt is set once an instance with no shim has been asked to stop.
+	killAt time.Time
+}
+
+func (in *instance) run() {
+	defer in.stop()
+	exit := agent.Event{ID: in.Instance.ID, Exited: true}
+	freePort, err := in.takePort()
+	defer freePort()
+	if err == nil && !in.adopted {
+		err = in.start()
+	}
+	switch {
+	case err != nil:
+		exit.Refused, exit.Problem = isMachinesFault(err), err.Error()
+	case in.handle != nil && !in.attend():
+		return
+	default:
+		in.reap()
+		exit.Lost, exit.Refused, exit.Problem = in.judge()
+	}
+	in.cleanUp()
+	exit.Problem = strings.ToValidUTF8(exit.Problem, "?")
+	freePort() // before the next instance can want it
+	in.runtime.emit(exit)
+}
+
+// start starts and records the shim.
+func (in *instance) start() error {
+	r, launch := in.runtime, in.launch()
+	plan, err := r.launcher.Plan(launch)
+	if err != nil {
+		return err
+	}
+	in.StopSignal, in.request = plan.Signal, plan.Request
+	in.request.Log, in.request.Outcome, in.request.Grace = r.LogPath(launch.App, launch.Hook), in.outcomePath(), launch.Spec.Stop.Period()
+	if in.request.Memory = int64(launch.Spec.Resources.Memory); in.request.Memory != 0 {
+		in.Cgroup = cgroup.Of(launch.ID)
+		in.request.Cgroup = in.Cgroup
+	}
+	if err := r.WithRoom(func() error { return in.provide(plan) }); err != nil {
+		return Unfit(err)
+	}
+	cmd := shim.Command(launch.ID)
+	if in.shim, err = shim.Start(cmd, plan.Start); err != nil {
+		return err
+	}
+	in.Shim, in.ShimBirth = in.shim.PID, birth(in.shim.PID)
+	if err := cmp.Or(in.save(), in.open()); err != nil {
+		in.shim.Close()
+		in.handle.Close()
+		return Unfit(errors.Join(err, cmd.Wait()))
+	}
+	return cmd.Process.Release() // reap waits for it, as it does for a shim from before an upgrade
+}
+
+func (in *instance) launch() Launch {
+	r, id := in.runtime, in.Instance.ID
+	files := r.Release(in.Instance.Release)
+	if in.OwnCopy {
+		files = r.ReleaseFor(in.Instance.App, in.Instance.Release)
+	}
+	return Launch{
+		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
+		Config: r.Own("run", id, "files"), common: !in.OwnUser,
+	}
+}
+
+func (in *instance) outcomePath() string { return in.runtime.Own("run", in.Instance.ID, "outcome") }
+
+// provide sets up what any runtime's process needs of the machine.
+func (in *instance) provide(plan Plan) error {
+	r, data := in.runtime, in.launch().Data
+	var was unix.Stat_t
+	if in.Instance.Hook && plan.UID >= 0 && unix.Stat(data, &was) == nil && int(was.Uid) != plan.UID {
+		in.Lender = &[2]int{int(was.Uid), int(was.Gid)}
+	}
+	run := r.Own("run", in.Instance.ID)
+	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), provideData(data, plan.UID, plan.GID)); err != nil {
+		return err
+	}
+	log, err := r.CreateLog(in.Instance.App, in.Instance.Hook)
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+// cleanUp follows the end of the processes. A hook gives the data back, since
+// the old instance still runs, and goes on if the hook has failed.
+func (in *instance) cleanUp() {
+	r, id := in.runtime, in.Instance.ID
+	if lender := in.Lender; lender != nil {
+		r.Warn("cannot give an app its data back", provideData(r.Path("data", in.Instance.App), lender[0], lender[1]))
+	}
+	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), r.cleanRun(id)))
+	_ = os.Remove(r.Own("instances", id)) // one that is left is dropped at the next start
+}
+
+func (in *instance) open() error {
+	pid, _ := in.watched()
+	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if err == nil {
+		in.handle = os.NewFile(uintptr(fd), "pidfd")
+	}
+	return err
+}
+
+// attend looks after the instance until it exits. It is false if the runtime
+// was closed first.
+func (in *instance) attend() (exited bool) {
+	r := in.runtime
+	alive, ended := context.WithCancel(r.closed)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer ended()
+	running := sync.OnceFunc(func() {
+		if !in.Instance.Hook {
+			helpers.Go(func() { in.watchHealth(alive) })
+		}
+	})
+	helpers.Go(func() { in.passOnStop(alive) })
+	context.AfterFunc(alive, func() { in.handle.Close() })
+	if in.Shim == 0 {
+		helpers.Go(func() {
+			applog.Bound(alive, r.LogPath(in.Instance.App, in.Instance.Hook), func(err error) { r.Warn("cannot bound a log", err) })
+		})
+	}
+	if in.adopted {
+		running()
+	} else {
+		context.AfterFunc(alive, in.shim.Close)
+		in.outcome = in.shim.Run(in.request, func(pid int) {
+			in.PID, in.Birth = pid, birth(pid)
+			r.Warn("cannot record an instance's process", in.save())
+			running()
+		})
+	}
+	conn, err := in.handle.SyscallConn()
+	return err == nil && conn.Read(func(fd uintptr) bool {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		return ready > 0
+	}) == nil
+}
+
+// passOnStop waits for a call of Stop.
+func (in *instance) passOnStop(alive context.Context) {
+	select {
+	case <-alive.Done():
+		return
+	case <-in.stopped.Done():
+	}
+	if in.askToStop(); in.Shim == 0 {
+		in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period())
+		if wait.For(alive, time.Until(in.killAt)) {
+			_ = unix.Kill(-in.PID, unix.SIGKILL) // the group may be gone already
+		}
+	}
+}
+
+// reap finds out how the instance ended, and sees that nothing of it is left.
+func (in *instance) reap() {
+	// After an upgrade, the process that an earlier agent started is this one's child.
+	var status unix.WaitStatus
+	if pid, _ := in.watched(); in.handle != nil {
+		if reaped, _ := unix.Wait4(pid, &status, unix.WNOHANG, nil); reaped == pid && in.Shim == 0 {
+			in.outcome = &shim.Outcome{Problem: shim.Describe(status)}
+		}
+	}
+	if in.outcome == nil {
+		in.outcome = shim.ReadOutcome(in.outcomePath())
+	}
+	if in.outcome == nil || in.Shim == 0 {
+		in.endStrays(in.Instance.Spec.Stop.Period())
+	}
+}
+
+// judge says who is to blame for the instance's end.
+func (in *instance) judge() (lost, refused bool, problem string) {
+	switch o := in.outcome; {
+	case o == nil && in.Shim != 0:
+		return true, false, "its shim was killed, so it was ended"
+	case o == nil:
+		return true, false, "it exited, with a status that only the agent before could see"
+	case o.OutOfMemory:
+		return false, false, fmt.Sprintf("it ran out of memory at its limit of %v (%s)", in.Instance.Spec.Resources.Memory, o.Problem)
+	case o.Problem != "" && in.request.Kind != shim.Container && isNoExec(in.launch().Files):
+		return false, errors.Is(o.Errno, unix.EACCES), o.Problem + "; this machine's data directory is mounted noexec"
+	default:
+		return false, Exhausted(o.Errno), o.Problem
+	}
+}
+
+func isNoExec(dir string) bool {
+	var mount unix.Statfs_t
+	return unix.Statfs(dir, &mount) == nil && mount.Flags&unix.ST_NOEXEC != 0
+}

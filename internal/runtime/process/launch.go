@@ -1,0 +1,144 @@
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/protocol/spec"
+)
+
+// Launch is what a Launcher starts: an instance, and what the machine gives it.
+type Launch struct {
+	agent.Instance
+	Port int
+	// Files is the release's directory, and Config that of the spec's files.
+	Files, Data, Services, Config string
+	// common runs it as the common user, even if its app has its own.
+	common bool
+}
+
+// Command is the instance's, or the hook's.
+func (l Launch) Command() []string {
+	if l.Hook {
+		return l.Spec.Hooks.BeforeRollout
+	}
+	return l.Spec.Command
+}
+
+// StopSignal is the spec's, or else the image's if that can be read, or else SIGTERM.
+func (l Launch) StopSignal(inImage string) unix.Signal {
+	signal, _ := spec.ParseSignal(cmp.Or(l.Spec.Stop.Signal, inImage))
+	return cmp.Or(signal, unix.SIGTERM)
+}
+
+// Environment adds the launch's variables to some defaults.
+func (l Launch) Environment(env map[string]string) map[string]string {
+	maps.Copy(env, l.Env)
+	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(l.Port), l.Data, l.Services
+	if len(l.Spec.Files) > 0 {
+		env[spec.FilesVariable] = l.Config
+	}
+	return env
+}
+
+// Expand fills in a command's references, such as $(PORT).
+func (l Launch) Expand(command []string, env map[string]string) []string {
+	return spec.ExpandCommand(command, l.known(env))
+}
+
+// known adds the variable that a health command is not given, lest it be taken for the instance.
+func (l Launch) known(env map[string]string) map[string]string {
+	env = maps.Clone(env)
+	env["LODESTAR_INSTANCE"] = l.ID
+	return env
+}
+
+// List writes variables as exec takes them.
+func List(env map[string]string) (list []string) {
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		list = append(list, name+"="+env[name])
+	}
+	return list
+}
+
+// WriteConfig lays out the spec's files in Config, with a mode and an owner.
+// They may hold secrets, so the directory is closed to all who cannot read them.
+func (l Launch) WriteConfig(env map[string]string, mode fs.FileMode, uid, gid int) error {
+	if len(l.Spec.Files) == 0 {
+		return nil
+	}
+	for name, file := range l.Spec.Files {
+		path := filepath.Join(l.Config, name)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(file.Expand(l.known(env))), 0o600)); err != nil {
+			return err
+		}
+	}
+	var paths []string
+	err := filepath.WalkDir(l.Config, func(path string, entry fs.DirEntry, err error) error {
+		if paths = append(paths, path); err != nil {
+			return err
+		} else if entry.IsDir() {
+			return os.Chmod(path, 0o200|mode|mode&0o444>>2)
+		}
+		return os.Chmod(path, mode)
+	})
+	// The top comes last, so that the owner can change nothing while the agent works there.
+	for _, path := range slices.Backward(paths) {
+		err = errors.Join(err, os.Lchown(path, uid, gid))
+	}
+	return err
+}
+
+// HostGroups checks that the machine has the launch's volumes and devices, and
+// lists their groups, by which its administrator shares them. Root's is left out.
+func (l Launch) HostGroups() (groups []uint32, err error) {
+	paths := slices.Clone(l.Spec.Devices)
+	for _, volume := range l.Spec.Volumes {
+		paths = append(paths, volume.Source())
+	}
+	for _, path := range paths {
+		var stat unix.Stat_t
+		if err := unix.Stat(path, &stat); err != nil { // making it would hide a disk that is not mounted
+			return nil, Unfit(fmt.Errorf("the app needs %s on its machine: %w", path, err))
+		}
+		if stat.Gid != 0 && !slices.Contains(groups, stat.Gid) {
+			groups = append(groups, stat.Gid)
+		}
+	}
+	return groups, nil
+}
+
+// ProvideVolumes gives a user each writable volume that is a new, empty directory
+// of root's. Whatever is in use keeps its owners.
+func (l Launch) ProvideVolumes(uid, gid int) (err error) {
+	for _, volume := range l.Spec.Volumes {
+		var stat unix.Stat_t
+		isRoots := unix.Stat(volume.Source(), &stat) == nil && stat.Uid == 0 && stat.Mode&unix.S_IFMT == unix.S_IFDIR && stat.Mode&0o022 == 0
+		if uid > 0 && !volume.ReadOnly && isRoots && isEmpty(volume.Source()) {
+			err = errors.Join(err, os.Chown(volume.Source(), uid, gid))
+		}
+	}
+	return err
+}
+
+// isEmpty is true of a new file system too.
+func isEmpty(path string) bool {
+	dir, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(2)
+	return errors.Is(err, io.EOF) || slices.Equal(names, []string{"lost+found"})
+}

@@ -1,0 +1,145 @@
+// Package process runs instances as Linux processes: a release's own programs,
+// or whatever another Launcher starts.
+//
+// Each runs under a shim, and so outlives the agent.
+// Its record on disk lets the next agent adopt it.
+// It owns users, ports and directories. What runs, and when, is the agent's to say.
+package process
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/agent/appdir"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/filetree"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/loop"
+)
+
+// Config is what the runtime is made of.
+type Config struct {
+	Loop loop.Loop
+	// Dir is the runtime's own directory. It must not hold the node's keys.
+	Dir string
+	// User is the name or number of a user that all apps run as. If it is empty, a
+	// root agent gives each app its own, and any other agent runs them as itself.
+	User string
+	// Hidden are the files and directories that apps must not read, even as the agent's own user.
+	Hidden []string
+	// Install makes dir hold exactly a release's files, readable by a user. It
+	// is called off the loop.
+	Install func(release digest.Sum, dir string, uid, gid int) error
+	// Read lets use read a release in place, perhaps more than once. It is called off the loop.
+	Read func(release digest.Sum, use func(filetree.Tree) error) error
+}
+
+// Runtime is the process runtime.
+type Runtime struct {
+	*appdir.Tree
+	launcher  Launcher
+	config    Config
+	common    account
+	ports     func() portRange
+	survivors []*instance
+	events    func(agent.Event)
+	live      map[string]*instance
+
+	closed  context.Context
+	close   context.CancelFunc
+	workers sync.WaitGroup
+}
+
+var _ agent.Runtime = (*Runtime)(nil)
+
+// New opens the runtime's directory, and finds the instances still running.
+func New(config Config) (*Runtime, error) {
+	launcher, err := openNative(config)
+	if err != nil {
+		return nil, err
+	}
+	r := &Runtime{Tree: launcher.Tree, launcher: launcher, config: config, common: launcher.accounts.common, ports: outsideEphemeral, live: map[string]*instance{}}
+	r.Sweep(r.Own("run"), r.cleanRun)
+	if r.survivors, err = r.findSurvivors(); err != nil {
+		return nil, err
+	}
+	r.closed, r.close = context.WithCancel(context.Background())
+	return r, nil
+}
+
+// Sibling returns a runtime that looks after what another launcher starts.
+func (r *Runtime) Sibling(files *appdir.Tree, launcher Launcher) (_ *Runtime, err error) {
+	sibling := &Runtime{Tree: files, launcher: launcher, config: r.config, ports: r.ports, live: map[string]*instance{}}
+	sibling.closed, sibling.close = context.WithCancel(r.closed)
+	sibling.Sweep(sibling.Own("run"), sibling.cleanRun)
+	sibling.survivors, err = sibling.findSurvivors()
+	return sibling, err
+}
+
+func (r *Runtime) cleanRun(id string) error { return release.Remove(r.Own("run", id)) }
+
+// User is who apps run as if they have no user of their own. Both numbers are -1 if that is the agent's own user.
+func (r *Runtime) User() (uid, gid int) { return r.common.uid, r.common.gid }
+
+// Close stops watching the instances, which go on running.
+func (r *Runtime) Close() {
+	r.close()
+	r.workers.Wait()
+}
+
+// Watch implements agent.Runtime.
+func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
+	r.events = events
+	var survivors []agent.Instance
+	for _, survivor := range r.survivors {
+		survivors = append(survivors, survivor.Instance)
+		r.supervise(survivor)
+	}
+	r.survivors = nil
+	return survivors
+}
+
+// Start implements agent.Runtime.
+func (r *Runtime) Start(started agent.Instance) {
+	in := &instance{record: record{Instance: started, OwnCopy: true, OwnUser: true}}
+	// A hook must not take the data from an instance that runs as the common user.
+	for _, other := range r.live {
+		in.OwnUser = in.OwnUser && (other.OwnUser || other.Instance.App != started.App || !started.Hook)
+	}
+	r.supervise(in)
+}
+
+func (r *Runtime) supervise(in *instance) {
+	in.runtime = r
+	in.stopped, in.stop = context.WithCancel(context.Background())
+	r.live[in.Instance.ID] = in
+	r.workers.Go(in.run)
+}
+
+// emit hands an event to the agent, from any goroutine.
+func (r *Runtime) emit(event agent.Event) {
+	r.config.Loop.Post(func() {
+		if event.Exited {
+			delete(r.live, event.ID)
+		}
+		r.events(event)
+	})
+}
+
+// Stop implements agent.Runtime.
+func (r *Runtime) Stop(id string) {
+	if in := r.live[id]; in != nil {
+		in.stop()
+	}
+}
+
+// Publish is an agent.Config.Publish. It writes a host:port on each line.
+func (r *Runtime) Publish(app string, addresses []string) {
+	var text strings.Builder
+	for _, address := range addresses {
+		text.WriteString(address + "\n")
+	}
+	r.Warn("cannot publish addresses", r.Replace(r.Path("services", app), []byte(text.String()), 0o644))
+}

@@ -1,0 +1,98 @@
+package shim
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"lodestar/internal/platform/footprint"
+	"lodestar/internal/runtime/applog"
+)
+
+// serve is a shim's whole life.
+func serve() {
+	// Unlike ignoring a signal, catching it leaves the command its default.
+	stops := make(chan os.Signal, 1)
+	signal.Notify(stops, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	// Whoever kills every lodestar by name means the nodes, and not their apps.
+	_ = os.WriteFile("/proc/self/comm", []byte("app-shim"), 0)
+	debug.SetGCPercent(25)
+	time.AfterFunc(5*time.Second, footprint.Shrink)
+
+	var request Request
+	if gob.NewDecoder(os.Stdin).Decode(&request) != nil {
+		return
+	}
+	if request.Kind == Check {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			stops <- syscall.SIGTERM
+		}()
+	}
+	// The agent may be gone, or the disk full. Either way is enough, and without both the outcome is unknown.
+	agent := gob.NewEncoder(os.Stdout)
+	last := News{Outcome: run(request, stops, func(pid int) { _ = agent.Encode(News{Main: pid}) })}
+	if file, err := os.OpenFile(request.Outcome, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		_ = errors.Join(gob.NewEncoder(file).Encode(last), file.Close())
+	}
+	_ = agent.Encode(last)
+}
+
+func run(request Request, stops <-chan os.Signal, started func(pid int)) *Outcome {
+	output, finish, err := openOutput(request.Log)
+	if err != nil {
+		return failure(err)
+	}
+	defer finish()
+	t := &tree{Request: request, started: started}
+	if t.Memory != 0 && t.Kind != Container {
+		if t.Cgroup == "" || t.Cgroup.Create(t.Memory) != nil {
+			t.Cgroup = ""
+		} else {
+			defer func() { _ = t.Cgroup.Remove() }() // the agent tries too
+		}
+	}
+	exits := make(chan os.Signal, 1)
+	signal.Notify(exits, syscall.SIGCHLD)
+	first, err := spawn(t.Request, output)
+	if err != nil {
+		return failure(err)
+	}
+	return t.attend(first, exits, stops)
+}
+
+func failure(err error) *Outcome {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return &Outcome{Problem: err.Error(), Errno: errno}
+}
+
+// openOutput returns what the command prints to. finish writes out the rest.
+func openOutput(log string) (output *os.File, finish func(), err error) {
+	if log == "" {
+		output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+		return output, func() {}, err
+	}
+	printed, output, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	copied := make(chan struct{})
+	go func() {
+		defer close(copied)
+		_, _ = io.Copy(applog.NewWriter(log), struct{ io.Reader }{printed}) // a Writer never fails
+	}()
+	finish = func() {
+		output.Close()
+		// A process that is not the command's may have been handed the pipe.
+		_ = printed.SetReadDeadline(time.Now().Add(2 * time.Second))
+		<-copied
+	}
+	// Whichever user the command becomes can open it again, as /dev/stderr.
+	return output, finish, output.Chmod(0o666)
+}

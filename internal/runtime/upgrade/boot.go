@@ -1,0 +1,101 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// One program tells the next these through the environment. They are an
+// interface between versions.
+const (
+	// installedEnv is the path of the installed program.
+	installedEnv = "LODESTAR_INSTALLED"
+	// programEnv is the name of the program that was handed over to.
+	programEnv = "LODESTAR_PROGRAM"
+	// trialEnv is set for a candidate, which has its guard's pipe as file 3.
+	trialEnv = "LODESTAR_TRIAL"
+)
+
+// Boot is a node's first step. It holds any trial that is due, and returns only
+// in the program that is to run the node. A candidate's output goes to logs.
+func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer) (*Upgrader, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	u, err := Open(dir, log)
+	if err != nil {
+		return nil, err
+	}
+	if os.Getenv(installedEnv) == "" {
+		if err := os.Setenv(installedEnv, self); err != nil {
+			return nil, err
+		}
+	}
+	if os.Getenv(trialEnv) != "" {
+		const guardPipe = 3
+		syscall.CloseOnExec(guardPipe)
+		return u, errors.Join(u.Stand(os.NewFile(guardPipe, "guard")), os.Unsetenv(trialEnv))
+	}
+	if err := u.become(dir); err != nil {
+		return nil, err
+	}
+	judge := u.BeginTrial()
+	if judge == nil {
+		return u, nil
+	}
+	output, verdict := guard(ctx, dir.program(judge.trial.Program), judge, logs)
+	if ctx.Err() != nil { // a stop on purpose is not held against it
+		u.mu.state.Trial.Attempts--
+		return nil, errors.Join(ctx.Err(), u.saveLocked())
+	}
+	u.EndTrial(output, verdict)
+	return u, u.become(dir)
+}
+
+// become returns only if this is the current program already.
+func (u *Upgrader) become(dir Dir) error {
+	current := &u.mu.state.Current
+	if os.Getenv(programEnv) == current.name() {
+		return nil
+	}
+	err := u.VerifyCurrent()
+	if err == nil {
+		env := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, programEnv+"=") })
+		err = syscall.Exec(dir.program(*current), os.Args, append(env, programEnv+"="+current.name()))
+	}
+	if current.Release.IsZero() {
+		return fmt.Errorf("running the installed program: %w", err)
+	}
+	u.FallBack(err)
+	return u.become(dir)
+}
+
+// Restart starts this process again, which holds any trial that is due. A
+// candidate cannot, and must end instead.
+func (u *Upgrader) Restart() error {
+	if u.judge != nil {
+		return errors.New("the program is on trial")
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(self, os.Args, os.Environ())
+}
+
+// program is the path of a program's file.
+func (d Dir) program(p program) string {
+	if p.Release.IsZero() {
+		return os.Getenv(installedEnv)
+	}
+	return filepath.Join(d.Release(p.Release), p.File)
+}

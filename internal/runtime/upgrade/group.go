@@ -1,0 +1,95 @@
+package upgrade
+
+import (
+	"cmp"
+	"fmt"
+
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
+)
+
+// Group reaches a site's three replicas. Its methods may block.
+type Group struct {
+	// Noun is what operators call one.
+	Noun string
+	// Ask gives one's Status. Its error reads on from the replica's name.
+	Ask func(index int) (Status, error)
+}
+
+func (g *Group) name(index int) string { return fmt.Sprint(g.Noun, " ", index) }
+
+func (g *Group) ask(index int) (Status, error) {
+	status, err := g.Ask(index)
+	if err != nil {
+		err = fmt.Errorf("%s %w", g.name(index), err)
+	}
+	return status, err
+}
+
+// Members asks all three.
+func (g *Group) Members() []Member {
+	members := make([]Member, lan.Replicas)
+	for index := range members {
+		members[index].Name = g.name(index)
+		members[index].Status, members[index].Err = g.ask(index)
+	}
+	return members
+}
+
+// Check fails unless all three answer, and have a level.
+func (g *Group) Check(least level.Level) (err error) {
+	for _, member := range g.Members() {
+		if member.Err == nil && member.Status.Level < least {
+			member.Err = fmt.Errorf("%s runs an older version", member.Name)
+		}
+		err = cmp.Or(err, member.Err)
+	}
+	return err
+}
+
+// allow reports whether it is one replica's turn. They go in order, and each
+// only while the others are well, since it cannot start again without them.
+func (g *Group) allow(index int, want Want) bool {
+	for other, member := range g.Members() {
+		if status := member.Status; member.Err != nil || !status.Ready || (other != index && !status.Settled) || (other < index && status.Release != want.Release) {
+			return false
+		}
+	}
+	return true
+}
+
+// needs reports whether one replica is half of all that is left of the group.
+// If it restarted, the group would wait for the third.
+func (g *Group) needs(index int) bool {
+	ready := 0
+	for other := range lan.Replicas {
+		if other == index {
+			continue
+		}
+		if status, err := g.ask(other); err == nil && status.Ready {
+			ready++
+		}
+	}
+	return ready == 1
+}
+
+// awaited says what the controllers have yet to do before they all run a
+// program, or why they never will. One that is out of reach may be excused.
+func (g *Group) awaited(want Want, excused int) (failure *Failure, waiting error) {
+	for index := range lan.Replicas {
+		status, err := g.ask(index)
+		switch {
+		case err != nil && excused > 0:
+			excused--
+		case err != nil:
+			waiting = err
+		case status.Settled && status.Release == want.Release:
+		case status.Failure.bars(want.Release, want.Generation):
+			status.Failure.Problem = fmt.Sprintf("controller %d went back: %s", index, status.Failure.Problem)
+			return status.Failure, nil
+		case waiting == nil:
+			waiting = fmt.Errorf("controller %d has not yet proved the new program", index)
+		}
+	}
+	return nil, waiting
+}

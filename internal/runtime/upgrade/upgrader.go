@@ -1,0 +1,264 @@
+package upgrade
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
+)
+
+// ErrRestart is given to Stop when the caller must close the node and Restart.
+var ErrRestart = errors.New("a trial is due")
+
+// Upgrader knows which program a node runs, and changes it. Once its Node is set,
+// it is safe for concurrent use.
+type Upgrader struct {
+	Node
+	disk Disk
+	log  *slog.Logger
+	// judge is set in a candidate.
+	judge io.Writer
+	mu    struct {
+		sync.Mutex
+		state state
+		// failedAt is zero for a failure from before this start.
+		failedAt time.Duration
+	}
+}
+
+// Node is what an upgrader needs of the running node. Its functions may block, and
+// are called off the loop.
+type Node struct {
+	Loop loop.Loop
+	// Install puts exactly a release's files on the Disk.
+	Install func(release digest.Sum) error
+	Ready   func() bool
+	// Level is the site's. It is nil on an agent, whose controllers try a program first.
+	Level func() level.Level
+	// Stop stops the node, for a reason.
+	Stop func(reason error)
+	// PollGap is the wall time between looks at what should run. Zero means a second.
+	PollGap time.Duration
+}
+
+// Want is a program to run. With a zero Release, it is the installed one.
+type Want struct {
+	Release    digest.Sum
+	Generation uint64
+	Spec       spec.App
+}
+
+// Status is what a node tells its site of its program.
+type Status struct {
+	Release digest.Sum `json:"release"`
+	// Settled is false during a trial, or just before one.
+	Settled bool     `json:"settled"`
+	Ready   bool     `json:"ready"`
+	Failure *Failure `json:"failure,omitempty"`
+	// Level is the highest that the running program has.
+	Level level.Level `json:"level,omitempty"`
+}
+
+// Open reads which program a node should run.
+func Open(disk Disk, log *slog.Logger) (u *Upgrader, err error) {
+	u = &Upgrader{disk: disk, log: log}
+	u.mu.state, err = load[state](disk, stateFile)
+	return u, err
+}
+
+// Status may block.
+func (u *Upgrader) Status() Status {
+	status := u.Running()
+	status.Ready = u.Ready()
+	return status
+}
+
+// Running is Status without Ready, and so never waits for the node.
+func (u *Upgrader) Running() Status {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	s := u.mu.state
+	status := Status{Release: s.Current.Release, Settled: s.Trial == nil, Failure: s.Failure, Level: level.Top}
+	if u.judge != nil {
+		status.Release = s.Trial.Program.Release
+	}
+	return status
+}
+
+// passed reports whether a later generation has proved itself here. It holds
+// even if the node's other state is lost, or old intents are replayed.
+func (u *Upgrader) passed(generation uint64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return generation < u.mu.state.Generation
+}
+
+// resting reports whether a program has failed here too lately to be tried again.
+//
+// A trial also fails for causes that pass, such as a partition. A site that has
+// proved the program elsewhere, or is going back to it, goes on wanting it, and this
+// node would run another for good. A site that gives it up does so within the rest.
+func (u *Upgrader) resting(want Want) bool {
+	const firstRest, mostDoublings = 30 * time.Minute, 5
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	failure := u.mu.state.Failure
+	return failure.bars(want.Release, want.Generation) && u.wall(u.Loop.Elapsed()-u.mu.failedAt) < firstRest<<min(failure.Repeats, mostDoublings)
+}
+
+// VerifyCurrent checks the current program's file, before it is handed over to.
+func (u *Upgrader) VerifyCurrent() error { return u.verify(u.mu.state.Current) }
+
+// FallBack makes the installed program the current one, since the other cannot run.
+func (u *Upgrader) FallBack(cause error) {
+	u.log.Error("cannot run the upgraded program, so the installed one runs", "error", cause)
+	u.mu.state.Current = program{}
+	if err := u.saveLocked(); err != nil { // a full disk must not keep the node down
+		u.log.Warn("cannot note which program runs", "error", err)
+	}
+}
+
+func (u *Upgrader) verify(p program) error {
+	if p.Release.IsZero() {
+		return nil
+	}
+	sum, err := u.disk.Hash(p.Release, p.File)
+	if err == nil && sum != p.Sum {
+		return fmt.Errorf("%s of release %v is damaged", p.File, p.Release.Short())
+	}
+	return err
+}
+
+// Follow keeps a replica, or a node with no group, on the program that wanted
+// names. wanted is called on the loop, and is false while it knows of none.
+func (u *Upgrader) Follow(index int, group *Group, wanted func() (Want, bool)) {
+	var poll func()
+	again := func() { u.later(poll) }
+	poll = func() {
+		want, ok := wanted()
+		if !ok || want.Release == u.Running().Release || u.resting(want) || u.passed(want.Generation) {
+			again()
+			return
+		}
+		u.Loop.Go(func() { u.takeTurn(index, group, want) }, again)
+	}
+	u.Loop.Go(func() { u.sweep() }, again)
+}
+
+func (u *Upgrader) takeTurn(index int, group *Group, want Want) {
+	mayStop := func() bool { return group == nil || group.allow(index, want) }
+	if u.judge != nil {
+		mayStop = func() bool { return group == nil || !u.Ready() || !group.needs(index) }
+	}
+	if mayStop() {
+		u.sweep(want.Release)
+		if err := u.begin(want, mayStop); err != nil {
+			u.log.Warn("cannot begin an upgrade yet", "error", err)
+		}
+	}
+}
+
+// begin stops the node for a trial of another program. A release that can
+// never work here is noted as failed. An error is one that may pass. mayStop is
+// asked once others can see that a trial is due, so two never go together.
+func (u *Upgrader) begin(want Want, mayStop func() bool) error {
+	if u.judge != nil {
+		fmt.Fprintln(u.judge, saidWithdrawn)
+		u.Stop(errWithdrawn)
+		return nil
+	}
+	const leastDeadline = 10 * time.Second
+	t := trial{Program: program{Release: want.Release}, Generation: want.Generation, Deadline: readyWithin}
+	if u.Level != nil {
+		t.Level = u.Level()
+	}
+	if rollout := want.Spec.Rollout; !want.Release.IsZero() {
+		t.MinHealthy, t.Deadline = u.wall(time.Duration(rollout.MinHealthy)), max(leastDeadline, u.wall(time.Duration(rollout.Deadline)))
+		if err := u.Install(want.Release); err != nil {
+			return err
+		}
+		if unfit := u.locate(&t.Program, want.Spec.Command); unfit != nil {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			u.mu.state.fail(Failure{Release: want.Release, Generation: want.Generation, Problem: unfit.Error()})
+			u.mu.failedAt = u.Loop.Elapsed()
+			return u.saveLocked()
+		}
+	}
+
+	u.mu.Lock()
+	u.mu.state.Trial = &t
+	u.mu.Unlock()
+	allowed := mayStop()
+	if err := u.commit(allowed); err != nil || !allowed {
+		return err
+	}
+	u.Stop(ErrRestart)
+	return nil
+}
+
+// commit stores the trial that begin has announced, or takes it back.
+func (u *Upgrader) commit(allowed bool) (err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if allowed {
+		err = u.saveLocked()
+	}
+	if !allowed || err != nil {
+		u.mu.state.Trial = nil
+	}
+	return err
+}
+
+// always is mayStop for a node that has no group to think of.
+func always() bool { return true }
+
+// locate finds this architecture's program in an installed release.
+func (u *Upgrader) locate(p *program, command []string) (err error) {
+	if len(command) != 1 {
+		return errors.New("the command must be one word: the new program's path in the release")
+	}
+	if p.File = strings.ReplaceAll(command[0], "$ARCH", runtime.GOARCH); !filepath.IsLocal(p.File) {
+		return fmt.Errorf("%s is outside the release", p.File)
+	}
+	if p.Sum, err = u.disk.Hash(p.Release, p.File); err != nil {
+		return fmt.Errorf("the release has no program %s: %w", p.File, cmp.Or(errors.Unwrap(err), err))
+	}
+	return nil
+}
+
+// sweep deletes the files of programs that are of no more use, but for some.
+func (u *Upgrader) sweep(keep ...digest.Sum) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.mu.state.Trial != nil {
+		return
+	}
+	if err := u.disk.Sweep(append(slices.Clip(keep), u.mu.state.Current.Release)); err != nil {
+		u.log.Warn("cannot delete an old program", "error", err)
+	}
+}
+
+func (u *Upgrader) saveLocked() error { return save(u.disk, stateFile, u.mu.state) }
+
+// wall converts fleet time.
+func (u *Upgrader) wall(d time.Duration) time.Duration {
+	return time.Duration(float64(d) / u.Loop.Speed())
+}
+
+func (u *Upgrader) pollGap() time.Duration { return loop.Wall(u.Loop, cmp.Or(u.PollGap, time.Second)) }
+
+// later calls f on the loop after a PollGap.
+func (u *Upgrader) later(f func()) { u.Loop.After(u.pollGap(), f) }

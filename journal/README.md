@@ -1,0 +1,107 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, what failed, and the choice. Each is as it was written, so paths and figures may be old.
+
+## The ground
+- [Which intents travel, and how a rollout is steered](intents.md)
+- [Changing the ledger's rules under three replicas](ledger-rules.md)
+- [Raft without ticks](quiescent-raft.md)
+- [Reads on the protocol's own loop](reads.md)
+- [Deciding quota inside the state machine](quota.md)
+- [A ground that has forgotten](restore.md)
+- [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
+- [How fast the ground saves and patches](ground-speed.md)
+- [The operator's own line](operators-lines.md)
+
+## Delivery
+- [The baseline](first-delivery.md)
+- [Custody that acts on state](custody-by-state.md)
+- [What to send when](scheduling.md)
+- [Yielding a contact that a job cannot use to finish](yielding.md)
+- [Searching over the order of booking](searching-the-order.md)
+- [Pieces of which there is no word](unanswered-pieces.md)
+- [Hedging on a full contact](hedging-ahead.md)
+- [Links that are dead for good](dead-links.md)
+- [Links that do not follow their plan](plan-as-forecast.md)
+- [Forecasting a patch that does not exist yet](forecasts.md)
+- [Which patches a cluster is sent](which-patches.md)
+- [Piles of waiting generations](piles.md)
+- [A cluster that is silent against the plan](outages.md)
+- [Packing the report](report-size.md)
+- [A relay's speed, and its restart](relay-speed.md)
+- [Waves with no round trip](waves.md)
+- [Carried media](carried-media.md)
+
+## Links
+- [Repairing a link without a round trip](link-repair.md)
+- [Keeping to the plan with a wrong clock](link-clocks.md)
+- [Paths with a small MTU](small-paths.md)
+- [Crossing a relay that is not ours](gateways.md)
+
+## Releases and patches
+- [Storing chunks and pieces](chunk-store.md)
+- [Memory for releases of very many files](large-releases.md)
+- [Patches in the fewest bytes](patches.md)
+- [Choosing what to send for a release](choosing-a-patch.md)
+- [How hard to try, and how large it will be](effort-and-guesses.md)
+- [A stronger coder for format 2](strong-coder.md)
+- [Executables of any size, in bounded memory](large-executables.md)
+- [When a coder has a bug](bugs-in-coders.md)
+- [Searching random bytes sparsely](sparse-search.md)
+- [Why real processes did not follow the simulator, and patching under load](real-process-speed.md)
+- [Seeing through xz, zstd and images](recoding.md)
+- [Storing images inflated](inflated-images.md)
+- [What a first install may draw on](related-releases.md)
+- [Coding floats as floats](weights.md)
+
+## Clusters
+- [Order rests on keepers, not on the log](keepers.md)
+- [What recovery and upgrade are made of](concepts.md)
+- [Nothing starts without a fresh permit](permits.md)
+- [Old disks and new epochs](old-disks-and-epochs.md)
+- [Faults after a lost log or a power cut](lost-logs-and-hooks.md)
+- [Replacing a controller with no round trip](standbys.md)
+- [Local state on a full or damaged disk](local-state.md)
+- [Placement is not in the log](placement.md)
+- [When a rollout gives way](displacing-rollouts.md)
+- [Adding machines to a running cluster](adding-machines.md)
+- [Spreading a release through a cluster](spreading.md)
+- [An agent in one large binary](agent-footprint.md)
+
+## Running apps
+- [Apps that outlive their agent](process-runtime.md)
+- [A shim for each instance](shim.md)
+- [Containers as supervised processes](containers.md)
+- [Kubernetes as a runtime](kubernetes.md)
+- [Running charts with nobody there](charts.md)
+
+## Keys and upgrades
+- [Keys that never need a round trip](keys.md)
+- [Encryption from end to end](encryption.md)
+- [Which node is which](node-identity.md)
+- [Levels](levels.md)
+- [Upgrading the control system with nobody there](self-upgrade.md)
+- [A relay that has forgotten its upgrades](relay-upgrades.md)
+- [Installing, tried as a user would](installing.md)
+
+## What operators use
+- [Applying a directory](apply.md)
+- [Alerts: found from the views, noted in the ledger](alerts.md)
+- [Fetching a file](fetching-files.md)
+- [The console: static pages over the public API](console.md)
+- [Reading YAML by the receiving type](yaml.md)
+- [A manual that teaches](manual.md)
+
+## Checking it
+- [A simulator that runs the real code](simulator.md)
+- [Drawing faults that find something](drawn-seeds.md)
+- [Status that went back](seeds-status.md)
+- [What the checker allows](allowances.md)
+- [Flipping bits, and upgrading in the simulator](widest-seeds.md)
+- [Checking the ground's answers without a search](linearizability.md)
+- [A lab of real processes](real-lab.md)
+- [Real processes against the simulator](many-machines.md)
+- [The whole fleet on separate machines, again](whole-fleet.md)
+- [The independent check](independent-check.md)
+- [Reading every package](the-read.md)
+- [The measurements that the long manual held](measurements.md)

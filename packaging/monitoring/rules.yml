@@ -1,0 +1,35 @@
+# Alerting rules for Prometheus. Scrape port 7402 of all three ground replicas.
+# Only their leader reports on the fleet, so "max by" hides which one that is,
+# and "max_over_time" bridges a change of leader.
+groups:
+  - name: lodestar
+    rules:
+      - alert: LodestarGroundDown
+        expr: absent(lodestar_alerts)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No ground replica leads, so nothing is deployed and no other alert is raised
+
+      - alert: LodestarBroken
+        expr: max by (kind, subject, app, cluster) (max_over_time(lodestar_alert{cause="", kind!~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: {{ $labels.kind }}"
+          description: Run `lodestar alerts` for the details.
+
+      - alert: LodestarNeedsAPerson
+        expr: max by (kind, subject, app, cluster) (max_over_time(lodestar_alert{cause="", kind=~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}[2m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: {{ $labels.kind }}"
+          description: Run `lodestar alerts` for the details.
+
+      - alert: LodestarSymptom
+        expr: max by (kind, subject, app, cluster, cause) (max_over_time(lodestar_alert{cause!=""}[2m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: {{ $labels.kind }}, perhaps because of {{ $labels.cause }}"
