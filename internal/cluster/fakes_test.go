@@ -186,6 +186,8 @@ type fakeRuntime struct {
 	services    map[string]string
 	// firstCheck is how long a new agent takes to find a survivor healthy.
 	firstCheck time.Duration
+	// unprepared is what Prepare answers.
+	unprepared error
 }
 
 func (r *fakeRuntime) Retain([]digest.Sum) {}
@@ -212,7 +214,7 @@ func (r *fakeRuntime) emit(event agent.Event) {
 }
 
 func (r *fakeRuntime) Prepare(_ string, _ digest.Sum, done func(error)) {
-	r.Process().After(50*time.Millisecond, func() { done(nil) })
+	r.Process().After(50*time.Millisecond, func() { done(r.unprepared) })
 }
 
 func (r *fakeRuntime) Start(instance agent.Instance) {

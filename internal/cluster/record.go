@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -387,12 +386,4 @@ func (r *record) restart(request uint64) bool {
 	return true
 }
 
-// truncate cuts a text in its middle: an error begins with what failed, and ends with why.
-func truncate(text string, limit int) string {
-	const gap = " … "
-	if len(text) > limit {
-		half := (limit - len(gap)) / 2
-		text = text[:half] + gap + text[len(text)-half:]
-	}
-	return strings.ToValidUTF8(text, "")
-}
+func truncate(text string, limit int) string { return order.Truncate(text, limit) }

@@ -184,7 +184,7 @@ func (a *Agent) host() string {
 	if a.config.Host == nil {
 		return ""
 	}
-	return a.config.Host()
+	return order.Brief(a.config.Host())
 }
 
 // tell sends news to the leader, and to the controllers that have none.

@@ -48,7 +48,7 @@ func (a *Agent) readFile(asker lan.Peer, read order.ReadFile) {
 			files.Drop(read.Request, read.App)
 		}
 		if err != nil {
-			found.Problem = err.Error()
+			found.Problem = order.Brief(err.Error())
 		}
 	}, func() { a.config.Net.Send(asker, lan.Agents, order.Encode(order.FromAgent{File: &found})) })
 }

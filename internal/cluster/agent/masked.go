@@ -84,7 +84,7 @@ func (r *masked) learn(instance Instance) {
 func (r *masked) Watch(events func(Event)) []Instance {
 	survivors := r.Runtime.Watch(func(event Event) {
 		if event.Problem != "" {
-			event.Problem = string(r.mask(r.apps[event.ID]).Apply([]byte(event.Problem), 0))
+			event.Problem = order.Brief(string(r.mask(r.apps[event.ID]).Apply([]byte(event.Problem), 0)))
 		}
 		if event.Exited {
 			delete(r.apps, event.ID)

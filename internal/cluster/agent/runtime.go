@@ -51,8 +51,7 @@ type Runtime interface {
 	// Prepare lays out a release that the depot has, and checks every file,
 	// so that Start is quick. The agent calls it before each Start.
 	Prepare(app string, release digest.Sum, done func(error))
-	// Start starts an instance. A failure to start is an exit. Texts in events
-	// must be valid UTF-8.
+	// Start starts an instance. A failure to start is an exit.
 	Start(instance Instance)
 	// Stop ends an instance, by force if it lingers. An exit follows.
 	Stop(id string)

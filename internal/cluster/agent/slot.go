@@ -151,9 +151,9 @@ func (s *slot) status() order.Slot {
 	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
 		status.Stuck = s.launch.files.stuck
 	}
-	status.Stuck, status.PurgeFailed = cmp.Or(s.purgeStuck, status.Stuck), s.purgeStuck != ""
+	status.Stuck, status.PurgeFailed = order.Brief(cmp.Or(s.purgeStuck, status.Stuck)), s.purgeStuck != ""
 	if s.fetch != nil {
-		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.release.Short(), s.fetch.ready, s.fetch.stuck
+		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.release.Short(), s.fetch.ready, order.Brief(s.fetch.stuck)
 	}
 	if s.hook != nil {
 		status.Hook.Ask = s.hook.launch.asking()
