@@ -16,6 +16,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/release"
 	"lodestar/internal/lab/family"
+	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
 	"lodestar/internal/protocol/spec"
 )
@@ -58,10 +59,24 @@ clusters:
 func install(t *testing.T, home string, speed float64) *station {
 	t.Helper()
 	s := prepare(t, home, speed)
-	for index := range s.ground {
-		s.startGround(index)
-	}
+	s.foundGround()
 	return s
+}
+
+// foundGround starts the three replicas, and waits until each is ready. A command's
+// success would not show that, since a client turns to whichever replica answers.
+func (s *station) foundGround() {
+	s.t.Helper()
+	for index := range s.ground {
+		s.launchGround(index)
+	}
+	for index, target := range three("ground") {
+		node := s.node(target)
+		eventually(s.t, target+" to be ready", func() bool { return stage.Health(node).Ready || s.ground[index].Gone() })
+		if s.ground[index].Gone() {
+			s.t.Fatalf("%s has stopped", target)
+		}
+	}
 }
 
 // prepare is install with nothing started.
@@ -88,8 +103,15 @@ func (s *station) config(target string) string {
 	return node.Path()
 }
 
-func (s *station) startGround(index int) {
+func (s *station) launchGround(index int) {
 	s.ground[index] = start(s.t, s.env, "ground", "--config", s.config(fmt.Sprint("ground/", index)))
+}
+
+// startGround waits until a replica listens or has stopped. It may be waiting for the others.
+func (s *station) startGround(index int) {
+	s.t.Helper()
+	s.launchGround(index)
+	s.ground[index].awaitListening(s.node(fmt.Sprint("ground/", index)))
 }
 
 func (s *station) killGround(index int) {

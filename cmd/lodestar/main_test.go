@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"lodestar/internal/lab/family"
+	"lodestar/internal/node/config"
 )
 
 // patience bounds every wait. Only a failure, or a very busy machine, nears it.
@@ -69,9 +71,36 @@ func launch(t *testing.T, program, env []string, args ...string) command {
 		}
 		if t.Failed() {
 			t.Logf("lodestar %s:\n%s", strings.Join(args, " "), c.printed())
+			c.showNodeLogs()
 		}
 	})
 	return c
+}
+
+// showNodeLogs prints the end of each log of a lab's nodes, which go with the test's directories.
+func (c command) showNodeLogs() {
+	const most = 32 << 10
+	flag := slices.IndexFunc(c.args, func(arg string) bool { return arg == "--dir" || arg == "--out" })
+	if flag < 0 || flag == len(c.args)-1 {
+		return
+	}
+	paths, _ := filepath.Glob(filepath.Join(c.args[flag+1], "logs", "*.log")) // no lab's directory is a bad pattern
+	for _, path := range paths {
+		text := must(os.ReadFile(path))
+		c.t.Logf("%s:\n%s", filepath.Base(path), text[max(0, len(text)-most):])
+	}
+}
+
+// awaitListening waits until a node has opened its metrics port, which is its last, or has stopped.
+func (c command) awaitListening(node config.Node) {
+	c.t.Helper()
+	eventually(c.t, node.Target()+" to listen", func() bool {
+		conn, err := net.Dial("tcp", node.Listen.Plus(config.MetricsPort).String())
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil || c.Gone()
+	})
 }
 
 func (c command) printed() string { return string(must(os.ReadFile(c.output))) }

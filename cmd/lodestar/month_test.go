@@ -37,9 +37,7 @@ type month struct {
 
 func newMonth(t *testing.T) *month {
 	m := prepareMonth(t)
-	for index := range m.ground {
-		m.startGround(index)
-	}
+	m.foundGround()
 	return m
 }
 

@@ -149,7 +149,7 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 	first := answers("1")
 
 	o.restartAgents()
-	o.says(0, "serving", "logs", "web", "--cluster", "mars", "--wait")
+	o.logs("serving")
 	if answers("1") != first {
 		t.Error("the container did not outlive its agent")
 	}
