@@ -130,6 +130,8 @@ func (l *launcher) writeBundle(id string, description *specs.Spec) error {
 }
 
 // mountRoot lays a writable layer over the image, in this thread's own mounts.
+// The layer ends with the instance, so it is volatile. Otherwise a container's exit
+// would sync the whole disk, and no signal could shorten that wait.
 func mountRoot(bundle, image string) error {
 	if err := process.OwnMounts(); err != nil {
 		return fmt.Errorf("this machine cannot run containers: %w", err)
@@ -139,7 +141,7 @@ func mountRoot(bundle, image string) error {
 	if err := errors.Join(err, unix.Chdir(bundle)); err != nil {
 		return err
 	}
-	if err := unix.Mount("overlay", bundleRoot, "overlay", unix.MS_NODEV, "upperdir=upper,workdir=work,lowerdir="+lower); err != nil {
+	if err := unix.Mount("overlay", bundleRoot, "overlay", unix.MS_NODEV, "volatile,upperdir=upper,workdir=work,lowerdir="+lower); err != nil {
 		return fmt.Errorf("containers need overlayfs, on a file system such as ext4 or XFS: mounting it in %s: %w", bundle, err)
 	}
 	return nil

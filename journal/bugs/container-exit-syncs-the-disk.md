@@ -1,0 +1,11 @@
+# A container's exit synced the whole disk
+
+**Showed as** container tests that hung past a SIGKILL while other programs wrote to the disk.
+
+**Cause.** Unmounting an overlay syncs the file system under its upper layer, and the container's last process does the unmounting.
+
+**Fix.** The overlay is mounted `volatile`, which Linux has had since 5.10, the oldest that Lodestar supports.
+
+**Cost.** `fsync` on a file in the container's own root does nothing. That layer is deleted with the instance. Nothing kept rested on the sync: the data directory and volumes are bind mounts, a seeded volume is synced by itself, and an unpacked image is checked against its seal before each start.
+
+**Test.** `TestAContainersExitNeedNotSyncTheDisk`.
