@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 // portRange is the ports that instances are given.
@@ -43,15 +44,24 @@ func (r portRange) draw() (port int, claim io.Closer, err error) {
 		if claim, err = claimPort(port); err != nil {
 			continue
 		}
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", loopback(port)); err == nil {
-			if err = listener.Close(); err == nil {
-				return port, claim, nil
-			}
+		if err = probePort(port); err == nil {
+			return port, claim, nil
 		}
 		err = errors.Join(err, claim.Close())
 	}
 	return 0, nil, Unfit(fmt.Errorf("no port is free: %w", err))
+}
+
+// probePort fails if a port is in use. It holds forks off, since a child would keep
+// the listener open until it had started its program, and the app find its port busy.
+func probePort(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", loopback(port))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
 }
 
 // claimPort keeps a port from being drawn again, since its app may bind it late

@@ -1,9 +1,12 @@
 package process
 
 import (
+	"context"
 	"math/rand/v2"
+	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -38,6 +41,28 @@ func TestAPortIsNotGivenTwiceThoughItsAppHasYetToBindIt(t *testing.T) {
 	second.Start(script("next", "exec sleep 60"))
 	if port := second.awaitHealth("next", true).Port; port != freed {
 		t.Errorf("it got port %d, and only %d was free", port, freed)
+	}
+}
+
+func TestADrawnPortIsFreeThoughTheAgentForks(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var forks sync.WaitGroup
+	defer forks.Wait()
+	defer stop()
+	for range 4 {
+		forks.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command("true").Run() // only its fork matters
+			}
+		})
+	}
+	for range 2000 {
+		port, claim, err := outsideEphemeral().draw()
+		must(0, err)
+		err = probePort(port)
+		if claim.Close(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 
