@@ -25,24 +25,24 @@ func TestInstancesOutliveTheAgentAndAreAdopted(t *testing.T) {
 		r.awaitHealth(id, true)
 	}
 	r.loop.Await(func() bool { return unix.Access(r.Path("data", "web", "begun"), unix.F_OK) == nil })
-	port, before := r.last["lives"].Port, r.live
+	port, before := r.last[ownID("lives")].Port, r.live
 	r.Close()
 	for _, id := range []string{"dies", "hook"} {
-		must(0, os.WriteFile(r.Path("data", "web", id), nil, 0o644))
-		r.loop.Await(func() bool { return !before[id].lives() })
+		must(0, os.WriteFile(r.Path("data", "web", ownID(id)), nil, 0o644))
+		r.loop.Await(func() bool { return !before[ownID(id)].lives() })
 	}
 
 	r.open()
 	if len(r.survivors) != 2 || r.awaitHealth("lives", true).Port != port {
 		t.Fatalf("survivors: %+v", r.survivors)
 	}
-	must(0, os.WriteFile(r.Path("data", "web", "lives"), nil, 0o644))
+	must(0, os.WriteFile(r.Path("data", "web", ownID("lives")), nil, 0o644))
 	for _, id := range []string{"lives", "hook"} {
 		if exit := r.awaitExit(id); exit.Lost || exit.Problem != "exit status 7" {
 			t.Errorf("%s: %+v", id, exit)
 		}
 	}
-	if _, zombie := procs.Find(before["lives"].Shim); zombie || r.output() != "late\nlate\n" {
+	if _, zombie := procs.Find(before[ownID("lives")].Shim); zombie || r.output() != "late\nlate\n" {
 		t.Errorf("its shim is left: %v; it printed %q", zombie, r.output())
 	}
 }
@@ -56,7 +56,7 @@ func TestNothingOutlivesItsShim(t *testing.T) {
 		if !agentIsUp {
 			r.Close()
 		}
-		saved := must(readRecord(r.Own("instances", "a"), "a"))
+		saved := must(readRecord(r.Own("instances", ownID("a")), ownID("a")))
 		must(0, unix.Kill(saved.Shim, unix.SIGKILL))
 		if agentIsUp {
 			r.awaitExit("a")
@@ -76,13 +76,13 @@ func (r *rig) startAsReleased(id, text string) record {
 	defer log.Close()
 	must(0, provideData(r.Path("data", "web"), runAs.uid, runAs.gid))
 	cmd := exec.Command("/bin/sh", "-c", text)
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.SysProcAttr = "/", []string{Marker(id), "PATH=/usr/bin:/bin"}, log, &syscall.SysProcAttr{Setsid: true}
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.SysProcAttr = "/", []string{Marker(saved.Instance.ID), "PATH=/usr/bin:/bin"}, log, &syscall.SysProcAttr{Setsid: true}
 	if runAs != agentsOwn {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(runAs.uid), Gid: uint32(runAs.gid)}
 	}
 	must(0, cmd.Start())
 	saved.PID, saved.Birth = cmd.Process.Pid, birth(cmd.Process.Pid)
-	must(0, os.WriteFile(r.Own("instances", id), wire.Encode(saved), 0o600))
+	must(0, os.WriteFile(r.Own("instances", saved.Instance.ID), wire.Encode(saved), 0o600))
 	return saved
 }
 
@@ -94,7 +94,7 @@ func TestWhatTheReleasedAgentStartedIsAdoptedStoppedAndReaped(t *testing.T) {
 		leader, pids := saved.PID, r.pids()
 		if !recorded {
 			saved.PID, saved.Birth = 0, ""
-			must(0, os.WriteFile(r.Own("instances", "a"), wire.Encode(saved), 0o600))
+			must(0, os.WriteFile(r.Own("instances", ownID("a")), wire.Encode(saved), 0o600))
 		}
 		r.open()
 		r.awaitHealth("a", true)
@@ -120,19 +120,19 @@ func TestWorkersEndWithALeaderThatDiedUnwatched(t *testing.T) {
 }
 
 func TestNoFlippedBitIsBelieved(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "a")
+	path := filepath.Join(t.TempDir(), ownID("a"))
 	whole := record{Format: recordFormat, Instance: script("a", "true"), Port: 1, PID: 2, Birth: "b", Shim: 3, ShimBirth: "c"}
 	for bit := range 8 * len(whole.encode()) {
 		data := whole.encode()
 		data[bit/8] ^= 1 << (bit % 8)
 		must(0, os.WriteFile(path, data, 0o600))
-		if got, err := readRecord(path, "a"); !errors.Is(err, errDamaged) {
+		if got, err := readRecord(path, ownID("a")); !errors.Is(err, errDamaged) {
 			t.Fatalf("with bit %d flipped: %+v, %v", bit, got, err)
 		}
 	}
 	whole.Format++
 	must(0, os.WriteFile(path, whole.encode(), 0o600))
-	if _, err := readRecord(path, "a"); errors.Is(err, errDamaged) || err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := readRecord(path, ownID("a")); errors.Is(err, errDamaged) || err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("a newer record: %v", err)
 	}
 }
@@ -145,7 +145,7 @@ func TestAnInstanceWithADamagedRecordIsEnded(t *testing.T) {
 		} else {
 			r.Start(script("damaged", "exec env -i sh -c '"+flushes+"'"))
 		}
-		pids, path := r.pids(), r.Own("instances", "damaged")
+		pids, path := r.pids(), r.Own("instances", ownID("damaged"))
 		r.Close()
 		// Generation 1 reads as 17.
 		must(0, os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte("web\x03\x01"), []byte("web\x03\x11"), 1), 0o600))

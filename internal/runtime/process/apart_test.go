@@ -55,9 +55,9 @@ func checkApart(t *testing.T, user string) {
 	r.awaitHealth("db", true)
 	r.loop.Await(func() bool { return string(must(os.ReadFile(r.LogPath("db", false)))) == "up\n" })
 
-	pid := r.live["db"].PID
+	pid := r.live[ownID("db")].PID
 	others := []string{
-		keys, r.Path("data", "db", "f"), r.Path("tmp", "db", "f"), r.LogPath("db", false), r.Own("instances", "db"),
+		keys, r.Path("data", "db", "f"), r.Path("tmp", "db", "f"), r.LogPath("db", false), r.Own("instances", ownID("db")),
 		filepath.Join(r.ReleaseFor("db", testRelease), "run"), fmt.Sprintf("/proc/%d/environ", pid), fmt.Sprintf("/proc/%d/cwd/run", pid),
 		fmt.Sprintf("/proc/%d/environ", os.Getpid()),
 	}
@@ -135,7 +135,7 @@ func TestAnAppFromBeforeOwnUsersKeepsItsDataThroughAHookAndAnUpgrade(t *testing.
 	r.open()
 	const looks = `id -u; cat private "$LODESTAR_DATA/d/f"`
 	r.prints(hook("beside it", looks), "65534\nmine\nkept\n")
-	if err := r.launcher.Check(t.Context(), r.live["old"].launch()); err != nil {
+	if err := r.launcher.Check(t.Context(), r.live[ownID("old")].launch()); err != nil {
 		t.Errorf("after the hook, the old instance has lost its files: %v", err)
 	}
 	r.Stop("old")

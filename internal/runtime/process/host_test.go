@@ -76,7 +76,7 @@ func TestVolumesAreReachedAsTheSpecSays(t *testing.T) {
 	instance.Spec.Volumes = []spec.Volume{{Host: fresh}, {Host: shared, ReadOnly: true}}
 	r.prints(instance, "shared\nread-only\n")
 
-	instance.ID, instance.Spec.Devices = "b", []string{"/dev/absent"}
+	instance.ID, instance.Spec.Devices = ownID("b"), []string{"/dev/absent"}
 	r.Start(instance)
 	if exit := r.awaitExit("b"); !exit.Refused || !strings.Contains(exit.Problem, "/dev/absent") {
 		t.Errorf("exit: %+v", exit)
@@ -88,7 +88,7 @@ func TestAnAppHasOnlyTheCapabilitiesThatItNeeds(t *testing.T) {
 	r := newRig(t)
 	instance := script("a", "grep CapEff /proc/self/status")
 	r.prints(instance, "CapEff:\t0000000000000000\n")
-	instance.ID, instance.Spec.Port, instance.Spec.Capabilities = "b", 81, []spec.Capability{"net_raw"}
+	instance.ID, instance.Spec.Port, instance.Spec.Capabilities = ownID("b"), 81, []spec.Capability{"net_raw"}
 	r.prints(instance, "CapEff:\t0000000000002400\n")
 }
 

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -80,13 +81,22 @@ func (r *rig) prepareFor(app string, release digest.Sum) {
 	r.loop.Await(func() bool { return prepared })
 }
 
+var idSuffix = "-" + rand.Text()
+
+// ownID gives a name an ending that no other run of these tests has, unless it has
+// that already. An instance's processes and control group are found by its ID, machine-wide.
+func ownID(name string) string { return strings.TrimSuffix(name, idSuffix) + idSuffix }
+
+func (r *rig) Stop(id string) { r.Runtime.Stop(ownID(id)) }
+
 func script(id, text string) agent.Instance {
 	app := spec.DefaultApp()
 	app.Command = []string{"./run", text}
-	return agent.Instance{ID: id, App: "web", Generation: 1, Release: testRelease, Spec: app, Env: map[string]string{"GREETING": "hi"}}
+	return agent.Instance{ID: ownID(id), App: "web", Generation: 1, Release: testRelease, Spec: app, Env: map[string]string{"GREETING": "hi"}}
 }
 
 func (r *rig) awaitHealth(id string, healthy bool) agent.Event {
+	id = ownID(id)
 	r.loop.Await(func() bool { return r.last[id].ID != "" && r.last[id].Healthy == healthy || r.last[id].Exited })
 	if r.last[id].Exited {
 		r.t.Fatalf("it exited: %s: %s", r.last[id].Problem, r.output())
@@ -95,6 +105,7 @@ func (r *rig) awaitHealth(id string, healthy bool) agent.Event {
 }
 
 func (r *rig) awaitExit(id string) agent.Event {
+	id = ownID(id)
 	r.loop.Await(func() bool { return r.last[id].Exited })
 	return r.last[id]
 }

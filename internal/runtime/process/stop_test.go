@@ -73,7 +73,7 @@ func TestADaemonsEndIsItsInstances(t *testing.T) {
 	r := newRig(t)
 	r.Start(script("a", `setsid sh -c 'sleep 100 & until test $(cut -d" " -f4 /proc/$$/stat) != $1; do sleep 0.05; done; echo $$ $!; wait' - $$ &`))
 	pids := r.pids()
-	r.loop.Await(func() bool { return must(readRecord(r.Own("instances", "a"), "a")).PID == pids[0] })
+	r.loop.Await(func() bool { return must(readRecord(r.Own("instances", ownID("a")), ownID("a"))).PID == pids[0] })
 	must(0, unix.Kill(pids[0], unix.SIGKILL))
 	if exit := r.awaitExit("a"); exit.Problem != "signal: killed" {
 		t.Errorf("exit: %+v", exit)
@@ -90,7 +90,7 @@ func TestHooksAndChecksLeaveNoProcess(t *testing.T) {
 	}
 	r.Start(script("a", "exec sleep 100"))
 	r.awaitHealth("a", true)
-	launch := r.live["a"].launch()
+	launch := r.live[ownID("a")].launch()
 	launch.Spec.Health.Exec = []string{"./run", leaves}
 	if err := r.launcher.Check(t.Context(), launch); err != nil {
 		t.Error(err)
