@@ -39,10 +39,11 @@ const (
 
 // linePatience is how long to wait for a place in line, and for an elder to
 // show that it is alive. When a whole site asks at once, answers are slow, and
-// the larger the release, the more it costs to go without.
+// the larger the release, the more it costs to go without. Taking a busy member
+// for a frozen one adds a copy to a controller's load, and so makes the site busier.
 func linePatience(lacking int64) time.Duration {
-	const least, bytesPerSecond = 500 * time.Millisecond, 64 << 20
-	return min(least+time.Duration(lacking/bytesPerSecond)*time.Second, stallTimeout)
+	const bytesPerSecond = 64 << 20
+	return min(probeTimeout+time.Duration(lacking/bytesPerSecond)*time.Second, stallTimeout)
 }
 
 // swarms is a controller's memory of who asked for what.
