@@ -90,6 +90,11 @@ func TestOnlyTheDamageOfABaseIsSentAgain(t *testing.T) {
 	ground.upload(t, base, next)
 	controller.plant(t, base)
 	filestest.Damage(t, controller.config.Dir, data[500_000:][:64])
+	// A depot scrubs as it opens, and then not for hours.
+	ok(t, controller.Close())
+	var err error
+	controller.Depot, err = Open(controller.config)
+	ok(t, err)
 	eventually(t, "scrubbing finds the damage", func() bool { return len(controller.Damaged()) > 0 })
 
 	upgrade := ground.build(t, depot.Order{Target: next.ID(), Base: base.ID()})
