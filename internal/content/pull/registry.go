@@ -34,7 +34,7 @@ func resolve(ctx context.Context, name reference.Named) (*remote.Repository, oci
 	if err != nil {
 		return nil, oci.Descriptor{}, err
 	}
-	repository.Client = &auth.Client{Client: newClient(), Cache: auth.NewCache(), Credential: credentials.Credential(logins), Header: http.Header{"User-Agent": {"lodestar"}}}
+	repository.Client = &auth.Client{Client: newClient(patience), Cache: auth.NewCache(), Credential: credentials.Credential(logins), Header: http.Header{"User-Agent": {"lodestar"}}}
 	root, err := repository.Resolve(ctx, repository.Reference.Reference)
 	// As with docker, only a registry on this machine may do without TLS.
 	if errors.Is(err, http.ErrSchemeMismatch) && isLoopback(reference.Domain(name)) {
@@ -50,7 +50,7 @@ func isLoopback(domain string) bool {
 	return host == "localhost" || address.IsLoopback()
 }
 
-func newClient() *http.Client {
+func newClient(patience time.Duration) *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := (&net.Dialer{Timeout: patience / 2}).DialContext(ctx, network, address)
