@@ -23,7 +23,7 @@ const (
 // planner need, and lets the rest go.
 type retention struct {
 	loop    loop.Loop
-	depot   depot.Depot
+	depot   depot.Ground
 	ledger  *ledger.Ledger
 	planned func() []digest.Sum
 	read    func(done func(error))
@@ -47,6 +47,7 @@ func newRetention(g *Ground) *retention {
 			r.redo.Within(loop.Wall(r.loop, r.pause))
 		}
 	})
+	r.depot.OnSurplus(func() { r.tidy.Within(0) })
 	return r
 }
 
@@ -146,17 +147,22 @@ func (r *retention) fetch() {
 // collect trusts only a ledger that is known to be current: an old one would
 // let go of releases that this replica is counted on to hold.
 func (r *retention) collect() {
+	finish := r.depot.Collect()
 	r.read(func(err error) {
 		if err != nil {
 			r.tidy.Within(tidyAfter)
 			return
 		}
 		wanted := r.wanted()
-		r.depot.Retain(wanted)
+		finish(wanted)
 		maps.DeleteFunc(r.missing, func(release digest.Sum, _ bool) bool {
 			_, found := slices.BinarySearchFunc(wanted, release, digest.Sum.Compare)
 			return !found
 		})
+		for _, release := range wanted {
+			r.want(release)
+		}
+		r.fetch()
 		for _, app := range r.ledger.Apps() {
 			if at, ok := r.ledger.Expiry(app); ok && !r.expired(app) {
 				r.tidy.Within(time.Unix(at, 0).Sub(r.loop.Now()))

@@ -15,7 +15,7 @@ import (
 
 // fullDepot is one whose peers have everything.
 type fullDepot struct {
-	depot.Depot
+	depot.Ground
 	loop loop.Loop
 	has  map[digest.Sum]bool
 }

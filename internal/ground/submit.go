@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/loop"
 )
 
 // Submit saves a generation. A deploy's release must be in some replica's depot.
@@ -37,7 +38,7 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, g.config.Node.Now().Unix()))
 			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, withDearest(submit, done)))
 		}
-		inTurn(submit, submit.Submission.AllReleases(), save, g.secure)
+		g.secureAll(submit, g.secure, save)
 	})
 }
 
@@ -195,6 +196,31 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 	}
 }
 
+// secureAll takes each release through a step that secures it. If that took so long that
+// the first may be collected before the intent is saved, it secures them all again.
+func (g *Ground) secureAll(submit ledger.Submit, step func(ledger.Submit, digest.Sum, func(ledger.Submit, error)), done func(ledger.Submit, error)) {
+	began := g.loop.Elapsed()
+	inTurn(submit, submit.Submission.AllReleases(), func(submit ledger.Submit, err error) {
+		if err == nil && submit.Submission.Action == api.Deploy && submit.Refused == nil && g.loop.Elapsed()-began > loop.Wall(g.loop, depot.Grace/2) {
+			g.secureAll(submit, g.replicate, done)
+			return
+		}
+		done(submit, err)
+	}, step)
+}
+
+func (g *Ground) replicate(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
+	g.config.Depot.Secure(id, func(err error) {
+		switch {
+		case errors.Is(err, depot.ErrAbsent):
+			err = api.Errorf(api.Incomplete, "the ground does not have release %s; upload it first", id.Short())
+		case err != nil:
+			err = api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", id.Short(), err)
+		}
+		done(submit, err)
+	})
+}
+
 // secure puts a deploy's release on a majority, as it must be before its
 // intent enters the log.
 func (g *Ground) secure(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
@@ -203,15 +229,12 @@ func (g *Ground) secure(submit ledger.Submit, id digest.Sum, done func(ledger.Su
 		return
 	}
 	secure := func(then func()) {
-		g.config.Depot.Secure(id, func(err error) {
-			switch {
-			case errors.Is(err, depot.ErrAbsent):
-				done(submit, api.Errorf(api.Incomplete, "the ground does not have release %s; upload it first", id.Short()))
-			case err != nil:
-				done(submit, api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", id.Short(), err))
-			default:
-				then()
+		g.replicate(submit, id, func(_ ledger.Submit, err error) {
+			if err != nil {
+				done(submit, err)
+				return
 			}
+			then()
 		})
 	}
 	if !g.config.Depot.Has(id) {

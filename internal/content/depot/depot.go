@@ -14,8 +14,8 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Depot holds one process's releases.
-type Depot interface {
+// Holder holds one process's releases.
+type Holder interface {
 	// Has reports whether a release is whole and durable here.
 	Has(release digest.Sum) bool
 	// Releases lists those that Has, in order of id.
@@ -24,13 +24,18 @@ type Depot interface {
 	// only the chunks that are missing or damaged. It fails if those that can
 	// be reached lack some.
 	Fetch(release digest.Sum, done func(error))
-	// Retain lets every release that is not listed be collected, except one
-	// in use or just uploaded. Nothing is collected before the first call.
-	Retain(releases []digest.Sum)
 	// Damaged lists the releases that scrubbing or use found no longer whole.
 	Damaged() []message.Damage
 	// Watch registers a callback for any change in Releases or Damaged.
 	Watch(changed func())
+}
+
+// Depot is a Holder whose node knows at all times what it needs.
+type Depot interface {
+	Holder
+	// Retain lets every release that is not listed be collected, except one
+	// in use. Nothing is collected before the first call.
+	Retain(releases []digest.Sum)
 }
 
 // ErrAbsent is wrapped by a failure to get what no member within reach has.
@@ -119,11 +124,22 @@ type Room struct{ Free, Size int64 }
 // and its patch, and for the ledger, but no more than a tenth of the disk.
 func (r Room) Reserve(largest int64) int64 { return min(r.Size/10, 2*largest+256<<20) }
 
+// Grace is how long, by the wall clock, a release that was uploaded or secured
+// stays in use, so that an intent can name it.
+const Grace = 10 * time.Minute
+
 // Ground is a ground replica's depot.
 type Ground interface {
-	Depot
+	Holder
+	// Collect begins a collection. finish deletes the releases that are not
+	// wanted, except those that have been in use at any time since Collect. So a
+	// list that is read after Collect has every intent that Grace covered.
+	Collect() (finish func(wanted []digest.Sum))
+	// OnSurplus registers the callback that asks for a collection: a release that
+	// the last one did not want is no longer in use, or has just been deleted.
+	OnSurplus(collect func())
 	// Secure makes a release whole and durable here and on at least one other
-	// replica, and keeps it for long enough that an intent can name it.
+	// replica, and then keeps it for Grace.
 	Secure(release digest.Sum, done func(error))
 	// Measure compares a release with some bases. An absent or zero base lacks all of it.
 	Measure(release digest.Sum, bases []digest.Sum, done func(Measured, error))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -46,23 +47,53 @@ func (s *Store) Hold(ids ...digest.Sum) (letGo func()) {
 			if s.holds[id] += n; s.holds[id] == 0 {
 				delete(s.holds, id)
 			}
+			if n < 0 && s.releases[id] != nil {
+				s.now++
+				s.lastHeld[id] = s.now
+			}
 		}
 	}
 	add(1)
 	return sync.OnceFunc(func() { add(-1) })
 }
 
-// Drop deletes each release that is not held and that keep refuses. Its chunks
-// stay until Sweep. keep must not call the store.
-func (s *Store) Drop(keep func(digest.Sum) bool) (dropped bool, err error) {
+// Moment is a place in the order in which a store's holds end.
+type Moment uint64
+
+// Present is whenever it is used.
+const Present Moment = math.MaxUint64
+
+// Now is after every hold that has ended, and before all others.
+func (s *Store) Now() Moment {
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	return s.now
+}
+
+// Idle lists the releases that are not held, in no order.
+func (s *Store) Idle() (ids []digest.Sum) {
+	s.catalog.Lock()
+	defer s.catalog.Unlock()
+	for id := range s.releases {
+		if s.holds[id] == 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Drop deletes each release that has not been held since the moment that keep
+// speaks for, and that keep refuses. Its chunks stay until Sweep. keep must not call the store.
+func (s *Store) Drop(since Moment, keep func(digest.Sum) bool) (dropped bool, err error) {
 	s.naming.Lock()
 	defer s.naming.Unlock()
 	var ids []digest.Sum
 	s.catalog.Lock()
 	for id := range s.releases {
-		if s.holds[id] == 0 && !keep(id) {
+		if s.holds[id] == 0 && s.lastHeld[id] <= since && !keep(id) {
 			ids = append(ids, id)
 			delete(s.releases, id)
+			delete(s.lastHeld, id)
 		}
 	}
 	s.catalog.Unlock()

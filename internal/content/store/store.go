@@ -53,9 +53,12 @@ type Store struct {
 	// decoding has a lock for each first byte of a manifest's id.
 	decoding [256]sync.Mutex
 
-	catalog   sync.Mutex
-	releases  map[digest.Sum]*holding
-	holds     map[digest.Sum]int
+	catalog  sync.Mutex
+	releases map[digest.Sum]*holding
+	holds    map[digest.Sum]int
+	// now counts the holds that have ended, and lastHeld is its value after each release's last.
+	now       Moment
+	lastHeld  map[digest.Sum]Moment
 	manifests map[digest.Sum]weak.Pointer[release.Manifest]
 }
 
@@ -71,7 +74,8 @@ func Open(dir string, damaged func()) (*Store, error) {
 	s := &Store{
 		packDir: filepath.Join(dir, "packs"), manifestDir: filepath.Join(dir, "manifests"), damaged: damaged,
 		chunks: map[digest.Sum]place{}, leases: map[*Lease]struct{}{},
-		releases: map[digest.Sum]*holding{}, holds: map[digest.Sum]int{}, manifests: map[digest.Sum]weak.Pointer[release.Manifest]{},
+		releases: map[digest.Sum]*holding{}, holds: map[digest.Sum]int{}, lastHeld: map[digest.Sum]Moment{},
+		manifests: map[digest.Sum]weak.Pointer[release.Manifest]{},
 	}
 	if err := files.CheckFormat(dir, 1); err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ func whole(s *Store, m *release.Manifest) bool {
 }
 
 func collect(s *Store, kept ...*release.Manifest) error {
-	_, err := s.Drop(func(id digest.Sum) bool {
+	_, err := s.Drop(Present, func(id digest.Sum) bool {
 		return slices.ContainsFunc(kept, func(m *release.Manifest) bool { return m.ID() == id })
 	})
 	_, sweepErr := s.Sweep()

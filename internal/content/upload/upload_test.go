@@ -94,7 +94,7 @@ func TestOnlyMissingChunksAreSentAndTheRestArePinned(t *testing.T) {
 		if !strings.HasSuffix(r.URL.Path, "/commit") {
 			return nil
 		}
-		_, dropErr := g.Drop(func(digest.Sum) bool { return false })
+		_, dropErr := g.Drop(store.Present, func(digest.Sum) bool { return false })
 		_, err := g.Sweep()
 		return errors.Join(dropErr, err)
 	}

@@ -193,12 +193,17 @@ func (p *Planner) sweep() {
 	if old := p.keys(func(e *edge) bool { return now-e.used >= e.life() }); p.leading && len(old) > 0 {
 		p.propose(command{Forget: old}, nil)
 	}
-	var kept []digest.Sum
-	for _, e := range p.byKey {
-		kept = append(kept, e.Patch.ID)
-	}
-	p.depot.RetainPatches(kept)
-	if len(kept) > 0 {
-		p.sweeper.Within(sweepGap)
-	}
+	// An old catalogue would let go of patches that are being shipped.
+	p.group.Barrier(func(err error) {
+		var kept []digest.Sum
+		for _, e := range p.byKey {
+			kept = append(kept, e.Patch.ID)
+		}
+		if err == nil {
+			p.depot.RetainPatches(kept)
+		}
+		if err != nil || len(kept) > 0 {
+			p.sweeper.Within(sweepGap)
+		}
+	})
 }

@@ -80,8 +80,10 @@ func (r *rig) Propose(_ replica.Tag, command []byte, done func(any, error)) {
 	r.process.Post(func() { done(r.machine.Apply(discard{}, 0, command), nil) })
 }
 
-func (r *rig) Has(digest.Sum) bool        { return true }
-func (r *rig) HasPatch(digest.Sum) bool   { return true }
+func (r *rig) Has(digest.Sum) bool      { return true }
+func (r *rig) HasPatch(digest.Sum) bool { return true }
+func (r *rig) Barrier(done func(error)) { done(nil) }
+
 func (r *rig) RetainPatches([]digest.Sum) {}
 
 func (r *rig) Builders() int { return 2 }

@@ -14,7 +14,7 @@ import (
 const (
 	builders = 4 // patches built at once on one replica
 	// How long a new upload, and a new patch, is safe from collection.
-	grace, patchGrace = 10 * time.Minute, time.Minute
+	grace, patchGrace = depot.Grace, time.Minute
 )
 
 var (
@@ -35,6 +35,15 @@ func (d *Depot) Upload(id digest.Sum, done func(error)) {
 	d.process.After(grace, d.releases.use(id))
 	d.process.After(takes(r.size, chunkRate)+takes(d.lacks(r), lanRate), func() { d.releases.put(id, done) })
 }
+
+// Collect implements depot.Ground.
+func (d *Depot) Collect() func([]digest.Sum) {
+	began := d.releases.ended
+	return func(wanted []digest.Sum) { d.releases.retainAt(wanted, began) }
+}
+
+// OnSurplus implements depot.Ground.
+func (d *Depot) OnSurplus(collect func()) { d.releases.surplus = collect }
 
 // Secure implements depot.Ground.
 func (d *Depot) Secure(id digest.Sum, done func(error)) {

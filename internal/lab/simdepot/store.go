@@ -1,6 +1,7 @@
 package simdepot
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,8 +25,14 @@ type store struct {
 	order   []digest.Sum // the keys of items
 	noticed map[digest.Sum]bool
 	pins
-	kept  []digest.Sum
-	sweep *loop.Alarm
+	kept []digest.Sum
+	// ended counts the uses that have ended, lastUse is its value after each
+	// thing's last, and keptAt is the value that kept speaks for.
+	ended, keptAt uint64
+	lastUse       map[digest.Sum]uint64
+	// surplus, if set, asks for a newer kept.
+	surplus func()
+	sweep   *loop.Alarm
 }
 
 type item struct {
@@ -37,7 +44,7 @@ type item struct {
 const sweepAfter = time.Second
 
 func openStore(p *world.Process, volume disk.KV, prefix string, changed func()) *store {
-	s := &store{process: p, volume: volume, prefix: prefix, changed: changed, items: map[digest.Sum]item{}, noticed: map[digest.Sum]bool{}, pins: pins{}}
+	s := &store{process: p, volume: volume, prefix: prefix, changed: changed, items: map[digest.Sum]item{}, noticed: map[digest.Sum]bool{}, pins: pins{}, lastUse: map[digest.Sum]uint64{}}
 	s.sweep = loop.NewAlarm(p, s.collect)
 	volume.Scan(prefix, func(key string, value []byte) bool {
 		stored, err := wire.Decode[item](value)
@@ -114,6 +121,7 @@ func (s *store) put(id digest.Sum, done func(error)) {
 
 func (s *store) drop(id digest.Sum) {
 	delete(s.items, id)
+	delete(s.lastUse, id)
 	delete(s.noticed, id)
 	s.order = slices.DeleteFunc(s.order, func(other digest.Sum) bool { return other == id })
 	s.write(disk.Change{Key: s.prefix + string(id[:]), Delete: true})
@@ -132,8 +140,22 @@ func (p pins) use(id digest.Sum) (release func()) {
 	}
 }
 
-func (s *store) retain(ids []digest.Sum) {
-	s.kept = slices.Clone(ids)
+func (s *store) use(id digest.Sum) (release func()) {
+	unpin := s.pins.use(id)
+	return func() {
+		unpin()
+		s.ended++
+		s.lastUse[id] = s.ended
+		if s.surplus != nil && s.pins[id] == 0 && !slices.Contains(s.kept, id) {
+			s.process.Post(s.surplus)
+		}
+	}
+}
+
+func (s *store) retain(ids []digest.Sum) { s.retainAt(ids, math.MaxUint64) }
+
+func (s *store) retainAt(ids []digest.Sum, at uint64) {
+	s.kept, s.keptAt = slices.Clone(ids), at
 	s.sweep.Within(sweepAfter)
 }
 
@@ -143,8 +165,10 @@ func (s *store) collect() {
 		kept[id] = true
 	}
 	for _, id := range s.ids() {
-		if !kept[id] && s.pins[id] == 0 {
-			s.drop(id)
+		if !kept[id] && s.pins[id] == 0 && s.lastUse[id] <= s.keptAt {
+			if s.drop(id); s.surplus != nil {
+				s.process.Post(s.surplus)
+			}
 		}
 	}
 }

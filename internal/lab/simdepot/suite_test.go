@@ -70,7 +70,7 @@ func (p *pair) must(err error) {
 	}
 }
 
-func (p *pair) has(d depot.Depot, version int) (has bool) {
+func (p *pair) has(d depot.Holder, version int) (has bool) {
 	p.onLoop(func() {
 		if has = d.Has(p.versions[version]); has != slices.Contains(d.Releases(), p.versions[version]) && has == d.Has(p.versions[version]) {
 			p.Errorf("Has says %v of version %d, and Releases does not", has, version)
@@ -79,7 +79,7 @@ func (p *pair) has(d depot.Depot, version int) (has bool) {
 	return has
 }
 
-func (p *pair) fetch(d depot.Depot, version int) error {
+func (p *pair) fetch(d depot.Holder, version int) error {
 	return p.await(func(done func(error)) { d.Fetch(p.versions[version], done) })
 }
 

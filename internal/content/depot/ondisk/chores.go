@@ -2,8 +2,10 @@ package ondisk
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/wait"
 )
 
@@ -11,15 +13,17 @@ import (
 // said what it needs, and a release that only this depot holds could be lost.
 func (d *Depot) collectGarbage() {
 	d.mu.Lock()
-	started := d.retained != nil
+	started, at := d.retained != nil, d.retainedAt
 	d.mu.Unlock()
 	if !started {
+		d.reportSurplus(false)
 		return
 	}
-	dropped, err := d.store.Drop(d.Retains)
+	dropped, err := d.store.Drop(at, d.Retains)
 	if dropped {
 		d.notify()
 	}
+	d.reportSurplus(dropped)
 	if d.garbage.Swap(false) || dropped {
 		complete := false
 		if err == nil {
@@ -31,6 +35,17 @@ func (d *Depot) collectGarbage() {
 	}
 	if err != nil {
 		d.config.Loop.Log().Warn("collecting garbage failed", "error", err)
+	}
+}
+
+// reportSurplus asks for a newer list if only its age spares a release. It also
+// asks after a deletion, since the other two replicas may have just saved that release again.
+func (d *Depot) reportSurplus(dropped bool) {
+	d.mu.Lock()
+	ask := d.onSurplus
+	d.mu.Unlock()
+	if ask != nil && (dropped || slices.ContainsFunc(d.store.Idle(), func(id digest.Sum) bool { return !d.Retains(id) })) {
+		d.config.Loop.Post(ask)
 	}
 }
 

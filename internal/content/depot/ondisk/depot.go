@@ -35,11 +35,8 @@ type Config struct {
 }
 
 const (
-	// arrivalGrace is how long, by the wall clock, a release that the node's
-	// logic did not ask for is kept for an intent to name it.
-	arrivalGrace = 10 * time.Minute
-	scrubRate    = 32 << 20
-	scrubEvery   = 6 * time.Hour
+	scrubRate  = 32 << 20
+	scrubEvery = 6 * time.Hour
 )
 
 // Depot is a controller's or an agent's depot. It implements depot.Cluster.
@@ -66,7 +63,11 @@ type Depot struct {
 	mu sync.Mutex
 	// retained is nil before the first Retain. It also holds what arrived since the last.
 	retained map[digest.Sum]bool
-	watchers []func()
+	// retainedAt is the moment that retained speaks for. A release that was held later is spared.
+	retainedAt store.Moment
+	// onSurplus is nil unless the node's logic must be asked for a newer list.
+	onSurplus func()
+	watchers  []func()
 }
 
 // Open loads or creates a depot.
@@ -126,10 +127,12 @@ func (d *Depot) notify() {
 }
 
 // Retain implements depot.Depot.
-func (d *Depot) Retain(ids []digest.Sum) {
+func (d *Depot) Retain(ids []digest.Sum) { d.retain(ids, store.Present) }
+
+func (d *Depot) retain(ids []digest.Sum, at store.Moment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.retained = setOf(ids)
+	d.retained, d.retainedAt = setOf(ids), at
 	d.collect.raise()
 }
 
@@ -151,13 +154,4 @@ func (d *Depot) keepUntilRetain(id digest.Sum) {
 	if d.retained != nil {
 		d.retained[id] = true
 	}
-}
-
-// keepAWhile covers releases, present or on their way, for arrivalGrace.
-func (d *Depot) keepAWhile(ids ...digest.Sum) {
-	letGo := d.store.Hold(ids...)
-	time.AfterFunc(arrivalGrace, func() {
-		letGo()
-		d.collect.raise()
-	})
 }

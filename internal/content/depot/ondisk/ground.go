@@ -28,6 +28,8 @@ type Ground struct {
 	*Depot
 	patches *patches
 	uploads *upload.Server
+	// grace is depot.Grace, except in tests.
+	grace time.Duration
 	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
 	uploaded map[digest.Sum]*time.Timer
 
@@ -48,7 +50,7 @@ func OpenGround(config Config) (*Ground, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Ground{Depot: d, uploaded: map[digest.Sum]*time.Timer{}}
+	g := &Ground{Depot: d, grace: depot.Grace, uploaded: map[digest.Sum]*time.Timer{}}
 	// Patches are made and checked from one budget, so that a check does not wait while memory lies idle.
 	d.memory = patch.NewBudget(groundMemory)
 	if g.patches, err = openPatches(filepath.Join(config.Dir, "patches")); err != nil {
@@ -57,10 +59,39 @@ func OpenGround(config Config) (*Ground, error) {
 	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
 	g.finder.Source, g.finder.Has = d.store, d.store.Has
 	// A restart may have come in the middle of an upload, or between Secure and its intent.
-	// Sparing all for arrivalGrace keeps an intent from naming a release that was just collected.
-	time.AfterFunc(arrivalGrace, d.store.Lease().Close)
-	d.keepAWhile(d.store.Known()...)
+	// Sparing all for a while keeps an intent from naming a release that was just collected.
+	time.AfterFunc(g.grace, d.store.Lease().Close)
+	g.keepAWhile(d.store.Known()...)
 	return g, nil
+}
+
+// keepAWhile covers releases for depot.Grace.
+func (g *Ground) keepAWhile(ids ...digest.Sum) {
+	letGo := g.store.Hold(ids...)
+	time.AfterFunc(g.grace, func() {
+		letGo()
+		g.collect.raise()
+	})
+}
+
+// keepFor covers a release while work runs, however long that takes, and a while after.
+func (g *Ground) keepFor(id digest.Sum, work func() error) error {
+	defer g.store.Hold(id)()
+	defer g.keepAWhile(id)
+	return work()
+}
+
+// Collect implements depot.Ground.
+func (g *Ground) Collect() func([]digest.Sum) {
+	began := g.store.Now()
+	return func(wanted []digest.Sum) { g.retain(wanted, began) }
+}
+
+// OnSurplus implements depot.Ground.
+func (g *Ground) OnSurplus(collect func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.onSurplus = collect
 }
 
 // Handler serves /content/ to the other replicas.
@@ -82,9 +113,8 @@ func (g *Ground) commitUpload(m *release.Manifest) error {
 // Secure implements depot.Ground. It returns with the faster of the other two
 // replicas, and the slower carries on.
 func (g *Ground) Secure(id digest.Sum, done func(error)) {
-	g.keepAWhile(id)
 	var err error
-	g.config.Loop.Go(func() { err = g.secure(id) }, func() { done(err) })
+	g.config.Loop.Go(func() { err = g.keepFor(id, func() error { return g.secure(id) }) }, func() { done(err) })
 }
 
 func (g *Ground) secure(id digest.Sum) error {
@@ -121,9 +151,8 @@ const (
 )
 
 func (g *Ground) serveCopy(w http.ResponseWriter, _ *http.Request, id digest.Sum) {
-	g.keepAWhile(id)
 	result := make(chan error, 1)
-	go func() { result <- g.fetch(g.ctx, id) }()
+	go func() { result <- g.keepFor(id, func() error { return g.fetch(g.ctx, id) }) }()
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case err := <-result:

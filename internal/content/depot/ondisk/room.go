@@ -23,13 +23,13 @@ func (g *Ground) Room() depot.Room {
 	return depot.Room{Free: int64(usage.Bavail) * usage.Bsize, Size: int64(usage.Blocks) * usage.Bsize}
 }
 
-// keepUpload covers a new upload for arrivalGrace, or until it is disowned.
+// keepUpload covers a new upload for depot.Grace, or until it is disowned.
 func (g *Ground) keepUpload(id digest.Sum) {
 	letGo := g.store.Hold(id)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var end *time.Timer
-	end = time.AfterFunc(arrivalGrace, func() {
+	end = time.AfterFunc(g.grace, func() {
 		letGo()
 		g.collect.raise()
 		g.mu.Lock()
