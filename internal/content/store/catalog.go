@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"weak"
 
 	"lodestar/internal/content/digest"
@@ -22,10 +23,15 @@ import (
 type holding struct {
 	// damage is nil while the release is believed whole.
 	damage *message.Damage
+	// since is when the damage was found.
+	since time.Time
 }
 
-// ErrNoManifest is returned for a release whose manifest is absent or damaged.
+// ErrNoManifest is returned for a release whose manifest is absent, damaged or unreadable.
 var ErrNoManifest = errors.New("the release is not here")
+
+// errBadManifest is for one that is gone, or was read and is wrong. A failure to read it proves neither.
+var errBadManifest = errors.New("its manifest is damaged")
 
 func (s *Store) manifestPath(id digest.Sum) string { return filepath.Join(s.manifestDir, id.String()) }
 
@@ -93,7 +99,8 @@ func (s *Store) readManifest(id digest.Sum, held *holding) (*release.Manifest, e
 		return nil, fmt.Errorf("%w: %s", ErrNoManifest, id.Short())
 	}
 	data, err := os.ReadFile(s.manifestPath(id))
-	// A shortage says nothing of the file. Taken for damage, it would have a sweep free the release's chunks.
+	// A shortage says nothing of the file. After any other error the release counts as
+	// damaged, so that it is mended, but only until a Check succeeds.
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 		return nil, err
 	}
@@ -101,7 +108,10 @@ func (s *Store) readManifest(id digest.Sum, held *holding) (*release.Manifest, e
 		if s.setDamage(id, held, &message.Damage{Release: id}) {
 			s.damaged()
 		}
-		return nil, fmt.Errorf("%w: the manifest of %s is damaged", ErrNoManifest, id.Short())
+		if err == nil || errors.Is(err, os.ErrNotExist) {
+			err = errBadManifest
+		}
+		return nil, fmt.Errorf("%w: %s: %w", ErrNoManifest, id.Short(), err)
 	}
 	return s.Decode(data)
 }
@@ -149,23 +159,35 @@ func (s *Store) setDamage(id digest.Sum, examined *holding, damage *message.Dama
 	if old := examined.damage; s.releases[id] != examined || old != nil && slices.Equal(old.Chunks, damage.Chunks) {
 		return false
 	}
-	s.releases[id] = &holding{damage: damage}
+	s.releases[id] = &holding{damage: damage, since: time.Now()}
 	return true
 }
 
 // Check reads a release's manifest from disk and looks up each of its chunks,
 // without reading them. It reports whether what Damaged says has changed.
 func (s *Store) Check(id digest.Sum) (changed bool) {
+	changed, _ = s.check(id)
+	return changed
+}
+
+// check fails if the disk did.
+func (s *Store) check(id digest.Sum) (changed bool, err error) {
 	held := s.holding(id)
 	m, err := s.readManifest(id, held)
-	if err != nil {
-		return s.holding(id) != held
+	if held == nil || errors.Is(err, errBadManifest) {
+		return s.holding(id) != held, nil
+	} else if err != nil {
+		return s.holding(id) != held, err
 	}
 	if missing := s.Missing(m); len(missing) > 0 {
-		return s.setDamage(id, held, &message.Damage{Release: id, Chunks: missing})
+		return s.setDamage(id, held, &message.Damage{Release: id, Chunks: missing}), nil
+	}
+	if held.damage == nil {
+		return false, nil
 	}
 	// A chunk that several releases share is repaired for all of them.
-	return held.damage != nil && s.Commit(m) == nil
+	err = s.Commit(m)
+	return err == nil, err
 }
 
 // Examine is Check after reading every chunk of the release.
@@ -179,12 +201,19 @@ func (s *Store) Examine(id digest.Sum) (changed bool) {
 	return s.Check(id)
 }
 
-// Audit checks every release.
-func (s *Store) Audit() (changed bool) {
-	for _, id := range s.Known() {
-		changed = s.Check(id) || changed
+// Audit reads again the chunks that were set aside, and checks every release.
+// It is not complete if the disk failed, and is then worth running again.
+func (s *Store) Audit() (changed, complete bool) {
+	buf := make([]byte, 0, release.MaxChunk)
+	for _, chunk := range s.chunksWhere(func(_ digest.Sum, at place) bool { return at.flaw != sound }) {
+		_, _ = s.Append(buf, chunk)
 	}
-	return changed
+	complete = len(s.chunksWhere(func(_ digest.Sum, at place) bool { return at.flaw == unreadable })) == 0
+	for _, id := range s.Known() {
+		one, err := s.check(id)
+		changed, complete = changed || one, complete && err == nil
+	}
+	return changed, complete
 }
 
 // Commit makes a release durable. It fails with release.ErrMissing unless every

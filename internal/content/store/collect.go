@@ -108,8 +108,11 @@ func (s *Store) Drop(since Moment, keep func(digest.Sum) bool) (dropped bool, er
 	return true, errors.Join(err, files.SyncDir(s.manifestDir))
 }
 
-// Sweep frees the chunks of no release. It is not complete if leases may have
-// spared some, and is then worth running again when they end.
+// mendWithin is how long a damaged manifest holds up sweeps, which cannot tell its chunks from garbage.
+const mendWithin = time.Hour
+
+// Sweep frees the chunks of no release. It is not complete if leases may have spared
+// some, or a manifest could not be had, and is then worth running again.
 func (s *Store) Sweep() (complete bool, err error) {
 	s.mu.Lock()
 	s.epoch++
@@ -120,10 +123,16 @@ func (s *Store) Sweep() (complete bool, err error) {
 	s.mu.Unlock()
 	for _, id := range s.Known() {
 		m, err := s.Manifest(id)
-		if errors.Is(err, ErrNoManifest) {
+		switch held := s.holding(id); {
+		case err == nil:
+		case held == nil:
 			continue
-		} else if err != nil {
+		case !errors.Is(err, errBadManifest):
 			return false, err
+		case held.damage == nil || time.Since(held.since) < mendWithin:
+			return false, nil
+		default:
+			continue
 		}
 		for _, chunk := range m.Chunks() {
 			s.use(chunk)
@@ -142,7 +151,7 @@ func (s *Store) Sweep() (complete bool, err error) {
 		return false, err
 	}
 	for _, p := range packs {
-		err = errors.Join(err, p.keepOnly(survivors[p]))
+		err = errors.Join(err, s.keepOnly(p, survivors[p]))
 	}
 	return complete && err == nil, err
 }
@@ -189,7 +198,7 @@ func (s *Store) forgetUnused(floor uint32) ([]*pack, map[*pack][]record) {
 	return packs, survivors
 }
 
-func (p *pack) keepOnly(records []record) error {
+func (s *Store) keepOnly(p *pack, records []record) error {
 	if len(records) == 0 {
 		return errors.Join(p.file.Close(), os.Remove(p.path))
 	}
@@ -199,7 +208,7 @@ func (p *pack) keepOnly(records []record) error {
 		files.Free(p.file, end, int64(r.offset))
 		end = r.end()
 	}
-	p.writeIndex(records)
+	s.index(p, records)
 	return p.file.Truncate(end)
 }
 
@@ -210,7 +219,7 @@ func (s *Store) Scrub(ctx context.Context, rate int) {
 	buf, unpaid := make([]byte, 0, release.MaxChunk), 0
 	// A share of the sums at a time keeps the list small in a large store.
 	for share := range byte(16) {
-		for _, chunk := range s.chunksOfShare(share) {
+		for _, chunk := range s.chunksWhere(func(sum digest.Sum, _ place) bool { return sum[0]%16 == share }) {
 			_, _ = s.Append(buf, chunk)
 			if unpaid += int(chunk.Size) + files.Block; unpaid < stride {
 				continue
@@ -223,11 +232,11 @@ func (s *Store) Scrub(ctx context.Context, rate int) {
 	}
 }
 
-func (s *Store) chunksOfShare(share byte) (chunks []release.Chunk) {
+func (s *Store) chunksWhere(chosen func(digest.Sum, place) bool) (chunks []release.Chunk) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for sum, at := range s.chunks {
-		if sum[0]%16 == share {
+		if chosen(sum, at) {
 			chunks = append(chunks, release.Chunk{Sum: sum, Size: at.size})
 		}
 	}

@@ -9,6 +9,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +26,7 @@ import (
 // Its locks are taken in the order in which they are declared.
 type Store struct {
 	packDir, manifestDir string
-	// damaged is told that a chunk or manifest was found bad.
+	// damaged is told that a chunk or manifest was found bad, or good again.
 	damaged func()
 
 	// naming is held to read while a manifest is committed, and to write while
@@ -66,7 +67,18 @@ type place struct {
 	pack         *pack
 	offset, size uint32
 	used         uint32
+	flaw         flaw
 }
+
+// flaw is why a chunk is set aside. It then counts as missing, so that it is mended,
+// but keeps its bytes for as long as a release names it and no other copy has come.
+type flaw uint8
+
+const (
+	sound flaw = iota
+	unreadable
+	corrupt
+)
 
 // Open loads or creates a store. It calls damaged, from any goroutine, when a
 // read finds bad bytes; Audit then says which releases they belong to.
@@ -146,17 +158,15 @@ func (s *Store) holdsLocked(p *pack, r record) bool {
 	return at.pack == p && at.offset == r.offset
 }
 
-func (s *Store) forget(p *pack, records ...record) (forgot bool) {
+func (s *Store) forget(p *pack, records ...record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range records {
 		if s.holdsLocked(p, r) {
 			delete(s.chunks, r.chunk.Sum)
 			p.live--
-			forgot = true
 		}
 	}
-	return forgot
 }
 
 // use reports whether a chunk is here, and spares it from collection while any open lease lasts.
@@ -168,7 +178,7 @@ func (s *Store) use(chunk release.Chunk) bool {
 		at.used = s.epoch
 		s.chunks[chunk.Sum] = at
 	}
-	return ok && at.size == chunk.Size
+	return ok && at.size == chunk.Size && at.flaw == sound
 }
 
 // Missing returns the first position of each of a release's chunks that is not
@@ -189,7 +199,7 @@ func (s *Store) Missing(m *release.Manifest) []uint32 {
 func (s *Store) Arrival(chunk release.Chunk) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, ok := s.chunks[chunk.Sum]; ok {
+	if at, ok := s.chunks[chunk.Sum]; ok && at.flaw == sound {
 		return nil
 	}
 	if s.arrived == nil {
@@ -198,30 +208,57 @@ func (s *Store) Arrival(chunk release.Chunk) <-chan struct{} {
 	return s.arrived
 }
 
-// Append implements release.Source. A damaged chunk is dropped.
+// Append implements release.Source. A chunk that cannot be had is set aside, until a read of it succeeds.
 func (s *Store) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
 	s.mu.Lock()
 	at := s.chunks[chunk.Sum]
 	s.mu.Unlock()
 	if at.pack != nil && at.size == chunk.Size {
 		grown := slices.Grow(buf, int(chunk.Size))[:len(buf)+int(chunk.Size)]
-		_, err := at.pack.file.ReadAt(grown[len(buf):], int64(at.offset)+int64(headerSize))
-		if err == nil && release.ChunkOf(grown[len(buf):]) == chunk {
+		switch _, err := at.pack.file.ReadAt(grown[len(buf):], int64(at.offset)+int64(headerSize)); {
+		case err == nil && release.ChunkOf(grown[len(buf):]) == chunk:
+			s.setFlaw(chunk, at, sound)
 			return grown, nil
-		}
-		if !errors.Is(err, os.ErrClosed) && s.forget(at.pack, record{chunk, at.offset}) {
-			s.noteDamage(at.pack)
+		case err == nil || errors.Is(err, io.EOF):
+			s.setFlaw(chunk, at, corrupt)
+		case !errors.Is(err, os.ErrClosed):
+			s.setFlaw(chunk, at, unreadable)
 		}
 	}
 	return buf, fmt.Errorf("%w: %s", release.ErrMissing, chunk.Sum)
 }
 
-func (s *Store) noteDamage(p *pack) {
-	s.sealing.Lock()
-	// If this fails, the damage is only found once more after a restart.
-	_ = dropIndexes(p)
-	s.sealing.Unlock()
+// setFlaw does nothing if the chunk has moved since it was read.
+func (s *Store) setFlaw(chunk release.Chunk, read place, found flaw) {
+	if read.flaw == found {
+		return
+	}
+	s.mu.Lock()
+	at, same := s.chunks[chunk.Sum], s.holdsLocked(read.pack, record{chunk, read.offset})
+	if at.flaw = found; same {
+		s.chunks[chunk.Sum] = at
+	}
+	s.mu.Unlock()
+	if !same {
+		return
+	}
+	if found == corrupt {
+		s.sealing.Lock()
+		// If this fails, the damage is only found once more after a restart.
+		_ = dropIndexes(read.pack)
+		s.sealing.Unlock()
+	}
 	s.damaged()
+}
+
+// index lists a pack's records, unless one is corrupt: the next start then reads the pack itself.
+func (s *Store) index(p *pack, records []record) {
+	s.mu.Lock()
+	believed := !slices.ContainsFunc(records, func(r record) bool { return s.chunks[r.chunk.Sum].flaw == corrupt })
+	s.mu.Unlock()
+	if believed {
+		p.writeIndex(records)
+	}
 }
 
 var recordBuffers = sync.Pool{New: func() any { return new([headerSize + release.MaxChunk]byte) }}
@@ -336,7 +373,7 @@ func (s *Store) syncPack(p *pack) error {
 		s.mu.Lock()
 		records = slices.DeleteFunc(records, func(r record) bool { return !s.holdsLocked(p, r) })
 		s.mu.Unlock()
-		p.writeIndex(records)
+		s.index(p, records)
 	}
 	return err
 }

@@ -84,6 +84,7 @@ func Open(config Config) *Store {
 		if s.files[id] == nil {
 			part, ok := s.read(id, index)
 			if !ok {
+				s.readAgain(id, index, firstReread)
 				return
 			}
 			s.files[id] = &File{ID: id, File: part.File, Time: part.Time}
@@ -151,13 +152,32 @@ func (s *Store) lose(id ID, index int) {
 		f.Held = f.Held.Without(index)
 		s.tell.Within(0)
 		s.Pull()
+		s.readAgain(id, index, firstReread)
 	}
+}
+
+// A part that could not be read is tried again after wall times that double between these.
+const firstReread, lastReread = time.Second, 24 * time.Hour
+
+// readAgain takes a part back if only the read had failed, as it may have on every replica at once.
+func (s *Store) readAgain(id ID, index int, pause time.Duration) {
+	s.config.Loop.After(loop.Wall(s.config.Loop, pause), func() {
+		if f := s.files[id]; f != nil && f.Held.Has(index) {
+			return
+		}
+		if body, ok := s.config.Blobs.Get(id.key(index)); ok {
+			s.Take(id.Cluster, body, func(bool) {})
+		}
+		if pause < lastReread {
+			s.readAgain(id, index, 2*pause)
+		}
+	})
 }
 
 // Drop deletes a file.
 func (s *Store) Drop(f *File) {
 	delete(s.files, f.ID)
-	for index := range f.Held.All {
+	for index := range f.Parts {
 		s.config.Blobs.Delete(f.ID.key(index))
 	}
 }

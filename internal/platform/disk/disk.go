@@ -54,7 +54,8 @@ func (b *Batch) Delete(key string) {
 type Blobs interface {
 	// Put stores a blob, or fails if the disk is full. Get sees it at once.
 	Put(key string, data []byte) error
-	// Get returns a blob. A damaged one is deleted and reported as absent.
+	// Get returns a blob. A damaged one is deleted and reported as absent. One
+	// that cannot be read is reported as absent too, but kept.
 	Get(key string) (data []byte, ok bool)
 	Delete(key string)
 	// Keys visits every key in order, without reading blobs.

@@ -30,7 +30,7 @@ func (d *Depot) collectGarbage() {
 			complete, err = d.store.Sweep()
 		}
 		if !complete {
-			d.sweepAgain.Reset(sweepRetry)
+			d.sweepAgain.Reset(choreRetry)
 		}
 	}
 	if err != nil {
@@ -49,12 +49,16 @@ func (d *Depot) reportSurplus(dropped bool) {
 	}
 }
 
-const sweepRetry = 10 * time.Second
+const choreRetry = 10 * time.Second
 
 // findAndMendDamage tries the site's other copies before the node's logic hears
 // of damage, since that may ask the ground.
 func (d *Depot) findAndMendDamage() {
-	if !d.store.Audit() && len(d.store.Damaged()) == 0 {
+	changed, complete := d.store.Audit()
+	if !complete {
+		d.auditAgain.Reset(choreRetry)
+	}
+	if !changed && len(d.store.Damaged()) == 0 {
 		return
 	}
 	for _, damage := range d.store.Damaged() {

@@ -55,6 +55,8 @@ type Depot struct {
 	garbage atomic.Bool
 	// sweepAgain follows a sweep that had to spare some. Each reads every manifest, so Retain does not hasten it.
 	sweepAgain *time.Timer
+	// auditAgain follows an audit during which the disk failed.
+	auditAgain *time.Timer
 	swarms     swarms
 	// fetches and installs run one at a time for each release and directory.
 	fetches  turns[digest.Sum]
@@ -83,7 +85,7 @@ func Open(config Config) (*Depot, error) {
 		d.garbage.Store(true)
 		d.collect.raise()
 	})
-	d.audit.raise()
+	d.auditAgain = time.AfterFunc(0, d.audit.raise)
 	d.workers.Go(func() { d.whenRaised(d.collect, d.collectGarbage) })
 	d.workers.Go(func() { d.whenRaised(d.audit, d.findAndMendDamage) })
 	// An agent's copy is never the only one that matters, and is checked at each use.

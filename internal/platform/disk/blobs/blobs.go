@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"sync"
 
@@ -178,8 +179,12 @@ func (s *Store) Get(key string) ([]byte, bool) {
 			return nil, false
 		}
 		data := make([]byte, at.size)
-		if _, err := at.segment.data.ReadAt(data, int64(at.offset)); err == nil && crc32.Checksum(data, castagnoli) == at.crc {
+		_, err := at.segment.data.ReadAt(data, int64(at.offset))
+		if err == nil && crc32.Checksum(data, castagnoli) == at.crc {
 			return data, true
+		}
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrClosed) {
+			return nil, false
 		}
 		// The blob is damaged, unless it was replaced while it was being read.
 		s.mu.Lock()

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,6 +52,9 @@ type Options struct {
 	// damaged. It must start the process again, and the next Open gives an empty
 	// KV. Whatever found the damage never returns.
 	OnDamage func(error)
+
+	// files replaces the real file system in tests.
+	files vfs.FS
 }
 
 // database is Pebble with what it lacks: patience with a full disk, and the
@@ -77,7 +81,7 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 		memtable, cache, reserve = 256<<10, 2<<20, 1<<20
 	}
 	d := &database{dir: dir, log: log, onDamage: options.OnDamage}
-	d.files = &patientFS{FS: vfs.Default, log: log, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
+	d.files = &patientFS{FS: cmp.Or(options.files, vfs.Default), log: log, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
 	d.options = &pebble.Options{
 		FS: d.files, Logger: logger{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: uint64(memtable), CacheSize: int64(cache), LBaseMaxBytes: int64(8 * memtable),
@@ -129,11 +133,11 @@ func checkFormat(dir string) error {
 var errMissing = errors.New("missing")
 
 // isDamage reports whether an error proves a fault in the stored bytes. Any
-// other, such as a wrong permission or a newer Pebble's format, is no reason to
-// give them up.
+// other, such as a failed read, a wrong permission or a newer Pebble's format,
+// is no reason to give them up.
 func isDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		return errno == syscall.ENOENT || errno == syscall.EIO || errno == syscall.EBADMSG
+		return errno == syscall.ENOENT
 	}
 	// Pebble does not mark a file that is gone, or a table that was cut short.
 	lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")

@@ -25,7 +25,11 @@ func (d *database) scrubEvery(interval time.Duration, stop <-chan struct{}) {
 		case <-time.After(wait):
 		}
 		began := time.Now()
-		d.must(d.scrub(stop))
+		if err := d.scrub(stop); err != nil && isDamage(err) {
+			d.must(err)
+		} else if err != nil {
+			d.log.Warn("the node's state could not be checked", "dir", d.dir, "error", err)
+		}
 		wait = max(interval, scrubRest*time.Since(began))
 	}
 }
