@@ -1,7 +1,6 @@
 package pebblekv
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -53,8 +52,8 @@ type Options struct {
 	// KV. Whatever found the damage never returns.
 	OnDamage func(error)
 
-	// files replaces the real file system in tests.
-	files vfs.FS
+	// adjust lets a test change Pebble's options.
+	adjust func(*pebble.Options)
 }
 
 // database is Pebble with what it lacks: patience with a full disk, and the
@@ -81,7 +80,7 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 		memtable, cache, reserve = 256<<10, 2<<20, 1<<20
 	}
 	d := &database{dir: dir, log: log, onDamage: options.OnDamage}
-	d.files = &patientFS{FS: cmp.Or(options.files, vfs.Default), log: log, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
+	d.files = &patientFS{FS: vfs.Default, log: log, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
 	d.options = &pebble.Options{
 		FS: d.files, Logger: logger{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: uint64(memtable), CacheSize: int64(cache), LBaseMaxBytes: int64(8 * memtable),
@@ -96,6 +95,9 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 		},
 	}
 	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if options.adjust != nil {
+		options.adjust(d.options)
+	}
 	d.options.EnsureDefaults()
 
 	if err := d.files.MkdirAll(dir, 0o700); err != nil {

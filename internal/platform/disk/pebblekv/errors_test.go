@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -39,8 +40,12 @@ func TestAReadThatFailsDuringAStartLosesNothing(t *testing.T) {
 		f := newFixture(t, 1)
 		f.must(os.CopyFS(f.dir, os.DirFS(original.dir)))
 		var failed atomic.Bool
-		files := failing(syscall.EIO, func(n int64) bool { return n == read && !failed.Swap(true) })
-		if kv, err := Open(f.loop, f.dir, Options{Small: true, OnDamage: func(err error) { t.Error(err) }, files: files}); err == nil {
+		adjust := func(o *pebble.Options) {
+			o.FS = failing(syscall.EIO, func(n int64) bool { return n == read && !failed.Swap(true) })
+			// Pebble leaves these running when Open fails, which would end a real process.
+			o.DisableAutomaticCompactions, o.DisableTableStats = true, true
+		}
+		if kv, err := Open(f.loop, f.dir, Options{Small: true, OnDamage: func(err error) { t.Error(err) }, adjust: adjust}); err == nil {
 			f.must(kv.Close())
 		}
 		kv := f.open()
