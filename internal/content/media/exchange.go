@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,18 +33,44 @@ type Exchange struct {
 // ErrRefused is wrapped by Inject for notices that the node will not take.
 var ErrRefused = errors.New("a notice was refused")
 
+const (
+	// maxNotices bounds those of one file.
+	maxNotices = 100_000
+	// The node is given so many notices, or bytes, at once, and does its other work in between.
+	turnNotices, turnBytes = 256, 1 << 20
+)
+
 // Inject returns once every notice that the node takes is durable.
 func (e Exchange) Inject(ctx context.Context, notices [][]byte) error {
-	_, err := loop.Ask(ctx, e.Loop, func(done func(struct{}, error)) {
-		var refusal error
-		for _, signed := range notices {
-			if err := e.Node.Inject(signed); err != nil {
-				refusal = fmt.Errorf("%w: %w", ErrRefused, err)
+	if len(notices) > maxNotices {
+		return fmt.Errorf("%w: there are more than %d", ErrRefused, maxNotices)
+	}
+	var refusal error
+	for len(notices) > 0 {
+		var turn [][]byte
+		for size := 0; len(notices) > 0 && len(turn) < turnNotices && size < turnBytes; notices = notices[1:] {
+			if _, signed, err := message.Admit(notices[0]); err != nil {
+				refusal = err
+			} else {
+				turn, size = append(turn, signed), size+len(signed)
 			}
 		}
-		e.KV.Sync(func() { done(struct{}{}, refusal) })
-	})
-	return err
+		refused, err := loop.Ask(ctx, e.Loop, func(done func(error, error)) {
+			var last error
+			for _, signed := range turn {
+				last = cmp.Or(e.Node.Inject(signed), last)
+			}
+			e.KV.Sync(func() { done(last, nil) })
+		})
+		if err != nil {
+			return err
+		}
+		refusal = cmp.Or(refused, refusal)
+	}
+	if refusal != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, refusal)
+	}
+	return nil
 }
 
 // NoticesPath, followed by a site's name, is where a replica serves its Exchange

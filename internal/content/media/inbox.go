@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -31,9 +33,32 @@ const (
 // ErrWrongSite is returned for a file that was exported for another site.
 var ErrWrongSite = errors.New("the media file is for another site")
 
+// For accepts, and decrypts, the files that a site's own ground made for it.
+func For(site keys.Private, installed message.Charter) func(*Reader) error {
+	return func(file *Reader) error {
+		if file.To != site.Node {
+			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
+		}
+		ring := keys.NewRing(site, installed)
+		ours := func(signed []byte) bool {
+			// The ground's key may not be the installed one, and the file then has the charter that says so.
+			if notice, err := message.ParseNotice(signed); err == nil && notice.Slot.Kind == message.KindCharter {
+				charter, err := wire.Decode[message.Charter](notice.Body)
+				return err == nil && site.BelongsTo(charter)
+			}
+			_, err := message.Verify(signed, ring)
+			return err == nil
+		}
+		if len(file.Notices) > 0 && !slices.ContainsFunc(file.Notices, ours) {
+			return fmt.Errorf("%w: it is for %s of another fleet, or was signed with a key that has since been replaced", ErrWrongSite, file.Site)
+		}
+		return file.Decrypt(site.Unseal)
+	}
+}
+
 // Deliver checks a file and leaves it in the data directory of one of a site's
 // nodes, which takes it in within a second, or when it next starts.
-func Deliver(ctx context.Context, r io.Reader, data string, site contact.Node, unseal Unseal) (Contents, error) {
+func Deliver(ctx context.Context, r io.Reader, data string, accept func(*Reader) error) (Contents, error) {
 	inbox := filepath.Join(data, inboxName)
 	for _, dir := range []string{data, inbox} {
 		if _, err := os.Stat(dir); err == nil {
@@ -44,12 +69,7 @@ func Deliver(ctx context.Context, r io.Reader, data string, site contact.Node, u
 		}
 		adoptOwner(dir)
 	}
-	return Copy(ctx, filepath.Join(inbox, rand.Text()+suffix), r, func(file *Reader) error {
-		if file.To != site {
-			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
-		}
-		return file.Decrypt(unseal)
-	})
+	return Copy(ctx, filepath.Join(inbox, rand.Text()+suffix), r, accept)
 }
 
 // Depot is where an Inbox puts releases.

@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 )
 
@@ -37,6 +38,10 @@ func (s *shelf) Commit(m *release.Manifest) error {
 
 // wrap stands in for both sealing and unsealing.
 func wrap(_ string, key []byte) ([]byte, error) { return message.PatchKey{1}.Crypt(0, key), nil }
+
+func decrypting(unseal Unseal) func(*Reader) error {
+	return func(file *Reader) error { return file.Decrypt(unseal) }
+}
 
 // sample has two releases that hold the same bytes under different names.
 func sample(t testing.TB, size int, encrypted bool) (Label, []byte) {
@@ -83,7 +88,7 @@ func TestAnEncryptedFileIsCheckedByAnyoneAndReadOnlyWithItsKey(t *testing.T) {
 		t.Fatalf("without the key: %+v, %v", contents, err)
 	}
 	stranger := func(string, []byte) ([]byte, error) { return nil, errors.New("not for this site") }
-	if _, err := Deliver(t.Context(), bytes.NewReader(file), t.TempDir(), 7, stranger); !errors.Is(err, ErrWrongSite) {
+	if _, err := Deliver(t.Context(), bytes.NewReader(file), t.TempDir(), decrypting(stranger)); !errors.Is(err, ErrWrongSite) {
 		t.Fatalf("with another key: %v", err)
 	}
 	var sink shelf
@@ -102,7 +107,7 @@ func deliverBadFiles(t *testing.T, encrypted bool) {
 	_, file := sample(t, 200, encrypted)
 	data := t.TempDir()
 	deliver := func(file []byte) error {
-		_, err := Deliver(t.Context(), bytes.NewReader(file), data, 7, wrap)
+		_, err := Deliver(t.Context(), bytes.NewReader(file), data, decrypting(wrap))
 		if _, _, keyless := Check(t.Context(), bytes.NewReader(file), Any); !errors.Is(keyless, ErrDamaged) {
 			t.Fatalf("a check without the key gives %v", keyless)
 		}
@@ -118,7 +123,7 @@ func deliverBadFiles(t *testing.T, encrypted bool) {
 			t.Fatalf("changed at %d: %v", at, err)
 		}
 	}
-	if _, err := Deliver(t.Context(), bytes.NewReader(file), data, 8, wrap); !errors.Is(err, ErrWrongSite) {
+	if _, err := Deliver(t.Context(), bytes.NewReader(file), data, For(keys.Private{Node: 8}, message.Charter{})); !errors.Is(err, ErrWrongSite) {
 		t.Fatal(err)
 	}
 	if err := deliver([]byte(magic + "\x03")); !strings.Contains(err.Error(), "format 3") {

@@ -26,7 +26,17 @@ func (n *Node) postInventory(lazy bool) {
 		return
 	}
 	slot := message.Slot{Kind: message.KindInventory, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}
-	n.flood.PostFresh(slot, func() []byte { return wire.Encode(n.takeInventory()) }, lazy)
+	n.flood.PostFresh(slot, func() []byte { return encodeInventory(n.takeInventory()) }, lazy)
+}
+
+// encodeInventory leaves out what one notice has no room for. That is then sent again.
+func encodeInventory(s fleet.Inventory) []byte {
+	body := wire.Encode(s)
+	for len(body) > message.MaxNotice/2 && len(s.Holdings)+len(s.Delivered) > 0 {
+		s.Holdings, s.Delivered = s.Holdings[:len(s.Holdings)/2], s.Delivered[:len(s.Delivered)/2]
+		body = wire.Encode(s)
+	}
+	return body
 }
 
 func (n *Node) takeInventory() fleet.Inventory {

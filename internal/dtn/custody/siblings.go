@@ -23,6 +23,9 @@ const (
 	pullWindow = 16
 	// shareBatch bounds the flights in one message.
 	shareBatch = 4096
+	// catchUpRate is the bytes of notices that a returning sibling is sent in a
+	// second. Given all at once it could fall so far behind as to lose its session.
+	catchUpRate = 16 << 20
 )
 
 // siblings keeps a site's replicas alike. All three hear the radio, so this is
@@ -31,6 +34,8 @@ const (
 type siblings struct {
 	node *Node
 	up   [lan.Replicas]bool
+	// missed is the notices that each has yet to be sent, since it came up.
+	missed [lan.Replicas][][]byte
 	// offers is what each has said that it holds, less what was asked for.
 	offers [lan.Replicas][]fleet.Holding
 	// pulling is set while a sibling owes an answer.
@@ -38,6 +43,7 @@ type siblings struct {
 	unshared   []sharedFlight
 	shareAlarm *loop.Alarm
 	offerAlarm *loop.Alarm
+	catchAlarm *loop.Alarm
 }
 
 type siblingMessage struct {
@@ -74,6 +80,11 @@ func newSiblings(n *Node) *siblings {
 		s.unshared = nil
 	})
 	s.offerAlarm = loop.NewAlarm(n.loop, func() { s.broadcast(siblingMessage{Offer: s.offer()}) })
+	s.catchAlarm = loop.NewAlarm(n.loop, func() {
+		for index := range s.missed {
+			s.catchUp(lan.Replica(index))
+		}
+	})
 	n.config.LAN.Handle(lan.Custody, s)
 	return s
 }
@@ -152,9 +163,8 @@ func (s *siblings) Up(peer lan.Peer) {
 	}
 	n := s.node
 	s.up[peer.Index] = true
-	for _, signed := range n.flood.ForSibling() {
-		s.send(peer, siblingMessage{Notice: signed})
-	}
+	s.missed[peer.Index] = n.flood.ForSibling()
+	s.catchUp(peer)
 	if lift := n.flood.Lift(); lift > 0 {
 		s.send(peer, siblingMessage{Lift: lift})
 	}
@@ -180,10 +190,23 @@ func (s *siblings) Up(peer lan.Peer) {
 	}
 }
 
+func (s *siblings) catchUp(peer lan.Peer) {
+	missed := &s.missed[peer.Index]
+	for sent := 0; len(*missed) > 0; *missed = (*missed)[1:] {
+		if sent >= catchUpRate {
+			s.catchAlarm.Within(time.Second)
+			return
+		}
+		s.send(peer, siblingMessage{Notice: (*missed)[0]})
+		sent += len((*missed)[0])
+	}
+	*missed = nil
+}
+
 // Down implements lan.Handler.
 func (s *siblings) Down(peer lan.Peer) {
 	if !peer.Machine {
-		s.up[peer.Index], s.pulling[peer.Index], s.offers[peer.Index] = false, false, nil
+		s.up[peer.Index], s.pulling[peer.Index], s.offers[peer.Index], s.missed[peer.Index] = false, false, nil, nil
 	}
 }
 

@@ -233,7 +233,11 @@ func (f *Flood) sign(p *posting) {
 		}
 	}
 	held.Signed = message.Sign(held.Notice, f.config.Trust)
-	p.waiting, p.parked, p.signed, p.signedAt = false, false, held, f.loop.Elapsed()
+	if p.waiting, p.parked = false, false; len(held.Signed) > message.MaxNotice {
+		f.loop.Log().Error("a notice cannot be sent", "kind", p.slot.Kind, "to", p.slot.To, "error", message.ErrTooLarge)
+		return
+	}
+	p.signed, p.signedAt = held, f.loop.Elapsed()
 	f.expectAnswer(p)
 	f.keep(held)
 }

@@ -169,6 +169,10 @@ func (f *Flood) giveUpPart(held *Notice, peer *fleet.Site) bool {
 
 // ReceivePart answers, now or later, unless the part is malformed.
 func (f *Flood) ReceivePart(signed []byte, via *fleet.Site, answer func(accept bool)) error {
+	_, signed, err := message.Admit(signed)
+	if err != nil {
+		return err
+	}
 	part, err := message.Verify(signed, f.config.Trust)
 	switch {
 	case errors.Is(err, message.ErrUnverified):
@@ -198,7 +202,7 @@ func (f *Flood) relayPart(key string, signed []byte, via *fleet.Site, answer fun
 		return
 	}
 	f.dropPart(key)
-	f.parts.store.KeepPart(key, slices.Clone(signed), func(stored bool) {
+	f.parts.store.KeepPart(key, signed, func(stored bool) {
 		if answer(stored); stored {
 			f.WithdrawPart(key)
 			held := f.newPart(key)

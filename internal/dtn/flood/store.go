@@ -52,6 +52,14 @@ func (f *Flood) route(slot message.Slot) *routeNotices {
 	return f.routes[key]
 }
 
+// held is nil for an empty slot. Unlike route it leaves no trace, so it suits a notice that is not yet verified.
+func (f *Flood) held(slot message.Slot) *Notice {
+	if r := f.routes[route{slot.From, slot.To}]; r != nil {
+		return r.slots[slot]
+	}
+	return nil
+}
+
 // all lists the notices, each sender's oldest first.
 func (f *Flood) all() (list []*Notice) {
 	for _, r := range f.routes {
@@ -86,8 +94,8 @@ func Stored(kv disk.Reader) iter.Seq[[]byte] {
 func (f *Flood) Load() {
 	f.loadLift()
 	var stored []*Notice
-	for signed := range Stored(f.config.KV) {
-		opened, err := message.ParseNotice(signed)
+	for data := range Stored(f.config.KV) {
+		opened, signed, err := message.Admit(data)
 		held := &Notice{Notice: opened, Signed: signed}
 		if err = errors.Join(err, held.parse()); err != nil {
 			f.loop.Log().Error("a stored notice is unreadable", "error", err)
@@ -98,7 +106,7 @@ func (f *Flood) Load() {
 	// The charter names the sites that the others speak of.
 	slices.SortStableFunc(stored, func(a, b *Notice) int { return cmp.Compare(urgency(a.Slot.Kind), urgency(b.Slot.Kind)) })
 	for _, held := range stored {
-		if _, known := f.sender(held.Slot); known && f.isNews(held, false) {
+		if _, known := f.sender(held.Slot); known && !f.surplus(held.Slot) && f.isNews(held, false) {
 			f.compare(held, nil, true)
 			f.keep(held)
 		}
@@ -117,13 +125,12 @@ func (held *Notice) parse() error {
 // Receive verifies and stores a notice from a neighbour, or from nil for
 // a sibling or carried media. It returns the notice if it is news.
 func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
-	signed = slices.Clone(signed)
-	opened, err := message.ParseNotice(signed)
+	opened, signed, err := message.Admit(signed)
 	if err != nil {
 		return nil, err
 	}
 	slot := opened.Slot
-	if known := f.route(slot).slots[slot]; known != nil && slices.Equal(known.Signed, signed) {
+	if known := f.held(slot); known != nil && slices.Equal(known.Signed, signed) {
 		known.PassedBy(via)
 		return nil, nil
 	}
@@ -177,7 +184,7 @@ func (f *Flood) checkAddress(slot message.Slot) error {
 	case !known:
 		return fmt.Errorf("the notice is from node %d, which is not in the fleet", slot.From)
 	case slot.Kind.FromGround() != (from.Node == f.fleet.Ground.Node), from.Role == message.Relay && slot.Kind != message.KindInventory,
-		slot.Kind == message.KindPart,
+		slot.Kind == message.KindPart, f.surplus(slot),
 		(slot.Kind == message.KindCharter) != (slot.To == message.Everyone):
 		return fmt.Errorf("%s may not send this notice of kind %d", from.Name, slot.Kind)
 	case slot.Kind == message.KindInventory:
@@ -186,6 +193,12 @@ func (f *Flood) checkAddress(slot message.Slot) error {
 		return fmt.Errorf("the notice is for node %d, not for %s", slot.To, f.fleet.Self.Name)
 	}
 	return nil
+}
+
+// surplus reports whether a slot is an inventory's beyond the one that each site has.
+// A relay could otherwise fill every node with them.
+func (f *Flood) surplus(slot message.Slot) bool {
+	return slot.Kind == message.KindInventory && (slot.To != f.fleet.Ground.Node || slot.Key != "")
 }
 
 // sender finds a notice's. A cluster keeps no Site for the other clusters, and hears only of their successes.

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -109,7 +108,8 @@ func (s *sender) vacancy() (Class, bool) {
 func (s *sender) take(out Outgoing) {
 	it := &item{tag: out.Tag, size: len(out.Bytes) + out.Phantom}
 	if it.size > MaxBundle || out.Class > Spare {
-		panic(fmt.Sprintf("link: a bundle of %d bytes in class %d", it.size, out.Class))
+		s.loop.Log().Error("dropped a bundle that no link can carry", "to", s.node, "bytes", it.size, "class", out.Class)
+		return
 	}
 	if out.Tag != 0 {
 		s.cancel(out.Tag)

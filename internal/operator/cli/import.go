@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/internal/content/media"
+	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
 )
 
@@ -47,7 +48,11 @@ func importMedia(cmd *cobra.Command, file *os.File, nodePath string) (media.Cont
 		if err != nil {
 			return media.Contents{}, err
 		}
-		return media.Deliver(ctx, file, node.Data, secrets.Site.Node, secrets.Site.Unseal)
+		installed, err := config.ReadCharter(node.Dir)
+		if err != nil {
+			return media.Contents{}, err
+		}
+		return media.Deliver(ctx, file, node.Data, media.For(secrets.Site, installed.Charter))
 	}
 	label, contents, err := media.Check(ctx, file, func(label *media.Reader) error {
 		if !label.ForGround {

@@ -62,7 +62,7 @@ type Net interface {
 	// that already exists.
 	Handle(channel Channel, handler Handler)
 	// Send never blocks, and drops the message if there is no session. It
-	// owns message, which may hold up to MaxMessage bytes.
+	// owns message, and drops one of more than MaxMessage bytes.
 	Send(to Peer, channel Channel, message []byte)
 }
 

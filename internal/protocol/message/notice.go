@@ -110,6 +110,12 @@ type Trust interface {
 
 const noticeFormat = 1
 
+// MaxNotice bounds a signed notice, so that one bundle holds it, and one message on a LAN.
+const MaxNotice = 15 << 20
+
+// ErrTooLarge refuses a notice that could not be passed on.
+var ErrTooLarge = fmt.Errorf("the notice is larger than %d bytes", MaxNotice)
+
 type signed struct {
 	_         struct{} `cbor:",toarray"`
 	Format    uint8
@@ -154,6 +160,19 @@ func Verify(data []byte, trust Trust) (Notice, error) {
 func ParseNotice(data []byte) (Notice, error) {
 	_, notice, err := parseSigned(data)
 	return notice, err
+}
+
+// Admit is ParseNotice for bytes that come in. It also returns a copy of them as Sign
+// wrote them: the signature does not cover its own wrapping, which anyone can pad.
+func Admit(data []byte) (notice Notice, unpadded []byte, err error) {
+	outer, notice, err := parseSigned(data)
+	if err != nil {
+		return Notice{}, nil, err
+	}
+	if unpadded = wire.Encode(outer); len(unpadded) > MaxNotice {
+		return Notice{}, nil, ErrTooLarge
+	}
+	return notice, unpadded, nil
 }
 
 func parseSigned(data []byte) (signed, Notice, error) {

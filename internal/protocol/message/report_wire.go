@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"unicode/utf8"
+	"strings"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/wire"
@@ -34,6 +34,10 @@ type rollout struct {
 func (r Report) MarshalCBOR() ([]byte, error) {
 	var p packer
 	p.report(&r)
+	r.Hold, r.Version, r.Override.Reason, r.Problems = legible(r.Hold), legible(r.Version), legible(r.Override.Reason), slices.Clone(r.Problems)
+	for i, problem := range r.Problems {
+		r.Problems[i] = legible(problem)
+	}
 	rollouts, runs := map[int]rollout{}, map[int]Runs{}
 	for i, app := range r.Apps {
 		if app.Old != 0 || app.Stuck {
@@ -62,6 +66,10 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	}
 	return nil
 }
+
+// legible is for text that may quote a file's name or an app's output. Release
+// 7496711 refuses a whole message for one byte that is not UTF-8.
+func legible(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // packer writes values or reads them, so that one walk defines both directions.
 // It changes a value only when reading.
@@ -191,12 +199,12 @@ func (p *packer) hash(value *digest.Short) {
 }
 
 func (p *packer) text(value *string) {
-	size := len(*value)
+	text := legible(*value)
+	size := len(text)
 	if number(p, &size); p.reading {
-		*value = string(p.take(size))
-		p.broken = p.broken || !utf8.ValidString(*value)
+		*value = legible(string(p.take(size)))
 	} else {
-		p.data = append(p.data, *value...)
+		p.data = append(p.data, text...)
 	}
 }
 

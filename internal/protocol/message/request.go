@@ -1,5 +1,7 @@
 package message
 
+import "lodestar/internal/protocol/wire"
+
 // Action is what a request asks for.
 type Action uint8
 
@@ -60,4 +62,11 @@ type Answer struct {
 	Logs    []Log  `cbor:"4,keyasint,omitempty"`
 	// File is set by the ground, once it has every Part.
 	File *File `cbor:"95,keyasint,omitempty"`
+}
+
+// MarshalCBOR writes the answer's wire form.
+func (a Answer) MarshalCBOR() ([]byte, error) {
+	type fields Answer // without this method
+	a.Problem = legible(a.Problem)
+	return wire.Encode(fields(a)), nil
 }

@@ -4,28 +4,30 @@ package wire
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
 var encoder, decoder, ownDecoder = modes()
 
-func modes() (_ cbor.EncMode, strict, lenient cbor.DecMode) {
+func modes() (_ cbor.EncMode, bounded, unbounded cbor.DecMode) {
 	options := cbor.CoreDetEncOptions()
 	options.Time = cbor.TimeUnixDynamic
 	enc, err := options.EncMode()
 	if err != nil {
 		panic(err)
 	}
-	limits := cbor.DecOptions{MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22}
-	if strict, err = limits.DecMode(); err != nil {
+	// A Go string holds any bytes, as a file's name does, and Encode writes them as they are.
+	limits := cbor.DecOptions{MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22, UTF8: cbor.UTF8DecodeInvalid}
+	if bounded, err = limits.DecMode(); err != nil {
 		panic(err)
 	}
-	limits.UTF8 = cbor.UTF8DecodeInvalid
-	if lenient, err = limits.DecMode(); err != nil {
+	limits.MaxArrayElements, limits.MaxMapPairs = math.MaxInt32, math.MaxInt32
+	if unbounded, err = limits.DecMode(); err != nil {
 		panic(err)
 	}
-	return enc, strict, lenient
+	return enc, bounded, unbounded
 }
 
 // Encode is deterministic: equal values give equal bytes. It panics on a type
@@ -39,11 +41,11 @@ func Encode(value any) []byte {
 }
 
 // Decode reads untrusted bytes. It ignores fields that T lacks, so that nodes
-// of different versions work together.
+// of different versions work together. Text need not be UTF-8.
 func Decode[T any](data []byte) (T, error) { return decode[T](decoder, data) }
 
-// DecodeOwn reads what the caller encoded itself. Unlike Decode it takes text
-// that is not UTF-8, as Encode does.
+// DecodeOwn reads what the caller encoded itself. Unlike Decode it takes lists
+// of any length, as Encode does.
 func DecodeOwn[T any](data []byte) (T, error) { return decode[T](ownDecoder, data) }
 
 func decode[T any](mode cbor.DecMode, data []byte) (T, error) {

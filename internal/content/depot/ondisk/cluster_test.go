@@ -168,7 +168,7 @@ func TestCarriedReleasesAreKeptUntilAnIntentClaimsThem(t *testing.T) {
 	var file bytes.Buffer
 	ok(t, ground[0].ground.Load(t.Context(), &file, media.Label{To: 7, Notices: [][]byte{{1}}, Releases: []digest.Sum{s.ID()}}))
 	data := t.TempDir()
-	_, err := media.Deliver(t.Context(), &file, data, 7, nil)
+	_, err := media.Deliver(t.Context(), &file, data, media.Any)
 	ok(t, err)
 
 	controller.Retain(nil)

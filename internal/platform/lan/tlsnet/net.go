@@ -160,9 +160,9 @@ func (n *Net) Handle(channel lan.Channel, handler lan.Handler) {
 // Send queues a message. A peer that falls too far behind loses its session.
 func (n *Net) Send(to lan.Peer, channel lan.Channel, message []byte) {
 	if len(message) > lan.MaxMessage {
-		panic(fmt.Sprintf("tlsnet: %d bytes sent on channel %d", len(message), channel))
-	}
-	if s := n.sessions[to]; s != nil {
+		// Ending the session would stop its other channels too, and again at each Up.
+		n.loop.Log().Error("dropped a message that is too large for the LAN", "peer", to, "channel", channel, "bytes", len(message))
+	} else if s := n.sessions[to]; s != nil {
 		s.enqueue(frame{channel, message})
 	}
 }
