@@ -107,9 +107,9 @@ func TestASecondComputerWithANodesKeysIsKeptOutAndNamed(t *testing.T) {
 
 	for target, spare := range spares {
 		refusesToStart(t, spare, 1, "another computer is "+target)
-		if health := stage.Health(in.node(target)); health.Copy == "" || !strings.Contains(in.running[target].printed(), "a second computer") {
-			t.Errorf("%s does not name its copy: %+v", target, health)
-		}
+		eventually(t, target+" to name its copy", func() bool {
+			return stage.Health(in.node(target)).Copy != "" && strings.Contains(in.running[target].printed(), "a second computer")
+		})
 	}
 	eventually(t, "the copies' alerts", func() bool {
 		alerts := in.operate("alerts", "-o", "json")

@@ -2,8 +2,6 @@ package main
 
 import (
 	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
@@ -29,26 +27,23 @@ func (s *station) hosts() []string {
 func (s *station) behindNginx() *station {
 	t, dir := s.t, s.t.TempDir()
 	t.Helper()
-	nginx, lender := tooltest.Path(t, "nginx"), httptest.NewTLSServer(nil)
-	lender.Close()
-	// The lent certificate is for 127.0.0.1, and this port was free there a moment ago.
-	address, identity := lender.Listener.Addr().String(), lender.TLS.Certificates[0]
-	certificate := write(t, filepath.Join(dir, "crt"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: identity.Certificate[0]})))
-	write(t, filepath.Join(dir, "key"), string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(identity.PrivateKey))})))
+	// It borrows the first replica's certificate, and a port at that address, which no other test has.
+	nginx, lender := tooltest.Path(t, "nginx"), s.node("ground/0")
+	address, identity := net.JoinHostPort(lender.Listen.Host, "7443"), must(lender.Secrets()).Identity
+	write(t, filepath.Join(dir, "crt"), string(identity.Certificate))
+	write(t, filepath.Join(dir, "key"), string(identity.Key))
 	config := write(t, filepath.Join(dir, "nginx.conf"), fmt.Sprintf(`daemon off; master_process off; pid pid; events {}
 http {
   access_log off; client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
   upstream ground { server %s; }
   server { listen %s ssl; ssl_certificate crt; ssl_certificate_key key; location / { proxy_pass https://ground; } }
 }`, strings.Join(s.hosts(), "; server "), address))
-	// nginx shuns for ten seconds a replica that has not started.
-	eventually(t, "three replicas", func() bool { return !strings.Contains(s.run("clusters", 0)+s.run("replicas", 0), "unreachable") })
 	launch(t, []string{nginx}, nil, "-p", dir, "-c", config, "-e", "stderr")
 	eventually(t, "nginx", func() bool {
 		connection, err := net.Dial("tcp", address)
 		return err == nil && connection.Close() == nil
 	})
-	return s.with("LODESTAR_ADDR=https://"+address, "LODESTAR_CACERT="+certificate)
+	return s.with("LODESTAR_ADDR=https://" + address)
 }
 
 // wire carries connections to the replicas. pass is called, by one at a time,
