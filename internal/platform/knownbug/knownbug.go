@@ -1,0 +1,15 @@
+// Package knownbug marks a test as expected to fail, for a bug among the README's known issues.
+package knownbug
+
+import "testing"
+
+// Shows runs a check that returns what is wrong. The test passes while there is
+// something, and fails once the bug is gone. A check that cannot be set up fails the test as usual.
+func Shows(t testing.TB, check func() error) {
+	t.Helper()
+	if err := check(); err != nil {
+		t.Logf("known bug: %v", err)
+		return
+	}
+	t.Error("this known bug no longer shows: make this an ordinary test, and take the bug out of the README's known issues")
+}
