@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"lodestar/internal/platform/wait"
 )
 
 // Replica is one ground replica's own account of itself.
@@ -90,26 +93,42 @@ func (c *Client) Vouch(ctx context.Context) error {
 	return err
 }
 
-// Backup opens a backup from the replica that has the most releases. lacking
-// counts those that even it does not have.
-func (c *Client) Backup(ctx context.Context) (file io.ReadCloser, lacking int, err error) {
-	if _, err := c.Caller(ctx); err != nil {
-		return nil, 0, err
+// Backup gives take a backup from the replica that has the most releases. If that
+// replica, or take, fails with Unavailable, it begins again with another.
+func (c *Client) Backup(ctx context.Context, take func(file io.Reader, from Replica) error) error {
+	failures := map[int]int{}
+	for began, attempts := time.Now(), 1; ; attempts++ {
+		if _, err := c.Caller(ctx); err != nil {
+			return err
+		}
+		err := c.backupOnce(ctx, failures, take)
+		if KindOf(err) != Unavailable || attempts >= len(c.routes) && time.Since(began) > c.patience {
+			return err
+		}
+		if !wait.For(ctx, hedgeAfter) {
+			return ctx.Err()
+		}
 	}
+}
+
+// backupOnce asks one of the replicas that have failed least often.
+func (c *Client) backupOnce(ctx context.Context, failures map[int]int, take func(io.Reader, Replica) error) error {
 	replicas, err := c.Replicas(ctx)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	replicas = slices.DeleteFunc(replicas, func(r Replica) bool { return !r.serving() })
+	replicas = slices.DeleteFunc(replicas, func(r Replica) bool { return !r.serving() || r.Stalled })
 	if len(replicas) == 0 {
-		return nil, 0, Errorf(Unavailable, "no ground replica is running; see `lodestar replicas`")
+		return Errorf(Unavailable, "no ground replica is running; see `lodestar replicas`")
 	}
-	best := slices.MinFunc(replicas, func(a, b Replica) int { return a.Lacking - b.Lacking })
+	best := slices.MinFunc(replicas, func(a, b Replica) int { return cmp.Or(failures[a.Index]-failures[b.Index], a.Lacking-b.Lacking) })
+	failures[best.Index]++
 	response, err := c.open(ctx, best.route(), http.MethodGet, "/v1/backup", nil)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	return response.Body, best.Lacking, nil
+	defer response.Body.Close()
+	return take(response.Body, best)
 }
 
 func (r Replica) serving() bool { return r.Phase == "running" && r.Leader >= 0 }

@@ -126,8 +126,10 @@ func (g *grown) calls(ctx context.Context) []timedCall {
 		{"RemoveWebhook", func() { must(0, c.RemoveWebhook(ctx, webhook.ID)) }},
 		{"Export", func() { drain(must(c.Export(ctx, g.scenario.Fleet.Clusters[9].Name, time.Hour))) }},
 		{"Backup", func() {
-			file, _, err := c.Backup(ctx)
-			drain(must(file, err))
+			must(0, c.Backup(ctx, func(file io.Reader, _ api.Replica) error {
+				drain(io.NopCloser(file))
+				return nil
+			}))
 		}},
 	}
 	for _, line := range []string{

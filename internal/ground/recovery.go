@@ -2,11 +2,12 @@ package ground
 
 import (
 	"io"
-	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/media"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/wire"
 )
@@ -55,11 +56,10 @@ func (g *Ground) Vouch(caller api.Caller) error {
 	if state.Phase != replica.Waiting {
 		return api.Errorf(api.Conflict, "ground replica %d is not waiting for anyone to vouch for it", g.config.Index)
 	}
-	if state.HighestEpoch == 0 && len(state.WaitingFor) > 0 {
+	if state.Blank && state.Connected < lan.Replicas-1 {
 		return api.Errorf(api.Conflict, "the replicas in reach are empty; start one that has the ground's state, or restore a backup")
 	}
-	// A backup knows nothing of the epochs since, but the clock has passed them.
-	epoch := max(state.HighestEpoch+1, uint64(max(now, 0)))
+	epoch := max(state.HighestEpoch+1, ledger.EpochAt(now))
 	// Of two logs, one has each revocation. One alone, or a backup, may lack any.
 	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: state.Holders < 2}
 	if err := g.group.Reform(epoch, wire.Encode(vouching)); err != nil {
@@ -68,15 +68,40 @@ func (g *Ground) Vouch(caller api.Caller) error {
 	return nil
 }
 
-// Backup writes the group's state to w, off the loop, and lists the releases
-// that belong with it and are on this replica.
-func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(releases []digest.Sum, err error)) {
+// Backup writes the group's state to w, off the loop, and labels the releases that
+// belong with it. One that is not here is fetched, or else counted as lacking.
+func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(media.Label, error)) {
 	g.operate(caller, ledger.Command{Backup: true}, func(_ uint64, err error) {
 		if err != nil {
-			done(nil, err)
+			done(media.Label{}, err)
 			return
 		}
-		releases := slices.DeleteFunc(g.retention.wanted(), func(release digest.Sum) bool { return !g.config.Depot.Has(release) })
-		g.group.Backup(w, func(err error) { done(releases, err) })
+		wanted := g.retention.wanted()
+		g.group.Backup(w, func(err error) {
+			if err != nil {
+				done(media.Label{}, err)
+				return
+			}
+			g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) { done(label, nil) })
+		})
+	})
+}
+
+// gather adds to a label those of some releases that this replica has or can fetch.
+func (g *Ground) gather(label media.Label, rest []digest.Sum, done func(media.Label)) {
+	for ; len(rest) > 0 && g.config.Depot.Has(rest[0]); rest = rest[1:] {
+		label.Releases = append(label.Releases, rest[0])
+	}
+	if len(rest) == 0 {
+		done(label)
+		return
+	}
+	g.config.Depot.Fetch(rest[0], func(err error) {
+		if err == nil {
+			label.Releases = append(label.Releases, rest[0])
+		} else {
+			*label.Lacking++
+		}
+		g.gather(label, rest[1:], done)
 	})
 }

@@ -54,6 +54,9 @@ type Label struct {
 	// releases, which only Reader.Decrypt lists.
 	Key    []byte `cbor:"6,keyasint,omitempty"`
 	Hidden int    `cbor:"7,keyasint,omitempty"`
+	// Lacking counts the releases that a backup should hold and does not. A ground
+	// of the first level leaves it nil.
+	Lacking *int `cbor:"20,keyasint,omitempty"`
 
 	key message.PatchKey
 }

@@ -18,16 +18,16 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Check reads a whole backup, and counts its releases.
-func Check(ctx context.Context, r io.Reader) (releases int, err error) {
+// Check reads a whole backup, and returns the label of its releases.
+func Check(ctx context.Context, r io.Reader) (media.Label, error) {
 	if err := replica.Restore(sieve{}, r); err != nil {
-		return 0, err
+		return media.Label{}, err
 	}
-	_, contents, err := media.Check(ctx, r, media.Any)
+	label, _, err := media.Check(ctx, r, media.Any)
 	if err != nil {
-		return 0, fmt.Errorf("the backup's releases: %w", err)
+		return label, fmt.Errorf("the backup's releases: %w", err)
 	}
-	return contents.Releases, nil
+	return label, nil
 }
 
 // Depot is where Restore puts releases.

@@ -14,6 +14,14 @@ type Vouching struct {
 	Suspend bool `cbor:"46,keyasint,omitempty"`
 }
 
+// EpochAt is the least epoch, and so the least floor for numbers, of a vouching at a
+// Unix time. A backup knows nothing of the jumps since it was taken. This grows by a
+// whole jump each second, so it has passed them however many there were.
+func EpochAt(now int64) uint64 {
+	const latest = believable / 2 / generationJump // so that a clock that is far out uses up no numbers
+	return uint64(min(max(now, 0), latest)) * generationJump
+}
+
 // NewEpoch implements replica.Machine. Generations and reports may be missing,
 // so counters jump past any that a cluster may have seen, and status is unknown.
 func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {

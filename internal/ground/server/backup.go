@@ -8,7 +8,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
 )
 
@@ -31,11 +30,11 @@ func (s *Server) addBackup() {
 func (s *Server) backup(ctx context.Context, w io.Writer) error {
 	state := &revocable{w: w}
 	defer state.revoke()
-	releases, err := onLoop(ctx, s, func(done func([]digest.Sum, error)) { s.ground.Backup(callerOf(ctx), state, done) })
+	label, err := onLoop(ctx, s, func(done func(media.Label, error)) { s.ground.Backup(callerOf(ctx), state, done) })
 	if err != nil {
 		return err
 	}
-	return s.config.Media.Load(ctx, w, media.Label{Releases: releases})
+	return s.config.Media.Load(ctx, w, label)
 }
 
 // revocable keeps the loop's writer from using a response that has ended.

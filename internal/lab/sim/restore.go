@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/media"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/world"
@@ -53,8 +54,8 @@ func (r *run) backUp(restore Restore) {
 	var releases []digest.Sum
 	taken, submissions, asked := false, r.history.submissions, r.now()
 	if n := r.anyReplica(); n != nil && n.ground.Health().Healthy && len(r.history.called) == 0 {
-		n.ground.Backup(administrator, &state, func(held []digest.Sum, err error) {
-			releases, taken = held, err == nil && n.ground.Health().Healthy
+		n.ground.Backup(administrator, &state, func(held media.Label, err error) {
+			releases, taken = held.Releases, err == nil && n.ground.Health().Healthy
 		})
 	}
 	r.world.After(restore.Age, func() {

@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -24,28 +29,48 @@ func newBackup(term *terminal) *cobra.Command {
 		if err := media.Writable(args[0]); err != nil {
 			return exit.BadInput.Wrap(err)
 		}
-		stream, lacking, err := client.Backup(cmd.Context())
+		var releases int
+		err := client.Backup(cmd.Context(), func(stream io.Reader, from api.Replica) (err error) {
+			releases, err = saveBackup(cmd.Context(), args[0], stream, from)
+			return err
+		})
 		if err != nil {
 			return err
-		}
-		defer stream.Close()
-		draft, err := files.NewDraft(filepath.Dir(args[0]))
-		if err != nil {
-			return err
-		}
-		defer draft.Discard()
-		releases, err := backup.Check(cmd.Context(), io.TeeReader(stream, draft))
-		if err != nil {
-			return err
-		}
-		if err := draft.Commit(filepath.Base(args[0])); err != nil {
-			return err
-		}
-		if lacking > 0 {
-			return fmt.Errorf("%s was written, but without %d releases that the replica lacks; see `lodestar replicas`", args[0], lacking)
 		}
 		return term.print(map[string]any{"file": args[0], "releases": releases}, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote %s: the ground's state and %d releases.\n", plain(args[0]), releases)
 		})
 	})
+}
+
+// saveBackup never lets a backup that lacks a release replace a file, which may hold its last copy.
+func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Replica) (releases int, err error) {
+	draft, err := files.NewDraft(filepath.Dir(path))
+	if err != nil {
+		return 0, err
+	}
+	defer draft.Discard()
+	label, err := backup.Check(ctx, io.TeeReader(stream, draft))
+	if _, local := errors.AsType[*fs.PathError](err); local {
+		return 0, err
+	} else if err != nil {
+		return 0, api.Errorf(api.Unavailable, "ground replica %d: %v", from.Index, err)
+	}
+	lacking := *cmp.Or(label.Lacking, &from.Lacking)
+	if lacking == 0 {
+		return len(label.Releases), draft.Commit(filepath.Base(path))
+	}
+	written := path
+	for n := 1; exists(written); n++ {
+		written = fmt.Sprintf("%s.partial-%d", path, n)
+	}
+	if err := draft.Commit(filepath.Base(written)); err != nil {
+		return 0, err
+	}
+	return 0, fmt.Errorf("%s was written, but without %d releases that the replica lacks; see `lodestar replicas`", written, lacking)
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }

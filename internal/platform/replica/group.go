@@ -135,18 +135,21 @@ func (g *Group) Status() Status {
 	s := Status{
 		Leader: NoLeader, Stalled: g.stalled,
 		Epoch: g.store.AppliedEpoch, Term: g.store.Term, Applied: g.store.Applied,
-		HighestEpoch: g.highestEpoch(),
+		HighestEpoch: g.highestEpoch(), Blank: true,
 	}
-	count := func(i identity) {
-		if i.Members != 0 && i.Lineage.Epoch == s.HighestEpoch {
+	count := func(i identity, term uint64) {
+		if term <= origin.Term {
+			return
+		}
+		if s.Blank = false; i.Members != 0 && i.Lineage.Epoch == s.HighestEpoch {
 			s.Holders++
 		}
 	}
-	count(g.store.Identity)
+	count(g.store.Identity, g.store.Term)
 	for _, p := range g.peers {
 		if p.heard != nil {
 			s.Connected++
-			count(p.heard.Identity)
+			count(p.heard.Identity, p.heard.Term)
 		}
 	}
 	switch {
@@ -193,6 +196,7 @@ func (g *Group) step() {
 func (g *Group) notify() {
 	status := g.Status()
 	g.watched.Applied, g.watched.Connected, g.watched.Holders = status.Applied, status.Connected, status.Holders
+	g.watched.Blank = status.Blank
 	if reflect.DeepEqual(status, g.watched) {
 		return
 	}

@@ -163,6 +163,8 @@ func (g *Group) catchUp(target lineage) {
 		// Two lost disks may have held the only copies of a committed entry.
 	case !g.store.Identity.Agreed && g.store.Identity.From.above(rank{target.Epoch, best}):
 		// This replica's abandoned founding holds more than it would copy.
+	case g.backupPasses(rank{target.Epoch, best}):
+		// The others began anew. Only a reform may choose between them and the backup.
 	case source != nil:
 		g.beginFetch(source, target)
 	case all&unaware != 0:
@@ -176,6 +178,15 @@ func (g *Group) catchUp(target lineage) {
 		g.admitting = true
 		g.save(&disk.Batch{}, func() { g.admitting, g.trusted = false, true })
 	}
+}
+
+// backupPasses reports whether this disk was restored, with more than a log can hold.
+func (g *Group) backupPasses(log rank) bool {
+	mine, last := g.store.Identity, g.store.last()
+	if mine.Members != 0 || mine.Lineage.Epoch != log.Epoch {
+		return mine.Members == 0 && mine.Lineage.Epoch > log.Epoch
+	}
+	return last.Index > log.Last.Index || last.Term > log.Last.Term
 }
 
 // spendVote moves to the highest term in sight, and at least to term. An

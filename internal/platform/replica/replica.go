@@ -97,4 +97,6 @@ type Status struct {
 	// Connected counts those peers. Holders counts the replicas among them and
 	// this one that have a log of that epoch, and not an empty disk or a backup.
 	Connected, Holders int
+	// Blank is true if none of them has a backup, or has ever run.
+	Blank bool
 }
