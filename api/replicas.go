@@ -25,6 +25,8 @@ type Replica struct {
 	// Lacking counts the releases that it has yet to copy from the others.
 	Lacking int  `json:"lacking"`
 	Stalled bool `json:"stalled,omitempty"`
+	// Deaf is set if it does not hear a link that another replica does.
+	Deaf bool `json:"deaf,omitempty"`
 	// DiskFree and DiskSize are in bytes. Short is set when little is free beyond
 	// what is held back for urgent deploys.
 	DiskFree int64 `json:"diskFree"`

@@ -77,6 +77,9 @@ func newHoldings(c *Controller) *holdings {
 		}
 	})
 	c.net.Handle(lan.Controllers, h)
+	if node := c.config.Node; node != nil {
+		node.Inform(c.group)
+	}
 	return h
 }
 
@@ -288,7 +291,7 @@ func (h *holdings) copy(release digest.Sum) {
 	}
 	job.busy = true
 	c.config.Depot.Fetch(release, func(err error) {
-		if err != nil {
+		if c.group.NoteStored(err); err != nil {
 			c.loop.Log().Warn("cannot copy a release from the site", "release", release.Short(), "error", err)
 		}
 		job.busy, job.due = false, c.loop.Elapsed()+min(lastCopyRetry, firstCopyRetry<<min(job.failures, 10))

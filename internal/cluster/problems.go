@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
 )
 
 func nameOf(peer lan.Peer) string {
@@ -32,6 +33,11 @@ func (c *Controller) problems() (problems []string) {
 			problems = append(problems, nameOf(peer)+" cannot take the record; its disk may be full")
 		case node.Trust == known.Empty:
 			empty = append(empty, nameOf(peer))
+		}
+	}
+	for place := range lan.Replicas {
+		if trouble := c.group.TroubleOf(place); trouble != replica.Sound && trouble.Votes() {
+			problems = append(problems, fmt.Sprintf("%s is impaired: %v", nameOf(lan.Replica(c.keeper.Site().Voters.Holder(place))), trouble))
 		}
 	}
 	if c.canRecord() {

@@ -10,6 +10,7 @@ import (
 
 // listen puts what the clusters send through the log.
 func (g *Ground) listen() {
+	g.config.Node.Inform(g.group)
 	handle(g, message.KindReport, func(heard *ledger.Heard[message.Report]) (ledger.Command, bool) {
 		// No report counts until the cluster has heard of the ground's new epoch, and only
 		// the receipt may be there to tell it. One that was lost would hide the cluster for good.

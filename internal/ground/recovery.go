@@ -13,7 +13,7 @@ import (
 )
 
 // Health is this replica's account of itself. It is healthy once it runs, has
-// a leader, has room to write, and holds every release.
+// a leader, has room to write, hears its links, and holds every release.
 func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
@@ -23,7 +23,8 @@ func (g *Ground) Health() api.Replica {
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	_, health.Short = g.spare()
-	health.Healthy = g.Serving() && !state.Stalled && !health.Short && health.Lacking == 0
+	health.Deaf = g.group.TroubleOf(g.config.Index) == replica.Deaf
+	health.Healthy = g.Serving() && !health.Deaf && !state.Stalled && !health.Short && health.Lacking == 0
 	return health
 }
 

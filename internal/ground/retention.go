@@ -15,7 +15,7 @@ const (
 	// tidyAfter is the fleet time between a change and the collection of what it freed.
 	tidyAfter = time.Hour
 	// A failed fetch is repeated after a wall time that doubles between these.
-	firstPause, longestPause = time.Second, time.Hour
+	firstPause, longestPause = time.Second, time.Minute
 	parallelFetches          = 2
 )
 
@@ -27,6 +27,7 @@ type retention struct {
 	ledger  *ledger.Ledger
 	planned func() []digest.Sum
 	read    func(done func(error))
+	stored  func(error)
 
 	// missing holds the releases to fetch. True marks one that is being
 	// fetched, or has failed since the last retry.
@@ -38,10 +39,13 @@ type retention struct {
 
 func newRetention(g *Ground) *retention {
 	r := &retention{
-		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read,
+		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
 		missing: map[digest.Sum]bool{}, pause: firstPause,
 	}
-	r.tidy, r.redo = loop.NewAlarm(g.loop, r.collect), loop.NewAlarm(g.loop, r.retry)
+	r.tidy, r.redo = loop.NewAlarm(g.loop, r.collect), loop.NewAlarm(g.loop, func() {
+		r.pause = min(2*r.pause, longestPause)
+		r.retry()
+	})
 	r.depot.Watch(func() {
 		if len(r.depot.Damaged()) > 0 {
 			r.redo.Within(loop.Wall(r.loop, r.pause))
@@ -132,10 +136,9 @@ func (r *retention) fetch() {
 		r.fetching++
 		r.depot.Fetch(release, func(err error) {
 			r.fetching--
-			if err != nil {
+			if r.stored(err); err != nil {
 				r.loop.Log().Warn("cannot copy a release from the other replicas", "release", release.Short(), "error", err)
 				r.redo.Within(loop.Wall(r.loop, r.pause))
-				r.pause = min(2*r.pause, longestPause)
 			} else if delete(r.missing, release); len(r.missing) == 0 {
 				r.pause = firstPause
 			}

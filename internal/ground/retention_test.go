@@ -38,7 +38,7 @@ func TestAReplicaThatCatchesUpFetchesReleasesThatOnlyTheHistoryOffers(t *testing
 	w.NewHost("replica", func(p *world.Process) {
 		s = &retention{
 			loop: p, depot: fullDepot{loop: p, has: map[digest.Sum]bool{}}, ledger: d.Ledger, planned: func() []digest.Sum { return nil },
-			missing: map[digest.Sum]bool{}, tidy: loop.NewAlarm(p, func() {}),
+			stored: func(error) {}, missing: map[digest.Sum]bool{}, tidy: loop.NewAlarm(p, func() {}),
 		}
 		for _, change := range changes {
 			s.update(change)

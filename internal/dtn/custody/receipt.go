@@ -25,6 +25,8 @@ type receipts struct {
 	// Bundles come in runs with one block, which is decoded once.
 	rawBlock []byte
 	block    transfer.PieceBlock
+	// refused, if set, is told why a piece was not kept.
+	refused func(error)
 }
 
 // receipt is a piece that has come. Its id is zero if it proves none.
@@ -122,7 +124,9 @@ func (n *Node) take(r *receipt) (_ Arrived, err error) {
 	index := int(r.piece.Index)
 	arrived := Arrived{Patch: r.id, Index: index, Bytes: message.PieceLen(p.Size, index), Spare: block.Class == link.Spare}
 	arrived.Again, err = n.hold.Keep(&pieces.Arrival{Patch: p, Index: index, Bound: block.Bound, Done: r.done}, r.encoded, block.Priority())
-	arrived.Refused = err != nil
+	if arrived.Refused = err != nil; arrived.Refused && n.receipts.refused != nil {
+		n.receipts.refused(err)
+	}
 	n.hold.Tidy(p)
 	return arrived, err
 }

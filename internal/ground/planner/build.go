@@ -160,7 +160,7 @@ func (p *Planner) start(b *build) {
 	}
 	p.running[b] = true
 	p.depot.Build(order, func(built depot.Built, err error) {
-		if err != nil {
+		if p.group.NoteStored(err); err != nil {
 			p.finish(b, err)
 			return
 		}

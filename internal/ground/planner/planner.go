@@ -37,6 +37,7 @@ type Group interface {
 	Register(tag replica.Tag, machine replica.Machine) disk.Reader
 	Propose(tag replica.Tag, command []byte, done func(result any, err error))
 	Barrier(done func(error))
+	NoteStored(err error)
 }
 
 // Planner runs on every ground replica, and acts on the leader.

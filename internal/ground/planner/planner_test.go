@@ -82,6 +82,8 @@ func (r *rig) Propose(_ replica.Tag, command []byte, done func(any, error)) {
 
 func (r *rig) Has(digest.Sum) bool      { return true }
 func (r *rig) HasPatch(digest.Sum) bool { return true }
+func (r *rig) NoteStored(error)         {}
+
 func (r *rig) Barrier(done func(error)) { done(nil) }
 
 func (r *rig) RetainPatches([]digest.Sum) {}

@@ -16,6 +16,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
 )
 
 // partsLife is how long a body is kept without a request.
@@ -24,6 +25,7 @@ const partsLife = 30 * time.Minute
 // parts holds the bodies that are sent ahead of their requests, each in a file.
 type parts struct {
 	dir    string
+	disk   *files.Watchdog
 	mu     sync.Mutex
 	expiry map[string]*time.Timer
 }
@@ -63,7 +65,7 @@ func (p *part) Resolve(ctx huma.Context) []error {
 }
 
 func (s *Server) addParts() {
-	s.parts = &parts{dir: s.config.PartsDir, expiry: map[string]*time.Timer{}}
+	s.parts = &parts{dir: s.config.PartsDir, disk: files.NewWatchdog(filepath.Dir(s.config.PartsDir)), expiry: map[string]*time.Timer{}}
 	operation := huma.Operation{
 		OperationID: "put-part", Method: http.MethodPut, Path: "/v1/parts/{id}", Summary: "Send part of a later request's body, and learn how much of it is here",
 		RequestBody: &huma.RequestBody{Content: map[string]*huma.MediaType{"application/octet-stream": {}}},
@@ -73,7 +75,7 @@ func (s *Server) addParts() {
 			return nil, err
 		}
 		path := s.parts.path(ctx, in.ID)
-		size, err := writePart(path, in.Offset, in.content)
+		size, err := files.Guard(s.parts.disk, func() (int64, error) { return writePart(path, in.Offset, in.content) })
 		if size > release.MaxSize {
 			s.parts.drop(path)
 			return nil, api.Errorf(api.Invalid, "a body has at most %d bytes", release.MaxSize)

@@ -70,9 +70,6 @@ func (v View) findAlerts(troubles [lan.Replicas]replica.Trouble) []api.Alert {
 }
 
 func (v View) replicaAlerts(troubles [lan.Replicas]replica.Trouble) (alerts []api.Alert) {
-	texts := map[replica.Trouble]string{
-		replica.OutOfReach: "it is out of the other replicas' reach", replica.NotJoined: "it has not rejoined the other replicas", replica.DiskStalled: "its disk takes no writes",
-	}
 	if v.Notice != nil && v.Notice() != "" {
 		alerts = append(alerts, api.Alert{Kind: api.GroundRestored, Subject: "ground", Since: v.now, Message: v.Notice()})
 	}
@@ -81,9 +78,11 @@ func (v View) replicaAlerts(troubles [lan.Replicas]replica.Trouble) (alerts []ap
 	}
 	for index, trouble := range troubles {
 		if trouble != replica.Sound {
-			alerts = append(alerts, api.Alert{
-				Kind: api.ReplicaDown, Subject: fmt.Sprintf("ground/%d", index), Since: v.now, Message: texts[trouble] + "; the ground stops if another fails",
-			})
+			text := trouble.String()
+			if !trouble.Votes() {
+				text += "; the ground stops if another fails"
+			}
+			alerts = append(alerts, api.Alert{Kind: api.ReplicaDown, Subject: fmt.Sprintf("ground/%d", index), Since: v.now, Message: text})
 		}
 	}
 	return alerts

@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ const (
 const ReservedVolume = "known"
 
 // ErrFull is what Blobs.Put returns on a full disk.
-var ErrFull = errors.New("no space left on device")
+var ErrFull error = &fs.PathError{Op: "write", Path: "disk", Err: errors.New("no space left on device")}
 
 // Disk is a host's storage.
 type Disk struct {

@@ -77,6 +77,8 @@ func replicaNote(replica api.Replica) string {
 		return "its disk takes no writes"
 	case replica.Leader < 0:
 		return "knows no leader"
+	case replica.Deaf:
+		return "it does not hear a link that the others do"
 	case replica.Notice != "":
 		return replica.Notice
 	case replica.Short:

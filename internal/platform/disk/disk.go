@@ -1,6 +1,17 @@
 // Package disk is the seam between protocol logic and durable storage.
 package disk
 
+import (
+	"errors"
+	"io/fs"
+	"os"
+)
+
+// Failed reports whether an error is of this machine's storage, and not of a peer or of the input.
+func Failed(err error) bool {
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError))
+}
+
 // Reader reads ordered keys. The slices it hands out must not be changed, and
 // those given to visit are valid only during the call.
 type Reader interface {

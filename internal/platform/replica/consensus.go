@@ -24,6 +24,8 @@ const (
 	// A leader repeats its heartbeat this often while a working peer lags, and
 	// once more afterwards: Raft never resends a commit index in any other way.
 	nudgeAfter = 500 * time.Millisecond
+	// A stalled leader waits this long for peers on the same slow storage to say that they have stalled too.
+	stallNews = 250 * time.Millisecond
 )
 
 // consensus is the state around Raft.
@@ -82,6 +84,10 @@ func (g *Group) follow() {
 	}
 	alone := g.countPeers(func(p *peer) bool { return p.heard != nil && p.heard.Trusted }) == 0
 	replaceable := g.stalled && g.countPeers(g.useful) == len(g.peers)
+	if left := g.stalledAt + g.wall(stallNews) - g.loop.Elapsed(); replaceable && left > 0 {
+		replaceable = false
+		g.leave.Within(left)
+	}
 	if leader == g.index && (alone || replaceable) {
 		g.stopRaft()
 		g.startRaft()
@@ -118,6 +124,12 @@ func (g *Group) observe() {
 	g.reroute(now)
 	if now.lead != raft.None || g.stalled || g.countPeers(g.useful) == 0 {
 		g.campaigns = 0
+		g.cancelElection()
+		return
+	}
+	// However slow the disks, an election is not replaced while its votes are being written.
+	if g.votes > 0 || g.countPeers(func(p *peer) bool { return g.useful(p) && p.heard.Voting }) > 0 {
+		g.campaigns = max(g.campaigns, 1)
 		g.cancelElection()
 		return
 	}
@@ -243,7 +255,14 @@ func (g *Group) persist(m *raftpb.Message) {
 		g.deliver(m.GetResponses())
 		return
 	}
+	if voted {
+		g.votes++
+	}
 	g.sync(func() {
+		if voted {
+			g.votes--
+			g.campaigns = max(g.campaigns, 1)
+		}
 		if g.node == node {
 			g.deliver(m.GetResponses())
 		}

@@ -44,9 +44,11 @@ type Group struct {
 	joining
 	consensus
 	requests
+	ability
 
 	started, awake bool
 	syncs          int // under way
+	votes          int // of those, the ones that record a term or a vote
 	stall          *loop.Alarm
 	stalled        bool
 	stalledAt      time.Duration
@@ -74,6 +76,7 @@ func New(config Config) (*Group, error) {
 		}
 	}
 	g.durable = s.Identity
+	g.ability = newAbility(g)
 	g.proposer = g.loop.Rand().Uint64()
 	g.stall = loop.NewAlarm(g.loop, func() {
 		g.log.Warn("the disk accepts no writes; it may be full")
@@ -185,6 +188,7 @@ func (g *Group) step() {
 	g.awake = false
 	g.join()
 	g.follow()
+	g.giveWay()
 	g.submit()
 	g.advance()
 	g.announce()

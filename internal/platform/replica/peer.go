@@ -20,6 +20,9 @@ type report struct {
 	Leader  bool   `cbor:"6,keyasint,omitempty"`
 	Stalled bool   `cbor:"7,keyasint,omitempty"`
 	Reform  reform `cbor:"8,keyasint,omitempty"`
+	// Voting is set while it writes a term or a vote.
+	Voting  bool    `cbor:"9,keyasint,omitempty"`
+	Fitness fitness `cbor:"10,keyasint,omitzero"`
 }
 
 // message holds one of its fields, besides the version.
@@ -33,6 +36,8 @@ type message struct {
 	Part   *part    `cbor:"6,keyasint,omitempty"`
 	// Absent takes back the last report. Until the next, the sender counts as out of reach.
 	Absent bool `cbor:"7,keyasint,omitempty"`
+	// Heard is a neighbour of the site that the sender has just heard.
+	Heard uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // peer is what is known of another replica. Nothing in it outlives a session,
@@ -85,7 +90,7 @@ func (g *Group) send(to *peer, m message) {
 func (g *Group) report() report {
 	r := report{
 		Identity: g.durable, Term: g.store.Term, Last: g.store.last(),
-		Trusted: g.trusted, Stalled: g.stalled,
+		Trusted: g.trusted, Stalled: g.stalled, Voting: g.votes > 0, Fitness: g.fitness(),
 	}
 	if g.node != nil {
 		r.Run, r.Leader = g.run, g.route.leader() == g.index
@@ -160,15 +165,19 @@ func (h handler) Up(from lan.Peer) {
 	if p := h.find(from); p != nil {
 		p.up = true
 		h.g.send(p, message{Hello: true})
-		h.g.wake()
+	} else if from.Machine {
+		h.g.machines++
 	}
+	h.g.wake()
 }
 
 func (h handler) Down(from lan.Peer) {
 	if p := h.find(from); p != nil {
 		h.g.forget(p)
-		h.g.wake()
+	} else if from.Machine {
+		h.g.machines--
 	}
+	h.g.wake()
 }
 
 func (h handler) Receive(from lan.Peer, data []byte) {
@@ -196,6 +205,8 @@ func (h handler) Receive(from lan.Peer, data []byte) {
 		g.serve(p, *m.Ask)
 	case m.Part != nil:
 		g.receivePart(p, *m.Part)
+	case m.Heard != 0:
+		g.checkHearing(m.Heard)
 	}
 	g.wake()
 }
@@ -206,12 +217,16 @@ func (g *Group) hear(p *peer, r *report) {
 		g.takeUpReform(r.Reform)
 		p.party = p.party || r.Reform.Epoch != 0 && r.Reform.Epoch == g.reform.Epoch
 	}
+	voted := p.heard != nil && p.heard.Voting
 	p.heard = r
 	if r.Stalled {
 		p.serving = nil // or the log would grow for as long as it stalls
 	}
 	if resumed {
 		g.resume(p)
+	}
+	if voted { // its vote comes behind this report
+		g.campaigns = max(g.campaigns, 1)
 	}
 	g.heartbeat()
 }

@@ -1,6 +1,6 @@
 package replica
 
-// Trouble is why a replica cannot store entries and vote, as another sees it.
+// Trouble is why a replica cannot store entries and vote, or should not lead, as another sees it.
 type Trouble uint8
 
 // The troubles.
@@ -9,23 +9,43 @@ const (
 	OutOfReach
 	NotJoined
 	DiskStalled
+	// With these it still votes.
+	DiskFailing
+	Deaf
+	CutOffFromMachines
 )
+
+// Votes reports whether the replica still counts towards a majority.
+func (t Trouble) Votes() bool { return t == Sound || t >= DiskFailing }
+
+func (t Trouble) String() string {
+	return [...]string{
+		"", "it is out of the other replicas' reach", "it has not rejoined the other replicas", "its disk takes no writes",
+		"it could not store a release; its disk may be full", "it does not hear a link that the others do", "it reaches few of the machines that the others do",
+	}[t]
+}
 
 // TroubleOf is what this replica knows of any of the three, itself included.
 func (g *Group) TroubleOf(index int) Trouble {
-	if index == g.index {
-		if g.stalled {
-			return DiskStalled
+	stalled, fit := g.stalled, g.fitness()
+	if p := g.peer(index); p != nil {
+		switch {
+		case !p.up:
+			return OutOfReach
+		case !g.running(p):
+			return NotJoined
 		}
-		return Sound
+		stalled, fit = p.heard.Stalled, p.heard.Fitness
 	}
-	switch p := g.peer(index); {
-	case !p.up:
-		return OutOfReach
-	case !g.running(p):
-		return NotJoined
-	case p.heard.Stalled:
+	switch {
+	case stalled:
 		return DiskStalled
+	case fit.Deaf > 0:
+		return Deaf
+	case fit.Failing:
+		return DiskFailing
+	case fit.Known && fit.cutOff(g.mostMachines()):
+		return CutOffFromMachines
 	}
 	return Sound
 }

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/store"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/heaplimit"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
@@ -43,6 +44,7 @@ const (
 type Depot struct {
 	config Config
 	store  *store.Store
+	disk   *files.Watchdog
 	// memory is shared by all the patches that are being worked on.
 	memory *patch.Budget
 	// ctx ends at Close, which waits for workers.
@@ -75,7 +77,7 @@ type Depot struct {
 // Open loads or creates a depot.
 func Open(config Config) (*Depot, error) {
 	heaplimit.Start()
-	d := &Depot{config: config, memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
+	d := &Depot{config: config, disk: files.NewWatchdog(config.Dir), memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
 	var err error
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
 )
 
 // incomingDir holds archives while they are read. A start empties it.
@@ -17,6 +18,14 @@ const incomingDir = "incoming"
 // Receive stores the release in a whole archive, for a caller that cannot cut
 // it into chunks, and the one that derive makes of it. Both are then kept as an uploaded one is.
 func (g *Ground) Receive(ctx context.Context, archive io.Reader, derive release.Derive) (given, derived *release.Manifest, err error) {
+	both, err := files.Guard(g.disk, func() (both [2]*release.Manifest, err error) {
+		both[0], both[1], err = g.receive(ctx, archive, derive)
+		return both, err
+	})
+	return both[0], both[1], err
+}
+
+func (g *Ground) receive(ctx context.Context, archive io.Reader, derive release.Derive) (given, derived *release.Manifest, err error) {
 	// A zip is read from its end, so the archive cannot be read as it comes.
 	dir := filepath.Join(g.config.Dir, incomingDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -84,10 +84,14 @@ func (a *aboveFloor) Read(p []byte) (int, error) {
 
 // Uploads serves operators' uploads. Whoever mounts it must authenticate them.
 func (g *Ground) Uploads() http.Handler {
+	// This answers 503 when the request's context ends, so that the client goes to another replica.
+	uploads := http.TimeoutHandler(g.uploads, math.MaxInt64, "")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, stop := g.disk.Watch(r.Context())
+		defer stop()
 		if strings.HasSuffix(r.URL.Path, "/chunks") {
 			r.Body = io.NopCloser(&aboveFloor{Reader: r.Body, ground: g})
 		}
-		g.uploads.ServeHTTP(w, r)
+		uploads.ServeHTTP(w, r.WithContext(ctx))
 	})
 }

@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/loop"
+)
+
+// A leader does more than order the log: it stores releases, transmits, and
+// directs the machines. Each replica reports how well it could, and a leader gives
+// way to a fitter one. Only a difference counts, so what ails all three moves nothing.
+const (
+	// failureMemory is how long a failure to store counts, unless a success follows.
+	failureMemory = 10 * time.Minute
+	// A replica is deaf to a neighbour if it hears nothing from it between
+	// hearingBefore and hearingAfter around the word that another replica has.
+	hearingBefore, hearingAfter = 15 * time.Second, 3 * time.Second
+	// tellGap spaces that word, and deafMemory ends its effect. Both are fleet time.
+	tellGap, deafMemory = time.Minute, 12 * time.Hour
+	// reachSettles is longer than replicas differ in noticing that a machine has come or gone.
+	reachSettles = 10 * time.Second
+	// handOverPatience is how long proposals are refused for a successor to catch up.
+	handOverPatience = 2 * time.Second
+	// A replica that has given way does not again for a rest, which doubles between these.
+	firstRest, longestRest = 5 * time.Second, 10 * time.Minute
+)
+
+// fitness is what a replica reports of its ability to lead.
+type fitness struct {
+	// Known is false from a replica of the first level.
+	Known   bool `cbor:"1,keyasint,omitempty"`
+	Failing bool `cbor:"2,keyasint,omitempty"`
+	// Deaf counts neighbours, and Machines the agents in reach.
+	Deaf     int `cbor:"3,keyasint,omitempty"`
+	Machines int `cbor:"4,keyasint,omitempty"`
+}
+
+// cutOff reports whether a replica reaches under half as many machines as another does.
+func (f fitness) cutOff(most int) bool { return 2*f.Machines < most }
+
+func (f fitness) handicap(most int) int {
+	handicap := f.Deaf
+	for _, ails := range []bool{f.Failing, f.cutOff(most)} {
+		if ails {
+			handicap++
+		}
+	}
+	return handicap
+}
+
+// ability is what this replica has found out about itself. Times are the loop's Elapsed.
+type ability struct {
+	failingUntil time.Duration
+	machines     int
+	// heard, told and deafUntil are by neighbour.
+	heard, told, deafUntil map[uint64]time.Duration
+	lastLed                time.Duration
+
+	// outdone is set, with outdoneSince, while this replica leads and another is fitter.
+	outdone      bool
+	outdoneSince time.Duration
+	gaveWay      time.Duration
+	rest         time.Duration
+	reconsider   *loop.Alarm
+}
+
+func newAbility(g *Group) ability {
+	return ability{
+		heard: map[uint64]time.Duration{}, told: map[uint64]time.Duration{}, deafUntil: map[uint64]time.Duration{},
+		reconsider: loop.NewAlarm(g.loop, g.wake),
+	}
+}
+
+// NoteStored takes the outcome of storing something outside the log. An error
+// that is not the disk's says nothing.
+func (g *Group) NoteStored(err error) {
+	switch {
+	case disk.Failed(err):
+		g.failingUntil = g.loop.Elapsed() + g.wall(failureMemory)
+		g.wake()
+	case err == nil && g.failingUntil != 0:
+		g.failingUntil = 0
+		g.wake()
+	}
+}
+
+// NoteHeard says that a bundle has come from a neighbour. The radio gives each to
+// all three replicas, and a gateway only to the leader, so only followers tell of it.
+func (g *Group) NoteHeard(neighbour uint64) {
+	now := g.loop.Elapsed()
+	if g.heard[neighbour] = now; g.deafUntil[neighbour] != 0 {
+		delete(g.deafUntil, neighbour)
+		g.wake()
+	}
+	told, ever := g.told[neighbour]
+	if g.route.leader() == g.index || now-g.lastLed < g.wall(hearingAfter) || ever && now-told < tellGap {
+		return
+	}
+	g.told[neighbour] = now
+	for _, p := range g.peers {
+		if p.heard != nil && p.heard.Fitness.Known {
+			g.send(p, message{Heard: neighbour})
+		}
+	}
+}
+
+// checkHearing acts on word that another replica has heard a neighbour.
+func (g *Group) checkHearing(neighbour uint64) {
+	from := g.loop.Elapsed() - g.wall(hearingBefore)
+	if g.heard[neighbour] >= from {
+		return
+	}
+	g.loop.After(g.wall(hearingAfter), func() {
+		if g.heard[neighbour] < from {
+			g.deafUntil[neighbour] = g.loop.Elapsed() + deafMemory
+			g.wake()
+		}
+	})
+}
+
+// forgetTroubles ends what is too old to count, and wakes for the next.
+func (g *Group) forgetTroubles() {
+	now := g.loop.Elapsed()
+	maps.DeleteFunc(g.deafUntil, func(_ uint64, until time.Duration) bool { return until <= now })
+	if g.failingUntil <= now {
+		g.failingUntil = 0
+	}
+	next := g.failingUntil
+	for _, until := range g.deafUntil {
+		next = min(cmp.Or(next, until), until)
+	}
+	if next != 0 {
+		g.reconsider.Within(next - now)
+	}
+}
+
+func (g *Group) fitness() fitness {
+	return fitness{Known: true, Failing: g.failingUntil != 0, Deaf: len(g.deafUntil), Machines: g.machines}
+}
+
+func (g *Group) mostMachines() int {
+	most := g.machines
+	for _, p := range g.peers {
+		if p.heard != nil {
+			most = max(most, p.heard.Fitness.Machines)
+		}
+	}
+	return most
+}
+
+// fitter finds the peer that would lead best, if that is better than this replica does.
+func (g *Group) fitter() (best *peer) {
+	bar, most := g.fitness(), g.mostMachines()
+	for _, p := range g.peers {
+		if !g.useful(p) || !p.heard.Fitness.Known {
+			continue
+		}
+		if f := p.heard.Fitness; cmp.Or(f.handicap(most)-bar.handicap(most), bar.Machines-f.Machines) < 0 {
+			best, bar = p, f
+		}
+	}
+	return best
+}
+
+// giveWay hands the lead to a fitter replica.
+func (g *Group) giveWay() {
+	g.forgetTroubles()
+	now := g.loop.Elapsed()
+	var successor *peer
+	if g.node != nil && g.route.leader() == g.index {
+		g.lastLed, successor = now, g.fitter()
+	}
+	if outdone := successor != nil; outdone != g.outdone {
+		g.outdone, g.outdoneSince = outdone, now
+	}
+	if successor == nil {
+		return
+	}
+	due, own := g.gaveWay+g.rest, g.fitness()
+	if !own.Failing && own.Deaf == 0 {
+		due = max(due, g.outdoneSince+g.wall(reachSettles))
+	}
+	if now < due {
+		g.reconsider.Within(due - now)
+		return
+	}
+	if now-g.gaveWay > 2*g.wall(longestRest) {
+		g.rest = 0
+	}
+	g.gaveWay, g.rest = now, min(max(2*g.rest, g.wall(firstRest)), g.wall(longestRest))
+	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "deafTo", own.Deaf, "machines", own.Machines)
+	node := g.node
+	node.TransferLeader(raftID(successor.index))
+	// With no ticks Raft never gives a transfer up, unless it is told to pass the lead to itself.
+	g.loop.After(g.wall(handOverPatience), func() {
+		if g.node == node && node.BasicStatus().LeadTransferee != raft.None {
+			node.TransferLeader(raftID(g.index))
+		}
+		g.wake()
+	})
+}

@@ -1,0 +1,89 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+)
+
+func (s *site) expectLeader(want *member, why string) {
+	s.t.Helper()
+	if s.Run(time.Minute); s.leader() != want {
+		s.t.Fatalf("%s, %v leads and not %v", why, s.leader().Host, want.Host)
+	}
+	s.put(want, "k=+")
+}
+
+func TestALeaderThatCannotStoreGivesWayToOneThatCan(t *testing.T) {
+	s := runningSite(t, 1)
+	leader, alsoFull, sound := s.roles()
+	index := leader.Status().Leader
+	leader.NoteStored(errors.New("no peer has it"))
+	s.expectLeader(leader, "after an error that was not the disk's")
+
+	alsoFull.NoteStored(world.ErrFull)
+	s.Run(time.Second)
+	leader.NoteStored(world.ErrFull)
+	s.expectLeader(sound, "with two full disks")
+	if got := sound.TroubleOf(index); got != replica.DiskFailing {
+		t.Errorf("the old leader's trouble is %q", got)
+	}
+	sound.NoteStored(world.ErrFull)
+	s.expectLeader(sound, "with three full disks")
+	leader.NoteStored(nil)
+	s.expectLeader(leader, "once one has room")
+	s.Run(time.Hour)
+	s.converge()
+}
+
+func TestALeaderGoesOnIfItsSuccessorFails(t *testing.T) {
+	s := runningSite(t, 1)
+	leader, alsoFull, successor := s.roles()
+	alsoFull.NoteStored(world.ErrFull)
+	s.Run(time.Second)
+	successor.Partition()
+	leader.NoteStored(world.ErrFull)
+	s.expectLeader(leader, "with the only fitter replica cut off")
+}
+
+func TestALeaderThatIsDeafToALinkGivesWay(t *testing.T) {
+	s := runningSite(t, 1)
+	s.Run(time.Hour)
+	leader, alsoDeaf, hears := s.roles()
+	for _, m := range s.members {
+		m.NoteHeard(7)
+	}
+	s.Run(time.Hour)
+	leader.NoteHeard(8) // through a gateway
+	s.expectLeader(leader, "while it hears all")
+	index := leader.Status().Leader
+
+	hears.NoteHeard(7)
+	s.expectLeader(hears, "when only one hears")
+	if got := alsoDeaf.TroubleOf(index); got != replica.Deaf {
+		t.Errorf("the old leader's trouble is %q", got)
+	}
+	leader.NoteHeard(7)
+	if s.Run(time.Second); hears.TroubleOf(index) != replica.Sound {
+		t.Errorf("once it hears again, its trouble is %q", hears.TroubleOf(index))
+	}
+}
+
+func TestALeaderThatReachesFewerMachinesGivesWay(t *testing.T) {
+	s := runningSite(t, 1)
+	leader, _, reaches := s.roles()
+	reaches.Sessions().Up(lan.Machine(0))
+	s.Run(5 * time.Second)
+	reaches.Sessions().Down(lan.Machine(0))
+	s.expectLeader(leader, "after a machine that died was noticed late")
+	index := leader.Status().Leader
+	reaches.Sessions().Up(lan.Machine(0))
+	s.expectLeader(reaches, "when only one reaches the machine")
+	if got := reaches.TroubleOf(index); got != replica.CutOffFromMachines {
+		t.Errorf("the old leader's trouble is %q", got)
+	}
+}
