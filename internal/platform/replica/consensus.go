@@ -24,8 +24,6 @@ const (
 	// A leader repeats its heartbeat this often while a working peer lags, and
 	// once more afterwards: Raft never resends a commit index in any other way.
 	nudgeAfter = 500 * time.Millisecond
-	// A stalled leader waits this long for peers on the same slow storage to say that they have stalled too.
-	stallNews = 250 * time.Millisecond
 )
 
 // consensus is the state around Raft.
@@ -84,7 +82,8 @@ func (g *Group) follow() {
 	}
 	alone := g.countPeers(func(p *peer) bool { return p.heard != nil && p.heard.Trusted }) == 0
 	replaceable := g.stalled && g.countPeers(g.useful) == len(g.peers)
-	if left := g.stalledAt + g.wall(stallNews) - g.loop.Elapsed(); replaceable && left > 0 {
+	// Peers whose disks are slow too would stall in their turn, and pass the lead on for ever.
+	if left := g.stalledAt + g.wall(reformPatience) - g.loop.Elapsed(); replaceable && left > 0 && g.countPeers(isLate) > 0 {
 		replaceable = false
 		g.leave.Within(left)
 	}
@@ -94,6 +93,8 @@ func (g *Group) follow() {
 	}
 	g.observe()
 }
+
+func isLate(p *peer) bool { return p.heard.Late }
 
 // lose forgets p if it was the leader.
 func (g *Group) lose(p *peer) {

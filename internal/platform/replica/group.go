@@ -50,7 +50,7 @@ type Group struct {
 	syncs          int // under way
 	votes          int // of those, the ones that record a term or a vote
 	stall          *loop.Alarm
-	stalled        bool
+	stalled, late  bool
 	stalledAt      time.Duration
 	// slow is set if the disk's last stall ended by itself within reformPatience.
 	slow  bool
@@ -215,12 +215,13 @@ func (g *Group) notify() {
 // sync is KV.Sync, watched for a stall.
 func (g *Group) sync(done func()) {
 	g.syncs++
+	began := g.loop.Elapsed()
 	g.stall.Within(g.wall(stallAfter))
 	g.kv.Sync(func() {
 		if g.stalled {
 			g.slow = g.loop.Elapsed()-g.stalledAt < g.wall(reformPatience)
 		}
-		g.stalled = false
+		g.stalled, g.late = false, g.loop.Elapsed()-began >= g.wall(stallAfter)
 		g.stall.Stop()
 		if g.syncs--; g.syncs > 0 {
 			g.stall.Within(g.wall(stallAfter))

@@ -23,6 +23,8 @@ type report struct {
 	// Voting is set while it writes a term or a vote.
 	Voting  bool    `cbor:"9,keyasint,omitempty"`
 	Fitness fitness `cbor:"10,keyasint,omitzero"`
+	// Late is set if its last sync stalled before it ended.
+	Late bool `cbor:"11,keyasint,omitempty"`
 }
 
 // message holds one of its fields, besides the version.
@@ -90,7 +92,7 @@ func (g *Group) send(to *peer, m message) {
 func (g *Group) report() report {
 	r := report{
 		Identity: g.durable, Term: g.store.Term, Last: g.store.last(),
-		Trusted: g.trusted, Stalled: g.stalled, Voting: g.votes > 0, Fitness: g.fitness(),
+		Trusted: g.trusted, Stalled: g.stalled, Late: g.late, Voting: g.votes > 0, Fitness: g.fitness(),
 	}
 	if g.node != nil {
 		r.Run, r.Leader = g.run, g.route.leader() == g.index
