@@ -21,6 +21,9 @@ const (
 	// retryGap is the wall time between attempts after a failure that may
 	// pass, such as a full disk.
 	retryGap = 5 * time.Second
+	// scratchAttempts gives other patches time to free their temporary space, and
+	// other controllers time to build the release, before whole chunks are asked for.
+	scratchAttempts = 3
 )
 
 // Intake applies each patch of the cluster's shipment once its pieces and its
@@ -52,6 +55,11 @@ type rest struct {
 	until    time.Duration
 	failures int
 	rejected bool
+}
+
+// hopeless reports whether the last failure shows that the patch will not apply here.
+func (r rest) hopeless(err error) bool {
+	return errors.Is(err, depot.ErrBadPatch) || errors.Is(err, depot.ErrNoScratch) && r.failures >= scratchAttempts
 }
 
 // New starts an intake, which calls changed when Needed has changed.
@@ -194,7 +202,7 @@ func (in *Intake) apply(patch message.Patch) {
 		if err != nil {
 			in.loop.Log().Warn("a patch did not apply", "patch", patch.ID.Short(), "error", err)
 			in.node.Recheck(patch.ID)
-			if _, whole := in.node.Received(patch.ID); whole && errors.Is(err, depot.ErrBadPatch) {
+			if _, whole := in.node.Received(patch.ID); whole && resting.hopeless(err) {
 				resting.rejected = true
 				in.node.Reject(patch.ID)
 			}

@@ -181,6 +181,10 @@ func (read PieceReader) Decrypted(key message.PatchKey) PieceReader {
 // although its pieces and bases are whole.
 var ErrBadPatch = errors.New("the patch does not apply")
 
+// ErrNoScratch is returned by Apply if a disk that has room was filled by what the
+// patch inflates on the way. No quota counts that, and whole chunks need none.
+var ErrNoScratch = errors.New("the patch needs more temporary space than the disk has")
+
 // Cluster is a controller's depot.
 type Cluster interface {
 	Depot

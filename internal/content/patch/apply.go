@@ -38,6 +38,10 @@ type ApplyOptions struct {
 // The patch may be hostile. The result matches Header.Target, which guards
 // against accidents only: a caller that knows the whole id must compare it.
 func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, source release.Source, sink release.Sink, o ApplyOptions) (*release.Manifest, error) {
+	return offheap.Guarding(func() (*release.Manifest, error) { return applyPatch(ctx, patch, held, source, sink, o) })
+}
+
+func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, source release.Source, sink release.Sink, o ApplyOptions) (*release.Manifest, error) {
 	r := bufio.NewReader(patch)
 	header, err := ReadHeader(r)
 	if err != nil {

@@ -41,6 +41,10 @@ type MakeOptions struct {
 // needs, Base first. source must serve the chunks of all of them. The bytes
 // written depend on the releases and the effort alone.
 func Make(ctx context.Context, w io.Writer, target *release.Manifest, source release.Source, o MakeOptions) ([]*release.Manifest, error) {
+	return offheap.Guarding(func() ([]*release.Manifest, error) { return makePatch(ctx, w, target, source, o) })
+}
+
+func makePatch(ctx context.Context, w io.Writer, target *release.Manifest, source release.Source, o MakeOptions) ([]*release.Manifest, error) {
 	if o.Effort.hurried() {
 		o.Related, o.Others = nil, slices.Concat(o.Related, o.Others)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,8 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/store"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/message"
 )
 
@@ -94,10 +95,24 @@ func (d *Depot) unpack(patch message.Patch, baseIDs []digest.Sum, read depot.Pie
 		return nil, fmt.Errorf("%w: it gives release %s, not %s", depot.ErrBadPatch, target.ID().Short(), patch.Target)
 	case err != nil && pieces.lost.Load():
 		return nil, errLostPiece
-	case err != nil && !isDamage(err) && d.ctx.Err() == nil && !errors.As(err, new(*fs.PathError)):
-		return nil, fmt.Errorf("%w: %w", depot.ErrBadPatch, err)
+	case err != nil && d.ctx.Err() == nil:
+		return nil, classify(err, d.Room())
 	}
 	return target, err
+}
+
+// someRoom, if it is free again once a patch has failed, was taken by its temporary files.
+const someRoom = 4 << 20
+
+// classify says whether a patch's failure is its own, given the room that it left.
+func classify(err error, after depot.Room) error {
+	switch {
+	case files.IsFull(err) && after.Free >= someRoom:
+		return fmt.Errorf("%w: %w", depot.ErrNoScratch, err)
+	case files.IsFull(err), isDamage(err), disk.Failed(err):
+		return err
+	}
+	return fmt.Errorf("%w: %w", depot.ErrBadPatch, err)
 }
 
 func isDamage(err error) bool {

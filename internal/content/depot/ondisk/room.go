@@ -15,9 +15,9 @@ import (
 )
 
 // Room implements depot.Ground. It may be called off the loop.
-func (g *Ground) Room() depot.Room {
+func (d *Depot) Room() depot.Room {
 	var usage syscall.Statfs_t
-	if syscall.Statfs(g.config.Dir, &usage) != nil || usage.Blocks == 0 {
+	if syscall.Statfs(d.config.Dir, &usage) != nil || usage.Blocks == 0 {
 		return depot.Room{Free: math.MaxInt64 / 2}
 	}
 	return depot.Room{Free: int64(usage.Bavail) * usage.Bsize, Size: int64(usage.Blocks) * usage.Bsize}

@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/release"
 )
 
@@ -37,7 +38,7 @@ const Least = 100
 // Patch guesses the length of the patch from base, which may be nil, to target, and which files cost the most.
 func Patch(ctx context.Context, target, base *release.Manifest, source release.Source) (bytes int64, dearest []patch.Cost, err error) {
 	s := newSurvey(target, base, source)
-	if err := s.run(ctx); err != nil {
+	if err := offheap.Guard(func() error { return s.run(ctx) }); err != nil {
 		return 0, nil, err
 	}
 	bytes = Least + perFile*int64(s.changedFiles)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/release"
 )
 
@@ -82,7 +83,7 @@ func align(ctx context.Context, places []*place, chunks []release.Chunk, source 
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range stripes {
 		stripes[i] = make([]fit, len(places))
-		group.Go(func() (err error) {
+		group.Go(offheap.Guarded(func() (err error) {
 			var data []byte
 			for _, chunk := range chunks[i*len(chunks)/workers : (i+1)*len(chunks)/workers] {
 				if data, err = source.Append(data[:0], chunk); err != nil || ctx.Err() != nil {
@@ -91,7 +92,7 @@ func align(ctx context.Context, places []*place, chunks []release.Chunk, source 
 				table.search(data, places, stripes[i])
 			}
 			return nil
-		})
+		}))
 	}
 	err := group.Wait()
 	for _, fits := range stripes {

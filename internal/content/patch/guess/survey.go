@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/floats"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/release"
 )
 
@@ -100,13 +101,13 @@ func (s *survey) sample() error {
 			if f == nil {
 				f = &file{path: c.Path}
 				s.files = append(s.files, f)
-				group.Go(func() error { return s.sniff(f, c.Chunks[0]) })
+				group.Go(offheap.Guarded(func() error { return s.sniff(f, c.Chunks[0]) }))
 			}
 			taken := make([]place, len(offsets))
 			for i := range taken {
 				taken[i].file, s.places = f, append(s.places, &taken[i])
 			}
-			group.Go(func() error { return s.take(taken, chunk, offsets) })
+			group.Go(offheap.Guarded(func() error { return s.take(taken, chunk, offsets) }))
 		}
 	}
 	return group.Wait()

@@ -16,7 +16,7 @@ var errFault = errors.New("a temporary file could not be read or written")
 
 // Guard runs work that allocates here or touches what Spill returned, and turns a failure of either into an error.
 //
-// It does the same with a runtime error. The work reads anyone's files, and a mistake in it would
+// It does the same with any other panic. The work reads anyone's files, and a mistake in it would
 // otherwise end each replica in turn, as each took up the same build. After an error, whole chunks are sent.
 func Guard(work func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -27,13 +27,20 @@ func Guard(work func() error) (err error) {
 			err = cause.error
 		case interface{ Addr() uintptr }:
 			err = errFault
-		case runtime.Error:
-			err = fmt.Errorf("a bug in a coder: %w\n%s", cause, debug.Stack())
 		default:
-			panic(cause)
+			err = fmt.Errorf("a bug in a coder: %v\n%s", cause, debug.Stack())
 		}
 	}()
 	return work()
+}
+
+// Guarding is Guard for work that has a result.
+func Guarding[T any](work func() (T, error)) (result T, err error) {
+	err = Guard(func() (err error) {
+		result, err = work()
+		return err
+	})
+	return result, err
 }
 
 // Each calls work for 0 to n-1, on all cores. It passes a failure on to the caller's Guard.
