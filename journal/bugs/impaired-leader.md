@@ -1,0 +1,11 @@
+# An impaired leader led for ever
+
+**Showed.** A leader with a full disk, no radio or no way to the machines stopped all delivery, and was called healthy (`ground-delivers-past-a-leader-whose-disk-is-full`, `one-nearly-full-leader-stops-nothing`, `ground-passes-a-leader-cut-off-from-the-links`, `cluster-upgrades-past-a-leader-whose-disk-is-full`, `cluster-passes-a-leader-cut-off-from-its-machines`). An upload to a replica whose disk hung never ended (`deploy-passes-a-replica-whose-disk-hangs`).
+
+**Cause.** A leader gave way only when its log stalled, and a ballast keeps the log going on a full disk.
+
+**Fix.** Each replica reports whether it failed to store a release, a patch or a piece, how many neighbours it does not hear that a follower does, and how many machines it reaches. A leader hands over to a fitter replica with Raft's transfer. Only a difference counts, and the rest between hand-overs doubles, so a fault of all three moves nothing for long. Alerts, `replicas` and a cluster's problems name the member. A request that writes probes the disk once it has run for two seconds, and is answered 503 if the probe hangs.
+
+**Cost.** A follower sends a small message at most once a minute for each neighbour that it hears. A hand-over is a change of leader: requests under way are repeated.
+
+**Tests.** `fitness_test.go` in `platform/replica`, and `TestAnUploadToADiskThatHangsIsTurnedAway`.
