@@ -13,8 +13,8 @@ import (
 	"lodestar/internal/content/patch/delta"
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/floats"
-	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
 )
 
