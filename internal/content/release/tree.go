@@ -31,9 +31,11 @@ func (n *node) values() []Chunk {
 // earlier one of the same name.
 type tree struct {
 	nodes map[string]*node
-	// size and count include what was replaced, so that they bound the work.
+	// size, count and names include what was replaced, so that they bound the work.
 	size  int64
 	count int
+	// names is the bytes of all paths and links.
+	names int
 }
 
 func newTree() *tree { return &tree{nodes: map[string]*node{}} }
@@ -50,7 +52,11 @@ func (t *tree) add(name string, mode fs.FileMode, size int64, target string) (*n
 	case fs.ModeDir:
 		n.kind = Dir
 	case fs.ModeSymlink:
-		n.kind, n.mode, n.link = Symlink, 0, target
+		if len(target) > MaxPath {
+			return nil, invalid("the link %.60q has a target longer than the limit of %d bytes", name, MaxPath)
+		}
+		t.names += len(target)
+		n.kind, n.mode, n.link = Symlink, 0, strings.Clone(target)
 	default:
 		return nil, invalid("%q is a device, pipe or socket, which a release cannot hold", name)
 	}
@@ -72,7 +78,8 @@ func (t *tree) link(name, target string) error {
 
 func (t *tree) set(name string, n *node) error {
 	name, err := cleanPath(name)
-	switch {
+	// A name may be a slice of its entry's whole header, which must not be kept.
+	switch name = strings.Clone(name); {
 	case err != nil:
 		return err
 	case name == "." && n.kind != Dir:
@@ -80,12 +87,16 @@ func (t *tree) set(name string, n *node) error {
 	case name != ".":
 		t.nodes[name] = n
 	}
-	if t.count++; t.count > MaxEntries {
-		return errTooMany
-	}
+	t.count, t.names = t.count+1, t.names+len(name)
 	for dir := path.Dir(name); dir != "." && t.nodes[dir] == nil; dir = path.Dir(dir) {
 		t.nodes[dir] = &node{kind: Dir, mode: 0o755}
-		t.count++
+		t.count, t.names = t.count+1, t.names+len(dir)
+	}
+	switch {
+	case t.count > MaxEntries:
+		return errTooMany
+	case t.names > MaxManifest:
+		return invalid("its paths and links take more than the limit of %d MiB", MaxManifest>>20)
 	}
 	return nil
 }
