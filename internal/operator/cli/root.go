@@ -35,16 +35,20 @@ func registerLab(build constructor) { labCommands = append(labCommands, build) }
 
 // Run executes one command line, and prints its error if it has one.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) exit.Code {
-	root := newRoot(&terminal{in: stdin, out: stdout, err: stderr, format: formatText})
+	out := &output{Writer: stdout}
+	root := newRoot(&terminal{in: stdin, out: out, err: stderr, format: formatText})
 	root.SetArgs(args)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
+	root.SetOut(out)
 	root.SetErr(stderr)
 
 	// Any error from before a command's own work begins is one of usage.
 	began := false
 	prepare(root, &began)
 	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		began, err = true, out.lost()
+	}
 	if err == nil {
 		return exit.Done
 	}

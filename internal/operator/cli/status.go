@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +35,12 @@ func newStatus(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(rows) == 0 && query.App != "" {
+			// A list that is empty must not pass for the status of a mistyped name.
+			if _, err := client.History(cmd.Context(), query.App, api.Page{Limit: 1}); err != nil {
+				return err
+			}
+		}
 		if len(rows) == 0 && !term.json() {
 			fmt.Fprintln(term.err, "Nothing that matches has been deployed.")
 			return nil
@@ -67,7 +72,7 @@ func watchStatus(ctx context.Context, term *terminal, client *api.Client, query 
 		case len(news) == 0:
 			return nil
 		case term.json():
-			return json.NewEncoder(term.out).Encode(news)
+			return term.printJSON(news, "")
 		}
 		fmt.Fprintln(term.out, stamp(update.Now))
 		printStatus(term, news)
