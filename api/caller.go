@@ -105,6 +105,11 @@ func (c Caller) May(role Role, app, cluster string) bool {
 	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.covers(role, app, cluster) })
 }
 
+// MayAll reports whether the caller has a role over every app on a cluster.
+func (c Caller) MayAll(role Role, cluster string) bool {
+	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return len(g.Apps) == 0 && g.covers(role, "", cluster) })
+}
+
 // Check refuses a caller who lacks a role over an app on any of the clusters.
 func (c Caller) Check(role Role, app string, clusters []string) *Error {
 	for _, cluster := range clusters {

@@ -42,6 +42,7 @@ func (s Submission) Validate() error {
 		{s.Version != "" && s.Action != Deploy, "only a deploy names a version"},
 		{(s.To != 0 || s.LastGood) && s.Action != Rollback, "only a rollback names what to return to"},
 		{s.To != 0 && s.LastGood, "a rollback returns to a generation or to the last good release, not to both"},
+		{s.Spec.Runtime == spec.Self && s.App != spec.SelfApp, fmt.Sprintf("the runtime %s is only for the app %s", spec.Self, spec.SelfApp)},
 		{s.Purge && s.Action != Remove, "only a removal can purge"},
 		{s.Waves != nil && (len(s.Waves.First) == 0 || s.Waves.Tolerate < 0), "waves need a first wave, and a tolerance of 0 or more"},
 	} {

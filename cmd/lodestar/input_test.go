@@ -111,7 +111,12 @@ func TestNoRequestStopsAReplicaOrALaterRead(t *testing.T) {
 			must(0, json.Unmarshal(must(json.Marshal(sound[path])), &body))
 			for _, parameter := range op.Parameters {
 				for _, value := range described.odd(parameter.Schema, nil) {
-					query := url.Values{"app": {"hello"}, "cluster": {"mars"}, "name": {"bo"}}
+					query := url.Values{}
+					for _, other := range op.Parameters {
+						if value, ok := map[string]string{"app": "hello", "cluster": "mars", "name": "bo"}[other.Name]; ok {
+							query.Set(other.Name, value)
+						}
+					}
 					query.Set(parameter.Name, strings.Trim(fmt.Sprint(value), "[]"))
 					try(method, path, query, body)
 				}

@@ -62,6 +62,8 @@ type Config struct {
 	CheckPeers func(level.Level) error
 	// Open, if set, blocks, and gives the files of a release in the Depot.
 	Open func(digest.Sum) (*release.Manifest, release.Source, error)
+	// Uploaded, if set, blocks, and reports whether an operator has shown that it has a release's files.
+	Uploaded func(by string, release digest.Sum) bool
 }
 
 // Keys is the part of a keys.Ring that the ground uses.

@@ -1,12 +1,17 @@
 package ground
 
 import (
+	"maps"
+	"slices"
+
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/spec"
 )
 
-// resolve gives each target of a deploy its own values, and seals the secrets
-// to it, so that the log never holds them in the clear. It returns nil if one
+// resolve gives each target of a deploy its own values. It returns nil if one
 // spec serves all. A privileged spec is tied to the targets that were checked for it.
 func (g *Ground) resolve(submission api.Submission, clusters []string) (map[string]spec.App, error) {
 	if len(submission.Spec.Overrides)+len(submission.Secrets) == 0 && submission.Spec.Privilege() == "" {
@@ -15,27 +20,53 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 	if refusal := g.checkConfirmed(); refusal != nil && len(submission.Secrets) > 0 {
 		return nil, refusal
 	}
-	fleet := g.ledger.Fleet()
 	if refusal := g.checkOverrides(submission); refusal != nil {
 		return nil, refusal
 	}
 	specs := map[string]spec.App{}
 	for _, name := range clusters {
-		cluster, _ := fleet.Cluster(name)
-		app := submission.Spec.For(name, cluster.Labels)
-		if len(submission.Secrets) > 0 {
-			var err error
-			app.Sealed, err = submission.Secrets.Seal(submission.App, func(label string, secret []byte) ([]byte, error) {
-				return g.config.Keys.Seal(cluster.Node, label, secret)
-			})
-			if err != nil {
-				// The charter that names a new cluster has not reached this replica.
-				return nil, api.Errorf(api.Unavailable, "%s: %v", name, err)
-			}
-		}
-		specs[name] = app
+		cluster, _ := g.ledger.Fleet().Cluster(name)
+		specs[name] = submission.Spec.For(name, cluster.Labels)
 	}
 	return specs, nil
+}
+
+// sealOverhead is the least that sealing adds to a secret.
+const sealOverhead = 48
+
+// seal seals a deploy's secrets to each target, so that the log never holds them
+// in the clear. That takes a key exchange for each secret and target, and so is done off the loop.
+func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
+	submission, size := submit.Submission, 0
+	for name, value := range submission.Secrets {
+		size += (len(name) + len(value) + sealOverhead) * len(submit.Specs)
+	}
+	if size == 0 {
+		done(submit, nil)
+		return
+	}
+	if size > replica.MaxCommand {
+		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets take more than the limit of %d MiB; deploy to fewer at a time", len(submit.Specs), replica.MaxCommand>>20))
+		return
+	}
+	names, nodes := slices.Sorted(maps.Keys(submit.Specs)), map[string]contact.Node{}
+	for _, name := range names {
+		nodes[name] = g.ledger.Fleet().Node(name)
+	}
+	var failure error
+	g.loop.Go(func() {
+		for _, name := range names {
+			app := submit.Specs[name]
+			app.Sealed, failure = submission.Secrets.Seal(submission.App, func(label string, secret []byte) ([]byte, error) {
+				return g.config.Keys.Seal(nodes[name], label, secret)
+			})
+			if submit.Specs[name] = app; failure != nil {
+				// The charter that names a new cluster has not reached this replica.
+				failure = api.Errorf(api.Unavailable, "%s: %v", name, failure)
+				return
+			}
+		}
+	}, func() { done(submit, failure) })
 }
 
 func (g *Ground) checkOverrides(submission api.Submission) *api.Error {

@@ -23,7 +23,11 @@ func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(
 }
 
 func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
-	g.consider(caller, submission, request, done, func(submit ledger.Submit) {
+	g.consider(caller, submission, request, done, func(submit ledger.Submit, foreign []digest.Sum) {
+		if len(foreign) > 0 {
+			done(api.Saved{}, api.Errorf(api.Incomplete, "release %s is neither one that %s has uploaded nor one of an app that it may deploy; upload it first", foreign[0].Short(), caller.Name))
+			return
+		}
 		if refusal := g.checkRoom(submission, 0); refusal != nil && submit.Refused == nil {
 			submit.Refused = refusal
 			for _, release := range submission.AllReleases() {
@@ -63,7 +67,7 @@ func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, er
 
 func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request, done func(api.Saved, error)) {
 	submission := trial.Submission
-	g.consider(caller, submission, request, done, func(submit ledger.Submit) {
+	g.consider(caller, submission, request, done, func(submit ledger.Submit, foreign []digest.Sum) {
 		submit.Refused = cmp.Or(submit.Refused, g.checkRoom(submission, min(max(trial.Missing, 0), release.MaxSize)))
 		quote := func(submit ledger.Submit, err error) {
 			if err != nil {
@@ -85,7 +89,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 		}
 		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing}}, trial.Further...)
 		inTurn(submit, submit.Submission.AllReleases(), quote, func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
-			if submission.Action == api.Deploy && g.config.Depot.Has(id) {
+			if submission.Action == api.Deploy && submit.Refused == nil && !slices.Contains(foreign, id) && g.config.Depot.Has(id) {
 				g.measure(submit, id, done)
 				return
 			}
@@ -110,8 +114,8 @@ func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit
 }
 
 // consider answers a submission that is malformed or a retry, and otherwise
-// prepares it for the ledger.
-func (g *Ground) consider(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error), next func(ledger.Submit)) {
+// prepares it for the ledger, and finds its foreign releases.
+func (g *Ground) consider(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error), next func(ledger.Submit, []digest.Sum)) {
 	if err := submission.Validate(); err != nil {
 		g.loop.Post(func() { done(api.Saved{}, err) })
 		return
@@ -139,7 +143,10 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		submit.Refused = cmp.Or(
 			caller.Check(api.Deployer, submission.App, clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
 			g.ledger.CheckLevels(submission, clusters), g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
-		if submit.Specs, err = g.resolve(submission, clusters); err != nil {
+		if submit.Refused == nil {
+			submit.Specs, err = g.resolve(submission, clusters)
+		}
+		if err != nil {
 			done(api.Saved{}, err)
 			return
 		}
@@ -155,13 +162,20 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			}
 		}
 		submit.Hearing = g.hearing(submit, clusters)
-		g.admit(submit, clusters, func(submit ledger.Submit, err error) {
-			if err != nil {
-				done(api.Saved{}, err)
-				return
+		then := func(step func(ledger.Submit)) func(ledger.Submit, error) {
+			return func(submit ledger.Submit, err error) {
+				if err != nil {
+					done(api.Saved{}, err)
+					return
+				}
+				step(submit)
 			}
-			next(submit)
-		})
+		}
+		g.admit(submit, clusters, then(func(submit ledger.Submit) {
+			g.seal(submit, then(func(submit ledger.Submit) {
+				g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
+			}))
+		}))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/operator/console"
+	"lodestar/internal/protocol/keys"
 )
 
 // serveAPI serves operators, and serves the site its routes, with those by which
@@ -22,6 +23,7 @@ func (p *process) serveAPI(parts server.Config, site *http.ServeMux) error {
 	own := front.Named(p.Index, operators)
 	site.Handle("/v1/", own)
 	site.HandleFunc("GET "+server.VerdictPath, operators.ServeVerdict)
+	site.Handle("GET "+server.UploaderPath, parts.Uploaders)
 	if err := p.serveContent(site); err != nil {
 		return err
 	}
@@ -32,4 +34,15 @@ func (p *process) serveAPI(parts server.Config, site *http.ServeMux) error {
 	// Operators prove themselves by token, not by certificate.
 	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
 	return p.serve(p.Listen.Plus(config.APIPort), public, front.Compress(console.Handler(routed)))
+}
+
+// forReplicas refuses a site's machines, whose keys lie beside its apps.
+func forReplicas(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if peer, err := keys.PeerOf(*r.TLS); err != nil || peer.Machine {
+			http.Error(w, "only a controller may ask this", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }

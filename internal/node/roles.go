@@ -94,10 +94,11 @@ func (p *process) startGround(ctx context.Context) error {
 	for _, address := range p.Replicas {
 		addresses = append(addresses, address.String())
 	}
-	group := p.group(ctx)
+	group, peers := p.group(ctx), server.Peers{Client: p.siteClient(), URLs: slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)}
+	uploaders := &server.Uploaders{Peers: peers}
 	g, err := ground.New(ground.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node,
-		Open: depot.Files, History: installed.History, Addresses: addresses,
+		Open: depot.Files, Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: group.Check,
 	})
@@ -116,9 +117,9 @@ func (p *process) startGround(ctx context.Context) error {
 		r.addDepot(depot)
 		r.addFleet(g)
 	})
-	alerts, peers := alerter.Alerter{Loop: p.loop, Ground: g, Log: p.log}, slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)
+	alerts := alerter.Alerter{Loop: p.loop, Ground: g, Log: p.log}
 	go alerts.Run(ctx)
-	go alerts.Compare(ctx, p.siteClient(), peers)
+	go alerts.Compare(ctx, p.siteClient(), peers.URLs)
 	p.onCopy = func(peer lan.Peer, host string) { g.NoteCopy(peer.Index, host) }
 	p.allowUpgrades(ctx, depot.Depot)
 	follow.Ground(p.upgrader, p.Index, group, g, depot, Version())
@@ -133,7 +134,7 @@ func (p *process) startGround(ctx context.Context) error {
 	return p.serveAPI(server.Config{
 		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,
 		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load},
-		Peers: server.Peers{Client: p.siteClient(), URLs: peers}, CheckPass: p.secrets.Site.CheckPass,
+		Peers: peers, Uploaders: uploaders, CheckPass: p.secrets.Site.CheckPass,
 	}, routes)
 }
 
@@ -186,7 +187,7 @@ func (p *process) startController(ctx context.Context) error {
 	routes := http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
-	routes.Handle("GET "+media.NoticesPath, exchange)
+	routes.Handle("GET "+media.NoticesPath, forReplicas(exchange))
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }

@@ -106,7 +106,9 @@ func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Ver
 	verdicts, statuses := make([]ground.Verdict, len(s.config.Peers.URLs)), make([]int, len(s.config.Peers.URLs))
 	var asking sync.WaitGroup
 	for i, base := range s.config.Peers.URLs {
-		asking.Go(func() { verdicts[i], statuses[i] = s.config.Peers.ask(ctx, base+VerdictPath+hash.String()) })
+		asking.Go(func() {
+			verdicts[i], statuses[i] = askPeer[ground.Verdict](ctx, s.config.Peers, base+VerdictPath+hash.String())
+		})
 	}
 	asking.Wait()
 	for _, verdict := range verdicts {
@@ -123,21 +125,22 @@ func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Ver
 	return best, heard, nil
 }
 
-// ask gives a status of 0 if there was no whole answer.
-func (p Peers) ask(ctx context.Context, url string) (verdict ground.Verdict, status int) {
+// askPeer gives a status of 0 if there was no whole answer.
+func askPeer[T any](ctx context.Context, peers Peers, url string) (T, int) {
+	var answer, none T
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return verdict, 0
+		return none, 0
 	}
-	response, err := p.Client.Do(request)
+	response, err := peers.Client.Do(request)
 	if err != nil {
-		return verdict, 0
+		return none, 0
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&verdict) != nil {
-		return ground.Verdict{}, 0
+	if response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&answer) != nil {
+		return none, 0
 	}
-	return verdict, response.StatusCode
+	return answer, response.StatusCode
 }
 
 // ServeVerdict serves VerdictPath. Whoever mounts it must admit only the site's replicas.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// auditPatience is how long a refusal waits for its entry in the audit log.
-	auditPatience = 2 * time.Second
+	auditPatience = 30 * time.Second
 	// searchFor is how long one answer searches the audit log. A client that has
 	// waited much longer asks another replica.
 	searchFor = 400 * time.Millisecond
@@ -28,7 +28,7 @@ const (
 
 type attemptKey struct{}
 
-// attempt is what is known of a request, in case it is refused.
+// attempt is what is known of a request, in case it is refused. It holds back an answer that is an error.
 type attempt struct {
 	http.ResponseWriter
 	ground.Attempt
@@ -49,13 +49,14 @@ func attemptOf(ctx context.Context) *attempt {
 func (a *attempt) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 
 func (a *attempt) WriteHeader(status int) {
-	a.status = status
-	a.ResponseWriter.WriteHeader(status)
+	if a.status = status; status < http.StatusBadRequest {
+		a.ResponseWriter.WriteHeader(status)
+	}
 }
 
 func (a *attempt) Write(data []byte) (int, error) {
 	if a.status >= http.StatusBadRequest {
-		a.answer.Write(data)
+		return a.answer.Write(data)
 	}
 	return a.ResponseWriter.Write(data)
 }
@@ -100,20 +101,35 @@ func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.
 	resource, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
 	a.Action, a.App, a.RequestID = api.Excerpt(resource), r.URL.Query().Get("app"), r.URL.Query().Get("requestId")
 	serve(a, r.WithContext(context.WithValue(r.Context(), attemptKey{}, a)))
-
-	var refusal api.Error
-	if caller.Name == "" || a.audited || json.Unmarshal(a.answer.Bytes(), &refusal) != nil {
+	if a.status < http.StatusBadRequest {
 		return
+	}
+	if err := s.audit(r.Context(), caller, a); err != nil && !slices.Contains(withoutMajority, r.URL.Path) {
+		// The caller asks again, and so is never told of a refusal that the log lacks.
+		refuse(w, api.Errorf(api.Unavailable, "the request was not carried out, and that could not be audited: %v", err))
+		return
+	}
+	w.WriteHeader(a.status)
+	_, _ = a.answer.WriteTo(w) // the caller has gone
+}
+
+// audit records a failed attempt, if it was a refusal that counts.
+func (s *Server) audit(ctx context.Context, caller api.Caller, a *attempt) error {
+	var refusal api.Error
+	if readable := json.Unmarshal(a.answer.Bytes(), &refusal) == nil; !readable || caller.Name == "" || a.audited {
+		return nil
 	}
 	rights := refusal.Kind == api.Forbidden || refusal.Kind == api.Unauthenticated
 	if !rights && (a.harmless || !slices.Contains([]api.Kind{api.Invalid, api.NotFound, api.Conflict, api.OverQuota}, refusal.Kind)) {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), auditPatience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditPatience)
 	defer cancel()
-	if _, err := onLoop(ctx, s, func(done func(nothing, error)) { s.ground.AuditRefusal(caller, a.Attempt, &refusal, empty(done)) }); err != nil {
+	_, err := onLoop(ctx, s, func(done func(nothing, error)) { s.ground.AuditRefusal(caller, a.Attempt, &refusal, empty(done)) })
+	if err != nil {
 		s.config.Loop.Log().Warn("a refusal is not in the audit log", "by", caller.Name, "action", a.Action, "refusal", refusal.Message, "error", err)
 	}
+	return err
 }
 
 func (s *Server) addAudit() {

@@ -75,6 +75,7 @@ func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error
 	} else if err != nil {
 		return api.Archive{}, api.Errorf(api.Unavailable, "this replica cannot store %s: %v", in.Name, err)
 	}
+	s.config.Uploaders.note(callerOf(ctx).Name, manifest.ID(), inflated.ID())
 	archive := api.Archive{Release: manifest.ID(), Size: manifest.UniqueSize()}
 	if inflated.ID() != manifest.ID() {
 		archive.Inflated = &api.Inflated{Release: inflated.ID(), Size: inflated.UniqueSize(), Runtime: runtime}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -51,9 +52,7 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	// The cargo has the intents that this caller may see.
-	label.Keep(func(kind message.Kind) bool {
-		return kind == message.KindCharter || kind == message.KindEpoch || kind == message.KindReceipt
-	})
+	label.Notices = slices.DeleteFunc(label.Notices, func(signed []byte) bool { return !mayCarry(caller, in.Cluster, signed) })
 	label.Notices, label.Releases = append(label.Notices, cargo.Notices...), cargo.Releases
 	if cargo.Seal != nil {
 		if err := label.Encrypt(cargo.Seal); err != nil {
@@ -67,6 +66,19 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 			s.config.Loop.Log().Warn("an export failed", "cluster", in.Cluster, "error", err)
 		}
 	}}, nil
+}
+
+// mayCarry reports whether one of the notices that wait for a cluster belongs in a caller's export.
+func mayCarry(caller api.Caller, cluster string, signed []byte) bool {
+	switch notice, _ := message.ParseNotice(signed); notice.Slot.Kind {
+	case message.KindCharter, message.KindReceipt:
+		return true
+	case message.KindEpoch:
+		// It has a spec of every app on the cluster.
+		return len(notice.Body) == 0 || caller.MayAll(api.Viewer, cluster)
+	default:
+		return false
+	}
 }
 
 // importNotices needs no role: a notice proves itself, as one from a relay must.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"reflect"
@@ -34,6 +35,8 @@ type Config struct {
 	Receive func(ctx context.Context, archive io.Reader, derive release.Derive) (given, derived *release.Manifest, err error)
 	Media   Media
 	Peers   Peers
+	// Uploaders is told who has shown this replica a release.
+	Uploaders *Uploaders
 	// CheckPass verifies a token that the fleet's authority signed.
 	CheckPass func(pass string, now time.Time) error
 	// PartsDir holds the bodies that come in parts. Whoever gives it empties it at the start.
@@ -51,10 +54,15 @@ type Server struct {
 	signingOn atomic.Int32
 }
 
+// mostMistakes is how many of a request's mistakes its refusal names.
+const mostMistakes = 10
+
 func init() {
 	// This is how huma takes an error type, for its own refusals and for OpenAPI.
 	huma.NewError = func(status int, message string, details ...error) huma.StatusError {
-		for _, detail := range details {
+		// A small body can have a mistake every few bytes.
+		named := details[:min(len(details), mostMistakes)]
+		for _, detail := range named {
 			// The value that huma would quote may be a whole body, with its secrets.
 			if located, ok := errors.AsType[*huma.ErrorDetail](detail); ok {
 				message += "; " + located.Location + ": " + located.Message
@@ -62,12 +70,18 @@ func init() {
 				message += "; " + detail.Error()
 			}
 		}
+		if message = api.Excerpt(message); len(named) < len(details) {
+			message += fmt.Sprintf("; and %d more", len(details)-len(named))
+		}
 		if status >= http.StatusInternalServerError {
 			return api.Errorf(api.Internal, "%s", message)
 		}
 		return api.Errorf(api.Invalid, "%s", message)
 	}
 }
+
+// withoutMajority are the paths that are served while the group is down.
+var withoutMajority = []string{"/v1/replica", "/v1/vouch"}
 
 // New builds the routes. It may be called off the loop.
 func New(config Config) *Server {
@@ -87,12 +101,13 @@ func New(config Config) *Server {
 	s.addFiles()
 	s.addParts()
 	s.addAlerts()
-	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", config.Uploads)))
+	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.notingManifests(config.Uploads))))
 
 	outer := http.NewServeMux()
 	outer.Handle("/v1/", s.guard(s.withParts(routes), s.authenticate))
-	outer.Handle("/v1/replica", s.guard(routes, s.recognise))
-	outer.Handle("/v1/vouch", s.guard(routes, s.recognise))
+	for _, path := range withoutMajority {
+		outer.Handle(path, s.guard(routes, s.recognise))
+	}
 	outer.Handle("/v1/sessions", routes)
 	outer.Handle("/v1/sessions/", routes)
 	outer.Handle("/", routes)
@@ -103,6 +118,8 @@ func New(config Config) *Server {
 func description() huma.Config {
 	config := huma.DefaultConfig("Lodestar", "1")
 	config.Info.Description = guide
+	// A key that was ignored, such as dryRun, would make a request do what it was not meant to.
+	config.RejectUnknownQueryParameters = true
 	// The stock pages and links would load scripts from elsewhere, and add fields.
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}

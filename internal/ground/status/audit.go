@@ -20,14 +20,31 @@ func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
 			found.Next = entry.Number
 			break
 		}
-		visible := v.caller.CheckAdmin() == nil ||
-			(entry.App != "" && v.sees(entry.App, "") && !slices.ContainsFunc(entry.Clusters, func(c string) bool { return !v.sees(entry.App, c) }))
-		if visible && (by == "" || entry.By == by) {
+		if (by == "" || entry.By == by) && v.seesEntry(entry) {
 			entry.Time, entry.Detail = entry.Time.UTC(), entry.Detail+v.fateOfData(entry)
 			found.Entries = append(found.Entries, entry)
 		}
 	}
 	return found, nil
+}
+
+// seesEntry reports whether the caller may see an entry's app on every cluster that it may
+// concern. One that names none concerns those of its generation, or else any.
+func (v View) seesEntry(entry api.AuditEntry) bool {
+	if v.caller.CheckAdmin() == nil {
+		return true
+	}
+	if entry.App == "" || !v.sees(entry.App, "") {
+		return false
+	}
+	clusters := entry.Clusters
+	if len(clusters) == 0 && entry.By != v.caller.Name {
+		generation, known := v.Ledger.Generation(entry.App, entry.Generation)
+		if clusters = generation.Clusters; !known {
+			clusters, _ = v.Ledger.Fleet().Select(api.Targets{})
+		}
+	}
+	return !slices.ContainsFunc(clusters, func(cluster string) bool { return !v.sees(entry.App, cluster) })
 }
 
 // fateOfData adds to a removal's entry what the log keeps only with its steps.

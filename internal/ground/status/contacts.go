@@ -38,7 +38,7 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 	contacts := []api.Contact{}
 	for planned := range Windows(v.Network.Plan(), v.now, v.now.Add(within)) {
 		from, to := v.name(planned.From), v.name(planned.To)
-		if from == "" || to == "" || (site != "" && site != from && site != to) {
+		if from == "" || to == "" || !v.seesLink(planned.Link()) || (site != "" && site != from && site != to) {
 			continue
 		}
 		if len(contacts) == mostContacts {
@@ -53,6 +53,12 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 	}
 	slices.SortStableFunc(contacts, func(a, b api.Contact) int { return a.Start.Compare(b.Start) })
 	return contacts, nil
+}
+
+// seesLink is false if either end is a cluster that the caller may not see.
+func (v View) seesLink(link contact.Link) bool {
+	hidden := func(site string) bool { return !v.Ledger.Fleet().IsBare(site) && !v.sees("", site) }
+	return !hidden(v.name(link.From)) && !hidden(v.name(link.To))
 }
 
 func realLink(s contact.Survey, planned contact.Contact) *api.RealLink {

@@ -13,6 +13,9 @@ import (
 func (v View) Queue() ([]api.Backlog, error) {
 	queue, places := []api.Backlog{}, map[contact.Link]int{}
 	for _, load := range v.Network.Loads() {
+		if !v.seesLink(load.Contact.Link()) {
+			continue
+		}
 		opens := slices.MaxFunc([]time.Time{load.Contact.Start.UTC(), v.now}, time.Time.Compare)
 		at, known := places[load.Contact.Link()]
 		if !known {

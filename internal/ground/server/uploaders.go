@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+
+	"lodestar/internal/content/digest"
+)
+
+// UploaderPath is where a replica tells the other two whether an operator has shown it a release.
+const UploaderPath = "/access/v1/uploaders/"
+
+// leastRemembered is how many uploads a replica remembers. It forgets none before as many more have come.
+const leastRemembered = 50_000
+
+// Uploaders remembers who has shown a release's archive or manifest. Viewers know its
+// id, but only one who has its files can show either. What is forgotten is asked for again.
+type Uploaders struct {
+	Peers Peers
+
+	mu            sync.Mutex
+	recent, older map[digest.Sum]bool
+}
+
+func uploadKey(by string, release digest.Sum) digest.Sum { return digest.Of(append(release[:], by...)) }
+
+func (u *Uploaders) note(by string, releases ...digest.Sum) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.recent == nil || len(u.recent) >= leastRemembered {
+		u.recent, u.older = map[digest.Sum]bool{}, u.recent
+	}
+	for _, release := range releases {
+		u.recent[uploadKey(by, release)] = true
+	}
+}
+
+func (u *Uploaders) has(key digest.Sum) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.recent[key] || u.older[key]
+}
+
+// Uploaded blocks, and reports whether an operator has shown a release to any replica in reach.
+func (u *Uploaders) Uploaded(by string, release digest.Sum) bool {
+	key := uploadKey(by, release)
+	if u.has(key) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), peerPatience)
+	defer cancel()
+	answers := make(chan bool, len(u.Peers.URLs))
+	for _, base := range u.Peers.URLs {
+		go func() {
+			shown, status := askPeer[bool](ctx, u.Peers, base+UploaderPath+key.String())
+			// A replica of the first level may have taken the upload, and cannot say.
+			answers <- shown || status == http.StatusNotFound
+		}()
+	}
+	for range u.Peers.URLs {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+// ServeHTTP serves UploaderPath. Whoever mounts it must admit only the site's replicas.
+func (u *Uploaders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var key digest.Sum
+	known := key.UnmarshalText([]byte(strings.TrimPrefix(r.URL.Path, UploaderPath))) == nil && u.has(key)
+	_ = json.NewEncoder(w).Encode(known) // the asker has gone
+}
+
+// notingManifests notes the manifests with which uploads begin. A release's id is the hash of one.
+func (s *Server) notingManifests(uploads http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/missing" && r.URL.Path != "/begin" {
+			uploads.ServeHTTP(w, r)
+			return
+		}
+		hash := sha256.New()
+		r.Body = io.NopCloser(io.TeeReader(r.Body, hash))
+		uploads.ServeHTTP(w, r)
+		s.config.Uploaders.note(callerOf(r.Context()).Name, digest.Sum(hash.Sum(nil)))
+	})
+}
