@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,22 +55,22 @@ func (c *Client) Namespace() (string, error) {
 	return conn.namespace, nil
 }
 
-func (c *Client) do(ctx context.Context, method, path string, body, answer any) error {
+func (c *Client) do(ctx context.Context, method, path string, body any) (Object, error) {
 	conn, err := c.connect()
 	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return err
+		return nil, err
 	}
 	var sent []byte
 	if body != nil {
 		// A write is seen through, lest it land after the one that follows it.
 		ctx = context.WithoutCancel(ctx)
 		if sent, err = json.Marshal(body); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, conn.server+path, bytes.NewReader(sent))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {FieldManager}}
 	if _, merges := body.(mergePatch); merges {
@@ -82,67 +81,33 @@ func (c *Client) do(ctx context.Context, method, path string, body, answer any) 
 	if conn.token != "" {
 		request.Header.Set("Authorization", "Bearer "+conn.token)
 	}
-	if err = conn.exchange(request, answer); errors.Is(err, ErrUnavailable) && c.connection.CompareAndSwap(conn, nil) {
+	answer, err := conn.exchange(request)
+	if errors.Is(err, ErrUnavailable) && c.connection.CompareAndSwap(conn, nil) {
 		conn.http.CloseIdleConnections()
 	}
-	return err
+	return answer, err
 }
 
-func (c *connection) exchange(request *http.Request, answer any) error {
+func (c *connection) exchange(request *http.Request) (answer Object, err error) {
 	response, err := c.http.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("%w: %w", ErrUnavailable, failure.Err)
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, failure.Err)
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(response.Body, largestAnswer))
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	if response.StatusCode < http.StatusMultipleChoices {
-		return Decode(data, answer)
+	_ = Decode(data, &answer) // a proxy's answer is not JSON
+	switch code := response.StatusCode; {
+	case code == http.StatusNotFound && answer.Text("details", "name") == "":
+		return nil, fmt.Errorf("%w: %w for %s", ErrUnavailable, errNoPath, request.URL.Path)
+	case code >= http.StatusMultipleChoices:
+		return nil, refusal{code, cmp.Or(answer.Text("message"), response.Status)}
+	case answer.Text("kind") == "":
+		return nil, fmt.Errorf("%w: the answer for %s is not an API server's", ErrUnavailable, request.URL.Path)
 	}
-	var status struct{ Message string }
-	_ = json.Unmarshal(data, &status) // a proxy's answer is not JSON
-	return refusal{response.StatusCode, cmp.Or(status.Message, response.Status)}
-}
-
-type resource struct {
-	Name, Kind string
-	Namespaced bool
-}
-
-func versionPath(apiVersion string) string {
-	if strings.Contains(apiVersion, "/") {
-		return "/apis/" + apiVersion
-	}
-	return "/api/" + apiVersion
-}
-
-func (c *Client) resource(ctx context.Context, ref Ref) (resource, error) {
-	key := ref.APIVersion + " " + ref.Kind
-	if known, ok := c.resources.Load(key); ok {
-		return known.(resource), nil
-	}
-	var list struct{ Resources []resource }
-	if err := c.do(ctx, http.MethodGet, versionPath(ref.APIVersion), nil, &list); err != nil && !errors.Is(err, ErrNotFound) {
-		return resource{}, err
-	}
-	for _, r := range list.Resources {
-		if r.Kind == ref.Kind && !strings.Contains(r.Name, "/") {
-			c.resources.Store(key, r)
-			return r, nil
-		}
-	}
-	return resource{}, fmt.Errorf("%w in %s", ErrUnknownKind, ref.APIVersion)
-}
-
-// Definition reads the definition of a custom kind.
-func (c *Client) Definition(ctx context.Context, kind Ref) (Object, error) {
-	r, err := c.resource(ctx, kind)
-	if err != nil {
-		return nil, err
-	}
-	return c.Get(ctx, Ref{APIVersion: "apiextensions.k8s.io/v1", Kind: "CustomResourceDefinition", Name: r.Name + "." + path.Dir(kind.APIVersion)})
+	return answer, nil
 }
 
 // Place gives an object the namespace that it will have, or none.
@@ -151,7 +116,7 @@ func (c *Client) Place(ctx context.Context, object Object) error {
 	if err != nil {
 		return err
 	}
-	if !r.Namespaced {
+	if !r.namespaced {
 		delete(object.Map("metadata"), "namespace")
 		return nil
 	}
@@ -167,27 +132,40 @@ func (c *Client) call(ctx context.Context, method string, ref Ref, query string,
 		return nil, err
 	}
 	path := versionPath(ref.APIVersion)
-	if r.Namespaced && ref.Namespace != "" {
+	if r.namespaced && ref.Namespace != "" {
 		path += "/namespaces/" + url.PathEscape(ref.Namespace)
 	}
-	path = strings.TrimSuffix(path+"/"+r.Name+"/"+url.PathEscape(ref.Name), "/")
-	err = c.do(ctx, method, path+"?"+query, body, &answer)
+	path = strings.TrimSuffix(path+"/"+r.name+"/"+url.PathEscape(ref.Name), "/")
+	if answer, err = c.do(ctx, method, path+"?"+query, body); errors.Is(err, errNoPath) {
+		c.resources.Delete(resourceKey(ref))
+		_, gone := c.resource(ctx, ref)
+		err = cmp.Or(gone, err)
+	}
 	return answer, err
 }
 
-// Get reads an object.
-func (c *Client) Get(ctx context.Context, ref Ref) (Object, error) {
-	return c.call(ctx, http.MethodGet, ref, "", nil)
+// List returns the objects of a kind that match a label selector. With no
+// namespace, they are of every one.
+func (c *Client) List(ctx context.Context, kind Ref, selector string) (objects []Object, _ error) {
+	for query := (url.Values{"limit": {"500"}, "labelSelector": {selector}}); ; {
+		list, err := c.call(ctx, http.MethodGet, kind, query.Encode(), nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range list.List("items") {
+			item["apiVersion"], item["kind"] = kind.APIVersion, kind.Kind
+			objects = append(objects, item)
+		}
+		if query.Set("continue", list.Text("metadata", "continue")); query.Get("continue") == "" {
+			return objects, nil
+		}
+	}
 }
 
-// List returns the first 500 objects of a kind that match a label selector. With
-// no namespace, they are of every one.
-func (c *Client) List(ctx context.Context, kind Ref, selector string) ([]Object, error) {
-	list, err := c.call(ctx, http.MethodGet, kind, "limit=500&labelSelector="+url.QueryEscape(selector), nil)
-	for _, item := range list.List("items") {
-		item["apiVersion"], item["kind"] = kind.APIVersion, kind.Kind
-	}
-	return list.List("items"), err
+// Any reports whether there is an object of a kind, in any namespace.
+func (c *Client) Any(ctx context.Context, kind Ref) (bool, error) {
+	list, err := c.call(ctx, http.MethodGet, kind, "limit=1", nil)
+	return len(list.List("items")) > 0, err
 }
 
 // Apply is a server-side apply that wins any conflict, and refuses unknown fields.
@@ -208,6 +186,13 @@ func (c *Client) Patch(ctx context.Context, object Object, value any, path ...st
 	patch.Set(object.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
 	patch.Set(value, path...)
 	return c.call(ctx, http.MethodPatch, object.Ref(), "", mergePatch(patch))
+}
+
+// Label gives a label to an object that was read, and not to a later one of the same name.
+func (c *Client) Label(ctx context.Context, object Object, key, value string) error {
+	patch := mergePatch{"metadata": Object{"uid": object.Text("metadata", "uid"), "labels": Object{key: value}}}
+	_, err := c.call(ctx, http.MethodPatch, object.Ref(), "", patch)
+	return err
 }
 
 // CouldCreate says why the server would refuse an object, were its name free.
@@ -232,16 +217,21 @@ func (c *Client) Save(ctx context.Context, object Object) (Object, error) {
 
 // Delete deletes an object that was read, and not a later one of the same name.
 func (c *Client) Delete(ctx context.Context, object Object) error {
-	return c.delete(ctx, object, "Background")
+	return c.delete(ctx, object, "Background", "uid")
+}
+
+// DeleteUnchanged is Delete, but fails if the object has been written since it was read.
+func (c *Client) DeleteUnchanged(ctx context.Context, object Object) error {
+	return c.delete(ctx, object, "Background", "resourceVersion")
 }
 
 // DeleteAlone is Delete, but leaves what the object has made.
 func (c *Client) DeleteAlone(ctx context.Context, object Object) error {
-	return c.delete(ctx, object, "Orphan")
+	return c.delete(ctx, object, "Orphan", "uid")
 }
 
-func (c *Client) delete(ctx context.Context, object Object, propagation string) error {
-	options := Object{"propagationPolicy": propagation, "preconditions": Object{"uid": object.Text("metadata", "uid")}}
+func (c *Client) delete(ctx context.Context, object Object, propagation, same string) error {
+	options := Object{"propagationPolicy": propagation, "preconditions": Object{same: object.Text("metadata", same)}}
 	if _, err := c.call(ctx, http.MethodDelete, object.Ref(), "", options); !errors.Is(err, ErrNotFound) {
 		return err
 	}

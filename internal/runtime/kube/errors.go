@@ -10,16 +10,21 @@ import (
 var (
 	// ErrUnavailable marks a failure that is no fault of the request.
 	ErrUnavailable = errors.New("the Kubernetes API is unavailable")
-	// ErrNotFound is for an object that does not exist.
+	// ErrNotFound is for an object that the API server itself says does not exist.
 	ErrNotFound = errors.New("not found")
 	// ErrUnknownKind is for a kind that the server does not have.
 	ErrUnknownKind = errors.New("this Kubernetes cluster has no such kind")
+	// ErrForbidden is for what the kubeconfig's user may not do.
+	ErrForbidden = errors.New("forbidden")
 	// ErrConflict is for an object that someone else has just written.
 	ErrConflict = errors.New("conflict")
 	// ErrInvalid is for an object, or a change to one, that breaks its kind's rules.
 	ErrInvalid = errors.New("invalid")
 	// ErrNotYet marks a refusal that may end by itself, or be the release's fault.
 	ErrNotYet = errors.New("not yet")
+
+	// errNoPath is a 404 that names no object.
+	errNoPath = errors.New("404 Not Found")
 )
 
 // refusal is an API server's answer to a request that failed.
@@ -49,6 +54,8 @@ func (r refusal) Is(target error) bool {
 		return slices.Contains(outages, r.code)
 	case ErrNotFound:
 		return r.code == http.StatusNotFound
+	case ErrForbidden:
+		return r.code == http.StatusForbidden
 	case ErrConflict:
 		return r.code == http.StatusConflict
 	case ErrInvalid:

@@ -12,9 +12,7 @@ import (
 // release drops it. Autoscalers and status writers keep theirs.
 func (c *Client) Own(ctx context.Context, live Object) error {
 	entries := live.Clone().List("metadata", "managedFields")
-	at := slices.IndexFunc(entries, func(entry Object) bool {
-		return entry.Text("manager") == FieldManager && entry.Text("operation") == "Apply"
-	})
+	at := slices.IndexFunc(entries, isApplied)
 	if at < 0 {
 		return nil
 	}
@@ -33,6 +31,22 @@ func (c *Client) Own(ctx context.Context, live Object) error {
 	}
 	_, err := c.Patch(ctx, live, entries, "metadata", "managedFields")
 	return err
+}
+
+func isApplied(entry Object) bool {
+	return entry.Text("manager") == FieldManager && entry.Text("operation") == "Apply"
+}
+
+// Disown gives what FieldManager has applied to another manager, if someone has
+// since changed the label that says for whom. The next apply then leaves those fields.
+func (c *Client) Disown(ctx context.Context, live Object, label string) (Object, error) {
+	entries := live.Clone().List("metadata", "managedFields")
+	at := slices.IndexFunc(entries, isApplied)
+	if at < 0 || entries[at].Get("fieldsV1", "f:metadata", "f:labels", "f:"+label) != nil {
+		return live, nil
+	}
+	entries[at]["manager"] = FieldManager + "-before-" + live.Text("metadata", "labels", label)
+	return c.Patch(ctx, live, entries, "metadata", "managedFields")
 }
 
 // subtract takes one set of managed fields from another. In such a set, a field

@@ -142,12 +142,16 @@ func Reports(definition Object, apiVersion string) (may, must bool) {
 
 var readyColumn = regexp.MustCompile(`^\.status\.conditions\[.*['"]Ready['"]`)
 
+// Owns reports whether a pod is a workload's.
+func Owns(workload, pod Object) bool {
+	return slices.ContainsFunc(pod.List("metadata", "ownerReferences"), func(owner Object) bool { return owner.Text("uid") == workload.Text("metadata", "uid") })
+}
+
 // HoldsUp reports whether a StatefulSet waits for ever on a pod: one of a broken
 // revision, which its controller does not replace when the set is turned back.
 func HoldsUp(set, pod Object) bool {
-	owned := slices.ContainsFunc(pod.List("metadata", "ownerReferences"), func(owner Object) bool { return owner.Text("uid") == set.Text("metadata", "uid") })
 	revision := pod.Text("metadata", "labels", "controller-revision-hash")
-	return set.Ref().Type() == StatefulSet && owned && !pod.Is("Ready") && !pod.Deleting() &&
+	return set.Ref().Type() == StatefulSet && Owns(set, pod) && !pod.Is("Ready") && !pod.Deleting() &&
 		set.Text("spec", "updateStrategy", "type") != "OnDelete" && set.Number("spec", "updateStrategy", "rollingUpdate", "partition") == 0 &&
 		set.Number("status", "observedGeneration") >= set.Number("metadata", "generation") &&
 		revision != set.Text("status", "updateRevision") && revision != set.Text("status", "currentRevision")

@@ -19,6 +19,8 @@ const (
 	// statusWait is the longest that a controller which may not exist has to speak.
 	statusWait    = 30 * time.Second
 	parallelReads = 8
+	// longestPruneWait is how often, at the least, what was in use is looked at again.
+	longestPruneWait = 5 * time.Minute
 	// mostTroubles is how many of one workload's pods' troubles are logged at a time.
 	mostTroubles = 3
 )
@@ -58,12 +60,20 @@ func (f *followed) unready(live kube.Object) error {
 }
 
 // check is healthy when every object is. Only then are the objects of earlier
-// versions pruned, since their pods need them until they are gone.
-func (in *instance) check(ctx context.Context) error {
-	troubles, err := in.examine(ctx)
-	if err == nil && !in.pruned {
-		err = in.settle(ctx)
-		in.pruned = err == nil
+// versions pruned, since their pods need them until they are gone. That is not
+// held to a check's time, which a large namespace would pass at every try.
+func (in *instance) check(ctx, limited context.Context) error {
+	troubles, err := in.examine(limited)
+	switch {
+	case err != nil:
+	case in.settled.IsZero():
+		if err = in.settle(ctx); err == nil {
+			in.settled = time.Now()
+		}
+	case in.inUse && time.Now().After(in.pruneAt):
+		// The version works whether or not this does.
+		in.inUse = in.settle(ctx) != nil || in.inUse
+		in.pruneAt = time.Now().Add(min(time.Since(in.settled)/4, longestPruneWait))
 	}
 	if err == nil {
 		in.tell(ctx, "every object is ready")

@@ -102,12 +102,16 @@ func (in *instance) withoutSecrets(text string) string {
 
 // clearHooks follows the delete policies of hooks that have run, of which the last may have failed.
 func (in *instance) clearHooks(ctx context.Context, hooks []kube.Object, lastFailed bool) error {
+	v, err := in.held(ctx)
+	if err != nil {
+		return err
+	}
 	for i, hook := range slices.Backward(hooks) {
 		policy := "hook-succeeded"
 		if lastFailed && i == len(hooks)-1 {
 			policy = "hook-failed"
 		}
-		if !hook.DeletedWhen(policy) || holdsData(hook.Ref()) {
+		if !hook.DeletedWhen(policy) || holdsData(hook.Ref()) || lists(v.Adopted, hook.Ref()) {
 			continue
 		}
 		live, err := in.live(ctx, hook.Ref())
@@ -140,14 +144,19 @@ func (in *instance) stepHook(ctx context.Context, hook kube.Object, event string
 
 func (in *instance) startHook(ctx context.Context, hook kube.Object, run string) (kube.Object, error) {
 	live, err := in.live(ctx, hook.Ref())
-	if err != nil || live.Text("metadata", "annotations", runAnnotation) == run {
-		return live, err
+	if err != nil {
+		return nil, err
+	}
+	if live.Text("metadata", "annotations", runAnnotation) == run {
+		if stranded, err := in.isStranded(ctx, hook, live); !stranded {
+			return live, err
+		}
 	}
 	if _, err := in.held(ctx); err != nil {
 		return nil, err
 	}
 	if runsOnce(hook.Ref()) && live != nil && !live.Deleting() {
-		return nil, in.discard(ctx, live)
+		return nil, in.makeRoom(ctx, live)
 	}
 	hook.Set(run, "metadata", "annotations", runAnnotation)
 	if hook.Ref().Type() == kube.Job {

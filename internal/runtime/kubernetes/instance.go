@@ -40,7 +40,11 @@ type instance struct {
 	owned    []kube.Ref
 	followed []*followed
 	// proven is true if the version has been ready before.
-	proven, pruned bool
+	proven bool
+	// settled is when it first was here. While inUse is set, pruning has had to leave
+	// something, and is tried again from pruneAt.
+	settled, pruneAt time.Time
+	inUse            bool
 	// initializing is true if the last check found a pod held by an init container.
 	initializing bool
 	// told is what was last logged about waiting.
@@ -84,7 +88,7 @@ func (in *instance) run(ctx context.Context) error {
 		in.say("%v", err)
 		return err
 	}
-	health.Watch(ctx, in.Instance, r.config.Loop.Speed(), in.check, r.emit)
+	health.Watch(ctx, in.Instance, r.config.Loop.Speed(), func(limited context.Context) error { return in.check(ctx, limited) }, r.emit)
 	return nil
 }
 

@@ -27,9 +27,11 @@ type inventory struct {
 	Generation uint64     `json:"generation"`
 	Holder     string     `json:"holder"`
 	Objects    []kube.Ref `json:"objects"`
-	// Adopted are objects that were handed to a version which has yet to work. A
-	// revert gives them back, where it would prune what that version made.
-	Adopted []kube.Ref `json:"adopted,omitempty"`
+	// HandedOver are the objects that the app did not make. A rollback gives them back,
+	// where it would prune others. Adopted are those that nothing may delete yet, since
+	// the version that they were handed to may still fail.
+	HandedOver []kube.Ref `json:"handedOver,omitempty"`
+	Adopted    []kube.Ref `json:"adopted,omitempty"`
 	// Good are the latest versions that have been ready, the newest last.
 	Good []string `json:"good,omitempty"`
 	// Change is how the version that was applied last came to be.
@@ -51,6 +53,8 @@ type change struct {
 	Done []string `json:"done,omitempty"`
 	// Failure is a hook's, which stands for the rest of the generation.
 	Failure string `json:"failure,omitempty"`
+	// Ready is set once the version has been.
+	Ready bool `json:"ready,omitempty"`
 }
 
 const install, upgrade, rollback = "install", "upgrade", "rollback"
@@ -72,7 +76,17 @@ func (v *inventory) begin(generation uint64, holder, version string) {
 	case len(v.Good) == 0 && v.Change.Event != upgrade:
 		next.Event = install
 	}
-	v.Generation, v.Holder, v.Change = generation, holder, next
+	v.pass(generation, holder)
+	v.Change = next
+}
+
+// pass moves the fence. A version that was ready may yet be turned back, but
+// not once its generation is over.
+func (v *inventory) pass(generation uint64, holder string) {
+	if generation > v.Generation && v.Change.Ready {
+		v.Adopted = nil
+	}
+	v.Generation, v.Holder = generation, holder
 }
 
 // succeed notes that the last version is ready. Versions that it has gone back
@@ -82,7 +96,7 @@ func (v *inventory) succeed() {
 		v.Good = v.Good[:at]
 	}
 	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
-	v.Adopted = nil
+	v.Change.Ready = true
 }
 
 func loadInventory(ctx context.Context, client *kube.Client, app string) (*inventory, error) {
@@ -127,5 +141,22 @@ func (v *inventory) save(ctx context.Context) error {
 func (v *inventory) add(ref kube.Ref) {
 	v.Objects = append(slices.DeleteFunc(v.Objects, ref.Same), ref)
 }
+
+func (v *inventory) drop(ref kube.Ref) {
+	for _, refs := range []*[]kube.Ref{&v.Objects, &v.HandedOver, &v.Adopted} {
+		*refs = slices.DeleteFunc(*refs, ref.Same)
+	}
+}
+
+// unchanged fails if anyone else has written since the inventory was loaded.
+func (v *inventory) unchanged(ctx context.Context) error {
+	stored, err := v.client.Get(ctx, v.stored.Ref())
+	if err == nil && stored.Text("metadata", "resourceVersion") != v.stored.Text("metadata", "resourceVersion") {
+		return kube.NotYet(errors.New("another machine is at work on the app"))
+	}
+	return err
+}
+
+func lists(refs []kube.Ref, ref kube.Ref) bool { return slices.ContainsFunc(refs, ref.Same) }
 
 func owner(object kube.Object) string { return object.Text("metadata", "labels", ownerLabel) }

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 
@@ -20,8 +21,8 @@ const (
 
 const expiry = "ttlSecondsAfterFinished"
 
-// putJob leaves a Job that has done the same work, and replaces one that has
-// failed or differs, since Kubernetes lets nobody change it.
+// putJob leaves a Job that has done the same work, or is doing it, and replaces
+// one that has failed or differs, since Kubernetes lets nobody change it.
 func (in *instance) putJob(ctx context.Context, job, live kube.Object) (kube.Object, error) {
 	text, err := json.Marshal(job)
 	if err != nil {
@@ -39,10 +40,89 @@ func (in *instance) putJob(ctx context.Context, job, live kube.Object) (kube.Obj
 	case live == nil || live.Deleting():
 	case live.Is("Complete") && same(workAnnotation):
 		return live, nil
-	case live.Is("Failed") || !same(formAnnotation):
+	case live.Is("Failed"):
 		return nil, in.discard(ctx, live)
+	case same(formAnnotation):
+	case same(workAnnotation):
+		// Until it has begun, it may be waiting for an image from a machine that has gone.
+		if begun, err := in.hasBegun(ctx, live); err != nil || begun {
+			return live, err
+		}
+		return nil, in.discard(ctx, live)
+	default:
+		return nil, in.makeRoom(ctx, live)
 	}
 	return in.put(ctx, job, live)
+}
+
+// makeRoom discards a Job or a Pod for another of its name. One that someone else began is left to end.
+func (in *instance) makeRoom(ctx context.Context, live kube.Object) error {
+	v, err := in.held(ctx)
+	if err != nil {
+		return err
+	}
+	if lists(v.Adopted, live.Ref()) && !isOver(live) {
+		return kube.NotYet(errors.New("waiting for the one that was handed over to end"))
+	}
+	return in.discard(ctx, live)
+}
+
+// hasBegun reports whether a Job or a Pod has done some of its work, or is at it.
+func (in *instance) hasBegun(ctx context.Context, live kube.Object) (bool, error) {
+	if live.Ref().Type() == "Pod" {
+		return isUnderWay(live), nil
+	}
+	pods, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: "Pod", Namespace: live.Ref().Namespace}, "job-name="+live.Ref().Name)
+	if errors.Is(err, kube.ErrForbidden) {
+		return live.Number("status", "ready")+live.Number("status", "succeeded") > 0, nil
+	}
+	if err != nil || slices.ContainsFunc(pods, func(pod kube.Object) bool { return kube.Owns(live, pod) && isUnderWay(pod) }) {
+		return true, err
+	}
+	// A pod that has succeeded may have been cleared away, even since the Job was read.
+	live, err = in.client.Get(ctx, live.Ref())
+	return live.Number("status", "succeeded") > 0, err
+}
+
+func isUnderWay(pod kube.Object) bool {
+	phase := pod.Text("status", "phase")
+	return phase == "Running" || phase == "Succeeded" || phase == "Pending" &&
+		slices.ContainsFunc(pod.List("status", "initContainerStatuses"), func(status kube.Object) bool { return status.Map("state", "running") != nil })
+}
+
+func containers(pod kube.Object) []kube.Object {
+	return slices.Concat(pod.List("spec", "initContainers"), pod.List("spec", "containers"))
+}
+
+// eachMovedImage visits the containers whose image a live pod has from another machine.
+func eachMovedImage(pod, live kube.Object, visit func(container kube.Object, image string)) {
+	for _, container := range containers(pod) {
+		for _, old := range containers(live) {
+			host, pinned, _ := strings.Cut(container.Text("image"), "/")
+			oldHost, oldPinned, _ := strings.Cut(old.Text("image"), "/")
+			if old.Text("name") == container.Text("name") && host != oldHost && pinned == oldPinned && strings.Contains(pinned, "@") {
+				visit(container, old.Text("image"))
+			}
+		}
+	}
+}
+
+// keepRunningImages spares a Pod that runs once the restart that another address for its image would bring.
+func keepRunningImages(pod, live kube.Object) {
+	if live.Text("spec", "restartPolicy") != "Always" && isUnderWay(live) {
+		eachMovedImage(pod, live, func(container kube.Object, image string) { container["image"] = image })
+	}
+}
+
+// isStranded reports whether a hook has yet to begin, and expects its image from another machine.
+func (in *instance) isStranded(ctx context.Context, hook, live kube.Object) (bool, error) {
+	moved := false
+	eachMovedImage(podOf(hook), podOf(live), func(kube.Object, string) { moved = true })
+	if !moved || !runsOnce(live.Ref()) || isOver(live) {
+		return false, nil
+	}
+	begun, err := in.hasBegun(ctx, live)
+	return !begun && err == nil, err
 }
 
 // complete records that a Job or a hook has done its work, and then lets it expire.

@@ -35,10 +35,13 @@ type machine struct {
 	app string
 	// releases has a directory for each, so that the same manifests are the same release.
 	releases string
+	// kubeconfig reaches the cluster, and env is the next version's.
+	kubeconfig string
+	env        map[string]string
 }
 
 func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
-	m := &machine{t: t, k: k, app: filepath.Base(t.Name()), releases: t.TempDir()}
+	m := &machine{t: t, k: k, app: filepath.Base(t.Name()), releases: t.TempDir(), kubeconfig: kubeconfig}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel) // after the rig's, which needs the runtime
 	m.Rig = agenttest.New(t)
@@ -53,7 +56,9 @@ func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
 func (m *machine) start(generation uint64, manifests ...string) string {
 	built := it.Image{Name: "web", Layers: [][]byte{it.Layer()}}
 	files := it.Files{"all.yaml": []byte(strings.Join(manifests, "\n---\n")), "web.tar": it.Layout(built).Tar()}
-	return m.Rig.Start(agent.Instance{App: m.app, Generation: generation}, files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String())))
+	started := agent.Instance{App: m.app, Generation: generation, Env: m.env}
+	started.Spec.Env = m.env
+	return m.Rig.Start(started, files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String())))
 }
 
 // settle runs a version until it is healthy.

@@ -36,6 +36,9 @@ func (in *instance) settle(ctx context.Context) error {
 	if err := in.storeDeleteHooks(ctx, v); err != nil {
 		return err
 	}
+	if err := in.listFollowedClaims(ctx, v); err != nil {
+		return err
+	}
 	if err := in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) }); err != nil {
 		return err
 	}
@@ -51,45 +54,66 @@ func isData(live kube.Object) bool {
 }
 
 // prune deletes those of the inventory's objects that are due and are not the
-// instance's, the last applied first. What it has done is saved, even if it fails.
+// instance's, the last applied first. What pods use goes after the workloads.
+// What it has done is saved, even if it fails.
 func (in *instance) prune(ctx context.Context, v *inventory, due func(live kube.Object) bool) (err error) {
-	before := len(v.Objects)
-	for i := before - 1; i >= 0 && err == nil; i-- {
-		ref := v.Objects[i]
-		if slices.ContainsFunc(in.owned, ref.Same) {
-			continue
-		}
-		var over bool
-		if over, err = in.letGo(ctx, v, ref, due); err != nil {
-			err = fmt.Errorf("deleting %v: %w", ref, err)
-		} else if over {
-			v.Objects = slices.Delete(v.Objects, i, i+1)
+	in.inUse = false
+	changed, users := false, &users{in.client, map[string][]kube.Object{}}
+	for _, isUsable := range []bool{false, true} {
+		for _, ref := range slices.Backward(slices.Clone(v.Objects)) {
+			if err != nil || usable(ref) != isUsable || lists(in.owned, ref) {
+				continue
+			}
+			var over bool
+			if over, err = in.letGo(ctx, v, ref, due, users); err != nil {
+				err = fmt.Errorf("deleting %v: %w", ref, err)
+			} else if over {
+				v.drop(ref)
+				changed = true
+			}
 		}
 	}
-	if len(v.Objects) == before {
+	if !changed {
 		return err
 	}
 	return errors.Join(err, v.save(context.WithoutCancel(ctx)))
 }
 
+func isGone(err error) bool {
+	return errors.Is(err, kube.ErrNotFound) || errors.Is(err, kube.ErrUnknownKind)
+}
+
 // letGo deletes an object if it may, and reports whether the app is done with it.
-func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due func(kube.Object) bool) (bool, error) {
+func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due func(kube.Object) bool, users *users) (bool, error) {
 	live, err := in.client.Get(ctx, ref)
 	switch {
-	case errors.Is(err, kube.ErrNotFound) || errors.Is(err, kube.ErrUnknownKind):
+	case isGone(err):
 		return true, nil
 	case err != nil:
 		return false, err
 	case owner(live) != in.App:
+		return true, nil
+	case lists(v.Adopted, ref) || v.Change.Event == rollback && lists(v.HandedOver, ref) && due(live):
+		in.say("left %v, which was there before it was handed over", ref)
 		return true, nil
 	case !due(live):
 		return false, nil
 	case live.Kept():
 		in.say("left %v, which is marked to be kept", ref)
 		return true, nil
-	case slices.ContainsFunc(v.Adopted, ref.Same):
-		in.say("left %v, which was there before the version that failed", ref)
-		return true, nil
+	}
+	if usable(ref) {
+		if user, err := users.of(ctx, ref); err != nil {
+			return false, err
+		} else if user != nil {
+			if in.inUse = true; in.settled.IsZero() {
+				in.say("left %v, which %v still uses", ref, user.Ref())
+			}
+			return false, nil
+		}
+	}
+	if err := in.listClaims(ctx, v, live); err != nil {
+		return false, err
 	}
 	if ref.Type() == kube.Definition {
 		if used, err := in.isUsed(ctx, live); err != nil && interrupts(err) {
@@ -98,6 +122,10 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 			in.say("left %v, since objects of that kind may remain", ref)
 			return true, nil
 		}
+	}
+	// A newer version may have begun since, and want it.
+	if err := v.unchanged(ctx); err != nil {
+		return false, err
 	}
 	if err := in.client.Delete(ctx, live); err != nil {
 		return false, err
@@ -111,8 +139,7 @@ func (in *instance) isUsed(ctx context.Context, definition kube.Object) (bool, e
 	for _, version := range definition.List("spec", "versions") {
 		if version["served"] == true {
 			kind := kube.Ref{APIVersion: definition.Text("spec", "group") + "/" + version.Text("name"), Kind: definition.Text("spec", "names", "kind")}
-			objects, err := in.client.List(ctx, kind, "")
-			return len(objects) > 0, err
+			return in.client.Any(ctx, kind)
 		}
 	}
 	return true, nil

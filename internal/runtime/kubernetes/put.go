@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
@@ -22,8 +21,13 @@ func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Obj
 		return in.client.Apply(ctx, object)
 	case live.Deleting():
 		return nil, errLeaving
-	case holdsData(ref):
-		in.keepOneWayChanges(object, live)
+	}
+	// All apps apply under one name, so what another app set would be taken for dropped.
+	live, err := in.client.Disown(ctx, live, ownerLabel)
+	if err != nil {
+		return nil, err
+	}
+	if in.keepOneWayChanges(object, live); holdsData(ref) {
 		return in.client.Apply(ctx, object)
 	}
 	applied, refusal := in.applyAlone(ctx, object, live)
@@ -39,8 +43,7 @@ func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Obj
 			return applied, refusal
 		}
 	}
-	live, err := in.client.Get(ctx, ref)
-	if err != nil {
+	if live, err = in.client.Get(ctx, ref); err != nil {
 		return nil, err
 	}
 	return nil, in.replace(ctx, object, live, refusal)
@@ -86,8 +89,13 @@ func withoutAddresses(object kube.Object) kube.Object {
 
 // replace deletes an object that cannot be changed, unless data would go with it.
 func (in *instance) replace(ctx context.Context, object, live kube.Object, refusal error) error {
+	v, err := in.held(ctx)
 	isSet := live.Ref().Type() == kube.StatefulSet
 	switch {
+	case err != nil:
+		return err
+	case lists(v.Adopted, live.Ref()):
+		return fmt.Errorf("%w; it is not replaced, since it has only just been handed over", refusal)
 	case live.Kept() && object.Kept():
 		return fmt.Errorf("%w; it is not replaced, since it is marked to be kept", refusal)
 	case kube.OthersWrote(live):
@@ -96,7 +104,7 @@ func (in *instance) replace(ctx context.Context, object, live kube.Object, refus
 		return fmt.Errorf("%w; it is not replaced, since its claims would be deleted with it", refusal)
 	}
 	if isSet {
-		if err := in.growClaims(ctx, object); err != nil {
+		if err := errors.Join(in.listClaims(ctx, v, live), in.growClaims(ctx, object)); err != nil {
 			return err
 		}
 	}
@@ -115,6 +123,9 @@ func (in *instance) discard(ctx context.Context, live kube.Object) error {
 	if err := in.client.Delete(ctx, live); err != nil {
 		return err
 	}
+	if err := in.record(ctx, func(v *inventory) { v.drop(live.Ref()); v.add(live.Ref()) }); err != nil { // the next one is the app's own
+		return err
+	}
 	return errLeaving
 }
 
@@ -125,31 +136,14 @@ func podsFit(set, old kube.Object) bool {
 		slices.EqualFunc(set.List("spec", "volumeClaimTemplates"), old.List("spec", "volumeClaimTemplates"), sameName)
 }
 
-// growClaims gives a StatefulSet's claims the size of their templates, which its controller never does.
-func (in *instance) growClaims(ctx context.Context, set kube.Object) error {
-	selector := ""
-	for key := range set.Map("spec", "selector", "matchLabels") {
-		selector += "," + key + "=" + set.Text("spec", "selector", "matchLabels", key)
-	}
-	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: set.Ref().Namespace}, selector[min(1, len(selector)):])
-	for _, template := range set.List("spec", "volumeClaimTemplates") {
-		made := regexp.MustCompile("^" + regexp.QuoteMeta(template.Ref().Name+"-"+set.Ref().Name) + `-\d+$`)
-		for _, claim := range claims {
-			if err == nil && made.MatchString(claim.Ref().Name) && kube.Storage(claim) < kube.Storage(template) {
-				_, err = in.client.Patch(ctx, claim, template.Get(storagePath...), storagePath...)
-				err = about(claim, err)
-			}
-		}
-	}
-	return err
-}
-
 var storagePath = []string{"spec", "resources", "requests", "storage"}
 
 // keepOneWayChanges puts in a manifest what Kubernetes cannot take back, so that
 // an earlier release can be applied after a later one.
 func (in *instance) keepOneWayChanges(object, live kube.Object) {
 	switch object.Ref().Type() {
+	case "Pod":
+		keepRunningImages(object, live)
 	case kube.Claim:
 		if kube.Storage(object) < kube.Storage(live) {
 			in.say("%v stays at %v, since a claim cannot shrink", object.Ref(), live.Get(storagePath...))

@@ -108,7 +108,7 @@ func (in *instance) adapt(kind string, pod kube.Object) {
 	if in.Restart != 0 && strings.HasPrefix(kind, "apps/") {
 		pod.Set(strconv.FormatUint(in.Restart, 10), "metadata", "annotations", restartAnnotation)
 	}
-	for _, container := range slices.Concat(pod.List("spec", "initContainers"), pod.List("spec", "containers")) {
+	for _, container := range containers(pod) {
 		dropOverridden(container)
 		if container["terminationMessagePolicy"] == nil { // it puts a failure's last lines in the pod's status
 			container["terminationMessagePolicy"] = "FallbackToLogsOnError"

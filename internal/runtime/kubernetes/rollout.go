@@ -21,6 +21,7 @@ func (in *instance) rollOut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	in.client.ForgetKinds()
 	if err := in.await(ctx, func() error { return in.begin(ctx, objects) }); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (in *instance) restoreAdmission(ctx context.Context, v *inventory, objects 
 		}
 		at := slices.IndexFunc(objects, func(o kube.Object) bool { return o.Ref().Type() == ref.Type() && o.Ref().Name == ref.Name })
 		if at < 0 {
-			_, _ = in.letGo(ctx, v, ref, func(kube.Object) bool { return true })
+			_, _ = in.letGo(ctx, v, ref, func(kube.Object) bool { return true }, nil)
 		} else if live, _ := in.live(ctx, ref); live != nil {
 			object := objects[at].Clone()
 			object.Set(in.App, "metadata", "labels", ownerLabel)
@@ -150,7 +151,8 @@ func (in *instance) place(ctx context.Context, objects *[]kube.Object, patience 
 	began := time.Now()
 	return in.sift(objects, func(object kube.Object) error {
 		err := in.client.Place(ctx, object)
-		for errors.Is(err, kube.ErrUnknownKind) && time.Since(began) < patience && wait.For(ctx, kindPoll) {
+		// For a moment, the server lists a new kind's version and does not serve it.
+		for (errors.Is(err, kube.ErrUnknownKind) || errors.Is(err, kube.ErrUnavailable)) && time.Since(began) < patience && wait.For(ctx, kindPoll) {
 			err = in.client.Place(ctx, object)
 		}
 		return err
@@ -182,7 +184,7 @@ func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 		object.Set(in.App, "metadata", "labels", ownerLabel)
 		return in.await(ctx, func() error {
 			live, err := in.live(ctx, object.Ref())
-			exists[object.Ref()] = live != nil
+			exists[object.Ref()] = live != nil && !live.Deleting()
 			return err
 		})
 	})
@@ -196,8 +198,10 @@ func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 		return in.record(ctx, func(v *inventory) {
 			for _, object := range *objects {
 				ref := object.Ref()
-				if exists[ref] && !slices.ContainsFunc(v.Objects, ref.Same) {
-					v.Adopted = append(v.Adopted, ref)
+				if !exists[ref] { // the app is about to make it
+					v.drop(ref)
+				} else if !lists(v.Objects, ref) {
+					v.HandedOver, v.Adopted = append(v.HandedOver, ref), append(v.Adopted, ref)
 				}
 				v.add(ref)
 			}

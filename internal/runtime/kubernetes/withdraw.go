@@ -82,10 +82,14 @@ func (r *Runtime) withdraw(app string, generation uint64, data bool) error {
 		defer log.Close()
 		in.log = log
 	}
-	if v.Holder != "" {
+	wasHeld := v.Holder != ""
+	if wasHeld && v.Generation == generation { // it is no removal: the install has failed
+		v.Adopted = slices.Clone(v.HandedOver)
+	}
+	if v.pass(generation, ""); wasHeld {
 		v.Change, v.Good = change{Run: fmt.Sprint("removal ", generation)}, nil
 	}
-	v.Generation, v.Holder, in.change = generation, "", v.Change
+	in.change = v.Change
 	in.Spec.Rollout = spec.DefaultApp().Rollout
 	in.restoreAdmission(ctx, v, nil)
 	if err := errors.Join(v.save(ctx), in.loadDeleteHooks(ctx, v)); err != nil {
@@ -120,10 +124,10 @@ func (r *Runtime) withdraw(app string, generation uint64, data bool) error {
 			return err
 		}
 	}
-	if len(v.Objects) > 0 {
+	if len(v.Objects) > 0 || v.Format == 0 {
 		return nil
 	}
-	return in.client.Delete(ctx, v.stored)
+	return in.client.DeleteUnchanged(ctx, v.stored)
 }
 
 // removeCustom deletes custom objects, and gives their finalizers a while to run

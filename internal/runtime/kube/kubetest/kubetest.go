@@ -34,6 +34,8 @@ const (
 	patience = 3 * time.Minute
 	// Broken is the argument with which a pod's first container crashes.
 	Broken = "broken"
+	// Endless is the one with which it runs on, even in a Job.
+	Endless = "endless"
 	// LastWords are what it then says.
 	LastWords = "panic: out of luck"
 )
@@ -224,7 +226,7 @@ func (c *Cluster) runPod(pod kube.Object) kube.Object {
 		if pod.Text("spec", "restartPolicy") == "Never" {
 			phase = "Failed"
 		}
-	case pod.Text("spec", "restartPolicy") != "Always":
+	case pod.Text("spec", "restartPolicy") != "Always" && !strings.Contains(fmt.Sprint(container["args"]), Endless):
 		phase, state["terminated"] = "Succeeded", kube.Object{"exitCode": 0}
 	default:
 		ready, state["running"] = "True", kube.Object{}

@@ -1,0 +1,94 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// makesClaim returns the template from which a StatefulSet would make a claim, or nil.
+func makesClaim(set kube.Object, claim kube.Ref) kube.Object {
+	for _, template := range set.List("spec", "volumeClaimTemplates") {
+		ordinal, named := strings.CutPrefix(claim.Name, template.Ref().Name+"-"+set.Ref().Name+"-")
+		if _, err := strconv.ParseUint(ordinal, 10, 32); named && err == nil && claim.Type() == kube.Claim {
+			return template
+		}
+	}
+	return nil
+}
+
+// claimsOf lists the claims that have the names and labels which a StatefulSet gives its own.
+func (in *instance) claimsOf(ctx context.Context, set kube.Object) ([]kube.Object, error) {
+	if set.Ref().Type() != kube.StatefulSet || len(set.List("spec", "volumeClaimTemplates")) == 0 {
+		return nil, nil
+	}
+	var selector []string
+	for key := range set.Map("spec", "selector", "matchLabels") {
+		selector = append(selector, key+"="+set.Text("spec", "selector", "matchLabels", key))
+	}
+	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: set.Ref().Namespace}, strings.Join(selector, ","))
+	return slices.DeleteFunc(claims, func(claim kube.Object) bool { return makesClaim(set, claim.Ref()) == nil }), err
+}
+
+// growClaims gives a StatefulSet's claims the size of their templates, which its controller never does.
+func (in *instance) growClaims(ctx context.Context, set kube.Object) error {
+	claims, err := in.claimsOf(ctx, set)
+	for _, claim := range claims {
+		if template := makesClaim(set, claim.Ref()); err == nil && kube.Storage(claim) < kube.Storage(template) {
+			_, err = in.client.Patch(ctx, claim, template.Get(storagePath...), storagePath...)
+			err = about(claim, err)
+		}
+	}
+	return err
+}
+
+// listClaims puts in the inventory the claims that a live StatefulSet has made, so that
+// a purge finds them when the set is long gone. One that is older than the set was
+// made by someone else, and counts only if it has been handed over.
+func (in *instance) listClaims(ctx context.Context, v *inventory, set kube.Object) error {
+	made := func(object kube.Object) string { return object.Text("metadata", "creationTimestamp") } // in UTC, so it sorts as text
+	before := len(v.Objects)
+	claims, err := in.claimsOf(ctx, set)
+	for _, claim := range claims {
+		isNew := owner(claim) == "" && made(claim) >= made(set)
+		if err != nil || claim.Deleting() || !isNew && owner(claim) != in.App {
+			continue
+		}
+		if isNew {
+			err = about(claim, in.client.Label(ctx, claim, ownerLabel, in.App))
+		}
+		if err == nil && !lists(v.Objects, claim.Ref()) {
+			v.add(claim.Ref())
+		}
+	}
+	if errors.Is(err, kube.ErrForbidden) {
+		in.say("no purge will delete the claims of %v: %v", set.Ref(), err)
+	} else if err != nil {
+		return err
+	}
+	if len(v.Objects) == before {
+		return nil
+	}
+	return v.save(ctx)
+}
+
+// listFollowedClaims is listClaims for the version's own sets, which may be deleted by hand.
+func (in *instance) listFollowedClaims(ctx context.Context, v *inventory) error {
+	for _, f := range in.followed {
+		if f.Type() != kube.StatefulSet || lists(v.Adopted, f.Ref) {
+			continue
+		}
+		set, err := in.live(ctx, f.Ref)
+		if set != nil {
+			err = in.listClaims(ctx, v, set)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

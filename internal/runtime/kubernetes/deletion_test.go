@@ -1,0 +1,279 @@
+package kubernetes
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kube/kubetest"
+)
+
+func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){
+		"given": whatWasHandedOverOutlivesAFailure, "unfit": whatWasJustHandedOverIsNotReplaced, "heir": anotherAppsFieldsStay,
+		"old-pods": oldPodsKeepWhatTheyUse, "partition": aPartitionKeepsWhatItsPodsWouldUse, "borrowed": aRemovalLeavesWhatOthersUse,
+		"mid-run": workInMidRunOutlivesItsMachine, "stranded": workThatHasNotBegunMovesWithTheApp, "retired": aRetiredVersionHidesNothing,
+		"claims": aPurgeDeletesTheClaimsThatASetMade, "successor": aPurgeSparesClaimsThatAnotherSetUses, "overtaken": pruningStopsWhenOvertaken,
+	})
+}
+
+// other is a second machine, with a registry of its own.
+func (m *machine) other() *machine {
+	other := newMachine(m.t, m.k, m.kubeconfig)
+	other.releases = m.releases
+	return other
+}
+
+// byHand makes an object as the crew would.
+func (m *machine) byHand(collection, name string, labels, fields kube.Object) {
+	m.t.Helper()
+	fields["metadata"] = kube.Object{"name": name, "labels": labels}
+	if m.k.Send(http.MethodPost, m.path(collection), fields) == nil {
+		m.t.Fatalf("cannot make %s/%s", collection, name)
+	}
+}
+
+func (m *machine) alive(name string) bool {
+	live := m.get(name)
+	return live != nil && !live.Deleting()
+}
+
+func (m *machine) are(want bool, names ...string) {
+	m.t.Helper()
+	for _, name := range names {
+		m.equal("whether "+name+" is there", m.alive(name), fmt.Sprint(want))
+	}
+}
+
+func claimFields() kube.Object {
+	return kube.Object{"spec": kube.Object{"accessModes": []any{"ReadWriteOnce"}, "resources": kube.Object{"requests": kube.Object{"storage": "1Gi"}}}}
+}
+
+func whatWasHandedOverOutlivesAFailure(m *machine) {
+	ours := kube.Object{ownerLabel: m.app}
+	for _, name := range []string{"a", "hook"} {
+		m.byHand("configmaps", name, ours, kube.Object{})
+	}
+	m.byHand("persistentvolumeclaims", "data", ours, claimFields())
+	claim := object("v1", "PersistentVolumeClaim", "data", "spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}")
+
+	// Each of these versions is ready, and fails before it is proven.
+	m.settle(1, configMap("a"), configMap("own"), configMap("hook, annotations: {helm.sh/hook: pre-install, helm.sh/hook-delete-policy: hook-succeeded}"))
+	m.withdraw(1, false)
+	m.are(true, "configmaps/a", "configmaps/hook")
+	m.are(false, "configmaps/own")
+	m.settle(2, configMap("own"))
+	m.settle(3, configMap("own"), configMap("a"), claim)
+	m.settle(3, configMap("own"))
+	m.are(true, "configmaps/a")
+
+	m.settle(4, configMap("own"), configMap("a"))
+	m.settle(5, configMap("own")) // a rollback
+	m.withdraw(6, true)
+	m.are(true, "configmaps/a", "persistentvolumeclaims/data")
+
+	m.settle(7, configMap("a"))
+	m.withdraw(8, false)
+	m.are(false, "configmaps/a")
+}
+
+func whatWasJustHandedOverIsNotReplaced(m *machine) {
+	ours := kube.Object{ownerLabel: m.app}
+	m.byHand("secrets", "typed", ours, kube.Object{"type": "a"})
+	m.byHand("batch/jobs/", "migrate", ours, kube.Object{"spec": kube.Object{"suspend": true, "template": kube.Object{
+		"spec": kube.Object{"restartPolicy": "Never", "containers": []any{kube.Object{"name": "a", "image": "a"}}},
+	}}})
+	uids := func() string { return m.uid("secrets/typed") + m.uid("batch/jobs/migrate") }
+	before := uids()
+	m.fails("only just been handed over", 1, object("v1", "Secret", "typed", "type: b"))
+	m.stalls("handed over to end", 2, job("migrate", "fine", "", ""))
+	m.equal("the objects", uids(), before)
+}
+
+func anotherAppsFieldsStay(m *machine) {
+	earlier := m.other()
+	earlier.app = "earlier"
+	earlier.settle(1, object("v1", "ConfigMap", "web", "data: {both: a, theirs: b}"))
+	m.k.Send(http.MethodPatch, m.path("configmaps/web"), kube.Object{"metadata": kube.Object{"labels": kube.Object{ownerLabel: m.app}}})
+	m.settle(1, object("v1", "ConfigMap", "web", "data: {both: a}"))
+	m.settle(2, configMap("web"))
+	m.equal("the data", m.get("configmaps/web")["data"], "map[theirs:b]")
+}
+
+// mounting is a StatefulSet, and what its pods use.
+func mounting(name, more string) []string {
+	set := strings.Replace(workload("StatefulSet", "s", "one", more), "spec: {containers",
+		fmt.Sprintf("spec: {serviceAccountName: %s, volumes: [{name: a, projected: {sources: [{configMap: {name: %[1]s}}]}}], containers", name), 1)
+	return []string{set, configMap(name), object("v1", "ServiceAccount", name, "")}
+}
+
+func (m *machine) variables(pod string) string {
+	return "secrets/" + m.get("pods/"+pod).List("spec", "containers")[0].List("envFrom")[0].Text("secretRef", "name")
+}
+
+func oldPodsKeepWhatTheyUse(m *machine) {
+	const onDelete = "updateStrategy: {type: OnDelete}"
+	m.env = map[string]string{"LEVEL": "info"}
+	m.settle(1, append(mounting("old", onDelete), configMap("unused"))...)
+	used := []string{m.variables("web-0"), "configmaps/old", "serviceaccounts/old"}
+	m.env = map[string]string{"LEVEL": "debug"}
+	m.Healthy(m.start(2, mounting("new", onDelete)...))
+	m.are(true, used...)
+	m.are(false, "configmaps/unused")
+	m.k.Send(http.MethodDelete, m.path("pods/web-0"), kube.Object{})
+	for _, name := range used {
+		m.k.Await("the pruning of "+name, func() bool { return !m.alive(name) })
+	}
+	m.are(true, "configmaps/new")
+}
+
+func aPartitionKeepsWhatItsPodsWouldUse(m *machine) {
+	const partition = "updateStrategy: {rollingUpdate: {partition: 1}}"
+	m.settle(1, mounting("old", partition)...)
+	// With no pod, only the set's revision says what the next one will use.
+	m.settle(2, mounting("new", partition)...)
+	m.k.Send(http.MethodPatch, m.path("pods/web-0"), kube.Object{"metadata": kube.Object{"finalizers": []any{"a.example/slow"}}})
+	m.k.Send(http.MethodDelete, m.path("pods/web-0"), kube.Object{})
+	next := mounting("new", partition)
+	next[0] = strings.Replace(next[0], "name: web}", "name: web, annotations: {lodestar/wait: 'false'}}", 1)
+	m.settle(3, next...)
+	m.are(true, "configmaps/old")
+	m.withdraw(4, false)
+	m.are(false, "configmaps/old", "configmaps/new", "configmaps/lodestar.partition")
+}
+
+func aRemovalLeavesWhatOthersUse(m *machine) {
+	m.env = map[string]string{"LEVEL": "info"}
+	m.settle(1, append(mounting("own", ""), object("v1", "Secret", "lent", ""))...)
+	variables := m.variables("web-0")
+	m.byHand("pods", "theirs", nil, kube.Object{"spec": kube.Object{
+		"containers": []any{kube.Object{"name": "a", "image": "a"}}, "volumes": []any{kube.Object{"name": "a", "secret": kube.Object{"secretName": "lent"}}},
+	}})
+	m.withdraw(2, false)
+	m.are(true, "secrets/lent")
+	m.are(false, variables, "configmaps/own", "serviceaccounts/own")
+	m.k.Send(http.MethodDelete, m.path("pods/theirs"), kube.Object{})
+	m.withdraw(3, false)
+	m.are(false, "secrets/lent", "configmaps/lodestar.borrowed")
+}
+
+func (m *machine) awaitPods(count int, holds func(pod kube.Object) bool) {
+	m.t.Helper()
+	m.k.Await("the pods", func() bool {
+		found := 0
+		for _, pod := range m.get("pods").List("items") {
+			if holds(pod) {
+				found++
+			}
+		}
+		return found == count
+	})
+}
+
+func workInMidRunOutlivesItsMachine(m *machine) {
+	release := []string{
+		job("migrate", kubetest.Endless, "", ""),
+		object("v1", "Pod", "once", "spec: {restartPolicy: Never, containers: [{name: a, image: web, args: ["+kubetest.Endless+"]}]}"),
+	}
+	m.stalls("it has not completed", 1, release...)
+	m.awaitPods(2, isUnderWay)
+	state := func() string {
+		return m.uid("batch/jobs/migrate") + m.get("pods/once").List("spec", "containers")[0].Text("image")
+	}
+	before := state()
+	m.other().stalls("it has not completed", 1, release...)
+	m.equal("the Job and the Pod's image", state(), before)
+}
+
+func workThatHasNotBegunMovesWithTheApp(m *machine) {
+	for generation, annotations := range []string{"", "helm.sh/hook: pre-upgrade"} {
+		release := job(fmt.Sprint("job", generation), "fine", annotations, "suspend: true")
+		name := fmt.Sprint("batch/jobs/job", generation)
+		for _, on := range []*machine{m, m.other()} {
+			id := on.start(uint64(generation+1), release)
+			m.k.Await("the image of "+name, func() bool {
+				return strings.Contains(fmt.Sprint(m.get(name)["spec"]), on.Runtime.config.Registry.String())
+			})
+			if annotations == "" {
+				on.Healthy(id)
+			}
+			on.Rig.Stop(id)
+		}
+	}
+}
+
+func aRetiredVersionHidesNothing(m *machine) {
+	const kind, widgets = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.retired.example", "/apis/retired.example/%s/namespaces/retired/widgets/%s"
+	operator := m.other()
+	operator.app = "operator"
+	operator.settle(1, definition("retired.example", served("v1", "storage: true")))
+	m.settle(1, object("retired.example/v1", "Widget", "pruned", ""), object("retired.example/v1", "Widget", "removed", ""))
+	operator.settle(2, definition("retired.example", strings.Replace(served("v1", "storage: false"), "served: true", "served: false", 1), served("v2", "storage: true")))
+	m.k.Await("the new version", func() bool {
+		return m.k.Get(fmt.Sprintf(widgets, "v1", "pruned")) == nil && m.k.Get(fmt.Sprintf(widgets, "v2", "pruned")) != nil &&
+			m.k.Get("/apis/retired.example/v2") != nil && m.k.Get("/apis/retired.example/v1") == nil &&
+			strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v2") && !strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v1")
+	})
+	m.settle(2, object("retired.example/v2", "Widget", "removed", ""))
+	m.has(false, fmt.Sprintf(widgets, "v2", "pruned"))
+
+	operator.settle(3, definition("retired.example", served("v1", "storage: false"), strings.Replace(served("v2", "storage: true"), "served: true", "served: false", 1)))
+	m.k.Await("the old version", func() bool {
+		return m.k.Get(fmt.Sprintf(widgets, "v2", "removed")) == nil && m.k.Get(fmt.Sprintf(widgets, "v1", "removed")) != nil &&
+			m.k.Get("/apis/retired.example/v1") != nil && m.k.Get("/apis/retired.example/v2") == nil &&
+			strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v1") && !strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v2")
+	})
+	m.withdraw(3, false)
+	m.has(false, fmt.Sprintf(widgets, "v1", "removed"))
+	m.has(true, kind)
+}
+
+func storing(replicas int) string {
+	return workload("StatefulSet", "s", "one", fmt.Sprintf("replicas: %d, volumeClaimTemplates: [{metadata: {name: data}, %s}]", replicas, claimSpec("1Gi")))
+}
+
+func aPurgeDeletesTheClaimsThatASetMade(m *machine) {
+	const claims = "persistentvolumeclaims/"
+	m.byHand(claims, "data-web-0", kube.Object{"app": "s"}, claimFields())
+	made := must(time.Parse(time.RFC3339, m.get(claims+"data-web-0").Text("metadata", "creationTimestamp")))
+	m.k.Await("the next second", func() bool { return time.Since(made) > time.Second })
+	m.settle(1, storing(2))
+	m.byHand(claims, "data-web-copy", kube.Object{"app": "s"}, claimFields())
+	m.k.Send(http.MethodPatch, m.path("apps/statefulsets/web"), kube.Object{"spec": kube.Object{"replicas": 3}})
+	m.k.Await("the third claim", func() bool { return m.alive(claims + "data-web-2") })
+	m.withdraw(2, false)
+	m.are(true, claims+"data-web-1", claims+"data-web-2")
+	m.other().withdraw(3, true)
+	m.are(false, claims+"data-web-1", claims+"data-web-2")
+	m.are(true, claims+"data-web-0", claims+"data-web-copy")
+}
+
+func aPurgeSparesClaimsThatAnotherSetUses(m *machine) {
+	m.settle(1, storing(1))
+	m.withdraw(2, false)
+	renamed := m.other()
+	renamed.app = "renamed"
+	renamed.settle(1, storing(0))
+	m.withdraw(3, true)
+	m.are(true, "persistentvolumeclaims/data-web-0")
+	renamed.withdraw(2, false)
+	m.withdraw(4, true)
+	m.are(false, "persistentvolumeclaims/data-web-0")
+}
+
+func pruningStopsWhenOvertaken(m *machine) {
+	m.settle(1, configMap("web"))
+	ctx := context.Background()
+	stale := must(loadInventory(ctx, m.client, m.app))
+	m.settle(2, configMap("web"))
+	late := &instance{runtime: m.Runtime, client: m.client, log: m.t.Output()}
+	late.App = m.app
+	if err := late.prune(ctx, stale, func(kube.Object) bool { return true }); err == nil {
+		m.t.Error("it pruned by an old inventory")
+	}
+	m.are(true, "configmaps/web")
+}
