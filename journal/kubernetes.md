@@ -7,6 +7,7 @@ each upgrade would be an outage. A second kind of rollout in the controllers wou
 ## One instance that applies and follows
 The instance applies the manifests and is healthy when they are; its stop deletes nothing. A revert is then only another start.
 Removal needed one new thing: a bare stop may be a drain, so the slot calls `Withdraw` only on an order that settles a generation with no such instance, and stays busy until that has worked.
+The controllers also tell one machine in reach to call it, since those that ran the app may be away (`bugs/kubernetes-removal-without-its-machine.md`).
 
 What the app owns is a ConfigMap in the cluster, written before anything is applied, so any machine can take over. Pruning by label alone would need a list call for every kind,
 and would delete copies that others made. Deleting needs both the inventory and the label. The inventory also fences: a machine that was cut off, or a purge that arrives after a new deploy, finds a newer generation and does nothing.

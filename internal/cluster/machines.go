@@ -62,6 +62,8 @@ type slot struct {
 	permitted, hookPermitted uint64
 	// purged is the last purge that was ordered.
 	purged uint64
+	// withdrawn is the last generation for which it was told to clear Kubernetes.
+	withdrawn uint64
 	// ordered is when the slot was last given a release to get.
 	ordered      time.Duration
 	shunnedUntil time.Duration

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,10 +72,61 @@ func TestALatePurgeNamesItsOwnGeneration(t *testing.T) {
 	s.machines[1].powerOff()
 	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
 	s.expect(2, message.Removed)
+	equal(t, "what another machine has withdrawn", fmt.Sprint(s.outside.withdrawals), "[2 true]")
 	s.install(manifests(3, "b"))
 	s.machines[1].Host.Start()
 	s.Run(time.Hour)
-	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[2 true]")
+	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[2 true 2 true]")
+}
+
+func TestAPurgeLongAfterARemovalNeedsNoMachineThatRanTheApp(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.machines[1].powerOff()
+	s.outside.withdrawals = nil
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
+	s.expect(3, message.Removed)
+	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[3 true]")
+
+	// The app has left Kubernetes for good.
+	s.outside.down = true
+	s.install(intent(4, "b"))
+	s.send(message.Intent{App: web, Generation: 5, Remove: true})
+	s.expect(5, message.Removed)
+}
+
+func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {
+	for name, end := range map[string]func(*site){
+		"[2 false]": func(s *site) { s.machines[3].Host.Start() },
+		"[]": func(s *site) {
+			s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 1})
+			s.ask(message.Request{ID: 2, Action: message.Retire, Machine: 3})
+		},
+	} {
+		s := newSite(t, 3, 4)
+		s.install(manifests(1, "a"))
+		s.machines[1].powerOff()
+		s.machines[3].powerOff()
+		s.send(message.Intent{App: web, Generation: 2, Remove: true})
+		s.Run(time.Hour)
+		equal(t, "the state", s.status().State, message.RollingOut)
+		contains(t, s.status().Note, "bring machine 1 back")
+		end(s)
+		s.expect(2, message.Removed)
+		equal(t, "the withdrawals and the note", fmt.Sprint(slices.Compact(s.outside.withdrawals), s.status().Note), name)
+	}
+}
+
+func TestAChangeOfRuntimeAndMachineTakesItDown(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 3})
+	s.ask(message.Request{ID: 2, Action: message.Drain, Machine: 1})
+	s.install(intent(2, "b"))
+	s.Run(time.Minute)
+	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[2 false]")
 }
 
 func TestAChangeOfRuntimeTakesItDownOnceItHasWorked(t *testing.T) {
@@ -84,5 +136,5 @@ func TestAChangeOfRuntimeTakesItDownOnceItHasWorked(t *testing.T) {
 	s.expect(2, message.Failed)
 	s.install(intent(3, "c"))
 	s.Run(time.Minute)
-	equal(t, "the withdrawals", fmt.Sprint(s.outside.withdrawals), "[3 false]")
+	equal(t, "the withdrawals", fmt.Sprint(slices.Compact(s.outside.withdrawals)), "[3 false]")
 }

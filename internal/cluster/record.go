@@ -124,6 +124,10 @@ type record struct {
 
 	Wave waveTicket `cbor:"85,keyasint,omitzero"`
 
+	// Outside is the last generation that began while the app may have run in Kubernetes.
+	// It is 0 if none has since the last purge.
+	Outside uint64 `cbor:"70,keyasint,omitempty"`
+
 	// inline counts the waiting intents that are stored in the record itself.
 	inline int
 	// replaced lists the waiting generations that this change gives another intent.
@@ -252,6 +256,7 @@ func (r *record) conclude(o message.Outcome) {
 
 // begin makes a waiting intent the current generation.
 func (r *record) begin(intent message.Intent, now int64) {
+	r.noteOutside(intent.Generation)
 	r.Protected = r.Phase.inProgress()
 	if r.Phase == reverting {
 		r.settle(failed, now)

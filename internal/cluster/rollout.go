@@ -55,6 +55,7 @@ func (c *Controller) step(a *app) {
 		}
 	}
 	c.answerRestarts(a, slots)
+	c.leaveOutside(a)
 	switch target := r.target(); {
 	case c.keepFallback(a, slots):
 	// The crew's hold must not keep a broken instance in a good one's place.
@@ -195,7 +196,7 @@ func (c *Controller) empty(a *app, slots []*slot) {
 			r.Note = cmp.Or(r.Note, truncate(fmt.Sprintf("machine %d %s", slots[blocked].machine, slots[blocked].Stuck), longestNote))
 			r.settle(failed, c.now())
 		})
-	case !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) && c.anyPresent():
+	case !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) && c.anyPresent() && c.clearedOutside(a):
 		c.finish(a)
 	}
 }

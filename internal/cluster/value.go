@@ -84,6 +84,7 @@ func declared(floor message.Floor) known.App {
 func (r *record) learn(value known.App) bool {
 	before, begun, verdict, settled := *r, value.Begun, value.Verdict, value.Settled
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
+		r.noteOutside(begun.Generation)
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Note = false, false, ""
 	}

@@ -1,6 +1,9 @@
 package agent
 
-import "lodestar/internal/cluster/order"
+import (
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
 
 // Withdrawer is a Runtime whose instances set things going outside the machine,
 // which outlive them.
@@ -15,12 +18,21 @@ type Withdrawer interface {
 type withdrawal struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Data       bool   `cbor:"2,keyasint,omitempty"`
+	// Then is the generation of another that follows, and leaves the data.
+	Then uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // noteWithdrawal sees whether an order ends the app's life in such a runtime. A
 // bare Stop does not: the app may be moving to another machine.
 func (s *slot) noteWithdrawal(o order.Order) {
 	switch {
+	case o.Withdraw:
+		s.Outside = spec.Kubernetes
+		if w := s.Withdrawal; w != nil && w.Data && !o.WithdrawData { // a purge comes first
+			w.Then = o.Generation
+		} else {
+			s.Withdrawal = &withdrawal{Generation: o.Generation, Data: o.WithdrawData}
+		}
 	case s.Outside == "":
 	case o.Purge:
 		s.Withdrawal = &withdrawal{Generation: o.PurgedBy, Data: true}
@@ -47,7 +59,9 @@ func (s *slot) stepWithdrawal() {
 			return
 		}
 		if s.Withdrawal == w {
-			if s.Withdrawal, s.edited = nil, true; w.Data {
+			if s.Withdrawal, s.edited = nil, true; w.Then != 0 {
+				s.Withdrawal = &withdrawal{Generation: w.Then}
+			} else if w.Data {
 				s.Outside = ""
 			}
 		}

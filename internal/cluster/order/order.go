@@ -138,6 +138,10 @@ type Order struct {
 	CancelHook bool `cbor:"10,keyasint,omitempty"`
 	// PurgedBy is the removal that Purge carries out. It may be long past.
 	PurgedBy uint64 `cbor:"11,keyasint,omitempty"`
+	// Withdraw, with Run or Stop, takes down what any machine has left in Kubernetes.
+	// WithdrawData deletes its data too.
+	Withdraw     bool `cbor:"70,keyasint,omitempty"`
+	WithdrawData bool `cbor:"71,keyasint,omitempty"`
 }
 
 // Settled is the outcome of a generation, which tells a machine what to keep.

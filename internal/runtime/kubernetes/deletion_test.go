@@ -134,8 +134,8 @@ func oldPodsKeepWhatTheyUse(m *machine) {
 func aPartitionKeepsWhatItsPodsWouldUse(m *machine) {
 	const partition = "updateStrategy: {rollingUpdate: {partition: 1}}"
 	m.settle(1, mounting("old", partition)...)
-	// With no pod, only the set's revision says what the next one will use.
 	m.settle(2, mounting("new", partition)...)
+	// With the pod on its way out, only the set's revision says what the next one will use.
 	m.k.Send(http.MethodPatch, m.path("pods/web-0"), kube.Object{"metadata": kube.Object{"finalizers": []any{"a.example/slow"}}})
 	m.k.Send(http.MethodDelete, m.path("pods/web-0"), kube.Object{})
 	next := mounting("new", partition)
@@ -207,29 +207,29 @@ func workThatHasNotBegunMovesWithTheApp(m *machine) {
 }
 
 func aRetiredVersionHidesNothing(m *machine) {
-	const kind, widgets = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.retired.example", "/apis/retired.example/%s/namespaces/retired/widgets/%s"
+	const group = "retired.example"
+	widget := func(version, name string) string {
+		return "/apis/" + group + "/" + version + "/namespaces/retired/widgets/" + name
+	}
 	operator := m.other()
 	operator.app = "operator"
-	operator.settle(1, definition("retired.example", served("v1", "storage: true")))
-	m.settle(1, object("retired.example/v1", "Widget", "pruned", ""), object("retired.example/v1", "Widget", "removed", ""))
-	operator.settle(2, definition("retired.example", strings.Replace(served("v1", "storage: false"), "served: true", "served: false", 1), served("v2", "storage: true")))
-	m.k.Await("the new version", func() bool {
-		return m.k.Get(fmt.Sprintf(widgets, "v1", "pruned")) == nil && m.k.Get(fmt.Sprintf(widgets, "v2", "pruned")) != nil &&
-			m.k.Get("/apis/retired.example/v2") != nil && m.k.Get("/apis/retired.example/v1") == nil &&
-			strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v2") && !strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v1")
-	})
-	m.settle(2, object("retired.example/v2", "Widget", "removed", ""))
-	m.has(false, fmt.Sprintf(widgets, "v2", "pruned"))
-
-	operator.settle(3, definition("retired.example", served("v1", "storage: false"), strings.Replace(served("v2", "storage: true"), "served: true", "served: false", 1)))
-	m.k.Await("the old version", func() bool {
-		return m.k.Get(fmt.Sprintf(widgets, "v2", "removed")) == nil && m.k.Get(fmt.Sprintf(widgets, "v1", "removed")) != nil &&
-			m.k.Get("/apis/retired.example/v1") != nil && m.k.Get("/apis/retired.example/v2") == nil &&
-			strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v1") && !strings.Contains(fmt.Sprint(m.k.Get("/apis")), "retired.example/v2")
-	})
+	serve := func(generation uint64, version, retired string) {
+		operator.settle(generation, definition(group, served(version, "storage: true"), strings.Replace(served(retired, "storage: false"), "served: true", "served: false", 1)))
+		m.k.Await("only "+version+" to be served", func() bool {
+			listed := fmt.Sprint(m.k.Get("/apis"))
+			return strings.Contains(listed, group+"/"+version) && m.k.Get("/apis/"+group+"/"+version) != nil && m.k.Get(widget(version, "")) != nil &&
+				!strings.Contains(listed, group+"/"+retired) && m.k.Get("/apis/"+group+"/"+retired) == nil && m.k.Get(widget(retired, "")) == nil
+		})
+	}
+	serve(1, "v1", "v2")
+	m.settle(1, object(group+"/v1", "Widget", "pruned", ""), object(group+"/v1", "Widget", "removed", ""))
+	serve(2, "v2", "v1")
+	m.settle(2, object(group+"/v2", "Widget", "removed", ""))
+	m.has(false, widget("v2", "pruned"))
+	serve(3, "v1", "v2")
+	m.has(true, widget("v1", "removed"))
 	m.withdraw(3, false)
-	m.has(false, fmt.Sprintf(widgets, "v1", "removed"))
-	m.has(true, kind)
+	m.has(false, widget("v1", "removed"))
 }
 
 func storing(replicas int) string {

@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
+)
+
+// An app's objects in Kubernetes are on no machine. Those that have run the app take
+// them down by themselves, but may be away, so one that is in reach is always told to.
+
+const awaitsOutside = "no machine that reaches Kubernetes is up"
+
+func runsOutside(version *order.Version) bool {
+	return version != nil && version.Spec.Runtime == spec.Kubernetes
+}
+
+// noteOutside comes before a generation takes the record's place.
+func (r *record) noteOutside(generation uint64) {
+	if runsOutside(r.Version) || runsOutside(r.Good) {
+		r.Outside = generation
+	} else if r.Phase == removed && r.Purged == r.Generation {
+		r.Outside = 0
+	}
+}
+
+// leaveOutside takes down what a generation that has settled on another runtime left in Kubernetes.
+func (c *Controller) leaveOutside(a *app) {
+	r, target := a.record, a.record.target()
+	if (r.Phase == running || r.Phase == failed) && target != nil && !runsOutside(target) && (r.Outside == r.Generation || runsOutside(r.Version)) {
+		c.withdraw(a, target)
+	}
+}
+
+// clearedOutside reports whether an app with no instance left has nothing in Kubernetes either.
+func (c *Controller) clearedOutside(a *app) bool {
+	r := a.record
+	if r.Outside == 0 && !runsOutside(r.Version) {
+		return true
+	}
+	if s := c.withdraw(a, nil); s != nil && !s.acknowledged() {
+		return false
+	} else if s == nil && r.Phase == removing {
+		for index, m := range c.machines {
+			if m.present || c.controls.retired(index) || m.told && m.labels[spec.Kubernetes.Label()] == "" {
+				continue
+			}
+			if note := fmt.Sprintf("%s; bring machine %d back, or retire it", awaitsOutside, index); r.Note != note {
+				c.change(a, func(r *record) { r.Note = note })
+			}
+			return false
+		}
+	}
+	if strings.HasPrefix(r.Note, awaitsOutside) {
+		c.change(a, func(r *record) { r.Note = "" })
+	}
+	return !a.committing
+}
+
+// withdraw sees that a machine in reach has been told to take the app down in this
+// generation, and returns its slot, or nil if none can. That machine may be running target.
+func (c *Controller) withdraw(a *app, target *order.Version) *slot {
+	r, slots := a.record, c.present(a)
+	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.withdrawn == r.Generation }); at >= 0 {
+		return slots[at]
+	}
+	able := func(index int) bool {
+		m, s := c.machines[index], a.slots[index]
+		// Release 7496711 takes down only what it has run.
+		return m.present && m.labels[spec.Kubernetes.Label()] != "" && (m.level > level.First || s != nil) &&
+			(s == nil || s.Version == 0 || s.Version == idOf(target))
+	}
+	for index := range c.machines {
+		if able(index) {
+			s := c.slot(a, index)
+			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation}
+			if !o.Stop {
+				o.Run = target
+			}
+			s.withdrawn = r.Generation
+			c.order(a, s, o)
+			return s
+		}
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# A purge left a StatefulSet's claims
+
+**Showed as** a limit in the manual: the next install got the old data.
+
+**Cause.** The set's controller makes those claims, so they were in no inventory.
+
+**Fix.** When a version is ready, and before a set is deleted or replaced, its claims get the app's label and enter the inventory. They are those with the set's names and labels that are no older than it. An older one was made by someone else, and counts only if it is given the label.
+
+**Cost.** The kubeconfig needs to list and patch claims, or they stay. So do the claims of a set that 7496711 removed.
+
+**Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `claims`, `successor`.
