@@ -120,7 +120,7 @@ func (u *users) needs(ctx context.Context, workload kube.Object, ref kube.Ref) (
 // mostOwners bounds a chain of owners, which nothing keeps from being a loop.
 const mostOwners = 8
 
-// stays reports whether an object is not on its way out, by itself or with its controller.
+// stays reports whether an object is not on its way out, by itself or with its owners.
 func (u *users) stays(ctx context.Context, ref kube.Ref, uid string, depth int) (bool, error) {
 	live, err := u.client.Get(ctx, ref)
 	switch {
@@ -131,10 +131,15 @@ func (u *users) stays(ctx context.Context, ref kube.Ref, uid string, depth int) 
 	case err != nil || live.Deleting() || live.Text("metadata", "uid") != uid:
 		return false, err
 	}
-	for _, above := range live.List("metadata", "ownerReferences") {
-		if above["controller"] == true && depth > 0 {
-			return u.stays(ctx, kube.Ref{APIVersion: above.Text("apiVersion"), Kind: above.Text("kind"), Namespace: ref.Namespace, Name: above.Text("name")}, above.Text("uid"), depth-1)
+	owners := live.List("metadata", "ownerReferences")
+	if len(owners) == 0 || depth == 0 {
+		return true, nil
+	}
+	for _, above := range owners {
+		named := kube.Ref{APIVersion: above.Text("apiVersion"), Kind: above.Text("kind"), Namespace: ref.Namespace, Name: above.Text("name")}
+		if stays, err := u.stays(ctx, named, above.Text("uid"), depth-1); stays || err != nil {
+			return stays, err
 		}
 	}
-	return true, nil
+	return false, nil
 }
