@@ -196,7 +196,7 @@ func workThatHasNotBegunMovesWithTheApp(m *machine) {
 		for _, on := range []*machine{m, m.other()} {
 			id := on.start(uint64(generation+1), release)
 			m.k.Await("the image of "+name, func() bool {
-				return strings.Contains(fmt.Sprint(m.get(name)["spec"]), on.Runtime.config.Registry.String())
+				return strings.Contains(fmt.Sprint(m.get(name)["spec"]), on.config.Registry.String())
 			})
 			if annotations == "" {
 				on.Healthy(id)
