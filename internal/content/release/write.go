@@ -11,8 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/platform/disk/files"
 )
 
 // Write creates a release's files in dir, which must be empty or absent. It
@@ -214,7 +217,7 @@ func (s span) verify(buf []byte) error {
 	if len(s.chunks) == 0 {
 		return nil
 	}
-	file, err := os.Open(s.path)
+	file, err := os.OpenFile(s.path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0) // a running app may have put anything there since
 	if err != nil {
 		return err
 	}
@@ -233,15 +236,4 @@ func (s span) verify(buf []byte) error {
 }
 
 // Remove deletes what Write made, read-only directories included.
-func Remove(dir string) error {
-	if os.RemoveAll(dir) == nil {
-		return nil
-	}
-	err := filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			err = os.Chmod(name, 0o700)
-		}
-		return err
-	})
-	return errors.Join(err, os.RemoveAll(dir))
-}
+func Remove(dir string) error { return files.Remove(dir) }

@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// Listing a directory is left alone: a rule for / would hold for all below it.
-	readRights = unix.LANDLOCK_ACCESS_FS_EXECUTE | unix.LANDLOCK_ACCESS_FS_READ_FILE
-	fileRights = readRights | unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS_TRUNCATE
-	allRights  = (unix.LANDLOCK_ACCESS_FS_TRUNCATE<<1 - 1) &^ unix.LANDLOCK_ACCESS_FS_READ_DIR
+	readRights = unix.LANDLOCK_ACCESS_FS_EXECUTE | unix.LANDLOCK_ACCESS_FS_READ_FILE | unix.LANDLOCK_ACCESS_FS_READ_DIR
+	fileRights = readRights&^unix.LANDLOCK_ACCESS_FS_READ_DIR | unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS_TRUNCATE
+	allRights  = unix.LANDLOCK_ACCESS_FS_TRUNCATE<<1 - 1
 )
 
 // everyonesPlaces are where any program expects that it can write.
@@ -95,7 +94,7 @@ type ruleset struct {
 
 // allowAround gives rights over all under path that is not hidden. Landlock
 // cannot make exceptions, so a directory on the way to something hidden is
-// given entry by entry.
+// given entry by entry, and cannot itself be listed.
 func (r ruleset) allowAround(path string, hidden []string, rights uint64) (err error) {
 	switch {
 	case slices.ContainsFunc(hidden, func(h string) bool { return within(h, path) }):

@@ -104,13 +104,11 @@ func (in *instance) outcomePath() string { return in.runtime.Own("run", in.Insta
 
 // provide sets up what any runtime's process needs of the machine.
 func (in *instance) provide(plan Plan) error {
-	r, data := in.runtime, in.launch().Data
-	var was unix.Stat_t
-	if in.Instance.Hook && plan.UID >= 0 && unix.Stat(data, &was) == nil && int(was.Uid) != plan.UID {
-		in.Lender = &[2]int{int(was.Uid), int(was.Gid)}
-	}
+	r := in.runtime
+	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
+	in.noteLender(plan)
 	run := r.Own("run", in.Instance.ID)
-	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), provideData(data, plan.UID, plan.GID)); err != nil {
+	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), in.takeData(plan)); err != nil {
 		return err
 	}
 	log, err := r.CreateLog(in.Instance.App, in.Instance.Hook)
@@ -120,13 +118,10 @@ func (in *instance) provide(plan Plan) error {
 	return log.Close()
 }
 
-// cleanUp follows the end of the processes. A hook gives the data back, since
-// the old instance still runs, and goes on if the hook has failed.
+// cleanUp follows the end of the processes.
 func (in *instance) cleanUp() {
 	r, id := in.runtime, in.Instance.ID
-	if lender := in.Lender; lender != nil {
-		r.Warn("cannot give an app its data back", provideData(r.Path("data", in.Instance.App), lender[0], lender[1]))
-	}
+	r.Warn("cannot give an app its data back", in.returnData())
 	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), r.cleanRun(id)))
 	_ = os.Remove(r.Own("instances", id)) // one that is left is dropped at the next start
 }

@@ -3,15 +3,11 @@ package process
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"os/exec"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/runtime/shim"
 )
 
@@ -49,35 +45,4 @@ func isMachinesFault(err error) bool { return errors.As(err, new(unfit)) || Exha
 func Exhausted(err error) bool {
 	causes := []error{unix.EAGAIN, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.ENOSPC, unix.EDQUOT, unix.EIO, unix.EROFS}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
-}
-
-// provideData makes an app's data directory a user's. If it was another's, as
-// when an image changes its user, that one's files go with it.
-func provideData(dir string, uid, gid int) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil || uid < 0 {
-		return err
-	}
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	owner := func(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
-	top, err := root.Stat(".")
-	if err != nil || owner(top) == uid {
-		return err
-	}
-	err = files.Walk(root, func(name string, info fs.FileInfo) error {
-		if owner(info) != owner(top) {
-			return nil
-		}
-		if err := root.Lchown(name, uid, gid); !errors.Is(err, fs.ErrNotExist) { // the old instance may still run
-			return err
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return root.Lchown(".", uid, gid) // last, so that work cut short is taken up again
 }

@@ -62,6 +62,7 @@ func openNative(config Config) (n *native, err error) {
 		// Its apps have its user, and could otherwise read its keys from its memory.
 		return n, unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 	}
+	n.closeShared()
 	n.path = strings.Join(slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(folder string) bool {
 		return !filepath.IsAbs(folder) || outermostBarrier(folder, uid) != ""
 	}), ":")
@@ -83,7 +84,20 @@ func (n *native) install(id digest.Sum, dir string, runAs account) error {
 	if err := n.config.Install(id, dir, runAs.uid, runAs.gid); err != nil || runAs == agentsOwn {
 		return err
 	}
+	return openTo(dir, runAs)
+}
+
+func openTo(dir string, runAs account) error {
 	return errors.Join(os.Lchown(dir, -1, runAs.gid), os.Chmod(dir, 0o750))
+}
+
+// closeShared leaves to the common user the releases that 7496711 laid out for anyone to read.
+func (n *native) closeShared() {
+	for id, dir := range n.Installed {
+		if dir == n.Release(id) {
+			n.Warn("cannot close a release to other apps", openTo(dir, n.accounts.common))
+		}
+	}
 }
 
 func (n *native) accountFor(launch Launch) (account, error) {

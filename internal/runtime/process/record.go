@@ -40,6 +40,8 @@ type record struct {
 	Shim      int        `cbor:"10,keyasint,omitempty"`
 	ShimBirth string     `cbor:"11,keyasint,omitempty"`
 	Cgroup    cgroup.Dir `cbor:"12,keyasint,omitempty"`
+	// AsRoot is set for a container that runs as root.
+	AsRoot bool `cbor:"13,keyasint,omitempty"`
 	// Sum has the highest key, so it ends the file. It covers all the bytes
 	// before it, a later program's fields too. Release 7496711 writes none.
 	Sum []byte `cbor:"255,keyasint,omitempty"`

@@ -63,6 +63,12 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 				return err
 			}
 		}
+		// Any app can leave a set-id program where another finds it. A container's runtime sets this itself.
+		if r.Kind != Container {
+			if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+				return err
+			}
+		}
 		if r.Landlock != nil {
 			if err := r.Landlock.Restrict(); err != nil {
 				return err

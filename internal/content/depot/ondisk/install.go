@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
 )
 
 // Install makes dir hold exactly a release's files, reading every byte to be
@@ -17,6 +18,7 @@ import (
 // Modes are those of AsInstalled. What only its owner could
 // use is given to uid and gid, unless they are -1, and the rest stays this
 // process's, so that an app can read its release and need not own it.
+// A dir that it makes is closed to other users, for the caller to open.
 func (d *Depot) Install(id digest.Sum, dir string, uid, gid int) error {
 	defer d.store.Hold(id)()
 	defer d.installs.take(dir)()
@@ -77,7 +79,7 @@ func removeAll(dir string, names []string) error {
 		return err
 	}
 	for _, name := range names {
-		err = errors.Join(err, root.RemoveAll(name))
+		err = errors.Join(err, files.RemoveIn(root, name))
 	}
 	return errors.Join(err, root.Close())
 }
@@ -88,9 +90,12 @@ func (d *Depot) rewrite(dir string, m *release.Manifest) error {
 	if err := release.Remove(draft); err != nil {
 		return err
 	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(draft), 0o755), os.Mkdir(draft, 0o700)); err != nil {
+		return err
+	}
 	err := release.Write(d.ctx, draft, m, d.store)
 	if err == nil {
-		err = errors.Join(os.Chmod(draft, 0o755), release.Remove(dir))
+		err = release.Remove(dir)
 	}
 	if err != nil {
 		return errors.Join(err, release.Remove(draft))

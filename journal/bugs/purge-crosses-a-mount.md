@@ -1,0 +1,11 @@
+# Deleting in an app's folders crossed mounts and followed links
+
+**Showed as** `purge-stops-at-a-mount`, `purge-passes-a-mounted-data-directory` and `agent-follows-no-link-while-it-deletes`.
+
+**Cause.** `os.RemoveAll` enters mounts, and fails on a directory that is one. When it failed, the agent changed each directory's mode by its path, which an app could swap for a link.
+
+**Fix.** `files.Remove` and `files.Give` open each file once, without following a link, and look at it and change it through that descriptor. They enter no mount. A data directory that is itself a mount is emptied.
+
+**Cost.** A mount inside the data keeps a purge from ending, and `status` names it. Only a person knows whose data it holds, so calling the purge done could be wrong. Deleting takes three more system calls for each file.
+
+**Tests.** `internal/platform/disk/files/foreign_test.go`.
