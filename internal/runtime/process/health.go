@@ -18,9 +18,9 @@ func (in *instance) watchHealth(ctx context.Context) {
 	r, asked := in.runtime, in.Instance.Spec.Health
 	var check func(context.Context) error
 	if asked.HTTP != "" {
-		check = in.get
+		check = in.fromOwnListener(in.get)
 	} else if asked.TCP {
-		check = in.connect
+		check = in.fromOwnListener(in.connect)
 	} else if len(asked.Exec) > 0 {
 		check = in.checkCommand
 	}
