@@ -52,7 +52,14 @@ type process struct {
 func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSON bool) (err error) {
 	p := &process{Node: node, host: host}
 	now := func() time.Time { return node.Clock.Now().Add(host.ClockError()) }
-	p.log = newLogger(logs, asJSON, node.LogLevel, now).With("node", node.Target())
+	logTo := func(w io.Writer) *slog.Logger {
+		return newLogger(w, asJSON, node.LogLevel, now).With("node", node.Target())
+	}
+	queue := newLogQueue(logs, func(w io.Writer, lines int) {
+		logTo(w).Warn("the log was not read, and lines were dropped", "lines", lines)
+	})
+	defer queue.flush(flushPatience)
+	p.log = logTo(queue)
 	p.loop = realloop.New(realloop.Config{Now: now, Speed: node.Clock.Speed, Log: p.log})
 	if p.secrets, err = node.Secrets(); err != nil {
 		return err
@@ -64,7 +71,7 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if _, err := p.CheckData(p.secrets.Owner); err != nil {
 		return err
 	}
-	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, logs); ctx.Err() != nil {
+	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
