@@ -23,6 +23,9 @@ func readZip(ctx context.Context, file io.ReaderAt, size int64, files *tree, has
 	if err != nil {
 		return err
 	}
+	if !endsWithOwnDirectory(file, size) {
+		return io.ErrUnexpectedEOF
+	}
 	var pending []pendingFile
 	for _, entry := range archive.File {
 		name, mode := zipNameAndMode(entry)
@@ -44,6 +47,23 @@ func readZip(ctx context.Context, file io.ReaderAt, size int64, files *tree, has
 		}
 	}
 	return cutAll(ctx, pending, hashers)
+}
+
+// endsWithOwnDirectory is false for a zip that was cut short after another that it
+// stores, such as a jar. The zip package takes the last directory that it finds, and
+// allows for any bytes before that one's archive. Its offset then is not the file's.
+func endsWithOwnDirectory(file io.ReaderAt, size int64) bool {
+	const endMark, entryMark, endSize, offsetAt, searched, zip64 = "PK\x05\x06", "PK\x01\x02", 22, 16, 65 << 10, 1<<32 - 1
+	from := max(0, size-searched)
+	tail, _ := io.ReadAll(io.NewSectionReader(file, from, size-from)) // it has just been read
+	end := bytes.LastIndex(tail[:max(0, len(tail)-endSize+len(endMark))], []byte(endMark))
+	if end < 0 {
+		return false
+	}
+	offset := int64(binary.LittleEndian.Uint32(tail[end+offsetAt:]))
+	mark, _ := io.ReadAll(io.NewSectionReader(file, offset, int64(len(entryMark))))
+	// An empty zip has no entry, and the package allows no bytes before one with 64-bit offsets.
+	return string(mark) == entryMark || offset == from+int64(end) || offset == zip64
 }
 
 // zipNameAndMode gives entries written on Windows, which have no permissions,

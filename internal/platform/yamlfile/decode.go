@@ -45,7 +45,7 @@ func (d *decoder) decode(node *yaml.Node, value reflect.Value, path string) erro
 		return errorAt(node, path, "expected %s, not a list", expected(value))
 	case yaml.MappingNode:
 		if value.Kind() == reflect.Struct || value.Kind() == reflect.Map {
-			return d.decodeMapping(node, value, path, 0)
+			return d.decodeMapping(node, value, path, 0, map[string]bool{})
 		}
 		return errorAt(node, path, "expected %s, not keys and values", expected(value))
 	}
@@ -85,30 +85,40 @@ func (d *decoder) decodeElement(node *yaml.Node, value reflect.Value, path strin
 	return d.decode(node, value, path)
 }
 
-func (d *decoder) decodeMapping(mapping *yaml.Node, value reflect.Value, path string, merges int) error {
+// decodeMapping passes over the keys that are taken, and adds its own to those. So a
+// key replaces a merged one whole, and the two values are never mixed.
+func (d *decoder) decodeMapping(mapping *yaml.Node, value reflect.Value, path string, merges int, taken map[string]bool) error {
 	mendFlow(mapping)
 	if key, first := repeatedKey(mapping); key != nil {
 		return errorAt(key, "", "mapping key %q already defined on line %d", key.Value, first.Line)
 	}
-	// Merged keys come first, so that the mapping's own replace them.
-	for key, source := range entries(mapping) {
+	var sources []*yaml.Node
+	for key, node := range entries(mapping) {
 		if isMerge(key) {
-			if err := d.merge(source, value, path, merges+1); err != nil {
-				return err
-			}
+			sources = append(sources, node)
+			continue
+		}
+		key, err := d.follow(key)
+		if err != nil {
+			return err
+		}
+		if merges > 0 && taken[key.Value] {
+			continue
+		}
+		taken[key.Value] = true
+		if err := d.decodeEntry(key, node, value, path); err != nil {
+			return err
 		}
 	}
-	for key, node := range entries(mapping) {
-		if !isMerge(key) {
-			if err := d.decodeEntry(key, node, value, path); err != nil {
-				return err
-			}
+	for _, source := range slices.Backward(sources) { // of two <<, the later wins
+		if err := d.merge(source, value, path, merges+1, taken); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (d *decoder) merge(source *yaml.Node, value reflect.Value, path string, merges int) error {
+func (d *decoder) merge(source *yaml.Node, value reflect.Value, path string, merges int, taken map[string]bool) error {
 	const mostMerges = 32
 	if merges > mostMerges {
 		return errorAt(source, path, "<< is nested more than %d deep", mostMerges)
@@ -119,10 +129,10 @@ func (d *decoder) merge(source *yaml.Node, value reflect.Value, path string, mer
 	}
 	switch source.Kind {
 	case yaml.MappingNode:
-		return d.decodeMapping(source, value, path, merges)
+		return d.decodeMapping(source, value, path, merges, taken)
 	case yaml.SequenceNode:
-		for _, item := range slices.Backward(source.Content) {
-			if err := d.merge(item, value, path, merges+1); err != nil {
+		for _, item := range source.Content {
+			if err := d.merge(item, value, path, merges+1, taken); err != nil {
 				return err
 			}
 		}
@@ -132,10 +142,6 @@ func (d *decoder) merge(source *yaml.Node, value reflect.Value, path string, mer
 }
 
 func (d *decoder) decodeEntry(key, node *yaml.Node, parent reflect.Value, parentPath string) error {
-	key, err := d.follow(key)
-	if err != nil {
-		return err
-	}
 	if key.Kind != yaml.ScalarNode {
 		return errorAt(key, parentPath, "a key must be a single value; quote text that begins with { or [")
 	}

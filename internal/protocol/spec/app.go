@@ -101,7 +101,7 @@ func (a App) with(o Override) App {
 	maps.Copy(env, a.Env)
 	maps.Copy(env, o.Env)
 	a.Env, a.Replicas = env, cmp.Or(o.Replicas, a.Replicas)
-	a.Resources = Resources{Memory: cmp.Or(o.Resources.Memory, a.Resources.Memory), CPU: cmp.Or(o.Resources.CPU, a.Resources.CPU)}
+	a.Resources = cmp.Or(o.Resources, a.Resources)
 	if len(o.Machines) > 0 {
 		a.Machines = o.Machines
 	}
