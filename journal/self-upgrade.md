@@ -25,7 +25,7 @@ Only the third was built. A restart took under 0.1 s of wall time in the run bel
 
 Being ready on the LAN is not enough. The worst upgrade is one that works locally and cannot use the links, since no fix
 could ever reach it. So controller 0's trial also waits to hear a neighbour. That proves receiving, keys and the datagram
-format; it does not prove sending. The wait can last until the next contact, so it is skipped when going back to a program
+format. [Sending is proved too](bugs/upgrade-loses-a-site.md). The wait can last until the next contact, so it is skipped when going back to a program
 that has run there before.
 
 ## What failed

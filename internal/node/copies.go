@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -100,8 +101,10 @@ func (p *process) askAddress(ctx context.Context, address spec.Address) (self bo
 	if unnamed != nil || unread != nil || peer != p.Peer() || string(id) == p.copies.id {
 		return string(id) == p.copies.id, nil
 	}
-	return false, fmt.Errorf("another computer is %s, at %s; this one is a copy, and stays out while that one runs", p.Target(), address)
+	return false, fmt.Errorf("another computer is %s, at %s; %w", p.Target(), address, errCopy)
 }
+
+var errCopy = errors.New("this one is a copy, and stays out while that one runs")
 
 // serveProcess answers askAddress, and takes note of a copy that asks.
 func (p *process) serveProcess(w http.ResponseWriter, r *http.Request) {

@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/runtime/upgrade"
 )
 
 // HealthPath answers with a Health: 200 if it is ready, and otherwise 503.
@@ -41,6 +42,8 @@ type reading struct {
 	Health
 	// heard is whether any neighbour has been heard since the start.
 	heard bool
+	// answered is whether one has shown that it hears this process.
+	answered bool
 	// backlog keeps a node from being ready, but is no fault of its program,
 	// which is sound if there is no other problem.
 	backlog string
@@ -164,6 +167,7 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		next, planned := node.Plan().Next(self, peer, now)
 		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now) || links.Room(peer) > 0), "peer", member.Name)
 	}
+	r.answered = upgrade.Answered(links, charter.Members)
 	// Over a one-way link, a site hears one that it cannot transmit to.
 	for _, member := range charter.Members {
 		silence := uptime

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lodestar/internal/cluster/known"
@@ -71,15 +72,28 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if _, err := p.CheckData(p.secrets.Owner); err != nil {
 		return err
 	}
-	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue); ctx.Err() != nil {
+	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, p.Role == config.Relay); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err = p.run(ctx); errors.Is(err, upgrade.ErrRestart) {
+	switch err = p.run(ctx); {
+	case errors.Is(err, upgrade.ErrRestart):
+		p.upgrader.Steady()
 		return p.upgrader.Restart()
+	case ctx.Err() != nil:
+		p.upgrader.Steady()
+	case stopsAnyProgram(err):
+		p.upgrader.Excuse()
 	}
 	return err
+}
+
+// stopsAnyProgram is true where another process has the node's data, address or
+// identity, or the computer has no such address yet.
+func stopsAnyProgram(err error) bool {
+	causes := []error{syscall.EWOULDBLOCK, syscall.EADDRINUSE, syscall.EADDRNOTAVAIL, errCopy}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func (p *process) run(ctx context.Context) (err error) {
@@ -93,6 +107,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	p.log.Info("started", "version", Version())
+	p.upgrader.Started(p.loop)
 	p.loop.Run(running)
 	if ctx.Err() == nil {
 		return context.Cause(running)

@@ -21,7 +21,7 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 		Stop:    p.fail,
 	}
 	if p.ring != nil {
-		p.upgrader.Level = p.ring.Level
+		p.upgrader.Level, p.upgrader.Answered = p.ring.Level, func() bool { return p.read().answered }
 	}
 	var group *upgrade.Group
 	place := p.place()

@@ -149,6 +149,7 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 	if a.incarnation != s.incarnation {
 		a = &ack{final: a.final, silent: a.silent} // the peer has heard nothing of this stream
 	}
+	s.everAcknowledged = s.everAcknowledged || a.heard > 0
 	if a.reading != nil && s.sending() {
 		s.pacer.read(a.reading)
 	}

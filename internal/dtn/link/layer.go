@@ -216,8 +216,13 @@ func (l *Layer) Survey(node contact.Node) (survey contact.Survey, strays bool) {
 
 // Stats implements Links.
 func (l *Layer) Stats(node contact.Node) Stats {
-	if p := l.peers[node]; p != nil {
-		return p.stats
+	p := l.peers[node]
+	if p == nil {
+		return Stats{}
 	}
-	return Stats{}
+	stats := p.stats
+	if !p.everAcknowledged && l.plan != nil {
+		_, stats.Unanswered = l.plan.Next(l.self, node, l.Now())
+	}
+	return stats
 }

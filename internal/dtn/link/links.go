@@ -109,6 +109,8 @@ type Stats struct {
 	Repeats     int64 // selective repeat
 	Acks        int64 // acknowledgements, hellos and polls
 	Probes      int64 // sent while no contact was open
+	// Unanswered is true until a peer to which the plan has a way acknowledges any of them.
+	Unanswered bool
 }
 
 // Total is all the bytes sent.

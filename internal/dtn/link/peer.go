@@ -20,6 +20,8 @@ type peer struct {
 	channel    channel // what the peer last said of the way there
 	aliveThere uint8   // and of its dropouts
 	stats      Stats
+	// everAcknowledged is set once the peer has heard something of this process.
+	everAcknowledged bool
 
 	reach
 	pacer    pacer

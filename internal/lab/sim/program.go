@@ -94,6 +94,11 @@ func (r *run) bootProgram(n *node, p *world.Process, place int, group *upgrade.G
 			}
 		},
 	}
+	if n.tap != nil && n.tap.Links != nil {
+		u.Answered = func() bool {
+			return r.upgrades.flaw(r.versionOf(u.Running().Release), n.target) != Mute && upgrade.Answered(n.tap, r.charter.Members)
+		}
+	}
 	u.Prove(place, group, func() bool { return place != 0 || !deaf && r.heard(n) })
 	n.upgrader = u
 	return u

@@ -83,6 +83,7 @@ type Outcome struct {
 	// Unsettled describes what was never shown settled.
 	Unsettled []string
 	Callbacks uint64
+	Programs  score.Programs
 }
 
 // run is one simulation.
@@ -256,7 +257,8 @@ func (r *run) finish() *Outcome {
 	r.checkFetches()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	r.history.forget(outcome.Lost)
-	outcome.Broken = slices.Concat(outcome.Broken, r.history.check(), score.CheckPrograms(r.programs()), score.CheckJobs(r.jobsSoFar()), r.findings)
+	outcome.Programs = r.programs()
+	outcome.Broken = slices.Concat(outcome.Broken, r.history.check(), score.CheckPrograms(outcome.Programs), score.CheckJobs(r.jobsSoFar()), r.findings)
 	outcome.Delays, outcome.Traffic, outcome.Kept = r.delays(outcome.Result), r.traffic(), r.kept
 	outcome.Forecasts = r.forecasts(outcome.Delays)
 	outcome.Unsettled = r.unsettled()

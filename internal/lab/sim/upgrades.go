@@ -38,6 +38,7 @@ const (
 	Ends  Flaw = "ends"
 	Hangs Flaw = "hangs"
 	Deaf  Flaw = "deaf" // it works on the LAN, and hears no neighbour
+	Mute  Flaw = "mute" // it hears, and no neighbour answers it
 )
 
 // upgrades is the administrator who plays them, and what the lab has seen of them.
@@ -92,7 +93,7 @@ func (r *run) programSpec(deploy score.Upgrade) spec.App {
 	wanted := spec.DefaultApp()
 	wanted.Runtime, wanted.Command, wanted.Replicas = spec.Self, []string{"lodestar"}, spec.All
 	wanted.Rollout.MaxUnavailable, wanted.Rollout.MinHealthy, wanted.Rollout.Deadline = spec.Portion(deploy.Together), spec.Duration(time.Minute), spec.Duration(48*time.Hour)
-	if r.upgrades.planned[deploy.Version-1].Flaw == Deaf { // or the run would mostly wait
+	if flaw := r.upgrades.planned[deploy.Version-1].Flaw; flaw == Deaf || flaw == Mute { // or the run would mostly wait
 		wanted.Rollout.Deadline = spec.Duration(time.Hour)
 	}
 	return wanted

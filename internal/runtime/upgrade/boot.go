@@ -22,11 +22,13 @@ const (
 	programEnv = "LODESTAR_PROGRAM"
 	// trialEnv is set for a candidate, which has its guard's pipe as file 3.
 	trialEnv = "LODESTAR_TRIAL"
+	// countedEnv is set once this start of the node has been counted.
+	countedEnv = "LODESTAR_COUNTED"
 )
 
 // Boot is a node's first step. It holds any trial that is due, and returns only
 // in the program that is to run the node. A candidate's output goes to logs.
-func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer) (*Upgrader, error) {
+func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, relay bool) (*Upgrader, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -45,6 +47,15 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer) (*Upgr
 		syscall.CloseOnExec(guardPipe)
 		return u, errors.Join(u.Stand(os.NewFile(guardPipe, "guard")), os.Unsetenv(trialEnv))
 	}
+	// An installed program that did not count could not hand back either, and
+	// only a relay's data is sure to be readable by one so old.
+	current, handedOver := u.mu.state.Current, os.Getenv(programEnv) != ""
+	if os.Getenv(countedEnv) == "" && (handedOver && relay || !handedOver && (current.Steadies || current.Release.IsZero())) {
+		u.countStart()
+		if err := os.Setenv(countedEnv, "1"); err != nil {
+			return nil, err
+		}
+	}
 	if err := u.become(dir); err != nil {
 		return nil, err
 	}
@@ -53,12 +64,26 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer) (*Upgr
 		return u, nil
 	}
 	output, verdict := guard(ctx, dir.program(judge.trial.Program), judge, logs)
+	if verdict == nil && relay {
+		output, verdict = startAgain(ctx, dir.program(judge.trial.Program), *judge.trial, logs)
+	}
 	if ctx.Err() != nil { // a stop on purpose is not held against it
 		u.mu.state.Trial.Attempts--
 		return nil, errors.Join(ctx.Err(), u.saveLocked())
 	}
 	u.EndTrial(output, verdict)
 	return u, u.become(dir)
+}
+
+// startAgain sees that a candidate can start on what it has written. A relay has no
+// other member to carry on, and one that hung at its start would stay so.
+func startAgain(ctx context.Context, path string, t trial, logs io.Writer) (output []byte, verdict error) {
+	judge := newJudge(t)
+	judge.again = true
+	if output, verdict = guard(ctx, path, judge, logs); verdict != nil {
+		verdict = fmt.Errorf("at its second start, %w", verdict)
+	}
+	return output, verdict
 }
 
 // become returns only if this is the current program already.

@@ -27,6 +27,8 @@ type program struct {
 	// File is relative to the release, and Sum is the hash of its bytes.
 	File string     `cbor:"2,keyasint,omitempty"`
 	Sum  digest.Sum `cbor:"3,keyasint,omitzero"`
+	// Steadies is set if it says when it has lasted, as release 7496711 does not.
+	Steadies bool `cbor:"4,keyasint,omitempty"`
 }
 
 // name is empty for the installed program.
@@ -73,6 +75,9 @@ type state struct {
 	Failure  *Failure `cbor:"4,keyasint,omitempty"`
 	// Generation is the one under which Current proved itself.
 	Generation uint64 `cbor:"5,keyasint,omitempty"`
+	// Starts counts those of Current since one lasted. Spare runs after too many.
+	Starts int     `cbor:"6,keyasint,omitempty"`
+	Spare  program `cbor:"7,keyasint,omitzero"`
 }
 
 func (s *state) fail(failure Failure) {

@@ -38,14 +38,16 @@ var errWithdrawn = errors.New("the upgrade was withdrawn during its trial")
 // Judge gives the verdict on a candidate, from what it says. Its times are wall
 // time since the candidate's start.
 type Judge struct {
-	trial   trial
+	trial   *trial
 	has     level.Level
 	limit   time.Duration
 	awaited string
+	// again is set for a candidate that has proved itself, and need only start once more.
+	again bool
 }
 
 func newJudge(t trial) *Judge {
-	return &Judge{trial: t, limit: min(readyWithin, t.Deadline), awaited: "ready"}
+	return &Judge{trial: &t, limit: min(readyWithin, t.Deadline), awaited: "ready"}
 }
 
 // Limit is when the trial is Overdue, unless more is heard.
@@ -60,9 +62,10 @@ func (j *Judge) Overdue() error {
 func (j *Judge) Hear(line string, at time.Duration) (over bool, verdict error) {
 	switch _, notLevel := fmt.Sscanf(line, saidLevel, &j.has); {
 	case notLevel == nil:
+		j.trial.Program.Steadies = !j.trial.Program.Release.IsZero()
 	case j.has < j.trial.Level:
 		return true, fmt.Errorf("the new program has level %v, and the site has been raised to %v", j.has, j.trial.Level)
-	case line == saidProven+"\n":
+	case line == saidProven+"\n", line == saidReady+"\n" && j.again:
 		return true, nil
 	case line == saidWithdrawn+"\n":
 		return true, errWithdrawn
@@ -104,7 +107,9 @@ func (u *Upgrader) BeginTrial() *Judge {
 		return nil
 	}
 	u.log.Info("trying another program", "release", t.Program.Release.Short(), "generation", t.Generation)
-	return newJudge(*t)
+	judge := newJudge(*t)
+	s.Trial = judge.trial
+	return judge
 }
 
 // EndTrial takes the verdict, and the end of what the candidate printed.
@@ -117,9 +122,13 @@ func (u *Upgrader) EndTrial(output []byte, verdict error) {
 	case verdict != nil:
 		u.log.Error("going back to the program before", "problem", verdict)
 		s.fail(Failure{Release: t.Program.Release, Generation: t.Generation, Problem: verdict.Error(), Output: output})
+		if t.Program.Steadies { // it has run, and may have changed the data
+			s.Spare = t.Program
+		}
 	default:
 		u.log.Info("the program has proved itself", "release", t.Program.Release.Short())
 		s.Current, s.Previous, s.Generation, s.Failure = t.Program, s.Current, t.Generation, nil
+		s.Spare, s.Starts = program{}, 0
 	}
 	if err := u.saveLocked(); err != nil {
 		u.log.Warn("cannot save a trial's verdict", "error", err)
@@ -160,7 +169,7 @@ func (u *Upgrader) Prove(index int, group *Group, inTouch func() bool) {
 				fmt.Fprintln(u.judge, saidReady)
 			case group != nil && group.needs(index):
 				fmt.Fprintln(u.judge, saidNeeded)
-			case u.wall(now-since) >= t.MinHealthy && (goingBack || inTouch()):
+			case u.wall(now-since) >= t.MinHealthy && (goingBack || inTouch() && u.sends(index, group)):
 				proven = true
 				fmt.Fprintln(u.judge, saidProven)
 			}

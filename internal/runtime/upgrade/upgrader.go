@@ -45,6 +45,8 @@ type Node struct {
 	// Install puts exactly a release's files on the Disk.
 	Install func(release digest.Sum) error
 	Ready   func() bool
+	// Answered is as the function of that name. It is nil on an agent, which has no links.
+	Answered func() bool
 	// Level is the site's. It is nil on an agent, whose controllers try a program first.
 	Level func() level.Level
 	// Stop stops the node, for a reason.
@@ -69,6 +71,8 @@ type Status struct {
 	Failure *Failure `json:"failure,omitempty"`
 	// Level is the highest that the running program has.
 	Level level.Level `json:"level,omitempty"`
+	// Unanswered is true until a neighbour has acknowledged this process.
+	Unanswered bool `json:"unanswered,omitempty"`
 }
 
 // Open reads which program a node should run.
@@ -81,11 +85,11 @@ func Open(disk Disk, log *slog.Logger) (u *Upgrader, err error) {
 // Status may block.
 func (u *Upgrader) Status() Status {
 	status := u.Running()
-	status.Ready = u.Ready()
+	status.Ready, status.Unanswered = u.Ready(), u.Answered != nil && !u.Answered()
 	return status
 }
 
-// Running is Status without Ready, and so never waits for the node.
+// Running is Status without Ready and Unanswered, and so never waits for the node.
 func (u *Upgrader) Running() Status {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -246,7 +250,7 @@ func (u *Upgrader) sweep(keep ...digest.Sum) {
 	if u.mu.state.Trial != nil {
 		return
 	}
-	if err := u.disk.Sweep(append(slices.Clip(keep), u.mu.state.Current.Release)); err != nil {
+	if err := u.disk.Sweep(append(slices.Clip(keep), u.mu.state.Current.Release, u.mu.state.Spare.Release)); err != nil {
 		u.log.Warn("cannot delete an old program", "error", err)
 	}
 }

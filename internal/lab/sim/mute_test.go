@@ -1,0 +1,35 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/sim"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestNoSiteKeepsAProgramThatCannotSend(t *testing.T) {
+	s, err := scenario.Load("smoke")
+	if err != nil {
+		t.Fatal(err)
+	}
+	mute := sim.Upgrade{At: time.Minute, Sites: []string{spec.GroundName, "site-r1", "site-01"}, Broken: true, Flaw: sim.Mute}
+	outcome, err := sim.Run(t.Context(), s, sim.Options{Script: sim.Script{Seed: 1, Upgrades: []sim.Upgrade{mute}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if outcome.Err() != nil || len(outcome.Programs.Outcomes) != len(mute.Sites) {
+		t.Fatal(outcome.Report(), outcome.Programs.Outcomes)
+	}
+	for _, o := range outcome.Programs.Outcomes {
+		if !o.Failed {
+			t.Errorf("it is shown running on %s", o.Site)
+		}
+	}
+	for _, node := range outcome.Programs.Running {
+		if node.Version != 0 {
+			t.Errorf("%v keeps it", node.Node)
+		}
+	}
+}
