@@ -32,6 +32,8 @@ type preparation struct {
 	runtime Runtime
 	ready   bool
 	checked time.Duration
+	// outdated is set if the app may have changed the files since the check began.
+	outdated bool
 	// stuck is the error, once there have been two. One may be a damaged chunk
 	// that the next fetch repairs.
 	stuck     string
@@ -114,6 +116,13 @@ func (l *launch) cancel() {
 	}
 }
 
+// outdate follows the end of an instance, which may write to its release as it stops.
+func (l *launch) outdate() {
+	if l != nil {
+		l.files.outdated = true
+	}
+}
+
 func (l *launch) asking() uint64 {
 	if l == nil {
 		return 0
@@ -132,7 +141,7 @@ func (s *slot) request(l *launch) {
 // recheck begins another check if the last is no longer fresh, and reports whether it
 // did. Otherwise damage done while a launch waited, for whatever reason, would be started.
 func (s *slot) recheck(l *launch) bool {
-	if s.agent.loop.Elapsed()-l.files.checked <= s.agent.wall(fresh) {
+	if !l.files.outdated && s.agent.loop.Elapsed()-l.files.checked <= s.agent.wall(fresh) {
 		return false
 	}
 	l.files = s.prepare(l.files.release, l.files.runtime)

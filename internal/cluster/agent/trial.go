@@ -47,6 +47,7 @@ func (s *slot) hear(event Event) {
 	current := s.current()
 	if event.Exited {
 		s.instance = nil
+		s.launch.outdate()
 		if current && event.Refused {
 			s.trial.end()
 			s.trial.refusal = event.Problem
