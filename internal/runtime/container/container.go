@@ -111,6 +111,9 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			if err := mountRoot(l.bundle(launch.ID), filepath.Join(launch.Files, rootDir)); err != nil {
 				return err
 			}
+			if err := launch.MountData(); err != nil {
+				return err
+			}
 			return cmd.Start()
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/spec"
@@ -54,4 +55,25 @@ func TestARootContainerKeepsTheOwnersThatItChose(t *testing.T) {
 	hook.Spec.Hooks.BeforeRollout = []string{"sh", "-c", "exit"}
 	r.Exit(r.Start(hook, image))
 	r.prints(image, root, "cd $LODESTAR_DATA; stat -c %u d g", "0\n999")
+}
+
+func TestTheServingInstanceKeepsItsDataWhileAnotherUsersHookRuns(t *testing.T) {
+	r := newRig(t)
+	var disk unix.Statfs_t
+	if must(0, unix.Statfs(r.Dir, &disk)); disk.Type != unix.EXT4_SUPER_MAGIC && disk.Type != unix.XFS_SUPER_MAGIC {
+		t.Skip("this file system may be unable to map a mount's users")
+	}
+	const await = `umask 077; cd $LODESTAR_DATA; await() { until test -e $1; do sleep 0.05; done; }; `
+	image := r.imageWithVolume()
+	id := r.start(image, spec.App{User: "app", Stateful: true}, await+"echo old >/var/db/f; echo up; until test -e new -o ! -w .; do sleep 0.05; done; cat new /var/db/f; touch seen")
+	r.awaitLog("up")
+	hook := agent.Instance{App: "web", Hook: true, Spec: spec.App{User: "7", Stateful: true}}
+	hook.Spec.Hooks.BeforeRollout = []string{"sh", "-c", await + "test -O . -a -O /var/db/f && id -u >draft && mv draft new && await seen"}
+	hookID := r.Start(hook, image)
+	if exit := r.Exit(id); r.Log("web") != "up\n7\nold\n" {
+		t.Fatalf("got %q and %+v", r.Log("web"), exit)
+	}
+	if exit := r.Exit(hookID); exit.Problem != "" {
+		t.Errorf("the hook: %+v", exit)
+	}
 }

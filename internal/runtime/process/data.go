@@ -37,14 +37,21 @@ func (d appData) mark() error {
 
 func (d appData) unmark() error { return files.Remove(d.rootMark()) }
 
-func (d appData) giveTo(uid, gid int) error {
-	all := d.isMarked()
-	err := provideDir(d.dir, uid, gid, all)
+func (d appData) dirs() []string {
+	dirs := []string{d.dir}
 	volumes, _ := os.ReadDir(d.volumes) // most apps have none
 	for _, volume := range volumes {
 		if volume.IsDir() {
-			err = cmp.Or(err, provideDir(filepath.Join(d.volumes, volume.Name()), uid, gid, all))
+			dirs = append(dirs, filepath.Join(d.volumes, volume.Name()))
 		}
+	}
+	return dirs
+}
+
+func (d appData) giveTo(uid, gid int) (err error) {
+	all := d.isMarked()
+	for _, dir := range d.dirs() {
+		err = cmp.Or(err, provideDir(dir, uid, gid, all))
 	}
 	return err
 }
@@ -65,19 +72,32 @@ func provideDir(dir string, uid, gid int, all bool) error {
 	return files.Give(dir, uid, gid, func(owner int) bool { return all || owner == int(top.Uid) })
 }
 
-// noteLender sees whether a hook is about to take the data from another user.
-// What a root container has is left as that one arranged it.
-func (in *instance) noteLender(plan Plan) {
+// borrowData sees how a hook is to get data that is another user's: through views, or
+// where there can be none, by owning it until it ends. What a root container has is left
+// to a root hook as that container arranged it.
+func (in *instance) borrowData(plan Plan) {
+	data := in.data()
 	var was unix.Stat_t
-	if !in.Instance.Hook || unix.Stat(in.data().dir, &was) != nil {
+	if !in.Instance.Hook || unix.Stat(data.dir, &was) != nil {
 		return
 	}
-	if in.AsRoot && was.Uid != 0 && !in.data().isMarked() || plan.UID >= 0 && int(was.Uid) != plan.UID {
+	plain, other := was.Uid != 0 && !data.isMarked(), plan.UID >= 0 && int(was.Uid) != plan.UID
+	if plain && other {
+		var err error
+		if in.views, err = openViews(data.dirs(), account{int(was.Uid), int(was.Gid)}, account{plan.UID, plan.GID}); err == nil {
+			return
+		}
+		in.runtime.Warn("an app's data is its hook's alone while that runs", err)
+	}
+	if plain && in.AsRoot || other {
 		in.Lender = &[2]int{int(was.Uid), int(was.Gid)}
 	}
 }
 
 func (in *instance) takeData(plan Plan) error {
+	if in.views != nil {
+		return nil
+	}
 	data := in.data()
 	switch err := data.giveTo(plan.UID, plan.GID); {
 	case err != nil:

@@ -34,6 +34,8 @@ type instance struct {
 	stop    context.CancelFunc
 	// killAt is set once an instance with no shim has been asked to stop.
 	killAt time.Time
+	// views are open while a hook of another user is being started.
+	views views
 }
 
 func (in *instance) run() {
@@ -72,6 +74,9 @@ func (in *instance) start() error {
 		in.Cgroup = cgroup.Of(launch.ID)
 		in.request.Cgroup = in.Cgroup
 	}
+	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
+	in.borrowData(plan)
+	defer in.views.close()
 	if err := r.WithRoom(func() error { return in.provide(plan) }); err != nil {
 		return Unfit(err)
 	}
@@ -96,7 +101,7 @@ func (in *instance) launch() Launch {
 	}
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
-		Config: r.Own("run", id, "files"), common: !in.OwnUser,
+		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views,
 	}
 }
 
@@ -105,8 +110,6 @@ func (in *instance) outcomePath() string { return in.runtime.Own("run", in.Insta
 // provide sets up what any runtime's process needs of the machine.
 func (in *instance) provide(plan Plan) error {
 	r := in.runtime
-	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
-	in.noteLender(plan)
 	run := r.Own("run", in.Instance.ID)
 	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), in.takeData(plan)); err != nil {
 		return err

@@ -26,7 +26,11 @@ type Launch struct {
 	Files, Data, Services, Config string
 	// common runs it as the common user, even if its app has its own.
 	common bool
+	views  *views
 }
+
+// MountData shows a hook the app's data as its own. It follows OwnMounts.
+func (l Launch) MountData() error { return l.views.attach() }
 
 // Command is the instance's, or the hook's.
 func (l Launch) Command() []string {

@@ -27,6 +27,9 @@ func (n *native) mount(launch Launch) error {
 	if err := OwnMounts(); err != nil {
 		return err
 	}
+	if err := launch.MountData(); err != nil {
+		return err
+	}
 	var volumes []string
 	for _, volume := range launch.Spec.Volumes {
 		if volumes = append(volumes, volume.Source()); volume.ReadOnly {

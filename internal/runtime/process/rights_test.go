@@ -1,9 +1,12 @@
 package process
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/content/digest"
 )
@@ -45,4 +48,20 @@ func TestAReleaseFromBeforeOwnUsersIsClosedToThem(t *testing.T) {
 	r.Close()
 	r.open()
 	r.prints(script("web", "head -c1 "+r.Release(shared)+"/run 2>/dev/null || echo closed"), "closed\n")
+}
+
+func TestAHookUsesAnotherUsersDataWithoutTakingIt(t *testing.T) {
+	needRoot(t)
+	r := newRig(t)
+	must(0, provideData(r.Path("data", "web"), 1000, 1001))
+	probe, err := openViews([]string{r.Path("data", "web")}, account{1, 1}, account{2, 2})
+	if probe.close(); errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.ENOSPC) {
+		t.Skipf("this machine cannot map a mount's users: %v", err)
+	}
+	r.Start(hook("hook", `test -O $LODESTAR_DATA && touch $LODESTAR_DATA/new && exec sleep 100`))
+	var made unix.Stat_t
+	r.loop.Await(func() bool { return unix.Stat(r.Path("data", "web", "new"), &made) == nil })
+	if made.Uid != 1000 || made.Gid != 1001 {
+		t.Errorf("while it runs, its file is %d:%d's", made.Uid, made.Gid)
+	}
 }
