@@ -137,14 +137,25 @@ func (r Release) named(name string) []*image.Image {
 	}
 	wanted := familiar(name)
 	exact := func(saved string) bool { return familiar(saved) == wanted }
-	// Tools save a short name with their default registry before it.
-	short := func(saved string) bool { return strings.HasSuffix(familiar(saved), "/"+wanted) }
+	// Tools save a short name with their default registry before it. Another owner's is another image.
+	short := func(saved string) bool {
+		parsed, err := reference.ParseNormalizedNamed(saved)
+		if err != nil {
+			return false
+		}
+		return familiar("docker.io"+strings.TrimPrefix(parsed.String(), reference.Domain(parsed))) == wanted && !hasRegistry(wanted)
+	}
 	for _, matches := range []func(string) bool{exact, short} {
 		if found := r.matching(func(i *image.Image) bool { return slices.ContainsFunc(i.Names, matches) }); len(found) > 0 {
 			return found
 		}
 	}
 	return nil
+}
+
+func hasRegistry(name string) bool {
+	parsed, err := reference.ParseNormalizedNamed(name)
+	return err == nil && reference.Domain(parsed) != "docker.io"
 }
 
 func (r Release) matching(matches func(*image.Image) bool) []*image.Image {
