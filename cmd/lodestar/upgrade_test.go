@@ -114,6 +114,8 @@ func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
 	app := writeLargeApp(t, size)
 	in.refusal(2, "only upgrades", "deploy", "-f", app, "--cluster", "orbiter")
 	in.operate("deploy", "-f", app, "--cluster", "mars")
+	// A piece that lands just as the relay stops is kept as cache, and not in custody.
+	eventually(t, "the relay's custody", func() bool { return relay().Custody >= size })
 
 	t.Log("Two nodes are killed in their trials.")
 	hung := t.TempDir()
