@@ -106,8 +106,8 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 			}
 		}
 		// A wave that opened by itself can fail before the ground has opened it.
-		so := u.Progress(app, Generation{Number: generation.Number, Waves: &Waves{Clusters: [][]string{wave}, Open: 1}})
-		unproven, halted = append(unproven, so.Silent...), halted || len(so.Failed)+len(so.Skipped) > 0
+		so := u.Progress(app, Generation{Number: generation.Number, Waves: &Waves{Clusters: [][]string{wave}, Open: 1, TakenBack: waves.TakenBack}})
+		unproven, halted = append(unproven, so.Silent...), halted || len(so.Failed)+len(so.Skipped)+len(so.TakenBack) > 0
 	}
 }
 

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/protocol/level"
@@ -121,7 +123,7 @@ func (l *Ledger) Allows(command Command) *api.Error {
 }
 
 // Foresee refuses, until the ledger is raised, a submission that the older rules
-// would let past a quota, send back to a release that has failed, or give a used number.
+// would let past a quota, give a used number, or act on wrongly.
 func (l *Ledger) Foresee(caller api.Caller, submit Submit, now int64) *api.Error {
 	if l.Raised() {
 		return nil
@@ -139,11 +141,33 @@ func (l *Ledger) Foresee(caller api.Caller, submit Submit, now int64) *api.Error
 	if refusal != nil {
 		return refusal
 	}
+	if clusters := better.Generation.Clusters; !slices.Equal(draft.Generation.Clusters, clusters) {
+		return api.Errorf(api.Conflict, "this would act on more than you may mean; name the targets, as in --cluster %s", strings.Join(clusters, ","))
+	}
 	for i, pair := range draft.Pairs {
-		if origin := pair.Newest().Origin; origin != better.Pairs[i].Newest().Origin {
-			return api.Errorf(api.Conflict, "this would return %s to generation %d of %s, whose release has failed there; roll back to a generation by its number",
-				pair.Cluster, origin, pair.App)
+		if refusal := foreseePair(pair, better.Pairs[i].Newest()); refusal != nil {
+			return refusal
 		}
 	}
 	return nil
+}
+
+func foreseePair(pair *Pair, better Step) *api.Error {
+	for _, earlier := range pair.Withdrawals() {
+		if earlier.Purge {
+			return api.Errorf(api.Conflict, "generation %d of %s would still purge it on %s; first run `lodestar rollout pause %[2]s --generation %[1]d`",
+				earlier.Generation, pair.App, pair.Cluster)
+		}
+	}
+	advice := fmt.Sprintf("roll back with --to %d", better.Origin)
+	switch step := pair.Newest(); {
+	case step.Origin == better.Origin && (step.LastGood == better.LastGood || step.LastGood):
+		return nil
+	case better.LastGood:
+		advice = "roll back with --to last-good"
+	case better.Removes():
+		advice = "remove it there"
+	}
+	return api.Errorf(api.Conflict, "until the ground's level is raised, this would leave %s on %s with no release, or one that has failed or was taken back; %s",
+		pair.App, pair.Cluster, advice)
 }

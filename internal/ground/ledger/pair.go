@@ -180,6 +180,7 @@ func (p *Pair) Needed() []*Step {
 // first. An older deploy is among them, since it can run while the release of a
 // newer one is on its way, unless something since has undone it. It stops
 // travelling once it is no longer recent, and one at least as urgent has followed.
+// One that was paused always travels, since the cluster may be free to begin it.
 func (p *Pair) Unsent() []*Step {
 	unsent, needed, undone := make([]*Step, 0, len(p.Steps)), p.Needed(), false
 	best := message.Bulk
@@ -187,10 +188,11 @@ func (p *Pair) Unsent() []*Step {
 		step := &p.Steps[i]
 		useful := !undone && !step.Settled() && !step.Abandoned && (p.recent(i, recentSteps) || p.EndsBatch(i) || step.Priority < best)
 		best = min(best, step.Priority)
-		if (useful || step.Among(needed)) && !p.Arrived(*step) {
+		stopped := step.HeldBack() && step.Revision > 0 && !step.Settled()
+		if (useful || stopped || step.Among(needed)) && !p.Arrived(*step) {
 			unsent = append(unsent, step)
 		}
-		undone = undone || step.Action != api.Deploy
+		undone = undone || step.Action != api.Deploy && !step.HeldBack() && step.NotBefore <= step.Saved
 	}
 	slices.Reverse(unsent)
 	return unsent

@@ -2,12 +2,12 @@ package ledger
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/wire"
 )
 
 // past yields a pair's steps, newest first, those not yet stored included.
@@ -28,92 +28,33 @@ func (l *Ledger) pastFrom(pair *Pair, spilled uint64) iter.Seq[Step] {
 	}
 }
 
-// rememberedFailures bounds App.Failures.
-const rememberedFailures = 64
-
-// content names what a step runs: its release and its spec, whichever
-// generation brought them.
-func (l *Ledger) content(app string, step Step) digest.Short {
-	origin, _ := l.Generation(app, step.Origin)
-	return digest.Of(wire.Encode([]any{step.Release, origin.Spec})).Short()
-}
-
-func (u *update) noteFailure(pair *Pair, step Step) {
-	app := u.apps[pair.App]
-	if content := u.content(pair.App, step); step.Origin != 0 && !slices.Contains(app.Failures, content) {
-		app.Failures = lastOf(append(app.Failures, content), rememberedFailures)
-		u.saveApp(app)
-	}
-}
-
-// rollbackTarget is what was intended before the latest deploy or removal,
-// passing over whatever is known to have failed, or was held back or staged and
-// is not known to have run.
-func (l *Ledger) rollbackTarget(pair *Pair) (Step, bool) {
-	var failed []Step
-	before := false
-	for step := range l.pastFrom(pair, pair.Spilled.Restorable) {
-		if step.Outcome.State == message.Failed {
-			failed = append(failed, step)
-		}
-		switch {
-		case !before:
-			before = step.Action == api.Deploy || step.Action == api.Remove
-		case step.Removes():
-			return Step{}, false
-		case !step.LastGood && (!step.deferred() || step.Outcome.State == message.Running) && !l.hasFailed(pair, step, failed):
-			return step, true
-		}
-	}
-	return Step{}, false
-}
-
-// hasFailed reports whether a step's release is known to be bad with its spec,
-// given the steps that have failed on its cluster since. One that ran there is
-// not barred by an earlier failure, nor by one elsewhere.
-func (l *Ledger) hasFailed(pair *Pair, step Step, since []Step) bool {
-	same := func(other Step) bool {
-		return other.Outcome.State == message.Failed && other.Release == step.Release && l.content(pair.App, other) == l.content(pair.App, step)
-	}
-	switch {
-	case slices.ContainsFunc(since, func(s Step) bool { return s.Origin == step.Origin }):
-		return true
-	case !l.Raised():
-		return false
-	case step.Outcome.State == message.Running:
-		return slices.ContainsFunc(since, same)
-	case slices.ContainsFunc(pair.Steps, same):
-		return true
-	}
-	app := l.apps[pair.App]
-	return app != nil && len(app.Failures) > 0 && slices.Contains(app.Failures, l.content(pair.App, step))
-}
-
 // restoration picks the earlier step that a rollback or a cancellation brings
 // back. It is empty if the cluster itself decides, or the app is to stop.
 func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (Step, *api.Error) {
 	var target Step
 	var ok bool
-	switch newest := pair.Newest(); {
-	case l.Raised() && submission.Action == api.Rollback && submission.To == 0 && newest.Action == api.Deploy && newest.HeldBack() && !pair.Begun(newest) && pair.neverRan():
-		// A later wave's first install has nothing to go back to, and must not hold up the canary's rollback.
-		return Step{}, nil
-	case submission.LastGood:
-		return Step{LastGood: true}, nil
-	case submission.Action == api.Cancel:
-		if pair.Begun(newest) || newest.Action != api.Deploy {
-			return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
-		}
-		if target, ok = l.rollbackTarget(pair); !ok {
-			// What has failed elsewhere may run here, and a cancellation must not remove it.
-			return Step{LastGood: l.Raised() && pair.mayRun()}, nil
-		}
+	newest := pair.Newest()
+	// A later wave's first install has nothing to go back to, and must not hold up the canary's rollback.
+	unopened := l.Raised() && newest.HeldBack() && l.cancellable(pair)
+	switch {
 	case submission.To != 0:
 		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); !ok || target.Origin == 0 {
 			return Step{}, api.Errorf(api.NotFound, "generation %d of %s put no release on %s", submission.To, pair.App, pair.Cluster)
 		}
+	case unopened && l.firstInstall(pair, now) && submission.LastGood:
+		return Step{}, nil
+	case submission.LastGood:
+		if target, ok = l.goodBeforeRemoval(pair, now); !ok || !l.Raised() {
+			return Step{LastGood: true}, nil
+		}
+	case submission.Action == api.Cancel && !l.cancellable(pair):
+		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
+	case submission.Action == api.Cancel, unopened:
+		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok || l.Raised() && l.forgotten(pair) {
+			return l.blindCancellation(pair, now)
+		}
 	default:
-		if target, ok = l.rollbackTarget(pair); !ok {
+		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok {
 			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed", pair.App, pair.Cluster)
 		}
 	}
@@ -123,27 +64,69 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	return Step{Origin: target.Origin, Release: target.Release, Size: target.Size}, nil
 }
 
-// neverRan reports whether every step since the last removal, if there was one, is still held back.
-func (p *Pair) neverRan() bool {
-	for _, step := range slices.Backward(p.Steps) {
-		if step.Removes() {
-			break
-		}
-		if !step.HeldBack() || step.Settled() && step.Outcome.State != message.Superseded {
-			return false
-		}
+// cancellable reports whether the newest step is a deploy that no report has shown
+// begun. A vouch clears the latest report, but not what earlier ones showed.
+func (l *Ledger) cancellable(pair *Pair) bool {
+	newest, shown := pair.Newest(), pair.ShownBefore
+	if pair.Shown != nil {
+		shown = max(shown, pair.Shown.Status.Generation)
 	}
-	return true
+	return newest.Action == api.Deploy && !pair.Begun(newest) && (!l.Raised() || !newest.Settled() && shown < newest.Generation)
 }
 
-// mayRun reports whether a step before the newest may have left the app running.
-func (p *Pair) mayRun() bool {
-	for _, step := range slices.Backward(p.Steps[:len(p.Steps)-1]) {
-		if step.Removes() || step.Outcome.State == message.Running || !step.Settled() && !step.deferred() {
-			return !step.Removes()
-		}
+// forgotten reports whether the cluster has begun a generation that the ledger has lost.
+func (l *Ledger) forgotten(pair *Pair) bool {
+	reported := pair.Reported()
+	step, sent := l.Step(pair.Cluster, pair.App, reported.Generation)
+	before, _ := l.StepBefore(pair.Cluster, pair.App, pair.Newest().Generation)
+	return reported.Generation >= max(1, before.Generation) && (!sent || step.clashes(reported))
+}
+
+// blindCancellation undoes a deploy when the ground cannot name what came before it.
+func (l *Ledger) blindCancellation(pair *Pair, now int64) (Step, *api.Error) {
+	reported := pair.Reported()
+	switch {
+	case !l.Raised(), l.firstInstall(pair, now):
+		return Step{}, nil
+	case reported.State == message.Failed && reported.Release != 0 && !slices.ContainsFunc(pair.Steps, Step.ran):
+		// With no good release, the cluster would stop the one that it holds.
+		return Step{}, api.Errorf(api.Conflict, "%s runs on %s, but no release is known to have succeeded there; roll back to a generation by its number, or remove it", pair.App, pair.Cluster)
 	}
-	return false
+	return Step{LastGood: true}, nil
+}
+
+// reach picks, of the clusters that a rollback or a cancellation covers without naming
+// them, those where it undoes something that the operator can have meant.
+func (l *Ledger) reach(submission api.Submission, clusters []string) []string {
+	pairs := l.apps[submission.App].pairs
+	only := func(keep func(*Pair) bool) []string {
+		return slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return !keep(pairs[cluster]) })
+	}
+	if submission.Action == api.Cancel {
+		var latest uint64
+		for generation := range l.History(submission.App, math.MaxUint64) {
+			if latest = generation.Number; generation.Action == api.Deploy {
+				break
+			}
+		}
+		return only(func(pair *Pair) bool {
+			return l.cancellable(pair) && (!submission.Targets.IsZero() || pair.Newest().Generation == latest)
+		})
+	}
+	if installed := only(func(pair *Pair) bool { return !pair.removed() }); len(installed) > 0 {
+		return installed
+	}
+	var latest uint64
+	for _, cluster := range clusters {
+		latest = max(latest, pairs[cluster].Newest().Generation)
+	}
+	return only(func(pair *Pair) bool { return pair.Newest().Generation == latest && !pair.Newest().Purge })
+}
+
+// removed reports whether the newest step is a removal that has begun, or waits for nothing.
+func (p *Pair) removed() bool {
+	newest := p.Newest()
+	return newest.Removes() && (p.Begun(newest) || newest.Settled() || !newest.HeldBack() && newest.NotBefore <= newest.Saved)
 }
 
 // mostKept bounds the waiting generations whose releases one intent names. A
@@ -168,7 +151,7 @@ func (l *Ledger) keep(pair *Pair) []digest.Short {
 				break
 			}
 		}
-		if target, ok := l.rollbackTarget(pair); ok {
+		if target, ok := l.rollbackTarget(pair, max(newest.Saved, newest.NotBefore), false); ok {
 			steps = append(steps, &target)
 		}
 	}

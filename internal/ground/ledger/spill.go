@@ -205,7 +205,7 @@ func (p *Pair) awaits(generation uint64) bool {
 	return p.step(generation) != nil || p.Spilled.Unsettled != 0 && p.Spilled.Unsettled <= generation && generation <= p.Spilled.Newest
 }
 
-// bearsOnRollback is false for a step that was staged or held and never ran, and for
+// bearsOnRollback is false for a step that is held or not yet due, and never ran, and for
 // a failed deploy of a release that the cluster does not keep. App.Failures has that.
 func (p *Pair) bearsOnRollback(step Step) bool {
 	switch {
@@ -215,5 +215,5 @@ func (p *Pair) bearsOnRollback(step Step) bool {
 		holding, _ := p.Holding(step.Release)
 		return step.Action != api.Deploy || step.Release == p.Steps[0].Release || holding.Present()
 	}
-	return !step.deferred() || step.Outcome.State == message.Running
+	return !step.HeldBack() && step.NotBefore <= p.Newest().Saved || step.ran()
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -20,12 +21,33 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 		return false
 	}
 	held, gate := step.HeldBack(), step.Wave.Gate
-	if change(step); step.HeldBack() != held || !slices.Equal(step.Wave.Gate, gate) {
+	change(step)
+	// The cluster may have a revision that the ledger has lost, so an order is sent although it seems to change nothing.
+	doubted := u.Raised() && (step.Generation <= u.meta.Jumped || pair.reportedRevision(generation) > step.Revision)
+	switch {
+	case doubted && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
+		step.Revision, step.Revised = max(step.Revision+1, pair.reportedRevision(generation)+1, revisionAt(u.Time)), u.Time
+	case step.HeldBack() != held || !slices.Equal(step.Wave.Gate, gate):
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)
 	u.savePair(pair)
 	return true
+}
+
+// revisionAt is above any revision that was counted up, or given out earlier.
+func revisionAt(now int64) uint32 {
+	const start = 1_600_000_000
+	return uint32(min(max(now-start, generationJump), math.MaxUint32-generationJump))
+}
+
+func (p *Pair) reportedRevision(generation uint64) uint32 {
+	for _, waiting := range p.Reported().Waiting {
+		if waiting.Generation == generation {
+			return waiting.Revision
+		}
+	}
+	return 0
 }
 
 func (u *update) steer() Result {
@@ -56,6 +78,9 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if refusal := cmp.Or(waves.checkNext(order), u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open])); refusal != nil {
 		return refusal
 	}
+	if refusal := u.checkWithdrawn(order.App, generation.Number, slices.Concat(waves.Clusters[waves.Open:]...)); refusal != nil {
+		return refusal
+	}
 	u.openWave(order.App, generation)
 	return nil
 }
@@ -76,8 +101,10 @@ func (w *Waves) checkNext(order api.Steering) *api.Error {
 // refusals are left to the log.
 func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error) {
 	command, app := Command{Caller: &caller, Steer: &order}, l.apps[order.App]
-	if order.Verb != api.NextWave || app == nil {
+	if app == nil {
 		return command, nil
+	} else if order.Verb != api.NextWave {
+		return command, l.aim(caller, &order, app)
 	}
 	order.Generation = cmp.Or(order.Generation, app.Newest)
 	generation, _ := l.Generation(order.App, order.Generation)
@@ -99,6 +126,34 @@ func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error
 	return command, waves.checkNext(order)
 }
 
+// aim gives an order the newest generation that waits for its targets. It refuses one that
+// would seem to cover a cluster and not take effect there.
+func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Error {
+	clusters, _ := l.fleet.pick(order.Targets, order.App == spec.SelfApp && l.Upgraded())
+	var waiting []*Pair
+	for _, cluster := range clusters {
+		if pair := app.pairs[cluster]; pair != nil && !pair.Begun(pair.Newest()) && !pair.Newest().Settled() && caller.May(api.Viewer, app.Name, cluster) {
+			waiting = append(waiting, pair)
+		}
+	}
+	if order.Generation == 0 && !order.Targets.IsZero() && len(waiting) > 0 {
+		order.Generation = waiting[0].Newest().Generation
+		for _, pair := range waiting {
+			if other := pair.Newest().Generation; other != order.Generation {
+				return api.Errorf(api.Conflict, "%s waits for generation %d of %s, and %s for generation %d; repeat this for each, with --generation",
+					waiting[0].Cluster, order.Generation, app.Name, pair.Cluster, other)
+			}
+		}
+	}
+	for _, pair := range waiting {
+		step := pair.step(cmp.Or(order.Generation, app.Newest))
+		if !l.Raised() && order.Verb != api.Reprioritise && step != nil && pair.reportedRevision(step.Generation) > step.Revision {
+			return api.Errorf(api.Conflict, "%s has had a pause or a resumption of generation %d that the ground has lost; raise the ground's level, or submit it again", pair.Cluster, step.Generation)
+		}
+	}
+	return nil
+}
+
 func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
 	// Until there are bare sites, an older replica may be here, and it refuses their names.
 	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.Upgraded())
@@ -117,6 +172,12 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 				return refusal
 			}
 		}
+	}
+	if order.Verb == api.Resume {
+		if refusal := u.checkWithdrawn(order.App, generation.Number, clusters); refusal != nil {
+			return refusal
+		}
+		clusters = slices.DeleteFunc(clusters, func(cluster string) bool { return u.withdrawnOn(cluster, order.App, generation.Number) != 0 })
 	}
 	changed := false
 	for _, cluster := range clusters {

@@ -109,11 +109,16 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 	if submission.Action == api.Deploy {
 		return l.fleet.SelectFor(submission.App, submission.Targets)
 	}
-	return l.running(submission.App, submission.Targets, func(pair *Pair) bool {
-		// A rollback or removal that waits on one cluster must not get the others' cancellation refused.
-		newest := pair.Newest()
-		return submission.Action != api.Cancel || !pair.Begun(newest) && (newest.Action == api.Deploy || !l.Raised())
+	clusters, refusal := l.running(submission.App, submission.Targets, func(pair *Pair) bool {
+		return submission.Action != api.Cancel || !pair.Begun(pair.Newest())
 	})
+	if refusal != nil || !l.Raised() || submission.Action == api.Remove || len(submission.Targets.Clusters) > 0 {
+		return clusters, refusal
+	}
+	if clusters = l.reach(submission, clusters); len(clusters) == 0 {
+		return nil, api.Errorf(api.NotFound, "none of those clusters has anything of %s to act on, unless you name it with --cluster", submission.App)
+	}
+	return clusters, nil
 }
 
 // running names the targets that have an app. A selector passes over the other
@@ -258,6 +263,9 @@ func (u *update) submit() Result {
 			}
 		}
 		u.savePair(pair)
+	}
+	if u.Raised() {
+		u.withdraw(app, draft.Generation)
 	}
 	return Result{Number: app.Newest}
 }

@@ -16,6 +16,8 @@ type Waves struct {
 	Tolerate int  `cbor:"4,keyasint,omitempty"`
 	// Hearing is nil if only the ground opens them.
 	Hearing *Hearing `cbor:"85,keyasint,omitzero"`
+	// TakenBack names the clusters on which an operator has undone the generation.
+	TakenBack []string `cbor:"86,keyasint,omitempty"`
 }
 
 // Of numbers a cluster's wave from 1. It is 0 for a generation without waves.
@@ -60,6 +62,8 @@ type Progress struct {
 	Failed, Silent []string
 	// Skipped are the silent ones that never will, having passed the generation.
 	Skipped []string
+	// TakenBack are those on which an operator has undone it.
+	TakenBack []string
 	// Retired are those that left the fleet before they reported, and hold up nothing.
 	Retired []string
 	// Proven is set once a cluster of the latest open wave has succeeded.
@@ -74,9 +78,16 @@ func (l *Ledger) Progress(app string, generation Generation) Progress {
 		p.Proven = false
 		for _, cluster := range wave {
 			step, _ := l.Step(cluster, app, generation.Number)
-			if pair := l.Pair(cluster, app); l.Raised() && !step.Settled() && (pair == nil || !pair.awaits(step.Generation)) {
+			if slices.Contains(generation.Waves.TakenBack, cluster) {
+				p.TakenBack = append(p.TakenBack, cluster)
+			}
+			pair := l.Pair(cluster, app)
+			if l.Raised() && !step.Settled() && (pair == nil || !pair.awaits(step.Generation)) {
 				p.Retired = append(p.Retired, cluster)
 				continue
+			}
+			if step.Queued && !step.Settled() && l.WithdrawnBy(pair, step) != 0 {
+				step.Outcome.State = message.Superseded
 			}
 			switch heard = true; step.Outcome.State {
 			case message.Running, message.Removed:
@@ -125,20 +136,26 @@ func (u *update) advance(app string, number uint64) {
 		return
 	}
 	so := u.Progress(app, generation)
-	if so.Proven && len(so.Failed) == 0 && len(so.Silent) <= waves.Tolerate {
+	if so.Proven && len(so.Failed)+len(so.TakenBack) == 0 && len(so.Silent) <= waves.Tolerate {
 		u.openWave(app, generation)
 		return
 	}
+	u.reconsider(app, generation)
+}
+
+// reconsider is for when what the later waves wait for has changed.
+func (u *update) reconsider(app string, generation Generation) {
 	u.regate(app, generation, false)
-	// What the later waves wait for has changed.
-	for _, cluster := range slices.Concat(waves.Clusters[waves.Open:]...) {
+	for _, cluster := range slices.Concat(generation.Waves.Clusters[generation.Waves.Open:]...) {
 		u.changed(Change{cluster, app})
 	}
 }
 
 func (u *update) openWave(app string, generation Generation) {
 	for _, cluster := range generation.Waves.Clusters[generation.Waves.Open] {
-		u.revise(u.Pair(cluster, app), generation.Number, func(step *Step) { step.Queued, step.Wave.Gate = false, nil })
+		if u.withdrawnOn(cluster, app, generation.Number) == 0 {
+			u.revise(u.Pair(cluster, app), generation.Number, func(step *Step) { step.Queued, step.Wave.Gate = false, nil })
+		}
 	}
 	generation.Waves.Open++
 	u.put(generationKey(app, generation.Number), generation)

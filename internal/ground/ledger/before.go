@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// Reports come hours late, so what a cluster had before a deploy is worked out
+// from what it was told as well as from what it has said.
+
+// rememberedFailures bounds App.Failures.
+const rememberedFailures = 64
+
+// content names what a step runs: its release and its spec, whichever
+// generation brought them.
+func (l *Ledger) content(app string, step Step) digest.Short {
+	origin, _ := l.Generation(app, step.Origin)
+	return digest.Of(wire.Encode([]any{step.Release, origin.Spec})).Short()
+}
+
+func (u *update) noteFailure(pair *Pair, step Step) {
+	app := u.apps[pair.App]
+	if content := u.content(pair.App, step); step.Origin != 0 && !slices.Contains(app.Failures, content) {
+		app.Failures = lastOf(append(app.Failures, content), rememberedFailures)
+		u.saveApp(app)
+	}
+}
+
+func (s Step) ran() bool { return s.Outcome.State == message.Running }
+
+// effects yields a pair's steps, newest first, and whether each has come into effect.
+// Unless a report says so, one has if it was free to begin before any later one was.
+func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
+	return func(yield func(Step, bool) bool) {
+		horizon, current := now, pair.Reported().Generation
+		for step := range l.pastFrom(pair, pair.Spilled.Restorable) {
+			began := step.Generation == current || step.Settled() && step.Outcome.State != message.Superseded
+			free := !step.HeldBack() && !step.Abandoned
+			if !yield(step, began || free && step.NotBefore <= max(horizon, step.Saved)) {
+				return
+			}
+			if free {
+				horizon = min(horizon, max(step.Saved, step.NotBefore))
+			}
+		}
+	}
+}
+
+// rollbackTarget is what was in effect before the latest deploy or removal, passing
+// over whatever failed or was taken back. waive passes over binding steps too.
+func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
+	if !l.Raised() {
+		return l.unraisedTarget(pair)
+	}
+	var failed, retreats []Step
+	before := false
+	for step, inEffect := range l.effects(pair, now) {
+		if step.Outcome.State == message.Failed {
+			failed = append(failed, step)
+		}
+		switch {
+		case !before:
+			before = step.Action == api.Deploy || step.Action == api.Remove
+		case !inEffect, waive && step.binding() && !pair.Begun(step):
+		case step.Removes():
+			return Step{}, false
+		case !step.LastGood && !slices.ContainsFunc(retreats, step.takenBackBy) && !l.hasFailed(pair, step, failed):
+			return step, true
+		}
+		if inEffect && step.Action != api.Deploy && !step.Removes() {
+			retreats = append(retreats, step)
+		}
+	}
+	return Step{}, false
+}
+
+// takenBackBy reports whether a later rollback or cancellation went back past the step.
+// One that failed, or that left the choice to the cluster, spares what had succeeded.
+func (s Step) takenBackBy(retreat Step) bool {
+	return s.Origin > retreat.Origin && (!s.ran() || !retreat.LastGood && retreat.Outcome.State != message.Failed)
+}
+
+// unraisedTarget is rollbackTarget by the rules of the second format.
+func (l *Ledger) unraisedTarget(pair *Pair) (Step, bool) {
+	var failed []Step
+	before := false
+	for step := range l.past(pair) {
+		if step.Outcome.State == message.Failed {
+			failed = append(failed, step)
+		}
+		switch {
+		case !before:
+			before = step.Action == api.Deploy || step.Action == api.Remove
+		case step.Removes():
+			return Step{}, false
+		case !step.LastGood && (!step.deferred() || step.ran()) && !l.hasFailed(pair, step, failed):
+			return step, true
+		}
+	}
+	return Step{}, false
+}
+
+// hasFailed reports whether a step's release is known to be bad with its spec,
+// given the steps that have failed on its cluster since. One that ran there is
+// not barred by an earlier failure, nor by one elsewhere.
+func (l *Ledger) hasFailed(pair *Pair, step Step, since []Step) bool {
+	same := func(other Step) bool {
+		return other.Outcome.State == message.Failed && other.Release == step.Release && l.content(pair.App, other) == l.content(pair.App, step)
+	}
+	switch {
+	case slices.ContainsFunc(since, func(s Step) bool { return s.Origin == step.Origin }):
+		return true
+	case !l.Raised():
+		return false
+	case step.ran():
+		return slices.ContainsFunc(since, same)
+	case slices.ContainsFunc(pair.Steps, same):
+		return true
+	}
+	app := l.apps[pair.App]
+	return app != nil && len(app.Failures) > 0 && slices.Contains(app.Failures, l.content(pair.App, step))
+}
+
+// firstInstall reports whether nothing before the newest step can have left the app
+// on its cluster. Only then may undoing that step remove it, so any doubt says no.
+func (l *Ledger) firstInstall(pair *Pair, now int64) bool {
+	newest, removal := pair.Newest().Generation, uint64(0)
+	for step, inEffect := range l.effects(pair, now) {
+		if step.Generation == newest {
+			continue
+		}
+		if step.Removes() && inEffect {
+			removal = step.Generation
+			break
+		}
+		if !step.Removes() && (step.ran() || step.Lost || step.mayHaveBegun(now)) {
+			return false
+		}
+	}
+	// A ledger that went back may have forgotten the install.
+	if pair.site.Moment == nil {
+		return l.meta.Jumped <= removal
+	}
+	reported := pair.Reported()
+	return reported.Release == 0 || reported.Generation <= removal
+}
+
+// mayHaveBegun is for a step with no outcome. A pause, like the word that shuts a gate, can come too late.
+func (s Step) mayHaveBegun(now int64) bool {
+	return !s.Settled() && s.NotBefore <= now && (!s.Queued || s.Revision > 0 || len(s.Wave.Gate) > 0)
+}
+
+// goodBeforeRemoval is the last step that was reported running, if a removal has since
+// made the cluster forget it, and nothing after that removal can have succeeded.
+func (l *Ledger) goodBeforeRemoval(pair *Pair, now int64) (Step, bool) {
+	removed := false
+	for step, inEffect := range l.effects(pair, now) {
+		switch {
+		case step.Removes():
+			removed = removed || inEffect
+		case step.LastGood:
+		case step.ran():
+			return step, removed
+		case !removed && (step.Lost || step.mayHaveBegun(now)):
+			return Step{}, false
+		}
+	}
+	return Step{}, false
+}

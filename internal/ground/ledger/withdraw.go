@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/api"
+)
+
+// A cluster goes on with an older generation while a newer one waits for its
+// release, its time or its wave. That is right for an upgrade that is due, but
+// would let out a wave or a removal that an operator has replaced.
+
+// withdraws reports whether saving the step takes away an earlier one's leave to begin.
+func (s Step) withdraws(earlier Step) bool {
+	early := s.Saved < earlier.NotBefore
+	switch {
+	case earlier.Purge:
+		return early || earlier.HeldBack()
+	case earlier.Queued:
+		return s.Action != api.Deploy || s.Queued || s.NotBefore <= s.Saved
+	}
+	// A removal and a later return can be staged together.
+	return early && earlier.Removes() && (s.Removes() || s.NotBefore <= earlier.NotBefore)
+}
+
+// WithdrawnBy is the generation that keeps a step from ever being let out, or zero.
+func (l *Ledger) WithdrawnBy(pair *Pair, step Step) uint64 {
+	if !l.Raised() || !step.HeldBack() || pair.Begun(step) {
+		return 0
+	}
+	after, _ := slices.BinarySearchFunc(pair.Steps, step.Generation+1, Step.compare)
+	if at := slices.IndexFunc(pair.Steps[after:], func(later Step) bool { return later.withdraws(step) }); at >= 0 {
+		return pair.Steps[after+at].Generation
+	}
+	return 0
+}
+
+func (l *Ledger) withdrawnOn(cluster, app string, generation uint64) (by uint64) {
+	if pair := l.Pair(cluster, app); pair != nil && pair.step(generation) != nil {
+		return l.WithdrawnBy(pair, *pair.step(generation))
+	}
+	return 0
+}
+
+// checkWithdrawn refuses to let a generation out if it is withdrawn on all of some clusters.
+func (l *Ledger) checkWithdrawn(app string, generation uint64, clusters []string) *api.Error {
+	if len(clusters) == 0 || slices.ContainsFunc(clusters, func(cluster string) bool { return l.withdrawnOn(cluster, app, generation) == 0 }) {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "generation %d of %s was superseded on %s by generation %d before it began; submit it again",
+		generation, app, clusters[0], l.withdrawnOn(clusters[0], app, generation))
+}
+
+// Withdrawals lists the steps that the pair's newest one withdraws, and that could still begin by themselves.
+func (p *Pair) Withdrawals() (steps []Step) {
+	newest := p.Newest()
+	for _, step := range p.Steps[:len(p.Steps)-1] {
+		if (step.gated() || !step.HeldBack()) && newest.withdraws(step) && !step.Settled() && !p.Begun(step) {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// withdraw tells the clusters of a generation that was just saved to hold what it
+// replaces. They take that for a pause, which every version obeys.
+func (u *update) withdraw(app *App, generation Generation) {
+	for _, cluster := range generation.Clusters {
+		pair := app.pairs[cluster]
+		for _, step := range pair.Withdrawals() {
+			u.revise(pair, step.Generation, func(step *Step) { step.Paused, step.Wave.Gate, step.Follows = step.Paused || !step.Queued, nil, false })
+		}
+	}
+	if generation.Action != api.Deploy {
+		u.haltWaves(app, generation)
+	}
+}
+
+// haltWaves keeps the later waves of a generation shut once an operator has taken it
+// back on an earlier one, whatever that cluster then reports.
+func (u *update) haltWaves(app *App, retreat Generation) {
+	waiting := map[uint64]bool{}
+	for _, pair := range app.pairs {
+		for _, step := range pair.Steps {
+			if step.Queued && step.Generation < retreat.Number && u.WithdrawnBy(pair, step) == 0 {
+				waiting[step.Generation] = true
+			}
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(waiting)) {
+		generation, _ := u.Generation(app.Name, number)
+		for _, cluster := range retreat.Clusters {
+			step, sent := u.Step(cluster, app.Name, number)
+			back := app.pairs[cluster].Newest()
+			if sent && (!step.Queued || step.Revision > 0) && (back.Origin != step.Origin || back.LastGood != step.LastGood) && !slices.Contains(generation.Waves.TakenBack, cluster) {
+				generation.Waves.TakenBack = append(generation.Waves.TakenBack, cluster)
+			}
+		}
+		u.put(generationKey(app.Name, number), generation)
+		u.reconsider(app.Name, generation)
+	}
+}
