@@ -146,7 +146,7 @@ const (
 type Steering struct {
 	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise" cbor:"1,keyasint"`
 	App  string `json:"app" cbor:"2,keyasint"`
-	// Generation defaults to the app's newest, and Targets to all of its own.
+	// Generation defaults to the one that waits for Targets, or else the app's newest. Targets default to all of its own.
 	Generation uint64            `json:"generation,omitempty" cbor:"3,keyasint,omitempty"`
 	Targets    Targets           `json:"targets,omitzero" cbor:"4,keyasint,omitzero"`
 	Priority   *message.Priority `json:"priority,omitempty" cbor:"5,keyasint,omitzero"`
@@ -190,11 +190,16 @@ type Saved struct {
 // Target is what a submission means for one cluster.
 type Target struct {
 	Name string `json:"name"`
-	// ETA is when the generation should be running. It is null if it is, or
-	// if no contact is planned.
+	// ETA is when the generation should be running. It is null if it is, if
+	// no contact is planned, or if nobody can tell how long it Waits.
 	ETA     *time.Time `json:"eta"`
 	Release string     `json:"release"`
 	Version string     `json:"version,omitempty"`
+	// Waits says what, besides the links, is known to hold it back.
+	Waits  string `json:"waits,omitempty"`
+	Paused bool   `json:"paused,omitempty"`
+	// Withdraws is the staged removal or unopened wave that it replaces.
+	Withdraws uint64 `json:"withdraws,omitempty"`
 	// Restores is the generation whose release and spec a rollback brings back.
 	Restores uint64 `json:"restores,omitempty"`
 	// FailedBefore is set if that generation is known to have failed on the cluster.

@@ -89,19 +89,13 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
 	demand.Encrypted = d.ledger.Fleet().Encrypts(pair.Cluster, pair.App)
 	demand.Format = patchFormat(d.ledger.Fleet().Level(pair.Cluster), version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
-	var removal uint64
-	for _, step := range pair.Steps {
-		if step.Removes() {
-			removal = step.Generation
-		}
+	courier, doomed := pair.Courier(), pair.Doomed()
+	d.addIntents(&demand, pair, courier)
+	if courier.Base {
+		demand.Carried = courier.Releases
 	}
-	needed := pair.Needed()
-	d.addIntents(&demand, pair, needed, removal)
-	// A removal on its way may delete any release, unless a required
-	// generation holds it up.
-	doomed := removal > pair.Reported().Generation && needed[0].Generation >= removal
 	for _, holding := range pair.Holdings {
-		if holding.Carried || (holding.Whole && !doomed) {
+		if holding.Whole && !doomed || slices.Contains(demand.Carried, holding.Release) {
 			demand.Held = append(demand.Held, holding.Release)
 		}
 	}
@@ -127,7 +121,8 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 // nearly every app would otherwise be as urgent as today's fix.
 const lendsFor = 14 * 24 * 60 * 60
 
-func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, needed []*ledger.Step, removal uint64) {
+func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier ledger.Courier) {
+	needed, removal := pair.Needed(), pair.LastRemoval()
 	holdings := make(map[digest.Sum]ledger.Holding, len(pair.Holdings))
 	for _, holding := range pair.Holdings {
 		if holdings[holding.Release] = holding; holding.Gone && !holding.Release.IsZero() {
@@ -146,6 +141,9 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, needed [
 		}
 		holding, held := holdings[step.Release]
 		work = depot.Work{Changed: min(work.Changed+holding.Added, step.Size), Guess: min(work.Guess+cmp.Or(holding.Guess, holding.Added), step.Size)}
+		if !courier.Base && slices.Contains(courier.Releases, step.Release) {
+			continue
+		}
 		if !need && now-step.Saved > lendsFor {
 			step.Priority = max(step.Priority, message.Routine)
 		}

@@ -2,6 +2,7 @@ package ground
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"lodestar/api"
@@ -23,7 +24,7 @@ type Cargo struct {
 
 // Export lists what a cluster lacks. The links then leave those releases out,
 // until a report that comes after the journey says that they have not arrived.
-// With no journey, they go on sending.
+// With no journey, they go on sending, and take up what earlier exports had.
 func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration, done func(Cargo, error)) {
 	g.read(func(err error) {
 		if err != nil {
@@ -36,12 +37,14 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 			for _, pair := range site.Pairs() {
 				if caller.May(api.Deployer, pair.App, cluster) {
 					g.addCargo(&cargo, pair)
-					carry.Generations[pair.App] = pair.Newest().Generation
+					if journey > 0 || pair.Carried != 0 {
+						carry.Generations[pair.App] = pair.Newest().Generation
+					}
 				}
 			}
 		}
 		if journey <= 0 {
-			clear(carry.Generations)
+			carry.Until = 0
 		}
 		slices.SortFunc(cargo.Releases, digest.Sum.Compare)
 		cargo.Releases = slices.Compact(cargo.Releases)
@@ -51,20 +54,30 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 
 func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet, state := g.ledger.Fleet(), g.group.Status()
-	for _, step := range pair.Needed() {
-		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && pair.Open(*step) {
+	needed, unsent := pair.Needed(), pair.Unsent()
+	for _, step := range pair.Steps {
+		// The cluster may have an older form of any intent that was revised.
+		if !step.Among(needed) && (step.Revision == 0 || !step.Among(unsent)) {
+			continue
+		}
+		if _, ok := pair.Holding(step.Release); ok && step.Among(needed) && pair.Open(step) && !pair.Retains(step) {
 			cargo.Releases = append(cargo.Releases, step.Release)
 			if to := fleet.Node(pair.Cluster); fleet.Encrypts(pair.Cluster, pair.App) {
 				cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
 			}
 		}
-		if pair.Begun(*step) {
+		if pair.Begun(step) {
 			continue
 		}
+		// Its stamp is the lowest of the term, so only in a slot of its own is a revision news.
+		key := g.outbox.intentKey(pair, step.Generation)
+		if step.Revision > 0 {
+			key += "/" + strconv.FormatUint(uint64(step.Revision), 10)
+		}
 		cargo.Notices = append(cargo.Notices, message.Sign(message.Notice{
-			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: g.outbox.intentKey(pair, step.Generation)},
+			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: key},
 			Stamp: message.Stamp{Epoch: state.Epoch, Term: state.Term},
-			Body:  wire.Encode(g.ledger.Intent(pair, *step)),
+			Body:  wire.Encode(g.ledger.Intent(pair, step)),
 		}, g.config.Keys))
 	}
 }

@@ -2,15 +2,18 @@ package ledger
 
 import (
 	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 )
 
-// Carry records an export: until a report says otherwise, the cluster is taken
-// to have these generations and their releases.
+// Carry records an export: until a report says otherwise, the releases of these
+// generations are left to it. Their intents cross the links all the same.
 type Carry struct {
 	Cluster string `cbor:"1,keyasint"`
 	// Generations has the newest that was exported of each app.
 	Generations map[string]uint64 `cbor:"2,keyasint"`
-	// Until is when the import should have been reported, in Unix seconds.
+	// Until is when the import should have been reported, in Unix seconds. Zero leaves nothing to any export.
 	Until int64 `cbor:"3,keyasint"`
 }
 
@@ -44,4 +47,80 @@ func (u *update) carry() Result {
 		u.savePair(pair)
 	}
 	return Result{}
+}
+
+// Exported reports whether a file that is under way has the step's intent as it now stands.
+func (p *Pair) Exported(step Step) bool {
+	return p.CarriedUntil != 0 && step.Generation <= p.Carried && (step.Revision == 0 || step.Revised < p.CarriedFrom)
+}
+
+// Retains reports whether the cluster has a release, and will still when a step
+// arrives, whichever of the earlier ones it gets first.
+func (p *Pair) Retains(step Step) bool {
+	holding, _ := p.Holding(step.Release)
+	return holding.Whole && !slices.ContainsFunc(p.Steps, func(s Step) bool {
+		return s.Generation < step.Generation && p.Open(s) && (s.Removes() || s.Release != step.Release && !slices.Contains(s.Keep, step.Release.Short()))
+	})
+}
+
+// Courier is what the links leave to carried media.
+type Courier struct {
+	// Releases are not sent.
+	Releases []digest.Sum
+	// Base is set if patches may start from them, and so wait for them.
+	Base bool
+
+	pair *Pair
+}
+
+// Courier leaves out nothing that an urgent step waits for. A later release builds
+// on what is carried only if most of those bytes would otherwise cross the links.
+func (p *Pair) Courier() Courier {
+	courier := Courier{Base: true, pair: p}
+	if p.CarriedUntil == 0 {
+		return courier
+	}
+	needed := slices.DeleteFunc(p.Needed(), func(s *Step) bool { return p.Begun(*s) })
+	for _, holding := range p.Holdings {
+		hurried := slices.ContainsFunc(needed, func(urgent *Step) bool {
+			return urgent.Priority == message.Urgent && slices.ContainsFunc(needed, func(s *Step) bool {
+				return s.Release == holding.Release && (s == urgent || s.binding() && s.Generation < urgent.Generation)
+			})
+		})
+		if holding.Carried && !hurried && (!holding.Whole || p.Doomed()) {
+			courier.Releases = append(courier.Releases, holding.Release)
+		}
+	}
+	for _, step := range needed {
+		if holding, ok := p.Holding(step.Release); ok && !holding.Whole && !slices.Contains(courier.Releases, step.Release) {
+			courier.Base = courier.Base && step.Priority != message.Urgent && p.buildsOnCarried(step.Release)
+		}
+	}
+	return courier
+}
+
+// buildsOnCarried goes by the least that a release can share with what the last carried one added.
+func (p *Pair) buildsOnCarried(release digest.Sum) bool {
+	var carried Holding
+	var since int64
+	for _, holding := range p.Holdings {
+		if since += holding.Added; holding.Release == release {
+			shared := holding.Size - since - (carried.Size - carried.Added)
+			return carried.Carried && shared > max(carried.Added/2, since)
+		} else if holding.Carried && !holding.Whole {
+			carried, since = holding, 0
+		}
+	}
+	return false
+}
+
+// Holds reports whether a step cannot begin before the media arrive.
+func (c Courier) Holds(step Step) bool {
+	if len(c.Releases) == 0 {
+		return false
+	}
+	holding, ok := c.pair.Holding(step.Release)
+	return slices.Contains(c.Releases, step.Release) || c.Base && ok && !holding.Whole || slices.ContainsFunc(c.pair.Steps, func(s Step) bool {
+		return s.binding() && s.Generation < step.Generation && slices.Contains(c.Releases, s.Release)
+	})
 }

@@ -149,11 +149,6 @@ func (p *Pair) Open(step Step) bool {
 // Begun reports whether the cluster has reported the step, or a newer one, begun.
 func (p *Pair) Begun(step Step) bool { return p.Reported().Generation >= step.Generation }
 
-// Arrived reports whether the cluster has the step's intent, or gets it on carried media.
-func (p *Pair) Arrived(step Step) bool {
-	return (step.Generation <= p.Carried && step.Revision == 0) || p.Confirmed(step)
-}
-
 // Confirmed reports whether a report has shown that the cluster has the step's intent.
 func (p *Pair) Confirmed(step Step) bool {
 	return p.Begun(step) || slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
@@ -189,13 +184,29 @@ func (p *Pair) Unsent() []*Step {
 		useful := !undone && !step.Settled() && !step.Abandoned && (p.recent(i, recentSteps) || p.EndsBatch(i) || step.Priority < best)
 		best = min(best, step.Priority)
 		stopped := step.HeldBack() && step.Revision > 0 && !step.Settled()
-		if (useful || stopped || step.Among(needed)) && !p.Arrived(*step) {
+		if (useful || stopped || step.Among(needed)) && !p.Confirmed(*step) {
 			unsent = append(unsent, step)
 		}
 		undone = undone || step.Action != api.Deploy && !step.HeldBack() && step.NotBefore <= step.Saved
 	}
 	slices.Reverse(unsent)
 	return unsent
+}
+
+// LastRemoval is the generation of the newest removal among the steps, or zero.
+func (p *Pair) LastRemoval() uint64 {
+	for _, step := range slices.Backward(p.Steps) {
+		if step.Removes() {
+			return step.Generation
+		}
+	}
+	return 0
+}
+
+// Doomed reports whether a removal on its way may delete any release. It cannot while a required step holds it up.
+func (p *Pair) Doomed() bool {
+	removal := p.LastRemoval()
+	return removal > p.Reported().Generation && p.Needed()[0].Generation >= removal
 }
 
 // Piled counts the steps that no later one can supersede yet: those that are
@@ -252,6 +263,9 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {
 			intent.LastPurge = earlier.Generation
 		}
+	}
+	if intent.Rollback {
+		intent.Origin = step.Origin
 	}
 	if pair.Purged < step.Generation {
 		intent.Purged = pair.Purged

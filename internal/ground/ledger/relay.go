@@ -74,7 +74,7 @@ func (l *Ledger) Offered(pair *Pair) []*Step {
 		return steps
 	}
 	steps = slices.DeleteFunc(steps, func(s *Step) bool { return s.Outcome.State == message.Failed || s.LastGood && s.Settled() })
-	if good, lost := l.LostGood(pair); lost && len(steps) == 0 && !pair.Arrived(good) {
+	if good, lost := l.LostGood(pair); lost && len(steps) == 0 && !pair.Confirmed(good) {
 		steps = []*Step{&good}
 	}
 	last, _ := l.lastOutcome(pair)

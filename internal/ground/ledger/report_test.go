@@ -143,8 +143,8 @@ func TestAnExportIsTrustedUntilItShouldHaveArrived(t *testing.T) {
 	d.Submit(lt.Deploy(1, "a"))
 	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 1}, Until: d.Now.Add(time.Hour).Unix()}})
 	d.Hear("a", message.Report{})
-	if pair := d.Pair("a", lt.App); !pair.Holdings[0].Present() || len(pair.Unsent()) > 0 {
-		t.Fatal("the links should leave out what is being carried")
+	if pair := d.Pair("a", lt.App); len(pair.Courier().Releases) != 1 || len(pair.Unsent()) != 1 {
+		t.Fatal("the links should leave out the release that is being carried, and not its intent")
 	}
 	d.Now = d.Now.Add(2 * time.Hour)
 	d.Hear("a", message.Report{})
@@ -294,7 +294,7 @@ func checkPair(t *rapid.T, pair *ledger.Pair, shown *uint64) {
 		*shown = pair.Shown.Status.Generation
 	}
 	posted := pair.Unsent()
-	if step := pair.Newest(); !pair.Arrived(step) && (len(posted) == 0 || posted[len(posted)-1].Generation != step.Generation) {
+	if step := pair.Newest(); !pair.Confirmed(step) && (len(posted) == 0 || posted[len(posted)-1].Generation != step.Generation) {
 		t.Fatalf("generation %d is neither confirmed nor posted", step.Generation)
 	}
 	for _, step := range pair.Needed() {

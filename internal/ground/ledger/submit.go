@@ -193,6 +193,11 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if refusal = pair.append(step, submission); refusal != nil {
 		return nil, 0, refusal
 	}
+	if step.Needs && step.Action == api.Deploy {
+		if refusal = l.checkCircle(pair, origin.SpecOn(cluster).Needs); refusal != nil {
+			return nil, 0, refusal
+		}
+	}
 	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
 	if !step.Release.IsZero() {
 		pair.hold(step.Release, submit.Measure)

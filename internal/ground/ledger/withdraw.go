@@ -11,8 +11,8 @@ import (
 // release, its time or its wave. That is right for an upgrade that is due, but
 // would let out a wave or a removal that an operator has replaced.
 
-// withdraws reports whether saving the step takes away an earlier one's leave to begin.
-func (s Step) withdraws(earlier Step) bool {
+// Withdraws reports whether saving the step takes away an earlier one's leave to begin.
+func (s Step) Withdraws(earlier Step) bool {
 	early := s.Saved < earlier.NotBefore
 	switch {
 	case earlier.Purge:
@@ -30,7 +30,7 @@ func (l *Ledger) WithdrawnBy(pair *Pair, step Step) uint64 {
 		return 0
 	}
 	after, _ := slices.BinarySearchFunc(pair.Steps, step.Generation+1, Step.compare)
-	if at := slices.IndexFunc(pair.Steps[after:], func(later Step) bool { return later.withdraws(step) }); at >= 0 {
+	if at := slices.IndexFunc(pair.Steps[after:], func(later Step) bool { return later.Withdraws(step) }); at >= 0 {
 		return pair.Steps[after+at].Generation
 	}
 	return 0
@@ -56,7 +56,7 @@ func (l *Ledger) checkWithdrawn(app string, generation uint64, clusters []string
 func (p *Pair) Withdrawals() (steps []Step) {
 	newest := p.Newest()
 	for _, step := range p.Steps[:len(p.Steps)-1] {
-		if (step.gated() || !step.HeldBack()) && newest.withdraws(step) && !step.Settled() && !p.Begun(step) {
+		if (step.gated() || !step.HeldBack()) && newest.Withdraws(step) && !step.Settled() && !p.Begun(step) {
 			steps = append(steps, step)
 		}
 	}

@@ -30,9 +30,10 @@ type Demand struct {
 	// Until is set if newer intents are left out until then. They add about Deferred bytes.
 	Until    time.Time
 	Deferred int64
-	// Held are the app's releases that the latest report says are whole. For
-	// an app that was imported and has not reported, they are those exported.
+	// Held are the app's releases that the latest report says are whole, and Carried.
 	Held []digest.Sum
+	// Carried are on media that may take days. No other app's patch draws on them.
+	Carried []digest.Sum
 	// Gone are those of the releases named here that the ground may have let go.
 	// Patches that exist still serve, but no new one starts or ends there.
 	Gone []digest.Sum

@@ -123,7 +123,9 @@ func (w *planning) findBases() {
 	one := w.pair
 	for _, other := range w.cluster.pairs {
 		for _, release := range other.Held {
-			w.held[release.Short()] = true
+			if other == one || !slices.Contains(other.Carried, release) {
+				w.held[release.Short()] = true
+			}
 		}
 	}
 	// The cluster keeps the latest deploy that it has built, which is not the

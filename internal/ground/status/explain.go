@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/ground/planner"
 )
 
 // Explain says where the newest generation is, for each matching cluster.
@@ -34,8 +35,8 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 		}
 		forecast := v.forecast(pair)
 		journey.Forecast = v.describe(pair, step, row.ETA, forecast)
-		if !journey.IntentArrived && (pair.Arrived(step) || len(v.cutOffBy(row.Cluster)) == 0) {
-			journey.IntentDue = optional(v.intentArrival(pair, step))
+		if !journey.IntentArrived {
+			journey.IntentDue = optional(v.arrival(pair, step, planner.Forecast{}))
 		}
 		for _, place := range forecast.Places {
 			journey.Places = append(journey.Places, api.Place{

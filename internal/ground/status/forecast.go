@@ -62,8 +62,9 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 }
 
 func needsBytes(pair *ledger.Pair) bool {
+	carried := pair.Courier().Releases
 	for _, step := range slices.Backward(pair.Needed()) {
-		if holding, ok := pair.Holding(step.Release); ok && !holding.Present() && !pair.Begun(*step) {
+		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && !slices.Contains(carried, step.Release) && !pair.Begun(*step) {
 			return pair.Cluster != spec.GroundName
 		}
 	}
@@ -100,8 +101,6 @@ func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, boo
 		return v.now, true
 	case confirmed:
 		return taken(*moment), true
-	case pair.Arrived(step): // on carried media
-		return api.Unix(pair.CarriedUntil), true
 	}
 	arrives, planned := v.outbound(pair.Cluster, api.Unix(max(step.Saved, step.Revised)))
 	if moment != nil && planned && taken(*moment).After(arrives.Add(overdueAfter)) {
@@ -117,19 +116,30 @@ func (v View) eta(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast
 	return v.etaOf(pair, step, origin.SpecOn(pair.Cluster), forecast)
 }
 
-func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) *time.Time {
-	begins, planned := v.intentArrival(pair, step)
-	if !planned || (step.HeldBack() && !pair.Begun(step)) || (forecast.Bytes > 0 && forecast.Arrives.IsZero()) {
-		return nil
+// arrival is when a step's intent and bytes should be on its cluster, by link or by hand.
+func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) (time.Time, bool) {
+	arrives, known := v.intentArrival(pair, step)
+	if forecast.Arrives.After(arrives) {
+		arrives = forecast.Arrives
 	}
-	if !pair.Begun(step) && len(v.silentOnTheWay(pair, step, forecast)) > 0 {
+	known = known && (forecast.Bytes == 0 || !forecast.Arrives.IsZero()) && (pair.Begun(step) || len(v.silentOnTheWay(pair, step, forecast)) == 0)
+	if byHand := api.Unix(pair.CarriedUntil); pair.Exported(step) && (!known || byHand.Before(arrives)) {
+		return byHand, true
+	}
+	return arrives, known
+}
+
+func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) *time.Time {
+	begins, known := v.arrival(pair, step, forecast)
+	wait := v.obstacleOf(pair, step, app)
+	if !known || wait.open || step.HeldBack() && !pair.Begun(step) {
 		return nil
 	}
 	// A time here would read as "it should be running by now", which the report denies.
 	if pair.Begun(step) && troubleOf(pair) == api.RolloutStuck {
 		return nil
 	}
-	begins = slices.MaxFunc([]time.Time{begins, forecast.Arrives, api.Unix(step.NotBefore)}, time.Time.Compare)
+	begins = slices.MaxFunc([]time.Time{begins, wait.until, api.Unix(step.NotBefore)}, time.Time.Compare)
 	cluster, _ := v.Ledger.Fleet().Cluster(pair.Cluster)
 	replicas := min(int(app.Replicas), cluster.Machines)
 	if app.Replicas == spec.All {
@@ -141,7 +151,7 @@ func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast 
 
 func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, forecast planner.Forecast) api.Forecast {
 	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Dearest)}
-	if !pair.Begun(step) {
+	if !pair.Begun(step) && !pair.Exported(step) {
 		if described.Silent = v.silentOnTheWay(pair, step, forecast); len(described.Silent) > 0 {
 			return described
 		}
@@ -149,7 +159,7 @@ func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, fore
 	if eta != nil && len(v.cutOffBy(pair.Cluster)) == 0 {
 		described.Confirmed = optional(v.inbound(pair.Cluster, *eta))
 	}
-	if eta != nil && eta.After(v.now) && (forecast.Bytes > 0 || !pair.Arrived(step)) {
+	if eta != nil && eta.After(v.now) && (forecast.Bytes > 0 || !pair.Confirmed(step)) && !pair.Exported(step) {
 		setback, known := v.Network.Setback(v.Ledger.Fleet().Node(pair.Cluster), forecast.Route)
 		described.Cautious = optional(eta.Add(setback), known)
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
@@ -22,9 +21,13 @@ func waitingReason(waiting message.Waiting) string {
 
 // pending says what a step that has not begun waits for, as far as is known.
 func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
-	switch {
+	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
 		return v.Notice(), true
+	case by != 0 && v.pauseRaces(pair, step):
+		return fmt.Sprintf("withdrawn by generation %d, but it may begin before that arrives", by), false
+	case by != 0:
+		return fmt.Sprintf("withdrawn by generation %d", by), true
 	case step.Paused && v.pauseRaces(pair, step):
 		return "pause on its way: it may begin before that arrives", false
 	case step.Paused:
@@ -36,8 +39,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		}
 		return reason, halted
 	case step.NotBefore > v.now.Unix():
-		return "staged until " + api.Unix(step.NotBefore).Format(time.RFC3339), false
+		return stagedUntil(step), false
 	}
+	wait := v.obstacleOf(pair, step, v.specOf(pair, step, ledger.Generation{}))
 	for _, waiting := range pair.Reported().Waiting {
 		// What holds up a required generation holds up all that follow it.
 		if waiting.Reason == message.ForDecision && step.After != 0 && waiting.Generation <= step.After {
@@ -47,14 +51,17 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && need != "" {
 				return need, true
 			}
+			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && pair.Courier().Holds(step)) {
+				return wait.reason, false
+			}
 			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {
 				return waitingReason(waiting) + "; " + silenceText(silent), false
 			}
 			return waitingReason(waiting), waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
 		}
 	}
-	if step.Generation <= pair.Carried {
-		return "on carried media", false
+	if wait.open || wait.until.After(v.now) || pair.Courier().Holds(step) {
+		return wait.reason, false
 	}
 	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {
 		return silenceText(silent), false
@@ -103,11 +110,10 @@ func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
 	needs := origin.SpecOn(pair.Cluster).Needs
 	for _, app := range slices.Sorted(maps.Keys(needs)) {
-		switch other := v.Ledger.Pair(pair.Cluster, app); {
-		case other == nil || other.Newest().Generation < needs[app] || other.Newest().Removes():
-			return fmt.Sprintf("it needs generation %d of %s, which has not been deployed there", needs[app], app)
-		case other.Newest().Outcome.State == message.Failed:
-			return fmt.Sprintf("it needs generation %d of %s, which has failed there", needs[app], app)
+		if other := v.Ledger.Pair(pair.Cluster, app); app != pair.App && (other == nil || !other.Provides(needs[app])) {
+			if _, hopeless := provider(other, needs[app]); hopeless != "" {
+				return fmt.Sprintf("it needs generation %d of %s, which %s", needs[app], app, hopeless)
+			}
 		}
 	}
 	return ""
@@ -117,6 +123,8 @@ func waveReason(generation ledger.Generation, progress ledger.Progress) (reason 
 	switch waves := generation.Waves; {
 	case len(progress.Failed) > 0:
 		return "halted: it failed on " + strings.Join(progress.Failed, ", "), true
+	case len(progress.TakenBack) > 0:
+		return "halted: an operator took it back on " + strings.Join(progress.TakenBack, ", "), true
 	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
 		return "halted: a newer generation superseded it on " + strings.Join(progress.Skipped, ", "), true
 	case !progress.Proven && len(progress.Silent) == 0:

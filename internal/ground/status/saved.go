@@ -79,6 +79,13 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		target.FailedBefore = restored.Outcome.State == message.Failed
 	}
 	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	if v.Ledger.Raised() && step.Withdraws(before) && !before.Settled() && !pair.Begun(before) {
+		target.Withdraws = before.Generation
+	}
+	target.Paused = step.Paused && !pair.Begun(step)
+	if wait := v.obstacleOf(pair, step, v.specOf(pair, step, generation)); !step.Settled() {
+		target.Waits = wait.reason
+	}
 	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
 	if step.LastGood && !slices.ContainsFunc(pair.Steps, func(s ledger.Step) bool { return s.Outcome.State == message.Running }) {
 		target.Changes = []string{"a stop, unless a release has succeeded there unreported"}

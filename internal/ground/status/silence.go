@@ -107,7 +107,7 @@ func (v View) silentOnTheWay(pair *ledger.Pair, step ledger.Step, forecast plann
 	if len(silent) == 0 {
 		return nil
 	}
-	if !pair.Arrived(step) || forecast.Bytes > 0 {
+	if !pair.Confirmed(step) || forecast.Bytes > 0 {
 		for _, name := range v.cutOffBy(pair.Cluster) {
 			names[name] = true
 		}

@@ -77,6 +77,8 @@ type memo struct {
 	routes  *contact.Routes
 	detours contact.Routes
 	notice  time.Duration
+	// needed holds the ETAs of the steps that others need.
+	needed map[guessKey]*time.Time
 }
 
 // For is the view that one caller has at this moment. It leaves out the apps
@@ -87,7 +89,7 @@ func (v *View) For(caller api.Caller) View {
 	}
 	v.shared = v.shared.at(v.now)
 	view := *v
-	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}}
+	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}, needed: map[guessKey]*time.Time{}}
 	return view
 }
 
@@ -113,5 +115,5 @@ func optional(t time.Time, ok bool) *time.Time {
 	if !ok {
 		return nil
 	}
-	return new(t.UTC().Truncate(time.Second))
+	return new(api.Unix(t.Unix()))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lodestar/api"
 	"lodestar/internal/content/media"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
@@ -67,10 +68,21 @@ func (o exportOptions) export(cmd *cobra.Command, site, path string) (media.Cont
 	}
 	defer download.Close()
 	contents, err := media.Copy(ctx, path, download, media.Any)
-	if err != nil {
+	if err != nil && o.journey > 0 && abandonExport(ctx, client, site) != nil {
 		return contents, fmt.Errorf("%w; export again, since the links now leave these releases out", err)
 	}
-	return contents, nil
+	return contents, err
+}
+
+// abandonExport has the links take up what a file that was not written would have carried.
+func abandonExport(ctx context.Context, client *api.Client, site string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	defer cancel()
+	download, err := client.Export(ctx, site, 0)
+	if err != nil {
+		return err
+	}
+	return download.Close()
 }
 
 func exportReports(ctx context.Context, nodePath, site, path string) (media.Contents, error) {

@@ -28,6 +28,12 @@ func printTargets(w io.Writer, saved api.Saved) {
 		if target.Restores != 0 && target.Forecast.Bytes > 0 {
 			fmt.Fprintf(w, "%s is not known to hold that release, so %s must travel first. --to last-good needs no bytes.\n", target.Name, bytesToSend(target.Forecast))
 		}
+		if target.Waits != "" {
+			fmt.Fprintf(w, "On %s it will wait: %s.\n", target.Name, plain(target.Waits))
+		}
+		if target.Withdraws != 0 {
+			fmt.Fprintf(w, "On %s it withdraws generation %d, unless that begins before this arrives.\n", target.Name, target.Withdraws)
+		}
 		if target.Forecast.Earlier > 0 {
 			fmt.Fprintf(w, "On %s it waits behind %s of earlier versions.\n", target.Name, size(target.Forecast.Earlier))
 		}

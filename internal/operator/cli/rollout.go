@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +27,7 @@ func newRollout(term *terminal) *cobra.Command {
 func steerCommand(term *terminal, steering api.Steering, name, short string) *cobra.Command {
 	command := appCommand(name+" APP", short)
 	command.GroupID = ""
-	command.Flags().Uint64Var(&steering.Generation, "generation", 0, "the generation (default the newest)")
+	command.Flags().Uint64Var(&steering.Generation, "generation", 0, "the generation (default the newest, or the one that waits for the targets)")
 	if steering.Verb != api.NextWave {
 		bindTargets(command, &steering.Targets)
 	} else {
@@ -42,7 +44,17 @@ func steerCommand(term *terminal, steering api.Steering, name, short string) *co
 			printTargets(w, saved)
 			if steering.Verb == api.Pause {
 				fmt.Fprintln(w, "The pause is on its way. It races the release, and any wave that opens without the ground; status says when it has arrived.")
+				printUnpaused(w, steering.Targets, saved)
 			}
 		})
 	})
+}
+
+// printUnpaused names the clusters that a pause was given, and does not hold.
+func printUnpaused(w io.Writer, targets api.Targets, saved api.Saved) {
+	for _, name := range targets.Clusters {
+		if !slices.ContainsFunc(saved.Clusters, func(t api.Target) bool { return t.Name == strings.TrimSpace(name) && t.Paused }) {
+			fmt.Fprintf(w, "Nothing was paused on %s: generation %d is not waiting there.\n", plain(name), saved.Generation)
+		}
+	}
 }

@@ -40,7 +40,13 @@ type Intent struct {
 	// while a machine that was away still has the data.
 	Purged uint64 `cbor:"31,keyasint,omitempty"`
 	Wave   Wave   `cbor:"85,keyasint,omitzero"`
+	// Origin is the deploy that a rollback returns to, if the ground chose it.
+	Origin uint64 `cbor:"32,keyasint,omitempty"`
 }
+
+// Meets reports whether a generation that runs some deploy is one that another app needs.
+// A rollback has a higher number than what it undid, so that alone is not enough.
+func Meets(generation, origin, need uint64) bool { return origin >= need || generation == need }
 
 // Hash tells apart two intents with one number, as a restored ground could
 // make. It covers only what never changes between postings of an intent, and has

@@ -1,0 +1,82 @@
+package ground
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/ground/planner"
+	"lodestar/internal/protocol/message"
+)
+
+func export(d *lt.Fixture, until int64) {
+	generations := map[string]uint64{lt.App: d.App(lt.App).Newest}
+	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: generations, Until: until}})
+}
+
+func TestAnExportHoldsBackOnlyItsOwnBytes(t *testing.T) {
+	urgent := func(submission api.Submission) api.Submission {
+		submission.Priority = new(message.Urgent)
+		return submission
+	}
+	for name, c := range map[string]struct {
+		then func(*lt.Fixture)
+		// sent is the version that the links must bring, and onCarried whether its patch may start from the carried one.
+		sent      int
+		onCarried bool
+	}{
+		"nothing":                  {func(*lt.Fixture) {}, 0, true},
+		"a small change to it":     {func(d *lt.Fixture) { d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 200, 1) }, 3, true},
+		"an urgent change to it":   {func(d *lt.Fixture) { d.SubmitAs(lt.Admin, urgent(lt.Deploy(3, "a")), 200, 1) }, 3, false},
+		"a change to what runs":    {func(d *lt.Fixture) { d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 20, 1) }, 3, false},
+		"an export with no voyage": {func(d *lt.Fixture) { export(d, 0) }, 2, false},
+		"a promotion": {func(d *lt.Fixture) {
+			d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Reprioritise, App: lt.App, Priority: new(message.Urgent)}})
+		}, 2, false},
+	} {
+		d := lt.New()
+		d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 20, 20)
+		d.Report("a", 1, message.Running, 1)
+		d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 200, 180)
+		export(d, d.Now.Add(72*time.Hour).Unix())
+		c.then(d)
+		demand := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App))
+		var sent, want []digest.Sum
+		for _, intent := range slices.DeleteFunc(demand.Intents, func(i planner.Intent) bool { return slices.Contains(demand.Held, i.Release) }) {
+			sent = append(sent, intent.Release)
+		}
+		if c.sent != 0 {
+			want = append(want, lt.Release(c.sent))
+		}
+		if !slices.Equal(sent, want) || slices.Contains(demand.Held, lt.Release(2)) != c.onCarried || (len(demand.Carried) > 0) != c.onCarried {
+			t.Errorf("after %s: %+v", name, demand)
+		}
+	}
+}
+
+func TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt(t *testing.T) {
+	back := lt.Act(api.Rollback, "a")
+	back.To = 1
+	for name, c := range map[string]struct {
+		between []api.Submission
+		retains bool
+	}{
+		"one deploy":    {[]api.Submission{lt.Deploy(2, "a")}, true},
+		"three deploys": {[]api.Submission{lt.Deploy(2, "a"), lt.Deploy(3, "a"), lt.Deploy(4, "a")}, false},
+		"a removal":     {[]api.Submission{lt.Act(api.Remove, "a")}, false},
+	} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		d.Report("a", 1, message.Running, 1)
+		for _, submission := range append(c.between, back) {
+			d.Submit(submission)
+		}
+		if pair := d.Pair("a", lt.App); pair.Newest().Origin != 1 || pair.Retains(pair.Newest()) != c.retains {
+			t.Errorf("after %s: %+v", name, pair)
+		}
+	}
+}

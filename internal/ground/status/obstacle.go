@@ -1,0 +1,126 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// obstacle is something besides the links that the ground knows will hold a step back.
+type obstacle struct {
+	reason string
+	// until is when it should end, unless nobody can tell and open is set.
+	until time.Time
+	open  bool
+}
+
+// or gives the one that lasts longer.
+func (o obstacle) or(other obstacle) obstacle {
+	if !o.open && (other.open || other.until.After(o.until)) {
+		return other
+	}
+	return o
+}
+
+// obstacleOf finds the longest for a step that has not begun. app is what the step runs.
+func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (longest obstacle) {
+	if pair.Begun(step) {
+		return longest
+	}
+	reported := pair.Reported()
+	if hold := cmp.Or(reported.Hold, pair.Site().Report.Hold); hold != "" {
+		return obstacle{reason: message.ForCrew.String() + ": " + hold, open: true}
+	}
+	if slices.ContainsFunc(reported.Waiting, func(w message.Waiting) bool {
+		return w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After)
+	}) {
+		return obstacle{reason: message.ForDecision.String(), open: true}
+	}
+	if pair.Courier().Holds(step) {
+		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
+	}
+	longest = longest.or(v.needsOf(pair, app))
+	for _, earlier := range pair.Steps {
+		if earlier.Generation <= step.After && earlier.Required && !earlier.Abandoned && !earlier.Settled() {
+			longest = longest.or(v.behind(pair, earlier))
+		}
+	}
+	return longest
+}
+
+// behind is what a required step means for those that follow it.
+func (v View) behind(pair *ledger.Pair, required ledger.Step) (wait obstacle) {
+	switch {
+	case pair.Begun(required):
+		wait = obstacle{reason: "its rollout is stuck", open: troubleOf(pair) == api.RolloutStuck}
+	case required.HeldBack():
+		wait = obstacle{reason: "it is held back", open: true}
+	case required.NotBefore > v.now.Unix():
+		wait = obstacle{reason: stagedUntil(required), until: api.Unix(required.NotBefore)}
+	}
+	if required.Needs && !pair.Begun(required) {
+		wait = wait.or(v.needsOf(pair, v.specOf(pair, required, ledger.Generation{})))
+	}
+	if wait.open || !wait.until.IsZero() {
+		wait.reason = fmt.Sprintf("behind required generation %d, unless --abandon waives that: %s", required.Generation, wait.reason)
+	}
+	return wait
+}
+
+func stagedUntil(step ledger.Step) string {
+	return "staged until " + api.Unix(step.NotBefore).Format(time.RFC3339)
+}
+
+// needsOf is the wait for the other apps that a spec needs.
+func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
+	for _, name := range slices.Sorted(maps.Keys(app.Needs)) {
+		other := v.Ledger.Pair(pair.Cluster, name)
+		if name == pair.App || other != nil && other.Provides(app.Needs[name]) {
+			continue
+		}
+		need := obstacle{reason: fmt.Sprintf("it needs generation %d of %s", app.Needs[name], name), open: true}
+		if step, hopeless := provider(other, app.Needs[name]); hopeless != "" {
+			need.reason += ", which " + hopeless
+		} else if eta := v.etaOfNeeded(other, step); eta != nil {
+			need.until, need.open = *eta, false
+		}
+		longest = longest.or(need)
+	}
+	return longest
+}
+
+// provider is the step that should meet a need, or else why none will.
+func provider(pair *ledger.Pair, generation uint64) (step ledger.Step, hopeless string) {
+	if pair == nil || pair.Newest().Generation < generation {
+		return step, "has not been deployed there"
+	}
+	for _, step := range pair.Needed() {
+		if !step.Settled() && (step.Meets(generation) || step.LastGood) {
+			return *step, ""
+		}
+	}
+	switch newest := pair.Newest(); {
+	case newest.Removes():
+		return step, "is being removed there"
+	case newest.Outcome.State == message.Failed:
+		return step, "has failed there"
+	}
+	return step, "was rolled back there"
+}
+
+// etaOfNeeded is worked out once for a question, which also ends a circle of needs.
+func (v View) etaOfNeeded(pair *ledger.Pair, step ledger.Step) *time.Time {
+	key := guessKey{cluster: pair.Cluster, app: pair.App, generation: step.Generation}
+	if _, known := v.memo.needed[key]; !known {
+		v.memo.needed[key] = nil
+		v.memo.needed[key] = v.eta(pair, step, v.forecast(pair))
+	}
+	return v.memo.needed[key]
+}

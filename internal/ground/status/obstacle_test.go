@@ -1,0 +1,85 @@
+package status_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack(t *testing.T) {
+	week := lt.New().Now.AddDate(0, 0, 7)
+	staged := func(app string, required bool) api.Submission {
+		submission := lt.Deploy(2, "a")
+		submission.App, submission.NotBefore, submission.Required = app, week, required
+		return submission
+	}
+	needsDB := lt.Deploy(3, "a")
+	needsDB.Spec.Needs = map[string]uint64{"db": 2}
+	db := func(submission api.Submission) api.Submission {
+		submission.App = "db"
+		return submission
+	}
+	for words, c := range map[string]struct {
+		before func(*lt.Fixture)
+		last   api.Submission
+		timed  bool
+	}{
+		"behind required generation 1": {func(d *lt.Fixture) { d.Submit(staged(lt.App, true)) }, lt.Deploy(3, "a"), true},
+		"spacewalk":                    {func(d *lt.Fixture) { d.Hear("a", message.Report{Hold: "spacewalk"}) }, lt.Deploy(3, "a"), false},
+		"needs generation 2 of db": {func(d *lt.Fixture) {
+			d.Submit(db(lt.Deploy(1, "a")))
+			d.Submit(staged("db", false))
+		}, needsDB, true},
+		"has not been deployed": {func(d *lt.Fixture) { d.Submit(db(lt.Deploy(1, "a"))) }, needsDB, false},
+		"was rolled back": {func(d *lt.Fixture) {
+			d.Submit(db(lt.Deploy(1, "a")))
+			d.Submit(db(lt.Deploy(2, "a")))
+			d.Submit(db(lt.Act(api.Rollback, "a")))
+		}, needsDB, false},
+		"on carried media": {func(d *lt.Fixture) {
+			d.Submit(lt.Deploy(3, "a"))
+			d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 1}, Until: week.Unix()}})
+			d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1}}}}})
+		}, lt.Deploy(3, "a"), true},
+	} {
+		d := lt.New()
+		c.before(d)
+		draft, _ := d.Draft(lt.Admin, ledger.Submit{Submission: c.last}, d.Now.Unix())
+		quoted := view(d, lt.Admin).Quote(lt.App, draft).Clusters[0]
+		d.Submit(c.last)
+		rows, _ := view(d, lt.Admin).Status(api.Query{App: lt.App})
+		for said, eta := range map[string]*time.Time{"a dry run: " + quoted.Waits: quoted.ETA, "status: " + rows[0].Pending: rows[0].ETA} {
+			if !strings.Contains(said, words) || (eta != nil) != c.timed || c.timed && eta.Before(week) {
+				t.Errorf("%s, with the ETA %v; want %q", said, eta, words)
+			}
+		}
+	}
+}
+
+func TestAForecastPastTheLastYearCanBeShown(t *testing.T) {
+	d, late := lt.New(), lt.Deploy(1, "a")
+	late.NotBefore = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+	d.Submit(late)
+	if _, err := json.Marshal([]any{view(d, lt.Admin).Saved(lt.App, 1), row(t, d, "a")}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWhatAGenerationWithdrawsIsNamed(t *testing.T) {
+	d, purge := lt.New(), lt.Act(api.Remove, "a")
+	purge.Purge, purge.NotBefore = true, d.Now.AddDate(0, 0, 7)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(purge)
+	d.Submit(lt.Deploy(2, "a"))
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 2, Revision: 1}}}}})
+	history, _ := view(d, lt.Admin).History(lt.App, api.Page{})
+	if said := history[1].Clusters[0].Reason; view(d, lt.Admin).Saved(lt.App, 3).Clusters[0].Withdraws != 2 || said != "withdrawn by generation 3" {
+		t.Fatal(said)
+	}
+}
