@@ -95,11 +95,42 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 			return Saved{}, err
 		}
 	}
-	return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Further: sizes[1:], Earnest: earnest})
+	try := func(sizes []Sizes, earnest bool) (Saved, error) {
+		return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Added: sizes[0].Added, Further: sizes[1:], Earnest: earnest})
+	}
+	// What one replica lacks is only a guess at what a cluster lacks. It will do to let an upload begin.
+	guessed, err := try(sizes, false)
+	switch {
+	case err == nil && (earnest || len(guessed.Bases) == 0), KindOf(err) == Unavailable:
+		return guessed, err
+	case KindOf(err) == OverQuota:
+		least := slices.Clone(sizes)
+		for i := range least {
+			least[i].Missing = 0
+		}
+		guessed, _ = try(least, false)
+	}
+	for i, artifact := range distinct {
+		sizes[i].Added = map[string]int64{}
+		for _, base := range guessed.Bases {
+			if sizes[i].Added[base], err = c.added(ctx, artifact, base); err != nil {
+				return Saved{}, err
+			}
+		}
+	}
+	return try(sizes, earnest)
 }
 
-// OverQuota gives the refusal of each target whose quota a deploy would pass. TryDeployEach takes whatever
-// the ground has to be on the cluster too; this measures against each cluster's own release.
+// added counts the bytes of an artifact that a release lacks.
+func (c *Client) added(ctx context.Context, artifact *release.Artifact, base string) (bytes int64, err error) {
+	err = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+		bytes, err = l.uploader().Added(ctx, artifact.Manifest, base)
+		return uploadError(err)
+	})
+	return bytes, err
+}
+
+// OverQuota gives the refusal of each target whose quota a deploy would pass, where TryDeployEach names the first.
 func (c *Client) OverQuota(ctx context.Context, submission Submission, artifacts Artifacts) (map[string]error, error) {
 	rows, err := c.Status(ctx, Query{App: submission.App, Targets: submission.Targets, NoForecast: true})
 	if err != nil && KindOf(err) != NotFound {
@@ -125,10 +156,7 @@ func (c *Client) OverQuota(ctx context.Context, submission Submission, artifacts
 		trial := Trial{Submission: submission, Size: artifact.UniqueSize()}
 		trial.Submission.Release, trial.Missing = key.release, trial.Size
 		if key.base != "" {
-			if err := c.steadily(ctx, c.home(artifact), func(l line) (err error) {
-				trial.Missing, err = l.uploader().Added(ctx, artifact.Manifest, key.base)
-				return uploadError(err)
-			}); err != nil {
+			if trial.Missing, err = c.added(ctx, artifact, key.base); err != nil {
 				return nil, err
 			}
 		}

@@ -162,17 +162,21 @@ type Trial struct {
 	// of its chunks, and of those that the ground lacks.
 	Size    int64 `json:"size,omitempty"`
 	Missing int64 `json:"missing,omitempty"`
+	// Added gives, for each of the Bases that an earlier answer named, the bytes that
+	// it lacks. For any other, Missing stands in.
+	Added map[string]int64 `json:"added,omitempty"`
 	// Further does the same for the submission's other releases.
 	Further []Sizes `json:"further,omitempty"`
 	// Earnest marks the check before an upload, whose refusal is audited.
 	Earnest bool `json:"earnest,omitempty"`
 }
 
-// Sizes are a Trial's Size and Missing for one release.
+// Sizes are a Trial's Size, Missing and Added for one release.
 type Sizes struct {
-	Release digest.Sum `json:"release"`
-	Size    int64      `json:"size"`
-	Missing int64      `json:"missing"`
+	Release digest.Sum       `json:"release"`
+	Size    int64            `json:"size"`
+	Missing int64            `json:"missing"`
+	Added   map[string]int64 `json:"added,omitempty"`
 }
 
 // Saved is the answer to a submission, or to a trial.
@@ -181,6 +185,8 @@ type Saved struct {
 	Generation uint64 `json:"generation"`
 	// Follows is a trial's: the IfGeneration under which its answer holds.
 	Follows *uint64 `json:"follows,omitempty"`
+	// Bases are a trial's too: the clusters' releases against which it could only guess.
+	Bases []string `json:"bases,omitempty"`
 	// Release is empty for a removal, or if it differs between the clusters.
 	Release  string   `json:"release"`
 	Version  string   `json:"version,omitempty"`

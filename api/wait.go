@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 )
@@ -23,17 +24,16 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 		return nil, err
 	}
 	err = c.Watch(ctx, query, func(update Update) error {
-		for _, row := range update.Rows {
-			if at := slices.IndexFunc(rows, func(r Status) bool { return r.Cluster == row.Cluster }); at >= 0 {
-				rows[at] = row
-			}
-		}
+		replaceRows(rows, update.Rows)
 		failed := slices.ContainsFunc(rows, func(r Status) bool { return r.shows(wanted.Generation) && r.Observed.State == StateFailed })
 		if slices.ContainsFunc(rows, func(r Status) bool { return !r.shows(wanted.Generation) && (!failed || !r.Halted) }) {
 			return nil
 		}
 		return ErrStop
 	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		c.refresh(ctx, query, rows)
+	}
 	if err == nil {
 		wanted, err = c.generation(ctx, query.App, wanted.Generation)
 	}
@@ -41,6 +41,23 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 		return rows, err
 	}
 	return rows, failures(query.App, wanted, rows)
+}
+
+func replaceRows(rows, newer []Status) {
+	for _, row := range newer {
+		if at := slices.IndexFunc(rows, func(r Status) bool { return r.Cluster == row.Cluster }); at >= 0 {
+			rows[at] = row
+		}
+	}
+}
+
+// refresh reads the rows of a wait that has timed out once more, since a watch does not
+// repeat one only because it has aged. If the ground does not answer, they stay as they are.
+func (c *Client) refresh(ctx context.Context, query Query, rows []Status) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), replicaPatience)
+	defer cancel()
+	newer, _ := c.Status(ctx, query)
+	replaceRows(rows, newer)
 }
 
 // WaitSaved returns once an app has a generation of that number, or a newer one.

@@ -36,7 +36,7 @@ func (r *record) noteWave(intent message.Intent, now int64) {
 // succeeded asks the keepers' value too, since the log may lack a revert by the crew.
 func (a *app) succeeded(generation uint64) bool {
 	r := a.record
-	return r.Generation == generation && (r.Phase == running || r.Phase == removed) && a.known.Begun.Generation == generation && !a.known.Failed()
+	return r.Generation == generation && (r.Phase == running || r.Phase == removed) && !r.takesBack(generation) && a.known.Begun.Generation == generation && !a.known.Failed()
 }
 
 // postSuccesses tells each cluster that follows this one which generations run here.
@@ -68,11 +68,15 @@ func (c *Controller) receiveSuccess(notice message.Notice, _ func()) {
 
 // gateOpen reports whether the clusters of the earlier waves let a paused intent begin.
 func (c *Controller) gateOpen(a *app, r *record, intent message.Intent) bool {
-	takenBack := func(w message.Intent) bool { return (w.Rollback || w.Remove) && w.Generation > intent.Generation }
 	silent := func(canary contact.Node) bool { return !slices.Contains(c.successes[canary], intent.Wave.Ticket) }
 	// A relay may replay a gate that a pause has shut, once the log or every disk has been lost.
 	replayed := known.Revision{Generation: intent.Generation, Revision: intent.Revision}.Compare(a.known.Shut) < 0 || intent.Generation <= r.Floor.Generation
-	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) && !slices.ContainsFunc(r.Waiting, takenBack)
+	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) && !r.takesBack(intent.Generation)
+}
+
+// takesBack reports whether a rollback or a removal waits behind a generation.
+func (r *record) takesBack(generation uint64) bool {
+	return slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return (w.Rollback || w.Remove) && w.Generation > generation })
 }
 
 // shut is the newest waiting intent whose gate the ground may have taken away.

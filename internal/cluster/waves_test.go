@@ -77,3 +77,15 @@ func TestACanaryListsItsTicketOnlyWhileTheGenerationRuns(t *testing.T) {
 	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 2, "it is slow", done) }), nil)
 	s.await("the ticket's withdrawal", func() bool { return len(s.success.Tickets) == 0 })
 }
+
+func TestACanaryThatIsBeingTakenBackListsNoTicket(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(intent(1, "a"))
+	canary, back := intent(2, "b"), intent(3, "a")
+	canary.Wave = message.Wave{Ticket: ticket, Tell: []contact.Node{8}}
+	s.deploy(canary)
+	s.await("the ticket", func() bool { return len(s.success.Tickets) == 1 })
+	back.Rollback, back.Paused = true, true
+	s.send(back)
+	s.await("the ticket's withdrawal", func() bool { return len(s.success.Tickets) == 0 })
+}

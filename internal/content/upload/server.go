@@ -13,6 +13,7 @@ package upload
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ const idleLimit = 30 * time.Minute
 // Server is the ground's side.
 type Server struct {
 	http.Handler
+	// Base finds the release that another is measured against. By default, only in the store.
+	Base func(context.Context, digest.Sum) (*release.Manifest, error)
+
 	store     *store.Store
 	commit    func(*release.Manifest) error
 	abandoned func()
@@ -54,6 +58,7 @@ type session struct {
 func NewServer(chunks *store.Store, commit func(*release.Manifest) error, abandoned func()) *Server {
 	mux := http.NewServeMux()
 	s := &Server{Handler: mux, store: chunks, commit: commit, abandoned: abandoned, uploads: map[string]*session{}}
+	s.Base = func(_ context.Context, id digest.Sum) (*release.Manifest, error) { return chunks.Manifest(id) }
 	mux.HandleFunc("POST /missing", func(w http.ResponseWriter, r *http.Request) { s.serveMissing(w, r, false) })
 	mux.HandleFunc("POST /begin", func(w http.ResponseWriter, r *http.Request) { s.serveMissing(w, r, true) })
 	mux.HandleFunc("POST /added", s.serveAdded)
@@ -75,14 +80,14 @@ func (s *Server) readManifest(w http.ResponseWriter, r *http.Request) (m *releas
 	return m
 }
 
-// serveAdded takes a base that is not here to lack everything, as a submission does.
+// serveAdded takes a base that cannot be found to lack everything, as a submission does.
 func (s *Server) serveAdded(w http.ResponseWriter, r *http.Request) {
 	var id digest.Sum
 	if err := id.UnmarshalText([]byte(r.URL.Query().Get("base"))); err != nil {
 		http.Error(w, "base must be a release's id", http.StatusBadRequest)
 	} else if m := s.readManifest(w, r); m != nil {
 		var bases []*release.Manifest
-		if base, err := s.store.Manifest(id); err == nil {
+		if base, err := s.Base(r.Context(), id); err == nil {
 			bases = append(bases, base)
 		}
 		_, _ = w.Write(wire.Encode(m.UniqueSize(bases...)))

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -27,8 +28,32 @@ func (n *Node) Ship(to contact.Node, shipment message.Shipment) {
 func (n *Node) postShipment(cluster *fleet.Site, lazy bool) {
 	// A cluster that was never sent anything needs no empty shipment.
 	slot := message.Slot{Kind: message.KindShipment, From: n.fleet.Self.Node, To: cluster.Node}
-	if n.fleet.Self == n.fleet.Ground && n.active() && (cluster.Served() || n.flood.Posted(slot)) {
+	if n.fleet.Self == n.fleet.Ground && n.active() && (cluster.Served() || n.flood.Posted(slot) || n.owed(cluster)) {
 		n.flood.Post(slot, wire.Encode(cluster.Shipment), lazy)
+	}
+}
+
+// owed reports whether a relay has pieces in custody for a cluster. A new leader
+// knows only by this of a shipment that the last one had yet to recall.
+func (n *Node) owed(cluster *fleet.Site) bool {
+	for _, site := range n.fleet.Sites {
+		for _, claims := range site.Owes {
+			if slices.ContainsFunc(claims, func(c pieces.Claim) bool { return c.Cluster == cluster.Node }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// recallOwed tells the clusters that want nothing, and that a relay has pieces for.
+func (n *Node) recallOwed(inventory *fleet.Inventory) {
+	for _, holding := range inventory.Holdings {
+		for _, owed := range holding.Owed {
+			if cluster := n.fleet.Sites[owed.Cluster]; cluster != nil && len(cluster.Jobs) == 0 {
+				n.postShipment(cluster, true)
+			}
+		}
 	}
 }
 

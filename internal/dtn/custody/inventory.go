@@ -102,6 +102,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 	if n.onStatus != nil && from.Role == message.Relay && s.Status != nil {
 		n.onStatus()
 	}
+	n.recallOwed(s)
 	if from.Role == message.Cluster || from.Served() {
 		n.releaseDelivered(from.Site)
 		n.checkShipmentSeen(from.Site)

@@ -17,19 +17,17 @@ func checkCommands(app spec.App, manifest *release.Manifest, chunks release.Sour
 	for _, use := range []struct {
 		field   string
 		command []string
-		// An instance may write its own health check before that is run.
-		mayAppear bool
 	}{
-		{"spec.command", app.Command, false},
-		{"spec.hooks.beforeRollout", app.Hooks.BeforeRollout, false},
-		{"spec.health.exec", app.Health.Exec, true},
+		{"spec.command", app.Command},
+		{"spec.hooks.beforeRollout", app.Hooks.BeforeRollout},
+		{"spec.health.exec", app.Health.Exec},
 	} {
 		if len(use.command) == 0 || !strings.Contains(use.command[0], "/") || strings.Contains(use.command[0], "$(") {
 			continue // only the machine knows where it is
 		}
 		name := use.command[0]
 		switch entry, found, inside := follow(manifest, name); {
-		case !inside, !found && use.mayAppear:
+		case !inside:
 		case !found:
 			return fmt.Errorf("%s: the artifact has no %s%s", use.field, name, elsewhere(manifest, name))
 		default:

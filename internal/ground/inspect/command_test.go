@@ -39,13 +39,14 @@ func TestOnlyWhatCannotStartIsRefused(t *testing.T) {
 	files := artifact(t)
 	process := func(program string) spec.App { return spec.App{Runtime: spec.Process, Command: []string{program}} }
 	hooked, checked := process("sh"), process("sh")
-	hooked.Hooks.BeforeRollout, checked.Health.Exec = []string{"./migrate"}, []string{"./written-later"}
+	hooked.Hooks.BeforeRollout, checked.Health.Exec = []string{"./migrate"}, []string{"./probe"}
 	for _, c := range []struct {
 		app  spec.App
 		want string
 	}{
 		{process("v1/bin/serve"), ""}, {process("./current/serve"), ""}, {process("./current/../bin/serve"), ""},
-		{process("./python"), ""}, {process("/bin/sh"), ""}, {process("../other"), ""}, {process("./old.pl"), ""}, {checked, ""},
+		{process("./python"), ""}, {process("/bin/sh"), ""}, {process("../other"), ""}, {process("./old.pl"), ""},
+		{checked, "spec.health.exec"},
 		{process("./serve"), `did you mean "./v1/bin/serve"`},
 		{process("./round"), "has no ./round"},
 		{process("./v1"), "directory"},

@@ -25,3 +25,20 @@ func TestASecretsOwnFileIsNotShipped(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretAmongOtherSettingsIsNamed(t *testing.T) {
+	var store releasetest.Memory
+	chunks, _ := release.Split([]byte("MODE=live\nKEY=swordfish\n"), &store)
+	manifest, err := release.New([]release.Entry{{Path: ".env", Chunks: chunks}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	secrets := spec.Secrets{"KEY": "swordfish", "OTHER": "barracuda", "MODE": "live"}
+	notes, err := inspect.NoteSecrets(secrets, manifest, &store)
+	if err != nil || len(notes) != 1 || !strings.Contains(notes[0], `".env" holds the secret KEY`) || strings.Contains(notes[0], "swordfish") {
+		t.Errorf("%q, %v", notes, err)
+	}
+	if err := inspect.Secrets(secrets, manifest, &store); err != nil {
+		t.Error(err)
+	}
+}

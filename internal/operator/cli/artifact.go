@@ -264,10 +264,11 @@ func (o *artifactOpener) inspect(artifacts api.Artifacts) error {
 		}
 		inspected[artifact.ID()] = true
 		notes, err := inspect.Release(o.submission.Spec, artifact.Manifest, artifact)
-		if err = cmp.Or(err, inspect.Secrets(o.submission.Secrets, artifact.Manifest, artifact)); err != nil {
+		leaks, unread := inspect.NoteSecrets(o.submission.Secrets, artifact.Manifest, artifact)
+		if err = cmp.Or(err, unread, inspect.Secrets(o.submission.Secrets, artifact.Manifest, artifact)); err != nil {
 			return exit.BadInput.Errorf("%s: %w", o.names[artifact.ID()], err)
 		}
-		for _, note := range notes {
+		for _, note := range append(notes, leaks...) {
 			if !noted[note] {
 				noted[note] = true
 				fmt.Fprintln(o.term.err, note)

@@ -44,7 +44,7 @@ func newExport(term *terminal) *cobra.Command {
 	}
 	bindConnection(command)
 	command.Flags().StringVar(&options.node, "config", "", "at a cluster: a controller's node.yaml")
-	durationFlag(command, &options.journey, "journey", "how long until the file is imported; 0 leaves the links sending too (default 24h)")
+	durationFlag(command, &options.journey, "journey", "how long until the file is imported; 0 has the links send it all, earlier exports too (default 24h)")
 	return command
 }
 

@@ -57,6 +57,7 @@ func OpenGround(config Config) (*Ground, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
+	g.uploads.Base = g.baseManifest
 	g.finder.Source, g.finder.Has = d.store, d.store.Has
 	// A restart may have come in the middle of an upload, or between Secure and its intent.
 	// Sparing all for a while keeps an intent from naming a release that was just collected.

@@ -53,6 +53,21 @@ func TestMeasureCountsDistinctChunks(t *testing.T) {
 	}))
 }
 
+func TestAReplicaThatLacksTheBaseMeasuresAsTheOthersDo(t *testing.T) {
+	ground := newSite(t, 0)
+	base, s := newSample(t, noise(1, 3000)), newSample(t, noise(1, 3000), noise(2, 500))
+	ground[1].upload(t, base)
+	ground[0].upload(t, s)
+	ok(t, await(func(done func(error)) {
+		ground[0].ground.Measure(s.ID(), []digest.Sum{base.ID()}, func(m depot.Measured, err error) {
+			if !slices.Equal(m.Added, []int64{500}) {
+				t.Errorf("measured %+v", m)
+			}
+			done(err)
+		})
+	}))
+}
+
 func TestPatchesCarryOnlyWhatTheClusterLacks(t *testing.T) {
 	ground, controller := newSite(t, 0), newSite(t, 1)[0]
 	image := noise(1, 1_500_000)

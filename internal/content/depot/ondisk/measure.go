@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -27,7 +28,7 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 	m := depot.Measured{Size: size, Added: slices.Repeat([]int64{size}, len(bases)), Guesses: make([]int64, len(bases))}
 	manifests, nearest := make([]*release.Manifest, len(bases)), -1
 	for i, baseID := range bases {
-		if manifests[i], err = g.store.Manifest(baseID); err != nil {
+		if manifests[i], err = g.baseManifest(g.ctx, baseID); err != nil {
 			continue
 		}
 		// A base that lacks nothing, as after a canary, says nothing about the others.
@@ -56,6 +57,21 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 	}
 	m.Dearest = costsOf(dearest)
 	return m, nil
+}
+
+// baseManifest asks the other replicas for one that is not here yet, or a replica
+// that is behind would count every byte of an upgrade as new.
+func (g *Ground) baseManifest(ctx context.Context, id digest.Sum) (*release.Manifest, error) {
+	m, err := g.store.Manifest(id)
+	if err == nil || id.IsZero() {
+		return m, err
+	}
+	for peer := range g.sources(ctx, id) {
+		if m, err = g.pullManifest(ctx, peer, id); err == nil {
+			break
+		}
+	}
+	return m, err
 }
 
 // guess falls back on the changed chunks, since a base may be only partly here.

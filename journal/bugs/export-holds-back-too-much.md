@@ -1,0 +1,11 @@
+# An export held back more than its own bytes
+
+**Showed as** `urgent-fix-does-not-wait-for-the-courier`, `other-app-does-not-wait-for-the-courier`, `export-does-not-hold-back-a-rollback` and `media-carries-a-release-that-was-deleted`. Also, `--journey 0` undid nothing, and a failed download still kept the links idle.
+
+**Cause.** What was exported counted as arrived: its intents were not sent, and its releases served as bases for any patch. A release that the last report listed was left out of the file, though a generation since could delete it.
+
+**Fix.** Intents always cross the links. `Pair.Courier` names the releases that are left out, none of which an urgent step waits for. They are a base only for the same app's later deploys that are mostly made of them. `Pair.Retains` leaves a release out of the file only if every unreported intent keeps it. `--journey 0` ends earlier exports, and the command sends one when its download fails. All of this is read from the ledger, so it holds at either level.
+
+**Cost.** An urgent release that is exported also crosses the links.
+
+**Tests.** `TestAnExportHoldsBackOnlyItsOwnBytes`, `TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt`, `TestAFirstInstallDrawsOnNothingThatIsCarried`, `TestTheLinksTakeUpAnExportThatIsCalledOff`, `TestAnExportThatIsCutShortIsCalledOff`.

@@ -1,0 +1,11 @@
+# A wave opened for a release that had been taken back
+
+**Showed as** `rolled-back-wave-stays-shut` and `rolled-back-canary-opens-no-wave`. Also, `--tolerate` counted a rolled-back canary as silent.
+
+**Cause.** A wave opened on the canaries' outcomes alone, whatever had been saved since.
+
+**Fix.** A queued step that a newer one withdraws loses its gate, and is left out when its wave opens. A rollback, cancellation or removal on an earlier wave's cluster is recorded in `Waves.TakenBack`, which halts like a failure. A canary with a rollback waiting lists no ticket.
+
+**Cost.** While waved deploys follow each other faster than a canary can report, later waves get none of them; the last one opens. An unraised ledger keeps the old rule, since refusing an urgent rollback would be worse.
+
+**Tests.** `TestASupersededWaveNeverOpens`, `TestACanaryThatWasTakenBackOpensNoWave`, `TestACanaryThatIsBeingTakenBackListsNoTicket`.
