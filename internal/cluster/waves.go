@@ -71,7 +71,12 @@ func (c *Controller) gateOpen(a *app, r *record, intent message.Intent) bool {
 	silent := func(canary contact.Node) bool { return !slices.Contains(c.successes[canary], intent.Wave.Ticket) }
 	// A relay may replay a gate that a pause has shut, once the log or every disk has been lost.
 	replayed := known.Revision{Generation: intent.Generation, Revision: intent.Revision}.Compare(a.known.Shut) < 0 || intent.Generation <= r.Floor.Generation
-	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) && !r.takesBack(intent.Generation)
+	// Only a deploy that is staged for later leaves an older wave to open.
+	supersedes := func(w message.Intent) bool {
+		return w.Generation > intent.Generation && (w.Paused || c.reached(w.NotBefore))
+	}
+	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) &&
+		!r.takesBack(intent.Generation) && !slices.ContainsFunc(r.Waiting, supersedes)
 }
 
 // takesBack reports whether a rollback or a removal waits behind a generation.

@@ -47,6 +47,17 @@ func TestAGateStaysShutOnceALaterRollbackWaits(t *testing.T) {
 	s.expectWaiting(2, message.ForResume)
 }
 
+func TestAGateStaysShutOnceANewerWaveWaits(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(intent(1, "a"))
+	s.deploy(gatedIntent(2, 8))
+	s.deploy(gatedIntent(3, 9))
+	s.hearSuccess(8, ticket)
+	equal(t, "generation", s.status().Generation, 1)
+	s.hearSuccess(9, ticket)
+	s.expect(3, message.Running)
+}
+
 func TestAReplayAfterALostLogRevivesNoGate(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))

@@ -93,7 +93,7 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 	for _, wave := range waves.Clusters {
 		for _, cluster := range wave {
 			pair := u.Pair(cluster, app)
-			if pair == nil || pair.step(generation.Number) == nil || !pair.step(generation.Number).Follows {
+			if pair == nil || pair.step(generation.Number) == nil || !pair.step(generation.Number).Follows || u.withdrawnOn(cluster, app, generation.Number) != 0 {
 				continue
 			}
 			step, gate := pair.step(generation.Number), u.gate(waves, cluster, unproven)

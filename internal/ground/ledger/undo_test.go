@@ -293,7 +293,6 @@ func TestASupersededWaveNeverOpens(t *testing.T) {
 	d := lt.New()
 	gated(t, d, false, everywhere)
 	d.Submit(lt.Deploy(2, "b", "c"))
-	equal(t, "the gate", len(posted(d, "b")[1].Wave.Gate), 0)
 	refused(t, steer(d, api.NextWave, 1), api.Conflict, "superseded")
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/message"
 )
 
 // A cluster goes on with an older generation while a newer one waits for its
@@ -52,11 +53,12 @@ func (l *Ledger) checkWithdrawn(app string, generation uint64, clusters []string
 		generation, app, clusters[0], l.withdrawnOn(clusters[0], app, generation))
 }
 
-// Withdrawals lists the steps that the pair's newest one withdraws, and that could still begin by themselves.
+// Withdrawals lists the steps that the pair's newest one withdraws, and that its cluster must be told to hold.
+// A cluster shuts the gate of any other by itself, once it has the newer intent.
 func (p *Pair) Withdrawals() (steps []Step) {
 	newest := p.Newest()
 	for _, step := range p.Steps[:len(p.Steps)-1] {
-		if (step.gated() || !step.HeldBack()) && newest.Withdraws(step) && !step.Settled() && !p.Begun(step) {
+		if (step.Purge && step.gated() || !step.HeldBack()) && newest.Withdraws(step) && !step.Settled() && !p.Begun(step) {
 			steps = append(steps, step)
 		}
 	}
@@ -93,7 +95,7 @@ func (u *update) haltWaves(app *App, retreat Generation) {
 		for _, cluster := range retreat.Clusters {
 			step, sent := u.Step(cluster, app.Name, number)
 			back := app.pairs[cluster].Newest()
-			if sent && (!step.Queued || step.Revision > 0) && (back.Origin != step.Origin || back.LastGood != step.LastGood) && !slices.Contains(generation.Waves.TakenBack, cluster) {
+			if sent && (!step.Queued || step.Wave.Ticket != message.Ticket{}) && (back.Origin != step.Origin || back.LastGood != step.LastGood) && !slices.Contains(generation.Waves.TakenBack, cluster) {
 				generation.Waves.TakenBack = append(generation.Waves.TakenBack, cluster)
 			}
 		}

@@ -24,7 +24,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
 		return v.Notice(), true
-	case by != 0 && v.pauseRaces(pair, step):
+	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):
 		return fmt.Sprintf("withdrawn by generation %d, but it may begin before that arrives", by), false
 	case by != 0:
 		return fmt.Sprintf("withdrawn by generation %d", by), true
