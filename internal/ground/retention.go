@@ -1,10 +1,12 @@
 package ground
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
@@ -88,6 +90,34 @@ func (r *retention) want(release digest.Sum) {
 func (r *retention) expired(app *ledger.App) bool {
 	at, ok := r.ledger.Expiry(app)
 	return ok && r.loop.Now().Unix() >= at
+}
+
+// checkKept refuses to bring back a purged app's release that has gone before its time.
+// Only the clock ends that time, and it may since have been put right.
+func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64, done func(ledger.Submit, error)) {
+	var releases []digest.Sum
+	if app := r.ledger.App(submit.Submission.App); app != nil {
+		if _, purged := r.ledger.Expiry(app); purged {
+			draft, _ := r.ledger.Draft(caller, submit, now) // the ledger repeats a refusal
+			for _, pair := range draft.Pairs {
+				releases = append(releases, pair.Newest().Release)
+			}
+		}
+	}
+	if releases = slices.DeleteFunc(slices.Compact(releases), digest.Sum.IsZero); len(releases) == 0 {
+		done(submit, nil)
+		return
+	}
+	inTurn(submit, releases, done, func(submit ledger.Submit, release digest.Sum, done func(ledger.Submit, error)) {
+		r.depot.Secure(release, func(err error) {
+			if errors.Is(err, depot.ErrAbsent) {
+				submit.Refused, err = api.Errorf(api.Conflict, "the ground no longer keeps release %s; deploy it again", release.Short()), nil
+			} else if err != nil {
+				err = api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", release.Short(), err)
+			}
+			done(submit, err)
+		})
+	})
 }
 
 // wanted lists the releases that this replica should have, in order.

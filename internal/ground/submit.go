@@ -42,6 +42,10 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, g.config.Node.Now().Unix()))
 			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, withDearest(submit, done)))
 		}
+		if submission.Action != api.Deploy {
+			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)
+			return
+		}
 		g.secureAll(submit, g.secure, save)
 	})
 }
@@ -215,7 +219,7 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 func (g *Ground) secureAll(submit ledger.Submit, step func(ledger.Submit, digest.Sum, func(ledger.Submit, error)), done func(ledger.Submit, error)) {
 	began := g.loop.Elapsed()
 	inTurn(submit, submit.Submission.AllReleases(), func(submit ledger.Submit, err error) {
-		if err == nil && submit.Submission.Action == api.Deploy && submit.Refused == nil && g.loop.Elapsed()-began > loop.Wall(g.loop, depot.Grace/2) {
+		if err == nil && submit.Refused == nil && g.loop.Elapsed()-began > loop.Wall(g.loop, depot.Grace/2) {
 			g.secureAll(submit, g.replicate, done)
 			return
 		}
@@ -238,7 +242,7 @@ func (g *Ground) replicate(submit ledger.Submit, id digest.Sum, done func(ledger
 // secure puts a deploy's release on a majority, as it must be before its
 // intent enters the log.
 func (g *Ground) secure(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
-	if submit.Submission.Action != api.Deploy || submit.Refused != nil {
+	if submit.Refused != nil {
 		done(submit, nil)
 		return
 	}

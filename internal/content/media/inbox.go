@@ -26,7 +26,8 @@ const (
 	lookEvery = time.Second
 	// retryAfter spaces attempts after a failure that may pass, such as a full disk.
 	retryAfter = 10 * time.Second
-	// claimWithin is how long a file's releases are kept for an intent to claim them.
+	// claimWithin is how long a file's releases are kept for an intent to claim them. It counts
+	// from when the node's logic next says what it keeps, which it does not while it has no group.
 	claimWithin = 24 * time.Hour
 )
 
@@ -78,6 +79,8 @@ type Depot interface {
 	Unload(file *Reader) (letGo func(), err error)
 	// Retains reports whether the node's logic has asked to keep a release.
 	Retains(id digest.Sum) bool
+	// Lists counts the times that the node's logic has said what to keep.
+	Lists() uint64
 }
 
 // Inbox takes in the files that Deliver leaves for a node.
@@ -95,6 +98,8 @@ type Inbox struct {
 type arrival struct {
 	at       time.Time
 	releases []digest.Sum
+	// lists is the depot's count when the file was taken in.
+	lists uint64
 	// letGo is nil if the attempt failed.
 	letGo func()
 }
@@ -111,6 +116,10 @@ func (in Inbox) Run(ctx context.Context) {
 			}
 		}
 		for path, a := range arrivals {
+			if a.letGo != nil && a.lists == in.Depot.Lists() {
+				a.at = time.Now()
+				arrivals[path] = a
+			}
 			unclaimed := slices.ContainsFunc(a.releases, func(id digest.Sum) bool { return !in.Depot.Retains(id) })
 			if a.letGo != nil && (!unclaimed || time.Since(a.at) > claimWithin) {
 				_ = os.Remove(path)
@@ -136,7 +145,7 @@ func (in Inbox) take(ctx context.Context, path string) arrival {
 	default:
 		in.Log.Info("took in carried media", "releases", len(a.releases))
 	}
-	a.at = time.Now()
+	a.at, a.lists = time.Now(), in.Depot.Lists()
 	return a
 }
 

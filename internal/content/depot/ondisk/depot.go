@@ -69,6 +69,7 @@ type Depot struct {
 	retained map[digest.Sum]bool
 	// retainedAt is the moment that retained speaks for. A release that was held later is spared.
 	retainedAt store.Moment
+	lists      uint64
 	// onSurplus is nil unless the node's logic must be asked for a newer list.
 	onSurplus func()
 	watchers  []func()
@@ -137,6 +138,7 @@ func (d *Depot) retain(ids []digest.Sum, at store.Moment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.retained, d.retainedAt = setOf(ids), at
+	d.lists++
 	d.collect.raise()
 }
 

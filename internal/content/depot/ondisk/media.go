@@ -44,6 +44,13 @@ type committer struct {
 
 func (c committer) Commit(m *release.Manifest) error { return c.depot.commit(m) }
 
+// Lists implements media.Depot.
+func (d *Depot) Lists() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.lists
+}
+
 // Retains implements media.Depot.
 func (d *Depot) Retains(id digest.Sum) bool {
 	d.mu.Lock()
