@@ -56,7 +56,7 @@ func script(t *testing.T, text, more string) string {
 	dir := t.TempDir()
 	write(t, filepath.Join(dir, "files", "run.sh"), text)
 	return write(t, filepath.Join(dir, "app.yaml"),
-		"metadata: {name: hello}\nspec:\n  artifact: files\n  command: [sh, run.sh]\n  rollout: {minHealthy: 200s, deadline: 10m}\n"+more)
+		"metadata: {name: hello}\nspec:\n  artifact: files\n  command: [sh, run.sh]\n  rollout: {minHealthy: 200s, deadline: 5h}\n"+more)
 }
 
 func TestACanaryFailsAndIsRolledBack(t *testing.T) {

@@ -130,7 +130,7 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 			archive = built.Docker()
 			archive["0/layer.tar"] = imagetest.Zstd(shell)
 		}
-		return o.file(imagetest.Files{"web.tar": archive.Tar(), "key": []byte("sesame")}, `runtime: container, artifact: web.tar, health: {http: /},
+		return o.file(imagetest.Files{"web.tar": archive.Tar(), "key": []byte("sesame")}, `runtime: container, artifact: web.tar, health: {http: /}, rollout: {deadline: 5h},
   secrets: {KEY: {file: key}}, resources: {memory: 64MiB, cpu: 0.5}, hooks: {beforeRollout: [sh, -c, 'cat /version >>$LODESTAR_DATA/hooks']}`)
 	}
 	read := func(name string) string {

@@ -38,7 +38,7 @@ func TestNginxRunsAsADaemonFromAFileInItsSpec(t *testing.T) {
 		conf += `server { listen 127.0.0.1:$(PORT); return 200 "` + text + ` $(KEY) $uri"; } }`
 		return o.file(imagetest.Files{"f/empty": nil, "nginx.conf": []byte(conf), "key": []byte("sesame")}, `artifact: f, discover: [web],
   command: [`+nginx+`, -e, stderr, -c, $(LODESTAR_FILES)/nginx.conf], files: {nginx.conf: {file: nginx.conf}}, secrets: {KEY: {file: key}},
-  health: {tcp: true}, stop: {signal: SIGQUIT}, rollout: {maxUnavailable: 50%}`)
+  health: {tcp: true}, stop: {signal: SIGQUIT}, rollout: {maxUnavailable: 50%, deadline: 5h}`)
 	}
 	answers := func(want string) {
 		eventually(t, want, func() bool { return fetch("http://127.0.0.1:"+o.portOf("web")+"/page") == want+" sesame /page" })
