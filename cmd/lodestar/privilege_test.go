@@ -29,7 +29,8 @@ func TestRootContainersAndKubernetesAppsNeedAPermission(t *testing.T) {
 	}
 	s.run("audit --by bo", 0, "REFUSED: bo may not deploy web to mars")
 	s.run("token list", 0, "deployer on mars (privileged)")
-	bo.run("rollback web --cluster mars --priority routine", 0)
+	bo.run("rollback web --cluster mars --priority routine", 3, "--privileged")
+	bo.run("rollback web --cluster mars --priority routine --to 1", 0)
 
 	// A client need not ask before it submits.
 	submission := tinyDeploy(t, s.client(), "web", "one", "mars")

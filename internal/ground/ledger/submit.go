@@ -6,7 +6,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -101,6 +100,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		}
 		draft.Pairs, draft.QuotaLeft = append(draft.Pairs, pair), append(draft.QuotaLeft, left)
 	}
+	if !slices.ContainsFunc(draft.Pairs, func(pair *Pair) bool { return pair.Newest().Priority == draft.Generation.Priority }) && len(draft.Pairs) > 0 {
+		draft.Generation.Priority = draft.Pairs[0].Newest().Priority
+	}
 	return draft, nil
 }
 
@@ -182,13 +184,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Hash = intentOf(pair, step, origin).Hash()
 
-	// Anyone who may deploy may turn back at once to what the cluster keeps.
-	_, held := pair.Holding(step.Release)
-	retreat := step.Action == api.Rollback && (held || step.LastGood || step.Removes())
-	if step.Priority == message.Urgent && !retreat {
-		if refusal = caller.CheckUrgent(pair.App, cluster); refusal != nil {
-			return nil, 0, refusal
-		}
+	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
+		return nil, 0, refusal
 	}
 	if refusal = pair.append(step, submission); refusal != nil {
 		return nil, 0, refusal
