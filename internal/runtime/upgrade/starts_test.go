@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/knownbug"
 )
 
 var upgraded = program{Release: digest.Of([]byte("upgraded")), File: "program", Steadies: true}
@@ -107,4 +108,20 @@ func TestARelaysCandidateMustStartASecondTime(t *testing.T) {
 	if status := u.Running(); !status.Release.IsZero() || !strings.Contains(status.Failure.Problem, "at its second start") {
 		t.Errorf("got %+v", status)
 	}
+}
+
+func TestKnownBugUnderTheReleasedPackageOnlyARelayGivesUpAProgram(t *testing.T) {
+	t.Setenv(installedEnv, "older")
+	t.Setenv(programEnv, upgraded.name())
+	dir := stored(t, state{Current: upgraded})
+	knownbug.Shows(t, func() error {
+		for range 2 * mostStarts {
+			t.Setenv(countedEnv, "")
+			_, _ = Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, false) // it would fail to hand back
+			if reopen(t, dir).Running().Release != upgraded.Release {
+				return nil
+			}
+		}
+		return errors.New("a program that never lasts is still the current one")
+	})
 }

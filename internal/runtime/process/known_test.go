@@ -1,0 +1,52 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/knownbug"
+)
+
+func TestKnownBugAnAppThatSharesItsUserCanChangeAnothersModes(t *testing.T) {
+	needRoot(t)
+	r := newRigAs(t, "4321")
+	others := r.Path("data", "db")
+	must(0, provideData(others, 4321, 4321))
+	r.Start(script("a", "chmod 0 "+others))
+	r.awaitExit("a")
+	knownbug.Shows(t, func() error {
+		if mode := must(os.Stat(others)).Mode(); mode.Perm() != 0o700 {
+			return fmt.Errorf("another app's data now has the mode %v", mode)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugAHookTakesTheDataWhereUsersCannotBeMapped(t *testing.T) {
+	needRoot(t)
+	r := newRig(t)
+	if err := unix.Mount("plain", r.Path("data"), "ramfs", 0, "mode=711"); err != nil {
+		t.Skipf("cannot mount a file system: %v", err)
+	}
+	defer func() { _ = unix.Unmount(r.Path("data"), unix.MNT_DETACH) }()
+	data := r.Path("data", "web")
+	must(0, provideData(data, 1000, 1001))
+	r.Start(hook("hook", `touch $LODESTAR_DATA/new && exec sleep 100`))
+	var made unix.Stat_t
+	r.loop.Await(func() bool { return unix.Stat(data+"/new", &made) == nil })
+	knownbug.Shows(t, func() error {
+		if made.Uid != 1000 {
+			return errors.New("the serving instance's user has lost the data")
+		}
+		return nil
+	})
+	r.Stop("hook")
+	r.awaitExit("hook")
+	if must(0, unix.Stat(data+"/new", &made)); made.Uid != 1000 {
+		t.Errorf("after the hook, its file is user %d's", made.Uid)
+	}
+}
