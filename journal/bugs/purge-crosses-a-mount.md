@@ -4,7 +4,7 @@
 
 **Cause.** `os.RemoveAll` enters mounts, and fails on a directory that is one. When it failed, the agent changed each directory's mode by its path, which an app could swap for a link.
 
-**Fix.** `files.Remove` and `files.Give` open each file once, without following a link, and look at it and change it through that descriptor. They enter no mount. A data directory that is itself a mount is emptied.
+**Fix.** `files.Remove` and `files.Give` open each file once, without following a link, and look at it and change it through that descriptor. They enter no mount. A data directory that is itself a mount is emptied. The check of a release reads only under its directory.
 
 **Cost.** A mount inside the data keeps a purge from ending, and `status` names it. Only a person knows whose data it holds, so calling the purge done could be wrong. Deleting takes three more system calls for each file.
 

@@ -195,7 +195,12 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 	if found < len(m.entries) {
 		return nil, fmt.Errorf("%s lacks %d of the release's files", dir, len(m.entries)-found)
 	}
-	return extra, eachSpan(ctx, dir, m, span.verify)
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	return extra, eachSpan(ctx, "", m, func(s span, buf []byte) error { return s.verify(root, buf) })
 }
 
 func matches(dir string, entry Entry, info fs.FileInfo) bool {
@@ -213,11 +218,12 @@ func matches(dir string, entry Entry, info fs.FileInfo) bool {
 	return info.Mode() == fileMode(entry.Mode) && info.Size() == entry.Size()
 }
 
-func (s span) verify(buf []byte) error {
+// verify stays under root, and waits for no pipe, whatever a running app has put there meanwhile.
+func (s span) verify(root *os.Root, buf []byte) error {
 	if len(s.chunks) == 0 {
 		return nil
 	}
-	file, err := os.OpenFile(s.path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0) // a running app may have put anything there since
+	file, err := root.OpenFile(s.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
@@ -228,7 +234,7 @@ func (s span) verify(buf []byte) error {
 			return err
 		}
 		if ChunkOf(buf[:n]) != chunk {
-			return fmt.Errorf("%s differs from the release near byte %d", s.path, s.offset)
+			return fmt.Errorf("%s differs from the release near byte %d", filepath.Join(root.Name(), s.path), s.offset)
 		}
 		s.offset += int64(n)
 	}
