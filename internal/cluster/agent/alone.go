@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/protocol/message"
 )
 
 // aloneAfter is how long, in wall time, an agent must have run with no controller
@@ -28,7 +30,10 @@ func (s *slot) mayStartAlone() bool {
 	value := a.keeper.App(s.app).Merge(s.heardOf)
 	may := value.May()
 	passed := max(value.Begun.Generation, value.Floor.Generation) >= s.Generation && !may.Allows(s.Version.ID)
-	return s.trial.proved && !a.Connected() && a.unbroken() && !s.displaced() && !passed
+	homes := value.Homes.Machines
+	retired := a.keeper.Site().Controls.Duties[a.config.Machine].Action == message.Retire
+	moved := s.Version.Spec.Stateful && (retired || len(homes) > 0 && !slices.Contains(homes, a.config.Machine))
+	return s.trial.proved && !a.Connected() && a.unbroken() && !s.displaced() && !passed && !moved
 }
 
 // Known is this machine's copy of an app's value, for other machines that ask.

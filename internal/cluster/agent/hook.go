@@ -17,6 +17,9 @@ type hook struct {
 	runtime  Runtime
 	timeout  loop.Timer
 	timedOut bool
+	// id is its instance's, once that has started. stopped is set if a controller has ended it.
+	id      string
+	stopped bool
 }
 
 func (s *slot) acceptHook(ordered order.Hook) {
@@ -43,7 +46,7 @@ func (s *slot) raiseForHook(generation uint64, version *order.Version) {
 
 func (s *slot) stepHook() {
 	h := s.hook
-	if s.Hook.State != order.HookPending || s.Purge {
+	if s.Hook.State != order.HookPending || s.Purge || s.aside != nil {
 		return
 	}
 	if h.launch == nil {
@@ -92,7 +95,7 @@ func (s *slot) adoptHook(runtime Runtime, id string, version *order.Version) {
 
 func (s *slot) followHook(id string) {
 	h, limit := s.hook, s.hook.Version.Spec.Hooks.Timeout
-	s.Hook.State, s.edited = order.HookRunning, true
+	s.Hook.State, s.edited, h.id = order.HookRunning, true, id
 	s.agent.awake(&h.timeout, s.agent.limit(limit), func() {
 		h.timedOut = true
 		h.runtime.Stop(id)
@@ -107,13 +110,20 @@ func (s *slot) followHook(id string) {
 			s.failHook(fmt.Sprintf("still running after %v", limit))
 		case event.Refused:
 			s.endHook(order.HookDeclined, nil)
-		case event.Lost:
+		case event.Lost || h.stopped:
 			s.endHook(order.HookLost, nil)
 		case event.Problem != "":
 			s.failHook(event.Problem)
 		default:
 			s.endHook(order.HookSucceeded, nil)
 		}
+	}
+}
+
+func (s *slot) stopHook() {
+	if h := s.hook; h != nil && h.id != "" && !h.stopped {
+		h.stopped = true
+		h.runtime.Stop(h.id)
 	}
 }
 

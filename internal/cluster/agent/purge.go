@@ -15,6 +15,8 @@ type DataTags interface {
 	All() map[string]uint64
 	// Set takes effect before any later write to the data does. 0 deletes the tag.
 	Set(app string, since uint64)
+	// SetAside moves the data of an app that has no instance to where only a purge deletes it.
+	SetAside(app string, done func(error))
 }
 
 // loadTags lets the data's own tags correct what the agent has stored.
@@ -26,6 +28,7 @@ func (a *Agent) loadTags() {
 		}
 	}
 	for _, s := range a.sorted() {
+		s.replica = int(tags[replicaTag(s.app)])
 		if s.DataSince != tags[s.app] {
 			a.config.Tags.Set(s.app, s.DataSince)
 		}
@@ -40,6 +43,13 @@ func (s *slot) tag(generation uint64) {
 		s.DataSince, s.edited = generation, true
 		s.agent.config.Tags.Set(s.app, generation)
 	}
+}
+
+// untag follows the going of the app's data.
+func (s *slot) untag() {
+	s.tagReplica(0)
+	s.agent.config.Tags.Set(s.app, 0)
+	s.DataSince, s.edited = 0, true
 }
 
 // askPurge deletes the app's data, unless that was made after the purge.
@@ -73,8 +83,8 @@ func (s *slot) stepPurge() {
 func (s *slot) purgeIn(runtimes []spec.Runtime) {
 	a := s.agent
 	if len(runtimes) == 0 {
-		a.config.Tags.Set(s.app, 0)
-		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true
+		s.untag()
+		s.purging, s.purgeStuck, s.Purge = false, "", false
 		s.changed()
 		return
 	}

@@ -66,6 +66,9 @@ type slot struct {
 	// purgeStuck is why the last try at a purge failed.
 	purging    bool
 	purgeStuck string
+	// replica is as in order.Slot.
+	replica int
+	aside   *aside
 	// withdrawing is set during a try, and the rest after a failed one.
 	withdrawing     bool
 	withdrawalStuck string
@@ -98,6 +101,7 @@ func (s *slot) changed() {
 		s.stepInstance()
 		s.stepHook()
 		s.stepPurge()
+		s.stepAside()
 		s.stepWithdrawal()
 		s.agent.retain()
 		s.publish()
@@ -136,11 +140,11 @@ func (s *slot) publish() {
 
 func (s *slot) status() order.Slot {
 	status := order.Slot{
-		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil || s.Purge,
+		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil || s.Purge || s.aside != nil,
 		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy,
 	}
 	if !s.Purge {
-		status.DataSince = s.DataSince
+		status.DataSince, status.Replica = s.DataSince, s.replica
 	}
 	if s.Version != nil {
 		status.Version = s.Version.ID
@@ -150,6 +154,9 @@ func (s *slot) status() order.Slot {
 	}
 	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
 		status.Stuck = s.launch.files.stuck
+	}
+	if s.aside != nil {
+		status.Stuck = s.aside.stuck
 	}
 	status.Stuck, status.PurgeFailed = order.Brief(cmp.Or(s.purgeStuck, status.Stuck)), s.purgeStuck != ""
 	if s.fetch != nil {
@@ -197,6 +204,9 @@ func (s *slot) obey(o order.Order) {
 		} else {
 			s.noteWithdrawal(o)
 		}
+		if o.SetAside && s.aside == nil {
+			s.aside = &aside{}
+		}
 		s.setVersion(o.Run)
 		if o.Settled != nil {
 			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
@@ -218,6 +228,9 @@ func (s *slot) obey(o order.Order) {
 	}
 	if o.CancelHook && s.Hook.State == order.HookPending {
 		s.endHook(order.HookDeclined, nil)
+	}
+	if o.StopHook {
+		s.stopHook()
 	}
 }
 
@@ -250,7 +263,7 @@ func (s *slot) stepInstance() {
 		s.stopInstance()
 		return
 	}
-	if s.current() || s.rest != nil || s.Purge || s.Withdrawal != nil && s.Version.Spec.Runtime == s.Outside {
+	if s.current() || s.rest != nil || s.Purge || s.aside != nil || s.Withdrawal != nil && s.Version.Spec.Runtime == s.Outside {
 		return
 	}
 	if s.launch == nil {
@@ -315,6 +328,7 @@ func (s *slot) startInstance(generation uint64) {
 // describe returns a new instance of a version, which may then write data.
 func (s *slot) describe(generation uint64, version *order.Version, granted map[string]string) Instance {
 	s.tag(generation)
+	s.claimData(version, granted)
 	s.Runtime = version.Spec.Runtime
 	env := map[string]string{}
 	maps.Copy(env, version.Spec.Env)
@@ -343,6 +357,7 @@ func (s *slot) follow(runtime Runtime, id string, version *order.Version) {
 func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	version := order.NewVersion(survivor.Release, survivor.Spec, survivor.Restart)
 	s.tag(survivor.Generation)
+	s.claimData(version, survivor.Env)
 	s.Runtime, s.edited = survivor.Spec.Runtime, true
 	switch {
 	case survivor.Hook:

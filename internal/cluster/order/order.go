@@ -142,6 +142,10 @@ type Order struct {
 	// WithdrawData deletes its data too.
 	Withdraw     bool `cbor:"70,keyasint,omitempty"`
 	WithdrawData bool `cbor:"71,keyasint,omitempty"`
+	// SetAside, with Stop, moves the app's data out of use, so that the next start finds none.
+	SetAside bool `cbor:"40,keyasint,omitempty"`
+	// StopHook ends a hook that is running. Its outcome is then unknown.
+	StopHook bool `cbor:"41,keyasint,omitempty"`
 }
 
 // Settled is the outcome of a generation, which tells a machine what to keep.
@@ -170,6 +174,9 @@ type Hook struct {
 	Previous   digest.Sum `cbor:"4,keyasint,omitzero"`
 	Rollback   bool       `cbor:"5,keyasint,omitempty"`
 }
+
+// ReplicaVariable gives a stateful replica its number.
+const ReplicaVariable = "LODESTAR_REPLICA"
 
 // Permit lets an agent start what it asked about.
 type Permit struct {
@@ -239,7 +246,7 @@ type Slot struct {
 	Detail  *Version     `cbor:"6,keyasint,omitempty"`
 	Phase   Phase        `cbor:"7,keyasint,omitempty"`
 	// Busy is true while any instance is alive, even one that is being stopped, and
-	// until a purge is done.
+	// until the data is purged or set aside.
 	Busy bool `cbor:"8,keyasint,omitempty"`
 	// Ask is set while the version waits for a permit.
 	Ask  uint64 `cbor:"9,keyasint,omitempty"`
@@ -266,6 +273,9 @@ type Slot struct {
 	OrderedBy uint64 `cbor:"20,keyasint,omitempty"`
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
+	// Replica is one more than the number of the stateful replica that has written the
+	// app's data here, or 0 if none is known to have.
+	Replica int `cbor:"40,keyasint,omitempty"`
 }
 
 // Displaced reports whether a later generation's hook has run over a version

@@ -39,6 +39,12 @@ func (r *runtime) Set(app string, since uint64) {
 	r.data().Sync(func() {})
 }
 
+// SetAside implements agent.DataTags. The model keeps only the data that is in use.
+func (r *runtime) SetAside(app string, done func(error)) {
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Delete: true}}})
+	r.data().Sync(func() { done(nil) })
+}
+
 func (r *runtime) data() disk.KV { return r.process.Volume(appsVolume) }
 
 func (r *runtime) writers(app string) (oldest, newest uint64, exists bool) {

@@ -3,6 +3,7 @@
 //
 //	DIR/data/APP        LODESTAR_DATA
 //	DIR/volumes/APP     the volumes of a stateful container's image
+//	DIR/aside/APP/      data and volumes that a stateful replica left, once another has moved in
 //	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
 //	DIR/logs/APP/       instance.log and hook.log
 //	DIR/tmp/ID          a process's TMPDIR
@@ -169,7 +170,7 @@ func (s *Tree) Purge(app string, done func(error)) {
 	var err error
 	s.loop.Go(func() {
 		err = errors.Join(release.Remove(s.Path("data", app)), release.Remove(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
-			release.Remove(s.Path("fetched", app)))
+			release.Remove(s.Path("fetched", app)), release.Remove(s.Path("aside", app)))
 	}, func() { done(err) })
 }
 

@@ -43,13 +43,13 @@ func Decode(tag string) uint64 {
 // Dir is agent.DataTags for the runtimes' directory. A tag is the target of the link
 // since/APP, which needs no block on a full disk.
 type Dir struct {
-	loop       loop.Loop
-	tags, data string
+	loop            loop.Loop
+	dir, tags, data string
 }
 
 // Open uses the directory that holds data/APP.
 func Open(l loop.Loop, dir string) (*Dir, error) {
-	d := &Dir{loop: l, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
+	d := &Dir{loop: l, dir: dir, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
 	return d, os.MkdirAll(d.tags, 0o700)
 }
 
@@ -79,6 +79,34 @@ func (d *Dir) Set(app string, since uint64) {
 		d.warn(renameio.Symlink(Encode(since), path))
 	}
 	d.loop.Go(func() { d.warn(files.SyncDir(d.tags)) }, func() {})
+}
+
+// SetAside moves an app's data directory and volumes into a new directory under aside/APP.
+func (d *Dir) SetAside(app string, done func(error)) {
+	var err error
+	d.loop.Go(func() { err = d.setAside(app) }, func() { done(err) })
+}
+
+func (d *Dir) setAside(app string) error {
+	parent := filepath.Join(d.dir, "aside", app)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	aside, err := os.MkdirTemp(parent, "")
+	if err != nil {
+		return err
+	}
+	for _, kind := range []string{"data", "volumes"} {
+		err := os.Rename(filepath.Join(d.dir, kind, app), filepath.Join(aside, kind))
+		if err == nil {
+			err = errors.Join(files.SyncDir(aside), files.SyncDir(filepath.Join(d.dir, kind)))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(aside) // it stays if anything has moved into it
+			return err
+		}
+	}
+	return errors.Join(files.SyncDir(parent), files.SyncDir(filepath.Dir(parent)), files.SyncDir(d.dir))
 }
 
 func (d *Dir) warn(err error) {

@@ -40,3 +40,26 @@ func TestAnyFlippedBitIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestDataThatIsSetAsideIsOutOfUseAndKept(t *testing.T) {
+	dir := t.TempDir()
+	tags, err := Open(looptest.New(t, 1), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, kinds := range [][]string{{"data", "volumes"}, {"data"}} {
+		for _, kind := range kinds {
+			if err := os.MkdirAll(filepath.Join(dir, kind, "db", "rows"), 0o700); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := tags.setAside("db"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	inUse, _ := filepath.Glob(filepath.Join(dir, "*", "db", "rows"))
+	kept, _ := filepath.Glob(filepath.Join(dir, "aside", "db", "*", "*", "rows"))
+	if len(inUse) != 0 || len(kept) != 3 {
+		t.Errorf("in use: %v; kept: %v", inUse, kept)
+	}
+}

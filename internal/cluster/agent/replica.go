@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"strconv"
+
+	"lodestar/internal/cluster/order"
+)
+
+// A stateful replica's data is tagged with its number, so that the controllers can
+// tell whose it is whatever they or the agent have forgotten.
+
+// replicaTag is where that number is among the tags. No app can have such a name.
+func replicaTag(app string) string { return app + "@replica" }
+
+// claimData comes before a start that may write the app's data.
+func (s *slot) claimData(version *order.Version, env map[string]string) {
+	if number, err := strconv.Atoi(env[order.ReplicaVariable]); err == nil && version.Spec.Stateful {
+		s.tagReplica(number + 1)
+	}
+}
+
+func (s *slot) tagReplica(replica int) {
+	if s.replica != replica {
+		s.replica = replica
+		s.agent.config.Tags.Set(replicaTag(s.app), uint64(replica))
+	}
+}
+
+// aside is an order to set the app's data aside. It is tried once, and not stored: a
+// controller that still finds the data there orders it again, if that is still of use.
+type aside struct {
+	// moving is set during the try, and the rest after it has failed.
+	moving bool
+	stuck  string
+}
+
+func (s *slot) stepAside() {
+	a, try := s.agent, s.aside
+	if try == nil || try.moving || s.Purge || s.instance != nil || s.Hook.State == order.HookRunning {
+		return
+	}
+	try.moving = true
+	a.config.Tags.SetAside(s.app, func(err error) {
+		if s.changed(); err == nil {
+			s.untag()
+			s.aside = nil
+			return
+		}
+		a.loop.Log().Warn("cannot set an app's data aside", "app", s.app, "error", err)
+		try.stuck = "cannot set aside the data that a replica left: " + err.Error()
+		a.loop.After(a.wall(refusalRetry), func() {
+			s.aside = nil
+			s.changed()
+		})
+	})
+}
