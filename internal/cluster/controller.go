@@ -148,8 +148,11 @@ type app struct {
 	requests []request
 
 	dirty, committing bool
-	// progressed is when the generation began or last proved an instance.
+	// progressed is when the generation began, or last proved an instance on a further machine.
 	progressed time.Duration
+	// relapses has each machine that has proven the target since then, and counts how
+	// often its proven instance has exited.
+	relapses map[int]int
 	// scheduledAt is when this leader first looked at a job's schedule, since the removal scheduledAfter.
 	scheduledAt    time.Time
 	scheduledAfter uint64
@@ -348,7 +351,7 @@ func (c *Controller) recorded(a *app, previous *record) {
 		a.burstEnds = c.loop.Elapsed() + burst
 	}
 	if r.Generation != previous.Generation || r.Phase != previous.Phase {
-		a.progressed = c.loop.Elapsed()
+		a.progressed, a.relapses = c.loop.Elapsed(), nil
 		c.loop.Log().Info("generation", "app", a.name, "generation", r.Generation, "state", r.Phase.state(), "note", r.Note)
 	}
 	c.touch(a)
@@ -370,6 +373,7 @@ func (c *Controller) touch(a *app) {
 				a.dirty = false
 				c.step(a)
 			}
+			c.controls.answerDrains()
 		})
 	}
 }

@@ -169,6 +169,8 @@ type program struct {
 	agent.Instance
 	machine int
 	healthy bool
+	// found is the writer of the data that it started on.
+	found string
 }
 
 // fakeRuntime outlives its agents, as a machine's processes do.
@@ -186,6 +188,9 @@ type fakeRuntime struct {
 	services    map[string]string
 	// firstCheck is how long a new agent takes to find a survivor healthy.
 	firstCheck time.Duration
+	// writer names the start that first wrote web's data, and aside those whose data was set aside.
+	writer string
+	aside  []string
 	// unprepared is what Prepare answers.
 	unprepared error
 }
@@ -220,6 +225,7 @@ func (r *fakeRuntime) Prepare(_ string, _ digest.Sum, done func(error)) {
 func (r *fakeRuntime) Start(instance agent.Instance) {
 	p := &program{Instance: instance, machine: r.index}
 	r.programs[p.ID], r.data[p.App] = p, true
+	r.useData(p)
 	r.site.started(p)
 	switch behaviour := instance.Env["APP"]; {
 	case p.Hook && p.Env["HOOK"] == "fail":
@@ -265,6 +271,7 @@ func (r *fakeRuntime) Purge(app string, done func(error)) {
 		return
 	}
 	delete(r.data, app)
+	r.writer = ""
 	r.Process().Post(func() { done(nil) })
 }
 

@@ -74,7 +74,7 @@ func (d *controls) locate(e *oneOff, a *app) {
 		}
 	}
 	if !c.node.CanSendParts() {
-		d.finish(e, nil, "none of the cluster's relays has level 2; upgrade one, and run `lodestar levels raise`")
+		d.finish(e, "none of the cluster's relays has level 2; upgrade one, and run `lodestar levels raise`")
 		return
 	}
 	for _, s := range c.present(a) {
@@ -84,12 +84,12 @@ func (d *controls) locate(e *oneOff, a *app) {
 		}
 	}
 	if len(e.owing) == 0 {
-		d.finish(e, nil, "no machine that was asked is in reach and has data of the app")
+		d.finish(e, "no machine that was asked is in reach and has data of the app")
 		return
 	}
 	c.loop.After(c.wall(readWait), func() {
 		if len(e.owing) > 0 {
-			d.finish(e, nil, fmt.Sprintf("machines %v did not answer", e.owing))
+			d.finish(e, fmt.Sprintf("machines %v did not answer", e.owing))
 		}
 	})
 }
@@ -126,7 +126,7 @@ func (d *controls) hearFile(machine int, found order.File) {
 		d.hearOfCopy(e, found)
 	case !f.chosen || f.file.Machine != machine:
 	case found.Problem != "":
-		d.finish(e, nil, found.Problem)
+		d.finish(e, found.Problem)
 	case found.Step == order.TakeSnapshot:
 		if *f.file != found.File {
 			d.withdrawParts(e, f.posted)
@@ -152,7 +152,7 @@ func (d *controls) hearOfCopy(e *oneOff, found order.File) {
 	switch {
 	case len(e.owing) > 0:
 	case f.file == nil:
-		d.finish(e, nil, f.refusal)
+		d.finish(e, f.refusal)
 	default:
 		d.propose(controlsCommand{Source: &source{Request: e.ID, Machine: f.file.Machine}}, func() {
 			if d.oneOff(e.ID) == e {
@@ -225,7 +225,7 @@ func (d *controls) resend(e *oneOff) {
 		return
 	}
 	if index := f.file.Machine; !c.machines[index].present && (d.retired(index) || c.passed(c.machines[index].since, snapshotPatience)) {
-		d.finish(e, nil, fmt.Sprintf("machine %d, which was sending the file, is out of reach", index))
+		d.finish(e, fmt.Sprintf("machine %d, which was sending the file, is out of reach", index))
 		return
 	}
 	if d.expectProgress(f); f.sending() {

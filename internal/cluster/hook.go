@@ -25,7 +25,7 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 		})
 		return
 	}
-	if c.settleHomes(a, r.Version, slots) {
+	if c.settleHomes(a, r.Version) {
 		return
 	}
 	chosen := c.choose(a, r.Version, slots).chosen
@@ -48,7 +48,7 @@ func (c *Controller) followHook(a *app) bool {
 	r := a.record
 	hook, wanted := *r.Hook, a.known.May().Hook == r.Hook.ID
 	silent := !c.canAnswerFor(hook.Machine, hook.Incarnation)
-	if hook.Machine >= len(c.machines) || c.controls.retired(hook.Machine) && silent {
+	if c.givenUp(a, hook.Machine, hook.Incarnation) {
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
 		return true
 	}

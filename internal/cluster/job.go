@@ -29,7 +29,7 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	}
 	var ready *slot
 	if scheduled(job) && !busy {
-		if c.settleHomes(a, job, slots) {
+		if c.settleHomes(a, job) {
 			return
 		}
 		for _, s := range c.choose(a, job, slots).chosen {
@@ -93,10 +93,13 @@ func (c *Controller) followRun(a *app) bool {
 		}
 		return true
 	}
+	if c.givenUp(a, claim.Machine, claim.Incarnation) {
+		lost(fmt.Sprintf("machine %d was retired", claim.Machine))
+		return true
+	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
 		// An agent that is only cut off ends the run at its timeout.
-		if claim.Machine >= len(c.machines) || c.controls.retired(claim.Machine) || job == nil ||
-			c.passed(c.machines[claim.Machine].since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.grace()) {
+		if job == nil || c.passed(c.machines[claim.Machine].since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.grace()) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}
 		return true

@@ -60,6 +60,8 @@ type slot struct {
 	sent uint64
 	// permitted and hookPermitted are the last asks that were answered.
 	permitted, hookPermitted uint64
+	// refused is set if one was refused for the state of the machine, which may pass.
+	refused bool
 	// purged is the last purge that was ordered.
 	purged uint64
 	// withdrawn is the last generation for which it was told to clear Kubernetes.
@@ -67,6 +69,13 @@ type slot struct {
 	// ordered is when the slot was last given a release to get.
 	ordered      time.Duration
 	shunnedUntil time.Duration
+	// stopped is when its version was last taken away.
+	stopped time.Duration
+	// clearing is set while the keepers are asked whether its data may be set aside.
+	clearing bool
+	// endedHook is one more than the ID of the hook that was told to stop, at endedHookAt.
+	endedHook   uint64
+	endedHookAt time.Duration
 }
 
 // agents is the controller as the agents' channel sees it.
@@ -169,9 +178,7 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	} else if status.Detail == nil && status.Version != 0 {
 		status.Detail = c.spellOut(a, status.Version)
 	}
-	if status.Phase == order.Proven && s.Phase != order.Proven {
-		a.progressed = c.loop.Elapsed()
-	}
+	c.noteProof(a, s, status)
 	if status.Stuck != "" || status.FetchStuck != "" {
 		s.shunnedUntil = c.loop.Elapsed() + shunFor
 	} else if status.Fetched && !s.Fetched {
@@ -246,6 +253,9 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
 		}
 	}
+	if o.Stop {
+		s.stopped = c.loop.Elapsed()
+	}
 	if o.Run != nil || o.Fetch != nil {
 		s.ordered = c.loop.Elapsed()
 	}
@@ -267,6 +277,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 	if o.Purge {
 		s.DataSince, s.Busy = 0, true
 	}
+	s.Busy = s.Busy || o.SetAside
 	c.send(s.machine, order.ToAgent{Order: &o})
 }
 

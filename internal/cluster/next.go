@@ -40,7 +40,7 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 		return message.ForCrew, true
 	case !c.needsMet(intent):
 		return message.ForNeed, true
-	case r.Hook != nil || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() }):
+	case r.Hook != nil || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):
 		return message.ForHook, true
 	case r.Phase.inProgress() && !r.behind() && !c.yields(a, r, intent, slots):
 		return message.ForRollout, true
@@ -115,8 +115,12 @@ func (r *record) mayRepeat(generation uint64) bool {
 // yields reports whether an unfinished generation gives way to a newer one.
 func (c *Controller) yields(a *app, r *record, intent message.Intent, slots []*slot) bool {
 	switch {
-	case r.Required && r.Phase != reverting || r.Phase == removing:
+	case r.Phase == removing:
 		return false
+	case r.Required && r.Phase != reverting:
+		if r.after(intent) >= r.Generation {
+			return false
+		} // it has been waived, and may still finish unless it stalls
 	case intent.Remove:
 		return true
 	case r.Phase == rolling && nearlyDone(r.Version, slots):

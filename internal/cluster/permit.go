@@ -67,10 +67,10 @@ func (c *Controller) permitHook(a *app, s *slot, version *order.Version) {
 // asked after the agent has asked, so the answer is newer than anything that had
 // begun by then: no generation starts after a later one has.
 func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choose func(known.Starts) (version *order.Version, instead bool)) {
-	if ask == 0 || ask == *answered {
+	if ask == 0 || ask == *answered && !s.refused {
 		return
 	}
-	*answered = ask
+	*answered, s.refused = ask, false
 	c.consult(a, func(value known.App, err error) {
 		may := value.May()
 		switch version, instead := choose(may); {
@@ -130,10 +130,13 @@ func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.
 	}
 	if version.Spec.Stateful {
 		replica := slices.Index(homes, s.machine)
-		if replica < 0 || !c.originalAtHand(s.machine) { // the replica has another home, or may be running on the original
+		// The replica has another home or is about to, or may be running on the original.
+		moved := replica < 0 || c.controls.retired(s.machine) || !c.originalAtHand(s.machine)
+		if moved || s.foreign(replica, permit.Purge) || c.misfit(a, version, s.machine) != "" {
+			s.refused = true
 			return
 		}
-		permit.Env["LODESTAR_REPLICA"] = strconv.Itoa(replica)
+		permit.Env[order.ReplicaVariable] = strconv.Itoa(replica)
 	}
 	c.publish(s.machine, version)
 	c.addServices(permit.Env, version.Spec)

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -71,8 +72,7 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 	replicas := int(version.Spec.Replicas)
 	switch {
 	case version.Spec.Stateful:
-		homes := a.record.Homes[:min(replicas, len(a.record.Homes))]
-		machines = slices.DeleteFunc(slices.Clone(homes), func(index int) bool { return !c.originalAtHand(index) || c.controls.retired(index) })
+		machines = c.atHome(a, version)
 	case version.Spec.Replicas == spec.All:
 		machines, replicas = c.best(a, version, len(c.machines), nil), len(c.machines)
 	default:
@@ -98,12 +98,51 @@ func (c *Controller) atHand(index int) bool {
 // eligible reports whether a machine may run a version, as far as is known.
 func (c *Controller) eligible(a *app, version *order.Version, index int) bool {
 	m := &c.machines[index]
-	clashes := func(s *slot) bool {
-		return s.App != a.name && s.Detail != nil && s.Detail.Spec.Port == version.Spec.Port
+	// An agent is out of service and still runs Lodestar, so it keeps up with the others.
+	inService := !c.controls.excused(index) || version.Spec.Runtime == spec.Self && (m.present || !c.controls.retired(index))
+	return inService && c.understands(a, index) && c.misfit(a, version, index) == "" && (!version.Spec.Stateful || !m.copied)
+}
+
+// understands is false for a machine below the site's level. It would misread the spec,
+// so it gets only the upgrade.
+func (c *Controller) understands(a *app, index int) bool {
+	m := &c.machines[index]
+	return !m.told || m.level >= c.level || a.name == spec.SelfApp
+}
+
+// misfit says which demand of a version's spec a machine does not meet, if any.
+func (c *Controller) misfit(a *app, version *order.Version, index int) string {
+	m, port := &c.machines[index], version.Spec.Port
+	if !spec.Selects(version.Spec.Machines, m.labels) {
+		return "lacks the labels under machines"
 	}
-	// One below the site's level would misread the spec, so it gets only the upgrade.
-	return !c.controls.excused(index) && (!m.told || m.level >= c.level || a.name == spec.SelfApp) && spec.Selects(version.Spec.Machines, m.labels) &&
-		(!version.Spec.Stateful || !m.copied) && (version.Spec.Port == 0 || !slices.ContainsFunc(m.slots, clashes))
+	if port == 0 {
+		return ""
+	}
+	for _, s := range m.slots {
+		if s.App != a.name && s.Detail != nil && s.Detail.Spec.Port == port {
+			return fmt.Sprintf("has given port %d to %s", port, s.App)
+		}
+	}
+	return ""
+}
+
+// equipped reports whether a machine has said that it has a version's runtime.
+func (m *machine) equipped(version *order.Version) bool {
+	return m.labels[version.Spec.Runtime.Label()] != ""
+}
+
+// runtimeAway reports whether a machine that is out of reach has a version's runtime,
+// or may. Of one that this controller has never heard, only the past can tell.
+func (c *Controller) runtimeAway(a *app, version *order.Version) bool {
+	ranHere := a.record.Good != nil && a.record.Good.Spec.Runtime == version.Spec.Runtime
+	for index := range c.machines {
+		m := &c.machines[index]
+		if !m.present && !c.controls.excused(index) && (m.equipped(version) || !m.told && (ranHere || !c.passed(c.reignBegan, c.grace()))) {
+			return true
+		}
+	}
+	return false
 }
 
 // best lists up to count machines in reach, best first. Instances stay where
@@ -114,7 +153,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	consider := func(index int, s *slot) {
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
-			unequipped := oneIf(c.machines[index].labels[version.Spec.Runtime.Label()] == "")
+			unequipped := oneIf(!c.machines[index].equipped(version))
 			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
@@ -130,6 +169,9 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 			consider(index, cmp.Or(a.slots[index], &slot{}))
 		}
 	}
+	if optional && c.runtimeAway(a, version) {
+		candidates = slices.DeleteFunc(candidates, func(m candidate) bool { return m.unequipped > 0 })
+	}
 	slices.SortStableFunc(candidates, func(x, y candidate) int {
 		return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.fresh-y.fresh, x.load-y.load)
 	})
@@ -138,32 +180,6 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		machines = append(machines, m.machine)
 	}
 	return machines
-}
-
-// settleHomes gives each stateful replica a machine for good, before
-// it first starts. It reports whether it committed.
-func (c *Controller) settleHomes(a *app, version *order.Version, slots []*slot) bool {
-	if !version.Spec.Stateful {
-		return false
-	}
-	homes := slices.Clone(a.record.Homes)
-	for replica := range int(version.Spec.Replicas) {
-		if replica < len(homes) && homes[replica] < len(c.machines) && !c.controls.retired(homes[replica]) {
-			continue
-		}
-		found := c.best(a, version, 1, homes)
-		if len(found) == 0 {
-			break
-		} else if replica < len(homes) {
-			homes[replica] = found[0]
-		} else {
-			homes = append(homes, found[0])
-		}
-	}
-	if !slices.Equal(homes, a.record.Homes) {
-		c.change(a, func(r *record) { r.Homes = homes })
-	}
-	return a.committing
 }
 
 func oneIf(yes bool) int {
@@ -199,20 +215,24 @@ func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int 
 
 // restarting counts the agents that have lately left with an unproven instance of a
 // version. Taken for lost, each would hand its turn to the next machine, so all would
-// try a broken version, or the rollout would end without it. A version of Lodestar
-// itself restarts its agents, and so is waited for longer.
+// try a broken version, or the rollout would end without it.
 func (c *Controller) restarting(a *app, version *order.Version) (away int) {
-	patience := c.wall(hiccup)
-	if version.Spec.Runtime == spec.Self {
-		patience = c.grace()
-	} else if a.record.Phase != rolling {
+	if version.Spec.Runtime != spec.Self && a.record.Phase != rolling {
 		return 0
 	}
 	for index, m := range c.machines {
 		s := a.slots[index]
-		away += oneIf(!m.present && s != nil && s.Version == version.ID && s.Phase != order.Proven && !c.passed(m.since, patience))
+		away += oneIf(!m.present && s != nil && s.Version == version.ID && s.Phase != order.Proven && !c.passed(m.since, c.restartPatience(version)))
 	}
 	return away
+}
+
+// restartPatience is longer for a version of Lodestar itself, which restarts its agents.
+func (c *Controller) restartPatience(version *order.Version) time.Duration {
+	if version.Spec.Runtime == spec.Self {
+		return c.grace()
+	}
+	return c.wall(hiccup)
 }
 
 // unchecked reports whether an instance may only look unhealthy because its agent has

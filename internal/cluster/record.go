@@ -99,7 +99,7 @@ type record struct {
 	Outcomes []outcome     `cbor:"19,keyasint,omitempty"`
 	Logs     []message.Log `cbor:"20,keyasint,omitempty"`
 
-	// Prior was good before Good, for the crew to revert to.
+	// Prior was good before Good, for the crew to revert to. It may differ only in its replicas, or not at all.
 	Prior *order.Version `cbor:"21,keyasint,omitempty"`
 	// Proven and PriorProven are the generations that made Good and Prior good.
 	Proven      uint64 `cbor:"22,keyasint,omitempty"`
@@ -121,6 +121,9 @@ type record struct {
 
 	// Confirmed is the last receipt's that dropped an outcome.
 	Confirmed known.Position `cbor:"34,keyasint,omitzero"`
+
+	// Lost lists the machines that went silent while they tried the generation's version.
+	Lost []int `cbor:"35,keyasint,omitempty"`
 
 	Wave waveTicket `cbor:"85,keyasint,omitzero"`
 
@@ -267,7 +270,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 	r.Waiting = r.Waiting[1:]
 	r.noteWave(intent, now)
 	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
-	r.Required, r.Rollback, r.Passed = intent.Required, intent.Rollback, false
+	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {
@@ -337,7 +340,7 @@ func (r *record) settle(p phase, now int64) {
 		r.Removed = r.Generation
 	}
 	if p == running {
-		if r.Good != nil && r.Good.ID != r.Version.ID {
+		if r.Good != nil {
 			r.Prior, r.PriorProven = r.Good, r.Proven
 		}
 		r.Good, r.Proven = r.Version, r.Generation

@@ -25,6 +25,9 @@ type oneOff struct {
 	begun bool
 	// restarting is set once a restart is on record.
 	restarting bool
+	// draining is set once a drain is on record, which it was at drained.
+	draining bool
+	drained  time.Duration
 	// A request for logs is answered once no machine owes one.
 	answer message.Answer
 	owing  []int
@@ -43,7 +46,7 @@ func (d *controls) receive(request message.Request, done func()) {
 		d.propose(controlsCommand{Answer: &lost, Again: true}, done)
 		return
 	}
-	if e := d.oneOff(request.ID); e != nil && e.Action == message.Fetch {
+	if e := d.oneOff(request.ID); e != nil && (e.Action == message.Fetch || e.Action == message.Drain) {
 		e.done = done // the ground has repeated it
 		return
 	}
@@ -81,31 +84,48 @@ func (d *controls) begin(e *oneOff) {
 	a, ofMachine := d.c.apps[e.App], e.Action >= message.Drain && e.Action <= message.Enlist
 	switch {
 	case e.Action < message.ReadLogs || e.Action > message.Fetch:
-		d.finish(e, nil, "this cluster's version does not know that request")
+		d.finish(e, "this cluster's version does not know that request")
 	case ofMachine && (e.Machine < 0 || e.Machine >= len(d.c.machines)):
-		d.finish(e, nil, fmt.Sprintf("the cluster has no machine %d", e.Machine))
+		d.finish(e, fmt.Sprintf("the cluster has no machine %d", e.Machine))
 	case ofMachine:
-		duty := &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}
-		d.record(controlsCommand{Duty: duty}, func(error) { d.finish(e, duty, "") })
+		d.assign(e)
 	case a == nil || a.record.Generation == 0:
-		d.finish(e, nil, "the app has never run on this cluster")
+		d.finish(e, "the app has never run on this cluster")
 	case e.Action == message.Fetch:
 		d.locate(e, a)
 	case e.Action == message.ReadLogs:
 		e.Hook = e.Hook || a.record.Version != nil && a.record.Version.Spec.Job
 		d.read(e, a)
 	case a.record.target() != nil && a.record.target().Spec.Job:
-		d.finish(e, nil, "a job has no instance to restart; deploy it again to run it again")
+		d.finish(e, "a job has no instance to restart; deploy it again to run it again")
 	case e.ID <= d.c.keeper.Site().Request:
-		d.finish(e, nil, "the cluster lost its record, so it may have been done already; ask again if it was not")
+		d.finish(e, "the cluster lost its record, so it may have been done already; ask again if it was not")
 	case a.record.target() == nil || a.record.Phase == held:
-		d.finish(e, nil, "the app is not running a good release")
+		d.finish(e, "the app is not running a good release")
 	default:
 		d.c.request(a, func(r *record) bool { return r.restart(e.ID) }, func() { e.restarting = true; d.c.touch(a) })
 	}
 }
 
-func (d *controls) finish(e *oneOff, change *known.Duty, problem string) {
+// assign changes a machine's duty. A drain is answered once it has had its effect.
+func (d *controls) assign(e *oneOff) {
+	command := controlsCommand{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, Recorded: true}
+	d.record(command, func(err error) {
+		if err != nil { // the next leader is given the request again
+			return
+		}
+		d.propose(command, func() {
+			if e.Action != message.Drain {
+				d.finish(e, "")
+				return
+			}
+			e.draining, e.drained = true, d.c.loop.Elapsed()
+			d.answerDrains()
+		})
+	})
+}
+
+func (d *controls) finish(e *oneOff, problem string) {
 	at := slices.Index(d.oneOffs, e)
 	if at < 0 {
 		return
@@ -114,7 +134,7 @@ func (d *controls) finish(e *oneOff, change *known.Duty, problem string) {
 	d.endFetch(e)
 	e.answer.ID, e.answer.Time, e.answer.Problem = e.ID, d.c.now(), cmp.Or(problem, e.answer.Problem)
 	slices.SortFunc(e.answer.Logs, func(x, y message.Log) int { return x.Machine - y.Machine })
-	d.propose(controlsCommand{Answer: &e.answer, Duty: change, Recorded: change != nil}, e.done)
+	d.propose(controlsCommand{Answer: &e.answer}, e.done)
 }
 
 // read asks machines for their logs. If the budget is too small for all, those
@@ -128,7 +148,7 @@ func (d *controls) read(e *oneOff, a *app) {
 		slots = inUse
 	}
 	if len(slots) == 0 {
-		d.finish(e, nil, "no machine in reach has such a log")
+		d.finish(e, "no machine in reach has such a log")
 		return
 	}
 	slices.SortStableFunc(slots, func(x, y *slot) int { return int(x.Phase) - int(y.Phase) })
@@ -141,7 +161,7 @@ func (d *controls) read(e *oneOff, a *app) {
 		e.owing = append(e.owing, s.machine)
 		c.send(s.machine, order.ToAgent{Read: &order.Read{Request: e.ID, App: a.name, Hook: e.Hook, Limit: budget / len(slots)}})
 	}
-	c.loop.After(c.wall(readWait), func() { d.finish(e, nil, fmt.Sprintf("machines %v did not answer", e.owing)) })
+	c.loop.After(c.wall(readWait), func() { d.finish(e, fmt.Sprintf("machines %v did not answer", e.owing)) })
 }
 
 func (d *controls) hear(machine int, tail order.Tail) {
@@ -154,6 +174,6 @@ func (d *controls) hear(machine int, tail order.Tail) {
 		App: e.App, Generation: d.c.slot(d.c.apps[e.App], machine).Generation, Machine: machine, Tail: tail.Text, Dropped: tail.Dropped,
 	})
 	if e.owing = slices.DeleteFunc(e.owing, func(owing int) bool { return owing == machine }); len(e.owing) == 0 {
-		d.finish(e, nil, "")
+		d.finish(e, "")
 	}
 }

@@ -18,7 +18,7 @@ func (c *Controller) answerRestarts(a *app, slots []*slot) {
 	problem, known := c.restartOutcome(a, slots)
 	for _, e := range slices.Clone(c.controls.oneOffs) {
 		if known && waits(e) {
-			c.controls.finish(e, nil, problem)
+			c.controls.finish(e, problem)
 		}
 	}
 }

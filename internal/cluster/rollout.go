@@ -36,6 +36,7 @@ func (c *Controller) step(a *app) {
 		return
 	}
 	r, slots := a.record, c.publishAll(a)
+	c.endRetiredHooks(a, slots)
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
@@ -44,9 +45,10 @@ func (c *Controller) step(a *app) {
 		c.change(a, func(r *record) { r.begin(intent, c.now()) })
 		return
 	}
-	if r.Phase == unborn || r.behind() {
+	if r.Phase == unborn || r.behind() || c.recallHomes(a, slots) {
 		return
 	}
+	c.stopStrays(a, slots)
 	for _, s := range slots {
 		// While a purge is the newest generation, data of unknown age is older.
 		if s.DataSince != 0 && s.DataSince < r.Purged || r.Phase == removing && r.Purged == r.Generation && s.purged < r.Purged {
@@ -62,7 +64,7 @@ func (c *Controller) step(a *app) {
 	case r.Phase == rolling && c.failBroken(a, slots):
 	case r.Phase.inProgress() && r.Phase != reverting && c.controls.holds(a.name) && !c.rolledOut(a, slots):
 		c.heal(a, slots)
-	case (r.Phase == hooking || r.Phase == rolling) && c.failUnreadable(a):
+	case (r.Phase == hooking || r.Phase == rolling) && (c.failUnreadable(a) || c.failMisfit(a)):
 	case r.Phase == hooking:
 		c.heal(a, slots)
 		if r.Hook == nil {
@@ -122,8 +124,11 @@ func (c *Controller) failBroken(a *app, slots []*slot) bool {
 	s := failing(slots, a.record.Version)
 	if s != nil {
 		c.change(a, func(r *record) { c.fail(r, "the instance", s.machine, s.Failure) })
+	} else if at := slices.IndexFunc(slots, func(s *slot) bool { return a.relapses[s.machine] >= mostRelapses }); at >= 0 {
+		failure := &order.Failure{Problem: fmt.Sprintf("exited %d times, each after minHealthy had passed", mostRelapses)}
+		c.change(a, func(r *record) { c.fail(r, "the instance", slots[at].machine, failure) })
 	}
-	return s != nil
+	return a.committing
 }
 
 func failing(slots []*slot, version *order.Version) *slot {
@@ -217,7 +222,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.finish(a)
 		return
 	}
-	if c.settleHomes(a, target, slots) {
+	if c.settleHomes(a, target) {
 		return
 	}
 	p := c.choose(a, target, slots)
@@ -225,10 +230,25 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.permitRestarts(a, slots)
 		return
 	}
+	if c.noteLosses(a, target) {
+		return
+	}
+	provenSomewhere := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven })
+	suspect := c.suspected(a, target)
 	switch {
+	case suspect && !provenSomewhere:
+		c.retry(a, target, slots)
+		return
+	case suspect:
+		c.change(a, func(r *record) { r.Passed = true })
+		return
 	case r.Phase != rolling || r.Passed || r.Good == nil || r.Good.Spec.Job || r.Good.ID == target.ID:
-		c.replace(a, target, p.chosen, slots, len(p.chosen))
-	case slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven }):
+		most := len(p.chosen)
+		if !provenSomewhere && !p.short { // a machine that has just left keeps its turn
+			most -= c.restarting(a, target)
+		}
+		c.replace(a, target, p.chosen, slots, most)
+	case provenSomewhere:
 		c.change(a, func(r *record) { r.Passed = true })
 		return
 	default:
@@ -252,7 +272,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		}
 	}
 	lingering := slices.ContainsFunc(slots, func(s *slot) bool {
-		return s.Version == 0 && s.Busy && !s.PurgeFailed || s.Version != 0 && !s.acknowledged()
+		return s.Version == 0 && s.Busy && !s.PurgeFailed || s.clearing || s.Version != 0 && !s.acknowledged()
 	})
 	if r.Phase.inProgress() && proven && !lingering && c.restarting(a, target) == 0 && (!p.short || c.absencesCertain()) {
 		c.finish(a)
@@ -278,9 +298,11 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 	good, most := a.record.Good, target.Spec.Rollout.Batch(len(chosen)+away)-away
 	c.replace(a, target, chosen, slots, most)
 	proving := slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Healthy })
-	if proving || target.Spec.Rollout.OnFailure == spec.Hold {
+	// A proof that comes soon saves starting the old version once more. A long one must not keep the app down.
+	if proving && !c.passed(a.progressed, c.grace()) {
 		return
 	}
+	anew := target.Spec.Rollout.OnFailure != spec.Hold
 	missing := int(good.Spec.Replicas)
 	for _, s := range slots {
 		missing -= oneIf(s.Version != 0)
@@ -291,7 +313,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 			most--
 		case s.Version == good.ID:
 			c.permitStart(a, s)
-		case s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.eligible(a, good, s.machine):
+		case anew && s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.eligible(a, good, s.machine):
 			missing -= oneIf(s.Version == 0)
 			c.order(a, s, order.Order{Run: good})
 		}

@@ -18,7 +18,7 @@ const hashedWaiting = 8
 func (c *Controller) status(a *app) message.AppStatus {
 	r, slots := a.record, c.present(a)
 	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.controls.current().Holds[a.name]}
-	target := r.target()
+	target := r.shown(slots)
 	if target != nil {
 		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
 		if target.Spec.Replicas == spec.All {
@@ -28,8 +28,10 @@ func (c *Controller) status(a *app) message.AppStatus {
 			}
 		}
 		for _, s := range slots {
-			status.Healthy += oneIf(s.Phase >= order.Healthy && (s.Version == target.ID || !r.Phase.inProgress()))
-			status.Old += oneIf(s.Phase >= order.Healthy && s.Version != target.ID && r.Phase.inProgress())
+			// One that has yet to be restarted differs in nothing else.
+			same := s.Version == target.ID || !r.Phase.inProgress() && idOf(a.known.Restarted(s.Detail)) == target.ID
+			status.Healthy += oneIf(s.Phase >= order.Healthy && same)
+			status.Old += oneIf(s.Phase >= order.Healthy && !same)
 		}
 	}
 	if target != nil && target.Spec.Job {
@@ -42,7 +44,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		blocker := c.blocker(a, slots)
 		status.Note, status.Stuck = cmp.Or(blocker, r.Note), blocker != ""
 	} else if status.Healthy < status.Replicas {
-		status.Note = cmp.Or(stuck(slots), blockedRevert(r, slots), crashing(slots))
+		status.Note = cmp.Or(stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target))
 	}
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
@@ -70,14 +72,35 @@ func (c *Controller) status(a *app) message.AppStatus {
 	return status
 }
 
+// shown is the version that status names, and whose instances it counts as healthy.
+// A held failure has no target, so it is the one of which most are.
+func (r *record) shown(slots []*slot) *order.Version {
+	if r.Phase != held || r.Good == nil {
+		return r.target()
+	}
+	lead := 0
+	for _, s := range slots {
+		lead += oneIf(s.Phase >= order.Healthy) * (oneIf(s.Version == r.Version.ID) - oneIf(s.Version == r.Good.ID))
+	}
+	if lead > 0 {
+		return r.Version
+	}
+	return r.Good
+}
+
 // blocker says why a rollout cannot go on by itself, if it cannot.
 func (c *Controller) blocker(a *app, slots []*slot) string {
 	r, target := a.record, a.record.target()
 	switch {
 	case r.Phase == hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
 		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine)
-	case target != nil && !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:
-		return "no machine in reach has the spec's labels and port free, and is not drained"
+	case target == nil:
+	case c.suspected(a, target):
+		return truncate(fmt.Sprintf("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", c.lost(a)), longestNote)
+	case !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:
+		return "no machine in reach has the spec's runtime, labels and port free, and is not drained"
+	case target.Spec.Stateful && len(c.atHome(a, target)) == 0 && len(c.best(a, target, 1, r.Homes)) == 0:
+		return cmp.Or(stuck(slots), c.homeless(a, target))
 	}
 	return stuck(slots)
 }

@@ -86,7 +86,7 @@ func (r *record) learn(value known.App) bool {
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
-		r.Protected, r.Passed, r.Note = false, false, ""
+		r.Protected, r.Passed, r.Lost, r.Note = false, false, nil, ""
 	}
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, byGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
 		r.noteWave(r.Waiting[at], r.Wave.Began)

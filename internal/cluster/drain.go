@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// answerDrains ends each request to drain a machine once its instances have left, or
+// names those that have not. Whoever waits for the answer will then switch it off.
+func (d *controls) answerDrains() {
+	for _, e := range slices.Clone(d.oneOffs) {
+		if !e.draining {
+			continue
+		}
+		leaving, kept := d.c.leftOn(e.Machine)
+		switch {
+		case !d.excused(e.Machine) || len(leaving)+len(kept) == 0:
+			d.finish(e, "")
+		case len(leaving) == 0:
+			d.finish(e, truncate(fmt.Sprintf("the machine is drained, but onFailure: hold keeps %s on it until the next generation", strings.Join(kept, ", ")), longestNote))
+		case d.c.passed(e.drained, stallAfter):
+			d.finish(e, truncate(fmt.Sprintf("the machine is drained, but still runs %s; see their status", strings.Join(append(leaving, kept...), ", ")), longestNote))
+		}
+	}
+}
+
+// leftOn lists the apps that a drain has yet to move from a machine in reach, and those
+// that it will not, because their failure is held.
+func (c *Controller) leftOn(index int) (leaving, kept []string) {
+	if !c.atHand(index) {
+		return nil, nil
+	}
+	for _, s := range c.machines[index].slots {
+		switch {
+		case s.App == spec.SelfApp || s.Detail != nil && s.Detail.Spec.Stateful:
+		case s.Version != 0 && c.apps[s.App].record.Phase == held:
+			kept = append(kept, s.App)
+		case s.Version != 0 || s.Busy:
+			leaving = append(leaving, s.App)
+		}
+	}
+	return leaving, kept
+}
+
+// endRetiredHooks stops the hooks and runs on retired machines.
+func (c *Controller) endRetiredHooks(a *app, slots []*slot) {
+	for _, s := range slots {
+		if s.Hook.State.Open() && c.controls.retired(s.machine) && s.endedHook != s.Hook.ID+1 {
+			s.endedHook, s.endedHookAt = s.Hook.ID+1, c.loop.Elapsed()
+			c.order(a, s, order.Order{CancelHook: true, StopHook: true})
+		}
+	}
+}
+
+// givenUp reports whether a retired machine's hook no longer counts: the machine is
+// silent, or has not stopped it when told to.
+func (c *Controller) givenUp(a *app, machine int, incarnation uint64) bool {
+	s := a.slots[machine]
+	return machine >= len(c.machines) || c.controls.retired(machine) && (!c.canAnswerFor(machine, incarnation) || s != nil && c.unstoppable(s))
+}
+
+func (c *Controller) unstoppable(s *slot) bool {
+	return s.Hook.State.Open() && s.endedHook == s.Hook.ID+1 && c.controls.retired(s.machine) && c.passed(s.endedHookAt, c.grace())
+}

@@ -1,0 +1,196 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/level"
+)
+
+// A stateful replica runs only at its home, and on its own data. A home is recorded
+// before the first start, and changes only when its machine is retired. The new one
+// must hold nothing of the app by then: what is left there is another replica's, or stale.
+
+// homesOf lists the homes of a version's replicas, as far as they have any.
+func homesOf(a *app, version *order.Version) []int {
+	return a.record.Homes[:min(int(version.Spec.Replicas), len(a.record.Homes))]
+}
+
+// owner is the replica that a machine's data belongs to, if it says.
+func (s *slot) owner(purge uint64) (replica int, known bool) {
+	return s.Replica - 1, s.Replica != 0 && s.DataSince != 0 && s.DataSince >= purge
+}
+
+// foreign reports whether a machine's data belongs to another replica than this one.
+func (s *slot) foreign(replica int, purge uint64) bool {
+	owner, known := s.owner(purge)
+	return known && owner != replica
+}
+
+func (s *slot) vacant() bool {
+	return s.DataSince == 0 && s.Version == 0 && !s.Busy && !s.Hook.State.Open()
+}
+
+// atHome lists the homes at which a version may run now.
+func (c *Controller) atHome(a *app, version *order.Version) (machines []int) {
+	for replica, index := range homesOf(a, version) {
+		if !c.originalAtHand(index) || c.controls.retired(index) {
+			continue
+		}
+		s := c.slot(a, index)
+		runs := s.Version == version.ID && s.Phase != order.Idle
+		if !s.foreign(replica, a.record.Purged) && (runs || c.understands(a, index) && c.misfit(a, version, index) == "") {
+			machines = append(machines, index)
+		}
+	}
+	return machines
+}
+
+// recallHomes takes the homes from the machines, if every keeper has forgotten them.
+// It reports whether it committed.
+func (c *Controller) recallHomes(a *app, slots []*slot) bool {
+	if len(a.record.Homes) > 0 || len(slots) == 0 {
+		return false
+	}
+	told := slices.MaxFunc(slots, func(x, y *slot) int {
+		return cmp.Or(cmp.Compare(x.Settled.Generation, y.Settled.Generation), oneIf(x.Version != 0)-oneIf(y.Version != 0))
+	}).Settled
+	if len(told.Homes) > 0 && told.Generation > a.record.Purged {
+		c.change(a, func(r *record) { r.Homes = told.Homes })
+	}
+	return a.committing
+}
+
+// stopStrays stops each replica that is not at its home, whatever else holds the app.
+func (c *Controller) stopStrays(a *app, slots []*slot) {
+	for _, s := range slots {
+		moved := len(a.record.Homes) > 0 && !slices.Contains(a.record.Homes, s.machine)
+		if s.Detail != nil && s.Detail.Spec.Stateful && (moved || c.controls.retired(s.machine)) {
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+}
+
+// settleHomes gives a home to each replica that has none. It reports whether it committed.
+func (c *Controller) settleHomes(a *app, version *order.Version) bool {
+	if !version.Spec.Stateful {
+		return false
+	}
+	homes := slices.Clone(a.record.Homes)
+	for replica := range int(version.Spec.Replicas) {
+		if replica < len(homes) && c.atHand(homes[replica]) {
+			s, retired := c.slot(a, homes[replica]), c.controls.retired(homes[replica])
+			if !retired && s.foreign(replica, a.record.Purged) {
+				c.setAside(a, s)
+			}
+			if retired && (s.Version != 0 || s.Busy || !s.acknowledged()) && !c.passed(s.stopped, c.grace()) {
+				continue // it would run twice
+			}
+		}
+		if replica < len(homes) && homes[replica] < len(c.machines) && !c.controls.retired(homes[replica]) {
+			continue
+		}
+		if home, found := c.findHome(a, version, replica, homes); !found {
+			break
+		} else if replica < len(homes) {
+			homes[replica] = home
+		} else {
+			homes = append(homes, home)
+		}
+	}
+	if !slices.Equal(homes, a.record.Homes) {
+		c.change(a, func(r *record) { r.Homes = homes })
+	}
+	return a.committing
+}
+
+// findHome picks a machine for a replica. If the best has to be cleared first, it begins that.
+func (c *Controller) findHome(a *app, version *order.Version, replica int, homes []int) (home int, found bool) {
+	barred, used := slices.Clone(homes), slices.Clone(homes)
+	var own *slot
+	for _, s := range c.present(a) {
+		switch owner, known := s.owner(a.record.Purged); {
+		case slices.Contains(homes, s.machine) || c.controls.retired(s.machine):
+		case known && owner >= len(homes): // its home was forgotten, and this may be it
+			if barred, used = append(barred, s.machine), append(used, s.machine); owner == replica && (own == nil || s.DataSince > own.DataSince) {
+				own = s
+			}
+		case s.vacant(), !known && len(a.record.Homes) == 0: // an app that becomes stateful keeps what it has
+		default:
+			if used = append(used, s.machine); c.machines[s.machine].level == level.First { // it cannot set data aside
+				barred = append(barred, s.machine)
+			}
+		}
+	}
+	if own != nil {
+		return own.machine, true
+	}
+	if vacant := c.best(a, version, 1, used); len(vacant) > 0 {
+		return vacant[0], true
+	}
+	for _, index := range c.best(a, version, 1, barred) {
+		c.setAside(a, c.slot(a, index))
+	}
+	return 0, false
+}
+
+// setAside has a machine move the app's data out of use. The keepers are asked first, since
+// a leader that was deposed unawares would take a replica's new home for a machine to clear.
+func (c *Controller) setAside(a *app, s *slot) {
+	if s.clearing || s.Version == 0 && s.Busy || !s.acknowledged() {
+		return
+	}
+	s.clearing = true
+	revision := a.known.Homes.Revision
+	c.consult(a, func(value known.App, err error) {
+		if s.clearing = false; err == nil && value.Homes.Revision == revision && a.slots[s.machine] == s && c.atHand(s.machine) {
+			c.order(a, s, order.Order{Stop: true, SetAside: true})
+		} else {
+			c.wake.Within(c.wall(commitRetry))
+		}
+	})
+}
+
+// failMisfit fails a generation that a replica's home cannot take, before anything is
+// stopped for it. The replica cannot move without leaving its data.
+func (c *Controller) failMisfit(a *app) bool {
+	why := c.misfitHome(a, a.record.Version)
+	if why != "" {
+		c.change(a, func(r *record) { r.fail(why, c.now()) })
+	}
+	return why != ""
+}
+
+func (c *Controller) misfitHome(a *app, version *order.Version) string {
+	if !version.Spec.Stateful {
+		return ""
+	}
+	for replica, index := range homesOf(a, version) {
+		if !c.atHand(index) || c.controls.retired(index) {
+			continue
+		}
+		if why := c.misfit(a, version, index); why != "" {
+			return fmt.Sprintf("replica %d has its data on machine %d, which %s; change that, or retire the machine, or purge the app", replica, index, why)
+		}
+	}
+	return ""
+}
+
+// homeless says why a stateful replica has nowhere to run, if one has not.
+func (c *Controller) homeless(a *app, version *order.Version) string {
+	if version == nil || !version.Spec.Stateful {
+		return ""
+	}
+	homes := homesOf(a, version)
+	replica := slices.IndexFunc(homes, c.controls.retired)
+	if replica < 0 {
+		replica = len(homes)
+	}
+	if replica < int(version.Spec.Replicas) {
+		return fmt.Sprintf("replica %d waits for a machine that fits the spec, is not drained, and is free of the app's other data", replica)
+	}
+	return c.misfitHome(a, version)
+}

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// Some releases harm in ways that no agent reports as a failure: they exit just after each
+// proof, or they bring the machine down. The leader sees both from outside.
+
+// mostRelapses is how often a proven instance may exit during its rollout.
+const mostRelapses = 3
+
+// noteProof follows a slot's proofs. Only a machine's first is progress, or a version
+// that proves itself over and over would never be seen to stall.
+func (c *Controller) noteProof(a *app, s *slot, status order.Slot) {
+	if !a.record.Phase.inProgress() || status.Version != idOf(a.record.target()) {
+		return
+	}
+	relapses, before := a.relapses[s.machine]
+	switch {
+	case status.Phase == order.Proven && !before:
+		a.progressed = c.loop.Elapsed()
+	case status.Phase == order.Idle && s.Phase == order.Proven:
+		relapses++
+	default:
+		return
+	}
+	if a.relapses == nil {
+		a.relapses = map[int]int{}
+	}
+	a.relapses[s.machine] = relapses
+}
+
+// noteLosses records the machines that have gone silent while they tried a version
+// that none has proven. It reports whether it committed.
+func (c *Controller) noteLosses(a *app, version *order.Version) bool {
+	r := a.record
+	if r.Phase != rolling || r.Passed || idOf(r.Good) == version.ID {
+		return false
+	}
+	lost := slices.Clone(r.Lost)
+	for index, m := range c.machines {
+		s := a.slots[index]
+		trying := s != nil && s.Version == version.ID && s.Phase != order.Proven && (s.Ran || s.permitted != 0)
+		if trying && !m.present && !slices.Contains(lost, index) && c.passed(m.since, c.restartPatience(version)) {
+			lost = append(lost, index)
+		}
+	}
+	if len(lost) > len(r.Lost) {
+		c.change(a, func(r *record) { r.Lost = lost })
+	}
+	return a.committing
+}
+
+// lost lists those of them that are still in service.
+func (c *Controller) lost(a *app) []int {
+	return slices.DeleteFunc(slices.Clone(a.record.Lost), c.controls.retired)
+}
+
+// suspected reports whether a version may be what brought those machines down. One alone
+// may be chance, and so may more: the generation waits, and does not fail.
+func (c *Controller) suspected(a *app, version *order.Version) bool {
+	replicas := int(version.Spec.Replicas)
+	if version.Spec.Replicas == spec.All {
+		replicas = len(c.machines)
+	}
+	batch := version.Spec.Rollout.Batch(min(replicas, len(c.machines)))
+	return a.record.Phase == rolling && !a.record.Passed && len(c.lost(a)) >= max(2, batch)
+}
+
+// retry lets a suspected version start only where it has been before, while the last
+// good one keeps its replicas elsewhere.
+func (c *Controller) retry(a *app, version *order.Version, slots []*slot) {
+	for _, s := range slots {
+		if s.Version != version.ID && slices.Contains(a.record.Lost, s.machine) && c.eligible(a, version, s.machine) {
+			c.order(a, s, order.Order{Run: version})
+		}
+	}
+	c.permitRestarts(a, slots)
+	good := a.record.Good
+	if good == nil || good.Spec.Job || version.Spec.Rollout.OnFailure == spec.Hold {
+		return
+	}
+	missing := int(good.Spec.Replicas)
+	for _, s := range slots {
+		missing -= oneIf(s.Version != 0)
+	}
+	for _, s := range c.choose(a, good, slots).chosen {
+		if s.Version == 0 && (missing > 0 || good.Spec.Replicas == spec.All) {
+			missing--
+			c.order(a, s, order.Order{Run: good})
+		}
+	}
+}

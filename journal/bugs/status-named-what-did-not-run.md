@@ -1,0 +1,13 @@
+# Status named a release that did not run, and a drain was done too soon
+
+**Seen.** After a blocked revert, instances of the failed release were counted healthy under the good one's name. After a held hook failure, status named the release that never started. `machines drain --wait` exited 0 with an instance still there. Cases: `revert-passes-a-sick-machine`, `held-failure-shows-the-release-that-runs`, `drain-moves-or-names-a-held-app`.
+
+**Cause.** A settled generation counted every healthy instance. A drain was answered when it was recorded.
+
+**Fix.** `healthy` counts only the named version, and the rest are `old`. A held failure names whichever of its own and the last good version has more healthy instances. A drain is answered when the instances have left; it names those that a held failure keeps, or that remain after 15 minutes.
+
+A blocked revert still leaves the failed release on the other machines. If the good one can no longer start anywhere, replacing them would take the whole app down.
+
+**Cost.** The answer to a drain comes later.
+
+**Tests.** `TestStatusCountsOnlyTheReleaseThatItNames`, `TestDrainIsAnsweredOnceItHasHadItsEffect`.
