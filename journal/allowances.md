@@ -63,7 +63,7 @@ The checker allows that wait when a machine loses its disk, but was never told o
 Seed 60021471 was the checker's too. A deploy was committed and sent, and two old disks lost it before its operator had an answer. The retry got another number, and a later op got the lost one.
 History said that this op had failed, as the limits promise. The checker knew lost intents only by their answers. It now also knows one by the first start of its release.
 
-**Still open: seed 60046490.** An emptied controller was split from the other two, which were up and had their disks. The crew's override reached it first, and it took it, with one machine that had been dropped hours before.
+**Seed 60046490**, since [mended](bugs/override-gave-up-too-much.md). An emptied controller was split from the other two, which were up and had their disks. The crew's override reached it first, and it took it, with one machine that had been dropped hours before.
 That machine started generation 1 after 3. The limit of an override covers this in its words, since those two were silent to that controller. But either would have taken the override and forgotten nothing, so the checker was left strict.
 A fix would have the command ask every controller first and choose the one that reaches most keepers, or have machines say which controllers they hear.
 

@@ -86,8 +86,10 @@ func (r *recovery) reviewEpochRequest() {
 	if nonce := p.nonce; !p.answering && r.needsAnswer() {
 		// A controller that is cut off from the others may know an old roster, and
 		// take a sound cluster for one that cannot record.
+		// The new epoch is a write, which shows whose disk is full. The floors cannot be taken
+		// back, so a declaration must not bring them only to find too few that can store it.
 		p.answering = true
-		c.keeper.Survey(known.Value{Site: &known.Site{Rosters: p.groundsRosters()}}, func() {
+		c.keeper.Survey(known.Value{Site: &known.Site{Rosters: p.groundsRosters(), Log: known.Position{Epoch: p.answer.Epoch}}}, func() {
 			if p.nonce != nonce {
 				return
 			}

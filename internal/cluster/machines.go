@@ -130,7 +130,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		}
 		m.slots, m.host, m.labels, m.services = nil, news.Host, news.Labels, nil
 		c.controls.machineReturned(peer.Index)
-		c.machinesChanged()
+		defer c.machinesChanged() // requests that waited for the machine must find its slots
 	} else if !m.present || news.Hello != 0 {
 		return
 	}

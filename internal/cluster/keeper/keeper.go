@@ -81,6 +81,8 @@ type peer struct {
 	stalled bool
 	// voterless is set if it had no voter in reach when it last spoke.
 	voterless bool
+	// hears lists the voters with a disk that it had in reach then.
+	hears []int
 	// hasSite and has say which values it is known to hold as they are here.
 	hasSite bool
 	has     map[string]bool
@@ -107,6 +109,8 @@ type packet struct {
 	Assure bool `cbor:"7,keyasint,omitempty"`
 	// Voterless says that the sender has no voter in reach.
 	Voterless bool `cbor:"8,keyasint,omitempty"`
+	// Hears lists the voters in the sender's reach whose disks are not empty.
+	Hears []int `cbor:"9,keyasint,omitempty"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
@@ -278,7 +282,7 @@ func (k *Keeper) announce() {
 
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
-	if m.Trust, m.Voterless = k.trust, k.Voterless(); m.Answer == 0 {
+	if m.Trust, m.Voterless, m.Hears = k.trust, k.Voterless(), k.hears(); m.Answer == 0 {
 		m.Stalled = k.stalled
 	}
 	if to.node == k.config.Self {
@@ -318,7 +322,7 @@ func (k *Keeper) sendAll(to *peer, m packet) {
 
 func (k *Keeper) receive(from *peer, m packet) {
 	k.merge(m.Value, from)
-	from.voterless = m.Voterless
+	from.voterless, from.hears = m.Voterless, m.Hears
 	if !from.speaks || from.trust != m.Trust {
 		from.speaks, from.trust = true, m.Trust
 		k.rewired(from)

@@ -47,6 +47,36 @@ func (k *Keeper) AllVoterless() bool {
 	return k.Voterless() && !slices.ContainsFunc(k.peers, func(p *peer) bool { return k.wanted(p) && !p.voterless })
 }
 
+// remembers reports whether a node is in reach, with a disk that is not empty.
+func (k *Keeper) remembers(peer lan.Peer) bool {
+	node, ok := k.Node(peer)
+	return ok && node.Trust != known.Empty
+}
+
+func (k *Keeper) hears() (voters []int) {
+	for place := range lan.Replicas {
+		if holder := k.site.Voters.Holder(place); k.remembers(lan.Replica(holder)) {
+			voters = append(voters, holder)
+		}
+	}
+	return voters
+}
+
+// Outnumbered reports whether some node in reach, when it last spoke, heard more voters
+// with a disk that this one cannot reach than there are on this side.
+func (k *Keeper) Outnumbered() bool {
+	return slices.ContainsFunc(k.peers, func(p *peer) bool {
+		beyond := slices.DeleteFunc(slices.Clone(p.hears), func(voter int) bool { return k.peer(lan.Replica(voter)) != nil })
+		return len(beyond) > len(k.hears())
+	})
+}
+
+// Forgotten reports whether no keeper that has its disk is in reach. What other nodes
+// hold dates from when they were dropped, and may be of any age.
+func (k *Keeper) Forgotten() bool {
+	return len(k.site.Rosters) == 0 || !slices.ContainsFunc(k.site.Rosters[0].Members(), k.remembers)
+}
+
 // Quorums reports whether those in reach are enough to look, and to record.
 func (k *Keeper) Quorums() (read, write bool) {
 	reached := k.judge(func(peer lan.Peer) (known.Answer, bool) {

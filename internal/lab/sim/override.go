@@ -23,13 +23,22 @@ type Override struct {
 // override asks one controller at a time, as the command does, and tries again when it is told to.
 func (r *run) override(o Override) {
 	asked := time.Duration(-1)
+	// One that takes a while to send the crew on is passed over in the next round.
+	var sentOn *cluster.Controller
 	r.askControllers(o.Cluster, o.At, func(c *cluster.Controller, succeeded func()) {
 		if asked == r.now() {
+			return
+		}
+		if c == sentOn {
+			sentOn = nil
 			return
 		}
 		asked = r.now()
 		c.Override("a rack has burnt", func(err error) {
 			if errors.Is(err, cluster.ErrNotLeader) {
+				if asked != r.now() {
+					sentOn = c
+				}
 				asked = -1
 				return
 			}

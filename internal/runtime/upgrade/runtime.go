@@ -61,6 +61,10 @@ func NewRuntime(upgrader *Upgrader, controllers *Group) (_ *Runtime, err error) 
 // Watch implements agent.Runtime.
 func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 	r.events = events
+	// One whose trial has not begun needs a new permit: an old disk may have brought it back.
+	if want := r.want(); r.upgrader.Running().Release != want.Release && !r.upgrader.resting(want) {
+		r.instance = agent.Instance{Generation: r.instance.Generation}
+	}
 	if r.instance.ID == "" {
 		r.tidying.Within(loop.Wall(r.loop, settleAfter))
 		return nil
@@ -104,11 +108,15 @@ func (r *Runtime) exit(event agent.Event) {
 	r.loop.Post(func() { r.events(event) })
 }
 
+func (r *Runtime) want() Want {
+	return Want{Release: r.instance.Release, Generation: r.instance.Generation, Spec: r.instance.Spec}
+}
+
 // pursue works towards the instance's program, until it is abandoned.
 func (r *Runtime) pursue() {
 	ctx, abandon := context.WithCancel(context.Background())
 	r.abandon = abandon
-	id, want, began := r.instance.ID, Want{Release: r.instance.Release, Generation: r.instance.Generation, Spec: r.instance.Spec}, r.loop.Elapsed()
+	id, want, began := r.instance.ID, r.want(), r.loop.Elapsed()
 	var attempt func()
 	attempt = func() {
 		var event agent.Event
