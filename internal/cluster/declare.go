@@ -121,6 +121,14 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
 	news := known.Value{Site: &known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request}, Apps: map[string]known.App{}}
+	duties := map[int]known.Duty{}
+	for _, machine := range p.answer.Drained.Members() {
+		duties[machine] = known.Duty{Machine: machine, Action: message.Drain}
+	}
+	for _, machine := range p.answer.Retired.Members() {
+		duties[machine] = known.Duty{Machine: machine, Action: message.Retire}
+	}
+	news.Site.Controls = known.Recalled(p.answer.Holds, duties)
 	for _, floor := range p.answer.Floors {
 		news.Apps[floor.App] = known.App{}.Extend(declared(floor))
 	}

@@ -46,6 +46,12 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 	return leaving, kept
 }
 
+// stopping reports whether a slot that was emptied has yet to be. An instance that cannot
+// be killed would hold its app for good, so retiring its machine gives it up.
+func (c *Controller) stopping(s *slot) bool {
+	return (s.Busy || !s.acknowledged()) && (!c.controls.retired(s.machine) || !c.passed(s.stopped, c.grace()))
+}
+
 // endRetiredHooks stops the hooks and runs on retired machines.
 func (c *Controller) endRetiredHooks(a *app, slots []*slot) {
 	for _, s := range slots {

@@ -206,3 +206,62 @@ func TestMachineOutOfServiceKeepsLodestarsUpgrade(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "upgraded machines", s.where(spec.SelfApp), "[0 1 2]")
 }
+
+func TestStatusNamesTheMachinesThatAGenerationHasNotReached(t *testing.T) {
+	s := installed(t, 4)
+	away := s.host(0)
+	away.Partition()
+	s.Run(time.Hour)
+	equal(t, "the note while it has what is wanted", s.status().Note, "")
+	s.install(intent(2, "b"))
+	contains(t, s.status().Note, "machines [0] are out of reach")
+	s.leader().Kill()
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
+	s.expect(3, message.Removed)
+	contains(t, s.status().Note, "machines [0] are out of reach, and may still have the app's data")
+	away.Heal()
+	s.Run(time.Hour)
+	equal(t, "the note once it is back", s.status().Note, "")
+}
+
+func TestOnlyReplicaOfADisplacedRolloutReturnsToTheGoodRelease(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(intent(1, "a"))
+	s.deploy(intent(2, "b", "APP=sick"))
+	s.await("the trial", func() bool { return s.running() == "b" })
+	s.deploy(intent(3, "c", "HOOK=slow"))
+	s.Run(time.Minute)
+	s.crashInstance(s.instancesOf("b")[0])
+	s.Run(5 * time.Minute)
+	s.expectRunning("a")
+}
+
+func TestMachinesThatReturnTryASuspectedReleaseInTurn(t *testing.T) {
+	s := installed(t, 3)
+	s.deploy(intent(2, "b", "APP=sick"))
+	for _, index := range s.fell("b") {
+		s.machines[index].Host.Start()
+		s.Run(time.Minute)
+	}
+	s.expectRunning("a a b")
+	s.expect(2, message.Failed)
+}
+
+func TestRetiringGivesUpWhatCannotBeKilled(t *testing.T) {
+	s := installed(t, 4)
+	s.machines[0].unkillable = true
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.Run(time.Hour)
+	equal(t, "the removal", s.status().State, message.RollingOut)
+	s.assign(message.Retire, 0)
+	s.expect(2, message.Removed)
+
+	slow := intent(3, "b", "HOOK=slow")
+	s.deploy(slow)
+	s.Run(time.Minute)
+	hook, began := s.hooks[1], s.Now()
+	s.machines[hook.machine].unkillable = true
+	s.assign(message.Retire, hook.machine)
+	s.install(intent(4, "c"))
+	equal(t, "it did not wait for the hook", s.Now()-began < 10*time.Minute, true)
+}

@@ -184,6 +184,7 @@ type fakeRuntime struct {
 	data        map[string]bool
 	tags        map[string]uint64
 	undeletable bool
+	unkillable  bool
 	copied      bool
 	services    map[string]string
 	// firstCheck is how long a new agent takes to find a survivor healthy.
@@ -258,7 +259,11 @@ func (r *fakeRuntime) exit(id string, after time.Duration, problem string) {
 	})
 }
 
-func (r *fakeRuntime) Stop(id string) { r.exit(id, 100*time.Millisecond, "signal: terminated") }
+func (r *fakeRuntime) Stop(id string) {
+	if !r.unkillable {
+		r.exit(id, 100*time.Millisecond, "signal: terminated")
+	}
+}
 
 func (r *fakeRuntime) Tail(_ string, _ bool, limit int, done func([]byte, int64)) {
 	const words = "last words\n"

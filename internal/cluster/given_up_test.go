@@ -119,3 +119,23 @@ func TestRequestThatWaitedForAMachineFindsItsData(t *testing.T) {
 	s.await("an answer", func() bool { return s.answers[1].ID != 0 })
 	contains(t, s.answers[1].Problem, "this machine keeps no files")
 }
+
+func TestGroundsAnswerBringsBackTheCrewsControlsOnlyIfAllForgot(t *testing.T) {
+	for emptied, want := range map[int]string{7: "docking true true", 6: " false false"} {
+		s := installed(t, 4)
+		s.assign(message.Enlist, 0)
+		s.Run(time.Minute)
+		s.powerCut()
+		for _, m := range s.members[:emptied] {
+			m.wipe()
+		}
+		s.startAll()
+		s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+		epoch := message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 5, Keepers: s.report.Keepers, Holds: map[string]string{"": "docking"}}
+		epoch.Drained.Add(1)
+		epoch.Retired.Add(2)
+		s.tell(message.KindEpoch, epoch)
+		s.await("the new epoch", func() bool { return s.report.Epoch >= 5 })
+		equal(t, "the hold, drained and retired", fmt.Sprint(s.report.Hold, " ", s.report.Drained.Has(1), s.report.Retired.Has(2)), want)
+	}
+}

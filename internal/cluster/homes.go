@@ -56,7 +56,8 @@ func (c *Controller) recallHomes(a *app, slots []*slot) bool {
 		return false
 	}
 	told := slices.MaxFunc(slots, func(x, y *slot) int {
-		return cmp.Or(cmp.Compare(x.Settled.Generation, y.Settled.Generation), oneIf(x.Version != 0)-oneIf(y.Version != 0))
+		return cmp.Or(cmp.Compare(x.Settled.Generation, y.Settled.Generation),
+			oneIf(c.controls.retired(y.machine))-oneIf(c.controls.retired(x.machine)), oneIf(x.Version != 0)-oneIf(y.Version != 0))
 	}).Settled
 	if len(told.Homes) > 0 && told.Generation > a.record.Purged {
 		c.change(a, func(r *record) { r.Homes = told.Homes })
@@ -81,16 +82,10 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 	}
 	homes := slices.Clone(a.record.Homes)
 	for replica := range int(version.Spec.Replicas) {
-		if replica < len(homes) && c.atHand(homes[replica]) {
-			s, retired := c.slot(a, homes[replica]), c.controls.retired(homes[replica])
-			if !retired && s.foreign(replica, a.record.Purged) {
+		if replica < len(homes) && !c.mayMove(a, homes[replica]) {
+			if s := a.slots[homes[replica]]; s != nil && c.atHand(s.machine) && !c.controls.retired(s.machine) && s.foreign(replica, a.record.Purged) {
 				c.setAside(a, s)
 			}
-			if retired && (s.Version != 0 || s.Busy || !s.acknowledged()) && !c.passed(s.stopped, c.grace()) {
-				continue // it would run twice
-			}
-		}
-		if replica < len(homes) && homes[replica] < len(c.machines) && !c.controls.retired(homes[replica]) {
 			continue
 		}
 		if home, found := c.findHome(a, version, replica, homes); !found {
@@ -105,6 +100,20 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 		c.change(a, func(r *record) { r.Homes = homes })
 	}
 	return a.committing
+}
+
+// mayMove reports whether a home has been given up, and its replica has had time to stop.
+func (c *Controller) mayMove(a *app, home int) bool {
+	switch s := a.slots[home]; {
+	case home >= len(c.machines):
+		return true
+	case !c.controls.retired(home):
+		return false
+	case !c.atHand(home): // its agent may only be restarting
+		return c.passed(c.machines[home].since, c.wall(hiccup))
+	default:
+		return s == nil || s.Version == 0 && !c.stopping(s)
+	}
 }
 
 // findHome picks a machine for a replica. If the best has to be cleared first, it begins that.

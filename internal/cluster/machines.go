@@ -208,7 +208,7 @@ func (c *Controller) spellOut(a *app, id digest.Short) *order.Version {
 
 func (c *Controller) slot(a *app, index int) *slot {
 	if a.slots[index] == nil {
-		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index, ordered: c.loop.Elapsed()}
+		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index, ordered: c.loop.Elapsed(), stopped: c.loop.Elapsed()}
 		c.machines[index].slots = append(c.machines[index].slots, a.slots[index])
 		a.inOrder = nil
 	}

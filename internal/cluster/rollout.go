@@ -201,7 +201,7 @@ func (c *Controller) empty(a *app, slots []*slot) {
 			r.Note = cmp.Or(r.Note, truncate(fmt.Sprintf("machine %d %s", slots[blocked].machine, slots[blocked].Stuck), longestNote))
 			r.settle(failed, c.now())
 		})
-	case !slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || !s.acknowledged() }) && c.anyPresent() && c.clearedOutside(a):
+	case !slices.ContainsFunc(slots, c.stopping) && c.anyPresent() && c.clearedOutside(a):
 		c.finish(a)
 	}
 }
@@ -272,7 +272,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		}
 	}
 	lingering := slices.ContainsFunc(slots, func(s *slot) bool {
-		return s.Version == 0 && s.Busy && !s.PurgeFailed || s.clearing || s.Version != 0 && !s.acknowledged()
+		return s.Version == 0 && s.Busy && !s.PurgeFailed && c.stopping(s) || s.clearing || s.Version != 0 && !s.acknowledged()
 	})
 	if r.Phase.inProgress() && proven && !lingering && c.restarting(a, target) == 0 && (!p.short || c.absencesCertain()) {
 		c.finish(a)

@@ -46,6 +46,9 @@ func (c *Controller) status(a *app) message.AppStatus {
 	} else if status.Healthy < status.Replicas {
 		status.Note = cmp.Or(stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target))
 	}
+	if status.Note == "" && (r.Phase == running || r.Phase == removed) {
+		status.Note = c.unheard(a)
+	}
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
 	}
@@ -103,6 +106,28 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 		return cmp.Or(stuck(slots), c.homeless(a, target))
 	}
 	return stuck(slots)
+}
+
+// unheard names the machines out of reach that a settled generation has yet to take effect
+// on. One that this leader has never heard counts only against a removal, which claims most.
+func (c *Controller) unheard(a *app) string {
+	r := a.record
+	var machines []int
+	for index, m := range c.machines {
+		s := a.slots[index]
+		behind := s != nil && (s.Version != 0 && s.Version != idOf(r.Version) || s.Version == 0 && s.Busy || s.DataSince != 0 && s.DataSince < r.Purged)
+		if !m.present && !c.controls.retired(index) && (behind || !m.heard && r.Phase == removed) {
+			machines = append(machines, index)
+		}
+	}
+	if len(machines) == 0 {
+		return ""
+	}
+	left := "an earlier generation's instance"
+	if r.Purged == r.Generation {
+		left = "the app's data, or an instance"
+	}
+	return truncate(fmt.Sprintf("machines %v are out of reach, and may still have %s", machines, left), longestNote)
 }
 
 // crashing gives the cause, and the last words, of an instance that keeps failing.

@@ -60,28 +60,40 @@ func (c *Controller) lost(a *app) []int {
 	return slices.DeleteFunc(slices.Clone(a.record.Lost), c.controls.retired)
 }
 
+// turns is how many machines may try a version together.
+func (c *Controller) turns(version *order.Version) int {
+	replicas := len(c.machines)
+	if version.Spec.Replicas != spec.All {
+		replicas = min(replicas, int(version.Spec.Replicas))
+	}
+	return version.Spec.Rollout.Batch(replicas)
+}
+
 // suspected reports whether a version may be what brought those machines down. One alone
 // may be chance, and so may more: the generation waits, and does not fail.
 func (c *Controller) suspected(a *app, version *order.Version) bool {
-	replicas := int(version.Spec.Replicas)
-	if version.Spec.Replicas == spec.All {
-		replicas = len(c.machines)
-	}
-	batch := version.Spec.Rollout.Batch(min(replicas, len(c.machines)))
-	return a.record.Phase == rolling && !a.record.Passed && len(c.lost(a)) >= max(2, batch)
+	return a.record.Phase == rolling && !a.record.Passed && len(c.lost(a)) >= max(2, c.turns(version))
 }
 
 // retry lets a suspected version start only where it has been before, while the last
 // good one keeps its replicas elsewhere.
 func (c *Controller) retry(a *app, version *order.Version, slots []*slot) {
-	for _, s := range slots {
-		if s.Version != version.ID && slices.Contains(a.record.Lost, s.machine) && c.eligible(a, version, s.machine) {
+	good, turns := a.record.Good, c.turns(version)
+	if good != nil && (good.Spec.Job || version.Spec.Rollout.OnFailure == spec.Hold) {
+		good = nil
+	}
+	back := slices.DeleteFunc(slices.Clone(slots), func(s *slot) bool {
+		return !slices.Contains(a.record.Lost, s.machine) || !c.mayPlace(a, version, s.machine)
+	})
+	slices.SortStableFunc(back, func(x, y *slot) int { return c.suitability(x, version) - c.suitability(y, version) })
+	for turn, s := range back {
+		if turn < turns && s.Version != version.ID {
 			c.order(a, s, order.Order{Run: version})
+		} else if turn >= turns && s.Version == version.ID && good != nil && c.mayPlace(a, good, s.machine) {
+			c.order(a, s, order.Order{Run: good})
 		}
 	}
-	c.permitRestarts(a, slots)
-	good := a.record.Good
-	if good == nil || good.Spec.Job || version.Spec.Rollout.OnFailure == spec.Hold {
+	if c.permitRestarts(a, slots); good == nil {
 		return
 	}
 	missing := int(good.Spec.Replicas)
@@ -94,4 +106,11 @@ func (c *Controller) retry(a *app, version *order.Version, slots []*slot) {
 			c.order(a, s, order.Order{Run: good})
 		}
 	}
+}
+
+func (c *Controller) mayPlace(a *app, version *order.Version, index int) bool {
+	if version.Spec.Stateful {
+		return slices.Contains(c.atHome(a, version), index)
+	}
+	return c.eligible(a, version, index)
 }

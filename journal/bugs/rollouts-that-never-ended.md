@@ -4,7 +4,7 @@
 |---|---|---|
 | `required-rollout-with-no-machine-can-be-abandoned` | A required generation that had begun yielded to nothing | Once waived, it yields after 15 minutes with no progress |
 | `release-that-keeps-crashing-gives-way` | Each proof cleared the agent's count of exits, and counted as progress | Only a machine's first proof is progress, and the third exit of a proven instance fails the rollout |
-| `retiring-gives-up-a-hook` | A hook was given up only if its machine was also silent | The agent is told to stop it. If that takes over 130 s, it is given up anyway |
+| `retiring-gives-up-a-hook` | A hook was given up only if its machine was also silent | The agent is told to stop it. If that takes over 130 s, it is given up anyway, as is an instance there that cannot be killed |
 | `release-that-fells-machines-stops-spreading` | A silent machine handed its turn to the next | The log lists machines lost while trying an unproven version. At two, or `maxUnavailable` if more, no further machine gets it |
 | `old-replicas-heal-during-a-long-trial` | Old instances got no permit while a new one was being proven | They wait at most 130 s |
 

@@ -6,8 +6,10 @@
 
 **Fix.** `healthy` counts only the named version, and the rest are `old`. A held failure names whichever of its own and the last good version has more healthy instances. A drain is answered when the instances have left; it names those that a held failure keeps, or that remain after 15 minutes.
 
+`running` and `removed` still count only the machines in reach, since waiting for the others could take for ever. The reason now names those that may have an earlier instance, or purged data. A new leader does not know what an absent machine ran, and names it only against a removal.
+
 A blocked revert still leaves the failed release on the other machines. If the good one can no longer start anywhere, replacing them would take the whole app down.
 
 **Cost.** The answer to a drain comes later.
 
-**Tests.** `TestStatusCountsOnlyTheReleaseThatItNames`, `TestDrainIsAnsweredOnceItHasHadItsEffect`.
+**Tests.** `TestStatusCountsOnlyTheReleaseThatItNames`, `TestStatusNamesTheMachinesThatAGenerationHasNotReached`, `TestDrainIsAnsweredOnceItHasHadItsEffect`.

@@ -108,6 +108,16 @@ func (d Controls) Revise(holds map[string]string, duties map[int]Duty) Controls 
 	return next
 }
 
+// Recalled is the controls as the ground last heard of them. They count only if no
+// node remembers any, since the ground's word may be hours old.
+func Recalled(holds map[string]string, duties map[int]Duty) (recalled Controls) {
+	if len(holds)+len(duties) > 0 {
+		recalled = Controls{Holds: holds, Duties: duties}
+		recalled.Sum = sum(recalled)
+	}
+	return recalled
+}
+
 func (d Controls) compare(o Controls) int {
 	return cmp.Or(cmp.Compare(d.Revision, o.Revision), cmp.Compare(d.Sum, o.Sum))
 }

@@ -70,6 +70,7 @@ func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command
 func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
 	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
+	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public), site.Report.Drained, site.Report.Retired
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
 		if pair == nil {
@@ -85,6 +86,20 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		}
 	}
 	return epoch
+}
+
+// holdsIn lists the crew's holds. Their reasons are not for relays to read.
+func holdsIn(report message.Report, public bool) map[string]string {
+	holds := map[string]string{}
+	for _, status := range append([]message.AppStatus{{Hold: report.Hold}}, report.Apps...) {
+		if status.Hold == "" {
+			continue
+		}
+		if holds[status.App] = status.Hold; public {
+			holds[status.App] = "held before the cluster lost its disks"
+		}
+	}
+	return holds
 }
 
 // purgeSearch is the last purge below a generation, whose steps can no longer change.

@@ -31,6 +31,10 @@ type Epoch struct {
 	Request uint64 `cbor:"4,keyasint,omitempty"`
 	// Keepers is the last roster that the cluster reported.
 	Keepers Keepers `cbor:"30,keyasint,omitzero"`
+	// Holds, Drained and Retired are as last reported too. The hold on every app has the empty key.
+	Holds   map[string]string `cbor:"31,keyasint,omitempty"`
+	Drained Bitmap            `cbor:"32,keyasint,omitempty"`
+	Retired Bitmap            `cbor:"33,keyasint,omitempty"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
 }
