@@ -189,7 +189,7 @@ func TestRolloutWaitsForTheMachineThatHasItsRuntime(t *testing.T) {
 		s.Run(time.Hour)
 		s.build(releaseOf("b"))
 		s.Run(time.Hour)
-		contains(t, s.status().Note, "no machine in reach has the spec's runtime")
+		contains(t, s.status().Note, "and its runtime")
 		s.machines[1].Host.Start()
 		s.expect(2, message.Running)
 	}

@@ -101,7 +101,7 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 	case c.suspected(a, target):
 		return truncate(fmt.Sprintf("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", c.lost(a)), longestNote)
 	case !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:
-		return "no machine in reach has the spec's runtime, labels and port free, and is not drained"
+		return "no machine in reach has the spec's labels and port free, and its runtime, and is not drained"
 	case target.Spec.Stateful && len(c.atHome(a, target)) == 0 && len(c.best(a, target, 1, r.Homes)) == 0:
 		return cmp.Or(stuck(slots), c.homeless(a, target))
 	}
