@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -97,6 +98,9 @@ func (d *Dir) setAside(app string) error {
 		return err
 	}
 	for _, kind := range []string{"data", "volumes"} {
+		if isEmpty(filepath.Join(d.dir, kind, app)) {
+			continue
+		}
 		err := os.Rename(filepath.Join(d.dir, kind, app), filepath.Join(aside, kind))
 		if err == nil {
 			err = errors.Join(files.SyncDir(aside), files.SyncDir(filepath.Join(d.dir, kind)))
@@ -107,6 +111,12 @@ func (d *Dir) setAside(app string) error {
 		}
 	}
 	return errors.Join(files.SyncDir(parent), files.SyncDir(filepath.Dir(parent)), files.SyncDir(d.dir))
+}
+
+// isEmpty lets a mount point stay, which cannot be moved, once someone has emptied it.
+func isEmpty(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" })
 }
 
 func (d *Dir) warn(err error) {

@@ -1,6 +1,7 @@
 package datatag
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -61,5 +62,17 @@ func TestDataThatIsSetAsideIsOutOfUseAndKept(t *testing.T) {
 	kept, _ := filepath.Glob(filepath.Join(dir, "aside", "db", "*", "*", "rows"))
 	if len(inUse) != 0 || len(kept) != 3 {
 		t.Errorf("in use: %v; kept: %v", inUse, kept)
+	}
+}
+
+func TestAnEmptiedDiskNeedNotBeMoved(t *testing.T) {
+	dir := t.TempDir()
+	tags, err := Open(looptest.New(t, 1), dir)
+	found := filepath.Join(dir, "data", "db", "lost+found")
+	if err := errors.Join(err, os.MkdirAll(found, 0o700), tags.setAside("db")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(found); err != nil {
+		t.Error(err)
 	}
 }
