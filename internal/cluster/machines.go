@@ -69,6 +69,8 @@ type slot struct {
 	// ordered is when the slot was last given a release to get.
 	ordered      time.Duration
 	shunnedUntil time.Duration
+	// watched is set if the last version that it had only watches over objects in Kubernetes.
+	watched bool
 	// stopped is when its version was last taken away.
 	stopped time.Duration
 	// clearing is set while the keepers are asked whether its data may be set aside.
@@ -191,7 +193,9 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) {
 		c.reporter.changed(false)
 	}
-	s.Slot = status
+	if s.Slot = status; s.Detail != nil {
+		s.watched = s.Detail.Spec.Runtime == spec.Kubernetes
+	}
 	c.touch(a)
 }
 

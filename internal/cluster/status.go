@@ -116,7 +116,8 @@ func (c *Controller) unheard(a *app) string {
 	for index, m := range c.machines {
 		s := a.slots[index]
 		behind := s != nil && (s.Version != 0 && s.Version != idOf(r.Version) || s.Version == 0 && s.Busy || s.DataSince != 0 && s.DataSince < r.Purged)
-		if !m.present && !c.controls.retired(index) && (behind || !m.heard && r.Phase == removed) {
+		// What was set going in Kubernetes is within any machine's reach.
+		if !m.present && !c.controls.retired(index) && (s == nil || !s.watched) && (behind || !m.heard && r.Phase == removed) {
 			machines = append(machines, index)
 		}
 	}
