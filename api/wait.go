@@ -9,7 +9,7 @@ import (
 
 // Wait returns once every target shows a generation, or a newer one, settled.
 // Zero stands for the app's newest, and no target for all of that generation's.
-// If it failed anywhere, the error is of kind Failed. The rows are the latest
+// If it failed anywhere, or its wave is halted, the error is of kind Failed. The rows are the latest
 // seen, whatever the error.
 func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]Status, error) {
 	wanted, err := c.generation(ctx, query.App, generation)
@@ -26,7 +26,9 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	err = c.Watch(ctx, query, func(update Update) error {
 		replaceRows(rows, update.Rows)
 		failed := slices.ContainsFunc(rows, func(r Status) bool { return r.shows(wanted.Generation) && r.Observed.State == StateFailed })
-		if slices.ContainsFunc(rows, func(r Status) bool { return !r.shows(wanted.Generation) && (!failed || !r.Halted) }) {
+		if slices.ContainsFunc(rows, func(r Status) bool {
+			return !r.shows(wanted.Generation) && !r.stranded(wanted.Generation) && (!failed || !r.Halted)
+		}) {
 			return nil
 		}
 		return ErrStop
@@ -76,6 +78,14 @@ func (c *Client) WaitSaved(ctx context.Context, app string, generation uint64) e
 
 func (s Status) shows(generation uint64) bool {
 	return s.Observed.Settled() && s.Observed.Generation >= generation
+}
+
+// HaltedWave begins the Pending of a row whose wave will not open by itself, because of
+// what became of an earlier one.
+const HaltedWave = "halted: "
+
+func (s Status) stranded(generation uint64) bool {
+	return s.Desired.Generation == generation && s.Halted && strings.HasPrefix(s.Pending, HaltedWave)
 }
 
 func (c *Client) generation(ctx context.Context, app string, number uint64) (Generation, error) {
@@ -129,8 +139,11 @@ func failures(app string, wanted Generation, rows []Status) error {
 			failed = append(failed, row.Cluster)
 		}
 	}
-	if len(failed) == 0 {
-		return nil
+	if len(failed) > 0 {
+		return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, strings.Join(failed, ", "), app)
 	}
-	return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, strings.Join(failed, ", "), app)
+	if at := slices.IndexFunc(rows, func(row Status) bool { return row.stranded(wanted.Generation) }); at >= 0 {
+		return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, rows[at].Cluster, rows[at].Pending)
+	}
+	return nil
 }

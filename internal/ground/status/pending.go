@@ -122,13 +122,13 @@ func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
 func waveReason(generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
 	switch waves := generation.Waves; {
 	case len(progress.Failed) > 0:
-		return "halted: it failed on " + strings.Join(progress.Failed, ", "), true
+		return api.HaltedWave + "it failed on " + strings.Join(progress.Failed, ", "), true
 	case len(progress.TakenBack) > 0:
-		return "halted: an operator took it back on " + strings.Join(progress.TakenBack, ", "), true
+		return api.HaltedWave + "an operator took it back on " + strings.Join(progress.TakenBack, ", "), true
 	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
-		return "halted: a newer generation superseded it on " + strings.Join(progress.Skipped, ", "), true
+		return api.HaltedWave + "a newer generation superseded it on " + strings.Join(progress.Skipped, ", "), true
 	case !progress.Proven && len(progress.Silent) == 0:
-		return fmt.Sprintf("halted: %s was retired untried, so wave %d waits for an operator to promote it", strings.Join(progress.Retired, ", "), waves.Open+1), true
+		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", strings.Join(progress.Retired, ", "), waves.Open+1), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
 	}
