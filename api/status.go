@@ -55,7 +55,7 @@ type Status struct {
 	Team string `json:"team,omitempty"`
 }
 
-// Desired is the newest generation saved for a cluster.
+// Desired is the newest generation saved for a cluster. It is 0 for an app that the ground has lost.
 type Desired struct {
 	Generation uint64 `json:"generation"`
 	// Release is empty for a removal, and for a rollback to the last good one.

@@ -61,7 +61,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 		if refusal = u.Caller.CheckAdmin(); refusal == nil {
 			clusters, refusal = u.fleet.Select(u.Ask.Targets)
 		}
-	} else if clusters, refusal = u.running(request.App, u.Ask.Targets, func(*Pair) bool { return true }); refusal == nil {
+	} else if clusters, refusal = u.running(request.App, u.Ask.Targets, false, func(*Pair) bool { return true }); refusal == nil {
 		refusal = u.Caller.Check(api.Deployer, request.App, clusters)
 	}
 	if refusal != nil {

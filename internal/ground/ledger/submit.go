@@ -111,7 +111,7 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 	if submission.Action == api.Deploy {
 		return l.fleet.SelectFor(submission.App, submission.Targets)
 	}
-	clusters, refusal := l.running(submission.App, submission.Targets, func(pair *Pair) bool {
+	clusters, refusal := l.running(submission.App, submission.Targets, submission.Action == api.Remove, func(pair *Pair) bool {
 		return submission.Action != api.Cancel || !pair.Begun(pair.Newest())
 	})
 	if refusal != nil || !l.Raised() || submission.Action == api.Remove || len(submission.Targets.Clusters) > 0 {
@@ -124,8 +124,9 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 }
 
 // running names the targets that have an app. A selector passes over the other
-// clusters, and those that are not eligible; a name does not.
-func (l *Ledger) running(app string, targets api.Targets, eligible func(*Pair) bool) ([]string, *api.Error) {
+// clusters, and those that are not eligible; a name does not. evenLost adds those
+// where the app runs although the ledger has lost it.
+func (l *Ledger) running(app string, targets api.Targets, evenLost bool, eligible func(*Pair) bool) ([]string, *api.Error) {
 	clusters, refusal := l.fleet.SelectFor(app, targets)
 	if refusal != nil {
 		return nil, refusal
@@ -133,6 +134,10 @@ func (l *Ledger) running(app string, targets api.Targets, eligible func(*Pair) b
 	var found []string
 	for _, cluster := range clusters {
 		switch pair, named := l.Pair(cluster, app), len(targets.Clusters) > 0; {
+		case l.Raised() && l.forgot(cluster, app) && evenLost:
+			found = append(found, cluster)
+		case l.Raised() && l.forgot(cluster, app) && named:
+			return nil, api.Errorf(api.NotFound, "the ground has lost its record of %s on %s; deploy it again, or remove it", app, cluster)
 		case pair == nil && named:
 			return nil, api.Errorf(api.NotFound, "%s was never deployed to %s", app, cluster)
 		case pair != nil && (named || eligible(pair)):

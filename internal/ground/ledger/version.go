@@ -7,7 +7,7 @@ func (l *Ledger) ShownVersion(pair *Pair) string {
 	// Every row of a status asks, and the last good release is seldom further back.
 	const furthest = 64
 	shown, passed := pair.Shown.Status, 0
-	if shown.Release == 0 || !l.apps[pair.App].Versioned {
+	if app := l.apps[pair.App]; shown.Release == 0 || app == nil || !app.Versioned {
 		return ""
 	}
 	fallback := ""

@@ -51,7 +51,27 @@ func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
 	})
 	pairs = slices.DeleteFunc(slices.Compact(pairs), func(pair *ledger.Pair) bool { return !v.sees(pair.App, pair.Cluster) })
 	update.Rows = v.rows(pairs, !query.NoForecast)
+	for _, cluster := range clusters {
+		if update.Whole || touched[ledger.Change{Cluster: cluster}] {
+			update.Rows = append(update.Rows, v.unrecorded(cluster, query.App)...)
+		}
+	}
+	if len(update.Rows) > len(pairs) {
+		slices.SortFunc(update.Rows, func(a, b api.Status) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster)) })
+	}
 	return update, nil
+}
+
+// unrecorded has a row, with nothing desired, for each app that a cluster has and the ground has lost.
+func (v View) unrecorded(cluster, app string) (rows []api.Status) {
+	for _, pair := range v.Ledger.Unrecorded(cluster) {
+		if (app == "" || app == pair.App) && v.sees(pair.App, cluster) && pair.Reported().State != message.Removed {
+			row := v.row(pair)
+			row.Desired = api.Desired{Action: api.Deploy, Priority: message.Routine.String()}
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }
 
 func (v View) row(pair *ledger.Pair) api.Status {
