@@ -32,7 +32,9 @@ type Replica struct {
 	DiskFree int64 `json:"diskFree"`
 	DiskSize int64 `json:"diskSize"`
 	Short    bool  `json:"short,omitempty"`
-	Healthy  bool  `json:"healthy"`
+	// Spare is the bytes that are left for other deploys.
+	Spare   int64 `json:"spare,omitempty"`
+	Healthy bool  `json:"healthy"`
 	// Version is that of its program.
 	Version string `json:"version,omitempty"`
 	// Notice is what an admin has yet to do after a restore.

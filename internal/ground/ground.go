@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
@@ -60,6 +61,8 @@ type Config struct {
 	// unless all three replicas are known to have a level.
 	Version    string
 	CheckPeers func(level.Level) error
+	// Accounts, if set, blocks, and gives those of the other replicas that answer.
+	Accounts func() []api.Replica
 	// Open, if set, blocks, and gives the files of a release in the Depot.
 	Open func(digest.Sum) (*release.Manifest, release.Source, error)
 	// Uploaded, if set, blocks, and reports whether an operator has shown that it has a release's files.

@@ -22,7 +22,8 @@ func (g *Ground) Health() api.Replica {
 	}
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
-	_, health.Short = g.spare()
+	health.Spare, health.Short = g.spare()
+	health.Spare = max(health.Spare, 0)
 	health.Deaf = g.group.TroubleOf(g.config.Index) == replica.Deaf
 	health.Healthy = g.Serving() && !health.Deaf && !state.Stalled && !health.Short && health.Lacking == 0
 	return health

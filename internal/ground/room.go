@@ -26,20 +26,35 @@ func (g *Ground) spare() (bytes int64, short bool) {
 	return free - reserve, free < reserve*5/4
 }
 
-// checkRoom refuses a deploy that would take the room held back for urgent ones.
-// coming is the bytes of its release that are not here yet.
-func (g *Ground) checkRoom(submission api.Submission, coming int64) *api.Error {
-	if submission.Action != api.Deploy || submission.EffectivePriority() == message.Urgent {
-		return nil
+// checkRoom refuses a deploy that would take the room held back for urgent ones. It only
+// fails, so that another is asked, unless a second replica is short too. coming is the bytes that are not here yet.
+func (g *Ground) checkRoom(submit ledger.Submit, coming int64, done func(ledger.Submit, error)) {
+	submission := submit.Submission
+	if submit.Refused != nil || submission.Action != api.Deploy || submission.EffectivePriority() == message.Urgent {
+		done(submit, nil)
+		return
 	}
 	// Its patch may be as large again.
 	spare, _ := g.spare()
 	if spare >= 2*coming || g.keeps(submission) {
-		return nil
+		done(submit, nil)
+		return
 	}
 	g.retention.tidy.Within(0)
-	return api.Errorf(api.OverQuota, "ground replica %d is short of disk: %s is left for deploys that are not urgent; free some, or remove apps that wait for a silent cluster",
-		g.config.Index, units.Size(max(spare, 0)))
+	var others []api.Replica
+	g.loop.Go(func() {
+		if g.config.Accounts != nil {
+			others = g.config.Accounts()
+		}
+	}, func() {
+		if g.config.Accounts != nil && !slices.ContainsFunc(others, func(other api.Replica) bool { return other.Spare <= 2*coming }) {
+			done(submit, api.Errorf(api.Unavailable, "ground replica %d is short of disk, so ask another", g.config.Index))
+			return
+		}
+		submit.Refused = api.Errorf(api.OverQuota, "ground replica %d is short of disk: %s is left for deploys that are not urgent; free some, or remove apps that wait for a silent cluster",
+			g.config.Index, units.Size(max(spare, 0)))
+		done(submit, nil)
+	})
 }
 
 func (g *Ground) keeps(submission api.Submission) bool {

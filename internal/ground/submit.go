@@ -13,13 +13,26 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/wire"
 )
 
 // Submit saves a generation. A deploy's release must be in some replica's depot.
 func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(api.Saved, error)) {
-	redrafting(ledger.NewRequest(caller, submission.RequestID, submission), done, func(request ledger.Request, done func(api.Saved, error)) {
+	redrafting(g.requestOf(caller, submission), done, func(request ledger.Request, done func(api.Saved, error)) {
 		g.submit(caller, submission, request, done)
 	})
+}
+
+// requestOf tells submissions apart by their secrets too, which their encoding leaves out.
+// The hash is keyed, so that the ledger gives no way to test a guess.
+func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.Request {
+	plain := ledger.NewRequest(caller, submission.RequestID, submission)
+	if len(submission.Secrets) == 0 {
+		return plain
+	}
+	request := ledger.NewRequest(caller, submission.RequestID, []any{submission, g.config.Keys.Fingerprint(wire.Encode(submission.Secrets))})
+	request.Former = plain.Content
+	return request
 }
 
 func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
@@ -27,12 +40,6 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 		if len(foreign) > 0 {
 			done(api.Saved{}, api.Errorf(api.Incomplete, "release %s is neither one that %s has uploaded nor one of an app that it may deploy; upload it first", foreign[0].Short(), caller.Name))
 			return
-		}
-		if refusal := g.checkRoom(submission, 0); refusal != nil && submit.Refused == nil {
-			submit.Refused = refusal
-			for _, release := range submission.AllReleases() {
-				g.config.Depot.Disown(release)
-			}
 		}
 		save := func(submit ledger.Submit, err error) {
 			if err != nil {
@@ -46,7 +53,18 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)
 			return
 		}
-		g.secureAll(submit, g.secure, save)
+		g.checkRoom(submit, 0, func(checked ledger.Submit, err error) {
+			if err != nil {
+				done(api.Saved{}, err)
+				return
+			}
+			if checked.Refused != submit.Refused {
+				for _, release := range submission.AllReleases() {
+					g.config.Depot.Disown(release)
+				}
+			}
+			g.secureAll(checked, g.secure, save)
+		})
 	})
 }
 
@@ -64,7 +82,7 @@ func withDearest(submit ledger.Submit, done func(api.Saved, error)) func(api.Sav
 
 // Try answers as Submit would, and saves nothing. The release need not be here.
 func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, error)) {
-	redrafting(ledger.NewRequest(caller, trial.Submission.RequestID, trial.Submission), done, func(request ledger.Request, done func(api.Saved, error)) {
+	redrafting(g.requestOf(caller, trial.Submission), done, func(request ledger.Request, done func(api.Saved, error)) {
 		g.try(caller, trial, request, done)
 	})
 }
@@ -72,7 +90,7 @@ func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, er
 func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request, done func(api.Saved, error)) {
 	submission := trial.Submission
 	g.consider(caller, submission, request, done, func(submit ledger.Submit, foreign []digest.Sum) {
-		submit.Refused = cmp.Or(submit.Refused, g.checkRoom(submission, min(max(trial.Missing, 0), release.MaxSize)))
+		var guessed []string
 		quote := func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
@@ -83,7 +101,9 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 			draft, refusal := g.ledger.Draft(caller, submit, now)
 			switch {
 			case refusal == nil:
-				withDearest(submit, done)(g.view.For(caller).Quote(submission.App, draft), nil)
+				quoted := g.view.For(caller).Quote(submission.App, draft)
+				quoted.Bases = guessed
+				withDearest(submit, done)(quoted, nil)
 			case trial.Earnest:
 				submit.Refused = refusal
 				g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
@@ -91,19 +111,42 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				done(api.Saved{}, refusal)
 			}
 		}
-		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing}}, trial.Further...)
-		inTurn(submit, submit.Submission.AllReleases(), quote, func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
+		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added}}, trial.Further...)
+		measure := func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
 			if submission.Action == api.Deploy && submit.Refused == nil && !slices.Contains(foreign, id) && g.config.Depot.Has(id) {
 				g.measure(submit, id, done)
 				return
 			}
-			// What the ground lacks is new to every base, and most often all that is.
-			told := sizes[max(slices.IndexFunc(sizes, func(s api.Sizes) bool { return s.Release == id }), 0)]
-			size := min(max(told.Size, 0), release.MaxSize)
-			submit.Measured(id, depot.Measured{Size: size, Added: slices.Repeat([]int64{min(max(told.Missing, 0), size)}, len(submit.Measure.Bases))})
+			measured, unknown := asTold(sizes[max(slices.IndexFunc(sizes, func(s api.Sizes) bool { return s.Release == id }), 0)], submit.Measure.Bases)
+			if submit.Measured(id, measured); submission.Action == api.Deploy && guessed == nil {
+				guessed = unknown
+			}
 			done(submit, nil)
+		}
+		g.checkRoom(submit, min(max(trial.Missing, 0), release.MaxSize), func(submit ledger.Submit, err error) {
+			if err != nil {
+				done(api.Saved{}, err)
+				return
+			}
+			inTurn(submit, submit.Submission.AllReleases(), quote, measure)
 		})
 	})
+}
+
+// asTold measures a release that is not here by its sender's word. For the bases
+// that it returns, what the ground lacks had to stand in for what they lack.
+func asTold(told api.Sizes, bases []digest.Sum) (measured depot.Measured, guessed []string) {
+	measured.Size = min(max(told.Size, 0), release.MaxSize)
+	for _, base := range bases {
+		added, known := told.Added[base.String()]
+		if !known {
+			if added = told.Missing; !base.IsZero() {
+				guessed = append(guessed, base.String())
+			}
+		}
+		measured.Added = append(measured.Added, min(max(added, 0), measured.Size))
+	}
+	return measured, guessed
 }
 
 // inTurn takes a submission through a step for each of some releases, until one fails.

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"lodestar/api"
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/agent/datatag"
@@ -101,6 +102,7 @@ func (p *process) startGround(ctx context.Context) error {
 		Open: depot.Files, Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: group.Check,
+		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.URLs) },
 	})
 	if err != nil {
 		return err

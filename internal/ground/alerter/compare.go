@@ -14,8 +14,8 @@ import (
 // AccountPath is where a replica tells the other two the digest of its ledger.
 const AccountPath = "/ledger/v1/account"
 
-// compareEvery is wall time.
-const compareEvery = 10 * time.Second
+// These are wall time. A deploy may be waiting for the accounts.
+const compareEvery, accountPatience = 10 * time.Second, 3 * time.Second
 
 // ServeHTTP answers at AccountPath.
 func (a Alerter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -27,16 +27,24 @@ func (a Alerter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // One that does not answer has an alert of its own.
 func (a Alerter) Compare(ctx context.Context, client *http.Client, peers []string) {
 	for wait.For(ctx, compareEvery) {
-		for _, peer := range peers {
-			if account, err := accountOf(ctx, client, peer); err == nil {
-				a.Loop.Post(func() { a.Ground.HearAccount(account) })
-			}
+		for _, account := range Accounts(ctx, client, peers) {
+			a.Loop.Post(func() { a.Ground.HearAccount(account) })
 		}
 	}
 }
 
+// Accounts gives those of the peers that answer.
+func Accounts(ctx context.Context, client *http.Client, peers []string) (accounts []api.Replica) {
+	for _, peer := range peers {
+		if account, err := accountOf(ctx, client, peer); err == nil {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
+}
+
 func accountOf(ctx context.Context, client *http.Client, peer string) (account api.Replica, err error) {
-	ctx, cancel := context.WithTimeout(ctx, compareEvery)
+	ctx, cancel := context.WithTimeout(ctx, accountPatience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peer+AccountPath, nil)
 	if err != nil {

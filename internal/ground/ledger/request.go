@@ -11,6 +11,9 @@ type Request struct {
 	Key digest.Sum `cbor:"1,keyasint"`
 	// Content tells a retry from another request under the same id.
 	Content digest.Short `cbor:"2,keyasint"`
+	// Former is what Content would have been under release 7496711, if that differs.
+	// Only the proposer has it, to answer a retry of a request that that release took.
+	Former digest.Short `cbor:"-"`
 }
 
 // NewRequest is zero if there is no id. Each caller has ids of its own.
@@ -30,7 +33,7 @@ type answer struct {
 // a copy still under way could be saved after its caller was told otherwise.
 func (l *Ledger) Answered(request Request) (Result, bool) {
 	earlier, ok := get[answer](l.state, answerPrefix+request.Key.String())
-	if ok && earlier.Content != request.Content {
+	if ok && earlier.Content != request.Content && (request.Former == 0 || earlier.Content != request.Former) {
 		return Result{Refusal: api.Errorf(api.Conflict, "this request id was already used for a different request")}, true
 	}
 	return earlier.Result, ok

@@ -47,8 +47,15 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 	if err != nil {
 		return nil, err
 	}
+	// The links must not go on waiting for a file that was never whole.
+	callOff := func() {
+		if in.JourneySeconds > 0 {
+			s.config.Loop.Post(func() { s.ground.Export(caller, in.Cluster, 0, func(ground.Cargo, error) {}) })
+		}
+	}
 	label, err := s.config.Media.Gather(ctx, in.Cluster)
 	if err != nil {
+		callOff()
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	// The cargo has the intents that this caller may see.
@@ -56,6 +63,7 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 	label.Notices, label.Releases = append(label.Notices, cargo.Notices...), cargo.Releases
 	if cargo.Seal != nil {
 		if err := label.Encrypt(cargo.Seal); err != nil {
+			callOff()
 			return nil, api.Errorf(api.Unavailable, "%v", err)
 		}
 	}
@@ -64,6 +72,7 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 		// The client checks the file, and so notices one that stops short.
 		if err := s.config.Media.Load(ctx, response.BodyWriter(), label); err != nil {
 			s.config.Loop.Log().Warn("an export failed", "cluster", in.Cluster, "error", err)
+			callOff()
 		}
 	}}, nil
 }

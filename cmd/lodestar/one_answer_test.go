@@ -1,0 +1,59 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestARequestIDIsNotSharedByTwoSecrets(t *testing.T) {
+	t.Parallel()
+	s, app := newStation(t), carriedApp(t, 1)
+	write(t, app, "metadata: {name: hello}\nspec: {artifact: files, command: [sleep, '600'], secrets: {PASSWORD: {env: PASSWORD}}}\n")
+	deploy := "deploy --cluster moon --request-id build-17 -f " + app
+	for range 2 {
+		s.with("PASSWORD=leaked").run(deploy, 0, "generation 1")
+	}
+	for _, flag := range []string{"", " --dry-run"} {
+		s.with("PASSWORD=rotated").run(deploy+flag, int(exit.Refused), "different request")
+	}
+}
+
+func TestADryRunCountsWhatTheClusterLacksAndTheGroundHas(t *testing.T) {
+	t.Parallel()
+	s, app := newStation(t), sealedApp(t, 400_000)
+	model := filepath.Join(filepath.Dir(app), "files", "model.enc")
+	s.run("deploy --cluster moon -f "+sealedApp(t, 10), 0)
+	s.run("deploy --cluster mars -f "+app, 0)
+	write(t, model+".sig", "another release, of which the ground has nearly all")
+	saved, _ := s.saved("deploy --dry-run --cluster moon -f " + app)
+	deployed, _ := s.saved("deploy --cluster moon -f " + app)
+	if dry, got := saved.Clusters[0].QuotaLeft, deployed.Clusters[0].QuotaLeft; dry != got {
+		t.Errorf("the dry run left %d bytes of the quota, and the deploy %d", dry, got)
+	}
+}
+
+func TestOneReplicaThatIsShortOfDiskRefusesNoDeploy(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.killGround(0)
+	data := s.node("ground/0").Data
+	fill := smallDisk(t, data)
+	s.startGround(0)
+	spacer := write(t, filepath.Join(data, "spacer"), string(make([]byte, 10<<20)))
+	fill()
+	must(0, os.Remove(spacer))
+	s.run("replicas", 0, "short of disk")
+	deploy := api.Submission{Action: api.Deploy, App: "web", Targets: api.Targets{Clusters: []string{"moon"}}, Release: digest.Sum{1}, Spec: spec.DefaultApp()}
+	deploy.Spec.Command = []string{"true"}
+	// This client begins with the replica that is short.
+	if _, err := s.client().Try(t.Context(), api.Trial{Submission: deploy, Size: 1000, Missing: 1000, Earnest: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.run("deploy --cluster moon -f "+sealedApp(t, 1000), 0)
+}
