@@ -127,14 +127,7 @@ func (in *installation) deploy(version int, clusters string, instances int) {
 func (in *installation) awaitInstances(version, instances int) {
 	in.t.Helper()
 	eventually(in.t, "every instance", func() bool { return len(instancesOf(in.computers, version)) == instances })
-	in.t.Cleanup(func() {
-		for _, pid := range instancesOf(in.computers, version) {
-			// An instance that was replaced has left its number to any process.
-			if dir, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); strings.HasPrefix(dir, in.computers) {
-				family.Signal(syscall.SIGKILL, pid)
-			}
-		}
-	})
+	in.t.Cleanup(func() { family.Signal(syscall.SIGKILL, livingInstancesOf(in.computers, version)...) })
 }
 
 func three(prefix string) []string { return []string{prefix + "/0", prefix + "/1", prefix + "/2"} }

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/spread"
+	"lodestar/internal/platform/procs"
 )
 
 // faults has every kind of fault, on every kind of node.
@@ -82,9 +83,14 @@ func TestLabUpStopsEverythingWhenInterrupted(t *testing.T) {
 	if len(pids) != 3+10 || slices.ContainsFunc(pids, func(pid int) bool { return !alive(pid) }) {
 		t.Fatalf("not all of %v are running", pids)
 	}
+	started := map[int]int64{}
+	for _, pid := range pids {
+		p, _ := procs.Find(pid)
+		started[pid] = p.Start
+	}
 	lab.interrupt().exits(0)
-	if slices.ContainsFunc(pids, alive) {
-		t.Errorf("some of %v are left", pids)
+	if left := procs.List().Where(func(p procs.Process) bool { return slices.Contains(pids, p.PID) && p.Start == started[p.PID] }); len(left) > 0 {
+		t.Errorf("%+v are left", left)
 	}
 }
 

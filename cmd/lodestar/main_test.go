@@ -18,6 +18,7 @@ import (
 
 	"lodestar/internal/lab/family"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/procs"
 )
 
 // patience bounds every wait. Only a failure, or a very busy machine, nears it.
@@ -119,7 +120,9 @@ func (c command) exits(status int) string {
 }
 
 func (c command) interrupt() command {
-	family.Signal(syscall.SIGINT, c.PID)
+	if !c.Gone() { // or its number may be another's
+		family.Signal(syscall.SIGINT, c.PID)
+	}
 	return c
 }
 
@@ -177,6 +180,16 @@ func instancesOf(dir string, version int) (pids []int) {
 	return pids
 }
 
+// livingInstancesOf leaves out those that have ended, whose numbers any process or thread may have by now.
+func livingInstancesOf(dir string, version int) []int {
+	return slices.DeleteFunc(instancesOf(dir, version), func(pid int) bool {
+		workplace, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
+		p, _ := procs.Find(pid)
+		return p.Session != pid || !strings.HasPrefix(workplace, dir)
+	})
+}
+
+// alive says whether a number is in use. An ended process's may soon be again.
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 func TestWrongUsageExitsWithTwo(t *testing.T) {

@@ -72,9 +72,8 @@ func (o *outpost) cutPower(version int) {
 		family.Signal(syscall.SIGKILL, o.running[target].PID)
 		<-o.running[target].Done
 	}
-	pids := instancesOf(o.computers, version)
-	family.Signal(syscall.SIGKILL, pids...)
-	eventually(o.t, "the instance's end", func() bool { return !slices.ContainsFunc(pids, alive) })
+	family.Signal(syscall.SIGKILL, livingInstancesOf(o.computers, version)...)
+	eventually(o.t, "the instance's end", func() bool { return len(livingInstancesOf(o.computers, version)) == 0 })
 	must(0, os.Remove(filepath.Join(o.node(o.nodes[0]).Data, "apps/data/hello", fmt.Sprint("pid.", version))))
 }
 

@@ -73,7 +73,7 @@ func TestAReleasedFleetUpgradesAndGoesBackInMidRollout(t *testing.T) {
 			return strings.Contains(in.operate("site", "status", "--config", in.node("cluster/mars/controller/0").Path(), "-o", "json"), `"waiting"`)
 		})
 		living := func() []int {
-			return slices.DeleteFunc(slices.Concat(instancesOf(in.computers, good), instancesOf(in.computers, halfway)), func(pid int) bool { return !alive(pid) })
+			return slices.Concat(livingInstancesOf(in.computers, good), livingInstancesOf(in.computers, halfway))
 		}
 		before := living()
 
