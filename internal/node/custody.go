@@ -75,7 +75,7 @@ func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Li
 	}
 	links := udp.Open(p.loop,
 		link.Config{Self: p.secrets.Site.Node, Ground: charter.Ground().Node, Plan: plan},
-		udp.Config{Conn: conn, Addresses: book.addresses, Keys: p.ring.LinkKey})
+		udp.Config{Conn: conn, Addresses: book.addresses, Keys: p.ring.LinkKey, Introductions: link.Introductions{Own: p.secrets.Introduction, Meet: p.ring.Meet}})
 	p.closeLater(links)
 	if len(p.Gateways) == 0 {
 		return links, nil

@@ -12,9 +12,9 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Custody of a piece for a cluster ends in four ways only: the next custodian
-// accepts it, the cluster has it, the ground recalls it, or the cluster is presumed
-// to have it. The piece then stays as cache, and the ground keeps it regardless.
+// Custody of a piece for a cluster ends when the next custodian accepts it, the cluster
+// has it or is presumed to, or the ground recalls it; and when it cannot move, as
+// parked.go says. The piece then stays as cache, and the ground keeps it regardless.
 
 // releaseDelivered ends custody of what a cluster has, or no longer needs.
 func (n *Node) releaseDelivered(cluster *fleet.Site) {
@@ -24,8 +24,8 @@ func (n *Node) releaseDelivered(cluster *fleet.Site) {
 		case k < 0:
 		case fleet.Recalled(p, cluster, p.Claims[k].Bound):
 			n.hold.Release(p, cluster.Node, span.Whole(p.Count))
-		default:
-			n.hold.Release(p, cluster.Node, cluster.Has[p.Short].Or(cluster.Presumed(p)))
+		case n.hold.Release(p, cluster.Node, cluster.Has[p.Short].Or(cluster.Presumed(p))):
+			cluster.Moved()
 		}
 	}
 }
@@ -79,7 +79,7 @@ const presumeAfter = 4 * time.Hour
 // Urgent pieces are presumed only if the others were not enough.
 func (n *Node) presumeDelivered(cluster *peer) {
 	for _, best := range []message.Priority{message.Routine, message.Urgent} {
-		if cluster.Role != message.Cluster || !n.shortOfRoom() {
+		if cluster.Role != message.Cluster || !n.shortOfRoom() && !cluster.Parked {
 			return
 		}
 		for f := range cluster.channel.Sendings {

@@ -41,7 +41,8 @@ func encodeInventory(s fleet.Inventory) []byte {
 
 func (n *Node) takeInventory() fleet.Inventory {
 	s := fleet.Inventory{Incarnation: n.endpoint.Incarnation, At: n.links.Now().UnixMilli(), Charter: n.fleet.Charter.Version, Shipment: n.fleet.Self.Shipped, Signals: n.routedSignals()}
-	if n.fleet.Self.Role == message.Relay {
+	if s.Weather = n.foulWeather(); n.fleet.Self.Role == message.Relay {
+		s.Parked = n.fleet.ListParked()
 		s.Custody, s.Cached = n.hold.Pinned, n.hold.Used-n.hold.Pinned+n.hold.PartSpace()
 		s.Reserved, s.Status = n.fleet.Self.Reserved, n.fleet.Self.Status
 		s.Delivered, s.Surveys, s.Failing = n.fleet.Delivered(), n.fleet.Self.Surveys, n.fleet.Failing(n.links.Now())
@@ -96,6 +97,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 		}
 	}
 	from.channel.Settle(taken)
+	n.links.SetWeather(from.Node, s.Weather[n.fleet.Self.Node])
 	if restarted || charterLost {
 		n.flood.OfferAgain(from.Site)
 	}

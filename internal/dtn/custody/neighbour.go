@@ -3,16 +3,19 @@ package custody
 import (
 	"time"
 
+	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/schedule"
 	"lodestar/internal/dtn/transfer"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 )
 
 // inventoryWait is how long past the delay a metered contact waits for a nearby
 // neighbour's inventory before it carries pieces. It may have got them from another relay.
+// The wait never takes more than a quarter of the contact.
 const inventoryWait = 4 * time.Second
 
 // peer is a site, and the state of this node's link to it.
@@ -41,9 +44,7 @@ func (n *Node) newPeer(s *fleet.Site) *peer {
 		}
 		n.presumeDelivered(p)
 		n.hold.TrimIdle()
-		if n.shortOfRoom() {
-			n.review.Within(fleet.RefreshGap)
-		}
+		n.reviewWithin(fleet.RefreshGap)
 		n.sayEverything(p)
 	})
 	p.wake = loop.NewAlarm(n.loop, func() { n.links.Wake(p.Node) })
@@ -56,7 +57,7 @@ func (n *Node) openContact(peer *peer, c contact.Contact) {
 	now := n.links.Now()
 	back, ok := n.fleet.NextContact(peer.Site, n.fleet.Self, now)
 	if ok && n.fleet.Plan.Metered(n.fleet.Self.Node, peer.Node) && back.Delay <= fleet.Nearby && !back.Start.After(now.Add(inventoryWait)) {
-		peer.quietUntil = n.loop.Elapsed() + back.Delay + inventoryWait
+		peer.quietUntil = n.loop.Elapsed() + min(back.Delay+inventoryWait, c.End.Sub(now)/4)
 	}
 	n.startAfresh(peer)
 	n.changed(peer.Site)
@@ -198,6 +199,13 @@ func (u linkUser) Receive(node contact.Node, data []byte) {
 		}
 		if err := peer.channel.Receive(data, piece); err != nil {
 			u.loop.Log().Warn("dropped a bundle", "from", peer.Name, "error", err)
+		}
+	} else if b, err := bundle.Decode(data); err == nil {
+		// A relay that has introduced itself can bring the charter that names it, and repeats the rest.
+		if notice, err := message.ParseNotice(b.Payload); err == nil && notice.Slot.Kind == message.KindCharter {
+			if err := u.Inject(b.Payload); err != nil {
+				u.loop.Log().Warn("dropped a charter", "from", node, "error", err)
+			}
 		}
 	}
 }

@@ -103,7 +103,7 @@ func New(config Config) *Node {
 	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
 	n.opened = map[contact.Node]contact.Contact{}
 	n.news = loop.NewAlarm(n.loop, func() { n.changed(n.fleet.Self) })
-	n.review = loop.NewAlarm(n.loop, n.releaseUnlisted)
+	n.review = loop.NewAlarm(n.loop, n.reviewCustody)
 	n.flood = flood.New(flood.Config{
 		Loop: n.loop, KV: config.KV, Trust: config.Trust, Fleet: n.fleet, Links: n.links,
 		Act: n.actOn, Share: func(held *flood.Notice) { n.siblings.share(held) }, Lifted: func() { n.siblings.shareLift() },

@@ -69,6 +69,7 @@ func (n *Node) actOn(held *flood.Notice) {
 				n.flood.OfferAll(peer)
 			}
 			n.postInventory(true)
+			n.reviewWithin(piecesGap)
 		}
 	case message.KindInventory:
 		n.believe(n.peers[slot.From], held.Inventory)
@@ -77,7 +78,9 @@ func (n *Node) actOn(held *flood.Notice) {
 		shipment, err := wire.Decode[message.Shipment](notice.Body)
 		if cluster := n.fleet.Sites[slot.To]; readable && err == nil && cluster != nil && cluster != n.fleet.Ground {
 			cluster.Shipped = held.Stamp
-			n.want(cluster, shipment)
+			if n.want(cluster, shipment) && n.shortOfRoom() {
+				n.reviewWithin(piecesGap)
+			}
 		}
 	}
 }

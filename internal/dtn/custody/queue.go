@@ -53,6 +53,7 @@ func (n *Node) input(r *fleet.Region) *schedule.Input {
 	state := n.state(r)
 	for _, cluster := range r.Clusters {
 		n.fleet.ReviewDormant(cluster, n.links.Now(), n.links.Now().Add(-n.loop.Elapsed()))
+		n.fleet.ReviewStalled(cluster)
 	}
 	return &schedule.Input{
 		Now: n.links.Now(), Uptime: n.loop.Elapsed(), Fleet: n.fleet, Region: r, Links: ownLinks{n.links, n.peers},
@@ -154,8 +155,7 @@ func (n *Node) passOn(a *pieces.Arrival) {
 func (n *Node) finishes(peer *peer, next *schedule.Parcel) bool {
 	c, size := peer.Contact, int64(message.PieceLen(next.Patch.Size, next.Lo))
 	switch {
-	case c.Volume(c.Start) < 4*size:
-		// On so thin a link, pieces have to span contacts.
+	case schedule.Spans(c, size):
 		return true
 	case next.Class == link.Spare:
 		return size <= n.links.Room(peer.Node)

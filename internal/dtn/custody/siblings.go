@@ -28,8 +28,8 @@ const (
 	catchUpRate = 16 << 20
 )
 
-// siblings keeps a site's replicas alike. All three hear the radio, so this is
-// only for what one missed while it was down, and for what the leader has sent.
+// siblings keeps a site's replicas alike. All three hear a radio, so this is
+// only for what one has missed, and for what the leader has sent.
 // A nil *siblings, a relay's, does nothing.
 type siblings struct {
 	node *Node

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/protocol/message"
 )
 
@@ -33,4 +34,17 @@ func (n *Node) noteSurvey(to contact.Node) {
 	}
 	self.Surveys = surveys
 	n.siblings.shareSurveys()
+}
+
+// foulWeather is for the senders whose links lose much, in case they cannot hear this node say so.
+func (n *Node) foulWeather() (bySender map[contact.Node]link.Weather) {
+	for node := range n.peers {
+		if weather := n.links.Weather(node); weather != 0 {
+			if bySender == nil {
+				bySender = map[contact.Node]link.Weather{}
+			}
+			bySender[node] = weather
+		}
+	}
+	return bySender
 }

@@ -52,6 +52,7 @@ type belief struct {
 	// Surveys are of its links that have left the plan, by receiver.
 	Surveys map[contact.Node]contact.Survey
 	failing map[contact.Node]int64
+	parks   []contact.Node
 }
 
 // Sending is a piece that this node has given to a link, with the custody that
@@ -91,14 +92,13 @@ func (b *belief) note(f *Sending) {
 	b.KnownAt = Later(b.KnownAt, f.Arrives)
 }
 
-// Believe replaces what was known of a site with its new inventory.
-func (b *belief) Believe(s *Inventory) {
+func (b *belief) believe(s *Inventory) {
 	taken := time.UnixMilli(s.At)
 	*b = belief{
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
 		SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
-		Surveys: s.Surveys, failing: s.Failing,
+		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked,
 		Landed: slices.DeleteFunc(b.Landed, func(f *Sending) bool { return taken.After(f.Arrives.Add(LandingTime)) }),
 	}
 	for _, h := range s.Holdings {
@@ -164,7 +164,7 @@ func (f *Fleet) StillBound(p *pieces.Patch, to pieces.Bound, index int) bool {
 	switch {
 	case cluster == nil:
 		// It may be in a charter that is still on its way.
-		return true
+		return !slices.Contains(f.Charter.Retired, to.Cluster)
 	case Recalled(p, cluster, to):
 		return false
 	default:

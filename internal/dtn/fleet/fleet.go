@@ -40,7 +40,7 @@ func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*S
 	retired = f.listSites()
 	f.findRegions()
 	for _, peer := range f.Neighbours {
-		peer.Reaches = f.reachableFrom(peer)
+		peer.Reaches = reachableFrom(peer, f.Self)
 	}
 	return retired
 }
@@ -51,7 +51,7 @@ func (f *Fleet) Meet(peer *Site) bool {
 	if peer.Reaches != nil {
 		return false
 	}
-	peer.Reaches = f.reachableFrom(peer)
+	peer.Reaches = reachableFrom(peer, f.Self)
 	peer.Reaches[f.Ground.Node] = peer.Role != message.Cluster
 	f.Neighbours = append(slices.Clip(f.Neighbours), peer)
 	return true
@@ -83,7 +83,7 @@ func (f *Fleet) listSites() (retired []*Site) {
 	f.Self, f.Ground = f.Sites[f.node], f.Sites[f.Charter.Ground().Node]
 	f.Neighbours, f.Clusters, f.Relays = nil, nil, nil
 	for _, s := range sorted.Values(f.Sites) {
-		s.Onward, s.Region, s.silent, s.Reaches = nil, nil, time.Time{}, nil
+		s.Onward, s.Region, s.silent, s.Reaches, s.told = nil, nil, time.Time{}, nil, nil
 		for _, node := range f.Plan.Neighbours(s.Node) {
 			if next := f.Sites[node]; next != nil {
 				s.Onward = append(s.Onward, next)
@@ -128,20 +128,36 @@ func (f *Fleet) findRegions() {
 	}
 }
 
-func (f *Fleet) reachableFrom(peer *Site) map[contact.Node]bool {
+func reachableFrom(peer, without *Site) map[contact.Node]bool {
 	reached := map[contact.Node]bool{peer.Node: true}
 	for todo := []*Site{peer}; len(todo) > 0; todo = todo[1:] {
 		if todo[0].Role != message.Relay {
 			continue
 		}
 		for _, next := range todo[0].Onward {
-			if next != f.Self && !reached[next.Node] {
+			if next != without && !reached[next.Node] {
 				reached[next.Node] = true
 				todo = append(todo, next)
 			}
 		}
 	}
 	return reached
+}
+
+// Tells reports whether a cluster's shipments come to a relay. They go only where they
+// can be passed on, so a relay on another branch never learns what the cluster wants.
+func (f *Fleet) Tells(relay, cluster *Site) bool {
+	if cluster.told == nil {
+		cluster.told = map[*Site]bool{f.Ground: true}
+		for todo := []*Site{f.Ground}; len(todo) > 0; todo = todo[1:] {
+			for _, next := range todo[0].Onward {
+				if next.Role == message.Relay && next.Region == cluster.Region && !cluster.told[next] && reachableFrom(next, todo[0])[cluster.Node] {
+					cluster.told[next], todo = true, append(todo, next)
+				}
+			}
+		}
+	}
+	return cluster.told[relay]
 }
 
 // IsLastHop reports whether this node is a relay, and a site a cluster.

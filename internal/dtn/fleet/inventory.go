@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/protocol/message"
 )
@@ -38,6 +39,10 @@ type Inventory struct {
 	Delivered []Delivered `cbor:"50,keyasint,omitempty"`
 	// Failing is, by receiver, since when a relay's link has had nothing accepted, in Unix seconds.
 	Failing map[contact.Node]int64 `cbor:"56,keyasint,omitempty"`
+	// Parked are the clusters for which a relay keeps only its ParkedShare.
+	Parked []contact.Node `cbor:"57,keyasint,omitempty"`
+	// Weather is, by sender, the loss on the links that are worse than senders assume.
+	Weather map[contact.Node]link.Weather `cbor:"58,keyasint,omitempty"`
 }
 
 // Holding is one patch's pieces at a site.

@@ -20,9 +20,14 @@ type Site struct {
 	// Region is nil for the ground.
 	Region *Region
 
+	// told holds the sites that its shipments come to, once that is worked out.
+	told map[*Site]bool
+
 	belief
 	demand
 	dormancy
+	stall
+	parking
 	// Relays' word of what it has got is not taken before distrustUntil.
 	distrustUntil time.Time
 	unanswered    unanswered

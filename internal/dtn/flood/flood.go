@@ -23,7 +23,7 @@ type Config struct {
 	Links link.Links
 	// Act is given each charter, inventory and shipment as it is stored.
 	Act func(*Notice)
-	// Share gives a notice that no link brought to the site's other replicas.
+	// Share gives a notice to the site's other replicas.
 	Share func(*Notice)
 	// Lifted is called when Lift has risen, for the site's other replicas.
 	Lifted func()
@@ -41,9 +41,13 @@ type Flood struct {
 	outbox   outbox
 	parts    parts
 	queues   map[contact.Node]*noticeQueue
-	active   bool
-	lift     uint64
-	onEpoch  func(uint64)
+	// addressees are of the notices that wait for an answer.
+	addressees map[contact.Node]*addressee
+	// charterCredit is the bytes that each neighbour may be sent of a charter that it has had already.
+	charterCredit map[contact.Node]int64
+	active        bool
+	lift          uint64
+	onEpoch       func(uint64)
 }
 
 // New is empty until Load, and offers nothing until Activate.
@@ -51,6 +55,7 @@ func New(config Config) *Flood {
 	f := &Flood{
 		config: config, loop: config.Loop, fleet: config.Fleet, routes: map[route]*routeNotices{},
 		handlers: map[message.Kind]func(message.Notice, func()){}, queues: map[contact.Node]*noticeQueue{},
+		addressees: map[contact.Node]*addressee{}, charterCredit: map[contact.Node]int64{},
 	}
 	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}}
 	f.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(f.loop, f.flush), retry: loop.NewAlarm(f.loop, f.retry)}
@@ -137,6 +142,7 @@ func (f *Flood) actOn(held *Notice) {
 	switch slot := held.Slot; {
 	case slot.Kind == message.KindCharter:
 		f.config.Act(held)
+		f.actOnEarlyShipments()
 	case slot.From == f.fleet.Self.Node:
 	case slot.Kind == message.KindInventory, slot.Kind == message.KindShipment:
 		f.config.Act(held)
@@ -144,6 +150,16 @@ func (f *Flood) actOn(held *Notice) {
 		f.loop.Post(func() { f.deliver(held) })
 	case slot.Kind == message.KindReceipt:
 		f.dropArrived(held)
+	}
+}
+
+// actOnEarlyShipments is for those that overtook the charter which names their site, or its key.
+func (f *Flood) actOnEarlyShipments() {
+	for _, site := range f.fleet.Clusters {
+		held := f.held(message.Slot{Kind: message.KindShipment, From: f.fleet.Ground.Node, To: site.Node})
+		if held != nil && held.Stamp != site.Shipped {
+			f.actOn(held)
+		}
 	}
 }
 

@@ -2,10 +2,8 @@ package flood
 
 import (
 	"bytes"
-	"math"
 	"time"
 
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -24,8 +22,6 @@ const (
 	// cutoffDelay gives a new leader's notices time to arrive before its cutoff
 	// retires the last leader's copies.
 	cutoffDelay = time.Hour
-	// answerSlack is how long past the plan's round trip an answer may take.
-	answerSlack = 30 * time.Minute
 )
 
 // outbox holds what this site has to say. A posting is signed only when a
@@ -55,6 +51,8 @@ type posting struct {
 	paidUntil time.Duration
 	// answerBy is when the other end's confirmation is overdue.
 	answerBy time.Duration
+	// ignored counts the times that its addressee has spoken without confirming this body.
+	ignored int
 }
 
 // Withdraw stops offering a notice. Copies under way may still arrive.
@@ -107,7 +105,7 @@ func (f *Flood) Post(slot message.Slot, body []byte, lazy bool) {
 	}
 	p, isNew := f.posting(slot)
 	if isNew || !bytes.Equal(p.body, body) || p.waiting {
-		p.body = body
+		p.body, p.ignored = body, 0
 		f.queuePosting(p, lazy)
 	}
 }
@@ -240,47 +238,4 @@ func (f *Flood) sign(p *posting) {
 	p.signed, p.signedAt = held, f.loop.Elapsed()
 	f.expectAnswer(p)
 	f.keep(held)
-}
-
-func (f *Flood) expectAnswer(p *posting) {
-	if p.slot.Kind.Standing() && p.slot.Kind != message.KindShipment {
-		return
-	}
-	wait := f.AnswerTime(p.slot.To)
-	p.answerBy = f.loop.Elapsed() + wait
-	f.outbox.retry.Within(wait)
-}
-
-// AnswerTime is how long a site may take to confirm what is sent to it now.
-func (f *Flood) AnswerTime(to contact.Node) time.Duration {
-	now, self := f.config.Links.Now(), f.fleet.Self.Node
-	if there, ok := f.fleet.Arrival(self, to, now); ok {
-		if back, ok := f.fleet.Arrival(to, self, there.Add(lazyGap)); ok {
-			return back.Sub(now) + answerSlack
-		}
-	}
-	return 24 * time.Hour
-}
-
-// retry stamps anew the notices that are overdue, so that every hop takes them
-// for news. Custody saves time, but only this makes delivery certain.
-func (f *Flood) retry() {
-	overdue, soonest := map[message.Slot]*posting{}, time.Duration(math.MaxInt64)
-	for slot, p := range f.outbox.posted {
-		cluster := f.fleet.Sites[slot.To]
-		switch wait := p.answerBy - f.loop.Elapsed(); {
-		case p.answerBy == 0, p.waiting, cluster == nil:
-		case slot.Kind == message.KindShipment && cluster.Confirms(p.signed.Stamp):
-		case wait > 0:
-			soonest = min(soonest, wait)
-		default:
-			overdue[slot] = p
-		}
-	}
-	if soonest < math.MaxInt64 {
-		f.outbox.retry.Within(max(soonest, answerSlack))
-	}
-	for _, slot := range sortedSlots(overdue) {
-		f.queuePosting(overdue[slot], false)
-	}
 }

@@ -133,17 +133,26 @@ func (f *Flood) OfferAgain(peer *fleet.Site) {
 	}
 }
 
+// charterShare of a link may go to a charter that its neighbour has had already.
+const charterShare = 0.02
+
 // RepeatCharter offers it again unless an inventory since the last contact has shown
 // it. A neighbour that lost it may sign with a retired key, and so cannot ask.
 func (f *Flood) RepeatCharter(peer *fleet.Site) {
 	shown := peer.Spoke && peer.SeenCharter >= f.fleet.Charter.Version
 	peer.Spoke = false
-	slot := message.Slot{Kind: message.KindCharter, From: f.fleet.Ground.Node, To: message.Everyone}
-	if held := f.route(slot).slots[slot]; held != nil && !shown {
-		peer.SeenCharter = 0
-		held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
-		f.Offer(held, peer)
+	held := f.held(message.Slot{Kind: message.KindCharter, From: f.fleet.Ground.Node, To: message.Everyone})
+	if held == nil || shown {
+		return
 	}
+	credit := f.charterCredit[peer.Node] + int64(charterShare*float64(peer.Contact.Volume(peer.Contact.Start)))
+	if f.charterCredit[peer.Node] = credit; credit < int64(len(held.Signed)) && len(held.Signed) >= largeNotice {
+		return
+	}
+	delete(f.charterCredit, peer.Node)
+	peer.SeenCharter = 0
+	held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
+	f.Offer(held, peer)
 }
 
 // Next takes the newest of the most urgent, down to a class. A cluster then never

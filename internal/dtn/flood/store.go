@@ -135,6 +135,10 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 		return nil, nil
 	}
 	if _, err = message.Verify(signed, f.config.Trust); err != nil {
+		if via != nil && via.Node == slot.From {
+			// It may sign with a retired key, and need the charter whatever its size.
+			f.charterCredit[via.Node] = message.MaxNotice
+		}
 		return nil, err
 	}
 	if slot.From == f.fleet.Self.Node && slot.Kind != message.KindCharter {
@@ -154,8 +158,13 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 		return nil, nil
 	}
 	held.PassedBy(via)
+	f.addressee(slot.From).heard = f.loop.Elapsed()
 	f.saveNotice(held)
 	f.keep(held)
+	// A gateway reaches only the leader, and a radio's losses may differ. The sender will not repeat it.
+	if via != nil && f.active {
+		f.config.Share(held)
+	}
 	return held, nil
 }
 
@@ -255,6 +264,10 @@ func (f *Flood) keep(held *Notice) {
 		old.gone = true
 	}
 	r.slots[held.Slot] = held
+	if held.Slot.Kind == message.KindCharter && f.fleet.Self.Role == message.Cluster && len(held.Signed) >= largeNotice {
+		// Relays nearly always have a better way to get it than a cluster's uplink.
+		held.Priority = new(message.Bulk)
+	}
 	if held.Cutoff.Compare(r.cutoff) > 0 {
 		r.cutoff = held.Cutoff
 		f.dropWithdrawn(r)

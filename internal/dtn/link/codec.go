@@ -25,6 +25,7 @@ type Codec struct {
 	elapsed func() time.Duration
 	pairs   map[contact.Node]*pairKeys
 	latest  map[contact.Node]Run // what brief datagrams leave out
+	introducer
 
 	run           Run
 	nonce         [12]byte
@@ -129,6 +130,9 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	}
 	keys := c.pair(route.From)
 	if keys == nil {
+		if !brief && run.incarnation == 0 {
+			c.meet(route.From, in.Rest())
+		}
 		return nil, brief, ErrForeign
 	}
 	if version != datagramVersion {

@@ -96,6 +96,10 @@ type Links interface {
 	// Survey is what the link to a peer has really done, and whether that was
 	// other than planned.
 	Survey(peer contact.Node) (survey contact.Survey, strays bool)
+	// Weather is how the link from a peer has fared. SetWeather gives that peer's
+	// word on the link to it, which came by another way.
+	Weather(peer contact.Node) Weather
+	SetWeather(peer contact.Node, told Weather)
 	// Stats counts what this process has sent to a peer.
 	Stats(peer contact.Node) Stats
 }

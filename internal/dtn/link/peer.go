@@ -19,6 +19,7 @@ type peer struct {
 	sender     *sender // nil until this spell of activity has used the link
 	channel    channel // what the peer last said of the way there
 	aliveThere uint8   // and of its dropouts
+	foul       Weather // what it has said by another way
 	stats      Stats
 	// everAcknowledged is set once the peer has heard something of this process.
 	everAcknowledged bool
@@ -73,6 +74,7 @@ func (p *peer) begin(c contact.Contact) {
 	if _, answers := p.nearest(p.node, p.self, c.Start); !answers {
 		p.channel = new(meter).estimate().worse() // it will never be measured
 	}
+	p.heed()
 	p.sender.opened()
 	p.receiver.opened()
 	p.pumpSoon()

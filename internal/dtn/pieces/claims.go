@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/internal/content/digest"
@@ -54,18 +55,19 @@ func (c Claims) all() (pieces span.Set) {
 	return pieces
 }
 
-// Release ends custody of some pieces for a cluster. They stay as cache.
-func (s *Store) Release(p *Patch, cluster contact.Node, pieces span.Set) {
+// Release ends custody of some pieces for a cluster. They stay as cache. It reports whether there was any.
+func (s *Store) Release(p *Patch, cluster contact.Node, pieces span.Set) bool {
 	for k, c := range p.Claims {
 		if rest := c.Pieces; c.Cluster == cluster {
 			if rest = rest.Minus(pieces); !slices.Equal(rest, c.Pieces) {
 				p.Claims[k].Pieces = rest
 				s.claimsChanged(p)
 				s.owner.Shrank()
+				return true
 			}
-			return
 		}
 	}
+	return false
 }
 
 // claimsChanged brings the counts, the index and the disk up to date.
@@ -84,6 +86,9 @@ func (s *Store) claimsChanged(p *Patch) {
 	s.unsaved[p.Short] = p
 	s.saveSoon()
 }
+
+// Owed lists the clusters that have, or have had, a claim.
+func (s *Store) Owed() []contact.Node { return slices.Sorted(maps.Keys(s.owed)) }
 
 // OwedTo lists the patches that have a claim for a cluster.
 func (s *Store) OwedTo(cluster contact.Node) []*Patch { return sorted.Values(s.owed[cluster]) }

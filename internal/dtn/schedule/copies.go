@@ -174,7 +174,7 @@ type flip struct {
 func (b *Booking) lots(cluster *fleet.Site, p *pieces.Patch, lacking span.Set) []lot {
 	copies, flips, sums, lots := b.scratch.copies[:0], b.scratch.flips[:0], b.scratch.sums[:0], b.scratch.lots[:0]
 	for _, c := range b.account(p).copies {
-		if c.vertex.Role != message.Cluster || c.vertex.Site == cluster {
+		if at := c.vertex.Site; at == cluster || at == b.fleet.Self || at.Role != message.Cluster && (b.fleet.Tells(at, cluster) || len(c.claims.Of(cluster.Node)) > 0) {
 			copies = append(copies, c)
 		}
 	}

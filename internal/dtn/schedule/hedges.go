@@ -107,7 +107,7 @@ func (in *Input) hedges(peer *fleet.Site, jobs []*ranked, taken map[*pieces.Patc
 			if j.Cluster == peer || copying && in.Now.Sub(j.Since) < presumedLife {
 				add(wanted.Minus(listed).And(presumed), presumedOdds, true, false)
 			}
-			if copying || j.Cluster == peer {
+			if copying || j.Cluster == peer || j.Stalled() {
 				unsent, expected := wanted.Minus(listed).Minus(presumed), b.expectedAt(peer, p)
 				add(unsent.And(expected), 1, true, false)
 				add(unsent.Minus(expected), first, true, false)

@@ -88,8 +88,14 @@ func (b *Booking) seed(j *ranked, l lot, asked *fleet.Asked) {
 // search will not land there until it has.
 func (b *Booking) fit(j *ranked, route []leg, size float64, wanted int) int {
 	count := max(1, int(min(volume(route, size, b.deadline)/size, math.MaxInt32)))
-	for k := 0; k+1 < len(route) && b.limited; k++ {
+	for k := 0; k+1 < len(route); k++ {
 		relay, piece := route[k].edge.to, int64(size)+pieces.Overhead
+		if count = min(count, b.allowance(relay, j.Cluster).admits(route[k], route[k+1], piece)); count == 0 {
+			return 0
+		}
+		if !b.limited {
+			continue
+		}
 		// Filling every sliver of storage would cost far more time than it gains.
 		least := max(piece, min(piece*int64(wanted), relay.Storage/50))
 		room, retry := b.room(relay, j.Priority, route[k].lands, route[k+1].leaves, least)
@@ -133,7 +139,10 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 		if k == 0 {
 			b.endCustody(j.Cluster, p, l, left)
 		}
-		b.occupy(hop.edge.from, p, set, hop.edge.from.at, left)
+		// What a relay holds for a parked cluster is either custody, which is booked already, or gives way.
+		if from := hop.edge.from; k == 0 && !from.Parks(j.Cluster) || k > 0 && b.allowance(from, j.Cluster).spend(route[k-1].lands, p.Space(set)) {
+			b.occupy(from, p, set, from.at, left)
+		}
 		arrives, risk = left+hop.window.delay, max(risk, b.risk(hop.window, left))
 		if b.fleet.Self == b.fleet.Ground && !b.trial {
 			hop.window.load(j, bytes)

@@ -24,16 +24,20 @@ const (
 )
 
 // withSpare adds to a neighbour's booked parcels what should follow in idle time, urgent work first.
-// A last hop has no booking.
+// A last hop has no booking. A metered link takes only one copy, of what is stalled.
 func (in *Input) withSpare(peer *fleet.Site, jobs []*ranked, booked []Parcel, b *Booking) []Parcel {
-	if in.metered(peer) || sizeOf(booked) > int64(PlanLife.Seconds())*peer.Contact.Rate {
+	metered, hedged := in.metered(peer), jobs
+	if metered {
+		hedged = slices.DeleteFunc(slices.Clone(jobs), func(j *ranked) bool { return !j.Stalled() })
+	}
+	if len(hedged) == 0 || sizeOf(booked) > int64(PlanLife.Seconds())*peer.Contact.Rate {
 		return booked
 	}
 	taken := map[*pieces.Patch]span.Set{}
 	for _, p := range booked {
 		taken[p.Patch] = taken[p.Patch].Or(span.Set{p.Span})
 	}
-	hedges := in.hedges(peer, jobs, taken, b)
+	hedges := slices.DeleteFunc(in.hedges(peer, hedged, taken, b), func(h hedge) bool { return metered && !h.fresh })
 	worth := func(h hedge) float64 {
 		if h.job.Priority == message.Urgent {
 			return h.worth() * urgentWorth
@@ -41,7 +45,13 @@ func (in *Input) withSpare(peer *fleet.Site, jobs []*ranked, booked []Parcel, b 
 		return h.worth()
 	}
 	slices.SortStableFunc(hedges, func(a, b hedge) int { return cmp.Compare(worth(b), worth(a)) })
-	return slices.Concat(booked, spareParcels(hedges, in.spareRoom(peer, jobs, booked)))
+	spare := spareParcels(hedges, in.spareRoom(peer, jobs, booked))
+	if metered {
+		for k := range spare {
+			spare[k].Precedence = link.Bulk // the link asks for nothing worse
+		}
+	}
+	return slices.Concat(booked, spare)
 }
 
 // withUrgentHedges puts each before the booked parcels that are all worth less, if the

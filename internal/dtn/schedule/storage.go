@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"math"
+
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
@@ -124,4 +126,66 @@ func (b *Booking) postpone(j *ranked, route []leg, bytes float64) {
 	if hop, ok := first.edge.earliest(b.at(first.window.contact.End), -never, bytes); ok && hop.lands <= route[1].leaves {
 		route[0], first.edge.to.at = hop, hop.lands
 	}
+}
+
+// allowance is what a relay will still take for a cluster that is parked there.
+type allowance struct {
+	left int64
+	// lifted is when the cluster's pieces should move again. It is set once nothing is left.
+	lifted float64
+}
+
+// allowance is nil unless the cluster is parked at the relay.
+func (b *Booking) allowance(relay *vertex, cluster *fleet.Site) *allowance {
+	if !relay.Parks(cluster) {
+		return nil
+	}
+	if relay.allowances[cluster] == nil {
+		// The margin keeps the relay from giving up what it has just been sent.
+		a, counted := &allowance{left: relay.ParkedShare() / 10 * 9, lifted: never}, map[*pieces.Patch]bool{}
+		for _, j := range cluster.Jobs {
+			for _, p := range j.Patches {
+				owed := relay.Owes[p.Short].Of(cluster.Node)
+				for _, f := range b.in.flying[p.Short] {
+					if f.to == relay.Site {
+						owed = owed.Or(f.claims.Of(cluster.Node))
+					}
+				}
+				if !counted[p] {
+					a.left, counted[p] = a.left-p.Space(owed), true
+				}
+			}
+		}
+		if relay.allowances == nil {
+			relay.allowances = map[*fleet.Site]*allowance{}
+		}
+		relay.allowances[cluster] = a
+	}
+	return relay.allowances[cluster]
+}
+
+// admits is how many pieces may come by one leg and leave by the next. If
+// none, the next search will not land at the relay until more may.
+func (a *allowance) admits(in, out leg, piece int64) int {
+	open := in.window == in.edge.open
+	switch {
+	case a == nil, in.lands > a.lifted && !open:
+		return math.MaxInt
+	case a.left >= piece:
+		return int(a.left / piece)
+	}
+	a.lifted = min(a.lifted, max(out.leaves, in.lands))
+	if in.edge.to.notBefore = a.lifted + 1; open {
+		in.edge.to.notBefore = max(a.lifted, in.window.ends+in.window.delay) + 1
+	}
+	return 0
+}
+
+// spend reports whether a stay takes storage. One that counts on the cluster's return
+// does not, or it would keep others out of room that it may never use.
+func (a *allowance) spend(from float64, space int64) bool {
+	if a != nil && from <= a.lifted {
+		a.left -= space
+	}
+	return a == nil || from <= a.lifted
 }

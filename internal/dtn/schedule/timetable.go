@@ -13,8 +13,9 @@ import (
 // In a booking, times are seconds from the moment at which it was made.
 const (
 	never = math.MaxFloat64
-	// windowsPerEdge bounds how far ahead a link is booked.
-	windowsPerEdge = 32
+	// windowsPerEdge bounds how far a link is booked past the time when a piece is ready,
+	// and mostSpanned the windows that one piece may take.
+	windowsPerEdge, mostSpanned = 32, 1024
 	// usualGoodput stands in for links that this node cannot measure.
 	usualGoodput = 0.93
 	// hopCost is how much sooner a route must arrive to be worth one more hop.
@@ -42,7 +43,8 @@ type vertex struct {
 	// place is its index among the senders.
 	place int
 	// used is a relay's booked custody in each period.
-	used []int64
+	used       []int64
+	allowances map[*fleet.Site]*allowance
 
 	// The search's state.
 	at, notBefore, toll float64
@@ -53,9 +55,9 @@ type vertex struct {
 // edge is one direction of a link.
 type edge struct {
 	from, to *vertex
-	// windows are those reached so far. more gives the next, and is nil once there is none.
+	// windows are those reached so far. more gives the next that ends after a time, and is nil once there is none.
 	windows []*window
-	more    func() *window
+	more    func(after float64) *window
 	// open is the first window, if that is an open contact of this node.
 	open *window
 	// avoid keeps routes off the open window.
@@ -69,6 +71,7 @@ type edge struct {
 type window struct {
 	contact     contact.Contact
 	rate, delay float64
+	ends        float64
 	free        []gap
 	cargo       []Cargo
 }
@@ -80,6 +83,8 @@ type leg struct {
 	edge   *edge
 	window *window
 	gap    int
+	// spans are the later windows that the piece needs too.
+	spans []*window
 	// leaves is when the first piece starts to go, and lands when it is there.
 	leaves, lands float64
 }
@@ -116,7 +121,10 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 	survey := from.Surveys[to.Node]
 	l.toll = hopCost + (1-survey.Reliability())*failureCost + in.Fleet.FailingFor(from.Site, to.Site, in.Now).Seconds()
 	after := fleet.Later(since, b.Made.Add(-72*time.Hour))
-	l.more = func() *window {
+	l.more = func(skip float64) *window {
+		if skip > 0 {
+			after = fleet.Later(after, b.time(skip))
+		}
 		c, ok := in.Fleet.NextContact(from.Site, to.Site, after)
 		for ok && l.open != nil && c.Start.Before(to.Contact.End) {
 			c, ok = in.Fleet.NextContact(from.Site, to.Site, c.End)
@@ -142,10 +150,14 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 	b.edges = append(b.edges, l)
 }
 
-// window is nil past the last. Most bookings reach only the first few.
-func (l *edge) window(k int) *window {
-	if k == len(l.windows) && k < windowsPerEdge && l.more != nil {
-		if s := l.more(); s != nil {
+// window is nil past the last. Most bookings reach only the first few. A piece that is
+// ready long after those skips the windows in between.
+func (l *edge) window(k int, ready float64) *window {
+	if k == len(l.windows) && l.more != nil {
+		if k < windowsPerEdge {
+			ready = 0
+		}
+		if s := l.more(ready); s != nil {
 			l.windows = append(l.windows, s)
 		} else {
 			l.more = nil
@@ -158,11 +170,11 @@ func (l *edge) window(k int) *window {
 }
 
 func (l *edge) deliversInThePast() bool {
-	return l.to.Role == message.Cluster && l.window(0) != nil && l.windows[0].free[0].from < 0
+	return l.to.Role == message.Cluster && l.window(0, 0) != nil && l.windows[0].free[0].from < 0
 }
 
 func newWindow(c contact.Contact, goodput, from, to float64) *window {
-	return &window{contact: c, rate: float64(c.Rate) * goodput, delay: c.Delay.Seconds(), free: []gap{{from, to}}}
+	return &window{contact: c, rate: float64(c.Rate) * goodput, delay: c.Delay.Seconds(), ends: to, free: []gap{{from, to}}}
 }
 
 // share is the part of the whole contact that some bytes would take.
@@ -170,35 +182,78 @@ func (s *window) share(bytes int64) float64 {
 	return float64(bytes) / (s.rate * s.contact.End.Sub(s.contact.Start).Seconds())
 }
 
+// Spans reports whether a contact is so thin that a piece of some size may be begun in it, and ended in later ones.
+func Spans(c contact.Contact, size int64) bool { return c.Volume(c.Start) < 4*size }
+
 // earliest finds the first room for a piece that is ready at one time, and must
 // not land before another.
 func (l *edge) earliest(ready, notBefore, size float64) (leg, bool) {
-	for k := 0; l.window(k) != nil; k++ {
-		s := l.windows[k]
+	if notBefore == never {
+		return leg{}, false
+	}
+	for k, tried, from := 0, 0, ready; tried < windowsPerEdge; k++ {
+		s := l.window(k, from)
+		if s == nil {
+			break
+		}
+		if from = max(ready, notBefore-s.delay); s.ends > from {
+			tried++
+		}
 		if l.avoid && s == l.open {
 			continue
 		}
 		for g, free := range s.free {
-			leaves := max(free.from, ready, notBefore-s.delay)
+			leaves := max(free.from, from)
 			if end := leaves + size/s.rate; end <= free.to {
 				return leg{edge: l, window: s, gap: g, leaves: leaves, lands: end + s.delay}, true
+			}
+			if leaves < free.to && free.to == s.ends && Spans(s.contact, int64(min(size, message.PieceSize))) {
+				if spans, lands, ok := l.span(k+1, size-(free.to-leaves)*s.rate); ok {
+					return leg{edge: l, window: s, gap: g, spans: spans, leaves: leaves, lands: lands}, true
+				}
 			}
 		}
 	}
 	return leg{}, false
 }
 
+// span finds room for the rest of a piece, from the start of one window on.
+func (l *edge) span(first int, rest float64) (spans []*window, lands float64, ok bool) {
+	for k := first; k < first+mostSpanned && l.window(k, 0) != nil; k++ {
+		if s := l.windows[k]; len(s.free) > 0 {
+			free := s.free[0]
+			if spans = append(spans, s); rest <= (free.to-free.from)*s.rate {
+				return spans, free.from + rest/s.rate + s.delay, true
+			}
+			rest -= max(0, free.to-free.from) * s.rate
+		}
+	}
+	return nil, 0, false
+}
+
 // take books a leg for so many bytes, and returns when the last is sent.
 func (l leg) take(bytes float64) float64 {
-	free := l.window.free[l.gap]
-	end := l.leaves + bytes/l.window.rate
+	s, g, from := l.window, l.gap, l.leaves
+	for _, next := range l.spans {
+		room := max(0, s.free[g].to-from) * s.rate
+		if bytes <= room {
+			break
+		}
+		s.take(g, from, room)
+		s, g, from, bytes = next, 0, next.free[0].from, bytes-room
+	}
+	return s.take(g, from, bytes)
+}
+
+func (s *window) take(g int, from, bytes float64) float64 {
+	free, end := s.free[g], from+bytes/s.rate
 	rest := make([]gap, 0, 2)
-	for _, part := range [2]gap{{free.from, l.leaves}, {end, free.to}} {
+	for _, part := range [2]gap{{free.from, from}, {end, free.to}} {
 		if part.to-part.from > 0.5 {
 			rest = append(rest, part)
 		}
 	}
-	l.window.free = slices.Replace(l.window.free, l.gap, l.gap+1, rest...)
+	s.free = slices.Replace(s.free, g, g+1, rest...)
 	return end
 }
 

@@ -102,6 +102,9 @@ func (r *rehearsal) take(route []leg, bytes float64, result *outcome) {
 	arrives := -never
 	for _, hop := range route {
 		*r = append(*r, rehearsal{{hop.window, slices.Clone(hop.window.free)}}...)
+		for _, s := range hop.spans {
+			*r = append(*r, rehearsal{{s, slices.Clone(s.free)}}...)
+		}
 		arrives = max(hop.take(bytes), arrives) + hop.window.delay
 	}
 	if arrives > result.arrives {

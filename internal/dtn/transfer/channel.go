@@ -111,12 +111,12 @@ func (c *Channel) handOver(f *Flight) {
 	}
 	one := span.One(f.Index)
 	for _, to := range f.Bound {
-		if cluster := c.end.Fleet.Sites[to.Cluster]; cluster != nil {
-			c.end.Store.Release(f.Patch, cluster.Node, one)
+		if cluster := c.end.Fleet.Sites[to.Cluster]; cluster != nil && c.end.Store.Release(f.Patch, cluster.Node, one) {
+			cluster.Moved()
 		}
 	}
-	if c.peer.Role == message.Cluster {
-		c.end.Store.Release(f.Patch, c.peer.Node, one)
+	if c.peer.Role == message.Cluster && c.end.Store.Release(f.Patch, c.peer.Node, one) {
+		c.peer.Moved()
 	}
 }
 

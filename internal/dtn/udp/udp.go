@@ -45,6 +45,7 @@ type Config struct {
 	// of the peer's replicas.
 	Addresses func(peer contact.Node) []netip.AddrPort
 	Keys      link.Keys
+	link.Introductions
 }
 
 // Links are link.Links on a socket.
@@ -75,6 +76,7 @@ func Open(lp loop.Loop, node link.Config, config Config) *Links {
 		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
 		outbound: make(chan batch, 2*outboundRuns),
 	}
+	l.codec.Use(config.Introductions)
 	if err := shortBuffer(config.Conn); err != nil {
 		lp.Log().Warn("the socket's buffer is small, so a fast link will lose datagrams", "error", err)
 	}
@@ -112,7 +114,7 @@ func (r radio) Behind() bool {
 }
 
 func (r radio) Transmit(run *link.Run) {
-	b := batch{r.codec.Seal(run), r.addresses(run.To), run.Bytes(run.Count)}
+	b := batch{append(r.codec.Introduce(r.Layer, run), r.codec.Seal(run)...), r.addresses(run.To), run.Bytes(run.Count)}
 	select {
 	case r.outbound <- b:
 		r.queued.Add(b.bytes)

@@ -65,6 +65,8 @@ type network struct {
 	rate    int64
 	delay   time.Duration
 	weather emulator.LinkWeather
+	// stranger is set if node 2 has no key for node 1 until it is introduced.
+	stranger bool
 }
 
 // carry sends bundles from node 1 to both replicas of node 2, through the
@@ -97,10 +99,19 @@ func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
 	for i := len(nodes) - 1; i >= 0; i-- {
 		lp := realloop.New(realloop.Config{Now: now, Speed: n.speed, Log: slog.Default()})
 		c := &courier{received: make(chan []byte, 4*len(bundles))}
+		known := !n.stranger || i == 0
+		introductions := link.Introductions{Meet: func(_ contact.Node, text []byte) bool {
+			known = string(text) == "node 1"
+			return known
+		}}
+		if n.stranger && i == 0 {
+			introductions.Own = []byte("node 1")
+		}
 		c.links = udp.Open(lp, link.Config{Self: nodes[i], Ground: 1, Plan: plan}, udp.Config{
-			Conn:      conns[i],
-			Addresses: func(contact.Node) []netip.AddrPort { return []netip.AddrPort{radio.Address(nodes[i])} },
-			Keys:      func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
+			Conn:          conns[i],
+			Addresses:     func(contact.Node) []netip.AddrPort { return []netip.AddrPort{radio.Address(nodes[i])} },
+			Keys:          func(contact.Node) ([32]byte, bool) { return [32]byte{1}, known },
+			Introductions: introductions,
 		})
 		defer c.links.Close()
 		if couriers[i] = c; i == 0 {
@@ -186,4 +197,8 @@ func TestASmallReceiveBufferIsMentioned(t *testing.T) {
 	if !strings.Contains(log.String(), "rmem_max allows 100 kB") {
 		t.Errorf("the log has %q", log.String())
 	}
+}
+
+func TestAStrangerIsHeardOnceItHasIntroducedItself(t *testing.T) {
+	network{speed: 20, rate: 250_000, delay: time.Second, stranger: true}.carry(t, [][]byte{[]byte("charter")})
 }

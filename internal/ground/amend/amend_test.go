@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -94,6 +95,22 @@ func TestRelativeTimesKeepTheirEpochOnlyInAnEditOfThePlan(t *testing.T) {
 		plan, _, err := amend.ReadPlan(c.input, charter, epoch)
 		if c.first.IsZero() != (err != nil) || err == nil && !plan.Schedule().Contacts[0].Start.Equal(c.first) {
 			t.Errorf("%s: got %v and %v", name, plan, err)
+		}
+	}
+}
+
+func TestAPlanThatMovesALevel1SiteToANewRelayIsWarnedOf(t *testing.T) {
+	for _, at := range []level.Level{level.First, level.Second} {
+		sites, charter := fleet(t)
+		charter.Members[2].Level = at
+		charter.Members = append(charter.Members, message.Member{Node: 5, Name: "perth", Role: message.Relay})
+		plan, err := contact.Parse("", planText(0, "1 2", "2 1", "1 5", "5 1", "5 3", "3 5"), epoch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		draft, err := amend.Plan(sites, charter, plan, epoch)
+		if warned := strings.Contains(strings.Join(draft.Warnings, "\n"), "davis is at level 1"); err != nil || warned != (at == level.First) {
+			t.Errorf("at level %v: %q, %v", at, draft.Warnings, err)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -84,6 +85,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, plan *contact.Plan, now tim
 		}
 	}
 	draft.checkReach(plan, now)
+	draft.checkStrangers(old, plan, now)
 	for _, member := range charter.Members {
 		// A sender that has the new plan follows it, so the plan spreads by its own contacts.
 		arrives, reached := routes.Arrival(member.Node)
@@ -100,6 +102,23 @@ func (d *Draft) routes(plan *contact.Plan, from contact.Node, now time.Time) con
 		relays[member.Node] = member.Role == message.Relay
 	}
 	return plan.Earliest(contact.Query{From: from, At: now, Forwards: func(node contact.Node) bool { return relays[node] }})
+}
+
+// checkStrangers warns of each site that may run release 7496711, which takes no
+// introduction, if only relays that are new to the plan would reach it.
+func (d *Draft) checkStrangers(old, plan *contact.Plan, now time.Time) {
+	familiar := d.Charter
+	familiar.Members = slices.DeleteFunc(slices.Clone(familiar.Members), func(m message.Member) bool {
+		return m.Role == message.Relay && !slices.Contains(old.Nodes(), m.Node)
+	})
+	routes := d.routes(plan, d.Charter.Ground().Node, now)
+	for _, name := range d.stranded(familiar, plan, now) {
+		if slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool {
+			return m.Name == name && m.Level < level.Second && len(routes.Path(m.Node)) > 0
+		}) {
+			d.warn("%s is at level 1, and cannot hear a relay that its charter does not name; if it has had none since the relay was added, carry one with `lodestar export`", name)
+		}
+	}
 }
 
 // checkReach warns of each site that the plan cuts off, either way.

@@ -72,8 +72,8 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 	}
 	if lostRelay {
 		if names := d.stranded(old, plan, now); len(names) > 0 {
-			effects = append(effects, fmt.Sprintf("%s would hear from no site known there, and unless a new plan links one, "+
-				"needs the new charter on carried media (`lodestar export`), or new files from init", strings.Join(names, ", ")))
+			effects = append(effects, fmt.Sprintf("%s would hear from no site known there, until a new plan links one or a new relay. "+
+				"A site at level 1 hears a new relay only once it has the new charter on carried media (`lodestar export`), or new files from init", strings.Join(names, ", ")))
 		}
 	}
 	if len(unnamed) > 0 {
@@ -85,7 +85,7 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 }
 
 // stranded names the sites that the plan brings nothing from a site that they
-// already know. They could not check the charter that names the others.
+// already know. Release 7496711 could not hear the charter that names the others.
 func (d *Draft) stranded(old message.Charter, plan *contact.Plan, now time.Time) (names []string) {
 	ground := old.Ground().Node
 	routes, served := d.routes(plan, ground, now), map[contact.Node]bool{ground: true}

@@ -25,6 +25,8 @@ type Secrets struct {
 	// AdminToken is the hash of the first operator's token, on the ground.
 	AdminToken digest.Sum `cbor:"3,keyasint,omitzero"`
 	Owner      Owner      `cbor:"21,keyasint,omitzero"`
+	// Introduction is a relay's, for sites whose charter does not name it yet.
+	Introduction []byte `cbor:"22,keyasint,omitempty"`
 }
 
 // CharterFile is a charter file: all that is public of the fleet.

@@ -165,6 +165,9 @@ func (in *Installation) writeNode(node Node, site spec.Site, founding bool) erro
 		hosts, installed.Fleet = []string{site.Addresses[node.Index].Host}, in.Fleet
 	}
 	secrets.Identity = in.Authority.Issuer(site).Issue(node.Peer(), hosts...)
+	if node.Role == Relay {
+		secrets.Introduction = in.Authority.Introduction(site)
+	}
 	if node.Role != Agent {
 		secrets.Site = in.Authority.Private(site)
 		if err := charterFile.write(node.Dir, installed); err != nil {

@@ -25,6 +25,9 @@ type Ring struct {
 type directory struct {
 	ground  message.Member
 	members map[contact.Node]message.Member
+	retired []contact.Node
+	// met holds the exchange key of each relay that has introduced itself.
+	met sync.Map
 	// version is that of the key that this site uses.
 	version int
 	signer  ed25519.PrivateKey
@@ -41,7 +44,7 @@ func NewRing(private Private, charter message.Charter) *Ring {
 
 // Adopt takes up the keys in a verified charter.
 func (r *Ring) Adopt(charter message.Charter) {
-	next := &directory{ground: charter.Ground(), members: make(map[contact.Node]message.Member, len(charter.Members))}
+	next := &directory{ground: charter.Ground(), retired: charter.Retired, members: make(map[contact.Node]message.Member, len(charter.Members))}
 	for _, member := range charter.Members {
 		next.members[member.Node] = member
 	}
@@ -79,6 +82,9 @@ func (r *Ring) VerifyCharter(charter message.Charter, data, signature []byte) bo
 // ends. It costs some tens of microseconds, so keep it.
 func (r *Ring) LinkKey(peer contact.Node) (key [32]byte, ok bool) {
 	public, err := r.exchangePublic(peer)
+	if met, ok := r.known.Load().met.Load(peer); ok && err != nil {
+		public, err = ecdh.X25519().NewPublicKey(met.([]byte)) //nolint:forcetypeassert // nothing else is stored
+	}
 	if err != nil {
 		return key, false
 	}

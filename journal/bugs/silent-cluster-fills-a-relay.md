@@ -1,0 +1,17 @@
+# A cluster that was away filled its relay
+
+**Showed as** `custody/silent-cluster-does-not-fill-its-relay` (315 hours for a neighbour's urgent release) and `custody/relay-is-freed-of-a-ship-that-moved-on`.
+A dead link between two relays did the same, and pieces that came for a retired cluster were pinned for good.
+
+**Cause.** Custody ended only when a piece moved on, was recalled or was presumed delivered. None of those happens while the way on is shut, and a recall
+does not reach a relay that no longer leads to the cluster.
+
+**Fix.** A relay that is two thirds full *parks* a cluster whose custody has not moved for a day, or at once if the plan says that it will not and another cluster waits.
+Parked clusters share half of the relay. The rest becomes cache, and senders keep to the share, which the inventory tells them. The rule looks at movement and not
+at causes, so it also covers a gateway that is down. Custody ends wholly for a cluster that is retired, or that the plan no longer reaches from here.
+
+Holding pieces back at the ground until shortly before the far contact was considered. It needs no word from the relay, but fails when the plan changes afterwards.
+
+**Cost.** Cache that a neighbour displaces crosses the trunk twice. A relay at 7496711 parks nothing.
+
+**Tests.** `custody/parked_test.go`.
