@@ -26,6 +26,13 @@ const (
 	refusalRetry = 5 * time.Second
 )
 
+// RoomChecker is a Runtime that can tell ahead that a start would fail for want
+// of room. The instance that it would replace is then left running.
+type RoomChecker interface {
+	Runtime
+	CheckRoom(done func(error))
+}
+
 // preparation gets a release's files ready, and keeps trying until it has.
 type preparation struct {
 	release digest.Sum
@@ -63,9 +70,22 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 		}
 		s.changed()
 	}
+	prepared := func(err error) {
+		checker, ok := as[RoomChecker](runtime)
+		if err != nil || !ok {
+			finish(err)
+			return
+		}
+		checker.CheckRoom(func(err error) {
+			if s.instance == nil { // there is nothing to lose by trying
+				err = nil
+			}
+			finish(err)
+		})
+	}
 	attempt = func() {
 		if a.config.Depot.Has(release) {
-			runtime.Prepare(s.app, release, finish)
+			runtime.Prepare(s.app, release, prepared)
 			return
 		}
 		a.config.Depot.Fetch(release, func(err error) {
@@ -73,7 +93,7 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 				finish(err)
 				return
 			}
-			runtime.Prepare(s.app, release, finish)
+			runtime.Prepare(s.app, release, prepared)
 		})
 	}
 	// The slot's next step retains the release, and must come first.
