@@ -29,27 +29,33 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
 	} else if len(present) > 0 {
 		return fmt.Errorf("%s is not empty", dir)
 	}
+	// Each path is followed from here, since with dir it may be longer than the kernel takes.
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	for _, entry := range m.entries {
 		if entry.Kind != Dir {
 			continue
 		}
-		if err := os.Mkdir(filepath.Join(dir, entry.Path), 0o700); err != nil {
+		if err := root.Mkdir(entry.Path, 0o700); err != nil {
 			return err
 		}
 	}
-	if err := eachSpan(ctx, dir, m, func(s span, buf []byte) error { return s.write(source, buf) }); err != nil {
+	if err := eachSpan(ctx, m, func(s span, buf []byte) error { return s.write(root, source, buf) }); err != nil {
 		return err
 	}
 	// Links come last, so nothing is written through one. Going backwards
 	// closes a read-only directory after what it holds.
 	for _, entry := range m.entries {
-		if err := writeLink(dir, entry); err != nil {
+		if err := writeLink(root, entry); err != nil {
 			return err
 		}
 	}
 	for _, entry := range slices.Backward(m.entries) {
 		if entry.Kind == Dir || entry.Kind == File && len(entry.Chunks) > spanChunks {
-			if err := os.Chmod(filepath.Join(dir, entry.Path), fileMode(entry.Mode)); err != nil {
+			if err := root.Chmod(entry.Path, fileMode(entry.Mode)); err != nil {
 				return err
 			}
 		}
@@ -57,12 +63,12 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
 	return nil
 }
 
-func writeLink(dir string, entry Entry) error {
+func writeLink(root *os.Root, entry Entry) error {
 	switch entry.Kind {
 	case Symlink:
-		return os.Symlink(entry.Link, filepath.Join(dir, entry.Path))
+		return root.Symlink(entry.Link, entry.Path)
 	case HardLink:
-		return os.Link(filepath.Join(dir, entry.Link), filepath.Join(dir, entry.Path))
+		return root.Link(entry.Link, entry.Path)
 	}
 	return nil
 }
@@ -79,22 +85,22 @@ type span struct {
 
 const spanChunks = 32
 
-func spansOf(full string, entry Entry) (spans []span) {
+func spansOf(entry Entry) (spans []span) {
 	if len(entry.Chunks) <= spanChunks {
-		return []span{{path: full, chunks: entry.Chunks, whole: true, last: true, mode: entry.Mode}}
+		return []span{{path: entry.Path, chunks: entry.Chunks, whole: true, last: true, mode: entry.Mode}}
 	}
 	var offset int64
 	for chunks := range slices.Chunk(entry.Chunks, spanChunks) {
-		spans = append(spans, span{path: full, offset: offset, chunks: chunks})
+		spans = append(spans, span{path: entry.Path, offset: offset, chunks: chunks})
 		offset += Entry{Chunks: chunks}.Size()
 	}
 	spans[len(spans)-1].last = true
 	return spans
 }
 
-// eachSpan works on all of a release's files in dir, and gives work a buffer of
+// eachSpan works on all of a release's files, and gives work a buffer of
 // MaxChunk bytes. It lists few spans at a time, since there may be millions.
-func eachSpan(ctx context.Context, dir string, m *Manifest, work func(s span, buf []byte) error) error {
+func eachSpan(ctx context.Context, m *Manifest, work func(s span, buf []byte) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var mu sync.Mutex
 	var spans []span
@@ -104,7 +110,7 @@ func eachSpan(ctx context.Context, dir string, m *Manifest, work func(s span, bu
 		defer mu.Unlock()
 		for ; len(spans) == 0 && len(entries) > 0; entries = entries[1:] {
 			if entries[0].Kind == File {
-				spans = spansOf(filepath.Join(dir, entries[0].Path), entries[0])
+				spans = spansOf(entries[0])
 			}
 		}
 		if ok = len(spans) > 0; ok {
@@ -126,8 +132,8 @@ func eachSpan(ctx context.Context, dir string, m *Manifest, work func(s span, bu
 	return group.Wait()
 }
 
-func (s span) write(source Source, buf []byte) (err error) {
-	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE, 0o600)
+func (s span) write(root *os.Root, source Source, buf []byte) (err error) {
+	file, err := root.OpenFile(s.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -174,8 +180,13 @@ func writeSparse(file *os.File, data []byte, offset int64) error {
 // Verify reads every byte in dir, and says how it differs from a release, if it does.
 // Names that the release lacks are returned apart, since a running app may add some.
 func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
 	found := 0
-	err = walk(dir, func(name string, info fs.FileInfo) error {
+	err = files.Walk(root, func(name string, info fs.FileInfo) error {
 		entry, ok := m.Find(name)
 		if !ok {
 			if extra = append(extra, name); info.IsDir() {
@@ -183,7 +194,7 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 			}
 			return nil
 		}
-		if !matches(dir, entry, info) {
+		if !matches(root, entry, info) {
 			return fmt.Errorf("%s differs from the release", filepath.Join(dir, name))
 		}
 		found++
@@ -195,24 +206,19 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 	if found < len(m.entries) {
 		return nil, fmt.Errorf("%s lacks %d of the release's files", dir, len(m.entries)-found)
 	}
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
-	return extra, eachSpan(ctx, "", m, func(s span, buf []byte) error { return s.verify(root, buf) })
+	return extra, eachSpan(ctx, m, func(s span, buf []byte) error { return s.verify(root, buf) })
 }
 
-func matches(dir string, entry Entry, info fs.FileInfo) bool {
+func matches(root *os.Root, entry Entry, info fs.FileInfo) bool {
 	switch entry.Kind {
 	case Dir:
 		// A new directory inherits set-group-id from its parent.
 		return info.IsDir() && info.Mode().Perm() == fileMode(entry.Mode).Perm()
 	case Symlink:
-		target, err := os.Readlink(filepath.Join(dir, entry.Path))
+		target, err := root.Readlink(entry.Path)
 		return err == nil && target == entry.Link
 	case HardLink:
-		first, err := os.Lstat(filepath.Join(dir, entry.Link))
+		first, err := root.Lstat(entry.Link)
 		return err == nil && os.SameFile(first, info)
 	}
 	return info.Mode() == fileMode(entry.Mode) && info.Size() == entry.Size()

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path"
@@ -8,7 +9,8 @@ import (
 )
 
 // Walk visits all that is under a root, parents first, and follows no link. Unlike
-// fs.WalkDir, it enters a directory whose name is not UTF-8. What goes meanwhile is passed over.
+// fs.WalkDir, it enters a directory whose name is not UTF-8. What goes meanwhile is passed over,
+// as is a directory for which visit returns fs.SkipDir.
 func Walk(root *os.Root, visit func(name string, info fs.FileInfo) error) error {
 	return walk(root, ".", visit)
 }
@@ -27,7 +29,9 @@ func walk(root *os.Root, name string, visit func(string, fs.FileInfo) error) err
 		if err == nil {
 			err = visit(inner, info)
 		}
-		if err == nil && info.IsDir() {
+		if errors.Is(err, fs.SkipDir) {
+			err = nil
+		} else if err == nil && info.IsDir() {
 			err = walk(root, inner, visit)
 		}
 	}
