@@ -5,10 +5,11 @@ import "lodestar/internal/dtn/contact"
 // Group is the replica group, which chooses the transmitter.
 type Group interface {
 	NoteHeard(neighbour uint64)
+	NoteIgnored(neighbour uint64, ignored bool)
 	NoteStored(err error)
 }
 
-// Inform tells a group from now on whom this replica hears, and when it cannot store a piece.
+// Inform tells a group from now on whom this replica hears, who does not hear it, and when it cannot store a piece.
 func (n *Node) Inform(group Group) {
 	n.receipts.refused = group.NoteStored
 	n.links.Start(informer{linkUser{n}, group})
@@ -17,6 +18,10 @@ func (n *Node) Inform(group Group) {
 type informer struct {
 	linkUser
 	group Group
+}
+
+func (i informer) Ignored(node contact.Node, ignored bool) {
+	i.group.NoteIgnored(uint64(node), ignored)
 }
 
 func (i informer) Receive(node contact.Node, data []byte) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/tcpcl"
 	"lodestar/internal/platform/wait"
 )
@@ -55,13 +56,31 @@ func (t *trunk) start(ctx context.Context) {
 
 // persist calls attempt again each time that it ends.
 func (t *trunk) persist(ctx context.Context, attempt func(context.Context) error) {
+	worked := time.Now()
 	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		began := time.Now()
-		t.report(ctx, attempt(ctx))
+		err := attempt(ctx)
+		t.report(ctx, err)
 		if time.Since(began) > lastRetry {
 			pause = firstRetry
 		}
+		if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "dial" {
+			worked = time.Now()
+		} else if time.Since(worked) > unreachableAfter {
+			t.post(ctx, t.tellIgnored)
+		}
 		wait.For(ctx, pause)
+	}
+}
+
+// unreachableAfter is how long a gateway cannot be dialled before another replica may do better with it.
+const unreachableAfter = time.Minute
+
+func (t *trunk) tellIgnored() {
+	if watcher, ok := t.user.(link.Watcher); ok {
+		for _, node := range t.Peers {
+			watcher.Ignored(node, true)
+		}
 	}
 }
 

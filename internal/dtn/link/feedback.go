@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
 )
 
@@ -11,6 +12,15 @@ const (
 	// answerSlack is added to the time that an acknowledgement should take.
 	answerSlack = 10 * time.Second
 )
+
+// ignoredAfter is how many answers in a row a peer that is heard must fail to give.
+const ignoredAfter = 3
+
+// Watcher is a User that is also told when a peer is heard but does not hear, and when
+// it hears again. The way there may be down, or only this computer's part of it.
+type Watcher interface {
+	Ignored(peer contact.Node, ignored bool)
+}
 
 // feedback is a sender's wait for acknowledgements in one window.
 type feedback struct {
@@ -121,6 +131,9 @@ func (s *sender) probeIfDue() {
 	}
 	if s.due != 0 && now >= s.due {
 		s.due, s.overdue = 0, true
+		if s.receiver.current != nil && s.receiver.heard > s.awaited.left {
+			s.setIgnored(s.ignored + 1)
+		}
 		s.protect()
 		s.reviewSoon()
 		s.probe(true)
@@ -131,6 +144,14 @@ func (s *sender) probeIfDue() {
 		if at != 0 {
 			s.probing.Within(at - now)
 		}
+	}
+}
+
+func (s *sender) setIgnored(count int) {
+	was := s.ignored >= ignoredAfter
+	s.ignored = count
+	if watcher, ok := s.user.(Watcher); ok && (was || count >= ignoredAfter) {
+		s.loop.Post(func() { watcher.Ignored(s.node, count > 0) })
 	}
 }
 
@@ -150,6 +171,10 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 		a = &ack{final: a.final, silent: a.silent} // the peer has heard nothing of this stream
 	}
 	s.everAcknowledged = s.everAcknowledged || a.heard > 0
+	if a.heard > s.mostHeard {
+		s.mostHeard = a.heard
+		s.setIgnored(0)
+	}
 	if a.reading != nil && s.sending() {
 		s.pacer.read(a.reading)
 	}

@@ -22,6 +22,8 @@ const (
 	hearingBefore, hearingAfter = 15 * time.Second, 3 * time.Second
 	// tellGap spaces that word, and deafMemory ends its effect. Both are fleet time.
 	tellGap, deafMemory = time.Minute, 12 * time.Hour
+	// ignoredMemory is the fleet time after which a replica that was not heard may try again.
+	ignoredMemory = 2 * time.Hour
 	// reachSettles is longer than replicas differ in noticing that a machine has come or gone.
 	reachSettles = 10 * time.Second
 	// handOverPatience is how long proposals are refused for a successor to catch up.
@@ -38,6 +40,9 @@ type fitness struct {
 	// Deaf counts neighbours, and Machines the agents in reach.
 	Deaf     int `cbor:"3,keyasint,omitempty"`
 	Machines int `cbor:"4,keyasint,omitempty"`
+	// Ignored counts the neighbours that did not hear it when it led. That may be the link's
+	// fault and not its own, so it only breaks ties, and gives each replica a turn.
+	Ignored int `cbor:"5,keyasint,omitempty"`
 }
 
 // cutOff reports whether a replica reaches under half as many machines as another does.
@@ -57,9 +62,9 @@ func (f fitness) handicap(most int) int {
 type ability struct {
 	failingUntil time.Duration
 	machines     int
-	// heard, told and deafUntil are by neighbour.
-	heard, told, deafUntil map[uint64]time.Duration
-	lastLed                time.Duration
+	// These are by neighbour.
+	heard, told, deafUntil, ignoredUntil map[uint64]time.Duration
+	lastLed                              time.Duration
 
 	// outdone is set, with outdoneSince, while this replica leads and another is fitter.
 	outdone      bool
@@ -72,7 +77,7 @@ type ability struct {
 func newAbility(g *Group) ability {
 	return ability{
 		heard: map[uint64]time.Duration{}, told: map[uint64]time.Duration{}, deafUntil: map[uint64]time.Duration{},
-		reconsider: loop.NewAlarm(g.loop, g.wake),
+		ignoredUntil: map[uint64]time.Duration{}, reconsider: loop.NewAlarm(g.loop, g.wake),
 	}
 }
 
@@ -109,6 +114,14 @@ func (g *Group) NoteHeard(neighbour uint64) {
 	}
 }
 
+// NoteIgnored says whether a neighbour fails to hear this replica.
+func (g *Group) NoteIgnored(neighbour uint64, ignored bool) {
+	if delete(g.ignoredUntil, neighbour); ignored {
+		g.ignoredUntil[neighbour] = g.loop.Elapsed() + ignoredMemory
+	}
+	g.wake()
+}
+
 // checkHearing acts on word that another replica has heard a neighbour.
 func (g *Group) checkHearing(neighbour uint64) {
 	from := g.loop.Elapsed() - g.wall(hearingBefore)
@@ -126,13 +139,15 @@ func (g *Group) checkHearing(neighbour uint64) {
 // forgetTroubles ends what is too old to count, and wakes for the next.
 func (g *Group) forgetTroubles() {
 	now := g.loop.Elapsed()
-	maps.DeleteFunc(g.deafUntil, func(_ uint64, until time.Duration) bool { return until <= now })
 	if g.failingUntil <= now {
 		g.failingUntil = 0
 	}
 	next := g.failingUntil
-	for _, until := range g.deafUntil {
-		next = min(cmp.Or(next, until), until)
+	for _, troubles := range []map[uint64]time.Duration{g.deafUntil, g.ignoredUntil} {
+		maps.DeleteFunc(troubles, func(_ uint64, until time.Duration) bool { return until <= now })
+		for _, until := range troubles {
+			next = min(cmp.Or(next, until), until)
+		}
 	}
 	if next != 0 {
 		g.reconsider.Within(next - now)
@@ -140,7 +155,7 @@ func (g *Group) forgetTroubles() {
 }
 
 func (g *Group) fitness() fitness {
-	return fitness{Known: true, Failing: g.failingUntil != 0, Deaf: len(g.deafUntil), Machines: g.machines}
+	return fitness{Known: true, Failing: g.failingUntil != 0, Deaf: len(g.deafUntil), Machines: g.machines, Ignored: len(g.ignoredUntil)}
 }
 
 func (g *Group) mostMachines() int {
@@ -160,7 +175,7 @@ func (g *Group) fitter() (best *peer) {
 		if !g.useful(p) || !p.heard.Fitness.Known {
 			continue
 		}
-		if f := p.heard.Fitness; cmp.Or(f.handicap(most)-bar.handicap(most), bar.Machines-f.Machines) < 0 {
+		if f := p.heard.Fitness; cmp.Or(f.handicap(most)-bar.handicap(most), bar.Machines-f.Machines, f.Ignored-bar.Ignored) < 0 {
 			best, bar = p, f
 		}
 	}
@@ -182,7 +197,7 @@ func (g *Group) giveWay() {
 		return
 	}
 	due, own := g.gaveWay+g.rest, g.fitness()
-	if !own.Failing && own.Deaf == 0 {
+	if !own.Failing && own.Deaf == 0 && own.Ignored == 0 {
 		due = max(due, g.outdoneSince+g.wall(reachSettles))
 	}
 	if now < due {
@@ -193,7 +208,7 @@ func (g *Group) giveWay() {
 		g.rest = 0
 	}
 	g.gaveWay, g.rest = now, min(max(2*g.rest, g.wall(firstRest)), g.wall(longestRest))
-	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "deafTo", own.Deaf, "machines", own.Machines)
+	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "deafTo", own.Deaf, "ignoredBy", own.Ignored, "machines", own.Machines)
 	node := g.node
 	node.TransferLeader(raftID(successor.index))
 	// With no ticks Raft never gives a transfer up, unless it is told to pass the lead to itself.

@@ -87,3 +87,20 @@ func TestALeaderThatReachesFewerMachinesGivesWay(t *testing.T) {
 		t.Errorf("the old leader's trouble is %q", got)
 	}
 }
+
+func TestEachReplicaGetsATurnWhileANeighbourHearsNoLeader(t *testing.T) {
+	s := runningSite(t, 1)
+	led := map[*member]bool{}
+	for range 3 {
+		led[s.leader()] = true
+		s.leader().NoteIgnored(7, true)
+		s.Run(time.Minute)
+	}
+	last := s.leader()
+	if s.expectLeader(last, "once all have tried"); len(led) != 3 {
+		t.Fatalf("%d replicas have led", len(led))
+	}
+	last.NoteIgnored(7, false)
+	s.Run(3 * time.Hour)
+	s.expectLeader(last, "once it is heard")
+}
