@@ -78,6 +78,8 @@ type slot struct {
 	// endedHook is one more than the ID of the hook that was told to stop, at endedHookAt.
 	endedHook   uint64
 	endedHookAt time.Duration
+	// judged is the last order.Order.Judge that was sent.
+	judged uint64
 }
 
 // agents is the controller as the agents' channel sees it.
@@ -190,7 +192,7 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}
-	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) {
+	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
 		c.reporter.changed(false)
 	}
 	if s.Slot = status; s.Detail != nil {
@@ -266,6 +268,9 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 	if o.Run != nil {
 		s.Version, s.Detail = o.Run.ID, o.Run
 	}
+	if r := a.record; s.awaitsJudging(r) {
+		o.Judge, s.judged, s.Failure = r.Generation, r.Generation, nil
+	}
 	if o.Settled != nil {
 		s.Settled = *o.Settled
 	}
@@ -283,6 +288,11 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 	}
 	s.Busy = s.Busy || o.SetAside
 	c.send(s.machine, order.ToAgent{Order: &o})
+}
+
+// awaitsJudging reports whether the slot has a rollout's version, and a record of it from before.
+func (s *slot) awaitsJudging(r *record) bool {
+	return r.Phase == rolling && s.Version != 0 && s.Version == idOf(r.Version) && s.judged < r.Generation
 }
 
 // acknowledged reports whether the agent has seen every order for the slot.

@@ -56,6 +56,11 @@ func (c *Controller) step(a *app) {
 			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}
 	}
+	for _, s := range slots {
+		if s.awaitsJudging(r) {
+			c.order(a, s, order.Order{})
+		}
+	}
 	c.answerRestarts(a, slots)
 	c.leaveOutside(a)
 	switch target := r.target(); {

@@ -131,7 +131,7 @@ func (c *Controller) unheard(a *app) string {
 	return truncate(fmt.Sprintf("machines %v are out of reach, and may still have %s", machines, left), longestNote)
 }
 
-// crashing gives the cause, and the last words, of an instance that keeps failing.
+// crashing gives the cause, and the last words, of an instance that keeps failing or has fallen sick.
 func crashing(slots []*slot) string {
 	for _, s := range slots {
 		if f := s.Failure; f != nil && s.Phase < order.Healthy {
@@ -140,6 +140,8 @@ func crashing(slots []*slot) string {
 				note += "; its last line: " + string(tail[bytes.LastIndexByte(tail, '\n')+1:])
 			}
 			return truncate(note, longestNote)
+		} else if s.Sick != "" && s.Phase == order.Unhealthy {
+			return truncate(fmt.Sprintf("machine %d: %s", s.machine, s.Sick), longestNote)
 		}
 	}
 	return ""

@@ -40,6 +40,10 @@ type stored struct {
 	OrderedBy uint64 `cbor:"13,keyasint,omitempty"`
 	// PurgedBy is the removal that Purge carries out.
 	PurgedBy uint64 `cbor:"30,keyasint,omitempty"`
+	// Judged is the last order.Order.Judge.
+	Judged uint64 `cbor:"50,keyasint,omitempty"`
+	// Proved is the last version that was proven here.
+	Proved digest.Short `cbor:"51,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -88,6 +92,8 @@ type instance struct {
 	phase    order.Phase
 	port     int
 	stopping bool
+	// inherited is set if it started before the generation that is being judged.
+	inherited bool
 }
 
 // changed schedules a step, and the telling of its result.
@@ -151,6 +157,9 @@ func (s *slot) status() order.Slot {
 	}
 	if s.current() {
 		status.Phase, status.Port = s.instance.phase, s.instance.port
+		if s.trial.proved && status.Phase == order.Unhealthy {
+			status.Sick = s.trial.problem
+		}
 	}
 	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
 		status.Stuck = s.launch.files.stuck
@@ -218,6 +227,10 @@ func (s *slot) obey(o order.Order) {
 			s.fetch.cancel()
 			s.fetch = nil
 		}
+	}
+	if o.Judge > s.Judged {
+		s.Judged, s.edited = o.Judge, true
+		s.judgeAfresh()
 	}
 	if o.Fetch != nil {
 		s.fetch.cancel()
@@ -370,7 +383,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
 		if s.follow(runtime, survivor.ID, version); s.current() {
-			s.granted = survivor.Env
+			s.granted, s.trial.proved = survivor.Env, version.ID == s.Proved || version.ID == s.Settled.Good
 		}
 	}
 }

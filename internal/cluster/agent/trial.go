@@ -95,11 +95,34 @@ func (s *slot) prove() {
 	}
 	s.trial.end()
 	s.trial = trial{proved: true, round: s.trial.round + 1}
-	s.instance.phase = order.Proven
+	s.instance.phase, s.instance.inherited = order.Proven, false
+	s.Proved, s.edited = s.Version.ID, s.edited || s.Proved != s.Version.ID
 	s.changed()
 }
 
+// judgeAfresh forgets what is held against the version, since a new generation's hook may
+// have mended the cause. An instance from before can prove the generation, and cannot fail it.
+func (s *slot) judgeAfresh() {
+	was := s.trial
+	stop(&was.deadline)
+	stop(&s.rest)
+	s.trial = trial{proof: was.proof, proved: was.proved, problem: was.problem, refusal: was.refusal, round: was.round + 1}
+	if !s.current() {
+		return
+	}
+	s.instance.inherited = true
+	if was.overdue && s.instance.phase == order.Unhealthy {
+		s.stopInstance()
+	} else {
+		s.judge()
+	}
+}
+
 func (s *slot) missDeadline() {
+	if s.current() && s.instance.inherited && s.instance.phase == order.Unhealthy {
+		s.stopInstance()
+		return
+	}
 	s.trial.overdue = true
 	if !s.current() {
 		return

@@ -146,6 +146,9 @@ type Order struct {
 	SetAside bool `cbor:"40,keyasint,omitempty"`
 	// StopHook ends a hook that is running. Its outcome is then unknown.
 	StopHook bool `cbor:"41,keyasint,omitempty"`
+	// Judge is the generation that rolls the slot's version out. What that version did here
+	// before is not held against it. An agent heeds each generation once.
+	Judge uint64 `cbor:"50,keyasint,omitempty"`
 }
 
 // Settled is the outcome of a generation, which tells a machine what to keep.
@@ -276,6 +279,8 @@ type Slot struct {
 	// Replica is one more than the number of the stateful replica that has written the
 	// app's data here, or 0 if none is known to have.
 	Replica int `cbor:"40,keyasint,omitempty"`
+	// Sick says how the instance fails its check, if the version has been proven here.
+	Sick string `cbor:"50,keyasint,omitempty"`
 }
 
 // Displaced reports whether a later generation's hook has run over a version

@@ -135,20 +135,28 @@ func (s *Tree) CreateLog(app string, hook bool) (*os.File, error) {
 	return applog.Create(s.LogPath(app, hook))
 }
 
-// Prepare implements agent.Runtime.
+// Prepare implements agent.Runtime. A check that is under way may have passed a
+// file that has changed since, so whoever asks meanwhile waits for the next.
 func (s *Tree) Prepare(app string, id digest.Sum, done func(error)) {
 	dir := s.ReleaseFor(app, id)
-	if s.preparing[dir] = append(s.preparing[dir], done); len(s.preparing[dir]) > 1 {
-		return
+	if s.preparing[dir] = append(s.preparing[dir], done); len(s.preparing[dir]) == 1 {
+		s.prepare(app, id, dir)
 	}
+}
+
+func (s *Tree) prepare(app string, id digest.Sum, dir string) {
+	answered := s.preparing[dir]
 	var err error
 	s.loop.Go(func() {
 		s.ballast.Restore()
 		err = s.install(app, id, dir)
 	}, func() {
-		waiting := s.preparing[dir]
-		delete(s.preparing, dir)
-		for _, done := range waiting {
+		if s.preparing[dir] = s.preparing[dir][len(answered):]; len(s.preparing[dir]) > 0 {
+			s.prepare(app, id, dir)
+		} else {
+			delete(s.preparing, dir)
+		}
+		for _, done := range answered {
 			done(err)
 		}
 	})
