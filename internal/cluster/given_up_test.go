@@ -21,8 +21,9 @@ func (s *site) overrideAt(controller int) error {
 
 // leftBehind has run generation 2, of which machine 0 knows nothing. That is no longer a
 // keeper, and is now the only machine that is up.
-func leftBehind(t *testing.T) (s *site, old world.Snapshot) {
-	s = installed(t, 5)
+func leftBehind(t *testing.T, seed uint64) (s *site, old world.Snapshot) {
+	s = newSite(t, seed, 5)
+	s.install(intent(1, "a"))
 	old = s.controllers[0].Disk().Snapshot()
 	s.machines[0].powerOff()
 	s.Run(time.Hour)
@@ -33,9 +34,9 @@ func leftBehind(t *testing.T) (s *site, old world.Snapshot) {
 }
 
 func TestOverrideGoesToTheControllersThatKnowMore(t *testing.T) {
-	for _, emptied := range []bool{true, false} {
-		s, old := leftBehind(t)
-		if s.controllers[0].Disk().Restore(old); emptied {
+	for seed := range uint64(12) {
+		s, old := leftBehind(t, seed)
+		if s.controllers[0].Disk().Restore(old); seed%2 == 0 {
 			s.controllers[0].wipe()
 		}
 		s.controllers[0].SetSplit(true)
@@ -51,7 +52,7 @@ func TestOverrideGoesToTheControllersThatKnowMore(t *testing.T) {
 }
 
 func TestMachineThatWasDroppedIsNoMemoryForAnOverride(t *testing.T) {
-	s, _ := leftBehind(t)
+	s, _ := leftBehind(t, 1)
 	s.controllers[0].Start() // the machine hears that it was dropped
 	s.Run(time.Minute)
 	for _, c := range s.controllers {

@@ -17,7 +17,7 @@ func (c *Controller) Override(reason string, done func(error)) {
 		done(err)
 		return
 	}
-	c.keeper.Survey(known.Value{}, func() {
+	c.keeper.Canvass(func() {
 		c.loop.Post(func() {
 			if err := c.refuseOverride(); err != nil {
 				done(err)

@@ -31,6 +31,8 @@ type waiter struct {
 	done func()
 	// declaration replaces the goal, if set.
 	declaration *Declaration
+	// everyone also asks the nodes that are no keepers.
+	everyone bool
 }
 
 // asker runs one asking at a time, for all the waiters that came before it began.
@@ -81,6 +83,9 @@ func (k *Keeper) Record(news known.Value, done func()) {
 func (k *Keeper) Survey(news known.Value, done func()) {
 	k.wait(&waiter{goal: nothing, news: news, done: done})
 }
+
+// Canvass calls done once every node in reach has answered, whether or not it is a keeper.
+func (k *Keeper) Canvass(done func()) { k.wait(&waiter{goal: nothing, everyone: true, done: done}) }
 
 // Review looks again at whether the log must be trusted.
 func (k *Keeper) Review() { k.wake() }
@@ -143,7 +148,8 @@ func (k *Keeper) begin() {
 		k.merge(w.news, nil)
 	}
 	k.waiting, k.queued = append(k.waiting, k.queued...), nil
-	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) })}
+	everyone := slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.everyone })
+	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && (!everyone || !p.speaks) })}
 	k.pass(k.asking.asked)
 }
 
