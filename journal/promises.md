@@ -1,0 +1,130 @@
+# The promises, and what checks each
+
+One row for each thing that the brief or the manual says will hold. [The fault run](../test/faults/README.md) reads these tables: a row that begins with "Rule" names its rules in `rules.py`, and any other row is printed as `not exercised`. [fault-runs.md](fault-runs.md) has the results. Figures of speed are left out. Where the manual is weaker than the brief, the brief counts.
+
+## From the brief
+
+| | Promise | Checked by |
+|---|---|---|
+| P1 | What got a generation number stays, with its release, whatever crashes | Rules `saved-is-kept`, `releases-are-kept`. The soak, on the real clock |
+| P2 | The number is given only after two ground replicas have synced | `lab sim --draw`, whose crashes drop unsynced writes. A killed process does not |
+| P3 | An app's generations take effect in rising order on each cluster | Rules `order-on-machine`, `order-in-cluster` |
+| P4 | No generation has its effect twice | Rule `hook-once` |
+| P5 | What starts has exactly the files that were submitted | Rules `files-whole`, `right-release` |
+| P6 | After a failure, the last good release runs | Rule `last-good-stays` |
+| P7 | Each row of status has a generation, and the time of its observation | Rule `status-time` |
+| P8 | That generation never falls | Rules `status-forward`, `watch-forward` |
+| P9 | All that is saved arrives in the end, and has an outcome | Rules `converges`, `has-outcome`, `purge-is-done` |
+| P10 | A quota refuses at submission, and bounds the disk | Rules `quota-refuses`, `quota-bytes` |
+| P11 | Neither a command nor a rollout needs a round trip | Rule `no-round-trip` |
+| P12 | A cluster recovers, and applies what it has, with no ground | Rule `heals-alone` |
+| P13 | A relay keeps what it took until the next hop has it | Rule `relay-keeps-custody` |
+| P14 | An urgent rollback passes a full relay, which keeps to its storage | Rules `urgent-passes`, `relay-bytes` |
+| P15 | Lost acknowledgements on a far link set off no flood of repeats | Rule `no-storm` |
+| P16 | Reports of 8,000 machines leave room on a 256 kbit/s link | `lab sim status-flood` |
+
+## Safety and durability
+
+| | Promise | Checked by |
+|---|---|---|
+| P17 | One request id has one answer | Rule `one-answer` |
+| P18 | Numbers rise, and none is given twice, even after a restore | Rule `one-number` |
+| P19 | Only what was saved runs or is shown; refusals and dry runs leave nothing | Rule `nothing-invented` |
+| P20 | All of a submission's targets get it, or none | Rule `all-targets` |
+| P21 | `--if-generation` saves only on top of that generation | Rule `if-generation` |
+| P22 | A sound deploy that fits is saved, and so is any removal | Rule `sound-is-saved` |
+| P23 | Only an operator's waiver passes a required generation | Rule `required-runs` |
+| P24 | The hook comes before the release's instances | Rule `hook-first` |
+| P25 | Only a purge whose time has come deletes an app's data | Rule `data-is-kept` |
+| P26 | `--at` holds a generation until its time | Rule `staged-waits` |
+| P27 | A wave waits for the success of those before it | Rule `wave-waits` |
+| P28 | The crew's hold keeps generations from beginning | Rule `hold-holds` |
+| P29 | A rollback does not return to a known failure | Rule `rollback-passes-failed` |
+| P30 | A one-off request is carried out once, and no later one displaces it | By hand: a restart and two deploys, queued out of contact |
+| P31 | No more than `maxUnavailable` replicas are replaced together | The simulator's finding `available`. Case `agent-restart-keeps-max-unavailable` |
+| P32 | A stateful replica moves only when its machine is retired | Rule `stateful-stays` |
+| P33 | Cut or altered media and backups are refused | Rule `altered-is-refused` |
+| P34 | One faulty replica does not silence the ground | Rule `ground-answers` |
+| P35 | No command hangs | Rule `no-hang` |
+| P36 | No node crashes, whatever is on its disk | Rule `no-exit` |
+| P37 | A bad request gets a refusal, and costs others nothing | Rule `odd-input` |
+| P38 | Wrong clocks affect only reported times and `--at` | Every rule, in the profile `clocks`. Case `relay-and-cluster-boot-in-1970` |
+| P39 | Windows that are missed or late only delay | The profile `paths`. Case `window-that-always-opens-late` |
+| P40 | An app's child processes end with it | Case `workers-end-with-a-leader-that-died-unwatched` |
+| P41 | A failed container or Kubernetes rollout is undone, and takes nothing else with it | The cases for those two runtimes |
+
+## True views
+
+| | Promise | Checked by |
+|---|---|---|
+| P42 | Any replica's answer includes all that was saved before the question | Rule `read-is-current` |
+| P43 | Status names the release that really ran | Rule `status-release` |
+| P44 | It never counts more healthy instances than there were | Rule `status-health` |
+| P45 | In the end, what runs is what is shown, one replica to a machine | Rule `end-matches` |
+| P46 | History's outcomes are true | Rule `history-true` |
+| P47 | A dead app is not called running | Case `dead-app-is-not-running` |
+| P48 | Status marks a late report, and gives the cause of a failure or a wait | Case `crash-loop-shows-its-cause`. By hand: miss a window |
+| P49 | The console agrees with the API, and shows when it is out of date | The browser tests |
+
+## Security
+
+| | Promise | Checked by |
+|---|---|---|
+| P50 | Revoking a token is for good | Rule `revoked-stays-dead` |
+| P51 | A token's role bounds what it does and sees | Rule `roles-hold` |
+| P52 | Every change is in the audit log | Rule `change-is-audited` |
+| P53 | So is every refusal of a known operator | Rule `refusal-is-audited` |
+| P54 | A secret's value is in no relay, backup, node's log or answer | Rule `secret-is-hidden` |
+| P55 | Each instance has the secrets of its own generation | Rule `secret-arrives` |
+| P56 | A relay cannot read an app's settings | Rule `relay-is-blind` |
+| P57 | What a relay forges, alters, misdirects or replays has no effect | The lying relay of `lab sim --draw` |
+| P58 | An app can read neither its node's keys nor another app's files | Case `keys-that-all-can-read-are-not-left-so` |
+| P59 | A key that was replaced is never trusted again | Case `restore-keeps-replaced-keys-out` |
+| P60 | One site's keys and data are refused at another | Case `data-of-another-site-is-refused` |
+| P61 | What can take over a machine needs `--privileged`, and sign-on gives a group's roles | By hand, with a plain token. The sign-on tests |
+
+## Compatibility and limits
+
+| | Promise | Checked by |
+|---|---|---|
+| P62 | A site shown as upgraded runs that program, on a wiped node too | Rule `program-matches` |
+| P63 | No node goes back to an older upgrade | Rule `program-forward` |
+| P64 | A node leaves a program that does not work, by itself | Case `wiped-relay-loses-last-good-program` |
+| P65 | 7496711's data opens, and its nodes work beside this version's | The tests that need `LODESTAR_RELEASED` |
+| P66 | A format that is too new is refused by name | Each format's test |
+| P67 | Any BPv7 node will do as a gateway | Case `relay-that-rewrites-the-crc` |
+| P68 | Packing does not change a release, and a patch rebuilds it exactly | Case `padded-gzip`. By hand: `patch make` and `patch apply` |
+| P69 | ION's and HDTN's plans are read, and mistakes have a line | Case `ionstart-sections` |
+| P70 | What passes a stated limit, or has an unsafe path, is refused with nothing saved | By hand: one input past each limit |
+
+## Added since 7496711
+
+From the manual, the changelog, and the rules behind the bugs that were found in that release.
+
+| | Promise | Checked by |
+|---|---|---|
+| P71 | A stateful replica runs once, on its own latest data or on none | Rules `replica-once`, `own-data` |
+| P72 | A cancel removes only a first install, and a removal that is taken back in time removes nothing | Rule `regret-removes-nothing` |
+| P73 | A leader that is up but cannot work holds nothing up | Rule `impaired-gives-way` |
+| P74 | A job runs at most once for each generation and cluster | Rule `job-once` |
+| P75 | Scheduled runs never overlap, and one makes up for those that were missed | The simulator's check `jobs` |
+| P76 | A failed read is not damage. A store is set aside only on proof, and is kept | Every rule, in the profile `errors` |
+| P77 | A purge happens exactly once, and one that fails is shown as failed | Cases `purge-takes-effect-twice` and `purge-leaves-data-after-agent-damage` |
+| P78 | A cluster bears the loss of two keepers' disks, or of any number that come back empty, and keeps holds and retirements | The profile `amnesia`. `lab sim --draw` from 2,000,001 |
+| P79 | A standby replaces a dead controller after five minutes, with no ground | `lab sim --draw` from 2,000,001 |
+| P80 | A second computer with a node's keys is kept out, and named | Cases `cloned-machine-is-noticed` and `cloned-replica-crashes-nothing` |
+| P81 | `apply` leaves an unchanged app alone, and saves nothing if any file is wrong | By hand |
+| P82 | `--prune` removes only what its directory applied, and keeps the data | By hand |
+| P83 | `fetch` gives one machine's file as it was at one moment, and none from outside the app's data | The simulator's check `fetches`. By hand |
+| P84 | Each alert is posted, signed, as it begins and ends, in order and at least once | By hand, with the leader killed |
+| P85 | A restart is answered only once its instances are healthy, or with the reason | By hand |
+| P86 | A site on level 1 can go back to 7496711, and is refused by name what it cannot read | The tests that need `LODESTAR_RELEASED` |
+| P87 | After a restore, tokens are suspended, and a ground at new addresses sends nothing | Cases `restore-keeps-revocations` and `restore-drill-spares-the-fleet` |
+| P88 | `fleet apply` retires a site only when told to, and never reuses its number | The profile `growth`. Case `retired-node-number-is-not-reused` |
+| P89 | What the ground keeps for a silent cluster or a purged app is bounded, and a nearly full ground takes urgent deploys | The cases on backlogs |
+| P90 | Releases cross an MTU of 1,280 bytes, and a metered link keeps to its plan | The profiles `paths` and `far` |
+| P91 | A wave opens without the ground only on the earlier waves' success | `lab sim --draw` from 10,000,001 |
+| P92 | A program gets its stop signal and grace period, a memory limit counts all its processes, and logs are bounded | The cases on processes and hosts |
+| P93 | Restarting an agent disturbs no app, and loses no hook's outcome | Case `own-upgrade-spares-a-running-hook`. By hand |
+| P94 | The saved token goes only to the saved ground, and no text of an app's drives a terminal | Case `json-output-drives-no-terminal`. By hand |
+| P95 | A purge spares host volumes, and other owners' Kubernetes objects | Cases `purge-stops-at-a-mount` and `purge-spares-other-apps-custom-objects` |
