@@ -111,7 +111,7 @@ From the manual, the changelog, and the rules behind the bugs that were found in
 | P76 | A failed read is not damage. A store is set aside only on proof, and is kept | Every rule, in the profile `errors` |
 | P77 | A purge happens exactly once, and one that fails is shown as failed | Cases `purge-takes-effect-twice` and `purge-leaves-data-after-agent-damage` |
 | P78 | A cluster bears the loss of two keepers' disks, or of any number that come back empty, and keeps holds and retirements | The profile `amnesia`. `lab sim --draw` from 2,000,001 |
-| P79 | A standby replaces a dead controller after five minutes, with no ground | `lab sim --draw` from 2,000,001 |
+| P79 | A standby replaces a dead controller after five minutes, with no ground | Every rule, in the profile `standbys`. `lab sim --draw` from 2,000,001 |
 | P80 | A second computer with a node's keys is kept out, and named | Cases `cloned-machine-is-noticed` and `cloned-replica-crashes-nothing` |
 | P81 | `apply` leaves an unchanged app alone, and saves nothing if any file is wrong | By hand |
 | P82 | `--prune` removes only what its directory applied, and keeps the data | By hand |
