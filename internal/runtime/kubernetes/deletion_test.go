@@ -18,6 +18,7 @@ func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
 		"old-pods": oldPodsKeepWhatTheyUse, "partition": aPartitionKeepsWhatItsPodsWouldUse, "borrowed": aRemovalLeavesWhatOthersUse,
 		"mid-run": workInMidRunOutlivesItsMachine, "stranded": workThatHasNotBegunMovesWithTheApp, "retired": aRetiredVersionHidesNothing,
 		"claims": aPurgeDeletesTheClaimsThatASetMade, "successor": aPurgeSparesClaimsThatAnotherSetUses, "overtaken": pruningStopsWhenOvertaken,
+		"bound": aPurgeSparesTheVolumeOfAClaimThatStays,
 	})
 }
 
@@ -263,6 +264,25 @@ func aPurgeSparesClaimsThatAnotherSetUses(m *machine) {
 	renamed.withdraw(2, false)
 	m.withdraw(4, true)
 	m.are(false, "persistentvolumeclaims/data-web-0")
+}
+
+func aPurgeSparesTheVolumeOfAClaimThatStays(m *machine) {
+	const volumes = "/api/v1/persistentvolumes/bound-"
+	var release []string
+	for name, more := range map[string]string{"kept": ", annotations: {helm.sh/resource-policy: keep}", "own": ""} {
+		release = append(release, object("v1", "PersistentVolumeClaim", name+more, claimSpec("1Gi")),
+			object("v1", "PersistentVolume", "bound-"+name, "spec: {accessModes: [ReadWriteOnce], capacity: {storage: 1Gi}, hostPath: {path: /"+name+"}}"))
+	}
+	m.settle(1, release...)
+	for _, name := range []string{"kept", "own"} {
+		claim := kube.Object{"namespace": m.app, "name": name, "uid": m.uid("persistentvolumeclaims/" + name)}
+		m.k.Send(http.MethodPatch, volumes+name, kube.Object{"spec": kube.Object{"claimRef": claim}})
+	}
+	m.withdraw(2, true)
+	for name, want := range map[string]string{"kept": "true", "own": "false"} {
+		live := m.k.Get(volumes + name)
+		m.equal("whether the volume of "+name+" is there", live != nil && !live.Deleting(), want)
+	}
 }
 
 func pruningStopsWhenOvertaken(m *machine) {

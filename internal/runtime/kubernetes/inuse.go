@@ -8,9 +8,24 @@ import (
 	"lodestar/internal/runtime/kube"
 )
 
-// usable reports whether an object is of a kind that a pod cannot start without.
-func usable(ref kube.Ref) bool {
-	return slices.Contains([]string{"Secret", "ConfigMap", "ServiceAccount", kube.Claim}, ref.Type())
+// layer says who can have an object in use. Each is pruned before the one below it.
+type layer int
+
+const (
+	topmost layer = iota
+	belowPods
+	belowClaims
+	layers
+)
+
+func layerOf(ref kube.Ref) layer {
+	switch ref.Type() {
+	case "Secret", "ConfigMap", "ServiceAccount", kube.Claim:
+		return belowPods
+	case "PersistentVolume":
+		return belowClaims
+	}
+	return topmost
 }
 
 // referenceKinds says what the fields of a pod's spec name, at whatever depth.
@@ -50,24 +65,34 @@ type users struct {
 	listed map[string][]kube.Object
 }
 
-// of returns a pod that needs an object, or a workload that may yet make one, or nil.
-func (u *users) of(ctx context.Context, ref kube.Ref) (kube.Object, error) {
+// of finds one that needs an object.
+func (u *users) of(ctx context.Context, live kube.Object) (user kube.Ref, found bool, err error) {
+	switch claim := live.Map("spec", "claimRef"); {
+	case layerOf(live.Ref()) == belowPods:
+		return u.workloadOf(ctx, live.Ref())
+	case layerOf(live.Ref()) == belowClaims && claim != nil:
+		user = kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: claim.Text("namespace"), Name: claim.Text("name")}
+		found, err = u.stays(ctx, user, claim.Text("uid"), mostOwners)
+	}
+	return user, found, err
+}
+
+// workloadOf finds a pod that needs an object, or a workload that may yet make one.
+func (u *users) workloadOf(ctx context.Context, ref kube.Ref) (user kube.Ref, found bool, err error) {
 	workloads, err := u.list(ctx, ref.Namespace)
 	if err != nil {
-		return nil, err
+		return user, false, err
 	}
 	for _, workload := range workloads {
 		needs, err := u.needs(ctx, workload, ref)
 		if needs && err == nil {
 			needs, err = u.stays(ctx, workload.Ref(), workload.Text("metadata", "uid"), mostOwners)
 		}
-		if err != nil {
-			return nil, err
-		} else if needs {
-			return workload, nil
+		if needs || err != nil {
+			return workload.Ref(), needs, err
 		}
 	}
-	return nil, nil
+	return user, false, nil
 }
 
 func (u *users) list(ctx context.Context, namespace string) ([]kube.Object, error) {

@@ -54,14 +54,14 @@ func isData(live kube.Object) bool {
 }
 
 // prune deletes those of the inventory's objects that are due and are not the
-// instance's, the last applied first. What pods use goes after the workloads.
+// instance's, the last applied first. What others use goes after them.
 // What it has done is saved, even if it fails.
 func (in *instance) prune(ctx context.Context, v *inventory, due func(live kube.Object) bool) (err error) {
 	in.inUse = false
 	changed, users := false, &users{in.client, map[string][]kube.Object{}}
-	for _, isUsable := range []bool{false, true} {
+	for turn := range layers {
 		for _, ref := range slices.Backward(slices.Clone(v.Objects)) {
-			if err != nil || usable(ref) != isUsable || lists(in.owned, ref) {
+			if err != nil || layerOf(ref) != turn || lists(in.owned, ref) {
 				continue
 			}
 			var over bool
@@ -102,15 +102,13 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 		in.say("left %v, which is marked to be kept", ref)
 		return true, nil
 	}
-	if usable(ref) {
-		if user, err := users.of(ctx, ref); err != nil {
-			return false, err
-		} else if user != nil {
-			if in.inUse = true; in.settled.IsZero() {
-				in.say("left %v, which %v still uses", ref, user.Ref())
-			}
-			return false, nil
+	if user, found, err := users.of(ctx, live); err != nil {
+		return false, err
+	} else if found {
+		if in.inUse = true; in.settled.IsZero() {
+			in.say("left %v, which %v still uses", ref, user)
 		}
+		return false, nil
 	}
 	if err := in.listClaims(ctx, v, live); err != nil {
 		return false, err
