@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/platform/loop/realloop"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
+	agentprocess "lodestar/internal/runtime/process"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -90,10 +91,10 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 }
 
 // stopsAnyProgram is true where another process has the node's data, address or
-// identity, or the computer has no such address yet.
+// identity, or the computer has no such address yet, has run out of something, or has a failing disk.
 func stopsAnyProgram(err error) bool {
-	causes := []error{syscall.EWOULDBLOCK, syscall.EADDRINUSE, syscall.EADDRNOTAVAIL, errCopy}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+	causes := []error{syscall.EADDRINUSE, syscall.EADDRNOTAVAIL, errCopy}
+	return agentprocess.Exhausted(err) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func (p *process) run(ctx context.Context) (err error) {

@@ -5,7 +5,7 @@
 **Cause.** A trial was the last word on a program, and it showed only one start and one direction of a link.
 
 **Fix.**
-- Each start is counted on disk before the handover, until the node has run for a minute or is stopped on purpose. After ten, the node changes to its spare program: the installed one, or the candidate that has just failed. If that does no better they take turns, since the fault may be neither's. A taken port, lock or identity is not counted.
+- Each start is counted on disk before the handover, until the node has run for a minute or is stopped on purpose. After ten, the node changes to its spare program: the installed one, or the candidate that has just failed. If that does no better they take turns, since the fault may be neither's. A taken port, lock or identity is not counted, nor is a full or failing disk.
 - A relay's candidate must start a second time under its guard, which catches a hang too.
 - A relay's trial waits for a link's acknowledgement. In a group only the leader transmits, so the last replica's trial waits until any of the three has had one. A gateway or a one-way link gives none, and there hearing is enough.
 

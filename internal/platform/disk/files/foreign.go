@@ -18,9 +18,12 @@ import (
 // ErrMounted is why a mount point cannot be deleted.
 var ErrMounted = errors.New("a file system is mounted there; unmount it")
 
+const longestPath = 1 << 10
+
 // held is an open file of any kind.
 type held struct {
-	fd   int
+	fd int
+	// path is for errors. It is cut short, or a deep tree would take memory by the square of its depth.
 	path string
 	unix.Statx_t
 }
@@ -28,6 +31,9 @@ type held struct {
 // with holds a name in a directory while it is used. One that has gone is passed over.
 func (dir held) with(name string, use func(held) error) error {
 	file := held{path: filepath.Join(dir.path, name)}
+	if len(file.path) > longestPath {
+		file.path = file.path[:longestPath] + "…"
+	}
 	var err error
 	if file.fd, err = unix.Openat(dir.fd, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err != nil {
 		return file.failure(err)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -86,5 +88,25 @@ func TestGiveReachesNothingOutsideItsDirectory(t *testing.T) {
 		if got := stat(t, name).Uid; got != want {
 			t.Errorf("%s is user %d's", name, got)
 		}
+	}
+}
+
+func TestADeepTreeTakesLittleMemory(t *testing.T) {
+	inTree(t, "app/file")
+	const depth = 900
+	name := strings.Repeat("d", 255)
+	dir, err := unix.Open("app", unix.O_PATH|unix.O_CLOEXEC, 0)
+	for range depth {
+		parent := dir
+		ok(t, err, unix.Mkdirat(parent, name, 0o700))
+		dir, err = unix.Openat(parent, name, unix.O_PATH|unix.O_CLOEXEC, 0)
+		unix.Close(parent)
+	}
+	unix.Close(dir)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	ok(t, Remove("app"))
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > depth*32<<10 {
+		t.Errorf("it took %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
