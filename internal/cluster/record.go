@@ -125,6 +125,9 @@ type record struct {
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
 
+	// Origins has the deploy that each rollback among Generation, Proven and PriorProven returned to.
+	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
+
 	Wave waveTicket `cbor:"85,keyasint,omitzero"`
 
 	// Outside is the last generation that began while the app may have run in Kubernetes.
@@ -269,6 +272,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 	r.skip(now, func(w message.Intent) bool { return w.Generation < intent.Generation })
 	r.Waiting = r.Waiting[1:]
 	r.noteWave(intent, now)
+	r.noteOrigin(intent)
 	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -13,11 +15,28 @@ import (
 // needsMet reports whether every app that an intent needs has run at its generation.
 func (c *Controller) needsMet(intent message.Intent) bool {
 	for name, generation := range intent.Spec.Needs {
-		if other := c.apps[name]; name != intent.App && (other == nil || other.record.Proven < max(1, generation)) {
+		if other := c.apps[name]; name != intent.App && (other == nil || !other.record.meets(generation)) {
 			return false
 		}
 	}
 	return true
+}
+
+func (r *record) meets(need uint64) bool {
+	return r.Proven > 0 && message.Meets(r.Proven, r.originOf(r.Proven), need)
+}
+
+// originOf is the deploy that a generation runs, or else the generation itself.
+func (r *record) originOf(generation uint64) uint64 { return cmp.Or(r.Origins[generation], generation) }
+
+// noteOrigin is for an intent that begins.
+func (r *record) noteOrigin(intent message.Intent) {
+	if intent.LastGood {
+		intent.Origin = r.originOf(r.Proven)
+	}
+	origins := map[uint64]uint64{intent.Generation: intent.Origin, r.Proven: r.Origins[r.Proven], r.PriorProven: r.Origins[r.PriorProven]}
+	maps.DeleteFunc(origins, func(_, origin uint64) bool { return origin == 0 })
+	r.Origins = origins
 }
 
 // touchUsers makes the apps that need or discover an app take a step.

@@ -26,3 +26,9 @@ func TestAppsMayNotWaitForEachOther(t *testing.T) {
 	saved(t, d.Submit(needing("db", map[string]uint64{"web": 1, "db": 2})), 2)
 	saved(t, d.Submit(needing("db", map[string]uint64{"web": 2})), 3)
 }
+
+func TestARollbackNamesTheDeployThatItReturnsTo(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2, fails, rollback")
+	equal(t, "origin", newest(d, "a").Origin, 1)
+}
