@@ -3,6 +3,7 @@ package server
 import (
 	"io"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -14,7 +15,9 @@ const stallLimit = 2 * time.Minute
 func dropStalled(next http.Handler, limit time.Duration) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength != 0 {
-			watched := &watchedBody{ReadCloser: r.Body, response: http.NewResponseController(w), limit: limit}
+			watched := &watchedBody{ReadCloser: r.Body, limit: limit}
+			watched.attach(http.NewResponseController(w))
+			defer watched.attach(nil)
 			// The server drains a body that the handler did not read.
 			watched.allow(time.Now().Add(limit))
 			r = r.WithContext(r.Context())
@@ -26,8 +29,19 @@ func dropStalled(next http.Handler, limit time.Duration) http.Handler {
 
 type watchedBody struct {
 	io.ReadCloser
-	response *http.ResponseController
-	limit    time.Duration
+	limit time.Duration
+	mu    struct {
+		sync.Mutex
+		// response is nil once the handler has returned. Work that it left behind may
+		// still read the body, and by then the response is gone, or another request's.
+		response *http.ResponseController
+	}
+}
+
+func (b *watchedBody) attach(response *http.ResponseController) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.mu.response = response
 }
 
 func (b *watchedBody) Read(data []byte) (int, error) {
@@ -41,5 +55,9 @@ func (b *watchedBody) Read(data []byte) (int, error) {
 }
 
 func (b *watchedBody) allow(until time.Time) {
-	_ = b.response.SetReadDeadline(until) // it fails only if the connection has gone
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.mu.response != nil {
+		_ = b.mu.response.SetReadDeadline(until) // it fails only if the connection has gone
+	}
 }

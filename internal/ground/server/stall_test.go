@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 )
@@ -38,5 +39,27 @@ func TestAStalledBodyIsDroppedAndASlowAnswerIsNot(t *testing.T) {
 			_ = sender.Close()
 		}
 		server.Close()
+	}
+}
+
+// deadlines counts those that are set on a response.
+type deadlines struct {
+	http.ResponseWriter
+	set int
+}
+
+func (d *deadlines) SetReadDeadline(time.Time) error {
+	d.set++
+	return nil
+}
+
+func TestWorkThatIsLeftBehindWithABodyLeavesTheResponseAlone(t *testing.T) {
+	var body io.Reader
+	response := &deadlines{ResponseWriter: httptest.NewRecorder()}
+	leave := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { body = r.Body })
+	dropStalled(leave, time.Minute).ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader("late")))
+	before := response.set
+	if _, _ = io.ReadAll(body); before == 0 || response.set != before {
+		t.Errorf("%d deadlines were set while the handler ran, and %d afterwards", before, response.set-before)
 	}
 }

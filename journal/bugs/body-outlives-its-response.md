@@ -1,0 +1,9 @@
+# An upload that was left behind used its request's response
+
+**Showed as** a data race that stopped a ground replica in `TestABrokenUploadGoesOnWhereItWas`.
+
+**Cause.** Since uploads are let go from a disk that hangs, their work runs beside the handler, which also returns when the client goes away. Each read of a body sets a deadline through the response. By then that was finished, or pooled and another request's.
+
+**Fix.** The body lets go of the response as the handler returns, under a lock.
+
+**Test.** `TestWorkThatIsLeftBehindWithABodyLeavesTheResponseAlone`.
