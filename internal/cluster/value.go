@@ -81,8 +81,15 @@ func declared(floor message.Floor) known.App {
 }
 
 // learn makes the record say what a recorded value does, and reports whether that changed it.
-func (r *record) learn(value known.App) bool {
+func (r *record) learn(value known.App, now int64) bool {
 	before, begun, verdict, settled := *r, value.Begun, value.Verdict, value.Settled
+	// A leader that began a generation may have died before the log took what that passed over.
+	passed := func(generation uint64) bool {
+		return max(settled.Generation, value.Floor.Generation) < generation && generation < begun.Generation
+	}
+	if r.skip(now, func(w message.Intent) bool { return passed(w.Generation) }); passed(r.Generation) {
+		r.conclude(message.Outcome{Generation: r.Generation, State: message.Superseded, Time: now})
+	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
@@ -164,7 +171,7 @@ func (c *Controller) agree(a *app) bool {
 		c.recordValue(a, ahead, func() {})
 		return true
 	}
-	if next := r.clone(); next.learn(a.known) && (r.Revision > 0 || !a.known.Equal(known.App{})) {
+	if next := r.clone(); next.learn(a.known, c.now()) && (r.Revision > 0 || !a.known.Equal(known.App{})) {
 		c.commit(a, next, nil)
 		return true
 	}
