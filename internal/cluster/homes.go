@@ -127,7 +127,9 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 			if barred, used = append(barred, s.machine), append(used, s.machine); owner == replica && (own == nil || s.DataSince > own.DataSince) {
 				own = s
 			}
-		case s.vacant(), !known && len(a.record.Homes) == 0: // an app that becomes stateful keeps what it has
+		case s.vacant():
+		// An app that becomes stateful keeps what it has.
+		case !known && (len(a.record.Homes) == 0 || s.Detail != nil && !s.Detail.Spec.Stateful && s.Version == idOf(a.record.Good)):
 		default:
 			if used = append(used, s.machine); c.machines[s.machine].level == level.First { // it cannot set data aside
 				barred = append(barred, s.machine)

@@ -208,3 +208,13 @@ func TestHomeThatWasAwayStartsNothingThatItsLabelsForbid(t *testing.T) {
 	equal(t, "replicas", s.replicas(), "1=1 ")
 	contains(t, s.status().Note, "machine 0, which lacks the labels")
 }
+
+func TestBecomingStatefulAgainTakesNothingFromTheGoodRelease(t *testing.T) {
+	s := vacated(t)
+	s.install(intent(2, "b"))
+	s.fewest = 3
+	s.deploy(stateful(3, 3, "APP=crash"))
+	s.expect(3, message.Failed)
+	s.expectRunning("b b b")
+	equal(t, "fewest healthy, and set aside", fmt.Sprint(s.fewest, s.machines[0].aside), "2 []")
+}

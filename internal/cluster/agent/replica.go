@@ -12,9 +12,12 @@ import (
 // replicaTag is where that number is among the tags. No app can have such a name.
 func replicaTag(app string) string { return app + "@replica" }
 
-// claimData comes before a start that may write the app's data.
+// claimData comes before a start that may write the app's data. What a version that is not
+// stateful has written is no replica's.
 func (s *slot) claimData(version *order.Version, env map[string]string) {
-	if number, err := strconv.Atoi(env[order.ReplicaVariable]); err == nil && version.Spec.Stateful {
+	if number, err := strconv.Atoi(env[order.ReplicaVariable]); !version.Spec.Stateful {
+		s.tagReplica(0)
+	} else if err == nil {
 		s.tagReplica(number + 1)
 	}
 }
