@@ -9,3 +9,5 @@
 **Cost.** `fsync` on a file in the container's own root does nothing. That layer is deleted with the instance. Nothing kept rested on the sync: the data directory and volumes are bind mounts, a seeded volume is synced by itself, and an unpacked image is checked against its seal before each start.
 
 **Test.** `TestAContainersExitNeedNotSyncTheDisk`.
+
+**The same at a start.** Seeding a stateful container's volume synced the whole file system, and with 3 GB of other programs' writes waiting, the tests of volumes gave up after a minute in eight runs of eight. The seed's own files and directories are now synced one by one, which is slower for a seed of very many files on an idle disk.

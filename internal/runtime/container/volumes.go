@@ -89,7 +89,7 @@ func seed(launch process.Launch, volume imageVolume, runAs user) error {
 	}
 	// A volume is never seeded again, so a loss of power must not leave it in part.
 	if launch.Spec.Stateful {
-		err = cmp.Or(err, syncFileSystem(parent))
+		err = cmp.Or(err, syncTree(draft))
 	}
 	if err != nil {
 		return err
@@ -97,12 +97,18 @@ func seed(launch process.Launch, volume imageVolume, runAs user) error {
 	return os.Rename(draft, volume.dir)
 }
 
-func syncFileSystem(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
+// syncTree makes a tree durable. A sync of its file system would wait for all that other apps have written.
+func syncTree(top string) error {
+	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Type() == fs.ModeSymlink { // a link is synced with its directory
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
 }
 
 // copyTree copies directories, files and links, with their owners, modes and times.
