@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"sync"
@@ -16,18 +17,26 @@ type callers struct {
 }
 
 type caller struct {
-	conn net.Conn
-	// spoke is set once it has shown itself to be a bundle node.
-	spoke bool
+	conn  net.Conn
+	shown standing
 }
 
+// standing is what a caller has shown of itself.
+type standing uint8
+
+const (
+	silent standing = iota
+	spoke           // it is a bundle node
+	proven          // it has brought a bundle that a peer signed
+)
+
 // admit makes room for a connection, so that dead ones cannot lock the gateway
-// out. Those that have not spoken go first, so that probes end no session.
+// out. Those that have shown least go first, so that probes and strangers end no session.
 func (cs *callers) admit(conn net.Conn) *caller {
 	cs.mutex.Lock()
 	defer cs.mutex.Unlock()
 	if len(cs.open) == maxCallers {
-		i := max(slices.IndexFunc(cs.open, func(c *caller) bool { return !c.spoke }), 0)
+		i := slices.Index(cs.open, slices.MinFunc(cs.open, func(a, b *caller) int { return cmp.Compare(a.shown, b.shown) }))
 		cs.open[i].conn.Close()
 		cs.open = slices.Delete(cs.open, i, i+1)
 	}
@@ -36,10 +45,10 @@ func (cs *callers) admit(conn net.Conn) *caller {
 	return c
 }
 
-func (cs *callers) heard(c *caller) {
+func (cs *callers) heard(c *caller, shown standing) {
 	cs.mutex.Lock()
 	defer cs.mutex.Unlock()
-	c.spoke = true
+	c.shown = max(c.shown, shown)
 }
 
 // leave reports whether the caller ever spoke.
@@ -47,5 +56,5 @@ func (cs *callers) leave(c *caller) bool {
 	cs.mutex.Lock()
 	defer cs.mutex.Unlock()
 	cs.open = slices.DeleteFunc(cs.open, func(other *caller) bool { return other == c })
-	return c.spoke
+	return c.shown > silent
 }

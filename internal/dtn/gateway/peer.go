@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -92,13 +93,24 @@ func (p *peer) pump() {
 	}
 }
 
+// line chooses the one that has brought the peer's newest bundle, since anyone can connect,
+// and replay an older one. Until one has, any may be the gateway's. It is nil if the choice is busy.
+func (p *peer) line() *line {
+	best := slices.MaxFunc(p.lines, func(a, b *line) int { return cmp.Compare(a.newest[p.node], b.newest[p.node]) })
+	free := slices.DeleteFunc(slices.Clone(p.lines), func(l *line) bool { return l.waiting == lineDepth || best.newest[p.node] > 0 && l != best })
+	if len(free) == 0 {
+		return nil
+	}
+	return free[p.loop.Rand().IntN(len(free))]
+}
+
 func (p *peer) sendNext() {
-	now, l := p.loop.Elapsed(), p.lines[len(p.lines)-1]
+	now, l := p.loop.Elapsed(), p.line()
 	if wait := p.free - now - loop.Wall(p.loop, lead); wait > 0 {
 		p.alarm.Within(wait)
 		return
 	}
-	if l.waiting == lineDepth {
+	if l == nil {
 		return
 	}
 	if len(p.rest) == 0 && !p.take(l) {
@@ -198,7 +210,7 @@ func protection(signer contact.Node) bundle.Integrity {
 
 // unwrap takes only what the peer signed, addresses included. Anyone can reach a
 // gateway, and could otherwise forge a custody signal, or turn a bundle back on its sender.
-func (p *peer) unwrap(b bundle.Bundle) error {
+func (p *peer) unwrap(b bundle.Bundle, l *line) error {
 	key, err := p.key()
 	if err != nil {
 		return err
@@ -216,7 +228,8 @@ func (p *peer) unwrap(b bundle.Bundle) error {
 	if err != nil {
 		return fmt.Errorf("it delivered a bundle that node %d did not sign: %w", p.node, err)
 	}
-	p.heard = p.Now()
+	p.heard, l.newest[p.node] = p.Now(), max(l.newest[p.node], b.Created, 1)
+	p.alarm.Within(0)
 	if whole := p.joiner.add(b.Payload); whole != nil && p.user != nil {
 		p.user.Receive(p.node, whole)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/tcpcl"
 	"lodestar/internal/platform/wait"
@@ -37,6 +38,8 @@ type trunk struct {
 type line struct {
 	outbox  chan handover
 	waiting int
+	// newest is, for each peer, the latest creation time of its bundles that came this way.
+	newest map[contact.Node]uint64
 }
 
 // handover is a signed bundle. Its functions may be called from any goroutine.
@@ -107,7 +110,7 @@ func (t *trunk) dial(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.serve(ctx, conn, true, func() {})
+	return t.serve(ctx, conn, true, func(standing) {})
 }
 
 func (t *trunk) listen(ctx context.Context) error {
@@ -125,9 +128,9 @@ func (t *trunk) listen(ctx context.Context) error {
 		}
 		c := all.admit(conn)
 		go func() {
-			err := t.serve(ctx, conn, false, func() { all.heard(c) })
+			err := t.serve(ctx, conn, false, func(shown standing) { all.heard(c, shown) })
 			// A load balancer's probe hangs up without a word, and is no failure.
-			if spoke := all.leave(c); spoke || !hungUp(err) {
+			if all.leave(c) || !hungUp(err) {
 				t.report(ctx, err)
 			}
 		}()
@@ -138,8 +141,8 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, net.ErrClosed)
 }
 
-// serve calls spoke whenever the other end shows that it is a bundle node.
-func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, spoke func()) (err error) {
+// serve calls heard whenever the other end shows something of itself.
+func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, heard func(standing)) (err error) {
 	session := tcpcl.Simple(conn)
 	if !t.Simple {
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
@@ -147,13 +150,13 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, spoke fu
 		if stop(); err != nil {
 			return err
 		}
-		spoke()
+		heard(spoke)
 	}
 	defer context.AfterFunc(ctx, func() { session.Close() })()
 
 	// Anyone can connect, so bundles go out that way only if there is no other.
+	l := &line{outbox: make(chan handover, lineDepth), newest: map[contact.Node]uint64{}}
 	if dialled || t.Connect == "" {
-		l := &line{outbox: make(chan handover, lineDepth)}
 		go t.write(ctx, session, l.outbox)
 		t.post(ctx, func() {
 			t.lines = append(t.lines, l)
@@ -165,7 +168,7 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, spoke fu
 			t.wakeAll()
 		})
 	}
-	return t.read(ctx, session, spoke)
+	return t.read(ctx, session, l, heard)
 }
 
 func (t *trunk) write(ctx context.Context, session tcpcl.Session, outbox <-chan handover) {
@@ -185,14 +188,14 @@ func (t *trunk) write(ctx context.Context, session tcpcl.Session, outbox <-chan 
 	}
 }
 
-func (t *trunk) read(ctx context.Context, session tcpcl.Session, spoke func()) error {
+func (t *trunk) read(ctx context.Context, session tcpcl.Session, l *line, heard func(standing)) error {
 	waiting := make(chan struct{}, lineDepth)
 	for {
 		data, err := session.Receive()
 		if err != nil {
 			return err
 		}
-		spoke()
+		heard(spoke)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -200,19 +203,22 @@ func (t *trunk) read(ctx context.Context, session tcpcl.Session, spoke func()) e
 		}
 		t.loop.Post(func() {
 			<-waiting
-			t.complain(t.receive(data))
+			err := t.receive(data, l)
+			if t.complain(err); err == nil {
+				heard(proven)
+			}
 		})
 	}
 }
 
-func (t *trunk) receive(data []byte) error {
+func (t *trunk) receive(data []byte, l *line) error {
 	b, err := bundle.Decode(data)
 	if err != nil {
 		return err
 	}
 	for _, node := range t.Peers {
 		if uint64(node) == b.Source.Node && b.Destination.Node == uint64(t.config.Self) {
-			return t.peers[node].unwrap(b)
+			return t.peers[node].unwrap(b, l)
 		}
 	}
 	return fmt.Errorf("it delivered a bundle from %v to %v, which is not from one of its peers to this site", b.Source, b.Destination)
