@@ -89,7 +89,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 		n.fleet.Restarts.Add(n.links.Now())
 	}
 	from.CheckRelays(s)
-	from.Believe(s)
+	from.Believe(s, n.links.Now())
 	n.fleet.Presume(s.Delivered, n.links.Now())
 	if signal := s.Signals[n.fleet.Self.Node]; signal != nil {
 		if err := from.channel.ReceiveSignal(signal); err != nil {

@@ -202,6 +202,11 @@ func (n *Node) refresh(peer *peer) {
 		}
 		return
 	}
+	for _, s := range n.fleet.Neighbours {
+		if s.Region == peer.Region {
+			n.peers[s.Node].channel.DropMistimed()
+		}
+	}
 	peer.channel.Expedite()
 	if n.fleet.IsLastHop(peer.Site) {
 		q, order := schedule.LastHop(n.input(peer.Region), peer.Site)

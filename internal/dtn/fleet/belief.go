@@ -92,14 +92,18 @@ func (b *belief) note(f *Sending) {
 	b.KnownAt = Later(b.KnownAt, f.Arrives)
 }
 
-func (b *belief) believe(s *Inventory) {
+func (b *belief) believe(s *Inventory, now time.Time) {
 	taken := time.UnixMilli(s.At)
+	// What seems to have landed in the future was dated by a wrong clock, and may be of any age.
+	covered := func(f *Sending) bool {
+		return taken.After(f.Arrives.Add(LandingTime)) || f.Arrives.Sub(now) > clockDoubt
+	}
 	*b = belief{
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
 		SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
 		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked,
-		Landed: slices.DeleteFunc(b.Landed, func(f *Sending) bool { return taken.After(f.Arrives.Add(LandingTime)) }),
+		Landed: slices.DeleteFunc(b.Landed, covered),
 	}
 	for _, h := range s.Holdings {
 		b.Has[h.Patch] = h.Pieces.Set()

@@ -27,8 +27,8 @@ type unanswered struct {
 // Sent notes that a bundle which needs an answer has left for a neighbour.
 func (s *Site) Sent(arrives time.Time) {
 	u := &s.unanswered
-	if u.contacts == 0 {
-		u.first = arrives
+	if u.contacts == 0 || u.latest.Sub(arrives) > RefreshGap { // the clock has been set back
+		*u = unanswered{first: arrives}
 	}
 	if u.contacts < failedContacts && (u.latest.Before(s.Contact.Start) || arrives.Sub(u.latest) > 2*RefreshGap) {
 		u.contacts, u.latest = u.contacts+1, arrives

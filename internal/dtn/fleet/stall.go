@@ -20,10 +20,10 @@ type stall struct {
 }
 
 // Believe replaces what was known of a site with its new inventory.
-func (s *Site) Believe(inventory *Inventory) {
+func (s *Site) Believe(inventory *Inventory, now time.Time) {
 	had, known := s.Has, !s.InventoryAt.IsZero()
 	gained := !known || len(s.Landed) > 0
-	s.believe(inventory)
+	s.believe(inventory, now)
 	for short, has := range s.Has {
 		gained = gained || has.Count() > had[short].Count()
 	}

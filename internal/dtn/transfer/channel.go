@@ -73,6 +73,7 @@ func (c *Channel) Closed() { c.repeatAlarm.Stop() }
 // Sent notes that a flight's first pass has left.
 func (c *Channel) Sent(f *Flight, arrives time.Time) {
 	c.peer.Sent(arrives)
+	c.latest = fleet.Later(c.latest, arrives)
 	if f.Arrives, c.runs = arrives, nil; f.Notice != nil {
 		c.repeatAlarm.Within(c.jitter(repeatGap, true))
 	}
@@ -85,6 +86,7 @@ func (c *Channel) Repairing(f *Flight) {
 	if !f.Missed.IsZero() || f.Notice != nil && f.Notice.IsPart() && !f.Arrives.IsZero() {
 		c.runs = nil
 		f.Missed, f.Arrives = time.Time{}, c.end.Links.Now().Add(c.peer.Contact.Delay)
+		c.latest = fleet.Later(c.latest, f.Arrives)
 	}
 }
 

@@ -39,6 +39,8 @@ type flights struct {
 	runs       []fleet.Run
 	overCount  int
 	lastNumber uint64
+	// latest is no earlier than any piece is due, or was missed.
+	latest time.Time
 	// signalled is one more than the highest number that a signal has named.
 	signalled uint64
 	// Classes from refusedClass down are held back until refusedUntil.
@@ -70,7 +72,7 @@ func (s *flights) underWay() []*Flight {
 func (c *Channel) Launch(f *Flight) *Flight {
 	c.lastNumber++
 	f.number, f.Created = c.lastNumber, c.end.Links.Now()
-	c.flying, c.pieces, c.runs = append(c.flying, f), nil, nil
+	c.flying, c.pieces, c.runs, c.latest = append(c.flying, f), nil, nil, fleet.Later(c.latest, f.Arrives)
 	return f
 }
 
@@ -95,6 +97,34 @@ func (c *Channel) Orphan() {
 	}
 }
 
+// mistimedBy is more than a piece can be due after the link's delay.
+const mistimedBy = 10 * time.Minute
+
+// DropMistimed ends the flights that a clock has dated while it ran ahead, this node's
+// or an earlier leader's. If one was lost, nothing would send it again before that date.
+func (c *Channel) DropMistimed() {
+	now, link := c.end.Links.Now(), c.peer.Contact
+	if !c.latest.After(now) {
+		return
+	}
+	if sentIn, ok := c.end.Fleet.Plan.Previous(c.end.Fleet.Self.Node, c.peer.Node, now); ok && sentIn.Delay > link.Delay {
+		link = sentIn
+	}
+	limit := now.Add(link.Delay + mistimedBy)
+	if link.Rate > 0 {
+		limit = limit.Add(link.TimeFor(message.PieceSize)) // a gateway's are dated as they begin
+	}
+	if !c.latest.After(limit) {
+		return
+	}
+	c.latest = limit
+	for _, f := range c.underWay() {
+		if f.Patch != nil && fleet.Later(f.Arrives, f.Missed).After(limit) {
+			c.Drop(f)
+		}
+	}
+}
+
 // Settle compares the pieces sent with an inventory that the neighbour took.
 func (c *Channel) Settle(taken time.Time) {
 	now := c.end.Links.Now()
@@ -112,7 +142,7 @@ func (c *Channel) Settle(taken time.Time) {
 			c.Drop(f)
 			c.noteLoss(f)
 		case f.Missed.IsZero():
-			f.Missed, c.runs = now, nil
+			f.Missed, c.runs, c.latest = now, nil, fleet.Later(c.latest, now)
 		default:
 			if next, ok := c.end.Fleet.NextContact(c.end.Fleet.Self, c.peer, f.Missed); !ok || taken.After(fleet.Later(next.Start, f.Missed).Add(next.Delay+repairTime)) {
 				c.Drop(f)

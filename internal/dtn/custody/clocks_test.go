@@ -1,0 +1,34 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/protocol/message"
+)
+
+func TestWhatWasSentByAClockThatRanAheadIsNotAwaitedUntilThen(t *testing.T) {
+	for _, ahead := range []time.Duration{6 * time.Hour, 365 * 24 * time.Hour} {
+		for _, wiped := range []bool{false, true} {
+			net := newNetwork(t, ample, []window{{a: 1, b: 10, start: 1, end: 500 * minutesADay, metered: true}})
+			net.drop = func(_, _ contact.Node, b bundle.Bundle) bool {
+				return !wiped && b.Destination.Service == transfer.PieceService && net.Now() < minutes(6)
+			}
+			net.runUntil(5)
+			net.hosts[ground].Skew(ahead)
+			patch := net.patch(mb / 10)
+			net.ship(10, net.job("a", message.Routine, patch))
+			net.runUntil(7)
+			if net.hosts[ground].Skew(0); wiped {
+				net.hosts[10].PowerOff()
+				net.hosts[10].Disk().Wipe()
+				net.hosts[10].Start()
+				net.runUntil(8)
+			}
+			net.mustArrive(10, patch, 80)
+		}
+	}
+}
