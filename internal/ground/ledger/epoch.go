@@ -176,7 +176,7 @@ func (u *update) epochRequest() {
 				floor.Settled = step.Generation
 			}
 		}
-		if good := u.lastGood(pair); good != nil && (!epoch.Public || message.Public(pair.App)) {
+		if good := u.lastGood(pair, u.Time); good != nil && (!epoch.Public || message.Public(pair.App)) {
 			if size := len(wire.Encode(good)); size <= room {
 				floor.Good, room = good, room-size
 			}
@@ -193,9 +193,10 @@ const roomForGood = 32 << 10
 
 // lastGood is the newest intent that was reported running, unless a removal may
 // have followed it.
-func (l *Ledger) lastGood(pair *Pair) *message.Intent {
+func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 	for _, step := range slices.Backward(pair.Steps) {
-		if step.Removes() {
+		held := step.Paused && pair.Confirmed(step) && !pair.Begun(step)
+		if step.Removes() && (!l.Raised() || step.Settled() || step.mayHaveBegun(now) && !held) {
 			break
 		}
 		if step.Outcome.State == message.Running && !step.Release.IsZero() {

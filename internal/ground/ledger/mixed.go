@@ -154,7 +154,7 @@ func (l *Ledger) Foresee(caller api.Caller, submit Submit, now int64) *api.Error
 
 func foreseePair(pair *Pair, better Step) *api.Error {
 	for _, earlier := range pair.Withdrawals() {
-		if earlier.Purge {
+		if earlier.Purge && !earlier.Paused {
 			return api.Errorf(api.Conflict, "generation %d of %s would still purge it on %s; first run `lodestar rollout pause %[2]s --generation %[1]d`",
 				earlier.Generation, pair.App, pair.Cluster)
 		}

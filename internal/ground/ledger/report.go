@@ -104,7 +104,8 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if outcome.State == message.Failed && u.Raised() {
 			u.noteFailure(pair, *step)
 		}
-		if step.Purge && outcome.State != message.Failed {
+		// A superseded purge may have been carried out for a later intent, unless it was withdrawn.
+		if step.Purge && (outcome.State == message.Removed || outcome.State == message.Superseded && !step.HeldBack()) {
 			u.purgeFiles(pair.site, pair.App, *step)
 		}
 		if step.Purge && outcome.State == message.Removed && !step.Clashed && u.Raised() {

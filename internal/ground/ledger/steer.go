@@ -23,10 +23,10 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	held, gate := step.HeldBack(), step.Wave.Gate
 	change(step)
 	// The cluster may have a revision that the ledger has lost, so an order is sent although it seems to change nothing.
-	doubted := u.Raised() && (step.Generation <= u.meta.Jumped || pair.reportedRevision(generation) > step.Revision)
+	doubted := u.Raised() && (step.Generation <= u.meta.Jumped || pair.ReportedRevision(generation) > step.Revision)
 	switch {
 	case doubted && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
-		step.Revision, step.Revised = max(step.Revision+1, pair.reportedRevision(generation)+1, revisionAt(u.Time)), u.Time
+		step.Revision, step.Revised = max(step.Revision+1, pair.ReportedRevision(generation)+1, revisionAt(u.Time)), u.Time
 	case step.HeldBack() != held || !slices.Equal(step.Wave.Gate, gate):
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
@@ -41,7 +41,8 @@ func revisionAt(now int64) uint32 {
 	return uint32(min(max(now-start, generationJump), math.MaxUint32-generationJump))
 }
 
-func (p *Pair) reportedRevision(generation uint64) uint32 {
+// ReportedRevision is that of a generation that the cluster has waiting, or zero.
+func (p *Pair) ReportedRevision(generation uint64) uint32 {
 	for _, waiting := range p.Reported().Waiting {
 		if waiting.Generation == generation {
 			return waiting.Revision
@@ -147,7 +148,7 @@ func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Erro
 	}
 	for _, pair := range waiting {
 		step := pair.step(cmp.Or(order.Generation, app.Newest))
-		if !l.Raised() && order.Verb != api.Reprioritise && step != nil && pair.reportedRevision(step.Generation) > step.Revision {
+		if !l.Raised() && order.Verb != api.Reprioritise && step != nil && pair.ReportedRevision(step.Generation) > step.Revision {
 			return api.Errorf(api.Conflict, "%s has had a pause or a resumption of generation %d that the ground has lost; raise the ground's level, or submit it again", pair.Cluster, step.Generation)
 		}
 	}

@@ -315,3 +315,30 @@ func TestACanaryThatWasTakenBackOpensNoWave(t *testing.T) {
 	d.Submit(lt.Act(api.Remove, "a"))
 	equal(t, "the gates", gateOf(d, "b")+gateOf(d, "c"), "")
 }
+
+func TestAWithdrawnPurgeKeepsFetchedFiles(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs")
+	file := askForFile(d).Number
+	takeFile(d, file)
+	play(t, d, "remove purge at 5, deploy 2, runs")
+	_, kept := d.Site("a").KeptFile(file, 0)
+	equal(t, "kept", kept, true)
+}
+
+func TestAPurgeIsWithdrawnAlthoughItsResumptionWasLost(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, remove purge at 5, pause, vouch, deploy 2")
+	if purge := posted(d, "a")[2]; !purge.Paused || purge.Revision <= 2 {
+		t.Fatalf("%+v", purge)
+	}
+}
+
+func TestARemovalThatCannotHaveBegunHidesNoGoodReleaseFromANewEpoch(t *testing.T) {
+	for script, told := range map[string]bool{"remove at 50": true, "remove at 50, deploy 2": true, "remove at 5, a day": false, "remove": false} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, "+script)
+		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}})
+		equal(t, script, d.Site("a").Offers[0].Epoch.Floors[0].Good != nil, told)
+	}
+}

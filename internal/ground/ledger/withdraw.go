@@ -58,7 +58,7 @@ func (l *Ledger) checkWithdrawn(app string, generation uint64, clusters []string
 func (p *Pair) Withdrawals() (steps []Step) {
 	newest := p.Newest()
 	for _, step := range p.Steps[:len(p.Steps)-1] {
-		if (step.Purge && step.gated() || !step.HeldBack()) && newest.Withdraws(step) && !step.Settled() && !p.Begun(step) {
+		if (step.Purge || !step.HeldBack()) && newest.Withdraws(step) && !step.Settled() && !p.Begun(step) {
 			steps = append(steps, step)
 		}
 	}

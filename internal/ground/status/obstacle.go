@@ -38,10 +38,10 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	if hold := cmp.Or(reported.Hold, pair.Site().Report.Hold); hold != "" {
 		return obstacle{reason: message.ForCrew.String() + ": " + hold, open: true}
 	}
-	if slices.ContainsFunc(reported.Waiting, func(w message.Waiting) bool {
-		return w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After)
-	}) {
-		return obstacle{reason: message.ForDecision.String(), open: true}
+	for _, w := range reported.Waiting {
+		if w.Reason == message.ForHook || w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After) {
+			return obstacle{reason: w.Reason.String(), open: true}
+		}
 	}
 	if pair.Courier().Holds(step) {
 		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}

@@ -32,6 +32,10 @@ func TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack(t *testing.T) {
 	}{
 		"behind required generation 1": {func(d *lt.Fixture) { d.Submit(staged(lt.App, true)) }, lt.Deploy(3, "a"), true},
 		"spacewalk":                    {func(d *lt.Fixture) { d.Hear("a", message.Report{Hold: "spacewalk"}) }, lt.Deploy(3, "a"), false},
+		"an earlier hook": {func(d *lt.Fixture) {
+			d.Submit(lt.Deploy(1, "a"))
+			d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1, Reason: message.ForHook}}}}})
+		}, lt.Deploy(3, "a"), false},
 		"needs generation 2 of db": {func(d *lt.Fixture) {
 			d.Submit(db(lt.Deploy(1, "a")))
 			d.Submit(staged("db", false))
@@ -81,5 +85,15 @@ func TestWhatAGenerationWithdrawsIsNamed(t *testing.T) {
 	history, _ := view(d, lt.Admin).History(lt.App, api.Page{})
 	if said := history[1].Clusters[0].Reason; view(d, lt.Admin).Saved(lt.App, 3).Clusters[0].Withdraws != 2 || said != "withdrawn by generation 3" {
 		t.Fatal(said)
+	}
+}
+
+func TestAPauseThatALostResumptionEndedIsNotShown(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Pause, App: lt.App}})
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1, Revision: 2}}}}})
+	if got := row(t, d, "a"); got.Halted || !strings.Contains(got.Pending, "pause it again") {
+		t.Fatalf("%+v", got)
 	}
 }

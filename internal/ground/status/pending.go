@@ -24,6 +24,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
 		return v.Notice(), true
+	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
+		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):
 		return fmt.Sprintf("withdrawn by generation %d, but it may begin before that arrives", by), false
 	case by != 0:

@@ -2,7 +2,7 @@
 
 import {post} from '../api.js';
 import {h, redraw} from '../dom.js';
-import {count, size, span, sum} from '../format.js';
+import {count, names, size, span, sum} from '../format.js';
 import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
 
 const typingPause = 150, refreshEvery = 10_000;
@@ -47,6 +47,9 @@ export class Forecaster {
   }
 }
 
+const cautions = ({name, waits, withdraws}) => [waits && `will wait: ${waits}`, withdraws && `withdraws generation ${withdraws}, unless that begins before this arrives`]
+  .filter(Boolean).map(text => ({name, text}));
+
 function forecast({app, generation, clusters}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
@@ -59,9 +62,10 @@ function forecast({app, generation, clusters}) {
       'Changes': target => target.restores ? [`back to generation ${target.restores} `, target.failedBefore && warning('it failed there')] : target.changes?.join(', ') ?? 'none',
       'To send#': target => [toSend(target.forecast), target.forecast.earlier > 0 && h('small.nowrap', `${size(target.forecast.earlier)} of earlier versions`)],
       'Quota left#': target => size(target.quotaLeft),
-      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
+      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
     })),
+    [...Map.groupBy(clusters.flatMap(cautions), caution => caution.text)].map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`))),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
     clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),
     delays.length === 0 ? h('p.muted', 'It delays no other release that you may see.') : [
