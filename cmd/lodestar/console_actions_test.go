@@ -284,3 +284,14 @@ func (b browser) paste(text string) {
 	b.t.Helper()
 	evaluate[bool](b, fmt.Sprintf(`document.execCommand('insertText', false, %q)`, text))
 }
+
+func TestConsoleNamesThePurgeThatARollbackWithdraws(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.run("deploy --cluster moon -f "+writeApp(t, 1), 0)
+	s.run("remove hello --cluster moon --purge --at 2100-01-01T00:00:00Z", 0)
+	b := s.console()
+	b.visit("app?name=hello")
+	b.press("Roll back")
+	b.sees("On moon it withdraws generation 2")
+}

@@ -80,3 +80,18 @@ func TestALedgerThatStoppedTheReleasedVersionOpens(t *testing.T) {
 	}
 	in.ledgersAgree()
 }
+
+func TestAnUnraisedGroundHoldsTheWavesBehindARollback(t *testing.T) {
+	t.Parallel()
+	in, fleet, _ := newInstallationOf(t, releasedProgram(t))
+	in.init(fleet + clusterLine("venus", 4))
+	in.install(three("ground")...)
+	in.operate("deploy", "-f", writeApp(t, 1), "--cluster", "mars,venus")
+	in.reinstall(must(os.Executable()), three("ground")...)
+	in.operate("deploy", "-f", writeApp(t, 2), "--cluster", "mars,venus", "--wave", "mars")
+	in.operate("rollback", "hello", "--cluster", "mars")
+	if rows := ask[[]api.Status](in, "status", "hello", "--cluster", "venus"); !rows[0].Paused {
+		t.Errorf("the second wave is %+v", rows[0])
+	}
+	in.ledgersAgree()
+}

@@ -27,6 +27,22 @@ func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.S
 	})
 }
 
+// proposeAfter commits some pauses and then the command that calls for them. They take
+// no rights of its caller's, and one that is refused has only come too late.
+func (g *Ground) proposeAfter(pauses []api.Steering, command ledger.Command, done func(uint64, error)) {
+	if len(pauses) == 0 {
+		g.propose(command, done)
+		return
+	}
+	g.propose(ledger.Command{Caller: new(api.Administrator(command.Caller.Name)), Steer: &pauses[0]}, func(_ uint64, err error) {
+		if api.KindOf(err) == api.Unavailable {
+			done(0, err)
+			return
+		}
+		g.proposeAfter(pauses[1:], command, done)
+	})
+}
+
 // Ask saves a one-off request.
 func (g *Ground) Ask(caller api.Caller, oneOff api.OneOff, done func(api.Request, error)) {
 	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, oneOff.RequestID, oneOff), Ask: &oneOff}, func(id uint64, err error) {

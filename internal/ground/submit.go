@@ -46,8 +46,9 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 				done(api.Saved{}, err)
 				return
 			}
-			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, g.config.Node.Now().Unix()))
-			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, withDearest(submit, done)))
+			now, answer := g.config.Node.Now().Unix(), g.saved(caller, submission.App, withDearest(submit, done))
+			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, now))
+			g.proposeAfter(g.ledger.Precautions(caller, submit, now), ledger.Command{Caller: &caller, Request: request, Submit: &submit}, answer)
 		}
 		if submission.Action != api.Deploy {
 			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)

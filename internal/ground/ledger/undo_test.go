@@ -342,3 +342,23 @@ func TestARemovalThatCannotHaveBegunHidesNoGoodReleaseFromANewEpoch(t *testing.T
 		equal(t, script, d.Site("a").Offers[0].Epoch.Floors[0].Good != nil, told)
 	}
 }
+
+func TestAnUnraisedLedgersProposerPausesTheWavesThatWouldStillOpen(t *testing.T) {
+	for name, c := range map[string]struct {
+		next api.Submission
+		held []string
+	}{
+		"a rollback of the canary": {lt.Act(api.Rollback, "a"), []string{"b", "c"}},
+		"a fix for the canary":     {lt.Deploy(2, "a"), nil},
+		"a fix for a later wave":   {lt.Deploy(2, "b"), []string{"b"}},
+	} {
+		d := lt.NewAt(level.First)
+		d.Submit(lt.Deploy(0, "a", "b", "c"))
+		d.Submit(inWaves(api.Waves{}, "a"))
+		var held []string
+		for _, pause := range d.Precautions(lt.Admin, ledger.Submit{Submission: c.next}, d.Now.Unix()) {
+			held = append(held, pause.Targets.Clusters...)
+		}
+		equal(t, name, held, c.held)
+	}
+}

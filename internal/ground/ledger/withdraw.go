@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
 )
 
@@ -93,13 +94,45 @@ func (u *update) haltWaves(app *App, retreat Generation) {
 	for _, number := range slices.Sorted(maps.Keys(waiting)) {
 		generation, _ := u.Generation(app.Name, number)
 		for _, cluster := range retreat.Clusters {
-			step, sent := u.Step(cluster, app.Name, number)
-			back := app.pairs[cluster].Newest()
-			if sent && (!step.Queued || step.Wave.Ticket != message.Ticket{}) && (back.Origin != step.Origin || back.LastGood != step.LastGood) && !slices.Contains(generation.Waves.TakenBack, cluster) {
+			if u.takesBack(app.pairs[cluster], number) && !slices.Contains(generation.Waves.TakenBack, cluster) {
 				generation.Waves.TakenBack = append(generation.Waves.TakenBack, cluster)
 			}
 		}
 		u.put(generationKey(app.Name, number), generation)
 		u.reconsider(app.Name, generation)
 	}
+}
+
+// takesBack reports whether a pair's newest step undoes a generation that may have begun there.
+func (l *Ledger) takesBack(pair *Pair, generation uint64) bool {
+	step, sent := l.Step(pair.Cluster, pair.App, generation)
+	back := pair.Newest()
+	return sent && back.Action != api.Deploy && (!step.Queued || step.Wave.Ticket != message.Ticket{}) && (back.Origin != step.Origin || back.LastGood != step.LastGood)
+}
+
+// Precautions are the pauses that a proposer commits before a submission, until the ledger
+// is raised. They hold the waves that the newer rules would keep shut.
+func (l *Ledger) Precautions(caller api.Caller, submit Submit, now int64) (pauses []api.Steering) {
+	app := l.apps[submit.Submission.App]
+	if l.Raised() || app == nil {
+		return nil
+	}
+	draft, refusal := l.Draft(caller, submit, now)
+	if refusal != nil {
+		return nil
+	}
+	held := map[uint64][]string{}
+	for _, pair := range sorted.Values(app.pairs) {
+		for _, step := range pair.Steps {
+			if step.Queued && !step.Paused && !pair.Begun(step) && slices.ContainsFunc(draft.Pairs, func(next *Pair) bool {
+				return next.Cluster == pair.Cluster && next.Newest().Withdraws(step) || l.takesBack(next, step.Generation)
+			}) {
+				held[step.Generation] = append(held[step.Generation], pair.Cluster)
+			}
+		}
+	}
+	for _, generation := range slices.Sorted(maps.Keys(held)) {
+		pauses = append(pauses, api.Steering{Verb: api.Pause, App: app.Name, Generation: generation, Targets: api.Targets{Clusters: held[generation]}})
+	}
+	return pauses
 }
