@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
@@ -16,6 +17,10 @@ import (
 )
 
 const noticePrefix = "custody/notice/"
+
+// carriedPatience is how long a replica that does not lead keeps a notice from media. It cannot
+// tell whether a leader has dealt with it, and its site may have had none.
+const carriedPatience = 30 * 24 * time.Hour
 
 // route is a sender and an addressee.
 type route struct{ from, to contact.Node }
@@ -38,6 +43,8 @@ type Notice struct {
 	passed []contact.Node
 	// gone is set once it is replaced or withdrawn; queues then skip it.
 	gone bool
+	// kept is when this start of the node got it.
+	kept time.Duration
 	// handled is set once its effect at this site is durable.
 	handled bool
 	// sentOneWay is set once a part has gone to a ground that cannot answer.
@@ -263,7 +270,7 @@ func (f *Flood) keep(held *Notice) {
 	if old := r.slots[held.Slot]; old != nil {
 		old.gone = true
 	}
-	r.slots[held.Slot] = held
+	r.slots[held.Slot], held.kept = held, f.loop.Elapsed()
 	if held.Slot.Kind == message.KindCharter && f.fleet.Self.Role == message.Cluster && len(held.Signed) >= largeNotice {
 		// Relays nearly always have a better way to get it than a cluster's uplink.
 		held.Priority = new(message.Bulk)
@@ -282,7 +289,9 @@ func (f *Flood) dropWithdrawn(r *routeNotices) {
 	var batch disk.Batch
 	for _, slot := range sortedSlots(r.slots) {
 		held := r.slots[slot]
-		if waiting := slot.To == f.fleet.Self.Node && f.active && !held.handled; r.below(held) && !waiting {
+		// One that came on media has the lowest stamp of its term, though it was never withdrawn.
+		carried := held.Stamp.Count == 0 && f.loop.Elapsed()-held.kept < carriedPatience
+		if waiting := slot.To == f.fleet.Self.Node && (f.active || carried) && !held.handled; r.below(held) && !waiting {
 			held.gone = true
 			delete(r.slots, slot)
 			batch.Delete(noticeKey(slot))
