@@ -50,6 +50,7 @@ func TestCopyOfAMachineDoesNotEndTheOriginalsHook(t *testing.T) {
 	host := s.machines[s.hooks[1].machine]
 	s.bootCopy(host)
 	s.expectRunning("a a a")
+	contains(t, s.status().Note, "enlist it")
 	s.ask(message.Request{ID: 1, Action: message.Enlist, Machine: host.index})
 	s.expect(2, message.Running)
 }

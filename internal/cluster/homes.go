@@ -205,3 +205,17 @@ func (c *Controller) homeless(a *app, version *order.Version) string {
 	}
 	return c.misfitHome(a, version)
 }
+
+// homeAway names a home that is out of reach or a copy, once that has lasted.
+func (c *Controller) homeAway(a *app, version *order.Version) string {
+	for replica, index := range homesOf(a, version) {
+		switch {
+		case index >= len(c.machines) || c.controls.retired(index) || c.originalAtHand(index):
+		case c.atHand(index):
+			return fmt.Sprintf("replica %d waits for machine %d, which runs on a copy of its data; enlist it if the original is gone", replica, index)
+		case c.passed(c.machines[index].since, c.grace()):
+			return fmt.Sprintf("replica %d waits for machine %d, which has its data; bring it back, or retire it", replica, index)
+		}
+	}
+	return ""
+}

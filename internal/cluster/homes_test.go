@@ -218,3 +218,13 @@ func TestBecomingStatefulAgainTakesNothingFromTheGoodRelease(t *testing.T) {
 	s.expectRunning("b b b")
 	equal(t, "fewest healthy, and set aside", fmt.Sprint(s.fewest, s.machines[0].aside), "2 []")
 }
+
+func TestRolloutSaysWhichHomeItWaitsFor(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(stateful(1, 1))
+	s.machines[0].powerOff()
+	s.Run(time.Minute)
+	s.deploy(stateful(2, 1))
+	s.Run(2 * time.Hour)
+	contains(t, s.status().Note, "replica 0 waits for machine 0")
+}

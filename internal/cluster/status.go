@@ -96,6 +96,9 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 	r, target := a.record, a.record.target()
 	switch {
 	case r.Phase == hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
+		if c.atHand(r.Hook.Machine) {
+			return fmt.Sprintf("machine %d runs on a copy of its data, and the original may still be running the hook; enlist it if that is gone", r.Hook.Machine)
+		}
 		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine)
 	case target == nil:
 	case c.suspected(a, target):
@@ -103,7 +106,9 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 	case !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:
 		return "no machine in reach has the spec's labels and port free, and its runtime, and is not drained"
 	case target.Spec.Stateful && len(c.atHome(a, target)) == 0 && len(c.best(a, target, 1, r.Homes)) == 0:
-		return cmp.Or(stuck(slots), c.homeless(a, target))
+		return cmp.Or(stuck(slots), c.homeless(a, target), c.homeAway(a, target))
+	case target.Spec.Stateful && len(c.atHome(a, target)) == 0:
+		return cmp.Or(stuck(slots), c.homeAway(a, target))
 	}
 	return stuck(slots)
 }
