@@ -16,8 +16,15 @@ func TestALogThatNobodyReadsHoldsNothingUpAndSaysWhatItLost(t *testing.T) {
 	defer reader.Close()
 	logs := newLogQueue(writer, func(w io.Writer, lost int) { fmt.Fprintln(w, "lost", lost) })
 	const written = 2 * mostQueued >> 10
+	fmt.Fprint(logs, "..")
+	if _, err := reader.Read(make([]byte, 1)); err != nil { // the log now hangs in the middle of a write
+		t.Fatal(err)
+	}
 	for i := range written {
 		fmt.Fprintf(logs, "%01023d\n", i)
+	}
+	if _, err := reader.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
 	}
 	kept, lines := 0, bufio.NewScanner(reader)
 	for ; lines.Scan() && !strings.HasPrefix(lines.Text(), "lost"); kept++ {

@@ -18,8 +18,11 @@ func TestAnotherProgramsAnswerIsNotHealth(t *testing.T) {
 		sleeper := script("a", "exec sleep 100")
 		sleeper.Spec.Port, sleeper.Spec.Health = stranger.Addr().(*net.TCPAddr).Port, health
 		r.Start(sleeper)
-		r.loop.Await(func() bool { return r.last[sleeper.ID].ID != "" })
-		if event := r.last[sleeper.ID]; event.Healthy || !strings.Contains(event.Problem, "another program") {
+		r.loop.Await(func() bool {
+			event := r.last[sleeper.ID]
+			return event.Healthy || event.Exited || strings.Contains(event.Problem, "another program")
+		})
+		if event := r.last[sleeper.ID]; event.Healthy || event.Exited {
 			t.Errorf("got %+v", event)
 		}
 	}
