@@ -3,6 +3,8 @@
 package origin
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,8 +46,9 @@ func Here(dir string) (Place, error) {
 // using it: on another computer, or in another directory that is still there.
 func (p Place) Copied() bool {
 	data, _ := os.ReadFile(filepath.Join(p.Dir, fileName))
-	last, err := order.Decode[Place](data)
-	if err != nil {
+	body := data[:max(0, len(data)-sha256.Size)]
+	last, err := order.Decode[Place](body)
+	if err != nil || !bytes.Equal(data, withSum(body)) { // a damaged address would pass for another computer's
 		return false
 	}
 	if len(p.Cards) > 0 && len(last.Cards) > 0 && !slices.ContainsFunc(p.Cards, func(card string) bool { return slices.Contains(last.Cards, card) }) {
@@ -63,8 +66,13 @@ func (p Place) Claim() error {
 		return err
 	}
 	defer draft.Discard()
-	if _, err := draft.Write(order.Encode(p)); err != nil {
+	if _, err := draft.Write(withSum(order.Encode(p))); err != nil {
 		return err
 	}
 	return draft.Commit(fileName)
+}
+
+func withSum(body []byte) []byte {
+	sum := sha256.Sum256(body)
+	return slices.Concat(body, sum[:])
 }

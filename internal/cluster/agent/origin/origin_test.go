@@ -42,3 +42,20 @@ func TestOnlyADirectoryThatMayBeInUseElsewhereIsACopy(t *testing.T) {
 	must(copied.Claim())
 	expect("once it is claimed", copied, false)
 }
+
+func TestNoFlippedBitMakesADirectoryACopy(t *testing.T) {
+	place := origin.Place{Dir: t.TempDir(), Cards: []string{"02:00:00:00:00:01"}}
+	path := filepath.Join(place.Dir, "origin")
+	claimed := place.Claim()
+	data, err := os.ReadFile(path)
+	if claimed != nil || err != nil {
+		t.Fatal(claimed, err)
+	}
+	for at := range data {
+		data[at] ^= 1
+		if err := os.WriteFile(path, data, 0o600); err != nil || place.Copied() {
+			t.Fatalf("with byte %d flipped, it is a copy, or: %v", at, err)
+		}
+		data[at] ^= 1
+	}
+}
