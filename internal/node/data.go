@@ -30,20 +30,28 @@ func (p *process) lockData() error {
 	if err := os.MkdirAll(p.Data, 0o755); err != nil {
 		return err
 	}
-	dir, err := os.Open(p.Data)
+	dir, err := p.openLocked()
 	if err != nil {
 		return err
 	}
 	p.closeLater(dir)
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another process is using %s: %w", p.Data, err)
-	}
 	for _, store := range []string{"kv", "depot", "blobs", "inbox"} {
 		if err := config.KeepPrivate(p.dataPath(store)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
+}
+
+func (p *process) openLocked() (*os.File, error) {
+	dir, err := os.Open(p.Data)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another process is using %s: %w", p.Data, err), dir.Close())
+	}
+	return dir, nil
 }
 
 // claimData makes the data directory this node's. One that does not say whose

@@ -20,7 +20,10 @@ type Owner struct {
 	Index int          `cbor:"5,keyasint,omitempty"`
 }
 
-var ownerFile = pemFile[Owner]{"owner", "LODESTAR DATA OWNER", 0o644}
+// OwnerFileName is the file in a data directory that says whose it is.
+const OwnerFileName = "owner"
+
+var ownerFile = pemFile[Owner]{OwnerFileName, "LODESTAR DATA OWNER", 0o644}
 
 // String is the node's directory under init's output.
 func (o Owner) String() string { return Node{Role: o.Role, Site: o.Site, Index: o.Index}.Target() }
@@ -69,10 +72,10 @@ func (n Node) inferOwner(secrets Secrets, charter message.Charter) (Owner, error
 // it. claimed is false if the directory does not say whose it is.
 func (n Node) CheckData(self Owner) (claimed bool, err error) {
 	found, unread := ownerFile.read(n.Data)
-	switch unknown := [32]byte{}; {
+	switch {
 	case unread != nil:
 		return false, nil //nolint:nilerr // Its contents are examined instead.
-	case found.Fleet != self.Fleet && found.Fleet != unknown && self.Fleet != unknown:
+	case found.ofAnotherFleet(self):
 		return true, n.ForeignData(found.String() + " of another fleet")
 	case found.Node != self.Node && found.Site == self.Site:
 		return true, n.ForeignData(fmt.Sprintf("%s when that was node %d", found, found.Node))
@@ -80,6 +83,17 @@ func (n Node) CheckData(self Owner) (claimed bool, err error) {
 		return true, n.ForeignData(found.String())
 	}
 	return true, nil
+}
+
+func (o Owner) ofAnotherFleet(self Owner) bool {
+	var unknown [32]byte
+	return o.Fleet != self.Fleet && o.Fleet != unknown && self.Fleet != unknown
+}
+
+// HoldsAnotherFleet reports whether a node of another fleet has claimed the data directory.
+func (n Node) HoldsAnotherFleet(self Owner) bool {
+	found, err := ownerFile.read(n.Data)
+	return err == nil && found.ofAnotherFleet(self)
 }
 
 // ForeignData is the refusal of a data directory that is someone else's.
