@@ -53,6 +53,9 @@ type holdings struct {
 	copies map[digest.Sum]*copying
 
 	retained []digest.Sum
+	// current is set once the log is known to have caught up, and asking while that is found out.
+	// given is set if the depot has been told of retained.
+	current, asking, given bool
 	// held and damage are as the ground is told them.
 	held   []digest.Short
 	damage []message.Damage
@@ -182,6 +185,7 @@ func (h *holdings) review() {
 	own := slices.DeleteFunc(sortedSums(wanted), func(release digest.Sum) bool { return !whole[release] })
 	h.announce(peerState{Held: own, Recovering: h.own.Recovering, Leaderless: h.own.Leaderless, Level: level.Top})
 	if c.group.Status().Phase != replica.Running || c.broken != nil {
+		h.current = false
 		return // the records may be old, so they must not decide what is deleted
 	}
 
@@ -194,10 +198,7 @@ func (h *holdings) review() {
 		}
 	}
 	retained := sortedSums(wanted)
-	if h.retained == nil || !slices.Equal(retained, h.retained) {
-		h.retained = retained
-		c.config.Depot.Retain(retained)
-	}
+	h.retain(retained)
 	maps.DeleteFunc(h.copies, func(release digest.Sum, _ *copying) bool { return whole[release] || !wanted[release] })
 	var held []digest.Short
 	for _, release := range retained {
@@ -211,6 +212,27 @@ func (h *holdings) review() {
 	h.publish(held, slices.DeleteFunc(h.withLosses(damaged), func(d message.Damage) bool {
 		return elsewhere[d.Release] || h.copies[d.Release] == nil || h.copies[d.Release].failures == 0
 	}))
+}
+
+// retain lets the depot delete the rest, but not by a log that has only just started. That
+// has yet to apply what was committed, and a carried release may be on no other disk.
+func (h *holdings) retain(releases []digest.Sum) {
+	c := h.c
+	h.given, h.retained = h.given && slices.Equal(releases, h.retained), releases
+	switch {
+	case h.current && !h.given:
+		h.given = true
+		c.config.Depot.Retain(releases)
+	case !h.current && !h.asking && led(c.group.Status()):
+		h.asking = true
+		c.group.Barrier(func(err error) {
+			if h.current, h.asking = err == nil, false; h.current {
+				h.now()
+			} else {
+				h.soon()
+			}
+		})
+	}
 }
 
 // withLosses adds the releases that failed generations return to, as wholly

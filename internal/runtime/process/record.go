@@ -72,7 +72,9 @@ var errDamaged = errors.New("it is damaged")
 // would outrank every real one, and a wrong process would be killed.
 func readRecord(path, id string) (record, error) {
 	data, err := os.ReadFile(path)
-	if err != nil {
+	if Exhausted(err) { // it says nothing of the record, whose instance may be healthy
+		return record{}, err
+	} else if err != nil {
 		return record{}, errors.Join(errDamaged, err)
 	}
 	r, err := wire.Decode[record](data)
