@@ -69,6 +69,9 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if p.tls, err = p.secrets.Identity.MutualTLS(); err != nil {
 		return err
 	}
+	if err := p.setForeignDataAside(ctx); err != nil {
+		return err
+	}
 	// Another node's data may hold another program, so this comes before Boot.
 	if _, err := p.CheckData(p.secrets.Owner); err != nil {
 		return err
