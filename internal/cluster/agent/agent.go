@@ -308,7 +308,8 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 			answer = order.FromAgent{}
 		}
 		if hello.Role == order.Leader {
-			s.ack = hello.Seq
+			// This leader numbers its orders afresh, so its news may be the very bytes that the last was told.
+			s.ack, s.told = hello.Seq, nil
 		}
 		status := s.status()
 		status.Detail, status.Good = s.Version, s.Good
