@@ -265,3 +265,15 @@ func TestRetiringGivesUpWhatCannotBeKilled(t *testing.T) {
 	s.install(intent(4, "c"))
 	equal(t, "it did not wait for the hook", s.Now()-began < 10*time.Minute, true)
 }
+
+func TestFirstInstallWaitsForAMachineThatMayHaveItsRuntime(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.machines[1].Partition()
+	s.powerCut()
+	s.startAll()
+	s.Run(time.Hour)
+	s.deploy(manifests(1, "a"))
+	s.Run(time.Hour)
+	s.machines[1].Heal()
+	s.expect(1, message.Running)
+}

@@ -276,7 +276,7 @@ func (r *fakeRuntime) Purge(app string, done func(error)) {
 		return
 	}
 	delete(r.data, app)
-	r.writer = ""
+	r.writer, r.aside = "", nil
 	r.Process().Post(func() { done(nil) })
 }
 

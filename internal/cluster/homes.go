@@ -21,7 +21,7 @@ func homesOf(a *app, version *order.Version) []int {
 
 // owner is the replica that a machine's data belongs to, if it says.
 func (s *slot) owner(purge uint64) (replica int, known bool) {
-	return s.Replica - 1, s.Replica != 0 && s.DataSince != 0 && s.DataSince >= purge
+	return s.Replica - 1, s.Replica > 0 && s.DataSince != 0 && s.DataSince >= purge
 }
 
 // foreign reports whether a machine's data belongs to another replica than this one.
@@ -31,7 +31,7 @@ func (s *slot) foreign(replica int, purge uint64) bool {
 }
 
 func (s *slot) vacant() bool {
-	return s.DataSince == 0 && s.Version == 0 && !s.Busy && !s.Hook.State.Open()
+	return (s.DataSince == 0 || s.Replica == order.SetAside) && s.Version == 0 && !s.Busy && !s.Hook.State.Open()
 }
 
 // atHome lists the homes at which a version may run now.

@@ -228,3 +228,18 @@ func TestRolloutSaysWhichHomeItWaitsFor(t *testing.T) {
 	s.Run(2 * time.Hour)
 	contains(t, s.status().Note, "replica 0 waits for machine 0")
 }
+
+func TestPurgeReachesDataThatWasSetAsideOnAMachineThatWasAway(t *testing.T) {
+	s := vacated(t)
+	cleared := s.machines[0]
+	s.assign(message.Retire, 1)
+	s.await("data that is set aside", func() bool { return len(cleared.aside) > 0 })
+	s.Run(time.Millisecond)
+	cleared.Partition()
+	s.Run(time.Minute)
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.expect(2, message.Removed)
+	cleared.Heal()
+	s.Run(time.Hour)
+	equal(t, "set aside", len(cleared.aside), 0)
+}

@@ -133,12 +133,10 @@ func (m *machine) equipped(version *order.Version) bool {
 }
 
 // runtimeAway reports whether a machine that is out of reach has a version's runtime,
-// or may. Of one that this controller has never heard, only the past can tell.
-func (c *Controller) runtimeAway(a *app, version *order.Version) bool {
-	ranHere := a.record.Good != nil && a.record.Good.Spec.Runtime == version.Spec.Runtime
+// or has not said since this controller started.
+func (c *Controller) runtimeAway(version *order.Version) bool {
 	for index := range c.machines {
-		m := &c.machines[index]
-		if !m.present && !c.controls.excused(index) && (m.equipped(version) || !m.told && (ranHere || !c.passed(c.reignBegan, c.grace()))) {
+		if m := &c.machines[index]; !m.present && !c.controls.excused(index) && (m.equipped(version) || !m.told) {
 			return true
 		}
 	}
@@ -169,7 +167,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 			consider(index, cmp.Or(a.slots[index], &slot{}))
 		}
 	}
-	if optional && c.runtimeAway(a, version) {
+	if optional && c.runtimeAway(version) {
 		candidates = slices.DeleteFunc(candidates, func(m candidate) bool { return m.unequipped > 0 })
 	}
 	slices.SortStableFunc(candidates, func(x, y candidate) int {

@@ -6,6 +6,6 @@
 
 **Fix.** `misfit` is the one test of labels and port, for placement and for a replica's permit. A generation that a home cannot take fails before its hook, and says which machine and why; moving the replica would leave its data. An absent machine that has the runtime, or may, is waited for. Drained and retired machines keep up with Lodestar's upgrades.
 
-**Cost.** A rollout waits for the machine with the runtime until that returns or is retired.
+**Cost.** A rollout waits for a machine that has the runtime, or has not been heard, until that returns or is retired.
 
 **Tests.** `TestGenerationFailsIfAReplicasHomeCannotTakeIt`, `TestHomeThatWasAwayStartsNothingThatItsLabelsForbid`, `TestRolloutWaitsForTheMachineThatHasItsRuntime`, `TestMachineOutOfServiceKeepsLodestarsUpgrade`.

@@ -45,13 +45,6 @@ func (s *slot) tag(generation uint64) {
 	}
 }
 
-// untag follows the going of the app's data.
-func (s *slot) untag() {
-	s.tagReplica(0)
-	s.agent.config.Tags.Set(s.app, 0)
-	s.DataSince, s.edited = 0, true
-}
-
 // askPurge deletes the app's data, unless that was made after the purge.
 func (s *slot) askPurge(generation uint64) {
 	if s.DataSince < generation {
@@ -83,8 +76,9 @@ func (s *slot) stepPurge() {
 func (s *slot) purgeIn(runtimes []spec.Runtime) {
 	a := s.agent
 	if len(runtimes) == 0 {
-		s.untag()
-		s.purging, s.purgeStuck, s.Purge = false, "", false
+		s.tagReplica(0)
+		a.config.Tags.Set(s.app, 0)
+		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true
 		s.changed()
 		return
 	}

@@ -45,7 +45,7 @@ func (s *slot) stepAside() {
 	try.moving = true
 	a.config.Tags.SetAside(s.app, func(err error) {
 		if s.changed(); err == nil {
-			s.untag()
+			s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
 			s.aside = nil
 			return
 		}

@@ -178,6 +178,9 @@ type Hook struct {
 	Rollback   bool       `cbor:"5,keyasint,omitempty"`
 }
 
+// SetAside is a Slot's Replica while all its data is out of use.
+const SetAside = -1
+
 // ReplicaVariable gives a stateful replica its number.
 const ReplicaVariable = "LODESTAR_REPLICA"
 
@@ -277,7 +280,7 @@ type Slot struct {
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
 	// Replica is one more than the number of the stateful replica that has written the
-	// app's data here, or 0 if none is known to have.
+	// app's data here, 0 if none is known to have, or SetAside.
 	Replica int `cbor:"40,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
