@@ -96,3 +96,24 @@ func TestStatusSaysHowAProvenInstanceFailsItsCheck(t *testing.T) {
 	s.await("the news", func() bool { return s.status().Healthy == 2 })
 	equal(t, "the note", s.status().Note, fmt.Sprintf("machine %d: the health command: exit status 173", hung.machine))
 }
+
+// Each leader numbers its orders anew, so an answer may be the very one that the last leader had.
+func TestARolloutSettlesThoughItsLeaderChangesDuringAProof(t *testing.T) {
+	for changes := range 6 {
+		s, first := newSite(t, 1, 3), intent(1, "a")
+		first.Spec.Rollout.MinHealthy = spec.Duration(time.Hour)
+		s.deploy(first)
+		s.Run(time.Minute)
+		for range changes {
+			leader := s.leader()
+			leader.Kill()
+			s.Run(30 * time.Second)
+			leader.Start()
+			s.Run(time.Minute)
+		}
+		for _, slot := range s.leader().app(web).slots {
+			equal(t, fmt.Sprint("all orders are answered after ", changes, " changes"), slot.acknowledged(), true)
+		}
+		s.expect(1, message.Running)
+	}
+}
