@@ -140,7 +140,9 @@ func (g *Group) Status() Status {
 		Epoch: g.store.AppliedEpoch, Term: g.store.Term, Applied: g.store.Applied,
 		HighestEpoch: g.highestEpoch(), Blank: true,
 	}
+	restored := false
 	count := func(i identity, term uint64) {
+		restored = restored || i.Members == 0 && i.Lineage.Epoch != 0
 		if term <= origin.Term {
 			return
 		}
@@ -154,6 +156,9 @@ func (g *Group) Status() Status {
 			s.Connected++
 			count(p.heard.Identity, p.heard.Term)
 		}
+	}
+	if restored { // a reform may go on from the backup, whatever the others hold
+		s.Holders = 0
 	}
 	switch {
 	case g.node != nil:

@@ -95,7 +95,7 @@ type Status struct {
 	// HighestEpoch is the highest that this replica or a connected peer holds.
 	HighestEpoch uint64
 	// Connected counts those peers. Holders counts the replicas among them and
-	// this one that have a log of that epoch, and not an empty disk or a backup.
+	// this one that have a log of that epoch, and is 0 if any has a backup.
 	Connected, Holders int
 	// Blank is true if none of them has a backup, or has ever run.
 	Blank bool

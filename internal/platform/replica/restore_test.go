@@ -62,3 +62,21 @@ func TestABackupGivesWayToTheGroupThatItCameFrom(t *testing.T) {
 	s.converge()
 	s.expect(restored, "k", "newer")
 }
+
+func TestABackupIsNotGivenUpForOlderDisks(t *testing.T) {
+	s := runningSite(t, 1)
+	restored, first, second := s.roles()
+	s.put(restored, "k=older")
+	firstDisk, secondDisk := first.Disk().Snapshot(), second.Disk().Snapshot()
+	s.put(restored, "k=newer")
+	restored.restores(t, backup(s, restored))
+	first.Disk().Restore(firstDisk)
+	second.Disk().Restore(secondDisk)
+	s.startAll()
+	if s.Run(time.Minute); first.Status().Phase != replica.Waiting || first.Status().Holders > 0 {
+		t.Fatalf("beside a newer backup, an old disk is at %+v", first.Status())
+	}
+	s.reform(first, 2, "")
+	s.converge()
+	s.expect(first, "k", "newer")
+}
