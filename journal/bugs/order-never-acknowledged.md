@@ -4,6 +4,6 @@
 
 **Cause.** An agent sends a slot's news only if it differs from the last. A new leader numbers its orders afresh. One had the number of the old leader's last, and changed nothing else, so its acknowledgement looked like old news.
 
-**Fix.** A leader's greeting clears what the agent last told.
+**Fix.** A leader's greeting clears what the agent last told. For the agents of 7496711, each term also has numbers of its own.
 
 **Test.** `TestAnOrderIsAcknowledgedThoughTheLastLeadersHadItsNumber`.

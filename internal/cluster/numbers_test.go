@@ -1,0 +1,15 @@
+package cluster
+
+import "testing"
+
+func TestALeaderNumbersItsOrdersAboveTheLastLeaders(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(intent(1, "a"))
+	old := s.leader()
+	used := old.seq
+	old.Kill()
+	s.await("another leader", func() bool { return s.leader() != nil && s.leader() != old })
+	if greeting := s.leader().machines[0].greeting; greeting <= used {
+		t.Errorf("it begins at %d, and the last had come to %d", greeting, used)
+	}
+}
