@@ -22,6 +22,10 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 	journeys := make([]api.Journey, len(rows))
 	for i, row := range rows {
 		pair := v.Ledger.Pair(row.Cluster, row.App)
+		if pair == nil {
+			journeys[i] = api.Journey{Status: row, Outcome: api.Outcome{Name: row.Cluster, State: api.StateUnknown, Reason: "deploy it again, or remove it"}}
+			continue
+		}
 		step := pair.Newest()
 		generation, _ := v.Ledger.Generation(row.App, step.Generation)
 		journey := api.Journey{

@@ -20,6 +20,9 @@ func TestAnAppThatTheGroundHasLostIsShownAndCanBeRemoved(t *testing.T) {
 		if err != nil || len(rows) != 2 || rows[0].Cluster != "a" || rows[0].Desired.Generation != 0 || rows[0].Observed.Generation != 7 || rows[0].Observed.Reason == "" {
 			t.Fatalf("%+v, %v", rows, err)
 		}
+		if journeys, err := view(d, lt.Admin).Explain(api.Query{App: lt.App}); err != nil || journeys[0].Outcome.State != api.StateUnknown {
+			t.Fatalf("%+v, %v", journeys, err)
+		}
 		remove := lt.Act(api.Remove)
 		remove.Targets = targets
 		if result := d.Submit(remove); result.Refusal != nil || result.Number <= 7 {

@@ -35,8 +35,12 @@ func newExplain(term *terminal) *cobra.Command {
 
 func printJourney(w io.Writer, journey api.Journey) {
 	row, outcome := journey.Status, journey.Outcome
-	fmt.Fprintf(w, "%s on %s: generation %d (%s, %s), saved by %s at %s\n",
-		row.App, row.Cluster, row.Desired.Generation, row.Desired.Action, row.Desired.Priority, plain(journey.By), stamp(journey.Saved))
+	if row.Desired.Generation == 0 {
+		fmt.Fprintf(w, "%s on %s: the ground has no record of it\n", row.App, row.Cluster)
+	} else {
+		fmt.Fprintf(w, "%s on %s: generation %d (%s, %s), saved by %s at %s\n",
+			row.App, row.Cluster, row.Desired.Generation, row.Desired.Action, row.Desired.Priority, plain(journey.By), stamp(journey.Saved))
+	}
 	state := outcome.State
 	if outcome.Reason != "" {
 		state += ": " + outcome.Reason
