@@ -220,7 +220,7 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			}
 		}
 		g.admit(submit, clusters, then(func(submit ledger.Submit) {
-			g.seal(submit, then(func(submit ledger.Submit) {
+			g.seal(g.ledger.Slowed(caller, submit, g.config.Node.Now().Unix()), then(func(submit ledger.Submit) {
 				g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
 			}))
 		}))
