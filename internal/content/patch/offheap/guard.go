@@ -27,6 +27,8 @@ func Guard(work func() error) (err error) {
 			err = cause.error
 		case interface{ Addr() uintptr }:
 			err = errFault
+		case error:
+			err = fmt.Errorf("a bug in a coder: %w\n%s", cause, debug.Stack())
 		default:
 			err = fmt.Errorf("a bug in a coder: %v\n%s", cause, debug.Stack())
 		}
