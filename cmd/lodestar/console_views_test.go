@@ -173,7 +173,7 @@ func TestConsoleDeploysAKubernetesApp(t *testing.T) {
 	o := operateLab(t, "shop", nil, "--kubeconfig", k.Kubeconfig)
 	built := imagetest.Image{Name: "web:1", Layers: [][]byte{imagetest.Layer(imagetest.File("version", "1"))}}
 	files := imagetest.Files{"k/web.yaml": fmt.Appendf(nil, manifests, "1"), "k/images/web.tar": built.Docker().Tar(), "bad/web.yaml": []byte("kind: [")}
-	app := o.file(files, "runtime: kubernetes")
+	app := o.file(files, "runtime: kubernetes, rollout: {deadline: 5h}")
 	b := o.console()
 	b.goTo("d", "Deploy")
 	b.choose("spec", app)

@@ -243,7 +243,8 @@ func TestAKubernetesAppsWholeLife(t *testing.T) {
 	}
 	o.settles(2, 0, "deploy", "-f", version("2", "5h"))
 	second := runs("2")
-	o.settles(3, 4, "deploy", "-f", version(kubetest.Broken, "1m"))
+	// The deadline, which is 36 seconds at the lab's speed, must leave its pod time to fail.
+	o.settles(3, 4, "deploy", "-f", version(kubetest.Broken, "1h"))
 	o.says(0, kubetest.LastWords, "explain", "shop")
 	if runs("2") != second {
 		t.Error("the good pods did not live through the failure")

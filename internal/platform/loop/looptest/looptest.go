@@ -28,12 +28,15 @@ func (l Loop) Idle(d time.Duration) {
 	l.Run(ctx)
 }
 
-// Await runs the loop until done holds, and fails the test after a minute.
+// patience bounds every wait. Only a failure, or a very busy machine, nears it.
+const patience = 3 * time.Minute
+
+// Await runs the loop until done holds.
 func (l Loop) Await(done func() bool) {
 	l.t.Helper()
 	for began := time.Now(); !done(); l.Idle(time.Millisecond) {
-		if time.Since(began) > time.Minute {
-			l.t.Fatal("still waiting after a minute")
+		if time.Since(began) > patience {
+			l.t.Fatal("still waiting after", patience)
 		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"lodestar/internal/platform/tooltest"
+	"lodestar/internal/platform/wait"
 	"lodestar/internal/runtime/kube"
 )
 
@@ -183,13 +184,29 @@ func (c *Cluster) Pull(reference string) error {
 	return nil
 }
 
+// playKubelet gives each namespace a kubelet, so that tests that share a cluster do not wait for each other's pulls.
 func (c *Cluster) playKubelet() {
-	for ; c.t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+	var kubelets sync.WaitGroup
+	defer kubelets.Wait()
+	for served := map[string]bool{}; wait.For(c.t.Context(), kubeletPoll); {
 		for _, pod := range c.Pods() {
-			if ref := pod.Ref(); len(pod.List("status", "containerStatuses")) == 0 {
+			if namespace := pod.Ref().Namespace; !served[namespace] {
+				served[namespace] = true
+				kubelets.Go(func() { c.runPods("/api/v1/namespaces/" + namespace + "/pods") })
+			}
+		}
+	}
+}
+
+const kubeletPoll = 200 * time.Millisecond
+
+func (c *Cluster) runPods(path string) {
+	for wait.For(c.t.Context(), kubeletPoll) {
+		for _, pod := range c.Get(path).List("items") {
+			if len(pod.List("status", "containerStatuses")) == 0 {
 				status := c.runPod(pod)
 				c.noteRun(pod)
-				c.Send(http.MethodPatch, "/api/v1/namespaces/"+ref.Namespace+"/pods/"+ref.Name+"/status", kube.Object{"status": status})
+				c.Send(http.MethodPatch, path+"/"+pod.Ref().Name+"/status", kube.Object{"status": status})
 			}
 		}
 	}
