@@ -11,3 +11,7 @@
 **Tests.** `fitness_test.go` in `platform/replica`, and `TestAnUploadToADiskThatHangsIsTurnedAway`.
 
 **A leader that hears but is not heard,** or that alone cannot dial a gateway, looks just like a link that is down. So three missed answers from a peer that is heard, or a minute of failed dials, only break a tie: each replica gets a turn, at most once in two hours, and no alert is raised. Tests: `TestASenderLearnsThatAPeerWhichItHearsDoesNotHearIt`, `TestAGatewayThatCannotBeDialledForLongIsReported`.
+
+**Turns grow longer.** With a link that was dead one way for good, the lead first went round every hour. A piece that needs three windows of a thin link beside it was then
+never finished. So a replica's wait for another turn grows fourfold, up to two days (`TestALinkThatIsDeadOneWayStopsNoThinLinkBesideIt`). If a leader's own uplink fails within
+that time, the others may wait as long to take over.

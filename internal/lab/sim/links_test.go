@@ -47,3 +47,9 @@ func TestAMeteredLinkCarriesPiecesThatNoWindowHolds(t *testing.T) {
 func TestAOneWayLinkLearnsOfItsLossByAnotherWay(t *testing.T) {
 	deliver(t, 10_000_000, metered(250_000, "1 3", "3 2", "2 1"), "{links: [{from: 1, to: 3, loss: 0.4, burst: 3}], outages: []}")
 }
+
+// The ground hears the relay, which never hears it. Each piece needs four windows of the other link.
+func TestALinkThatIsDeadOneWayStopsNoThinLinkBesideIt(t *testing.T) {
+	const beside = "a range +0 +200000 1 2 1\na range +0 +200000 2 1 1\na contact +0 +200000 1 2 1000\na contact +0 +200000 2 1 1000\n"
+	deliver(t, 250_000, metered(150, "1 3", "3 1")+beside, "{links: [], outages: [{from: 1, to: 2, start: 0s, end: 60h}]}")
+}

@@ -22,8 +22,9 @@ const (
 	hearingBefore, hearingAfter = 15 * time.Second, 3 * time.Second
 	// tellGap spaces that word, and deafMemory ends its effect. Both are fleet time.
 	tellGap, deafMemory = time.Minute, 12 * time.Hour
-	// ignoredMemory is the fleet time after which a replica that was not heard may try again.
-	ignoredMemory = 2 * time.Hour
+	// A replica that was not heard may try again after a fleet time that grows fourfold between these.
+	// Each new leader begins its bundles afresh, so frequent turns would stop the thin links that work.
+	firstIgnored, longestIgnored = 2 * time.Hour, 48 * time.Hour
 	// reachSettles is longer than replicas differ in noticing that a machine has come or gone.
 	reachSettles = 10 * time.Second
 	// handOverPatience is how long proposals are refused for a successor to catch up.
@@ -63,8 +64,8 @@ type ability struct {
 	failingUntil time.Duration
 	machines     int
 	// These are by neighbour.
-	heard, told, deafUntil, ignoredUntil map[uint64]time.Duration
-	lastLed                              time.Duration
+	heard, told, deafUntil, ignoredUntil, ignoredFor map[uint64]time.Duration
+	lastLed                                          time.Duration
 
 	// outdone is set, with outdoneSince, while this replica leads and another is fitter.
 	outdone      bool
@@ -77,7 +78,7 @@ type ability struct {
 func newAbility(g *Group) ability {
 	return ability{
 		heard: map[uint64]time.Duration{}, told: map[uint64]time.Duration{}, deafUntil: map[uint64]time.Duration{},
-		ignoredUntil: map[uint64]time.Duration{}, reconsider: loop.NewAlarm(g.loop, g.wake),
+		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, reconsider: loop.NewAlarm(g.loop, g.wake),
 	}
 }
 
@@ -116,8 +117,13 @@ func (g *Group) NoteHeard(neighbour uint64) {
 
 // NoteIgnored says whether a neighbour fails to hear this replica.
 func (g *Group) NoteIgnored(neighbour uint64, ignored bool) {
-	if delete(g.ignoredUntil, neighbour); ignored {
-		g.ignoredUntil[neighbour] = g.loop.Elapsed() + ignoredMemory
+	if !ignored {
+		delete(g.ignoredUntil, neighbour)
+		delete(g.ignoredFor, neighbour)
+	} else if g.ignoredUntil[neighbour] == 0 {
+		// It is not prolonged, so that the replicas' turns come together and leave a long calm.
+		g.ignoredFor[neighbour] = min(max(4*g.ignoredFor[neighbour], firstIgnored), longestIgnored)
+		g.ignoredUntil[neighbour] = g.loop.Elapsed() + g.ignoredFor[neighbour]
 	}
 	g.wake()
 }
