@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // restartAgent is what each trial of Lodestar itself does to a machine, twice.
@@ -49,4 +50,20 @@ func TestAnInstanceIsNotReplacedOutOfTurnBeforeItsNewAgentHasCheckedIt(t *testin
 	equal(t, "starts", len(s.starts), 5)
 	s.expect(2, message.Running)
 	s.expectRunning("b b b")
+}
+
+func TestAnInstanceWhoseAgentWasLongAwayIsNotReplacedOutOfTurn(t *testing.T) {
+	s := installed(t, 3)
+	next := intent(2, "b")
+	next.Spec.Rollout.MinHealthy = spec.Duration(5 * time.Minute)
+	s.deploy(next)
+	s.await("the second new instance", func() bool { return len(s.starts) == 5 })
+	last := s.machines[s.instancesOf("a")[0].machine]
+	last.Kill()
+	s.Run(time.Minute)
+	last.firstCheck = time.Second
+	last.Host.Start()
+	s.Run(2 * time.Minute)
+	equal(t, "starts", len(s.starts), 5)
+	s.expect(2, message.Running)
 }

@@ -234,10 +234,10 @@ func (c *Controller) restartPatience(version *order.Version) time.Duration {
 }
 
 // unchecked reports whether an instance may only look unhealthy because its agent has
-// just restarted, and has yet to check it.
+// just restarted, and has yet to check it. An agent of release 7496711 does not say so.
 func (c *Controller) unchecked(s *slot) bool {
 	since := c.machines[s.machine].since
-	return s.Phase == order.Unhealthy && since != 0 && !c.passed(since, c.wall(hiccup))
+	return s.Phase == order.Unhealthy && (s.Unchecked && s.Failure == nil || since != 0 && !c.passed(since, c.wall(hiccup)))
 }
 
 // absencesCertain reports whether every machine out of reach has been so for

@@ -92,6 +92,8 @@ type instance struct {
 	phase    order.Phase
 	port     int
 	stopping bool
+	// unchecked is as in order.Slot.
+	unchecked bool
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
 }
@@ -156,7 +158,7 @@ func (s *slot) status() order.Slot {
 		status.Version = s.Version.ID
 	}
 	if s.current() {
-		status.Phase, status.Port = s.instance.phase, s.instance.port
+		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
 		if s.trial.proved && status.Phase == order.Unhealthy {
 			status.Sick = s.trial.problem
 		}
@@ -383,6 +385,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
 		if s.follow(runtime, survivor.ID, version); s.current() {
+			s.instance.unchecked = true
 			s.granted, s.trial.proved = survivor.Env, version.ID == s.Proved || version.ID == s.Settled.Good
 		}
 	}

@@ -57,7 +57,7 @@ func (s *slot) hear(event Event) {
 		}
 		return
 	}
-	s.instance.port = event.Port
+	s.instance.port, s.instance.unchecked = event.Port, false
 	if !event.Healthy {
 		s.instance.phase = order.Unhealthy
 	} else if s.instance.phase == order.Unhealthy {

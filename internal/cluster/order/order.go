@@ -284,6 +284,8 @@ type Slot struct {
 	Replica int `cbor:"40,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
+	// Unchecked is true from when the agent adopts an instance until its first check has ended.
+	Unchecked bool `cbor:"41,keyasint,omitempty"`
 }
 
 // Displaced reports whether a later generation's hook has run over a version
