@@ -33,7 +33,7 @@ func newFiles(g *Ground) *files {
 	f.review, f.tidy = loop.NewAlarm(g.loop, f.answer), loop.NewAlarm(g.loop, f.collect)
 	f.store = fetched.Open(fetched.Config{
 		Loop: g.loop, Blobs: g.config.Files, Net: g.config.Net, Changed: func() { f.review.Within(fileNewsGap) },
-		Wanted: func(id fetched.ID) bool { return f.wanted(id) && f.hasRoom() },
+		Wanted: func(id fetched.ID) bool { return f.wanted(id) && f.hasRoom() }, Failed: g.group.NoteStored,
 	})
 	g.config.Node.HandleParts(func(part message.Notice, answer func(bool)) {
 		if g.ledger.Fleet() != nil && !f.hasRoom() {

@@ -6,6 +6,8 @@
 
 **Fix.** Each replica reports whether it failed to store a release, a patch or a piece, how many neighbours it does not hear that a follower does, and how many machines it reaches. A leader hands over to a fitter replica with Raft's transfer. Only a difference counts, and the rest between hand-overs doubles, so a fault of all three moves nothing for long. Alerts, `replicas` and a cluster's problems name the member. A request that writes probes the disk once it has run for two seconds, and is answered 503 if the probe hangs.
 
+A leader whose build of a patch keeps failing for any other cause gives each replica a turn (`TestABuildThatKeepsFailingAsksForAnotherLeader`).
+
 **Cost.** A follower sends a small message at most once a minute for each neighbour that it hears. A hand-over is a change of leader: requests under way are repeated.
 
 **Tests.** `fitness_test.go` in `platform/replica`, and `TestAnUploadToADiskThatHangsIsTurnedAway`.

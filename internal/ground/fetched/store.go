@@ -60,6 +60,8 @@ type Config struct {
 	Wanted func(ID) bool
 	// Changed is told when this replica or another has more of a file.
 	Changed func()
+	// Failed, if set, is told why a part could not be stored.
+	Failed func(error)
 }
 
 // Store is used on the loop, but for Read.
@@ -113,7 +115,10 @@ func (s *Store) Take(cluster contact.Node, body []byte, done func(ok bool)) {
 		done(true)
 		return
 	}
-	if s.config.Blobs.Put(id.key(part.Index), body) != nil {
+	if err := s.config.Blobs.Put(id.key(part.Index), body); err != nil {
+		if s.config.Failed != nil {
+			s.config.Failed(err)
+		}
 		done(false)
 		return
 	}

@@ -18,6 +18,8 @@ const (
 	retryGap = time.Minute
 	// After so many failures, the base is taken to be lost from the ground.
 	failuresBeforeFallback = 3
+	// After so many, another replica gets a turn: it may have a release that this one cannot fetch.
+	failuresBeforeStuck = 5
 	// briefBuild is the wall time within which a build need not wait for long ones to end.
 	briefBuild = time.Second
 	// overtaking is for how many times its own length a waiting build lets shorter ones pass.
@@ -180,6 +182,9 @@ func (p *Planner) start(b *build) {
 func (p *Planner) finish(b *build, err error) {
 	delete(p.running, b)
 	p.dispatcher.Within(0)
+	if b.failures >= failuresBeforeStuck {
+		p.group.NoteStuck(err != nil)
+	}
 	if err == nil {
 		delete(p.builds, b.key)
 		for one := range b.waiters {

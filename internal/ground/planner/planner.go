@@ -38,6 +38,7 @@ type Group interface {
 	Propose(tag replica.Tag, command []byte, done func(result any, err error))
 	Barrier(done func(error))
 	NoteStored(err error)
+	NoteStuck(stuck bool)
 }
 
 // Planner runs on every ground replica, and acts on the leader.

@@ -44,6 +44,7 @@ type rig struct {
 	names  map[digest.Short]string
 	built  []string
 	failOn string
+	stuck  bool
 }
 
 func newRig(t *testing.T, sizes map[string]int64, windows ...contact.Contact) *rig {
@@ -83,6 +84,8 @@ func (r *rig) Propose(_ replica.Tag, command []byte, done func(any, error)) {
 func (r *rig) Has(digest.Sum) bool      { return true }
 func (r *rig) HasPatch(digest.Sum) bool { return true }
 func (r *rig) NoteStored(error)         {}
+
+func (r *rig) NoteStuck(stuck bool) { r.stuck = stuck }
 
 func (r *rig) Barrier(done func(error)) { done(nil) }
 

@@ -49,3 +49,7 @@ func (g *Group) TroubleOf(index int) Trouble {
 	}
 	return Sound
 }
+
+// NoteStuck says whether some work keeps failing here, for a cause that may be this
+// replica's own. It counts as one more neighbour that does not hear it, and none has number 0.
+func (g *Group) NoteStuck(stuck bool) { g.NoteIgnored(0, stuck) }
