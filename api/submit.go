@@ -167,6 +167,8 @@ type Trial struct {
 	Added map[string]int64 `json:"added,omitempty"`
 	// Further does the same for the submission's other releases.
 	Further []Sizes `json:"further,omitempty"`
+	// Stored says that no upload will follow, so the ground must have a deploy's release already.
+	Stored bool `json:"stored,omitempty"`
 	// Earnest marks the check before an upload, whose refusal is audited.
 	Earnest bool `json:"earnest,omitempty"`
 }

@@ -38,6 +38,15 @@ func TestADryRunCountsWhatTheClusterLacksAndTheGroundHas(t *testing.T) {
 	}
 }
 
+func TestADryRunIsRefusedAReleaseThatTheGroundLacks(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	app := write(t, filepath.Join(t.TempDir(), "app.yaml"), "metadata: {name: hello}\nspec: {release: "+digest.Of(nil).String()+", command: [sleep, '600']}\n")
+	for _, flag := range []string{"", " --dry-run"} {
+		s.run("deploy --cluster moon -f "+app+flag, int(exit.Error), "upload it first")
+	}
+}
+
 func TestOneReplicaThatIsShortOfDiskRefusesNoDeploy(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)

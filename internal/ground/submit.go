@@ -38,7 +38,7 @@ func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.
 func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
 	g.consider(caller, submission, request, done, func(submit ledger.Submit, foreign []digest.Sum) {
 		if len(foreign) > 0 {
-			done(api.Saved{}, api.Errorf(api.Incomplete, "release %s is neither one that %s has uploaded nor one of an app that it may deploy; upload it first", foreign[0].Short(), caller.Name))
+			done(api.Saved{}, errForeign(caller, foreign[0]))
 			return
 		}
 		save := func(submit ledger.Submit, err error) {
@@ -67,6 +67,10 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			g.secureAll(checked, g.secure, save)
 		})
 	})
+}
+
+func errForeign(caller api.Caller, id digest.Sum) error {
+	return api.Errorf(api.Incomplete, "release %s is neither one that %s has uploaded nor one of an app that it may deploy; upload it first", id.Short(), caller.Name)
 }
 
 // withDearest adds the files that were guessed to cost the most, for targets whose patches are not made yet.
@@ -114,15 +118,25 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 		}
 		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added}}, trial.Further...)
 		measure := func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
-			if submission.Action == api.Deploy && submit.Refused == nil && !slices.Contains(foreign, id) && g.config.Depot.Has(id) {
+			if submit.Refused == nil && !slices.Contains(foreign, id) && g.config.Depot.Has(id) {
 				g.measure(submit, id, done)
 				return
 			}
 			measured, unknown := asTold(sizes[max(slices.IndexFunc(sizes, func(s api.Sizes) bool { return s.Release == id }), 0)], submit.Measure.Bases)
-			if submit.Measured(id, measured); submission.Action == api.Deploy && guessed == nil {
+			if submit.Measured(id, measured); guessed == nil {
 				guessed = unknown
 			}
 			done(submit, nil)
+		}
+		switch {
+		case submission.Action != api.Deploy:
+			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), quote)
+			return
+		case trial.Stored && len(foreign) > 0:
+			done(api.Saved{}, errForeign(caller, foreign[0]))
+			return
+		case trial.Stored:
+			measure = g.secure
 		}
 		g.checkRoom(submit, min(max(trial.Missing, 0), release.MaxSize), func(submit ledger.Submit, err error) {
 			if err != nil {

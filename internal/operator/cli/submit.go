@@ -90,7 +90,7 @@ func (o *submitOptions) run(cmd *cobra.Command, term *terminal, client *api.Clie
 // sendPlain saves or tries a submission that needs no upload.
 func sendPlain(ctx context.Context, client *api.Client, submission api.Submission, dryRun bool) (api.Saved, error) {
 	if dryRun {
-		return client.Try(ctx, api.Trial{Submission: submission})
+		return client.Try(ctx, api.Trial{Submission: submission, Stored: submission.Reuses() || !submission.Release.IsZero()})
 	}
 	return client.Submit(ctx, submission)
 }
