@@ -56,7 +56,7 @@ func replaceRows(rows, newer []Status) {
 // refresh reads the rows of a wait that has timed out once more, since a watch does not
 // repeat one only because it has aged. If the ground does not answer, they stay as they are.
 func (c *Client) refresh(ctx context.Context, query Query, rows []Status) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), replicaPatience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.patience/10)
 	defer cancel()
 	newer, _ := c.Status(ctx, query)
 	replaceRows(rows, newer)

@@ -33,7 +33,7 @@ func (e expiring) Err() error {
 func TestAWaitThatTimesOutGivesTheAgeAsOfThen(t *testing.T) {
 	var age atomic.Int64
 	ctx := expiring{t.Context(), make(chan struct{})}
-	client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+	client := dial(t, time.Hour, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasSuffix(r.URL.Path, "/watch"):
 			if age.Swap(900) == 0 {
