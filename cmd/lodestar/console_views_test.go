@@ -150,7 +150,7 @@ func TestConsoleDeploysAContainerAndRefusesAPlainArchive(t *testing.T) {
 	shell := imagetest.Shell(t)
 	o := operateLabOf(t, withoutRaceDetector(t), "web", nil)
 	built := imagetest.Image{Name: "web:1", Config: oci.ImageConfig{Cmd: []string{"sh", "-c", "echo inside the box; exec sleep 600"}}, Layers: [][]byte{shell}}
-	app := o.file(imagetest.Files{"web.tar": imagetest.Layout(built).Tar(), "plain/run": nil}, "runtime: container")
+	app := o.file(imagetest.Files{"web.tar": imagetest.Layout(built).Tar(), "plain/run": nil}, "runtime: container, rollout: {deadline: 5h}")
 	b := o.console()
 	b.goTo("d", "Deploy")
 	b.choose("spec", app)

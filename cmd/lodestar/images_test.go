@@ -88,7 +88,7 @@ func TestAnImageFromARegistryRunsAndIsInflatedWhereTheQuotaAllows(t *testing.T) 
 	s := twoArchitectures(t).with("DOCKER_CONFIG=" + t.TempDir())
 	s.awaitArchitecture()
 	deploy := func(tag string) string {
-		text := fmt.Sprintf("metadata: {name: hello}\nspec: {targets: {clusters: [moon, mars]}, runtime: container, artifact: 'docker://%s/team/hello:%s'}", registry.Listener.Addr(), tag)
+		text := fmt.Sprintf("metadata: {name: hello}\nspec: {targets: {clusters: [moon, mars]}, runtime: container, rollout: {deadline: 5h}, artifact: 'docker://%s/team/hello:%s'}", registry.Listener.Addr(), tag)
 		return "deploy --cluster moon,mars -f " + write(t, filepath.Join(t.TempDir(), "app.yaml"), text)
 	}
 	s.run(deploy("2"), 2, "no such image")
