@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
+	"hash"
 	"io"
 	"net/http"
 	"strings"
@@ -80,13 +82,26 @@ func (u *Uploaders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // notingManifests notes the manifests with which uploads begin. A release's id is the hash of one.
 func (s *Server) notingManifests(uploads http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/missing" && r.URL.Path != "/begin" {
-			uploads.ServeHTTP(w, r)
-			return
+		if r.URL.Path == "/missing" || r.URL.Path == "/begin" {
+			by := callerOf(r.Context()).Name
+			r.Body = &hashedBody{ReadCloser: r.Body, hash: sha256.New(), ended: func(id digest.Sum) { s.config.Uploaders.note(by, id) }}
 		}
-		hash := sha256.New()
-		r.Body = io.NopCloser(io.TeeReader(r.Body, hash))
 		uploads.ServeHTTP(w, r)
-		s.config.Uploaders.note(callerOf(r.Context()).Name, digest.Sum(hash.Sum(nil)))
 	})
+}
+
+// hashedBody gives its hash as it ends. The handler cannot take it, since work
+// that it has left behind may still be reading.
+type hashedBody struct {
+	io.ReadCloser
+	hash  hash.Hash
+	ended func(digest.Sum)
+}
+
+func (b *hashedBody) Read(data []byte) (int, error) {
+	n, err := b.ReadCloser.Read(data)
+	if b.hash.Write(data[:n]); errors.Is(err, io.EOF) {
+		b.ended(digest.Sum(b.hash.Sum(nil)))
+	}
+	return n, err
 }
