@@ -280,7 +280,7 @@ func (r *fakeRuntime) Purge(app string, done func(error)) {
 	r.Process().Post(func() { done(nil) })
 }
 
-func (r *fakeRuntime) All() map[string]uint64 { return r.tags }
+func (r *fakeRuntime) All() (map[string]uint64, error) { return r.tags, nil }
 
 func (r *fakeRuntime) Set(app string, since uint64) { r.tags[app] = since }
 

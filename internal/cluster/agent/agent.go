@@ -115,7 +115,9 @@ func New(config Config) (*Agent, error) {
 		return nil, err
 	}
 	a.tellVoters("")
-	a.loadTags()
+	if err := a.loadTags(); err != nil {
+		return nil, err
+	}
 	for _, name := range slices.Sorted(maps.Keys(config.Runtimes)) {
 		runtime := config.Runtimes[name]
 		for _, survivor := range runtime.Watch(a.hear) {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 // DataTags keeps, with each app's data, the first generation that may have written it.
 type DataTags interface {
 	// All has 0 for data with no tag.
-	All() map[string]uint64
+	All() (map[string]uint64, error)
 	// Set takes effect before any later write to the data does. 0 deletes the tag.
 	Set(app string, since uint64)
 	// SetAside moves the data of an app that has no instance to where only a purge deletes it.
@@ -20,8 +21,11 @@ type DataTags interface {
 }
 
 // loadTags lets the data's own tags correct what the agent has stored.
-func (a *Agent) loadTags() {
-	tags := a.config.Tags.All()
+func (a *Agent) loadTags() error {
+	tags, err := a.config.Tags.All()
+	if err != nil {
+		return fmt.Errorf("reading the tags of the apps' data: %w", err)
+	}
 	for _, app := range slices.Sorted(maps.Keys(tags)) {
 		if spec.CheckAppName(app) == nil {
 			a.slot(app).DataSince = max(a.slot(app).DataSince, tags[app])
@@ -35,6 +39,7 @@ func (a *Agent) loadTags() {
 		// The purge was done, and the agent ended before it had stored that.
 		s.Purge = s.Purge && s.DataSince < cmp.Or(s.PurgedBy, s.Generation)
 	}
+	return nil
 }
 
 // tag comes before anything that may write the app's data.

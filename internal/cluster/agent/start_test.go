@@ -40,10 +40,10 @@ func newBench(t *testing.T) *bench {
 	return b
 }
 
-func (b *bench) All() map[string]uint64 { return nil }
-func (b *bench) Set(string, uint64)     {}
-func (b *bench) Has(digest.Sum) bool    { return true }
-func (b *bench) Retain([]digest.Sum)    {}
+func (b *bench) All() (map[string]uint64, error) { return nil, nil }
+func (b *bench) Set(string, uint64)              {}
+func (b *bench) Has(digest.Sum) bool             { return true }
+func (b *bench) Retain([]digest.Sum)             {}
 
 // run orders a version, and waits for its start.
 func (b *bench) run(generation uint64) {

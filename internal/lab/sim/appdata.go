@@ -20,7 +20,7 @@ const (
 )
 
 // All implements agent.DataTags.
-func (r *runtime) All() map[string]uint64 {
+func (r *runtime) All() (map[string]uint64, error) {
 	tags := map[string]uint64{}
 	r.data().Scan(dataPrefix, func(key string, _ []byte) bool {
 		tags[key[len(dataPrefix):]] = 0
@@ -30,7 +30,7 @@ func (r *runtime) All() map[string]uint64 {
 		tags[key[len(tagPrefix):]] = datatag.Decode(string(value))
 		return true
 	})
-	return tags
+	return tags, nil
 }
 
 // Set implements agent.DataTags.

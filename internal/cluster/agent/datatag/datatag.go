@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -55,21 +56,23 @@ func Open(l loop.Loop, dir string) (*Dir, error) {
 }
 
 // All maps each app that has data or a tag to its tag, or to 0 if that is missing.
-func (d *Dir) All() map[string]uint64 {
+// A tag that cannot be read is not missing, and is an error.
+func (d *Dir) All() (map[string]uint64, error) {
 	all := map[string]uint64{}
 	for _, dir := range []string{d.data, d.tags} {
 		entries, err := os.ReadDir(dir)
-		d.warn(err)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		for _, entry := range entries {
-			all[entry.Name()] = d.read(entry.Name())
+			target, err := os.Readlink(filepath.Join(d.tags, entry.Name()))
+			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) { // EINVAL: it is no link
+				return nil, err
+			}
+			all[entry.Name()] = Decode(target)
 		}
 	}
-	return all
-}
-
-func (d *Dir) read(app string) uint64 {
-	target, _ := os.Readlink(filepath.Join(d.tags, app)) // an absent tag reads as 0
-	return Decode(target)
+	return all, nil
 }
 
 // Set changes an app's tag. 0 deletes it.

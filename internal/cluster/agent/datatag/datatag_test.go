@@ -26,7 +26,20 @@ func TestTagsAreReadBackAndDamagedOnesAreNotBelieved(t *testing.T) {
 	if err := os.Symlink("5-4", filepath.Join(dir, "since", "damaged")); err != nil {
 		t.Fatal(err)
 	}
-	if got := tags.All(); !maps.Equal(got, map[string]uint64{"db": 7, "untagged": 0, "damaged": 0}) {
+	if got, err := tags.All(); err != nil || !maps.Equal(got, map[string]uint64{"db": 7, "untagged": 0, "damaged": 0}) {
+		t.Errorf("got %v: %v", got, err)
+	}
+}
+
+func TestTagsThatCannotBeReadAreNotTakenForMissing(t *testing.T) {
+	tags, err := Open(looptest.New(t, 1), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.Remove(tags.tags), os.Symlink(tags.tags, tags.tags)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := tags.All(); err == nil {
 		t.Errorf("got %v", got)
 	}
 }
