@@ -268,7 +268,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 	if o.Run != nil {
 		s.Version, s.Detail = o.Run.ID, o.Run
 	}
-	if r := a.record; s.awaitsJudging(r) {
+	if r := a.record; c.awaitsJudging(s, r) {
 		o.Judge, s.judged, s.Failure = r.Generation, r.Generation, nil
 	}
 	if o.Settled != nil {
@@ -291,8 +291,9 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 }
 
 // awaitsJudging reports whether the slot has a rollout's version, and a record of it from before.
-func (s *slot) awaitsJudging(r *record) bool {
-	return r.Phase == rolling && s.Version != 0 && s.Version == idOf(r.Version) && s.judged < r.Generation
+// An agent of the first level would ignore the order, and may never answer one that changes nothing.
+func (c *Controller) awaitsJudging(s *slot, r *record) bool {
+	return c.machines[s.machine].level > level.First && r.Phase == rolling && s.Version != 0 && s.Version == idOf(r.Version) && s.judged < r.Generation
 }
 
 // acknowledged reports whether the agent has seen every order for the slot.

@@ -57,7 +57,7 @@ func (c *Controller) step(a *app) {
 		}
 	}
 	for _, s := range slots {
-		if s.awaitsJudging(r) {
+		if c.awaitsJudging(s, r) {
 			c.order(a, s, order.Order{})
 		}
 	}

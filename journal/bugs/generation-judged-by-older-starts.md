@@ -8,6 +8,6 @@
 
 That order showed an older fault. An agent sent no news that equalled its last, and a new leader can number an order as the last one did, so the order was never answered and the rollout never settled (seed 82000690). A greeting now clears what was last told.
 
-**Cost.** One more order for each such machine. An agent of 7496711 ignores it, and behaves as before.
+**Cost.** One more order for each such machine. An agent of 7496711 is not sent it, and behaves as before.
 
 **Tests.** `internal/cluster/afresh_test.go`.
