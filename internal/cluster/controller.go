@@ -315,7 +315,7 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	c.role, c.fence, c.established, c.machinesHeard, c.reignBegan = role, fence, false, false, c.loop.Elapsed()
 	c.reign++
 	// An agent of the first level does not acknowledge an order that has the number of the last leader's last.
-	c.seq = max(c.seq, fence.Term<<32)
+	c.seq += uint64(digest.Of(wire.Encode(fence)).Short()) >> 32
 	clear(c.successes)
 	c.reporter.reset()
 	c.membership.soon()

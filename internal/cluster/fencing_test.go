@@ -57,3 +57,13 @@ func TestReplayedIntentDoesNothing(t *testing.T) {
 	s.expect(2, message.Removed)
 	equal(t, "waiting", len(s.status().Waiting), 0)
 }
+
+func TestLeadersOfTwoEpochsDoNotNumberTheirOrdersAlike(t *testing.T) {
+	s := installed(t, 3)
+	for range 3 {
+		last := s.leader().machines[0].greeting
+		s.wipeControllers()
+		next := s.leader().machines[0].greeting
+		equal(t, "their numbers are far apart", max(last, next)-min(last, next) > 1000, true)
+	}
+}

@@ -4,6 +4,6 @@
 
 **Cause.** An agent sends a slot's news only if it differs from the last. A new leader numbers its orders afresh. One had the number of the old leader's last, and changed nothing else, so its acknowledgement looked like old news.
 
-**Fix.** A leader's greeting clears what the agent last told. For the agents of 7496711, each term also has numbers of its own.
+**Fix.** A leader's greeting clears what the agent last told. For the agents of 7496711, each epoch and term also has numbers of its own. The term alone was not enough, since a new epoch after lost disks can have the same one.
 
-**Test.** `TestAnOrderIsAcknowledgedThoughTheLastLeadersHadItsNumber`.
+**Tests.** `TestAnOrderIsAcknowledgedThoughTheLastLeadersHadItsNumber`, `TestLeadersOfTwoEpochsDoNotNumberTheirOrdersAlike`.
