@@ -16,7 +16,7 @@ const parkAfter = 24 * time.Hour
 
 // reviewWithin has a relay look for custody that cannot move.
 func (n *Node) reviewWithin(wait time.Duration) {
-	if n.fleet.Self.Role == message.Relay && n.hold.Pinned > 0 {
+	if n.fleet.Self.Role == message.Relay && (n.hold.Pinned > 0 || len(n.fleet.ListParked()) > 0) {
 		n.review.Within(wait)
 	}
 }
@@ -27,7 +27,8 @@ func (n *Node) reviewCustody() {
 	for _, node := range n.hold.Owed() {
 		cluster := n.fleet.Sites[node]
 		if cluster == n.fleet.Self || len(n.hold.OwedTo(node)) == 0 {
-			if cluster != nil && len(cluster.Jobs) == 0 {
+			// With no custody here, no piece can move to show that it is back.
+			if cluster != nil && (len(cluster.Jobs) == 0 || now.Sub(cluster.InventoryAt).Abs() < parkAfter) {
 				cluster.Moved()
 			}
 			continue

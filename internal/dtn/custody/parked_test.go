@@ -70,3 +70,23 @@ func TestNoCustodyIsTakenForARetiredCluster(t *testing.T) {
 		t.Fatalf("the relay has custody of %d bytes", relay.hold.Pinned)
 	}
 }
+
+// The share of each is less than a piece, so no piece can move to show that it is back.
+func TestOneOfManyParkedClustersIsServedOnItsReturn(t *testing.T) {
+	const returns = 4 * minutesADay
+	windows := append(repeated(360, 32, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 11, start: 40, end: 50}),
+		repeated(360, 16, window{a: 2, b: 10, start: returns, end: returns + 10})...)
+	for away := contact.Node(12); away < 18; away++ {
+		windows = append(windows, window{a: 2, b: away, start: 30 * minutesADay, end: 30*minutesADay + 10})
+	}
+	net := newNetwork(t, 4*mb, allMetered(windows))
+	patch := net.patch(2 * mb)
+	for _, cluster := range []contact.Node{10, 12, 13, 14, 15, 16, 17} {
+		net.ship(cluster, net.job("a", message.Urgent, patch), net.job("b", message.Urgent, net.patch(mb)))
+	}
+	net.runUntil(2 * minutesADay)
+	fix := net.patch(3 * mb)
+	net.ship(11, net.job("c", message.Urgent, fix))
+	net.mustArrive(11, fix, returns)
+	net.mustArrive(10, patch, returns+minutesADay)
+}
