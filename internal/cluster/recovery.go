@@ -18,7 +18,7 @@ const (
 	leaderlessAfter = 3 * time.Second
 	reformAfter     = 10 * time.Second
 	// reformRetry gives a new epoch time to begin, or to lapse.
-	reformRetry = 20 * time.Second
+	reformRetry, slowReformRetry = 20 * time.Second, time.Minute
 )
 
 // recovery gives the cluster a leader whose log is level with what the keepers know.
@@ -123,6 +123,9 @@ func (r *recovery) stuck() bool {
 		r.pairedSince = c.loop.Elapsed()
 	}
 	r.paired = paired
+	if began, slow := c.group.SlowReform(); slow && !r.passed(began+c.wall(slowReformRetry)*time.Duration(2+c.place)/2) {
+		return false
+	}
 	return c.role == order.Leaderless && paired && status.Phase != replica.CatchingUp && !status.Stalled &&
 		r.passed(max(r.since, r.pairedSince-c.wall(leaderlessAfter))+c.wall(reformAfter)*time.Duration(2+c.place)/2)
 }

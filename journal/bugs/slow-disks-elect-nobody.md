@@ -6,6 +6,10 @@
 
 **Fix.** Replicas report that they are writing a vote, and nobody stands meanwhile. A stalled leader waits ten seconds, not 1.5, if a peer's last sync was late too.
 
-**Cost.** That longer wait.
+**A new epoch had two more causes.** A peer's stall cancelled the copy that it was taking, so a disk slower than 1.5 s never caught up. The copy now outlasts ten seconds of stall. And each controller's retry replaced the epoch that the other was still writing. With a slow disk, both now wait a minute or more from the last attempt, whoever made it.
 
-**Test.** `TestSlowDisksElectALeader`, from 0.3 to 4 s on every set of disks.
+**Open.** If the controller that founds the epoch takes over five seconds for each sync, its founding outlasts the ten seconds after which it is taken for hung (`TestTwoLoneControllersGoOnThoughTheFirstTakesEightSecondsToSync`).
+
+**Cost.** Those longer waits.
+
+**Tests.** `TestSlowDisksElectALeader`, from 0.3 to 4 s on every set of disks, `TestAnEmptyDiskThatStallsAtEverySyncCatchesUp` and `TestTwoLoneControllersGoOnThoughOneHasASlowDisk`.

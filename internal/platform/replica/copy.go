@@ -76,6 +76,21 @@ func (g *Group) serve(p *peer, r request) {
 	g.send(p, message{Part: &out})
 }
 
+// dropStalledCopies keeps the log from growing for as long as a peer stalls. A disk
+// that is only slow stalls at every part, and must still come to the last.
+func (g *Group) dropStalledCopies() {
+	for _, p := range g.peers {
+		if p.serving == nil || p.heard == nil || !p.heard.Stalled {
+			continue
+		}
+		if left := p.stalledAt + g.wall(reformPatience) - g.loop.Elapsed(); left > 0 {
+			g.leave.Within(left)
+		} else {
+			p.serving = nil
+		}
+	}
+}
+
 // pinned reports whether a peer will need the log that follows its copy.
 func (g *Group) pinned() bool {
 	return slices.ContainsFunc(g.peers, func(p *peer) bool {

@@ -17,6 +17,9 @@ import (
 // Like every duration in this package, it is wall time.
 const stallAfter = 1500 * time.Millisecond
 
+// lateMemory is how long such a sync marks the group's disks as slow.
+const lateMemory = 5 * time.Minute
+
 // Config is what a replica runs on. It uses the keys under "replica/".
 type Config struct {
 	Loop  loop.Loop
@@ -53,8 +56,10 @@ type Group struct {
 	stalled, late  bool
 	stalledAt      time.Duration
 	// slow is set if the disk's last stall ended by itself within reformPatience.
-	slow  bool
-	leave *loop.Alarm
+	slow bool
+	// lateUntil ends the time for which a late sync, here or on a peer, is remembered.
+	lateUntil time.Duration
+	leave     *loop.Alarm
 
 	watchers []func(Status)
 	watched  Status
@@ -191,6 +196,7 @@ func (g *Group) wake() {
 
 func (g *Group) step() {
 	g.awake = false
+	g.dropStalledCopies()
 	g.join()
 	g.follow()
 	g.giveWay()
@@ -227,6 +233,9 @@ func (g *Group) sync(done func()) {
 			g.slow = g.loop.Elapsed()-g.stalledAt < g.wall(reformPatience)
 		}
 		g.stalled, g.late = false, g.loop.Elapsed()-began >= g.wall(stallAfter)
+		if g.late {
+			g.noteLate()
+		}
 		g.stall.Stop()
 		if g.syncs--; g.syncs > 0 {
 			g.stall.Within(g.wall(stallAfter))
@@ -235,5 +244,7 @@ func (g *Group) sync(done func()) {
 		g.wake()
 	})
 }
+
+func (g *Group) noteLate() { g.lateUntil = g.loop.Elapsed() + g.wall(lateMemory) }
 
 func (g *Group) wall(d time.Duration) time.Duration { return loop.Wall(g.loop, d) }

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math/bits"
+	"time"
 
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
@@ -22,6 +23,8 @@ type joining struct {
 	// invited is the lineage whose founding this replica is taking part in.
 	invited lineage
 	lapse   *loop.Alarm // of the reform
+	// reformedAt is when the last reform was taken up, if one was.
+	reformedAt time.Duration
 }
 
 func (g *Group) highestEpoch() uint64 {

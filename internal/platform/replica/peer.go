@@ -55,6 +55,8 @@ type peer struct {
 	// is kept for it afterwards.
 	serving *serving
 	pinned  time.Duration
+	// stalledAt is when it last said that its disk had stalled.
+	stalledAt time.Duration
 }
 
 func (p *peer) holds(l lineage) bool { return p.heard != nil && p.heard.Identity.holds(l) }
@@ -219,10 +221,13 @@ func (g *Group) hear(p *peer, r *report) {
 		g.takeUpReform(r.Reform)
 		p.party = p.party || r.Reform.Epoch != 0 && r.Reform.Epoch == g.reform.Epoch
 	}
+	if r.Stalled && (p.heard == nil || !p.heard.Stalled) {
+		p.stalledAt = g.loop.Elapsed()
+	}
 	voted := p.heard != nil && p.heard.Voting
 	p.heard = r
-	if r.Stalled {
-		p.serving = nil // or the log would grow for as long as it stalls
+	if r.Late {
+		g.noteLate()
 	}
 	if resumed {
 		g.resume(p)

@@ -53,13 +53,19 @@ func (g *Group) takeUpReform(r reform) {
 		return
 	}
 	g.dropReform()
-	g.reform = r
+	g.reform, g.reformedAt = r, g.loop.Elapsed()
 	g.lapse.Within(g.wall(reformPatience))
 	// A peer with no report counts as out of reach. Its process may be up with no replica
 	// running, as when its disk is full, and the other two would wait for it without end.
 	for _, p := range g.peers {
 		p.party = p.heard != nil
 	}
+}
+
+// SlowReform gives the loop's Elapsed at the last reform, whoever called for it, if a disk
+// in reach is slow. That takes several long syncs, and a newer one would start them again.
+func (g *Group) SlowReform() (began time.Duration, ok bool) {
+	return g.reformedAt, g.reformedAt != 0 && g.loop.Elapsed() < g.lateUntil
 }
 
 func isParty(p *peer) bool { return p.party }

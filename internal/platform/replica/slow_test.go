@@ -43,3 +43,13 @@ func TestSlowDisksElectALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyDiskThatStallsAtEverySyncCatchesUp(t *testing.T) {
+	s := runningSite(t, 1)
+	leader, slow, _ := s.roles()
+	s.fill(leader, "k", 300, 10_000)
+	slow.Disk().Wipe()
+	slow.Disk().SetSyncTime(2 * time.Second)
+	slow.start()
+	s.await("copy", time.Minute, func() bool { return slow.get("k") == "filled" })
+}
