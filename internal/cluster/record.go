@@ -194,7 +194,7 @@ func (r *record) accept(intent message.Intent, now int64) bool {
 	if intent.Spec.Job && intent.Spec.Schedule == "" {
 		intent.Spec = intent.Spec.AsRun()
 	}
-	news := r.file(intent, now)
+	news := r.file(intent, now) || r.recallOrigin(intent)
 	// A required generation after the purge comes first, and names it too.
 	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
 		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep}

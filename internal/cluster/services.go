@@ -34,9 +34,20 @@ func (r *record) noteOrigin(intent message.Intent) {
 	if intent.LastGood {
 		intent.Origin = r.originOf(r.Proven)
 	}
-	origins := map[uint64]uint64{intent.Generation: intent.Origin, r.Proven: r.Origins[r.Proven], r.PriorProven: r.Origins[r.PriorProven]}
+	origins := map[uint64]uint64{r.Proven: r.Origins[r.Proven], r.PriorProven: r.Origins[r.PriorProven]}
+	origins[intent.Generation] = intent.Origin
 	maps.DeleteFunc(origins, func(_, origin uint64) bool { return origin == 0 })
 	r.Origins = origins
+}
+
+// recallOrigin is for the current generation's intent when it comes again. A leader that
+// died just after it began a rollback has left the log without it.
+func (r *record) recallOrigin(intent message.Intent) bool {
+	if intent.Generation != r.Generation || intent.Hash() != r.Intent || r.Origins[r.Generation] != 0 || intent.LastGood && r.Proven == r.Generation {
+		return false
+	}
+	r.noteOrigin(intent)
+	return r.Origins[r.Generation] != 0
 }
 
 // touchUsers makes the apps that need or discover an app take a step.

@@ -97,6 +97,7 @@ func (r *record) learn(value known.App, now int64) bool {
 	}
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, byGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
 		r.noteWave(r.Waiting[at], r.Wave.Began)
+		r.noteOrigin(r.Waiting[at])
 	}
 	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool {
 		return w.Generation <= r.Generation || w.Generation < value.Floor.Generation && !w.Purge
