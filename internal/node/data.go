@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/cluster/agent"
 	"lodestar/internal/dtn/flood"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/node/config"
@@ -20,6 +19,7 @@ import (
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
+	agentprocess "lodestar/internal/runtime/process"
 )
 
 func (p *process) dataPath(name string) string { return filepath.Join(p.Data, name) }
@@ -114,16 +114,12 @@ func (p *process) whoseKV(kv disk.KV, installed message.Charter) string {
 // whoseInstances looks for the record of an instance that was started as
 // another machine's. The rest of an agent's data names no cluster.
 func (p *process) whoseInstances() string {
-	type record struct {
-		Instance agent.Instance `cbor:"2,keyasint"`
-	}
 	for _, dir := range []string{"apps/instances", "apps/container/instances"} {
 		entries, _ := os.ReadDir(p.dataPath(dir)) // a new agent has none
 		for _, entry := range entries {
-			data, _ := os.ReadFile(filepath.Join(p.dataPath(dir), entry.Name()))
-			found, _ := wire.Decode[record](data)
-			cluster, machine := found.Instance.Env["LODESTAR_CLUSTER"], found.Instance.Env["LODESTAR_MACHINE"]
-			if cluster != "" && (cluster != p.Site || machine != strconv.Itoa(p.Index)) {
+			env := agentprocess.RecordedEnv(filepath.Join(p.dataPath(dir), entry.Name()))
+			cluster, machine := env["LODESTAR_CLUSTER"], env["LODESTAR_MACHINE"]
+			if cluster != "" && machine != "" && (cluster != p.Site || machine != strconv.Itoa(p.Index)) {
 				return fmt.Sprintf("cluster/%s/machine/%s", cluster, machine)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -67,6 +68,12 @@ func (in *instance) save() error {
 }
 
 var errDamaged = errors.New("it is damaged")
+
+// RecordedEnv is the environment in an instance's record, or nil if that is not whole.
+func RecordedEnv(path string) map[string]string {
+	r, _ := readRecord(path, filepath.Base(path))
+	return r.Instance.Env
+}
 
 // readRecord believes only a record that is whole. A wrong generation in one
 // would outrank every real one, and a wrong process would be killed.
