@@ -89,10 +89,10 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
 	demand.Encrypted = d.ledger.Fleet().Encrypts(pair.Cluster, pair.App)
 	demand.Format = patchFormat(d.ledger.Fleet().Level(pair.Cluster), version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
-	courier, doomed := pair.Courier(), pair.Doomed()
+	courier, doomed := d.ledger.Courier(pair, d.clock), pair.Doomed()
 	d.addIntents(&demand, pair, courier)
 	if courier.Base {
-		demand.Carried = courier.Releases
+		demand.Carried, demand.CarriedUntil = courier.Releases, pair.CarriedUntil
 	}
 	for _, holding := range pair.Holdings {
 		if holding.Whole && !doomed || slices.Contains(demand.Carried, holding.Release) {

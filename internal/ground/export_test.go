@@ -7,6 +7,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
@@ -18,10 +19,21 @@ func export(d *lt.Fixture, until int64) {
 	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: generations, Until: until}})
 }
 
+type sixHoursAway struct{ *lt.Fixture }
+
+func (s sixHoursAway) Now() time.Time { return s.Fixture.Now }
+
+func (sixHoursAway) Arrival(_, _ contact.Node, leaving time.Time) (time.Time, bool) {
+	return leaving.Add(6 * time.Hour), true
+}
+
 func TestAnExportHoldsBackOnlyItsOwnBytes(t *testing.T) {
 	urgent := func(submission api.Submission) api.Submission {
 		submission.Priority = new(message.Urgent)
 		return submission
+	}
+	promote := func(d *lt.Fixture) {
+		d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Reprioritise, App: lt.App, Priority: new(message.Urgent)}})
 	}
 	for name, c := range map[string]struct {
 		then func(*lt.Fixture)
@@ -34,9 +46,15 @@ func TestAnExportHoldsBackOnlyItsOwnBytes(t *testing.T) {
 		"an urgent change to it":   {func(d *lt.Fixture) { d.SubmitAs(lt.Admin, urgent(lt.Deploy(3, "a")), 200, 1) }, 3, false},
 		"a change to what runs":    {func(d *lt.Fixture) { d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 20, 1) }, 3, false},
 		"an export with no voyage": {func(d *lt.Fixture) { export(d, 0) }, 2, false},
-		"a promotion": {func(d *lt.Fixture) {
-			d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Reprioritise, App: lt.App, Priority: new(message.Urgent)}})
-		}, 2, false},
+		"an urgent change after its journey": {func(d *lt.Fixture) {
+			d.Now = d.Now.Add(73 * time.Hour)
+			d.SubmitAs(lt.Admin, urgent(lt.Deploy(3, "a")), 200, 1)
+		}, 3, true},
+		"a promotion": {promote, 2, false},
+		"a promotion, with the file due before the next contact": {func(d *lt.Fixture) {
+			export(d, d.Now.Add(time.Hour).Unix())
+			promote(d)
+		}, 0, true},
 	} {
 		d := lt.New()
 		d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 20, 20)
@@ -44,7 +62,7 @@ func TestAnExportHoldsBackOnlyItsOwnBytes(t *testing.T) {
 		d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 200, 180)
 		export(d, d.Now.Add(72*time.Hour).Unix())
 		c.then(d)
-		demand := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App))
+		demand := (&demands{ledger: d.Ledger, clock: sixHoursAway{d}}).of(d.Pair("a", lt.App))
 		var sent, want []digest.Sum
 		for _, intent := range slices.DeleteFunc(demand.Intents, func(i planner.Intent) bool { return slices.Contains(demand.Held, i.Release) }) {
 			sent = append(sent, intent.Release)

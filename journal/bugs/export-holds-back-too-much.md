@@ -4,8 +4,8 @@
 
 **Cause.** What was exported counted as arrived: its intents were not sent, and its releases served as bases for any patch. A release that the last report listed was left out of the file, though a generation since could delete it.
 
-**Fix.** Intents always cross the links. `Pair.Courier` names the releases that are left out, none of which an urgent step waits for. They are a base only for the same app's later deploys that are mostly made of them. `Pair.Retains` leaves a release out of the file only if every unreported intent keeps it. `--journey 0` ends earlier exports, and the command sends one when its download fails. All of this is read from the ledger, so it holds at either level.
+**Fix.** Intents always cross the links. `Ledger.Courier` names the releases that are left out, and the links still bring an urgent one if they can be sooner. They are a base only for the same app's later deploys that are mostly made of them. `Pair.Retains` leaves a release out of the file only if every unreported intent keeps it. `--journey 0` ends earlier exports, and the command sends one when its download fails. All of this is read from the ledger, so it holds at either level.
 
-**Cost.** An urgent release that is exported also crosses the links.
+**Cost.** An urgent release that is exported also crosses the links, if the plan has a contact for it during the journey. At first it always did, and no carried release was a base until it was reported. The simulator preinstalls by media, at urgent priority, so `day-small` went from 1.20 to 1.67 GB and from a mean of 14.6 to 27.1 minutes. Now what is saved after the journey takes the file to have arrived, and it gives 1.21 GB and 14.6. If the file was lost, such a deploy waits for the report that says so.
 
 **Tests.** `TestAnExportHoldsBackOnlyItsOwnBytes`, `TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt`, `TestAFirstInstallDrawsOnNothingThatIsCarried`, `TestTheLinksTakeUpAnExportThatIsCalledOff`, `TestAnExportThatIsCutShortIsCalledOff`.

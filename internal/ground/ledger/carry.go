@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
 )
 
@@ -63,6 +65,11 @@ func (p *Pair) Retains(step Step) bool {
 	})
 }
 
+// Arrivals says when a message that leaves at some time should arrive.
+type Arrivals interface {
+	Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool)
+}
+
 // Courier is what the links leave to carried media.
 type Courier struct {
 	// Releases are not sent.
@@ -73,19 +80,25 @@ type Courier struct {
 	pair *Pair
 }
 
-// Courier leaves out nothing that an urgent step waits for. A later release builds
-// on what is carried only if most of those bytes would otherwise cross the links.
-func (p *Pair) Courier() Courier {
+// Courier leaves out nothing that an urgent step waits for, unless the plan has no
+// contact for it during the journey. A later release builds on
+// what is carried only if most of those bytes would otherwise cross the links.
+// A step that was saved after the journey takes the media to have arrived, until a report says otherwise.
+func (l *Ledger) Courier(p *Pair, plan Arrivals) Courier {
 	courier := Courier{Base: true, pair: p}
 	if p.CarriedUntil == 0 {
 		return courier
 	}
-	needed := slices.DeleteFunc(p.Needed(), func(s *Step) bool { return p.Begun(*s) })
+	needed := slices.DeleteFunc(p.Needed(), func(s *Step) bool { return p.Begun(*s) || s.Saved > p.CarriedUntil })
+	sooner := func(step *Step) bool {
+		arrives, planned := plan.Arrival(l.fleet.Spec.Ground.Node, l.fleet.Node(p.Cluster), time.Unix(max(step.Saved, p.CarriedFrom), 0))
+		return !planned || arrives.Unix() < p.CarriedUntil
+	}
 	for _, holding := range p.Holdings {
 		hurried := slices.ContainsFunc(needed, func(urgent *Step) bool {
 			return urgent.Priority == message.Urgent && slices.ContainsFunc(needed, func(s *Step) bool {
 				return s.Release == holding.Release && (s == urgent || s.binding() && s.Generation < urgent.Generation)
-			})
+			}) && sooner(urgent)
 		})
 		if holding.Carried && !hurried && (!holding.Whole || p.Doomed()) {
 			courier.Releases = append(courier.Releases, holding.Release)
@@ -116,7 +129,7 @@ func (p *Pair) buildsOnCarried(release digest.Sum) bool {
 
 // Holds reports whether a step cannot begin before the media arrive.
 func (c Courier) Holds(step Step) bool {
-	if len(c.Releases) == 0 {
+	if len(c.Releases) == 0 || step.Saved > c.pair.CarriedUntil {
 		return false
 	}
 	holding, ok := c.pair.Holding(step.Release)

@@ -143,7 +143,7 @@ func TestAnExportIsTrustedUntilItShouldHaveArrived(t *testing.T) {
 	d.Submit(lt.Deploy(1, "a"))
 	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 1}, Until: d.Now.Add(time.Hour).Unix()}})
 	d.Hear("a", message.Report{})
-	if pair := d.Pair("a", lt.App); len(pair.Courier().Releases) != 1 || len(pair.Unsent()) != 1 {
+	if pair := d.Pair("a", lt.App); len(d.Courier(pair, nil).Releases) != 1 || len(pair.Unsent()) != 1 {
 		t.Fatal("the links should leave out the release that is being carried, and not its intent")
 	}
 	d.Now = d.Now.Add(2 * time.Hour)

@@ -32,8 +32,10 @@ type Demand struct {
 	Deferred int64
 	// Held are the app's releases that the latest report says are whole, and Carried.
 	Held []digest.Sum
-	// Carried are on media that may take days. No other app's patch draws on them.
-	Carried []digest.Sum
+	// Carried are on media that may take days. Another app's patch draws on them only
+	// for an intent that was saved after CarriedUntil, in Unix seconds.
+	Carried      []digest.Sum
+	CarriedUntil int64
 	// Gone are those of the releases named here that the ground may have let go.
 	// Patches that exist still serve, but no new one starts or ends there.
 	Gone []digest.Sum

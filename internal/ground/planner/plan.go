@@ -122,8 +122,9 @@ func (p *Planner) plan(c *cluster, one *pair) {
 func (w *planning) findBases() {
 	one := w.pair
 	for _, other := range w.cluster.pairs {
+		landed := len(one.Intents) > 0 && one.Intents[len(one.Intents)-1].Saved.Unix() > other.CarriedUntil
 		for _, release := range other.Held {
-			if other == one || !slices.Contains(other.Carried, release) {
+			if other == one || landed || !slices.Contains(other.Carried, release) {
 				w.held[release.Short()] = true
 			}
 		}

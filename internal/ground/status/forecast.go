@@ -40,7 +40,7 @@ func (v View) unbuilt(pair *ledger.Pair) bool {
 }
 
 func (v View) planned(pair *ledger.Pair) planner.Forecast {
-	if !needsBytes(pair) {
+	if !v.needsBytes(pair) {
 		return planner.Forecast{}
 	}
 	return v.Planner.Forecast(v.Ledger.Fleet().Node(pair.Cluster), pair.App)
@@ -61,8 +61,8 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 	return forecasts
 }
 
-func needsBytes(pair *ledger.Pair) bool {
-	carried := pair.Courier().Releases
+func (v View) needsBytes(pair *ledger.Pair) bool {
+	carried := v.Ledger.Courier(pair, v.Network).Releases
 	for _, step := range slices.Backward(pair.Needed()) {
 		if holding, ok := pair.Holding(step.Release); ok && !holding.Whole && !slices.Contains(carried, step.Release) && !pair.Begun(*step) {
 			return pair.Cluster != spec.GroundName

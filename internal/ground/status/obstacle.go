@@ -43,7 +43,7 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 			return obstacle{reason: w.Reason.String(), open: true}
 		}
 	}
-	if pair.Courier().Holds(step) {
+	if v.Ledger.Courier(pair, v.Network).Holds(step) {
 		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
 	}
 	longest = longest.or(v.needsOf(pair, app))

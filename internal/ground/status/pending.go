@@ -53,7 +53,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && need != "" {
 				return need, true
 			}
-			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && pair.Courier().Holds(step)) {
+			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
 				return wait.reason, false
 			}
 			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {
@@ -62,7 +62,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			return waitingReason(waiting), waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
 		}
 	}
-	if wait.open || wait.until.After(v.now) || pair.Courier().Holds(step) {
+	if wait.open || wait.until.After(v.now) || v.Ledger.Courier(pair, v.Network).Holds(step) {
 		return wait.reason, false
 	}
 	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {

@@ -63,7 +63,7 @@ func (v View) guessDrafts(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 			holding, _ := pair.Holding(step.Release)
 			planned.Bytes += v.patchSize(pair, holding)
 			forecasts[guessKeyOf(pair)] = planned
-		case needsBytes(pair):
+		case v.needsBytes(pair):
 			booked = append(booked, pair)
 		}
 	}
