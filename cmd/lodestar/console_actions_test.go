@@ -185,8 +185,9 @@ func TestConsoleKeepsADraftForEachApp(t *testing.T) {
 }
 
 // holdPosts keeps the page's next saves from leaving, until release() is called there.
+// It drops their signal, or the page would give up on one that the test was slow to release.
 const holdPosts = `window.realFetch = fetch, window.held = new Promise(resolve => window.release = resolve),
-	window.fetch = async (url, options) => (url === 'v1/generations' && await held, realFetch(url, options)), true`
+	window.fetch = (url, options) => url === 'v1/generations' ? held.then(() => realFetch(url, {...options, signal: null})) : realFetch(url, options), true`
 
 func TestConsoleShowsTheOutcomeOfADialogThatWasClosed(t *testing.T) {
 	t.Parallel()
