@@ -18,9 +18,22 @@ const maskPrefix = "agent/mask/"
 type masked struct {
 	Runtime
 	kv disk.KV
-	// apps names the app of each live instance, by ID.
-	apps map[string]string
+	// logs has that of each live instance, by ID.
+	logs map[string]appLog
+	// unused is set while nothing has run with a log's newest mask. The next then
+	// takes its place, and the one before stays, like its log.
+	unused map[appLog]bool
+	// unsaved are the masks that starts are waiting for, by app and oldest first.
+	unsaved map[string][]mask.Mask
 }
+
+// appLog is where an app's instances print, or its hooks.
+type appLog struct {
+	app  string
+	hook bool
+}
+
+func logOf(instance Instance) appLog { return appLog{instance.App, instance.Hook} }
 
 // masks are those of the last two sets of secrets that an app's instances, and
 // its hooks, were started with. A log can be that of the instance before.
@@ -30,9 +43,9 @@ type masks struct {
 }
 
 func maskAll(runtimes map[spec.Runtime]Runtime, kv disk.KV) map[spec.Runtime]Runtime {
-	all := map[spec.Runtime]Runtime{}
+	all, unused, unsaved := map[spec.Runtime]Runtime{}, map[appLog]bool{}, map[string][]mask.Mask{}
 	for name, runtime := range runtimes {
-		all[name] = &masked{Runtime: runtime, kv: kv, apps: map[string]string{}}
+		all[name] = &masked{Runtime: runtime, kv: kv, logs: map[string]appLog{}, unused: unused, unsaved: unsaved}
 	}
 	return all
 }
@@ -57,48 +70,77 @@ func (r *masked) mask(app string) mask.Mask {
 	return slices.Concat(stored.Instances[0], stored.Instances[1], stored.Hooks[0], stored.Hooks[1])
 }
 
-// learn stores a mask, since a log outlives its instance and this agent.
-func (r *masked) learn(instance Instance) {
-	r.apps[instance.ID] = instance.App
-	if len(instance.Spec.Sealed) == 0 {
-		return
-	}
+// maskOf is empty for an instance without secrets.
+func maskOf(instance Instance) mask.Mask {
 	var values []string
 	for _, name := range slices.Sorted(maps.Keys(instance.Spec.Sealed)) {
 		values = append(values, instance.Env[name])
 	}
-	stored, fresh := r.stored(instance.App), mask.Of(values...)
+	return mask.Of(values...)
+}
+
+// learn stores a mask, since a log outlives its instance and this agent.
+func (r *masked) learn(log appLog, fresh mask.Mask) {
+	stored := r.stored(log.app)
 	last := &stored.Instances
-	if instance.Hook {
+	if log.hook {
 		last = &stored.Hooks
 	}
-	if !slices.Equal(last[0], fresh) {
-		last[0], last[1] = fresh, last[0]
-		var batch disk.Batch
-		batch.Set(maskPrefix+instance.App, order.Encode(stored))
-		r.kv.Write(&batch)
-		r.kv.Sync(func() {})
+	if len(fresh) == 0 || slices.Equal(last[0], fresh) {
+		return
 	}
+	if !r.unused[log] {
+		last[1] = last[0]
+	}
+	last[0], r.unused[log] = fresh, true
+	var batch disk.Batch
+	batch.Set(maskPrefix+log.app, order.Encode(stored))
+	r.kv.Write(&batch)
+	r.kv.Sync(func() {})
+}
+
+// covers reports whether an instance's mask is durable. If not, saved is called once it is.
+func (r *masked) covers(instance Instance, saved func()) bool {
+	stored, fresh := r.stored(instance.App), maskOf(instance)
+	same := func(m mask.Mask) bool { return slices.Equal(m, fresh) }
+	if len(fresh) == 0 || slices.ContainsFunc(append(stored.Instances[:], stored.Hooks[:]...), same) && !slices.ContainsFunc(r.unsaved[instance.App], same) {
+		return true
+	}
+	r.learn(logOf(instance), fresh)
+	r.unsaved[instance.App] = append(r.unsaved[instance.App], fresh)
+	r.kv.Sync(func() {
+		r.unsaved[instance.App] = r.unsaved[instance.App][1:]
+		saved()
+	})
+	return false
 }
 
 func (r *masked) Watch(events func(Event)) []Instance {
 	survivors := r.Runtime.Watch(func(event Event) {
 		if event.Problem != "" {
-			event.Problem = order.Brief(string(r.mask(r.apps[event.ID]).Apply([]byte(event.Problem), 0)))
+			event.Problem = order.Brief(string(r.mask(r.logs[event.ID].app).Apply([]byte(event.Problem), 0)))
+		}
+		if !event.Refused {
+			delete(r.unused, r.logs[event.ID])
 		}
 		if event.Exited {
-			delete(r.apps, event.ID)
+			delete(r.logs, event.ID)
 		}
 		events(event)
 	})
 	for _, survivor := range survivors {
-		r.learn(survivor)
+		r.follow(survivor)
 	}
 	return survivors
 }
 
+func (r *masked) follow(instance Instance) {
+	r.logs[instance.ID] = logOf(instance)
+	r.learn(logOf(instance), maskOf(instance))
+}
+
 func (r *masked) Start(instance Instance) {
-	r.learn(instance)
+	r.follow(instance)
 	r.Runtime.Start(instance)
 }
 

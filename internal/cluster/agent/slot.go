@@ -318,6 +318,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	case v == granted && permit.Instead != nil:
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
+	case v == granted && s.masksFirst(s.launch, s.Version, permit, false):
 	case v == granted:
 		s.granted, s.OrderedBy = permit.Env, max(permit.Generation, s.OrderedBy)
 		s.startInstance(max(permit.Generation, s.Generation))

@@ -20,6 +20,8 @@ const (
 	// savePatience is how long a start waits for the disk. A full one must not
 	// keep apps down.
 	savePatience = time.Second
+	// maskPatience is how long a start waits for its mask before it says so.
+	maskPatience = 10 * time.Second
 
 	firstRetry   = 500 * time.Millisecond
 	lastRetry    = time.Minute
@@ -128,6 +130,8 @@ type launch struct {
 	// since is when the lease began.
 	since   time.Duration
 	unasked *unasked
+	// masking is set while it waits for the mask of its secrets to be durable.
+	masking bool
 }
 
 func (l *launch) cancel() {
@@ -153,9 +157,30 @@ func (l *launch) asking() uint64 {
 // request asks for a permit. The slot is saved first, so that a power cut just
 // after the start cannot make the machine forget its number.
 func (s *slot) request(l *launch) {
-	if l.files.ready && l.ask == 0 && !s.edited && s.saving == nil && !s.recheck(l) {
+	if l.files.ready && l.ask == 0 && !l.masking && !s.edited && s.saving == nil && !s.recheck(l) {
 		l.ask, l.since = s.agent.draw(), l.files.checked
 	}
+}
+
+// masksFirst reports whether a permit has brought secrets whose mask must first reach the disk,
+// lest a log outlive it. The launch then asks again, since a permit cannot wait.
+func (s *slot) masksFirst(l *launch, version *order.Version, permit order.Permit, hook bool) bool {
+	a := s.agent
+	runtime, ok := a.runtime(version.Spec.Runtime).(*masked)
+	var slow loop.Timer
+	if !ok || runtime.covers(Instance{App: s.app, Spec: version.Spec, Env: permit.Env, Hook: hook}, func() {
+		stop(&slow)
+		l.masking, l.files.stuck = false, ""
+		s.changed()
+	}) {
+		return false
+	}
+	l.ask, l.masking = 0, true
+	slow = a.loop.After(a.wall(maskPatience), func() {
+		l.files.stuck = "cannot start with new secrets while its disk takes no writes"
+		s.changed()
+	})
+	return true
 }
 
 // recheck begins another check if the last is no longer fresh, and reports whether it
