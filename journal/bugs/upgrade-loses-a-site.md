@@ -13,4 +13,6 @@
 
 **Left.** Where the installed program is 7496711, only a relay counts its starts. That program would never hand back, and may be unable to read another node's data.
 
+A program that hangs after its trial is not given up, since only a new start is counted. A timer that ends a start was weighed and not built: it cannot tell a hang from a long migration or a disk that stalls, so it could end a sound program at every start and hand its data to one that cannot read it. `TestKnownBugAProgramThatHangsAfterItsTrialIsKept` shows it.
+
 **Tests.** `internal/runtime/upgrade/starts_test.go`, `TestNoSiteKeepsAProgramThatCannotSend`, `TestAPeerThatIsOnlyHeardHasNotAnswered`.
