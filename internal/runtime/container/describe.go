@@ -61,6 +61,10 @@ func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes
 	if err != nil {
 		return nil, err
 	}
+	mounted, err := mounts(launch, volumes)
+	if err != nil {
+		return nil, err
+	}
 	return &specs.Spec{
 		Version: "1.0.2",
 		Root:    &specs.Root{Path: bundleRoot},
@@ -71,7 +75,7 @@ func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes
 
 			Capabilities: capabilities(runAs, launch.Spec.Capabilities), NoNewPrivileges: true,
 		},
-		Mounts: mounts(launch, volumes),
+		Mounts: mounted,
 		Linux: &specs.Linux{
 			Namespaces:  namespaces(),
 			CgroupsPath: cgroup.Name(launch.ID),

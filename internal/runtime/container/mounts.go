@@ -17,7 +17,7 @@ func mount(kind, source, destination, options string) specs.Mount {
 	return specs.Mount{Type: kind, Source: source, Destination: destination, Options: strings.Split(options, ",")}
 }
 
-func mounts(launch process.Launch, volumes []imageVolume) []specs.Mount {
+func mounts(launch process.Launch, volumes []imageVolume) ([]specs.Mount, error) {
 	list := []specs.Mount{
 		mount("proc", "proc", "/proc", "nosuid,noexec,nodev"),
 		mount("tmpfs", "tmpfs", "/dev", "nosuid,mode=755,size=64m"),
@@ -38,11 +38,12 @@ func mounts(launch process.Launch, volumes []imageVolume) []specs.Mount {
 	if len(launch.Spec.Health.Exec) > 0 && !launch.Hook {
 		list = append(list, shimMounts()...)
 	}
-	return append(list, appMounts(launch, volumes)...)
+	asked, err := appMounts(launch, volumes)
+	return append(list, asked...), err
 }
 
 // appMounts are those that the spec and the image ask for, with each directory before what it holds.
-func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount) {
+func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount, err error) {
 	for _, volume := range volumes {
 		list = append(list, mount("bind", volume.dir, volume.target, "bind,nosuid,nodev"))
 	}
@@ -61,6 +62,31 @@ func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount
 			list = append(list, mount("bind", filepath.Join(launch.Config, name), name, "bind,ro"))
 		}
 	}
+	disks, err := readOnlyDisks(launch, list)
+	list = append(list, disks...)
 	slices.SortStableFunc(list, func(a, b specs.Mount) int { return strings.Compare(a.Destination, b.Destination) })
-	return list
+	return list, err
+}
+
+// readOnlyDisks are the machine's mounts below read-only volumes, but for those that other mounts cover.
+func readOnlyDisks(launch process.Launch, others []specs.Mount) (list []specs.Mount, err error) {
+	for _, volume := range launch.Spec.Volumes {
+		if !volume.ReadOnly {
+			continue
+		}
+		below, err := process.MountsBelow(volume.Source())
+		if err != nil {
+			return nil, process.Unfit(err)
+		}
+		for _, name := range below {
+			target := path.Join(volume.Target(), name)
+			covers := func(m specs.Mount) bool {
+				return len(m.Destination) > len(volume.Target()) && process.Within(target, m.Destination)
+			}
+			if !slices.ContainsFunc(others, covers) {
+				list = append(list, mount("bind", filepath.Join(volume.Source(), name), target, "rbind,nosuid,ro"))
+			}
+		}
+	}
+	return list, nil
 }

@@ -3,8 +3,6 @@ package process
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -102,47 +100,4 @@ func (l Launch) WriteConfig(env map[string]string, mode fs.FileMode, uid, gid in
 		err = errors.Join(err, os.Lchown(path, uid, gid))
 	}
 	return err
-}
-
-// HostGroups checks that the machine has the launch's volumes and devices, and
-// lists their groups, by which its administrator shares them. Root's is left out.
-func (l Launch) HostGroups() (groups []uint32, err error) {
-	paths := slices.Clone(l.Spec.Devices)
-	for _, volume := range l.Spec.Volumes {
-		paths = append(paths, volume.Source())
-	}
-	for _, path := range paths {
-		var stat unix.Stat_t
-		if err := unix.Stat(path, &stat); err != nil { // making it would hide a disk that is not mounted
-			return nil, Unfit(fmt.Errorf("the app needs %s on its machine: %w", path, err))
-		}
-		if stat.Gid != 0 && !slices.Contains(groups, stat.Gid) {
-			groups = append(groups, stat.Gid)
-		}
-	}
-	return groups, nil
-}
-
-// ProvideVolumes gives a user each writable volume that is a new, empty directory
-// of root's. Whatever is in use keeps its owners.
-func (l Launch) ProvideVolumes(uid, gid int) (err error) {
-	for _, volume := range l.Spec.Volumes {
-		var stat unix.Stat_t
-		isRoots := unix.Stat(volume.Source(), &stat) == nil && stat.Uid == 0 && stat.Mode&unix.S_IFMT == unix.S_IFDIR && stat.Mode&0o022 == 0
-		if uid > 0 && !volume.ReadOnly && isRoots && isEmpty(volume.Source()) {
-			err = errors.Join(err, os.Chown(volume.Source(), uid, gid))
-		}
-	}
-	return err
-}
-
-// isEmpty is true of a new file system too.
-func isEmpty(path string) bool {
-	dir, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer dir.Close()
-	names, err := dir.Readdirnames(2)
-	return errors.Is(err, io.EOF) || slices.Equal(names, []string{"lost+found"})
 }

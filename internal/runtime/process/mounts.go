@@ -30,13 +30,12 @@ func (n *native) mount(launch Launch) error {
 	if err := launch.MountData(); err != nil {
 		return err
 	}
+	if err := protectVolumes(launch, n.Path()); err != nil {
+		return err
+	}
 	var volumes []string
 	for _, volume := range launch.Spec.Volumes {
-		if volumes = append(volumes, volume.Source()); volume.ReadOnly {
-			if err := makeReadOnly(volume.Source()); err != nil {
-				return fmt.Errorf("making %s read-only: %w", volume.Source(), err)
-			}
-		}
+		volumes = append(volumes, volume.Source())
 	}
 	for _, name := range userFiles {
 		if own := n.Own("run", launch.ID, name); unix.Access(own, unix.F_OK) == nil {
@@ -46,15 +45,6 @@ func (n *native) mount(launch Launch) error {
 		}
 	}
 	return tunnel(n.barrier, append(volumes, n.Path())...)
-}
-
-func makeReadOnly(path string) error {
-	var mount unix.Statfs_t
-	if err := cmp.Or(unix.Statfs(path, &mount), unix.Mount(path, path, "", unix.MS_BIND|unix.MS_REC, "")); err != nil {
-		return err
-	}
-	kept := uintptr(mount.Flags) & (unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC)
-	return unix.Mount("", path, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|kept, "")
 }
 
 // outermostBarrier is the first directory on the way to dir that a user may
