@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -21,11 +22,12 @@ func TestKnownBugAProgramThatHangsAfterItsTrialIsKept(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		stopped := make(chan error, 1)
-		u.Node.Stop = func(cause error) { stopped <- cause }
+		running, stop := context.WithCancelCause(t.Context())
+		defer stop(nil)
+		u.Stop = stop
 		knownbug.Shows(t, func() error {
 			select { // its node never says that it has started
-			case <-stopped:
+			case <-running.Done():
 				return nil
 			case <-time.After(24 * time.Hour):
 			}
