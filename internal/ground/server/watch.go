@@ -22,6 +22,9 @@ const (
 	updateEvery = 20 * time.Millisecond
 )
 
+// A large fleet's whole status is one event, which a slow line cannot carry in huma's five seconds.
+func init() { sse.WriteTimeout = stallLimit }
+
 func (s *Server) addWatch() {
 	operation := huma.Operation{OperationID: "watch", Method: http.MethodGet, Path: "/v1/watch", Summary: "The status, and then each change"}
 	sse.Register(s.api, operation, map[string]any{"message": api.Update{}, "error": api.Error{}}, func(ctx context.Context, in *Selection, send sse.Sender) {
