@@ -10,6 +10,6 @@
 
 **Cost.** A user's own link must be replaced by its target in the spec.
 
-**Left.** Mounts are still made by name, a moment after the check, so an app that is running and swaps a folder for a link in that moment is not caught. A disk that is mounted below a volume after the start is writable until the next one.
+**Left.** Mounts are still made by name, a moment after the check, so an app that is running and swaps a folder for a link in that moment is not caught (`TestKnownBugAVolumeThatBecomesALinkAfterItsCheckIsMounted`). Pinning each volume with a mount in the container's bundle was weighed and not built, since the bundle is deleted whole. A disk that is mounted below a volume after the start is writable until the next one.
 
 **Tests.** `TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes` in both runtimes, and `TestOnlyRootsLinksLeadToAVolume`.
