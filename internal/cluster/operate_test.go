@@ -136,6 +136,20 @@ func TestCrewsHoldLetsARolloutWithNothingLeftToChangeEnd(t *testing.T) {
 	s.expectRunning("b b b")
 }
 
+func TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine(t *testing.T) {
+	s := installed(t, 4)
+	s.deploy(intent(2, "b"))
+	s.await("the last new instance", func() bool { return len(s.starts) == 6 })
+	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+	s.machines[s.starts[5].machine].powerOff()
+	s.Run(time.Hour)
+	s.expectRunning("a b b")
+	equal(t, "state", s.status().State, message.RollingOut)
+	equal(t, "release", s.crew(func(c *Controller, done func(error)) { c.Hold("", "", done) }), nil)
+	s.expect(2, message.Running)
+	s.expectRunning("b b b")
+}
+
 func TestCrewsRevert(t *testing.T) {
 	s := installed(t, 3)
 	revert := func(c *Controller, done func(error)) { c.Revert(web, 0, "it is slow", done) }

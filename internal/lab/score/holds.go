@@ -33,3 +33,18 @@ func (s *site) mayHaveForgotten(from, to float64) bool {
 	lost := func(f scenario.Fault) bool { return losesDisk(f) && from <= during(f).from && during(f).from <= to }
 	return s.mayHaveReformed(from, to) && slices.ContainsFunc(slices.Concat(s.onControllers, s.onMachines), lost)
 }
+
+// resumedBy is t, when the current generation had all its replicas, unless a fault took one
+// of them before its proof and the crew's hold kept the rollout from starting another.
+func (r *replayer) resumedBy(t float64) float64 {
+	proof := stretch{t, t + r.site.notice}
+	interrupts := func(f scenario.Fault) bool {
+		return r.tried[r.current][f.Target.Index] && silences(f) && proof.from <= during(f).from && during(f).from <= proof.to
+	}
+	for _, hold := range r.site.holds {
+		if hold.from <= proof.to && proof.from <= hold.to && slices.ContainsFunc(r.site.onMachines, interrupts) {
+			return hold.to
+		}
+	}
+	return t
+}

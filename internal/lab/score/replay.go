@@ -227,7 +227,7 @@ func (r *replayer) proven(in *intent, t float64) bool {
 
 // provedBy is never if a newer generation may have displaced the current one during a wait.
 func (r *replayer) provedBy(t float64) float64 {
-	by := r.site.provedBy(t)
+	by := r.site.provedBy(r.resumedBy(t))
 	if by > t && slices.ContainsFunc(r.intents, func(in *intent) bool { return in.generation > r.current && in.floor <= by }) {
 		return never
 	}

@@ -34,6 +34,8 @@ type site struct {
 	headless, waits []stretch
 	// reforming are the waits that may end in the ground's declaration.
 	reforming []stretch
+	// holds are the crew's.
+	holds []stretch
 	// overrides are when the crew gave up the silent keepers.
 	overrides []float64
 	// damaged are when a bit flipped in a machine's copy of a release.
@@ -69,6 +71,8 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 		case e.Cluster != cluster.Name:
 		case e.Kind == record.Carried:
 			s.media = append(s.media, stretch{e.Asked, e.T})
+		case e.Kind == record.Held:
+			s.holds = append(s.holds, stretch{e.Asked, e.T})
 		case e.Kind == record.Override:
 			s.overrides = append(s.overrides, e.T)
 		case e.Kind == record.Damaged:
