@@ -125,6 +125,9 @@ type record struct {
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
 
+	// Unreached is for later leaders, who know nothing of a machine that they have not heard.
+	Unreached unreached `cbor:"60,keyasint,omitzero"`
+
 	// Origins has the deploy that each rollback among Generation, Proven and PriorProven returned to.
 	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
 

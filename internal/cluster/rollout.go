@@ -216,7 +216,11 @@ func (c *Controller) anyPresent() bool {
 }
 
 func (c *Controller) finish(a *app) {
-	c.change(a, func(r *record) { r.finish(c.now()) })
+	left := unreached{Generation: a.record.Generation, Machines: c.unreached(a)}
+	c.change(a, func(r *record) {
+		r.Unreached = left
+		r.finish(c.now())
+	})
 }
 
 // converge moves the instances to the target version, a few at a time.

@@ -113,29 +113,6 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 	return stuck(slots)
 }
 
-// unheard names the machines out of reach that a settled generation has yet to take effect
-// on. One that this leader has never heard counts only against a removal, which claims most.
-func (c *Controller) unheard(a *app) string {
-	r := a.record
-	var machines []int
-	for index, m := range c.machines {
-		s := a.slots[index]
-		behind := s != nil && (s.Version != 0 && s.Version != idOf(r.Version) || s.Version == 0 && s.Busy || s.DataSince != 0 && s.DataSince < r.Purged)
-		// What was set going in Kubernetes is within any machine's reach.
-		if !m.present && !c.controls.retired(index) && (s == nil || !s.watched) && (behind || !m.heard && r.Phase == removed) {
-			machines = append(machines, index)
-		}
-	}
-	if len(machines) == 0 {
-		return ""
-	}
-	left := "an earlier generation's instance"
-	if r.Purged == r.Generation {
-		left = "the app's data, or an instance"
-	}
-	return truncate(fmt.Sprintf("machines %v are out of reach, and may still have %s", machines, left), longestNote)
-}
-
 // crashing gives the cause, and the last words, of an instance that keeps failing or has fallen sick.
 func crashing(slots []*slot) string {
 	for _, s := range slots {

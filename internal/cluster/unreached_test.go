@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
+)
+
+func (s *site) restartLeader() {
+	leader := s.leader()
+	leader.Kill()
+	s.Run(time.Minute)
+	leader.Start()
+	s.Run(time.Hour)
+}
+
+func TestNewLeaderNamesTheMachineThatARolloutLeftBehind(t *testing.T) {
+	for name, change := range map[string]func(*site){"a restart": (*site).restartLeader, "a lost log": (*site).wipeControllers} {
+		t.Run(name, func(t *testing.T) {
+			s := installed(t, 6)
+			away := s.host(0)
+			away.Partition()
+			s.install(intent(2, "b"))
+			change(s)
+			s.Run(time.Hour)
+			equal(t, "state", s.status().State, message.Running)
+			contains(t, s.status().Note, "machines [0] are out of reach, and may still have an earlier generation's instance")
+			away.Heal()
+			s.Run(time.Hour)
+			equal(t, "the note once it is back", s.status().Note, "")
+		})
+	}
+}
+
+func TestLeaderNamesAMachineThatLeftBeforeItsReign(t *testing.T) {
+	s := installed(t, 6)
+	s.host(0).Partition()
+	s.restartLeader()
+	equal(t, "the note while it has what is wanted", s.status().Note, "")
+	s.install(intent(2, "b"))
+	contains(t, s.status().Note, "machines [0] are out of reach")
+}
+
+func TestNewLeaderNamesNoMachineThatLeftAfterTheRollout(t *testing.T) {
+	s := installed(t, 6)
+	s.install(intent(2, "b"))
+	s.host(0).Partition()
+	s.restartLeader()
+	equal(t, "the note", s.status().Note, "")
+}
+
+// The sick machine takes up maxUnavailable, and its replica does not move to the idle one.
+func TestRevertGetsPastAMachineOnWhichTheGoodReleaseFails(t *testing.T) {
+	s := installed(t, 4)
+	next := intent(2, "b")
+	next.Keep = append(next.Keep, releaseOf("a").Short())
+	s.install(next)
+	s.host(0).data[web+" is spoilt"] = true
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 2, "it is slow", done) }), nil)
+	s.Run(6 * time.Hour)
+	contains(t, s.status().Note, "the revert is blocked on machine")
+	knownbug.Shows(t, func() error {
+		if left := len(s.instancesOf("b")); left > 0 {
+			return fmt.Errorf("%d instances of the failed release still run", left)
+		}
+		return nil
+	})
+}
