@@ -84,11 +84,17 @@ func (r *record) takesBack(generation uint64) bool {
 	return slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return (w.Rollback || w.Remove) && w.Generation > generation })
 }
 
-// shut is the newest waiting intent whose gate the ground may have taken away.
+// shut is the newest waiting intent whose gate the ground may have taken away, or that
+// has superseded an earlier one's. The keepers hold it, since a lost log takes what waits.
 func (r *record) shut() known.Revision {
-	for _, w := range slices.Backward(r.Waiting) {
-		if w.Paused && w.Revision > 0 && w.Wave.Ticket != (message.Ticket{}) && len(w.Wave.Gate) == 0 {
+	follows := func(w message.Intent) bool { return w.Paused && w.Wave.Ticket != message.Ticket{} }
+	first := slices.IndexFunc(r.Waiting, follows)
+	for at, w := range slices.Backward(r.Waiting) {
+		if follows(w) && w.Revision > 0 && len(w.Wave.Gate) == 0 {
 			return known.Revision{Generation: w.Generation, Revision: w.Revision}
+		}
+		if 0 <= first && first < at && (w.Paused || w.NotBefore == 0 || w.Rollback || w.Remove) {
+			return known.Revision{Generation: w.Generation}
 		}
 	}
 	return known.Revision{}

@@ -31,7 +31,7 @@ type App struct {
 	Homes   Homes  `cbor:"8,keyasint,omitzero"`
 	Floor   Floor  `cbor:"9,keyasint,omitzero"`
 	Run     Run    `cbor:"10,keyasint,omitzero"`
-	// Shut is the newest intent that was seen paused without its gate. No older gate opens.
+	// Shut is the newest intent that was seen paused without its gate, or that superseded one. No older gate opens.
 	Shut Revision `cbor:"85,keyasint,omitzero"`
 }
 
