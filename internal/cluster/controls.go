@@ -186,7 +186,7 @@ func (d *controls) record(command controlsCommand, done func(error)) {
 		if !command.amend(holds, duties) {
 			return known.Controls{}, false
 		}
-		return d.current().Revise(holds, duties), true
+		return d.current().Revise(c.position().Epoch, holds, duties), true
 	}
 	next, _ := revised()
 	c.keeper.Record(known.Value{Site: &known.Site{Controls: next}}, func() {
@@ -213,7 +213,9 @@ func (d *controls) seed(position known.Position) known.Site {
 	if d.unseeded() {
 		duties := maps.Clone(d.state.Machines)
 		delete(duties, noMachine)
-		site.Controls = d.current().Revise(maps.Clone(d.state.Holds), duties)
+		site.Controls = d.current().Revise(position.Epoch, maps.Clone(d.state.Holds), duties)
+	} else if recalled := d.current(); recalled.Revision == 0 && len(recalled.Holds)+len(recalled.Duties) > 0 {
+		site.Controls = recalled.Revise(position.Epoch, recalled.Holds, recalled.Duties)
 	}
 	return site
 }

@@ -189,10 +189,10 @@ func (k *Keeper) changed(app string) {
 // merge takes in a value, which from holds unless it is nil.
 func (k *Keeper) merge(value known.Value, from *peer) {
 	var batch disk.Batch
-	newMembers := false
+	forAll := false
 	if value.Site != nil {
 		if merged := k.site.Merge(*value.Site); !merged.Equal(k.site) {
-			newMembers, k.site = !merged.SameMembers(k.site), merged
+			forAll, k.site = !merged.SameMembers(k.site) || merged.Controls.Sum != k.site.Controls.Sum, merged
 			batch.Set(siteKey, order.Encode(merged))
 			for _, p := range k.peers {
 				p.hasSite = false
@@ -222,8 +222,8 @@ func (k *Keeper) merge(value known.Value, from *peer) {
 	}
 	k.save(&batch, func() {})
 	k.startOver()
-	// Every node hears of rosters and voters, so that any one can tell a controller that has lost them.
-	if newMembers && !k.config.Self.Machine {
+	// Every node hears of rosters, voters and controls, so that any one can tell a controller that has lost them.
+	if forAll && !k.config.Self.Machine {
 		for _, p := range k.peers {
 			if p.speaks && !p.hasSite {
 				k.send(p, packet{})

@@ -84,7 +84,7 @@ func (p Position) Merge(other Position) Position {
 
 // Controls is what people have asked of the cluster as a whole.
 type Controls struct {
-	// Revision counts the changes.
+	// Revision orders the changes.
 	Revision uint64 `cbor:"1,keyasint,omitempty"`
 	// Holds maps an app, or "" for all, to the crew's reason.
 	Holds  map[string]string `cbor:"2,keyasint,omitempty"`
@@ -101,9 +101,10 @@ type Duty struct {
 	Request uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// Revise returns the controls that follows this one. It owns the maps.
-func (d Controls) Revise(holds map[string]string, duties map[int]Duty) Controls {
-	next := Controls{Revision: d.Revision + 1, Holds: holds, Duties: duties}
+// Revise returns the controls that follow these, and owns the maps. Each epoch has
+// revisions of its own, since a node that is away may hold one that the keepers have lost.
+func (d Controls) Revise(epoch uint64, holds map[string]string, duties map[int]Duty) Controls {
+	next := Controls{Revision: max(d.Revision, epoch<<32) + 1, Holds: holds, Duties: duties}
 	next.Sum = sum(next)
 	return next
 }
