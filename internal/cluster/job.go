@@ -41,7 +41,11 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	switch r := a.record; {
 	case busy:
 	case r.Phase.inProgress() && (ready != nil || !scheduled(job) || r.Phase == reverting):
-		c.finish(a)
+		c.change(a, func(r *record) {
+			if r.finish(c.now()); scheduled(job) {
+				r.Scheduled = c.now()
+			}
+		})
 	case ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec):
 		c.claimRun(a, ready)
 	}
@@ -65,6 +69,10 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 	since := time.Unix(runs.Last, 0)
 	if runs.Count == 0 || since.After(now.Add(clockDoubt)) {
 		since = a.scheduledAt
+	}
+	// The first time may have passed under another leader, or none.
+	if from := time.Unix(a.record.Scheduled, 0); runs.Count == 0 && a.record.Scheduled != 0 && from.Before(since) {
+		since = from
 	}
 	next := job.Spec.Schedule.Next(since)
 	return runs.State == message.RunDeclined || !next.IsZero() && c.reached(next.Unix())

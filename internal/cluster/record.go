@@ -137,6 +137,9 @@ type record struct {
 	// It is 0 if none has since the last purge.
 	Outside uint64 `cbor:"70,keyasint,omitempty"`
 
+	// Scheduled is when a job's schedule last came into force, in Unix seconds.
+	Scheduled int64 `cbor:"75,keyasint,omitempty"`
+
 	// inline counts the waiting intents that are stored in the record itself.
 	inline int
 	// replaced lists the waiting generations that this change gives another intent.
