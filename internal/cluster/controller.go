@@ -62,6 +62,7 @@ type Config struct {
 type uplink interface {
 	Activate(epoch, term uint64)
 	OnHigherEpoch(heard func(epoch uint64))
+	Lift() uint64
 	Deactivate()
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
 	PostPart(key string, body []byte, handed func())
@@ -232,7 +233,9 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
-	c.recovery.hearOf(known.Position{Epoch: receipt.Epoch, Term: receipt.Term, Index: receipt.Index})
+	// A receipt repeats a stamp, whose term is the group's plus the lift.
+	term := receipt.Term - min(receipt.Term, c.node.Lift())
+	c.recovery.hearOf(known.Position{Epoch: receipt.Epoch, Term: term, Index: receipt.Index})
 	c.reporter.overrideHeard = receipt.Override
 	open := 1
 	finish := func() {

@@ -25,6 +25,7 @@ type fakeNode struct {
 	site     *site
 	process  *world.Process
 	active   bool
+	lift     uint64
 	handlers map[message.Kind]func(message.Notice, func())
 }
 
@@ -34,6 +35,7 @@ type inbound struct {
 }
 
 func (n *fakeNode) OnHigherEpoch(func(uint64)) {}
+func (n *fakeNode) Lift() uint64               { return n.lift }
 
 func (n *fakeNode) Activate(_, _ uint64) {
 	n.active = true

@@ -20,6 +20,9 @@ func (n *Node) Handle(kind message.Kind, receive func(notice message.Notice, don
 // a copy of it, has signed in. Nothing that it says is news until it has passed that.
 func (n *Node) OnHigherEpoch(heard func(epoch uint64)) { n.flood.OnHigherEpoch(heard) }
 
+// Lift is what this site's stamps add to its group's term, to stay above a copy's.
+func (n *Node) Lift() uint64 { return n.flood.Lift() }
+
 // Carry lists the signed notices held for a site, to be taken there by hand.
 func (n *Node) Carry(to contact.Node) [][]byte { return n.flood.Carry(to) }
 
