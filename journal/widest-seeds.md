@@ -85,4 +85,4 @@ Each used fresh seeds of the widest range.
 | 9fb74b1 | 50,070 | 7 |
 | f54ec7a | 50,070 | 5 |
 
-The last five are 70008658, 70020055, 70020456, 70023107 and 70032894. They and 60046490 have since been traced and mended: see `override-gave-up-too-much`, `floors-of-a-failed-declaration`, `upgrade-from-an-old-disk` and `fetch-before-the-slots` in [bugs/](bugs/).
+The last five are 70008658, 70020055, 70020456, 70023107 and 70032894. They and 60046490 have since been traced, and all but 70008658 mended: see `override-gave-up-too-much`, `floors-of-a-failed-declaration`, `upgrade-from-an-old-disk` and `fetch-before-the-slots` in [bugs/](bugs/).

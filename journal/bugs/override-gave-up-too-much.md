@@ -8,6 +8,8 @@
 
 **Cost.** An override can wait a round trip where it did not, and a hook that had not run may count as `unknown`.
 
-**What remains.** In 70008658 the release before also started, since the only survivors were an empty disk, an old one and a machine that had been frozen throughout. An old disk looks like any restart, so only waiting for the ground at every override would prevent that, and an override is for when the crew cannot wait. It is the limit that `promises.md` states. The seed now passes, but that start is still possible.
+**What remains.** In 70008658 the release before also started, since the only survivors were an empty disk, an old one and a machine that had been frozen throughout. An old disk looks like any restart, so only waiting for the ground at every override would prevent that, and an override is for when the crew cannot wait. It is the limit that `promises.md` states. The seed still fails, and the checker is left strict.
+
+Its hook also still runs twice, if the old disk is from before the generation began and the ground has yet to answer. That part could be lifted: keep the request open after the override, and let hooks wait for its floors. It needs the keepers to record that an answer is owed, and was not tried. `TestOverrideWithOnlyAnOldDiskRunsNoHookAgain` is expected to fail.
 
 **Tests.** `cluster/given_up_test.go`.
