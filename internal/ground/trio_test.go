@@ -1,0 +1,215 @@
+package ground
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/lab/emulator"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+)
+
+// trio is three new ground replicas, which have no contacts.
+type trio struct {
+	*world.World
+	t       *testing.T
+	members []*member
+}
+
+// member is a replica. It stands in for its own depot, which has every release and finishes no patch.
+type member struct {
+	depot.Ground
+	host   *world.Host
+	ground *Ground
+	links  tappedLinks
+	secure func(digest.Sum, func(error))
+	full   bool
+}
+
+// tappedLinks keep their user, for a test to speak to.
+type tappedLinks struct {
+	link.Links
+	user link.User
+}
+
+func (l *tappedLinks) Start(user link.User) {
+	l.user = user
+	l.Links.Start(user)
+}
+
+func (*member) Has(digest.Sum) bool                             { return true }
+func (*member) Watch(func())                                    {}
+func (*member) OnSurplus(func())                                {}
+func (*member) Collect() func([]digest.Sum)                     { return func([]digest.Sum) {} }
+func (*member) RetainPatches([]digest.Sum)                      {}
+func (*member) Room() depot.Room                                { return depot.Room{Free: 1 << 40, Size: 1 << 40} }
+func (*member) Builders() int                                   { return 1 }
+func (*member) Estimate(depot.Order, depot.Work) depot.Estimate { return depot.Estimate{Bytes: 1} }
+func (m *member) Secure(id digest.Sum, done func(error))        { m.secure(id, done) }
+
+func (m *member) Measure(_ digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
+	m.ground.loop.Post(func() { done(depot.Measured{Size: lt.Size, Added: make([]int64, len(bases))}, nil) })
+}
+
+func (m *member) Build(_ depot.Order, done func(depot.Built, error)) {
+	if m.full {
+		m.ground.loop.Post(func() { done(depot.Built{}, world.ErrFull) })
+	}
+}
+
+// newTrio starts the first few replicas.
+func newTrio(t *testing.T, started int) *trio {
+	s, fleet, authority := &trio{World: world.New(1), t: t}, lt.Fleet(), keys.SeededAuthority(1)
+	plan, err := contact.NewPlan(contact.Schedule{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	site, radio, charter := s.NewSite("ground"), emulator.NewRadio(s.World, plan, emulator.Weather{}), authority.Charter(fleet, plan.Encode())
+	for index := range lan.Replicas {
+		m := &member{}
+		m.host = site.Add(lan.Replica(index), func(p *world.Process) {
+			if m.ground == nil {
+				replica.Init(p.KV())
+			}
+			m.secure = func(_ digest.Sum, done func(error)) { p.Post(func() { done(nil) }) }
+			m.links.Links = radio.Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})
+			ring := keys.NewRing(authority.Private(fleet.Ground), charter)
+			node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: ring, Loop: p, KV: p.KV(), Links: &m.links})
+			if m.ground, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m, Files: p.Blobs(), Node: node, Keys: ring, Fleet: fleet}); err != nil {
+				t.Fatal(err)
+			}
+		})
+		if s.members = append(s.members, m); index < started {
+			m.host.Start()
+		}
+	}
+	s.Run(time.Minute)
+	return s
+}
+
+func (s *trio) leader() *member {
+	s.t.Helper()
+	index := slices.IndexFunc(s.members, func(m *member) bool { return m.host.Reachable() && m.ground.Replica().Leading })
+	if index < 0 {
+		s.t.Fatal("no replica leads")
+	}
+	return s.members[index]
+}
+
+func (s *trio) submit(submission api.Submission) (generation uint64, err error) {
+	answered := false
+	s.leader().ground.Submit(lt.Admin, submission, func(saved api.Saved, failure error) { generation, err, answered = saved.Generation, failure, true })
+	if !s.RunUntil(24*time.Hour, func() bool { return answered }) {
+		return 0, errors.New("no answer came")
+	}
+	return generation, err
+}
+
+func (s *trio) save(submission api.Submission) uint64 {
+	s.t.Helper()
+	generation, err := s.submit(submission)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return generation
+}
+
+func TestADeployThatOutlastsOneOfItsReleasesIsNotSaved(t *testing.T) {
+	s := newTrio(t, 3)
+	slow := &copyingDepot{loop: s.leader().ground.loop, copy: time.Hour, collects: true, secured: map[digest.Sum]time.Duration{}}
+	s.leader().secure = slow.Secure
+	deploy := lt.Deploy(1, "a", "b")
+	deploy.Releases = map[string]digest.Sum{"a": lt.Release(1), "b": lt.Release(2)}
+	if generation, err := s.submit(deploy); generation != 0 || api.KindOf(err) != api.Incomplete {
+		t.Errorf("it gave generation %d, and %v", generation, err)
+	}
+}
+
+func TestARollbackOfAPurgedAppIsRefusedIfItsReleaseHasGone(t *testing.T) {
+	s := newTrio(t, 3)
+	report := func(generation uint64, state message.State) {
+		status := message.AppStatus{App: lt.App, Generation: generation, State: state}
+		if state == message.Running {
+			status.Release, status.Healthy, status.Replicas = lt.Release(1).Short(), 1, 1
+		}
+		body := message.Report{Epoch: 1, Index: generation, Machines: 3, Apps: []message.AppStatus{status}}
+		s.leader().ground.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: body}}, func(uint64, error) {})
+		s.Run(time.Minute)
+	}
+	purge, back := lt.Act(api.Remove, "a"), lt.Act(api.Rollback, "a")
+	purge.Purge, back.To = true, s.save(lt.Deploy(1, "a"))
+	report(back.To, message.Running)
+	report(s.save(purge), message.Removed)
+
+	kept := s.leader().secure
+	s.leader().secure = func(_ digest.Sum, done func(error)) { done(depot.ErrAbsent) }
+	if generation, err := s.submit(back); generation != 0 || api.KindOf(err) != api.Conflict {
+		t.Errorf("it gave generation %d, and %v", generation, err)
+	}
+	s.leader().secure = kept
+	s.save(back)
+}
+
+func TestNumbersAfterAVouchingBeginAtTheClocksEpoch(t *testing.T) {
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(1, "a"))
+	for _, m := range s.members {
+		m.host.Kill()
+	}
+	s.members[0].host.Start()
+	s.members[1].host.Start()
+	s.Run(time.Minute)
+	g := s.members[0].ground
+	least := ledger.EpochAt(g.config.Node.Now().Unix())
+	if err := g.Vouch(lt.Admin); err != nil {
+		t.Fatal(err)
+	}
+	s.Run(time.Minute)
+	if generation := s.save(lt.Deploy(2, "b")); generation < least {
+		t.Errorf("generation %d is below %d", generation, least)
+	}
+}
+
+func TestTwoReplicasThatHaveNeverRunCannotBeVouchedFor(t *testing.T) {
+	g := newTrio(t, 2).members[0].ground
+	if phase, err := g.Replica().Phase, g.Vouch(lt.Admin); phase != replica.Waiting || err == nil {
+		t.Errorf("it was %v, and a vouching gave %v", phase, err)
+	}
+}
+
+func TestAGroundLeaderThatCannotStoreAPatchGivesWay(t *testing.T) {
+	s := newTrio(t, 3)
+	full := s.leader()
+	full.full = true
+	s.save(lt.Deploy(1, "a"))
+	s.Run(time.Minute)
+	if trouble := s.leader().ground.group.TroubleOf(full.ground.config.Index); s.leader() == full || trouble != replica.DiskFailing {
+		t.Errorf("it still leads: %v; its trouble is %q", s.leader() == full, trouble)
+	}
+}
+
+func TestAGroundLeaderThatIsNotHeardGivesWay(t *testing.T) {
+	s := newTrio(t, 3)
+	mute := s.leader()
+	watcher, ok := mute.links.user.(link.Watcher)
+	if !ok {
+		t.Fatal("its links cannot say who does not hear it")
+	}
+	watcher.Ignored(2, true)
+	if s.Run(time.Minute); s.leader() == mute {
+		t.Error("it still leads")
+	}
+}
