@@ -6,4 +6,4 @@
 
 **Fix.** Only a whole record that names both a cluster and a machine counts.
 
-**Test.** `TestADamagedRecordNamesNoMachine`.
+**Tests.** `TestADamagedRecordNamesNoMachine`, `TestOnlyAWholeRecordMakesAnAgentsDataAStrangers`.

@@ -10,4 +10,4 @@
 
 **Cost.** A node whose state has a sector that never reads again stays down until someone empties `data/kv`. Before, it emptied itself.
 
-**Tests.** `TestAReadThatFailsDuringAStartLosesNothing`, `TestAScrubThatCannotReadCondemnsNothing`, `TestAReleaseOutlivesATimeInWhichItCannotBeRead`, `TestABlobOutlivesAFailedRead`, `TestAPartThatCouldNotBeReadIsTakenBack`, `TestARecordThatCannotBeReadIsNotDamaged`, `TestTagsThatCannotBeReadAreNotTakenForMissing`.
+**Tests.** `TestAReadThatFailsDuringAStartLosesNothing`, `TestAScrubThatCannotReadCondemnsNothing`, `TestAReleaseOutlivesATimeInWhichItCannotBeRead`, `TestABlobOutlivesAFailedRead`, `TestAPartThatCouldNotBeReadIsTakenBack`, `TestARecordThatCannotBeReadIsNotDamaged`, `TestTagsThatCannotBeReadAreNotTakenForMissing`, `TestOneTagThatCannotBeReadIsNotTakenForMissing`, `TestAnAgentDoesNotStartWithoutKnowingWhoseItsDataIs`.

@@ -10,7 +10,7 @@ A leader whose build of a patch keeps failing for any other cause gives each rep
 
 **Cost.** A follower sends a small message at most once a minute for each neighbour that it hears. A hand-over is a change of leader: requests under way are repeated.
 
-**Tests.** `fitness_test.go` in `platform/replica`, and `TestAnUploadToADiskThatHangsIsTurnedAway`.
+**Tests.** `fitness_test.go` in `platform/replica`, and `hung_test.go` in `content/depot/ondisk`. That a replica reports its troubles: `TestAGroundLeaderThatCannotStoreAPatchGivesWay`, `TestAGroundLeaderThatIsNotHeardGivesWay`, `TestALeadingControllerThatCannotStoreAReleaseGivesWay`, `TestAGroupIsToldOfItsReplicasLinksAndOfPiecesThatItCannotStore`, `TestAReplicaFetchesWhatItLacksSoonAfterItsDiskRecovers`.
 
 **A leader that hears but is not heard,** or that alone cannot dial a gateway, looks just like a link that is down. So three missed answers from a peer that is heard, or a minute of failed dials, only break a tie: each replica gets a turn, at most once in two hours, and no alert is raised. Tests: `TestASenderLearnsThatAPeerWhichItHearsDoesNotHearIt`, `TestAGatewayThatCannotBeDialledForLongIsReported`.
 

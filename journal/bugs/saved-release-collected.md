@@ -10,7 +10,7 @@
 
 **Cost.** One more barrier about every ten minutes while deploys come.
 
-**Test.** `TestTheGroundDeletesOnlyByAListThatIsNewerThanAReleasesLastUse` in `content/depot/ondisk`.
+**Test.** `TestTheGroundDeletesOnlyByAListThatIsNewerThanAReleasesLastUse` in `content/depot/ondisk`. Securing again: `TestASlowSubmissionLeavesEachReleaseTimeForItsIntent`, `TestADeployThatOutlastsOneOfItsReleasesIsNotSaved`. Patches: `sweep_test.go` in `ground/planner`.
 
-**Found by reading the rest.** A media file's day ran while its controllers had no group, and its releases then went by an old list. The day now begins at the next list (`TestCarriedReleasesWaitForANodeThatCannotYetSayWhatItWants`). A purged app's releases go by the clock alone, so after one that had jumped ahead a rollback was saved with no release. It now secures the release first, or is refused (`TestAPurgedAppIsNotRolledBackToAReleaseThatAWrongClockCollected`).
+**Found by reading the rest.** A media file's day ran while its controllers had no group, and its releases then went by an old list. The day now begins at the next list (`TestCarriedReleasesWaitForANodeThatCannotYetSayWhatItWants`). A purged app's releases go by the clock alone, so after one that had jumped ahead a rollback was saved with no release. It now secures the release first, or is refused (`TestAPurgedAppIsNotRolledBackToAReleaseThatAWrongClockCollected`, `TestARollbackOfAPurgedAppIsRefusedIfItsReleaseHasGone`).
 A controller also collected by its records as soon as its log ran, before it had applied what was committed. It now waits for one barrier (`TestAControllerDeletesNothingUntilItsLogHasCaughtUp`).

@@ -26,3 +26,17 @@ func TestAnUploadToADiskThatHangsIsTurnedAway(t *testing.T) {
 		t.Errorf("guarded work ended with %v", err)
 	}
 }
+
+func TestAnArchiveForADiskThatHangsIsTurnedAway(t *testing.T) {
+	ground := newSite(t, 0)[0].ground
+	ground.disk.Patience, ground.disk.Probe = time.Millisecond, func() { <-t.Context().Done() }
+	archive, end := io.Pipe()
+	defer end.CloseWithError(errors.New("the test is over"))
+	if _, _, err := ground.Receive(t.Context(), archive, nil); !errors.Is(err, files.ErrHung) {
+		t.Fatalf("it ended with %v", err)
+	}
+	// Once the work that was left behind reads, it makes no more files in the test's directory.
+	if _, err := end.Write([]byte{0}); err != nil {
+		t.Error(err)
+	}
+}
