@@ -73,6 +73,9 @@ func TestAnExportHoldsBackOnlyItsOwnBytes(t *testing.T) {
 		if !slices.Equal(sent, want) || slices.Contains(demand.Held, lt.Release(2)) != c.onCarried || (len(demand.Carried) > 0) != c.onCarried {
 			t.Errorf("after %s: %+v", name, demand)
 		}
+		if until := d.Pair("a", lt.App).CarriedUntil; c.onCarried && demand.CarriedUntil != until {
+			t.Errorf("after %s, other apps wait until %d, and the journey lasts until %d", name, demand.CarriedUntil, until)
+		}
 	}
 }
 

@@ -8,4 +8,4 @@
 
 **Cost.** The removal is a changed rule, so it needs the ground's level raised. Before that, deploy the app again and then remove it.
 
-**Test.** `TestAnAppThatTheGroundHasLostIsShownAndCanBeRemoved`.
+**Tests.** `TestAnAppThatTheGroundHasLostIsShownAndCanBeRemoved`, `TestExplainMakesUpNoGenerationForAnAppThatTheGroundHasLost`.

@@ -8,4 +8,4 @@
 
 **Cost.** A forecast for an app with `needs` also works out those apps' forecasts. It does not add the time that earlier required generations take to roll out.
 
-**Tests.** `TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack`, `TestAForecastPastTheLastYearCanBeShown`.
+**Tests.** `TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack`, `TestADeployAfterAJourneyIsNotSaidToWaitForItsMedia`, `TestAForecastPastTheLastYearCanBeShown`.

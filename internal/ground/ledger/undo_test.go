@@ -281,6 +281,14 @@ func TestAPauseLeavesOutNoClusterThatItNames(t *testing.T) {
 	saved(t, steer(d, api.Pause, 0, "a"), 1)
 }
 
+func TestASupersededGateIsNotRevised(t *testing.T) {
+	d := lt.New()
+	gated(t, d, false, everywhere)
+	d.Submit(lt.Deploy(2, "b", "c"))
+	d.Report("a", 1, message.Failed, 1)
+	equal(t, "the revision", d.Pair("b", lt.App).Steps[0].Revision, 0)
+}
+
 func TestASupersededWaveNeverOpens(t *testing.T) {
 	for later, opens := range map[string]bool{"rollback waved": false, "deploy 3 waved": false, "deploy 3": false, "remove waved": false, "deploy 3 at 50": true} {
 		d := lt.New()

@@ -66,6 +66,19 @@ func TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack(t *testing.T) {
 	}
 }
 
+func TestADeployAfterAJourneyIsNotSaidToWaitForItsMedia(t *testing.T) {
+	for after, waits := range map[time.Duration]bool{time.Hour: true, 73 * time.Hour: false} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 1}, Until: d.Now.Add(72 * time.Hour).Unix()}})
+		d.Now = d.Now.Add(after)
+		d.Submit(lt.Deploy(1, "a"))
+		if got := row(t, d, "a").Pending; strings.Contains(got, "carried media") != waits {
+			t.Errorf("%v into a journey of three days: %q", after, got)
+		}
+	}
+}
+
 func TestAForecastPastTheLastYearCanBeShown(t *testing.T) {
 	d, late := lt.New(), lt.Deploy(1, "a")
 	late.NotBefore = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)

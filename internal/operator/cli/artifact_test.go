@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -38,5 +40,22 @@ func TestAClusterOfTheFirstLevelGetsAnImageAsItWasGiven(t *testing.T) {
 	chosen, err := opener.inflate(api.Artifacts{"moon": given, "mars": given}, []api.Cluster{{Name: "moon", Level: 1}, {Name: "mars"}})
 	if err != nil || chosen["moon"].ID() != given.ID() || chosen["mars"].ID() != given.ID() {
 		t.Errorf("%v: %v", chosen, err)
+	}
+}
+
+func TestADeployWarnsOfAFileThatHoldsASecret(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, ".env"), []byte("MODE=live\nKEY=swordfish\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	artifact, err := release.Open(t.Context(), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer artifact.Close()
+	var said strings.Builder
+	opener := &artifactOpener{term: &terminal{err: &said}, submission: api.Submission{Spec: spec.DefaultApp(), Secrets: spec.Secrets{"KEY": "swordfish"}}}
+	if err := opener.inspect(api.Artifacts{"moon": artifact}); err != nil || !strings.Contains(said.String(), `".env" holds the secret KEY`) {
+		t.Errorf("it said %q: %v", &said, err)
 	}
 }

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/media"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/protocol/message"
+)
+
+func TestAnExportThatFailsIsCalledOff(t *testing.T) {
+	failure := errors.New("the disk has failed")
+	for name, c := range map[string]struct {
+		gather, load error
+		byLink       bool
+	}{
+		"a whole file":       {nil, nil, false},
+		"no notices":         {failure, nil, true},
+		"a file that is cut": {nil, failure, true},
+	} {
+		r := newRig(t)
+		r.deploy(message.Routine)
+		s := New(Config{Loop: r.loop(), Ground: r.ground, Media: Media{
+			Gather: func(context.Context, string) (media.Label, error) { return media.Label{}, c.gather },
+			Load:   func(context.Context, io.Writer, media.Label) error { return c.load },
+		}})
+		ctx := context.WithValue(t.Context(), credentialKey{}, credential{caller: admin})
+		response, err := s.export(ctx, &export{Cluster: moon.Name, JourneySeconds: 72 * 60 * 60})
+		if (err != nil) != (c.gather != nil) {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if err == nil {
+			response.Body(humago.NewContext(nil, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/exports", nil), httptest.NewRecorder()))
+		}
+		if got := r.sendsRelease(); got != c.byLink {
+			t.Errorf("after %s, whether the links bring the release is %v", name, got)
+		}
+	}
+}
+
+func TestAContactThatIsAddedDuringAJourneyBringsAnUrgentRelease(t *testing.T) {
+	r := newRig(t)
+	r.deploy(message.Urgent)
+	if r.export(72 * time.Hour); r.sendsRelease() {
+		t.Fatal("it is booked on a contact that comes after the file")
+	}
+	plan := fmt.Appendf(nil, "a contact +7200 +14400 1 %[1]d 100000\na range +7200 +14400 1 %[1]d 1\n", moon.Node)
+	await(r, func(done func(api.Amendment, error)) {
+		r.ground.ApplyPlan(admin, api.NewPlan{Name: "plan.ionrc", File: plan, Epoch: world.Epoch, RequestID: "plan"}, done)
+	})
+	if !r.sendsRelease() {
+		t.Error("it is still left to the file")
+	}
+}
+
+func TestAFileHasTheReleaseThatARemovalBeforeItDeletes(t *testing.T) {
+	r := newRig(t)
+	release := r.deploy(message.Routine)
+	r.hear(message.Report{Held: []digest.Short{release.Short()}, Apps: []message.AppStatus{{App: r.app, Generation: 1, State: message.Running, Release: release.Short()}}})
+	r.deploy(message.Routine)
+	if cargo := r.export(0); len(cargo.Releases) > 0 {
+		t.Fatalf("the cluster keeps the release, and the file has %v", cargo.Releases)
+	}
+	r.submit(api.Submission{Action: api.Remove})
+	r.deploy(message.Routine)
+	if cargo := r.export(0); !slices.Contains(cargo.Releases, release) {
+		t.Errorf("the file has %v", cargo.Releases)
+	}
+}
