@@ -49,6 +49,16 @@ func (d *demands) review() {
 	}
 }
 
+// replan weighs the links against carried media again. The node takes up a contact
+// plan after the ledger does, so the ledger's change was judged by the old one.
+func (d *demands) replan() {
+	for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
+		if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil && pair.CarriedUntil != 0 {
+			d.tell(key)
+		}
+	}
+}
+
 func (d *demands) update(change ledger.Change) {
 	if change.Cluster == "" {
 		for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {

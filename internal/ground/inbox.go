@@ -8,9 +8,10 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-// listen puts what the clusters send through the log.
+// listen takes what the node hears, and puts what the clusters send through the log.
 func (g *Ground) listen() {
 	g.config.Node.Inform(g.group)
+	g.config.Node.OnCharter(func() { g.loop.Post(g.demands.replan) })
 	handle(g, message.KindReport, func(heard *ledger.Heard[message.Report]) (ledger.Command, bool) {
 		// No report counts until the cluster has heard of the ground's new epoch, and only
 		// the receipt may be there to tell it. One that was lost would hide the cluster for good.

@@ -8,4 +8,6 @@
 
 **Cost.** An urgent release that is exported also crosses the links, if the plan has a contact for it during the journey. At first it always did, and no carried release was a base until it was reported. The simulator preinstalls by media, at urgent priority, so `day-small` went from 1.20 to 1.67 GB and from a mean of 14.6 to 27.1 minutes. Now what is saved after the journey takes the file to have arrived, and it gives 1.21 GB and 14.6. If the file was lost, such a deploy waits for the report that says so.
 
-**Tests.** `TestAnExportHoldsBackOnlyItsOwnBytes`, `TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt`, `TestAFirstInstallDrawsOnNothingThatIsCarried`, `TestTheLinksTakeUpAnExportThatIsCalledOff`, `TestAnExportThatIsCutShortIsCalledOff`, `TestAnExportThatFailsIsCalledOff`, `TestAFileHasTheReleaseThatARemovalBeforeItDeletes`.
+**A bug of that rule.** A contact that was added during the journey left an urgent release to the file, since the node takes up a plan after the ledger does. Carried pairs are now judged again when it has.
+
+**Tests.** `TestAContactThatIsAddedDuringAJourneyBringsAnUrgentRelease`, `TestAnExportHoldsBackOnlyItsOwnBytes`, `TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt`, `TestAFirstInstallDrawsOnNothingThatIsCarried`, `TestTheLinksTakeUpAnExportThatIsCalledOff`, `TestAnExportThatIsCutShortIsCalledOff`, `TestAnExportThatFailsIsCalledOff`, `TestAFileHasTheReleaseThatARemovalBeforeItDeletes`.

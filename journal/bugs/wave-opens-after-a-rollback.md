@@ -8,4 +8,4 @@
 
 **Cost.** While waved deploys follow each other faster than a canary can report, later waves get none of them; the last one opens. An unraised ledger keeps the old rule, so its proposer first pauses those waves (`Precautions`), and the audit log shows that. A replica still on 7496711 does not.
 
-**Tests.** `TestAnUnraisedGroundHoldsTheWavesBehindARollback`, `TestASupersededWaveNeverOpens`, `TestAGateStaysShutOnceANewerWaveWaits`, `TestAGateThatANewerGenerationShutStaysShutAfterALostLog`, `TestACanaryThatWasTakenBackOpensNoWave`, `TestACanaryThatIsBeingTakenBackListsNoTicket`.
+**Tests.** `TestAnUnraisedGroundHoldsTheWavesBehindARollback`, `TestASupersededWaveNeverOpens`, `TestASupersededGateIsNotRevised`, `TestAGateStaysShutOnceANewerWaveWaits`, `TestAGateThatANewerGenerationShutStaysShutAfterALostLog`, `TestACanaryThatWasTakenBackOpensNoWave`, `TestACanaryThatIsBeingTakenBackListsNoTicket`.

@@ -15,6 +15,9 @@ import (
 // KindCharter notice to message.Everyone.
 func (n *Node) Charter() message.Charter { return n.fleet.Charter }
 
+// OnCharter registers a callback for when the node has taken up a new charter.
+func (n *Node) OnCharter(f func()) { n.onCharter = f }
+
 // Plan is the charter's contact plan.
 func (n *Node) Plan() *contact.Plan { return n.fleet.Plan }
 

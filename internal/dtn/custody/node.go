@@ -90,6 +90,7 @@ type Node struct {
 	onContact  []func()
 	onPieces   func()
 	onStatus   func()
+	onCharter  func()
 	onMissing  func(patch digest.Sum)
 	onRejected func(cluster contact.Node, patches []digest.Short)
 }
@@ -99,7 +100,7 @@ func New(config Config) *Node {
 	if config.DecodePlan == nil {
 		config.DecodePlan = contact.Decode
 	}
-	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onMissing: func(digest.Sum) {}}
+	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onCharter: func() {}, onMissing: func(digest.Sum) {}}
 	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
 	n.opened = map[contact.Node]contact.Contact{}
 	n.news = loop.NewAlarm(n.loop, func() { n.changed(n.fleet.Self) })

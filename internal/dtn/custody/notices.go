@@ -73,6 +73,7 @@ func (n *Node) actOn(held *flood.Notice) {
 			}
 			n.postInventory(true)
 			n.reviewWithin(piecesGap)
+			n.onCharter()
 		}
 	case message.KindInventory:
 		n.believe(n.peers[slot.From], held.Inventory)

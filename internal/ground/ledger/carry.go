@@ -80,8 +80,8 @@ type Courier struct {
 	pair *Pair
 }
 
-// Courier leaves out nothing that an urgent step waits for, unless the plan has no
-// contact for it during the journey. A later release builds on
+// Courier leaves out nothing that an urgent step waits for, unless the plan's first
+// contact for it comes after the journey. A later release builds on
 // what is carried only if most of those bytes would otherwise cross the links.
 // A step that was saved after the journey takes the media to have arrived, until a report says otherwise.
 func (l *Ledger) Courier(p *Pair, plan Arrivals) Courier {
