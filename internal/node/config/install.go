@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/lan"
@@ -60,11 +61,26 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 	var history []digest.Short
 	if earlier, err := ReadCharter(dir); err == nil {
 		charter.KeepLevels(earlier.Charter)
+		charter.Retired = formerSites(earlier.Charter, charter)
 		history = append(earlier.History, earlier.Charter.Fingerprint(earlier.Fleet))
 	}
 	history = slices.Compact(append(history, charter.Fingerprint(fleet)))
 	history = history[max(0, len(history)-mostHistory):]
 	return &Installation{Dir: dir, Authority: authority, Fleet: fleet, Charter: charter, History: history}, nil
+}
+
+// formerSites are those that this directory once had. A site that is installed
+// now might otherwise take a retired relay's introduction, and its old charters.
+func formerSites(earlier, present message.Charter) []contact.Node {
+	nodes := slices.Clone(earlier.Retired)
+	for _, member := range earlier.Members {
+		nodes = append(nodes, member.Node)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(nodes, func(node contact.Node) bool {
+		_, listed := present.Member(node)
+		return listed
+	})
 }
 
 // newAuthority refuses a directory that has lost its own. New keys would shut out every installed node.
@@ -160,7 +176,8 @@ func (in *Installation) writeNode(node Node, site spec.Site, founding bool) erro
 	var hosts []string
 	installed := CharterFile{Charter: in.Charter}
 	if node.Role == Ground {
-		installed.History = in.History
+		// A ledger is founded on this charter, and only `fleet apply` retires a number for good.
+		installed.History, installed.Charter.Retired = in.History, nil
 		secrets.AdminToken = digest.Of([]byte(in.Authority.AdminToken()))
 		hosts, installed.Fleet = []string{site.Addresses[node.Index].Host}, in.Fleet
 	}
