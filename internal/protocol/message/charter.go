@@ -106,17 +106,19 @@ func (c Charter) Ground() Member {
 	return Member{}
 }
 
-// AsStrictAs is the charter with every retirement and replaced key of an earlier
-// one. A ground that was restored from a backup may have forgotten them.
+// AsStrictAs is the charter with every retirement, replaced key and raised level of an
+// earlier one. A ground that was restored from a backup may have forgotten them.
 func (c Charter) AsStrictAs(earlier Charter) Charter {
 	c.Retired = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Retired, earlier.Retired))))
 	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m Member) bool { return slices.Contains(earlier.Retired, m.Node) })
+	former := make(map[contact.Node]Member, len(earlier.Members))
 	for _, was := range earlier.Members {
-		if was.Keys.Version == 0 {
-			continue
-		}
-		if at := slices.IndexFunc(c.Members, func(m Member) bool { return m.Node == was.Node }); at >= 0 && c.Members[at].Keys.Version < was.Keys.Version {
-			c.Members[at].Keys = was.Keys
+		former[was.Node] = was
+	}
+	for i := range c.Members {
+		member, was := &c.Members[i], former[c.Members[i].Node]
+		if member.Level = max(member.Level, was.Level); member.Keys.Version < was.Keys.Version {
+			member.Keys = was.Keys
 		}
 	}
 	return c
