@@ -11,6 +11,7 @@ and `window-shorter-than-its-delay-…`. With every link metered, the last four 
 | `thin-metered-link-carries-a-release` | No window held a piece | A booked piece spans thin windows, as the link's do |
 | A window shorter than its delay | All of it went to waiting for an inventory | The wait is a quarter at most |
 | `lossy-one-way-link-carries-a-release` | With no acknowledgements, parity was for 7% loss | Inventories carry any loss over 5% to its sender |
+| A one-way contact that never ends, with 60% loss | The sender heeded that word only as a contact opened | One that was never acknowledged heeds it at once, for better or worse |
 | `new-cluster-behind-a-distant-relay-…` | A shipment for an unknown site was stored and never acted on | Each charter has such shipments acted on |
 | `next-controller-behind-a-gateway-…` | Only the leader heard | It shares each notice that a link brings |
 

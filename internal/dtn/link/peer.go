@@ -71,9 +71,6 @@ func (p *peer) begin(c contact.Contact) {
 	p.back = c.Delay <= shortDelay && !p.leads()
 	p.began, p.answered, p.polls = p.loop.Elapsed(), p.justHeard(), 0
 	p.closes = p.began + c.End.Sub(p.Now()) - p.timing.Guard
-	if _, answers := p.nearest(p.node, p.self, c.Start); !answers {
-		p.channel = new(meter).estimate().worse() // it will never be measured
-	}
 	p.heed()
 	p.sender.opened()
 	p.receiver.opened()

@@ -23,15 +23,33 @@ func (l *Layer) Weather(node contact.Node) Weather {
 
 // SetWeather implements Links.
 func (l *Layer) SetWeather(node contact.Node, told Weather) {
-	if l.peers[node] != nil || told != 0 {
-		l.peer(node).foul = told
+	if l.peers[node] == nil && told == 0 {
+		return
+	}
+	p := l.peer(node)
+	was := p.foul
+	if p.foul = told; told == was || p.everAcknowledged {
+		return
+	}
+	// No acknowledgement will undo the last word, and an open contact may never end.
+	if was != 0 && p.channel == was.channel() {
+		p.channel = new(meter).estimate()
+	}
+	if p.open {
+		p.heed()
 	}
 }
 
-// heed is for the start of a contact. An acknowledgement then overrides it.
+func (w Weather) channel() channel {
+	return channelOf(channel{level: uint8(w >> 8)}.loss(), float64(uint8(w)))
+}
+
+// heed sets what the open contact is expected to lose. An acknowledgement then overrides it.
 func (p *peer) heed() {
-	told := channel{level: uint8(p.foul >> 8), burst: uint8(p.foul)}
-	if p.foul != 0 && told.loss() > p.channel.loss() {
-		p.channel = channelOf(told.loss(), float64(told.burst))
+	if _, answers := p.nearest(p.node, p.self, p.window.Start); !answers {
+		p.channel = new(meter).estimate().worse() // it will never be measured
+	}
+	if p.foul != 0 && p.foul.channel().loss() > p.channel.loss() {
+		p.channel = p.foul.channel()
 	}
 }
