@@ -10,8 +10,11 @@ does not reach a relay that no longer leads to the cluster.
 Parked clusters share half of the relay. The rest becomes cache, and senders keep to the share, which the inventory tells them. The rule looks at movement and not
 at causes, so it also covers a gateway that is down. Custody ends wholly for a cluster that is retired, or that the plan no longer reaches from here.
 
+A restart forgets who was parked, and leaves too little custody to park them again: a neighbour then waited nearly three days. So while another cluster waits,
+cache counts towards the two thirds.
+
 Holding pieces back at the ground until shortly before the far contact was considered. It needs no word from the relay, but fails when the plan changes afterwards.
 
 **Cost.** Cache that a neighbour displaces crosses the trunk twice. A relay at 7496711 parks nothing.
 
-**Tests.** `custody/parked_test.go`.
+**Tests.** `custody/parked_test.go`, `custody/parked_again_test.go`.

@@ -24,6 +24,8 @@ func (n *Node) reviewWithin(wait time.Duration) {
 func (n *Node) reviewCustody() {
 	n.releaseUnlisted()
 	now, short, was := n.links.Now(), n.shortOfRoom(), n.fleet.ListParked()
+	// What was parked before a restart is cache, but senders book room for it as for custody.
+	full := n.hold.Used > n.fleet.Self.Capacity()/3*2
 	for _, node := range n.hold.Owed() {
 		cluster := n.fleet.Sites[node]
 		if cluster == n.fleet.Self || len(n.hold.OwedTo(node)) == 0 {
@@ -44,7 +46,7 @@ func (n *Node) reviewCustody() {
 			cluster.Parked = true
 		case cluster.StillSince.IsZero():
 			cluster.StillSince = now
-		case short && now.Sub(cluster.StillSince).Abs() > parkAfter:
+		case now.Sub(cluster.StillSince).Abs() > parkAfter && (short || full && n.othersWait(cluster)):
 			cluster.Parked = true
 		}
 	}
