@@ -43,7 +43,7 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	case r.Phase.inProgress() && (ready != nil || !scheduled(job) || r.Phase == reverting):
 		c.change(a, func(r *record) {
 			if r.finish(c.now()); scheduled(job) {
-				r.Scheduled = c.now()
+				r.Scheduled, r.ScheduledBy = c.now(), r.Generation
 			}
 		})
 	case ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec):
@@ -71,7 +71,7 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 		since = a.scheduledAt
 	}
 	// The first time may have passed under another leader, or none.
-	if from := time.Unix(a.record.Scheduled, 0); runs.Count == 0 && a.record.Scheduled != 0 && from.Before(since) {
+	if from := time.Unix(a.record.Scheduled, 0); runs.Count == 0 && a.record.ScheduledBy == a.record.Generation && from.Before(since) {
 		since = from
 	}
 	next := job.Spec.Schedule.Next(since)

@@ -137,8 +137,9 @@ type record struct {
 	// It is 0 if none has since the last purge.
 	Outside uint64 `cbor:"70,keyasint,omitempty"`
 
-	// Scheduled is when a job's schedule last came into force, in Unix seconds.
-	Scheduled int64 `cbor:"75,keyasint,omitempty"`
+	// Scheduled is when a job's schedule last came into force, in Unix seconds, and ScheduledBy the generation then.
+	Scheduled   int64  `cbor:"75,keyasint,omitempty"`
+	ScheduledBy uint64 `cbor:"76,keyasint,omitempty"`
 
 	// inline counts the waiting intents that are stored in the record itself.
 	inline int

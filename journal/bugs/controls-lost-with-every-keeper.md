@@ -13,3 +13,5 @@ On more than six machines that undid the fix: one that is no keeper remembered c
 **Cost.** A write on every machine for each hold, drain or retirement. Three new fields in the answer, which 7496711 skips. What the crew changed after the last report is still lost, and a hold that they lifted since comes back, for them to lift again.
 
 **Tests.** `TestGroundsAnswerBringsBackTheCrewsControlsOnlyIfAllForgot`, `TestAHoldOutlivesEveryKeeperThoughAnotherMachineKnewOlderControls`, `TestAMachineThatReturnsWithOldControlsLiftsNoHold`, `TestAnEpochRepeatsTheCrewsControls`.
+
+The epoch was at first the upper half of the revision, which overflowed once the ground had been vouched for. It now has a field of its own (`TestALaterEpochsControlsCountHoweverLargeItsNumber`).

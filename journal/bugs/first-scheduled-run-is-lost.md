@@ -9,3 +9,5 @@
 **Cost.** One field in the record. If every controller's disk is lost before the first run, the count still begins anew.
 
 **Test.** `TestAJobsFirstRunIsMadeUpForAfterAPowerCut`.
+
+A review found that a leader which died as a job settled left an earlier generation's time on record, so a job that had been removed and deployed again ran at once. The time now counts only for its own generation (`TestAJobMakesUpForNoTimeThatPassedWhileItWasRemoved`).

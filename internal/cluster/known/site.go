@@ -84,7 +84,8 @@ func (p Position) Merge(other Position) Position {
 
 // Controls is what people have asked of the cluster as a whole.
 type Controls struct {
-	// Revision orders the changes.
+	// Epoch, and then Revision, order the changes.
+	Epoch    uint64 `cbor:"5,keyasint,omitempty"`
 	Revision uint64 `cbor:"1,keyasint,omitempty"`
 	// Holds maps an app, or "" for all, to the crew's reason.
 	Holds  map[string]string `cbor:"2,keyasint,omitempty"`
@@ -104,7 +105,7 @@ type Duty struct {
 // Revise returns the controls that follow these, and owns the maps. Each epoch has
 // revisions of its own, since a node that is away may hold one that the keepers have lost.
 func (d Controls) Revise(epoch uint64, holds map[string]string, duties map[int]Duty) Controls {
-	next := Controls{Revision: max(d.Revision, epoch<<32) + 1, Holds: holds, Duties: duties}
+	next := Controls{Epoch: max(d.Epoch, epoch), Revision: d.Revision + 1, Holds: holds, Duties: duties}
 	next.Sum = sum(next)
 	return next
 }
@@ -120,7 +121,7 @@ func Recalled(holds map[string]string, duties map[int]Duty) (recalled Controls) 
 }
 
 func (d Controls) compare(o Controls) int {
-	return cmp.Or(cmp.Compare(d.Revision, o.Revision), cmp.Compare(d.Sum, o.Sum))
+	return cmp.Or(cmp.Compare(d.Epoch, o.Epoch), cmp.Compare(d.Revision, o.Revision), cmp.Compare(d.Sum, o.Sum))
 }
 
 // Size is how many machines one of the ground's charters gives the cluster.
