@@ -62,11 +62,15 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 		in.operate("wait", "hello", "--generation", strconv.Itoa(version))
 		in.awaitInstances(version, 1)
 	}
-	self := func(args ...string) {
+	self := func(mark string, args ...string) {
 		t.Helper()
 		in.program = current
 		in.operate(args...)
 		in.operate("wait", "lodestar")
+		// A cluster reports a removal before its nodes have gone back.
+		for _, node := range clusterNodes("mars") {
+			eventually(t, node+" to change its program", func() bool { return markOf(in.running[node].PID) == mark && stage.Health(in.node(node)).Ready })
+		}
 		if !alive(instancesOf(in.computers, version)[0]) {
 			t.Fatalf("the app did not live through %v", args)
 		}
@@ -74,9 +78,9 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	upgrade := writeUpgrade(t, "new", "")
 
 	works("all released")
-	self("deploy", "-f", upgrade, "--cluster", "mars")
+	self("new", "deploy", "-f", upgrade, "--cluster", "mars")
 	works("a cluster that upgraded over the links")
-	self("remove", "lodestar", "--cluster", "mars")
+	self("", "remove", "lodestar", "--cluster", "mars")
 	works("a cluster that went back, on data that this version wrote")
 	in.reinstall(current, "cluster/mars/machine/0")
 	works("a new agent under released controllers")
@@ -98,7 +102,7 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	in.refusal(3, "the level of mars cannot be raised", "levels", "raise", "ground", "mars")
 	in.operate("levels", "raise", "ground")
 	works("a raised ground, which serves released sites")
-	self("deploy", "-f", upgrade, "--cluster", "mars")
+	self("new", "deploy", "-f", upgrade, "--cluster", "mars")
 	in.raise("mars")
 	works("ciphertext through a released relay")
 	in.operate("rollback", "hello", "--cluster", "mars")
