@@ -1,13 +1,95 @@
 # Runs of the independent check
 
-Made by someone who wrote none of the product, against [the list of promises](promises.md). The machine was shared, with a load of 70 to 300 on 32 cores, so timings mean little.
+Made by someone who wrote none of the product, against [the list of promises](promises.md). The machine was shared, with a load of 70 to 700 on 32 cores, so timings mean little. No run was repeated on its seed.
 
 ## The fault run
 
-| Commit | Seed | Profiles | Operations, faults | Broken |
-|---|---|---|---|---|
-| a183a37 | 532369 | The first 13 | 10,228, 1,243 | P22, P34, P36, P37, P53 |
-| a183a37 | 662723 | `retirements`, `regrets`, `lame-ground`, `lame-cluster` | 2,456, 258 | P22, P71, P72, P73 |
-| a183a37 | 193786 | `errors` | 940, 90 | P9 |
-| ddf2e50 | 860728 | Eight | 8,948, 1,357 | P9, P22 |
-| 9b33a0f | 943895 | `standbys` | 882, 202 | P54 |
+The run began with 13 profiles. Six were added for faults and requests that it lacked: `errors`, `lame-ground`, `lame-cluster`, `retirements`, `standbys` and `regrets`. A second reader found the extension no less strict, before `standbys` was added, which changes no rule. All 60 rules catch their planted fault.
+
+| Commit | Seed | Profiles | Operations | Faults | Broken |
+|---|---|---|---|---|---|
+| a183a37 | 532369 | The first 13 | 10,228 | 1,243 | P22, P34, P36, P37, P53 |
+| a183a37 | 662723 | Four of the new | 2,456 | 258 | P22, P71, P72, P73 |
+| a183a37 | 193786 | `errors` | 940 | 90 | P9 |
+| ddf2e50 | 860728 | Eight | 8,948 | 1,357 | P9, P22 |
+| 9b33a0f | 943895 | `standbys` | 882 | 202 | P54 |
+| b60143f | 95336 | Eight | 8,240 | 1,155 | P9, P22, P45 |
+| 983f0ec | 409026 | 14 | 6,600 | 1,134 | P9 |
+| e2edaf8 | 707776 | All 19 | 12,734 | 1,823 | P9, P36 |
+| 46a8bf4 | 657141 | All 19 | 10,892 | 1,706 | None |
+| 4988b73 | 308544 | All 19 | 11,107 | 1,693 | P22, P34 |
+
+Fixes landed after the last of these, and no run here covers them.
+
+### What broke
+
+| Promise | Seen | Cause | Since |
+|---|---|---|---|
+| P36, P37 | After `rollback --at` in the year 9999, `status` answered nobody | The forecast fell in the year 10000, which JSON's time cannot hold | Mended |
+| P22 | One full ground replica refused sound deploys | It answered for itself, and not for the majority | Mended |
+| P34 | `backup` failed when its replica was killed | It tried no other | Mended |
+| P53 | A refusal was missing from the audit log | It was answered although its entry could not be committed | [Mended](bugs/refusal-not-audited.md) |
+| P71 | Stateful replicas started on another's data, or on stale data | Data did not know its replica | [Mended](bugs/replica-on-the-wrong-data.md) |
+| P72 | A cancel removed a running app | It returned to a staged purge that had been superseded | [Mended](bugs/going-back-to-the-wrong-thing.md) |
+| P73 | A leader with no radio, or no way to the machines, stopped all delivery | It never gave way | [Mended](bugs/impaired-leader.md) |
+| P9 | After 16 s without descriptors, a ground replica lacked releases to the end | Its pause doubled for each release that failed, up to an hour | Mended |
+| P9 | After a power cut, history gave outcomes as `unknown` | The log learned of a newer generation from the keepers, and concluded nothing | [Mended](bugs/outcome-lost-with-a-leader.md) |
+| P9, P45 | One flipped bit made a machine a copy of itself | Its `origin` file had no checksum | [Mended](bugs/damaged-origin.md) |
+| P36 | An agent with flipped bits refused its own data | A damaged record named another machine | [Mended](bugs/damaged-record-names-a-stranger.md) |
+| P9 | A cluster began 28 epochs in three minutes, and 42 outcomes were `unknown` | A leader that thawed took its successor for a copy and raised its stamps. Each receipt then looked like a term that the log had lost | [Mended](bugs/epoch-after-every-receipt.md) |
+| P34 | `export` failed when its replica froze | It tries no other | **Open.** Repeat the command |
+| P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again |
+| P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
+
+One disagreement stands. While two ground replicas are full at once, a deploy that is not urgent is refused, as the manual says, and `sound-is-saved` calls that broken. That is the P22 of seed 308544, and the author of that code met it on seed 997964. The rule was left as it is, so `disks` can fail this way.
+
+## The soak
+
+| Commit | Result |
+|---|---|
+| a183a37 | 8 faults in 90 minutes. From minute 70 the ground lacked releases that it had saved, 24 by the end: [the collector](bugs/saved-release-collected.md) |
+| ddf2e50, with that mended | 278 releases in 90 minutes, and no fault. Later changes to deletion and timers came after its start |
+
+## The cases
+
+| Commit | Cases | Failed |
+|---|---|---|
+| a183a37 | The 129 earlier ones that need no quiet machine, and their 40 second instances | Seven second instances: `far-future-time-is-harmless`, `failing-check-shows-its-cause`, `hook-and-check-are-in-artifact`, `secret-in-archive-is-not-shipped`, `timed-out-wait-gives-true-age`, `purge-passes-a-mounted-data-directory` and `ledger-of-another-fleet-is-refused`. `stateful-app-keeps-its-image-volume` could not be set up under load, and passed on ddf2e50 |
+| 4ed3f36 | All 298 but the ten on backlogs | `console-loads-over-a-slow-line`: [a watch's event had five seconds](bugs/watch-cut-on-a-slow-line.md). It passes on 9fdc262 |
+
+The cases on backlogs were not run, for lack of a quiet machine.
+
+## Drawn seeds
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| ddf2e50 | 1,500 from 81,000,001 | None |
+| 1e83a70 | 1,500 from 82,000,001 | Ten. Nine were [an order that was never acknowledged](bugs/order-never-acknowledged.md), and 82001242 is below |
+| 4ed3f36 | 2,000 from 83,000,001 | 83001102, [a fault of the checker](bugs/hold-over-a-lost-proof.md), which passes on 4988b73 |
+| 4ed3f36 | 1,000 from 8,400,001 | None |
+| e1471eb | 1,000 from 1,600,001, and 1,000 from 600,001 | None |
+
+Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
+
+- **82001242.** Two ground disks go back at once, while the third replica is cut off and a deploy is in mid-commit. That is more than the ground is said to bear.
+- **70008658.** After the crew's override, an older generation starts and a hook runs again, which is the stated price of an override.
+
+## By hand
+
+On ddf2e50 with real processes, once each. All held.
+
+| Promise | Tried |
+|---|---|
+| P30 | A restart, a request for logs and two deploys, queued with the relay off. Both requests were answered, and each replica started once |
+| P48 | With the relay off, rows became `OVERDUE` and alerts began |
+| P61 | A plain deployer's volume, device, capability and Kubernetes app were each refused |
+| P70 | Seven unsafe or overlong archive entries; an overlong name, spec, secret, note, grace period and file |
+| P81, P82 | An unchanged folder, one bad file, an emptied file, an empty folder, a mistyped one, and a prune beside another folder's app. The pruned app's data was kept |
+| P83 | A file came back exact. Links that lead out, `..`, a pipe and a directory were refused |
+| P84 | A webhook that failed every third post, while each replica was killed in turn. Every event came, signed and in order |
+| P85 | A restart whose instances died exited with 4, and said why |
+| P93 | Killing two agents started no instance again |
+
+On 327cbab, a patch between folders of real programs and archives rebuilt them exactly (P68). `status-flood` broke no promise in the simulator, with status 3 minutes late at worst (P16).
+
+Not tried here: real power cuts (P2), root containers and sign-on (P61), and P49, P65, P66 and P86, which rest on the project's own tests.
