@@ -11,18 +11,17 @@ import (
 
 // Export opens a media file with what a cluster lacks. The links leave that
 // out until a report made after the journey says that it has not arrived.
-func (c *Client) Export(ctx context.Context, cluster string, journey time.Duration) (io.ReadCloser, error) {
-	// A download cannot be hedged, so a small request finds a replica that works.
-	found, err := hedge(ctx, c, c.probe)
-	if err != nil {
-		return nil, err
-	}
+func (c *Client) Export(ctx context.Context, cluster string, journey time.Duration) (file io.ReadCloser, err error) {
 	query := url.Values{"cluster": {cluster}, "journeySeconds": {strconv.FormatInt(int64(journey.Seconds()), 10)}}
-	response, err := c.open(ctx, found, http.MethodPost, "/v1/exports?"+query.Encode(), nil)
-	if err != nil {
-		return nil, err
-	}
-	return response.Body, nil
+	// A download cannot be hedged, so the replicas are asked in turn.
+	err = c.steadily(ctx, int(c.preferred.Load()), func(l line) error {
+		response, err := c.open(ctx, l.route, http.MethodPost, "/v1/exports?"+query.Encode(), nil) //nolint:bodyclose // The caller closes it.
+		if err == nil {
+			file = response.Body
+		}
+		return err
+	})
+	return file, err
 }
 
 // Import gives the ground the sealed notices that were carried from a cluster.

@@ -37,7 +37,7 @@ Fixes landed after the last of these, and no run here covers them.
 | P9, P45 | One flipped bit made a machine a copy of itself | Its `origin` file had no checksum | [Mended](bugs/damaged-origin.md) |
 | P36 | An agent with flipped bits refused its own data | A damaged record named another machine | [Mended](bugs/damaged-record-names-a-stranger.md) |
 | P9 | A cluster began 28 epochs in three minutes, and 42 outcomes were `unknown` | A leader that thawed took its successor for a copy and raised its stamps. Each receipt then looked like a term that the log had lost | [Mended](bugs/epoch-after-every-receipt.md) |
-| P34 | `export` failed when its replica froze | It tries no other | **Open.** Repeat the command |
+| P34 | `export` failed when its replica froze | It tried no other | [Mended](bugs/export-tries-one-replica.md) |
 | P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again |
 | P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
 

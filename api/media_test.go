@@ -1,0 +1,30 @@
+package api_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"lodestar/api"
+)
+
+func TestAnExportPassesOverAReplicaThatFailsAfterItsProbe(t *testing.T) {
+	replica := func(export http.HandlerFunc) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/exports" {
+				export(w, r)
+			}
+		}
+	}
+	sound := func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "media") }
+	client := dial(t, time.Minute, replica(refusing(api.Unavailable)), replica(sound))
+	file, err := client.Export(t.Context(), "mars", time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if content, err := io.ReadAll(file); err != nil || string(content) != "media" {
+		t.Errorf("got %q, %v", content, err)
+	}
+}
