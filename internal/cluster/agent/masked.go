@@ -18,11 +18,11 @@ const maskPrefix = "agent/mask/"
 type masked struct {
 	Runtime
 	kv disk.KV
-	// logs has that of each live instance, by ID.
-	logs map[string]appLog
-	// unused is set while nothing has run with a log's newest mask. The next then
+	// live has each live instance, by ID.
+	live map[string]source
+	// unused has a log's newest mask while nothing has run with it. The next then
 	// takes its place, and the one before stays, like its log.
-	unused map[appLog]bool
+	unused map[appLog]mask.Mask
 	// unsaved are the masks that starts are waiting for, by app and oldest first.
 	unsaved map[string][]mask.Mask
 }
@@ -31,6 +31,12 @@ type masked struct {
 type appLog struct {
 	app  string
 	hook bool
+}
+
+// source is an instance's log, and the mask of its secrets.
+type source struct {
+	log  appLog
+	mask mask.Mask
 }
 
 func logOf(instance Instance) appLog { return appLog{instance.App, instance.Hook} }
@@ -43,9 +49,10 @@ type masks struct {
 }
 
 func maskAll(runtimes map[spec.Runtime]Runtime, kv disk.KV) map[spec.Runtime]Runtime {
-	all, unused, unsaved := map[spec.Runtime]Runtime{}, map[appLog]bool{}, map[string][]mask.Mask{}
+	all, unused, unsaved := map[spec.Runtime]Runtime{}, map[appLog]mask.Mask{}, map[string][]mask.Mask{}
+	live := map[string]source{}
 	for name, runtime := range runtimes {
-		all[name] = &masked{Runtime: runtime, kv: kv, logs: map[string]appLog{}, unused: unused, unsaved: unsaved}
+		all[name] = &masked{Runtime: runtime, kv: kv, live: live, unused: unused, unsaved: unsaved}
 	}
 	return all
 }
@@ -89,14 +96,24 @@ func (r *masked) learn(log appLog, fresh mask.Mask) {
 	if len(fresh) == 0 || slices.Equal(last[0], fresh) {
 		return
 	}
-	if !r.unused[log] {
+	if r.unused[log] == nil || r.running(log, last[0]) {
 		last[1] = last[0]
 	}
-	last[0], r.unused[log] = fresh, true
+	last[0], r.unused[log] = fresh, fresh
 	var batch disk.Batch
 	batch.Set(maskPrefix+log.app, order.Encode(stored))
 	r.kv.Write(&batch)
 	r.kv.Sync(func() {})
+}
+
+// running reports whether a live instance prints to a log under a mask, even one that has given no sign yet.
+func (r *masked) running(log appLog, m mask.Mask) bool {
+	for _, s := range r.live {
+		if s.log == log && slices.Equal(s.mask, m) {
+			return true
+		}
+	}
+	return false
 }
 
 // covers reports whether an instance's mask is durable. If not, saved is called once it is.
@@ -117,14 +134,15 @@ func (r *masked) covers(instance Instance, saved func()) bool {
 
 func (r *masked) Watch(events func(Event)) []Instance {
 	survivors := r.Runtime.Watch(func(event Event) {
+		from := r.live[event.ID]
 		if event.Problem != "" {
-			event.Problem = order.Brief(string(r.mask(r.logs[event.ID].app).Apply([]byte(event.Problem), 0)))
+			event.Problem = order.Brief(string(r.mask(from.log.app).Apply([]byte(event.Problem), 0)))
 		}
-		if !event.Refused {
-			delete(r.unused, r.logs[event.ID])
+		if !event.Refused && slices.Equal(from.mask, r.unused[from.log]) {
+			delete(r.unused, from.log)
 		}
 		if event.Exited {
-			delete(r.logs, event.ID)
+			delete(r.live, event.ID)
 		}
 		events(event)
 	})
@@ -135,8 +153,9 @@ func (r *masked) Watch(events func(Event)) []Instance {
 }
 
 func (r *masked) follow(instance Instance) {
-	r.logs[instance.ID] = logOf(instance)
-	r.learn(logOf(instance), maskOf(instance))
+	p := source{logOf(instance), maskOf(instance)}
+	r.live[instance.ID] = p
+	r.learn(p.log, p.mask)
 }
 
 func (r *masked) Start(instance Instance) {

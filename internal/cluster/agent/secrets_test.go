@@ -105,6 +105,7 @@ func TestOnAFullDiskOnlyNewSecretsWait(t *testing.T) {
 	if l.deploy(3, "second secret", true) || l.agent.slot("web").Hook.State != order.HookDeclined {
 		t.Fatalf("steps %v, hook %+v", l.steps, l.agent.slot("web").Hook)
 	}
+	l.events(Event{ID: l.agent.slot("web").instance.id, Exited: true})
 	if !l.deploy(4, "first secret", false) {
 		t.Fatal("it cannot go back")
 	}
@@ -122,5 +123,17 @@ func TestSecretsThatNeverRanDoNotPushOutTheMaskOfTheLog(t *testing.T) {
 	l.deploy(2, "second secret", false)
 	if l.deploy(3, "third secret", false); l.sent() != "it is ***" {
 		t.Errorf("the log is %q", l.sent())
+	}
+}
+
+func TestSecretsThatWaitDoNotPushOutTheMaskOfTheRunningInstance(t *testing.T) {
+	l := newLeak(t, 1)
+	l.deploy(1, "first secret", false)
+	l.host.Disk().SetFull(true)
+	for generation, secret := range []string{"second secret", "third secret", "fourth secret"} {
+		if l.deploy(uint64(2+generation), secret, false); slices.Contains(l.steps, "exit") || l.sent() != "it is ***" {
+			t.Fatalf("with the %s: steps %v, and the log is %q", secret, l.steps, l.sent())
+		}
+		l.events(Event{ID: l.agent.slot("web").instance.id, Healthy: true})
 	}
 }

@@ -92,6 +92,8 @@ type instance struct {
 	phase    order.Phase
 	port     int
 	stopping bool
+	// granted is the slot's, for when an order is taken back.
+	granted map[string]string
 	// unchecked is as in order.Slot.
 	unchecked bool
 	// inherited is set if it started before the generation that is being judged.
@@ -260,6 +262,7 @@ func (s *slot) setVersion(version *order.Version) {
 	stop(&s.rest)
 	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
 	if s.Ran { // the order before was taken back in time
+		s.granted, s.trial.proved = s.instance.granted, s.instance.phase == order.Proven
 		s.judge()
 	}
 }
@@ -272,7 +275,7 @@ func stop(timer *loop.Timer) {
 }
 
 // stepInstance moves the slot towards its version. The old instance stops only
-// once the new one's files are checked.
+// once the new one's files are checked, and the mask of its secrets is durable.
 func (s *slot) stepInstance() {
 	if s.Version == nil {
 		s.stopInstance()
@@ -286,6 +289,9 @@ func (s *slot) stepInstance() {
 	}
 	switch {
 	case !s.launch.files.ready:
+	case s.awaitsMask():
+		s.launch.early = true
+		s.request(s.launch)
 	case s.instance != nil:
 		s.stopInstance()
 	case s.mayStartAlone():
@@ -311,13 +317,16 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	}
 	v := s.launch.weigh(s.agent, controller, permit)
 	// A later order has overtaken it, or the data must go first.
-	if v == granted && (permit.Generation < s.Generation && (permit.Kept || s.displaced()) || s.purgesFirst(permit)) {
+	if v == granted && (permit.Generation < s.Generation && (permit.Kept || s.displaced()) || !s.launch.early && s.purgesFirst(permit)) {
 		v = expired
 	}
 	switch {
 	case v == granted && permit.Instead != nil:
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
+	case v == granted && s.launch.early:
+		s.launch.ask, s.launch.early, s.launch.told = 0, false, true
+		s.masksFirst(s.launch, s.Version, permit, false)
 	case v == granted && s.masksFirst(s.launch, s.Version, permit, false):
 	case v == granted:
 		s.granted, s.OrderedBy = permit.Env, max(permit.Generation, s.OrderedBy)
@@ -336,7 +345,7 @@ func (s *slot) startInstance(generation uint64) {
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime
 	}
-	s.follow(runtime, started.ID, s.Version)
+	s.follow(runtime, started.ID, s.Version, s.granted)
 	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
 	runtime.Start(started)
 }
@@ -359,8 +368,8 @@ func (s *slot) describe(generation uint64, version *order.Version, granted map[s
 	}
 }
 
-func (s *slot) follow(runtime Runtime, id string, version *order.Version) {
-	s.instance = &instance{id: id, version: version, runtime: runtime, phase: order.Unhealthy}
+func (s *slot) follow(runtime Runtime, id string, version *order.Version, granted map[string]string) {
+	s.instance = &instance{id: id, version: version, runtime: runtime, phase: order.Unhealthy, granted: granted}
 	s.agent.listeners[id] = s.hear
 	if s.current() {
 		s.Ran = true
@@ -385,7 +394,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 		if survivor.Generation > s.Generation {
 			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
-		if s.follow(runtime, survivor.ID, version); s.current() {
+		if s.follow(runtime, survivor.ID, version, survivor.Env); s.current() {
 			s.instance.unchecked = true
 			s.granted, s.trial.proved = survivor.Env, version.ID == s.Proved || version.ID == s.Settled.Good
 		}

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"bytes"
 	"errors"
+	"maps"
 	"syscall"
 	"time"
 
@@ -132,6 +134,8 @@ type launch struct {
 	unasked *unasked
 	// masking is set while it waits for the mask of its secrets to be durable.
 	masking bool
+	// early is set while it asks only to be told its secrets, and told once it has been.
+	early, told bool
 }
 
 func (l *launch) cancel() {
@@ -160,6 +164,16 @@ func (s *slot) request(l *launch) {
 	if l.files.ready && l.ask == 0 && !l.masking && !s.edited && s.saving == nil && !s.recheck(l) {
 		l.ask, l.since = s.agent.draw(), l.files.checked
 	}
+}
+
+// awaitsMask reports whether the old instance must go on, since the disk may not
+// take the mask of its successor's secrets. Only a permit brings those.
+func (s *slot) awaitsMask() bool {
+	old, sealed := s.instance, s.Version.Spec.Sealed
+	if old == nil || old.stopping || len(sealed) == 0 || maps.EqualFunc(sealed, old.version.Spec.Sealed, bytes.Equal) {
+		return false
+	}
+	return !s.launch.told || s.launch.masking
 }
 
 // masksFirst reports whether a permit has brought secrets whose mask must first reach the disk,

@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+func withSecret(generation uint64, release, secret string, stateful bool) message.Intent {
+	next := intent(generation, release)
+	next.Spec.Replicas, next.Spec.Stateful, next.Spec.Hooks.BeforeRollout = 1, stateful, nil
+	next.Spec.Sealed = map[string][]byte{"KEY": []byte("web/KEY=" + secret)}
+	return next
+}
+
+func TestNewSecretsStopNothingOnADiskThatTakesNoWrites(t *testing.T) {
+	for _, stateful := range []bool{false, true} {
+		t.Run(fmt.Sprint("stateful=", stateful), func(t *testing.T) {
+			s := newSite(t, 1, 1)
+			s.install(withSecret(1, "v1", "first secret", stateful))
+			old := s.instances(web)[0]
+			s.machines[0].Disk().SetFull(true)
+			s.deploy(withSecret(2, "v2", "second secret", stateful))
+			s.Run(2 * time.Hour)
+			s.expectRunning("v1")
+			equal(t, "the instance", s.instances(web)[0].ID, old.ID)
+			contains(t, s.status().Note, "disk takes no writes")
+
+			s.machines[0].Disk().SetFull(false)
+			s.expect(2, message.Running)
+			s.expectRunning("v2")
+			equal(t, "the secret", s.instances(web)[0].Env["KEY"], "second secret")
+		})
+	}
+}
+
+func TestAnInstanceThatOutlastsNewSecretsRestartsAloneWithItsOwn(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(withSecret(1, "v1", "first secret", false))
+	m, old := s.machines[0], s.instances(web)[0]
+	m.Disk().SetFull(true)
+	s.deploy(withSecret(2, "v2", "second secret", false))
+	s.Run(time.Hour)
+	s.install(withSecret(3, "v1", "first secret", false))
+	equal(t, "the instance", s.instances(web)[0].ID, old.ID)
+
+	for _, c := range s.controllers {
+		c.PowerOff()
+	}
+	s.Run(time.Minute)
+	m.exit(old.ID, 0, "exit status 1")
+	s.await("restart", func() bool { return s.running() == "v1" && s.instances(web)[0] != old })
+	equal(t, "the secret", s.instances(web)[0].Env["KEY"], "first secret")
+}
+
+func TestNewSecretsLeaveEveryReplicaUpThoughOneDiskTakesNoWrites(t *testing.T) {
+	for _, machines := range []int{3, 4} {
+		s := newSite(t, 1, machines)
+		first, second := withSecret(1, "v1", "first secret", false), withSecret(2, "v2", "second secret", false)
+		first.Spec.Replicas, second.Spec.Replicas = 3, 3
+		s.install(first)
+		full := s.host(0)
+		full.Disk().SetFull(true)
+		s.fewest = 3
+		s.deploy(second)
+		s.Run(2 * time.Hour)
+		if len(s.instances(web)) != 3 || s.fewest < 2 {
+			t.Fatalf("%d machines run %q, and at worst %d were healthy", machines, s.running(), s.fewest)
+		}
+		full.Disk().SetFull(false)
+		s.expect(2, message.Running)
+		s.expectRunning("v2 v2 v2")
+	}
+}
