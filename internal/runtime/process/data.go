@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -70,6 +71,15 @@ func provideDir(dir string, uid, gid int, all bool) error {
 		return err
 	}
 	return files.Give(dir, uid, gid, func(owner int) bool { return all || owner == int(top.Uid) })
+}
+
+// lockData lets one start at a time settle whose an app's data is. A hook could otherwise
+// find a new directory before it had been given away, and return it to root as it ended.
+func (r *Runtime) lockData(app string) (unlock func()) {
+	stored, _ := r.dataLocks.LoadOrStore(app, new(sync.Mutex))
+	lock := stored.(*sync.Mutex)
+	lock.Lock()
+	return lock.Unlock
 }
 
 // borrowData sees how a hook is to get data that is another user's: through views, or

@@ -75,9 +75,11 @@ func (in *instance) start() error {
 		in.request.Cgroup = in.Cgroup
 	}
 	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
+	unlock := r.lockData(launch.App)
 	in.borrowData(plan)
 	defer in.views.close()
-	if err := r.WithRoom(func() error { return in.provide(plan) }); err != nil {
+	err = r.WithRoom(func() error { return in.provide(plan) })
+	if unlock(); err != nil {
 		return Unfit(err)
 	}
 	cmd := shim.Command(launch.ID)

@@ -46,6 +46,8 @@ type Runtime struct {
 	survivors []*instance
 	events    func(agent.Event)
 	live      map[string]*instance
+	// dataLocks has a *sync.Mutex for each app.
+	dataLocks sync.Map
 
 	closed  context.Context
 	close   context.CancelFunc
