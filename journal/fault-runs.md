@@ -18,6 +18,7 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | e2edaf8 | 707776 | All 19 | 12,734 | 1,823 | P9, P36 |
 | 46a8bf4 | 657141 | All 19 | 10,892 | 1,706 | None |
 | 4988b73 | 308544 | All 19 | 11,107 | 1,693 | P22, P34 |
+| 050a4cf | 913579 | All 19 | 11,615 | 1,726 | P34 |
 
 Fixes landed after the last of these, and no run here covers them.
 
@@ -38,6 +39,7 @@ Fixes landed after the last of these, and no run here covers them.
 | P36 | An agent with flipped bits refused its own data | A damaged record named another machine | [Mended](bugs/damaged-record-names-a-stranger.md) |
 | P9 | A cluster began 28 epochs in three minutes, and 42 outcomes were `unknown` | A leader that thawed took its successor for a copy and raised its stamps. Each receipt then looked like a term that the log had lost | [Mended](bugs/epoch-after-every-receipt.md) |
 | P34 | `export` failed when its replica froze | It tried no other | [Mended](bugs/export-tries-one-replica.md) |
+| P34 | Two deploys failed with "upload it first" while one replica's reads gave EIO | That replica counts what it cannot read as missing, and the client seems to spend its rounds of uploading there | **Open.** Repeat the command |
 | P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again |
 | P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
 
@@ -68,6 +70,7 @@ The cases on backlogs were not run, for lack of a quiet machine.
 | 4ed3f36 | 2,000 from 83,000,001 | 83001102, [a fault of the checker](bugs/hold-over-a-lost-proof.md), which passes on 4988b73 |
 | 4ed3f36 | 1,000 from 8,400,001 | None |
 | e1471eb | 1,000 from 1,600,001, and 1,000 from 600,001 | None |
+| 050a4cf | 1,000 from 85,000,001 | None |
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
 
