@@ -64,7 +64,8 @@ func (c *Client) DeployEach(ctx context.Context, submission Submission, artifact
 	}
 	for round := 1; ; round++ {
 		for _, artifact := range distinct {
-			if err := c.upload(ctx, artifact, progress); err != nil {
+			// A replica that has lost the release once may be unable to read what it stores.
+			if err := c.upload(ctx, c.home(artifact)+round-1, artifact, progress); err != nil {
 				return Saved{}, err
 			}
 		}
@@ -183,10 +184,10 @@ func (c *Client) home(artifact *release.Artifact) int {
 	return int(uint64(artifact.ID().Short()) % uint64(len(c.routes)))
 }
 
-func (c *Client) upload(ctx context.Context, artifact *release.Artifact, progress func(sent, total int64)) error {
+func (c *Client) upload(ctx context.Context, first int, artifact *release.Artifact, progress func(sent, total int64)) error {
 	// Bytes that a replica takes, loses and takes again are no progress.
 	least := map[route]int64{}
-	return c.steadily(ctx, c.home(artifact), func(l line) error {
+	return c.steadily(ctx, first, func(l line) error {
 		return uploadError(l.uploader().Send(ctx, artifact.Manifest, artifact, func(sent, total int64) {
 			if left, known := least[l.route]; !known || total-sent < left {
 				least[l.route] = total - sent

@@ -1,0 +1,53 @@
+package api_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
+)
+
+func TestADeployUploadsToAnotherReplicaWhenOneLosesItsRelease(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "file"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	artifact, err := release.Open(t.Context(), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer artifact.Close()
+	// Whichever replica is sent the release first can never read it back.
+	var failing atomic.Int32
+	var stored atomic.Bool
+	replica := func(number int32) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			switch operation := path.Base(r.URL.Path); {
+			case operation == "missing" || operation == "begin":
+				_, _ = w.Write(wire.Encode([]uint32{}))
+			case operation == "commit":
+				if failing.CompareAndSwap(0, number); failing.Load() != number {
+					stored.Store(true)
+				}
+			case operation == "generations" && !stored.Load():
+				refusing(api.Incomplete)(w, r)
+			default:
+				_, _ = io.WriteString(w, "{}")
+			}
+		}
+	}
+	submission := api.Submission{App: "nav", Targets: api.Targets{Clusters: []string{"mars"}}, Spec: spec.DefaultApp()}
+	submission.Spec.Command = []string{"true"}
+	if _, err := dial(t, time.Minute, replica(1), replica(2), replica(3)).Deploy(t.Context(), submission, artifact, nil); err != nil {
+		t.Error(err)
+	}
+}
