@@ -22,6 +22,8 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 
 Fixes landed after the last of these, and no run here covers them.
 
+Until 050a4cf, `errors` also took a node's descriptors away. The machine refused that call, and the run then made it under the node's own group. That went round a refusal, so the fault was taken out.
+
 ### What broke
 
 | Promise | Seen | Cause | Since |
@@ -39,8 +41,8 @@ Fixes landed after the last of these, and no run here covers them.
 | P36 | An agent with flipped bits refused its own data | A damaged record named another machine | [Mended](bugs/damaged-record-names-a-stranger.md) |
 | P9 | A cluster began 28 epochs in three minutes, and 42 outcomes were `unknown` | A leader that thawed took its successor for a copy and raised its stamps. Each receipt then looked like a term that the log had lost | [Mended](bugs/epoch-after-every-receipt.md) |
 | P34 | `export` failed when its replica froze | It tried no other | [Mended](bugs/export-tries-one-replica.md) |
-| P34 | Two deploys failed with "upload it first" while one replica's reads gave EIO | That replica counts what it cannot read as missing, and the client seems to spend its rounds of uploading there | **Open.** Repeat the command |
-| P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again |
+| P34 | Two deploys failed with "upload it first" while one replica's reads gave EIO | That replica counts what it cannot read as missing, and the client seems to spend its rounds of uploading there | [Mended](bugs/uploads-to-one-replica.md) |
+| P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again. `TestKnownBugARolloutWhoseReleaseNoDiskHasNeverEnds` |
 | P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
 
 One disagreement stands. While two ground replicas are full at once, a deploy that is not urgent is refused, as the manual says, and `sound-is-saved` calls that broken. That is the P22 of seed 308544, and the author of that code met it on seed 997964. The rule was left as it is, so `disks` can fail this way.
