@@ -105,3 +105,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The independent check](independent-check.md)
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)
+
+## Bugs
+[bugs/](bugs/) has one file for each: how it showed, its cause, its fix, its cost and its test.
+
+- [The promises that are checked](promises.md)
+- [Runs of the independent check](fault-runs.md)
+- [Attempts to break the fixes](breaking-the-fixes.md)
+- [What the fixes cost](cost-of-the-fixes.md)

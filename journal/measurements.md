@@ -500,3 +500,93 @@ crossed ION 4.1.3 over STCP, and HDTN 1.3.1 over TCPCL and over STCP.
 
 Confidentiality blocks and key wrapping are not implemented.
 
+
+## The page of figures, before the fixes in bugs/
+
+Unless a section says otherwise, a figure is one run on a shared, busy 32-core AMD EPYC virtual machine. A method that begins with `-run` follows `LODESTAR_MEASURE=1 go test ./cmd/lodestar -v -timeout 30m`.
+
+### Lateness
+
+Lateness is how long after an empty message could have arrived a generation runs on all its replicas. It is in minutes, over every deploy or rollback and each of its clusters.
+
+These are simulated, by `lodestar lab sim`. A p99 moves in jumps of a whole gap between windows, so each row pools 40 fresh draws of a scenario's shape, or 6 of `deep-ops`. The draws are made by scripts that are not in this repository, and the scheduler was tuned on others, but for three constants. Builds that should be equal differ by 3%, and by 5% in the urgent mean. Time that a relay's fault would cost any design is left out.
+
+| Shape | Urgent p99 | Urgent mean | Mean of all |
+|---|--:|--:|--:|
+| `day-small` | 295 | 8.7 | 24.5 |
+| `ack-loss` | 358 | 15.9 | 35.2 |
+| `deep-ops` | 34 | 4.7 | 12.0 |
+| `storm` | 449 | 13.8 | 27.9 |
+| `rush` | 499 | 26.9 | 47.5 |
+| `drift` | 327 | 11.9 | 25.3 |
+
+On further draws that nothing was tuned on (80 of each, or 8), the mean was 0.85 of 7496711's on `day-small`, 0.96 on `ack-loss`, 0.88 on `deep-ops`, 0.87 on `storm` and 0.77 on `rush`. The urgent p99 was 0.82, 1.10, 0.97, 1.00 and 0.89 of it. Links carried 18% to 58% more bytes, counting spare copies.
+
+Most lateness comes from more bytes waiting than a window holds, and from urgent releases that need earlier bulk changes.
+
+Forecasts named the right window for 92% to 96% of deliveries on the first three shapes. The time given for a failed window held for at least 95% on all.
+
+On real processes, three fresh draws of `day-small` gave these (`lab run --speed 400`, on 8 cores of a quiet machine, one run each). Fewer windows are missed than with 7496711, but the median is later. At this speed a minute is 150 ms.
+
+| Program | Means | Medians |
+|---|---|---|
+| This one | 14.8, 28.9, 37.5 | 5.8, 12.7, 7.2 |
+| 7496711 | 22.6, 26.7, 42.7 | 4.5, 9.2, 5.9 |
+
+A full link of 22 minutes' delay delivers 87% to 92% of its rate as bundles, at 3% to 0.5% loss (simulated: `go test ./internal/dtn/link -run - -bench Saturated -benchtime 1x`).
+
+### Patches and the ground's throughput
+
+Each patch was made by `patch make` in a control group of 1,000 MB, and applied in one of 256 MB, with `GOMAXPROCS=4`. The best tool is the smallest of xdelta3, bsdiff and zstd between the two tars; they do not inflate, which is most of the gain on packages and Go programs. Times are processor seconds. `go run ./internal/lab/patchbench` measures other pairs.
+
+| Upgrade, not tuned on | Release, MB | Best tool, kB | Lodestar, kB | Make | Apply |
+|---|--:|--:|--:|--:|--:|
+| esbuild 0.28.1→0.28.2 | 10 | 395 | 99 | 18 | 6 |
+| Biome 2.6.11→2.6.12 | 79 | 7,257 | 1,354 | 103 | 49 |
+| Redis 8.6.1→8.6.2 | 32 | 883 | 68 | 18 | 5 |
+| Helm 4.1.1→4.1.3 | 63 | 10,812 | 2,735 | 172 | 69 |
+| Maven 3.9.15→3.9.16 | 11 | 1,415 | 80 | 9 | 4 |
+| react-dom 19.3.0→19.3.1 | 8 | 1.9 | 0.8 | 2 | 1 |
+
+The geometric mean of the gain is 6.0. On 15 heavy releases that it was tuned on, among them images, packages, disks and weights, it is 11.3.
+
+The rest of this section is from a quiet machine. On four fresh upgrades, patches are 6% to 30% smaller than those of 7496711, and take 1.4 to 2 times its processor time (medians of three). One patch was 14% larger, and the engine was then changed for it.
+
+With 8 cores a replica, the ground saves and patches 22,600 real releases a day (`-run RealReleases`, with `LODESTAR_PAIRS=DIR`). Those are the 30 upgrades that the engine was tuned on, equally weighted, each deployed three times at once; only the first uploads its bytes. Such a queue gets quicker patches, here 2.3 times the bytes, which are made again when the ground is idle. The leader peaked at 1.0 GB resident, and at 1.5 GB in a second run. By the same test, one upgrade of a real 4.7 GB image took 123 s and 1.1 GB resident, for a patch of 5 MB at the fast effort.
+
+### Piles and command times
+
+- Saving a 250 MB tar with 1% changed took a median of 0.31 s with 7496711, and 1.1 s under gzip (`-run SubmitToSaved`, 100 times).
+- With a month of history and 300 operators watching, reads take 3.2 ms at p50 and 43 ms at p99 (`-run Month`). With 300 consoles, p99 is 30 to 81 ms (`-run EveryConsole`, three runs on a busy machine).
+- At 100 submissions a second, killing the leader delays one by at most 58 ms, and freezing it by 1.65 s (`-run NoSubmissionIsLost`).
+- `apply` of 2,000 unchanged apps, of 1.07 GB in all, takes 3.7 to 4.0 s if each is a tar.gz, and 5.5 to 5.7 s if a directory (three runs each; the client and the ground shared two cores with two spinning processes).
+- The ledger grows by about 0.8 kB for each small deploy to three clusters.
+- A deploy and its patch take 50 to 60 ms of the three replicas' processors with 100 generations waiting, and 54 to 61 ms with 800, be they ordinary, required, staged or held. After a restore they take 58 to 65 ms, and `status` at most 29 ms (`-run BehindAPile`).
+- With 2,000 apps in place of 200, and ten times the history, a call about one app takes as long as before. The whole status takes 87 ms, against 9.5, and a backup 259 ms, against 35 (`-run Tenfold`).
+- Through 180 days of silence with 587 deploys a day to 30 GB of apps, the ground levels off at 1,110 generations in memory and 74 GB of releases, and in an outage 46 GB of patches. An urgent fix lands in the first window that can carry it. Simulating that took 10 minutes of processor for a planned silence. For an outage it took 43, and over 65 in a repeat that was stopped; ten days of outage cost 1.3 times as much as in contact (`LODESTAR_WINTER_DAYS=180 go test ./internal/lab/sim -v -timeout 0 -run WinterOfDeepOps`).
+
+### Many machines and relays
+
+Each row is one run of `lab run`, on a fresh draw. The first two ran at `--speed 100` on 30 virtual machines, with sizes and rates divided by 20 and 10. The third ran at `--speed 30` on 40, and the last two at `--speed 100` on the one busy machine. No promise was broken.
+
+| Scenario | Urgent p99 | Mean of all | The same, simulated |
+|---|--:|--:|--:|
+| `deep-ops` | 228 | 25.7 | 21.4 |
+| `status-flood`: 8,000 agents | 351 | 18.5 | 13.4 |
+| 8,000 agents upgraded and rolled back one at a time, with a cluster cut off | 43 | 50.5 | 41.1 |
+| `storm` | 236 | 25.2 | 17.6 |
+| `drift` | 12 | 18.9 | 15.0 |
+
+- Clusters send 201 bytes for each machine in a day of `status-flood` (`lab sim`).
+- A 1 GB release reached 200 machines in 71 s, and one in 45 s, with each port limited to 200 Mbit/s (`lab spread`, on 40 virtual machines).
+- A relay accepts and forwards 31,000 to 32,000 bundles of 1 kB a second, over loopback with fsync (three runs on a quiet machine: `go test ./internal/dtn/custody -run - -bench 'Forwards/1000B' -benchtime 400000x`). With a million bundles, 7496711 restarted in 1.4 s (`-bench Restarts`).
+- An idle agent takes 19 MB and 0.09% of a core (`-run IdleAgent`), and each instance's parent 5 MB.
+- Memory follows a release's count of files. For 500,000, 7496711's ground peaked at 802 MB, a controller at 466 MB and an agent at 308 MB (`-run HalfAMillionFiles`).
+
+### Fault checks
+
+Of 50,070 fresh seeds of the widest range (`lodestar lab sim --draw`, from 70,000,001), five failed, and one of the sweep before. Five of the six are mended, each with a test. Seed 70008658 still fails, at [the limit](../docs/promises.md#limits) of the crew's override. That sweep has not been repeated.
+
+On twelve virtual machines, power was cut nine times during 461 deploys: to the ground, to a relay, and to a whole cluster as standbys replaced two dead controllers. Each cut dropped all writes that were not synced. No deploy was lost, no hook ran twice, no start was out of order or damaged, and status never went backward.
+
+A model that did not write the code checked 12 runs of real processes with its own clients and checker: 3,029 operations under 668 faults, with partitions, full disks, wrong clocks and restores, and in four runs an upgrade from 7496711, back, and up again. None broke the five promises; one started a scheduled job during a hold, which is mended.

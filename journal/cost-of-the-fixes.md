@@ -1,0 +1,15 @@
+# What the fixes cost
+
+Each file in [bugs/](bugs/) gives its own cost in words. This is their sum in lateness and link bytes, from a183a37 to 6289305. Nothing was tuned.
+
+## Simulated
+
+One run of each built-in scenario, in minutes and GB. A change in the order of events moves single pairs by a whole window, so small differences are chance.
+
+| Scenario | Mean before | After | Urgent p99 before | After | Links before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| `day-small` | 14.6 | 14.6 | 0.0 | 0.0 | 1.198 | 1.207 |
+| `ack-loss` | 14.0 | 14.1 | 0.0 | 0.0 | 31.622 | 31.622 |
+| `storm` | 23.8 | 23.8 | 0.0 | 0.0 | 4.801 | 4.730 |
+| `rush` | 113.8 | 110.9 | 0.0 | 0.0 | 2.724 | 2.724 |
+| `drift` | 40.5 | 38.2 | 0.0 | 0.0 | 2.553 | 2.610 |
