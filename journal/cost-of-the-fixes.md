@@ -8,8 +8,9 @@ One run of each built-in scenario, in minutes and GB. A change in the order of e
 
 | Scenario | Mean before | After | Urgent p99 before | After | Links before | After |
 |---|--:|--:|--:|--:|--:|--:|
-| `day-small` | 14.6 | 14.6 | 0.0 | 0.0 | 1.198 | 1.207 |
-| `ack-loss` | 14.0 | 14.1 | 0.0 | 0.0 | 31.622 | 31.622 |
-| `storm` | 23.8 | 23.8 | 0.0 | 0.0 | 4.801 | 4.730 |
-| `rush` | 113.8 | 110.9 | 0.0 | 0.0 | 2.724 | 2.724 |
-| `drift` | 40.5 | 38.2 | 0.0 | 0.0 | 2.553 | 2.610 |
+| `day-small` | 14.6 | 14.6 | 7.9 | 7.9 | 1.198 | 1.207 |
+| `ack-loss` | 14.0 | 14.1 | 20.6 | 21.6 | 31.622 | 31.622 |
+| `deep-ops` | 19.1 | 19.6 | 228.7 | 227.3 | 169.665 | 169.511 |
+| `storm` | 23.8 | 23.8 | 10.1 | 11.1 | 4.801 | 4.730 |
+| `rush` | 113.8 | 110.9 | 536.4 | 536.4 | 2.724 | 2.724 |
+| `drift` | 40.5 | 38.2 | 266.8 | 266.8 | 2.553 | 2.610 |

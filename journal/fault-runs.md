@@ -19,6 +19,7 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | 46a8bf4 | 657141 | All 19 | 10,892 | 1,706 | None |
 | 4988b73 | 308544 | All 19 | 11,107 | 1,693 | P22, P34 |
 | 050a4cf | 913579 | All 19 | 11,615 | 1,726 | P34 |
+| b17ba6e | 419888 | The first 13, by the original run | 9,616 | 1,235 | P6 |
 
 Fixes landed after the last of these, and no run here covers them.
 
@@ -42,6 +43,7 @@ Until 050a4cf, `errors` also took a node's descriptors away. The machine refused
 | P9 | A cluster began 28 epochs in three minutes, and 42 outcomes were `unknown` | A leader that thawed took its successor for a copy and raised its stamps. Each receipt then looked like a term that the log had lost | [Mended](bugs/epoch-after-every-receipt.md) |
 | P34 | `export` failed when its replica froze | It tried no other | [Mended](bugs/export-tries-one-replica.md) |
 | P34 | Two deploys failed with "upload it first" while one replica's reads gave EIO | That replica counts what it cannot read as missing, and the client seems to spend its rounds of uploading there | [Mended](bugs/uploads-to-one-replica.md) |
+| P6 | An emptied cluster had no good release to return to | Its last generation was a return to the last good one, which names no release | [Mended](bugs/last-good-forgotten-after-a-return.md) |
 | P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again. `TestKnownBugARolloutWhoseReleaseNoDiskHasNeverEnds` |
 | P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
 
@@ -60,6 +62,7 @@ One disagreement stands. While two ground replicas are full at once, a deploy th
 |---|---|---|
 | a183a37 | The 129 earlier ones that need no quiet machine, and their 40 second instances | Seven second instances: `far-future-time-is-harmless`, `failing-check-shows-its-cause`, `hook-and-check-are-in-artifact`, `secret-in-archive-is-not-shipped`, `timed-out-wait-gives-true-age`, `purge-passes-a-mounted-data-directory` and `ledger-of-another-fleet-is-refused`. `stateful-app-keeps-its-image-volume` could not be set up under load, and passed on ddf2e50 |
 | 4ed3f36 | All 298 but the ten on backlogs | `console-loads-over-a-slow-line`: [a watch's event had five seconds](bugs/watch-cut-on-a-slow-line.md). It passes on 9fdc262 |
+| b17ba6e | The same 298 | None |
 
 The cases on backlogs were not run, for lack of a quiet machine.
 

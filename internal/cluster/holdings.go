@@ -235,12 +235,14 @@ func (h *holdings) retain(releases []digest.Sum) {
 	}
 }
 
-// withLosses adds the releases that failed generations return to, as wholly
-// lost. No intent asks for those, so the ground must be told.
+// withLosses adds the releases that failed generations and rollbacks return to, as
+// wholly lost. No intent may ask for those, so the ground must be told.
 func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
 	damaged = slices.Clone(damaged)
 	for _, a := range h.c.sorted {
-		if good := a.record.Good; good != nil && (a.record.Phase == failed || a.record.Phase == reverting) &&
+		r := a.record
+		returning := r.Rollback && (r.Phase == hooking || r.Phase == rolling) && idOf(r.Version) == idOf(r.Good)
+		if good := r.Good; good != nil && (r.Phase == failed || r.Phase == reverting || returning) &&
 			!slices.ContainsFunc(damaged, func(d message.Damage) bool { return d.Release == good.Release }) {
 			damaged = append(damaged, message.Damage{Release: good.Release})
 		}

@@ -117,8 +117,8 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		if current || slices.ContainsFunc(pair.Holdings, func(h ledger.Holding) bool { return h.Release == damage.Release }) {
 			demand.Damaged = append(demand.Damaged, damage)
 		}
-		// No intent asks for the release that a failed generation returns to.
-		if current && pair.Reported().State == message.Failed && !pair.Newest().Removes() {
+		// No intent asks for the release that a failed generation, or a rollback to the last good one, returns to.
+		if current && (pair.Reported().State == message.Failed || pair.Newest().LastGood) && !pair.Newest().Removes() {
 			demand.Intents = append(demand.Intents, planner.Intent{
 				Release: damage.Release, Priority: message.Urgent, Saved: api.Unix(pair.Newest().Saved), Needed: true, Open: true,
 			})

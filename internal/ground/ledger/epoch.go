@@ -199,9 +199,14 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 		if step.Removes() && (!l.Raised() || step.Settled() || step.mayHaveBegun(now) && !held) {
 			break
 		}
-		if step.Outcome.State == message.Running && !step.Release.IsZero() {
-			intent := l.Intent(pair, step)
-			return &message.Intent{Generation: intent.Generation, Release: intent.Release, Spec: intent.Spec}
+		ran := step
+		if step.LastGood && step.Outcome.State == message.Running && l.Raised() && !pair.site.Bare {
+			// It names no release, and the step that brought the one that it kept is no longer in play.
+			ran, _ = l.reportedGood(pair)
+		}
+		if step.Outcome.State == message.Running && !ran.Release.IsZero() {
+			intent := l.Intent(pair, ran)
+			return &message.Intent{Generation: step.Generation, Release: intent.Release, Spec: intent.Spec}
 		}
 	}
 	return nil

@@ -1,0 +1,26 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	back := lt.Act(api.Rollback, "a")
+	back.LastGood = true
+	saved(t, d.Submit(back), 2)
+	d.Report("a", 2, message.Running, 1)
+	d.Submit(lt.Deploy(2, "a"))
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+	good := d.Site("a").Offers[0].Epoch.Floors[0].Good
+	if good == nil || good.Generation != 2 || good.Release != lt.Release(1) || len(good.Spec.Command) == 0 {
+		t.Errorf("got %+v", good)
+	}
+}

@@ -1,0 +1,11 @@
+# The last good release was forgotten after a return to it
+
+**Showed** in the fault run, profile `amnesia`, seed 419888. `rollback --to last-good` had run, and then the cluster lost every disk. A bad deploy failed with nothing to return to. With no such deploy, the rollback itself failed: "no release has been good". Both were reproduced by hand on real processes.
+
+**Cause.** The ground tells an emptied cluster the newest step that ran and names a release. A return to the last good one names none, and the steps before it were no longer in play. Once told, the cluster still lacked the bytes, which no intent asked for.
+
+**Fix.** The ground finds the release that the cluster reported under that step. The cluster reports it as lost, as it does for a failed generation, and the ground sends it.
+
+**Cost.** The first part changes a rule of the ledger, so it holds once the ground's level is raised.
+
+**Tests.** `TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood`, `TestAReturnToALastGoodReleaseThatNoDiskHasReportsItsLoss`, `TestALostReleaseIsSentForARollbackToTheLastGoodOne`.
