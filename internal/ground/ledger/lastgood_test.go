@@ -13,14 +13,18 @@ func TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
+	broken := lt.Deploy(1, "a")
+	broken.Spec.Command = []string{"false"}
+	d.Submit(broken)
+	d.Report("a", 2, message.Failed, 1)
 	back := lt.Act(api.Rollback, "a")
 	back.LastGood = true
-	saved(t, d.Submit(back), 2)
-	d.Report("a", 2, message.Running, 1)
+	saved(t, d.Submit(back), 3)
+	d.Report("a", 3, message.Running, 1)
 	d.Submit(lt.Deploy(2, "a"))
 	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
 	good := d.Site("a").Offers[0].Epoch.Floors[0].Good
-	if good == nil || good.Generation != 2 || good.Release != lt.Release(1) || len(good.Spec.Command) == 0 {
+	if good == nil || good.Generation != 3 || good.Release != lt.Release(1) || good.Spec.Command[0] != "./nav" {
 		t.Errorf("got %+v", good)
 	}
 }

@@ -89,6 +89,8 @@ func (l *Ledger) reportedGood(pair *Pair) (Step, bool) {
 		switch {
 		case step.Outcome.State == message.Removed:
 			return Step{}, false
+		case step.Outcome.State == message.Failed, step.Outcome.State == message.Superseded:
+			// It may have had the same release, with a spec that never worked.
 		case step.Origin != 0 && step.Release == chosen, step.Origin != 0 && step.Outcome.State == message.Running && chosen.IsZero():
 			return step, true
 		case step.LastGood && step.Outcome.State == message.Running && pair.Shown != nil && pair.Shown.Status.Generation == step.Generation:
