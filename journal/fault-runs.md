@@ -20,8 +20,10 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | 4988b73 | 308544 | All 19 | 11,107 | 1,693 | P22, P34 |
 | 050a4cf | 913579 | All 19 | 11,615 | 1,726 | P34 |
 | b17ba6e | 419888 | The first 13, by the original run | 9,616 | 1,235 | P6 |
+| 3cf5487 | 186308 | The same | 8,977 | 1,198 | P22, while two ground replicas were full |
+| 089d605 | 841206 | The same | 8,761 | 1,174 | None |
 
-Fixes landed after the last of these, and no run here covers them.
+The last of these came after the last fix.
 
 Until 050a4cf, `errors` also took a node's descriptors away. The machine refused that call, and the run then made it under the node's own group. That went round a refusal, so the fault was taken out.
 
