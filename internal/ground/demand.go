@@ -112,13 +112,14 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	if good, lost := d.ledger.LostGood(pair); lost {
 		demand.Intents = append(demand.Intents, planner.Intent{Release: good.Release, Priority: good.Priority, Saved: api.Unix(good.Saved), Needed: true, Open: true})
 	}
+	returning := slices.ContainsFunc(pair.Steps, func(s ledger.Step) bool { return s.LastGood && s.Generation >= pair.Reported().Generation })
 	for _, damage := range pair.Site().Report.Damage {
 		current := damage.Release.Short() == pair.Reported().Release
 		if current || slices.ContainsFunc(pair.Holdings, func(h ledger.Holding) bool { return h.Release == damage.Release }) {
 			demand.Damaged = append(demand.Damaged, damage)
 		}
 		// No intent asks for the release that a failed generation, or a rollback to the last good one, returns to.
-		if current && (pair.Reported().State == message.Failed || pair.Newest().LastGood) && !pair.Newest().Removes() {
+		if current && (pair.Reported().State == message.Failed || returning) && !pair.Newest().Removes() {
 			demand.Intents = append(demand.Intents, planner.Intent{
 				Release: damage.Release, Priority: message.Urgent, Saved: api.Unix(pair.Newest().Saved), Needed: true, Open: true,
 			})

@@ -6,8 +6,8 @@
 
 **Fix.** The ground finds the release that the cluster reported under that step. The cluster reports it as lost, as it does for a failed generation, and the ground sends it.
 
-A second reader broke the first form, which could pick a failed deploy of the same release, and so its spec. Failed and superseded steps are now passed over. If the outcome of the release that the cluster kept was never heard, and it has since reported a later generation, the ground names the one before: it knows no better.
+A second reader broke the first form, which could pick a failed deploy of the same release, and so its spec. Failed steps are now passed over. A third reader broke the second form, which passed over superseded steps too: a step whose success was never heard counts as one, so the ground then named nothing, and a deploy of what runs was refused. Such a step is now taken when no step that ran since the last other release has the kept one. The lost release was also not sent once a deploy was staged behind the rollback. If the outcome of the release that the cluster kept was never heard, and it has since reported a later generation, the ground names the one before: it knows no better.
 
 **Cost.** The first part changes a rule of the ledger, so it holds once the ground's level is raised.
 
-**Tests.** `TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood`, `TestAReturnToALastGoodReleaseThatNoDiskHasReportsItsLoss`, `TestALostReleaseIsSentForARollbackToTheLastGoodOne`.
+**Tests.** `TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood`, `TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard`, `TestAReturnToALastGoodReleaseThatNoDiskHasReportsItsLoss`, `TestALostReleaseIsSentForARollbackToTheLastGoodOne`.

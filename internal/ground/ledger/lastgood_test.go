@@ -28,3 +28,28 @@ func TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood(t *testing.T) {
 		t.Errorf("got %+v", good)
 	}
 }
+
+func TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.RollingOut, 1, 2)
+	broken := lt.Deploy(2, "a")
+	broken.Spec.Command = []string{"false"}
+	d.Submit(broken)
+	back := lt.Act(api.Rollback, "a")
+	back.LastGood = true
+	saved(t, d.Submit(back), 4)
+	d.Report("a", 4, message.Running, 1, 2)
+
+	named, refusal := d.Reuse(api.Submission{App: lt.App, Running: true}, []string{"a"})
+	if refusal != nil || named.Release != lt.Release(2) {
+		t.Errorf("a deploy of what runs takes %v: %v", named.Release, refusal)
+	}
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+	good := d.Site("a").Offers[0].Epoch.Floors[0].Good
+	if good == nil || good.Release != lt.Release(2) || good.Spec.Command[0] != "./nav" {
+		t.Errorf("an emptied cluster is told %+v", good)
+	}
+}

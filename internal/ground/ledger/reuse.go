@@ -85,18 +85,24 @@ func (l *Ledger) reportedGood(pair *Pair) (Step, bool) {
 		return Step{}, false
 	}
 	var chosen digest.Sum
+	// unheard may have brought the chosen release. One whose success was never heard counts as superseded.
+	var unheard Step
 	for step := range l.past(pair) {
 		switch {
 		case step.Outcome.State == message.Removed:
-			return Step{}, false
-		case step.Outcome.State == message.Failed, step.Outcome.State == message.Superseded:
-			// It may have had the same release, with a spec that never worked.
-		case step.Origin != 0 && step.Release == chosen, step.Origin != 0 && step.Outcome.State == message.Running && chosen.IsZero():
+			return unheard, unheard.Origin != 0
+		case step.LastGood:
+			if step.ran() && pair.Shown != nil && pair.Shown.Status.Generation == step.Generation {
+				chosen = pair.Shown.Release
+			}
+		case step.Origin == 0:
+		case step.ran() && (chosen.IsZero() || step.Release == chosen):
 			return step, true
-		case step.LastGood && step.Outcome.State == message.Running && pair.Shown != nil && pair.Shown.Status.Generation == step.Generation:
-			// The cluster chose, perhaps one whose own success was never heard.
-			chosen = pair.Shown.Release
+		case step.ran() && unheard.Origin != 0:
+			return unheard, true
+		case step.Outcome.State == message.Superseded && step.Release == chosen && (unheard.Origin == 0 || step.Lost && !unheard.Lost):
+			unheard = step
 		}
 	}
-	return Step{}, false
+	return unheard, unheard.Origin != 0
 }
