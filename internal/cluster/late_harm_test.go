@@ -1,17 +1,17 @@
 package cluster
 
 import (
-	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
-// Once a release is proven, the loss of its machine looks like any other, and the replica is replaced.
-func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) {
-	s := installed(t, 8)
-	s.deploy(intent(2, "b"))
+// fellLate switches off each machine 20 minutes after it starts release b, and lists them.
+func (s *site) fellLate() []int {
 	felled := map[int]bool{}
 	s.RunUntil(6*time.Hour, func() bool {
 		for _, p := range s.instancesOf("b") {
@@ -22,10 +22,83 @@ func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) 
 		}
 		return false
 	})
-	knownbug.Shows(t, func() error {
-		if len(felled) > 3 {
-			return fmt.Errorf("with 3 replicas, it brought down %d machines", len(felled))
+	return slices.Sorted(maps.Keys(felled))
+}
+
+func (s *site) cutPowerOf(instances []*program) {
+	for _, p := range instances {
+		s.machines[p.machine].powerOff()
+	}
+	s.Run(10 * time.Minute)
+}
+
+func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) {
+	for replicas, most := range map[spec.Replicas]int{1: 3, 3: 6} {
+		s := installed(t, 20)
+		next := intent(2, "b")
+		next.Spec.Replicas = replicas
+		s.deploy(next)
+		equal(t, "machines brought down", len(s.fellLate()), most)
+		s.restartLeader()
+		equal(t, "machines brought down under the next leader", len(s.fellLate()), 0)
+		contains(t, s.status().Note, "went silent soon after they started this release")
+	}
+}
+
+func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		end     func(s *site, felled []int)
+		running string
+	}{
+		"a deploy":           {func(s *site, _ []int) { s.install(intent(3, "c")) }, "c c c"},
+		"a machine's return": {func(s *site, felled []int) { s.machines[felled[0]].Host.Start() }, "b"},
+		"the power's return": {func(s *site, felled []int) {
+			for _, index := range felled[3:] {
+				s.machines[index].Host.Start()
+			}
+		}, "b b b"},
+		"retirements": {func(s *site, felled []int) {
+			for at, index := range felled[3:] {
+				s.ask(message.Request{ID: uint64(at + 1), Action: message.Retire, Machine: index})
+			}
+		}, "b b b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := installed(t, 20)
+			s.deploy(intent(2, "b"))
+			c.end(s, s.fellLate())
+			s.Run(time.Hour)
+			s.expectRunning(c.running)
+		})
+	}
+}
+
+// Up to the replacement, the leader sees here just what it sees of a release that brings machines down.
+func TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout(t *testing.T) {
+	s := installed(t, 8)
+	s.install(intent(2, "b"))
+	s.Run(20 * time.Minute)
+	s.cutPowerOf(s.instances(web))
+	s.expectRunning("b b b")
+}
+
+func TestLossesThatAreNoSignOfTheReleaseWithholdNothing(t *testing.T) {
+	t.Run("each long after its start", func(t *testing.T) {
+		s := installed(t, 20)
+		for range 4 {
+			s.Run(25 * time.Hour)
+			s.cutPowerOf(s.instances(web))
+			s.expectRunning("a a a")
 		}
-		return nil
+	})
+	t.Run("as many among other machines", func(t *testing.T) {
+		s := installed(t, 30)
+		for round := range 4 {
+			for _, idle := range s.machines[27-3*round : 30-3*round] {
+				idle.powerOff()
+			}
+			s.cutPowerOf(s.instances(web))
+			s.expectRunning("a a a")
+		}
 	})
 }

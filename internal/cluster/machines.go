@@ -69,6 +69,8 @@ type slot struct {
 	// ordered is when the slot was last given a release to get.
 	ordered      time.Duration
 	shunnedUntil time.Duration
+	// unfit is a good version that failed here while a revert needed it.
+	unfit digest.Short
 	// watched is set if the last version that it had only watches over objects in Kubernetes.
 	watched bool
 	// stopped is when its version was last taken away.

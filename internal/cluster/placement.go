@@ -46,6 +46,8 @@ func (c *Controller) suitability(s *slot, version *order.Version) int {
 	switch {
 	case s.Version == version.ID && s.Phase == order.Proven:
 		return provenThere
+	case s.unfit == version.ID && s.Phase < order.Healthy:
+		return shunned
 	case s.Version == version.ID && s.Phase != order.Idle:
 		return startedThere
 	case s.shunnedUntil > c.loop.Elapsed() || s.Stuck != "" || s.FetchStuck != "" || c.hung(s):
@@ -76,7 +78,7 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 	case version.Spec.Replicas == spec.All:
 		machines, replicas = c.best(a, version, len(c.machines), nil), len(c.machines)
 	default:
-		machines = c.best(a, version, replicas-c.awaited(a, version, slots), nil)
+		machines = c.best(a, version, replicas-max(c.awaited(a, version, slots), c.withheld(a, version, slots)), nil)
 	}
 	p := placement{short: len(machines) < replicas}
 	chosen := make([]bool, len(c.machines))
@@ -194,13 +196,32 @@ func (m *machine) load() (apps int) {
 	return apps
 }
 
-// awaited counts the missing replicas that are not replaced yet, because their
-// machines went down only a moment ago. A rollout waits for none.
-func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int {
-	missing, absent := int(version.Spec.Replicas), 0
+// missingOf counts the replicas of a version for which no machine in reach has anything.
+func missingOf(version *order.Version, slots []*slot) int {
+	missing := int(version.Spec.Replicas)
 	for _, s := range slots {
 		missing -= oneIf(s.Version != 0)
 	}
+	return missing
+}
+
+// noteUnfit has a replica move off a machine on which the good version fails, while the
+// failed one is left elsewhere. It would use up maxUnavailable, and so keep that running.
+func noteUnfit(r *record, slots []*slot) {
+	if r.Phase != reverting && r.Phase != failed || !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 && s.Version != r.Good.ID }) {
+		return
+	}
+	for _, s := range slots {
+		if s.Version == r.Good.ID && s.Failure != nil {
+			s.unfit = r.Good.ID
+		}
+	}
+}
+
+// awaited counts the missing replicas that are not replaced yet, because their
+// machines went down only a moment ago. A rollout waits for none.
+func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int {
+	missing, absent := missingOf(version, slots), 0
 	if missing <= 0 || a.record.Phase.inProgress() {
 		return 0
 	}

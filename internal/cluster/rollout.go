@@ -226,12 +226,13 @@ func (c *Controller) finish(a *app) {
 // converge moves the instances to the target version, a few at a time.
 func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	r := a.record
-	// If the last good one fails too, or is lost, nothing better is to be had.
+	noteUnfit(r, slots)
+	// If the last good one fails too, or is lost, that is the outcome. The revert goes on where it can.
 	if r.Phase == reverting && (failing(slots, target) != nil || stuck(slots) != "" && c.passed(a.progressed, c.grace())) {
 		c.finish(a)
 		return
 	}
-	if c.settleHomes(a, target) {
+	if c.settleHomes(a, target) || c.noteFelled(a, target, slots) {
 		return
 	}
 	p := c.choose(a, target, slots)
@@ -312,10 +313,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 		return
 	}
 	anew := target.Spec.Rollout.OnFailure != spec.Hold
-	missing := int(good.Spec.Replicas)
-	for _, s := range slots {
-		missing -= oneIf(s.Version != 0)
-	}
+	missing := missingOf(good, slots)
 	for _, s := range chosen {
 		switch {
 		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(s.ordered, secondChance)):

@@ -44,7 +44,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		blocker := c.blocker(a, slots)
 		status.Note, status.Stuck = cmp.Or(blocker, r.Note), blocker != ""
 	} else if status.Healthy < status.Replicas {
-		status.Note = cmp.Or(stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target))
+		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target))
 	}
 	if status.Note == "" && (r.Phase == running || r.Phase == removed) {
 		status.Note = c.unheard(a)
@@ -110,7 +110,7 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 	case target.Spec.Stateful && len(c.atHome(a, target)) == 0:
 		return cmp.Or(stuck(slots), c.homeAway(a, target))
 	}
-	return stuck(slots)
+	return cmp.Or(c.felling(a, target, slots), stuck(slots))
 }
 
 // crashing gives the cause, and the last words, of an instance that keeps failing or has fallen sick.

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
@@ -96,10 +98,7 @@ func (c *Controller) retry(a *app, version *order.Version, slots []*slot) {
 	if c.permitRestarts(a, slots); good == nil {
 		return
 	}
-	missing := int(good.Spec.Replicas)
-	for _, s := range slots {
-		missing -= oneIf(s.Version != 0)
-	}
+	missing := missingOf(good, slots)
 	for _, s := range c.choose(a, good, slots).chosen {
 		if s.Version == 0 && (missing > 0 || good.Spec.Replicas == spec.All) {
 			missing--
@@ -113,4 +112,63 @@ func (c *Controller) mayPlace(a *app, version *order.Version, index int) bool {
 		return slices.Contains(c.atHome(a, version), index)
 	}
 	return c.eligible(a, version, index)
+}
+
+// young is how soon after it was given a version a machine must go silent, for a proven
+// version to be a likely cause.
+const young = 24 * time.Hour
+
+// felled lists the silent machines that a generation's version may have brought down, and
+// counts those that went silent in this reign for another reason.
+func (c *Controller) felled(a *app, version *order.Version) (felled []int, others int) {
+	for index, m := range c.machines {
+		switch s := a.slots[index]; {
+		case m.present || c.controls.retired(index):
+		case slices.Contains(a.record.Lost, index), s != nil && s.Version == version.ID && s.Ran && m.since-s.ordered < young:
+			felled = append(felled, index)
+		case m.heard:
+			others++
+		}
+	}
+	return felled, others
+}
+
+// withheld counts the missing replicas that are not replaced, since the version seems to bring
+// down each machine that it gets. The first losses look just like a rack's, so each replica
+// moves once, or twice if it is the only one, and once more for each unrelated loss.
+func (c *Controller) withheld(a *app, version *order.Version, slots []*slot) int {
+	r, missing := a.record, missingOf(version, slots)
+	if missing <= 0 || r.Phase != rolling && r.Phase != running || version.ID != idOf(r.Version) || version.Spec.Stateful || version.Spec.Job {
+		return 0
+	}
+	felled, others := c.felled(a, version)
+	return min(missing, max(0, len(felled)-others-max(2, int(version.Spec.Replicas))))
+}
+
+// noteFelled records those machines for later leaders, once a replica is withheld for
+// longer than a reboot takes. It reports whether it committed.
+func (c *Controller) noteFelled(a *app, version *order.Version, slots []*slot) bool {
+	if c.withheld(a, version, slots) == 0 || !c.canRecord() {
+		return false
+	}
+	felled, _ := c.felled(a, version)
+	lost := slices.Clone(a.record.Lost)
+	for _, index := range felled {
+		if !slices.Contains(lost, index) && c.passed(c.machines[index].since, c.grace()) {
+			lost = append(lost, index)
+		}
+	}
+	if len(lost) > len(a.record.Lost) {
+		c.change(a, func(r *record) { r.Lost = lost })
+	}
+	return a.committing
+}
+
+// felling says why replicas are withheld, if any are.
+func (c *Controller) felling(a *app, version *order.Version, slots []*slot) string {
+	if version == nil || c.withheld(a, version, slots) == 0 {
+		return ""
+	}
+	felled, _ := c.felled(a, version)
+	return truncate(fmt.Sprintf("machines %v went silent soon after they started this release, so no other gets it; bring them back, retire them, or roll back", felled), longestNote)
 }

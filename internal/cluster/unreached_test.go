@@ -1,11 +1,9 @@
 package cluster
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -50,22 +48,4 @@ func TestNewLeaderNamesNoMachineThatLeftAfterTheRollout(t *testing.T) {
 	s.host(0).Partition()
 	s.restartLeader()
 	equal(t, "the note", s.status().Note, "")
-}
-
-// The sick machine takes up maxUnavailable, and its replica does not move to the idle one.
-func TestRevertGetsPastAMachineOnWhichTheGoodReleaseFails(t *testing.T) {
-	s := installed(t, 4)
-	next := intent(2, "b")
-	next.Keep = append(next.Keep, releaseOf("a").Short())
-	s.install(next)
-	s.host(0).data[web+" is spoilt"] = true
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 2, "it is slow", done) }), nil)
-	s.Run(6 * time.Hour)
-	contains(t, s.status().Note, "the revert is blocked on machine")
-	knownbug.Shows(t, func() error {
-		if left := len(s.instancesOf("b")); left > 0 {
-			return fmt.Errorf("%d instances of the failed release still run", left)
-		}
-		return nil
-	})
 }

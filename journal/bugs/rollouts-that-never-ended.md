@@ -11,6 +11,6 @@
 
 Failing a release that seems to fell machines was rejected: a rack's power cut would fail a good one. It waits, says why, and goes on when one of those machines proves it or is retired.
 
-**Cost.** Two machines that fail by chance in one trial pause that rollout. A release that fells a machine only after `minHealthy` is not noticed. Exits after a proof are counted by the leader, and a new one starts from none.
+**Cost.** Two machines that fail by chance in one trial pause that rollout. [A release that fells a machine only after `minHealthy`](release-fells-machines-late.md) has its own rule. Exits after a proof are counted by the leader, and a new one starts from none.
 
 **Tests.** `cluster/ending_test.go`, `TestAnInstanceWhoseAgentWasLongAwayIsNotReplacedOutOfTurn`.

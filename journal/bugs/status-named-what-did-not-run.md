@@ -8,7 +8,7 @@
 
 `running` and `removed` still count only the machines in reach, since waiting for the others could take for ever. The reason now names those that may have an earlier instance, or purged data. A new leader does not know what an absent machine ran, so the record lists those that were left behind when the generation settled. If that list is lost with the log, every machine not heard since is named.
 
-A blocked revert still leaves the failed release on the other machines. If the good one can no longer start anywhere, replacing them would take the whole app down. Moving the replica to an idle machine would get past one sick machine, and is not built: `TestRevertGetsPastAMachineOnWhichTheGoodReleaseFails` is expected to fail.
+[The blocked revert itself](revert-blocked-by-one-machine.md) has its own file.
 
 **Cost.** The answer to a drain comes later. While a machine that may be behind stays away, each report carries the reason for each such app.
 

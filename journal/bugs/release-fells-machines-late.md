@@ -1,0 +1,13 @@
+# A release that fells machines after its proof took all of them
+
+**Showed as** a run on the controller's rig: each machine went off 20 minutes after it started the release, and its replica was replaced until no machine was left.
+
+**Cause.** Losses counted against a release only until one machine had proven it.
+
+**Fix.** The leader counts the silent machines that had started the version less than a day before they went, less those that went silent for another reason. Beyond the count of replicas, or two, each such loss withholds one replacement. Once it withholds any, it records those machines for later leaders. Status names them.
+
+**What cannot be had.** The expected-failure test asked that three replicas fell at most three machines. Until the replacements start, that history is the same as that of a rack that loses power 20 minutes after a rollout, whose replicas must be replaced. `TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout` plays that. So the test now asks for exactly six, of 20 machines where it had eight, and none under the next leader.
+
+**Cost.** An app that by chance loses its machines twice over, each within a day of the start there, stays short until one returns or is retired. A leader that takes office before anything is withheld counts from none. The record's list of lost machines is reused, so no format changed.
+
+**Tests.** `cluster/late_harm_test.go`.
