@@ -44,7 +44,7 @@ func TestTheLastOfTheGroundsDiskIsForUrgentDeploys(t *testing.T) {
 		must(0, os.Remove(spacer))
 	}
 	s.run("replicas", 0, "short of disk")
-	s.run("deploy --cluster moon -f "+sealedApp(t, 1000), int(exit.Refused), "short of disk")
+	s.run("deploy --cluster moon -f "+sealedApp(t, 1000), int(exit.Error), "short of disk")
 	s.run("rollback sealed --cluster moon", 0)
 	s.run("deploy --cluster moon --priority urgent -f "+sealedApp(t, 100_000), 0)
 	if short := s.metric("lodestar_disk_short", three("ground")...); short != 3 {

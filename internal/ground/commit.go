@@ -6,6 +6,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -23,7 +24,11 @@ func (g *Ground) propose(command ledger.Command, done func(uint64, error)) {
 	}
 	g.checkPeers(command, func(err error) {
 		if err != nil {
-			done(0, api.Errorf(api.Conflict, "%s needs all three ground replicas up and upgraded: %v", command.Needs().For, err))
+			kind := api.Unavailable
+			if errors.Is(err, level.ErrOlder) {
+				kind = api.Conflict
+			}
+			done(0, api.Errorf(kind, "%s needs all three ground replicas up and upgraded: %v", command.Needs().For, err))
 			return
 		}
 		g.commit(command, done)

@@ -2,10 +2,10 @@ package ground
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -29,7 +29,8 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	})
 	var fault, unread error
 	g.loop.Go(func() {
-		manifest, chunks, err := g.config.Open(id)
+		manifest, source, err := g.config.Open(id)
+		chunks := &watchedSource{Source: source}
 		if unread = err; err == nil {
 			_, fault = inspect.Release(submit.Submission.Spec, manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
@@ -37,8 +38,8 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 				fault = inspect.FirstLevel(submit.Submission.Spec, manifest, chunks, clusters[old])
 			}
 		}
-		if errors.Is(fault, release.ErrMissing) {
-			unread = fault
+		if failure := chunks.failure.Load(); failure != nil {
+			unread = *failure
 		}
 	}, func() {
 		if unread != nil {
@@ -50,6 +51,20 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		}
 		done(submit, nil)
 	})
+}
+
+// watchedSource remembers a read that failed, which its reader may have put down to the release.
+type watchedSource struct {
+	release.Source
+	failure atomic.Pointer[error]
+}
+
+func (w *watchedSource) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
+	buf, err := w.Source.Append(buf, chunk)
+	if err != nil {
+		w.failure.Store(&err)
+	}
+	return buf, err
 }
 
 // checkReleases refuses a target with no release, and a release with no target.

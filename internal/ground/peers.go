@@ -16,6 +16,8 @@ const copyMemory = time.Minute
 type peerNews [lan.Replicas]struct {
 	// differs is set if its ledger was last found unlike this one's.
 	differs bool
+	// short is set if it last said that it was short of disk.
+	short bool
 	// copyHost is a second computer with its identity, until copyUntil.
 	copyHost  string
 	copyUntil time.Duration
@@ -40,8 +42,11 @@ func (g *Ground) HearAccount(other api.Replica) {
 	if other.Copy != "" {
 		g.NoteCopy(other.Index, other.Copy)
 	}
-	own := g.group.Status()
-	if other.Index >= 0 && other.Index < lan.Replicas && other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {
+	if other.Index < 0 || other.Index >= lan.Replicas {
+		return
+	}
+	g.peers[other.Index].short = other.Short
+	if own := g.group.Status(); other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {
 		g.peers[other.Index].differs = other.Digest != g.Digest()
 	}
 }

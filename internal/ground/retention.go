@@ -110,7 +110,7 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 	}
 	inTurn(submit, releases, done, func(submit ledger.Submit, release digest.Sum, done func(ledger.Submit, error)) {
 		r.depot.Secure(release, func(err error) {
-			if errors.Is(err, depot.ErrAbsent) {
+			if errors.Is(err, depot.ErrAbsent) && !errors.Is(err, depot.ErrUnheard) {
 				submit.Refused, err = api.Errorf(api.Conflict, "the ground no longer keeps release %s; deploy it again", release.Short()), nil
 			} else if err != nil {
 				err = api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", release.Short(), err)

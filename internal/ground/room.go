@@ -7,7 +7,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/platform/units"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
 
@@ -26,35 +26,57 @@ func (g *Ground) spare() (bytes int64, short bool) {
 	return free - reserve, free < reserve*5/4
 }
 
-// checkRoom refuses a deploy that would take the room held back for urgent ones. It only
-// fails, so that another is asked, unless a second replica is short too. coming is the bytes that are not here yet.
-func (g *Ground) checkRoom(submit ledger.Submit, coming int64, done func(ledger.Submit, error)) {
+// checkRoom holds off a deploy that would take the room held back for urgent ones, here or on both the
+// others. That is the ground's trouble and may pass, so it is no refusal. coming is the bytes that are not here yet.
+// crowded is called first if no other replica would save the deploy either.
+func (g *Ground) checkRoom(submit ledger.Submit, coming int64, crowded func(), done func(error)) {
 	submission := submit.Submission
 	if submit.Refused != nil || submission.Action != api.Deploy || submission.EffectivePriority() == message.Urgent {
-		done(submit, nil)
+		done(nil)
 		return
 	}
 	// Its patch may be as large again.
 	spare, _ := g.spare()
-	if spare >= 2*coming || g.keeps(submission) {
-		done(submit, nil)
+	here := spare < 2*coming
+	if !here && g.shortPeers() < lan.Replicas-1 || g.keeps(submission) {
+		done(nil)
 		return
 	}
-	g.retention.tidy.Within(0)
-	var others []api.Replica
+	var short []int
+	if here {
+		g.retention.tidy.Within(0)
+		short = append(short, g.config.Index)
+	}
 	g.loop.Go(func() {
-		if g.config.Accounts != nil {
-			others = g.config.Accounts()
-		}
-	}, func() {
-		if g.config.Accounts != nil && !slices.ContainsFunc(others, func(other api.Replica) bool { return other.Spare <= 2*coming }) {
-			done(submit, api.Errorf(api.Unavailable, "ground replica %d is short of disk, so ask another", g.config.Index))
+		if g.config.Accounts == nil {
 			return
 		}
-		submit.Refused = api.Errorf(api.OverQuota, "ground replica %d is short of disk: %s is left for deploys that are not urgent; free some, or remove apps that wait for a silent cluster",
-			g.config.Index, units.Size(max(spare, 0)))
-		done(submit, nil)
+		for _, other := range g.config.Accounts() {
+			if other.DiskSize > 0 && other.Spare <= 2*coming {
+				short = append(short, other.Index)
+			}
+		}
+	}, func() {
+		switch slices.Sort(short); {
+		case len(short) > 1:
+			crowded()
+			done(api.Errorf(api.Unavailable, "ground replicas %d and %d are short of disk, and keep the rest for urgent deploys; free some, or remove apps that wait for a silent cluster, and then repeat this", short[0], short[1]))
+		case here:
+			done(api.Errorf(api.Unavailable, "ground replica %d is short of disk, so ask another", g.config.Index))
+		default:
+			done(nil)
+		}
 	})
+}
+
+// shortPeers counts the other replicas that were short of disk when last heard.
+func (g *Ground) shortPeers() (count int) {
+	for _, peer := range g.peers {
+		if peer.short {
+			count++
+		}
+	}
+	return count
 }
 
 func (g *Ground) keeps(submission api.Submission) bool {

@@ -54,17 +54,17 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)
 			return
 		}
-		g.checkRoom(submit, 0, func(checked ledger.Submit, err error) {
+		disown := func() {
+			for _, release := range submission.AllReleases() {
+				g.config.Depot.Disown(release)
+			}
+		}
+		g.checkRoom(submit, 0, disown, func(err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
-			if checked.Refused != submit.Refused {
-				for _, release := range submission.AllReleases() {
-					g.config.Depot.Disown(release)
-				}
-			}
-			g.secureAll(checked, g.secure, save)
+			g.secureAll(submit, g.secure, save)
 		})
 	})
 }
@@ -138,7 +138,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 		case trial.Stored:
 			measure = g.secure
 		}
-		g.checkRoom(submit, min(max(trial.Missing, 0), release.MaxSize), func(submit ledger.Submit, err error) {
+		g.checkRoom(submit, min(max(trial.Missing, 0), release.MaxSize), func() {}, func(err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return

@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -37,7 +38,11 @@ type member struct {
 	links  tappedLinks
 	secure func(digest.Sum, func(error))
 	full   bool
+	// used is the part of its disk that is taken.
+	used int64
 }
+
+const diskSize = 1 << 40
 
 // tappedLinks keep their user, for a test to speak to.
 type tappedLinks struct {
@@ -55,7 +60,8 @@ func (*member) Watch(func())                                    {}
 func (*member) OnSurplus(func())                                {}
 func (*member) Collect() func([]digest.Sum)                     { return func([]digest.Sum) {} }
 func (*member) RetainPatches([]digest.Sum)                      {}
-func (*member) Room() depot.Room                                { return depot.Room{Free: 1 << 40, Size: 1 << 40} }
+func (*member) Disown(digest.Sum)                               {}
+func (m *member) Room() depot.Room                              { return depot.Room{Free: diskSize - m.used, Size: diskSize} }
 func (*member) Builders() int                                   { return 1 }
 func (*member) Estimate(depot.Order, depot.Work) depot.Estimate { return depot.Estimate{Bytes: 1} }
 func (m *member) Secure(id digest.Sum, done func(error))        { m.secure(id, done) }
@@ -71,13 +77,18 @@ func (m *member) Build(_ depot.Order, done func(depot.Built, error)) {
 }
 
 // newTrio starts the first few replicas.
-func newTrio(t *testing.T, started int) *trio {
+func newTrio(t *testing.T, started int) *trio { return newTrioAt(t, started, level.Top) }
+
+func newTrioAt(t *testing.T, started int, at level.Level) *trio {
 	s, fleet, authority := &trio{World: world.New(1), t: t}, lt.Fleet(), keys.SeededAuthority(1)
 	plan, err := contact.NewPlan(contact.Schedule{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	site, radio, charter := s.NewSite("ground"), emulator.NewRadio(s.World, plan, emulator.Weather{}), authority.Charter(fleet, plan.Encode())
+	for i := range charter.Members {
+		charter.Members[i].Level = at
+	}
 	for index := range lan.Replicas {
 		m := &member{}
 		m.host = site.Add(lan.Replica(index), func(p *world.Process) {
@@ -158,6 +169,11 @@ func TestARollbackOfAPurgedAppIsRefusedIfItsReleaseHasGone(t *testing.T) {
 	s.leader().secure = func(_ digest.Sum, done func(error)) { done(depot.ErrAbsent) }
 	if generation, err := s.submit(back); generation != 0 || api.KindOf(err) != api.Conflict {
 		t.Errorf("it gave generation %d, and %v", generation, err)
+	}
+	s.leader().secure = func(_ digest.Sum, done func(error)) { done(errors.Join(depot.ErrAbsent, depot.ErrUnheard)) }
+	back.RequestID = "back"
+	if generation, err := s.submit(back); generation != 0 || api.KindOf(err) != api.Unavailable {
+		t.Errorf("with a replica unheard, it gave generation %d, and %v", generation, err)
 	}
 	s.leader().secure = kept
 	s.save(back)

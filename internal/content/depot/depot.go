@@ -42,6 +42,9 @@ type Depot interface {
 // Any other failure may pass, and is worth trying again.
 var ErrAbsent = errors.New("no member within reach has it")
 
+// ErrUnheard is wrapped beside ErrAbsent if a replica did not answer, and so may have it.
+var ErrUnheard = errors.New("a replica did not answer")
+
 // Order asks for a patch.
 type Order struct {
 	Target digest.Sum

@@ -72,6 +72,9 @@ func (s *Server) readManifest(w http.ResponseWriter, r *http.Request) (m *releas
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, release.MaxManifest))
 	if err == nil {
 		m, err = s.store.Decode(body)
+	} else if !errors.As(err, new(*http.MaxBytesError)) {
+		http.Error(w, "this replica cannot read the manifest: "+err.Error(), http.StatusServiceUnavailable)
+		return nil
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -179,4 +181,13 @@ func (s silent) Do(request *http.Request) (*http.Response, error) {
 		response.Header.Del("Accept-Encoding")
 	}
 	return response, err
+}
+
+func TestAManifestThatCannotBeReadIsNotCalledBad(t *testing.T) {
+	g, _ := newGround(t)
+	answer := httptest.NewRecorder()
+	g.server.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/begin", iotest.ErrReader(os.ErrDeadlineExceeded)))
+	if answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("it answered %d: %s", answer.Code, answer.Body)
+	}
 }

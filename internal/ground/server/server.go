@@ -73,6 +73,10 @@ func init() {
 		if message = api.Excerpt(message); len(named) < len(details) {
 			message += fmt.Sprintf("; and %d more", len(details)-len(named))
 		}
+		// The body was late, or this replica was frozen while it came.
+		if status == http.StatusRequestTimeout {
+			return api.Errorf(api.Unavailable, "%s", message)
+		}
 		if status >= http.StatusInternalServerError {
 			return api.Errorf(api.Internal, "%s", message)
 		}

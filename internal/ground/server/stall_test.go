@@ -1,12 +1,20 @@
 package server
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"lodestar/api"
 )
 
 func TestAStalledBodyIsDroppedAndASlowAnswerIsNot(t *testing.T) {
@@ -61,5 +69,15 @@ func TestWorkThatIsLeftBehindWithABodyLeavesTheResponseAlone(t *testing.T) {
 	before := response.set
 	if _, _ = io.ReadAll(body); before == 0 || response.set != before {
 		t.Errorf("%d deadlines were set while the handler ran, and %d afterwards", before, response.set-before)
+	}
+}
+
+func TestABodyThatTimesOutMayBeSentAgain(t *testing.T) {
+	routes := http.NewServeMux()
+	huma.Post(humago.New(routes, description()), "/", func(context.Context, *body[api.Trial]) (*nothing, error) { return nil, io.EOF })
+	answer := httptest.NewRecorder()
+	routes.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", iotest.ErrReader(os.ErrDeadlineExceeded)))
+	if !strings.Contains(answer.Body.String(), string(api.Unavailable)) || answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("it answered %d: %s", answer.Code, answer.Body)
 	}
 }

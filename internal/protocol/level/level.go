@@ -5,7 +5,13 @@
 // only once all its nodes have it, and until then the site can go back.
 package level
 
-import "strconv"
+import (
+	"errors"
+	"strconv"
+)
+
+// ErrOlder is wrapped, after a node's name, by the error for one that is known to lack a level.
+var ErrOlder = errors.New("runs an older version")
 
 // Level is a set of formats. Each includes those below it.
 type Level uint8

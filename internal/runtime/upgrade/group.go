@@ -40,7 +40,7 @@ func (g *Group) Members() []Member {
 func (g *Group) Check(least level.Level) (err error) {
 	for _, member := range g.Members() {
 		if member.Err == nil && member.Status.Level < least {
-			member.Err = fmt.Errorf("%s runs an older version", member.Name)
+			return fmt.Errorf("%s %w", member.Name, level.ErrOlder)
 		}
 		err = cmp.Or(err, member.Err)
 	}

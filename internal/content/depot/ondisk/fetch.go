@@ -73,7 +73,7 @@ func (d *Depot) commit(m *release.Manifest) error {
 
 // gather brings the manifest, if m is nil, and the chunks that are missing.
 func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) (*release.Manifest, error) {
-	failure, joined := depot.ErrAbsent, false
+	failure, joined, unheard := depot.ErrAbsent, false, len(d.otherReplicas())
 	// pull reports whether there is no use in asking anyone else.
 	pull := func(peer lan.Peer) bool {
 		err := d.pullChunks(ctx, peer, m)
@@ -86,6 +86,9 @@ func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) 
 	}
 asking:
 	for peer := range d.sources(ctx, id) {
+		if !peer.Machine {
+			unheard--
+		}
 		if m == nil {
 			var err error
 			if m, err = d.pullManifest(ctx, peer, id); err != nil {
@@ -106,6 +109,9 @@ asking:
 		if pull(peer) {
 			break
 		}
+	}
+	if errors.Is(failure, depot.ErrAbsent) && unheard > 0 {
+		failure = fmt.Errorf("%w, and %w", failure, depot.ErrUnheard)
 	}
 	if failure != nil {
 		return m, fmt.Errorf("fetching release %s: %w", id.Short(), failure)

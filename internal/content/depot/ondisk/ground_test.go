@@ -203,3 +203,15 @@ func TestAnEncryptedPatchIsTheSameFromEveryReplicaAndShowsNothing(t *testing.T) 
 		t.Fatalf("%v did not give the release in %d bytes", patch, inTheClear.Size)
 	}
 }
+
+func TestAReleaseIsKnownToBeGoneOnlyIfEveryReplicaSaysSo(t *testing.T) {
+	ground, s := newSite(t, 0), newSample(t, noise(1, 1000))
+	if err := ground[0].secure(s.ID()); !errors.Is(err, depot.ErrAbsent) || errors.Is(err, depot.ErrUnheard) {
+		t.Errorf("with all three up: %v", err)
+	}
+	ground[1].upload(t, s)
+	ground[1].server.Close()
+	if err := ground[0].secure(s.ID()); !errors.Is(err, depot.ErrAbsent) || !errors.Is(err, depot.ErrUnheard) {
+		t.Errorf("with its holder down: %v", err)
+	}
+}
