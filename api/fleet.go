@@ -161,7 +161,9 @@ type NewFleet struct {
 	// RevokeKey names sites whose key is replaced although they lack the new one.
 	RevokeKey []string `json:"revokeKey,omitempty"`
 	// MoveGround lets a ground that was restored at other addresses take the fleet over.
-	MoveGround bool   `json:"moveGround,omitempty"`
+	MoveGround bool `json:"moveGround,omitempty"`
+	// KeepLevels says that a restore or a vouching has lost the raising of no level.
+	KeepLevels bool   `json:"keepLevels,omitempty"`
 	DryRun     bool   `json:"dryRun,omitempty"`
 	RequestID  string `json:"requestId,omitempty"`
 }

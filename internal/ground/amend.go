@@ -35,6 +35,7 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api.Amendment, error)) {
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		now, facts, elsewhere, unconfirmed := g.config.Node.Now(), g.facts(), g.elsewhere(), g.unconfirmed()
+		doubted := g.doubted()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			members, err := wire.Decode[[]message.Member](input.Members)
 			switch {
@@ -53,9 +54,22 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 			} else if err == nil && unconfirmed {
 				draft.Changes = append(draft.Changes, "confirm the fleet after a vouching")
 			}
+			if err == nil {
+				draft.ConfirmLevels(doubted, input.KeepLevels)
+			}
 			return draft, err
 		}
 	})
+}
+
+// doubted names the clusters whose levels the ledger cannot be sure of.
+func (g *Ground) doubted() (clusters []string) {
+	for _, site := range g.ledger.Sites() {
+		if g.ledger.Doubts(site) {
+			clusters = append(clusters, site.Name)
+		}
+	}
+	return clusters
 }
 
 func (g *Ground) facts() amend.Facts {
@@ -114,7 +128,7 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				done(next.Amendment, err)
 				return
 			}
-			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks}
+			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks, KeepLevels: next.KeepsLevels}
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
 				amendment.Home, amendment.AppliedIn = g.config.Addresses, reformed
 			}

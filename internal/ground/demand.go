@@ -97,6 +97,9 @@ func (d *demands) hand(key ledger.Change, next told) {
 
 func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
+	if d.ledger.Withholds(pair.Site(), pair.App) {
+		return demand
+	}
 	demand.Encrypted = d.ledger.Fleet().Encrypts(pair.Cluster, pair.App)
 	demand.Format = patchFormat(d.ledger.Fleet().Level(pair.Cluster), version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
 	courier, doomed := d.ledger.Courier(pair, d.clock), pair.Doomed()

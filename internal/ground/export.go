@@ -34,9 +34,15 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 		carry := ledger.Carry{Cluster: cluster, Generations: map[string]uint64{}, Until: g.config.Node.Now().Add(journey).Unix()}
 		var cargo Cargo
 		if site := g.ledger.Site(cluster); site != nil && !site.Bare {
+			if g.ledger.Withholds(site, "") && journey > 0 {
+				done(Cargo{}, api.Errorf(api.Conflict, "%s: %s; a file with --journey 0 asks it for a report", cluster, g.ledger.WhyWithheld(site)))
+				return
+			}
 			for _, pair := range site.Pairs() {
 				if caller.May(api.Deployer, pair.App, cluster) {
-					g.addCargo(&cargo, pair)
+					if !g.ledger.Withholds(site, pair.App) {
+						g.addCargo(&cargo, pair)
+					}
 					if journey > 0 || pair.Carried != 0 {
 						carry.Generations[pair.App] = pair.Newest().Generation
 					}

@@ -40,7 +40,8 @@ func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard
 			done()
 			return
 		}
-		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: len(notice.Encrypted) == 0})
+		encrypted := len(notice.Encrypted) > 0
+		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: !encrypted, Encrypted: encrypted})
 		if !news || g.ledger.Site(cluster) == nil {
 			done()
 			return

@@ -111,8 +111,10 @@ func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 	for _, offer := range site.Offers {
 		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: o.ledger.Epoch(site, offer)})
 	}
-	for _, request := range site.OneOffs {
-		notices = append(notices, notice{slot: slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, body: request})
+	if !o.ledger.Withholds(site, "") {
+		for _, request := range site.OneOffs {
+			notices = append(notices, notice{slot: slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, body: request})
+		}
 	}
 	o.replace(ledger.Change{Cluster: site.Name}, notices)
 	for _, pair := range site.Pairs() {
@@ -137,7 +139,7 @@ func (o *outbox) repeatReceipt(cluster string) {
 func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	before, now := o.offers[owner], offers{}
 	var reminders []notice
-	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
+	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName && !o.ledger.Withholds(pair.Site(), pair.App) {
 		unchanged := before.list
 		if now.rewrites = pair.Rewrites(); afresh || now.rewrites != before.rewrites || pair.Site().Bare {
 			unchanged = nil

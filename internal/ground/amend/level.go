@@ -2,6 +2,7 @@ package amend
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/protocol/level"
@@ -43,4 +44,16 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 		return Draft{}, api.Errorf(api.Conflict, "no site can be above the ground's level; raise %s first, or with it", spec.GroundName)
 	}
 	return draft, nil
+}
+
+// ConfirmLevels takes an admin's word for the levels of some doubted clusters, or says that they wait for it.
+func (d *Draft) ConfirmLevels(doubted []string, keep bool) {
+	switch names := strings.Join(doubted, ", "); {
+	case names == "":
+	case keep:
+		d.KeepsLevels = true
+		d.change("keep the level of %s, and send there in the clear", names)
+	default:
+		d.warn("nothing is sent to %s for now, since the raising of a level may be lost; if none was raised, add --keep-levels", names)
+	}
 }

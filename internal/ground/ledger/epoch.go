@@ -70,7 +70,7 @@ func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command
 func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
 	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
-	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public), site.Report.Drained, site.Report.Retired
+	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public || l.Withholds(site, "")), site.Report.Drained, site.Report.Retired
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
 		if pair == nil {

@@ -147,6 +147,8 @@ type Amendment struct {
 	// Told is kept for a retry, which would find nothing left to change.
 	Told api.Amendment `cbor:"5,keyasint,omitzero"`
 	Remarks
+	// KeepLevels is an admin's word that no raising of a level has been lost.
+	KeepLevels bool `cbor:"49,keyasint,omitempty"`
 }
 
 func (u *update) amend() *api.Error {
@@ -159,6 +161,10 @@ func (u *update) amend() *api.Error {
 			return refusal
 		}
 		next.Charter, next.Chartered = *u.Amend.Charter, true
+	}
+	if u.Amend.KeepLevels {
+		u.meta.LevelsDoubted = false
+		u.saveMeta()
 	}
 	u.saveFleet(next)
 	return nil

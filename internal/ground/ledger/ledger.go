@@ -55,6 +55,8 @@ type meta struct {
 	OneOffs uint64 `cbor:"5,keyasint,omitempty"`
 	// SignOnSuspended is as Token.Suspended, for the settings of single sign-on.
 	SignOnSuspended bool `cbor:"46,keyasint,omitempty"`
+	// LevelsDoubted is set from a vouching that may have lost commands, until an admin keeps the levels.
+	LevelsDoubted bool `cbor:"47,keyasint,omitempty"`
 }
 
 // Change names what a command touched: one app on a cluster, the whole cluster

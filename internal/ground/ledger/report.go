@@ -17,6 +17,8 @@ type Heard[Body any] struct {
 	Body    Body          `cbor:"3,keyasint"`
 	// Clear is set if it came unencrypted, as from a program of the first level.
 	Clear bool `cbor:"21,keyasint,omitempty"`
+	// Encrypted is the opposite. A proposer of the first level sets neither.
+	Encrypted bool `cbor:"46,keyasint,omitempty"`
 }
 
 // IsNews reports whether a report would change anything. After a restore, only
@@ -47,6 +49,7 @@ func (u *update) report() {
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
 	forgotten := u.noticeLoss(site, report)
+	u.weighLevel(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := u.Raised() && !newEpoch && report.Confirmed > site.Report.Index
 	site.Report, site.Stamp, site.Moment = report, u.Report.Stamp, &Moment{Observed: report.Time, Received: u.Time}

@@ -10,7 +10,7 @@ import (
 type Vouching struct {
 	By   string `cbor:"1,keyasint"`
 	Time int64  `cbor:"2,keyasint"`
-	// Suspend is set if revocations may have been lost.
+	// Suspend is set if revocations, or any other commands, may have been lost.
 	Suspend bool `cbor:"46,keyasint,omitempty"`
 }
 
@@ -30,6 +30,7 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	u.digest = stateDigest{}
 	if vouching.Suspend {
 		u.suspend(vouching.By)
+		u.doubtLevels()
 	}
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.meta.Reformed, u.meta.Jumped = epoch, max(u.highestNumber()+generationJump, epoch)

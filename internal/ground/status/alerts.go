@@ -162,8 +162,11 @@ func (v View) planNotice() time.Duration {
 	return v.memo.notice
 }
 
-// clusterAlerts are those of a cluster's quota and of its latest report.
+// clusterAlerts are those of a cluster's level, of its quota and of its latest report.
 func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
+	if v.Ledger.Withholds(site, "") {
+		alerts = append(alerts, api.Alert{Kind: api.GroundRestored, Subject: site.Name, Cluster: site.Name, Since: v.now, Message: v.Ledger.WhyWithheld(site)})
+	}
 	if limits, _ := v.Ledger.Fleet().Cluster(site.Name); float64(site.Used()) > nearlyFull*float64(limits.Quota) {
 		alerts = append(alerts, api.Alert{
 			Kind: api.QuotaFull, Subject: site.Name, Cluster: site.Name, Since: v.now,

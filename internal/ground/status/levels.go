@@ -18,6 +18,7 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 	levels := []api.SiteLevel{}
 	for _, member := range v.Ledger.Fleet().Charter.Members {
 		programs, heard := relays[member.Node]
+		wasRaised := false
 		switch member.Role {
 		case message.Ground:
 			programs, heard = level.Top, true
@@ -27,7 +28,7 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 				continue
 			}
 			report, moment := site.Latest()
-			programs, heard = report.Level, moment != nil
+			programs, heard, wasRaised = report.Level, moment != nil, v.Ledger.WasRaised(site)
 		}
 		row := api.SiteLevel{Site: member.Name, Role: member.Role.String(), Level: member.Level.Number()}
 		if heard {
@@ -35,9 +36,9 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 		}
 		switch {
 		case member.Level == level.Top:
-		case !heard:
+		case !heard && !wasRaised:
 			row.Obstacle = "it has not reported yet"
-		case programs < level.Top:
+		case programs < level.Top && !wasRaised:
 			row.Obstacle = "at its last report, not all of its nodes were known to run this version"
 		case v.Ledger.ChangingProgram(member.Name):
 			row.Obstacle = "its newest generation of lodestar has not settled"

@@ -21,6 +21,7 @@ func newFleet(term *terminal) *cobra.Command {
 	apply.Flags().Var((*names)(&change.Retire), "retire", "retire these sites, which DIR leaves out, for good")
 	apply.Flags().Var((*names)(&change.RevokeKey), "revoke-key", "replace the keys of these sites although they lack the new ones, which cuts them off meanwhile")
 	apply.Flags().BoolVar(&change.MoveGround, "move-ground", false, "let a ground that was restored at other addresses take the fleet over")
+	apply.Flags().BoolVar(&change.KeepLevels, "keep-levels", false, "after a restore: no level was raised since the backup, so send to clusters of level 1 in the clear")
 	apply.Flags().BoolVar(&change.Overwrite, "overwrite", false, "apply DIR although the fleet was last changed from another directory")
 	command := &cobra.Command{Use: "fleet", Short: "Change the running fleet", GroupID: groupFleet}
 	command.AddCommand(operatorCommand(apply, func(cmd *cobra.Command, client *api.Client, args []string) error {
