@@ -8,6 +8,8 @@
 
 A second reader broke the first form, which could pick a failed deploy of the same release, and so its spec. Failed steps are now passed over. A third reader broke the second form, which passed over superseded steps too: a step whose success was never heard counts as one, so the ground then named nothing, and a deploy of what runs was refused. Such a step is now taken when no step that ran since the last other release has the kept one. The lost release was also not sent once a deploy was staged behind the rollback. If the outcome of the release that the cluster kept was never heard, and it has since reported a later generation, the ground names the one before: it knows no better.
 
+The crew's revert of a generation that had run lost the last good release in the same way, and the ground now looks behind that step too (`TestAnEmptiedClusterIsToldTheReleaseThatItsCrewWentBackTo`).
+
 **Cost.** The first part changes a rule of the ledger, so it holds once the ground's level is raised.
 
 **Tests.** `TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood`, `TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard`, `TestAReturnToALastGoodReleaseThatNoDiskHasReportsItsLoss`, `TestALostReleaseIsSentForARollbackToTheLastGoodOne`.

@@ -194,7 +194,7 @@ const roomForGood = 32 << 10
 // lastGood is the newest intent that was reported running, unless a removal may
 // have followed it.
 func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
-	for _, step := range slices.Backward(pair.Steps) {
+	for i, step := range slices.Backward(pair.Steps) {
 		held := step.Paused && pair.Confirmed(step) && !pair.Begun(step)
 		if step.Removes() && (!l.Raised() || step.Settled() || step.mayHaveBegun(now) && !held) {
 			break
@@ -203,6 +203,10 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 		if step.LastGood && step.Outcome.State == message.Running && l.Raised() && !pair.site.Bare {
 			// It names no release, and the step that brought the one that it kept is no longer in play.
 			ran, _ = l.reportedGood(pair)
+		} else if i == 0 && step.Outcome.State == message.Failed && l.Raised() && !pair.site.Bare {
+			// It ran until the crew reverted it, so the steps before it are no longer in play.
+			step, _ = l.reportedGood(pair)
+			ran = step
 		}
 		if step.Outcome.State == message.Running && !ran.Release.IsZero() {
 			intent := l.Intent(pair, ran)

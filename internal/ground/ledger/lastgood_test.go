@@ -53,3 +53,16 @@ func TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard(t *testi
 		t.Errorf("an emptied cluster is told %+v", good)
 	}
 }
+
+func TestAnEmptiedClusterIsToldTheReleaseThatItsCrewWentBackTo(t *testing.T) {
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		d.Submit(lt.Deploy(version, "a"))
+		d.Report("a", uint64(version), message.Running, version)
+	}
+	d.Report("a", 2, message.Failed, 1)
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+	if good := d.Site("a").Offers[0].Epoch.Floors[0].Good; good == nil || good.Generation != 1 || good.Release != lt.Release(1) {
+		t.Errorf("got %+v", good)
+	}
+}
