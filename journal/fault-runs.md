@@ -46,7 +46,7 @@ Until 050a4cf, `errors` also took a node's descriptors away. The machine refused
 | P34 | `export` failed when its replica froze | It tried no other | [Mended](bugs/export-tries-one-replica.md) |
 | P34 | Two deploys failed with "upload it first" while one replica's reads gave EIO | That replica counts what it cannot read as missing, and the client seems to spend its rounds of uploading there | [Mended](bugs/uploads-to-one-replica.md) |
 | P6 | An emptied cluster had no good release to return to | Its last generation was a return to the last good one, which names no release | [Mended](bugs/last-good-forgotten-after-a-return.md) |
-| P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | **Open.** Status gives the cause. Deploy the app again. `TestKnownBugARolloutWhoseReleaseNoDiskHasNeverEnds` |
+| P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | Fixed: [rollout-whose-release-is-lost](bugs/rollout-whose-release-is-lost.md) |
 | P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
 
 One disagreement stands. While two ground replicas are full at once, a deploy that is not urgent is refused, as the manual says, and `sound-is-saved` calls that broken. That is the P22 of seed 308544, and the author of that code met it on seed 997964. The rule was left as it is, so `disks` can fail this way.

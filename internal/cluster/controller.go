@@ -110,6 +110,8 @@ type Controller struct {
 	copies map[string]sighting
 	// successes holds the tickets that other clusters have sent in this reign.
 	successes map[contact.Node][]message.Ticket
+	// forgotten is from the last receipt of this reign.
+	forgotten []uint64
 	// seq numbers greetings and orders.
 	seq uint64
 
@@ -249,6 +251,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 			c.request(a, func(r *record) bool { return r.confirm(receipt, c.fence.Epoch, c.heard) }, finish)
 		}
 	}
+	c.hearOfForgotten(receipt)
 	c.controls.hearOfFiles(receipt)
 	c.controls.confirm(receipt.Answers, finish)
 }
@@ -322,7 +325,7 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	clear(c.successes)
 	c.reporter.reset()
 	c.membership.soon()
-	c.controls.oneOffs = nil
+	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.slots, a.inOrder, a.requests, a.committing, a.progressed = map[int]*slot{}, nil, nil, false, c.loop.Elapsed()
 	}

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
@@ -66,6 +68,7 @@ type copying struct {
 	due      time.Duration
 	busy     bool
 	failures int
+	absent   bool
 }
 
 func newHoldings(c *Controller) *holdings {
@@ -320,6 +323,9 @@ func (h *holdings) copy(release digest.Sum) {
 		}
 		job.busy, job.due = false, c.loop.Elapsed()+min(lastCopyRetry, firstCopyRetry<<min(job.failures, 10))
 		job.failures++
+		if job.absent = errors.Is(err, depot.ErrAbsent); job.absent && len(c.forgotten) > 0 {
+			c.touchAll()
+		}
 		h.now()
 	})
 }

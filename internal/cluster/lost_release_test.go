@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -36,14 +34,31 @@ func hookless(generation uint64, release string) message.Intent {
 	return plain
 }
 
-func TestKnownBugARolloutWhoseReleaseNoDiskHasNeverEnds(t *testing.T) {
+func TestARolloutWhoseReleaseNoDiskHasEndsOnTheGroundsWord(t *testing.T) {
+	for name, begun := range map[string]message.Intent{"with a hook": intent(2, "b"), "without": hookless(2, "b")} {
+		t.Run(name, func(t *testing.T) {
+			s := loseBegunRelease(t, begun)
+			s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Forgotten: []uint64{1, 3}})
+			s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch - 1, Forgotten: []uint64{2}})
+			s.Run(24 * time.Hour)
+			equal(t, "the state while the ground may still send it", s.status().State, message.RollingOut)
+			s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Forgotten: []uint64{2}})
+			s.expect(2, message.Failed)
+			contains(t, s.outcomes[2].Note, "the ground has lost the generation")
+			s.expectRunning("a a a")
+		})
+	}
+}
+
+func TestAGenerationThatTheGroundForgotGoesOnIfTheSiteHasItsRelease(t *testing.T) {
 	s := loseBegunRelease(t, hookless(2, "b"))
-	knownbug.Shows(t, func() error {
-		if status := s.status(); !status.State.Settled() {
-			return fmt.Errorf("after a day, generation %d is %v: %s", status.Generation, status.State, status.Note)
-		}
-		return nil
-	})
+	for _, c := range s.controllers {
+		c.full = true
+	}
+	s.machines[0].put(releaseOf("b"))
+	s.Run(2 * time.Hour)
+	s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Forgotten: []uint64{2}})
+	s.expect(2, message.Running)
 }
 
 func TestANewerDeployGetsPastARolloutWhoseReleaseNoDiskHas(t *testing.T) {

@@ -58,6 +58,24 @@ func (l *Ledger) explains(cluster string, status message.AppStatus) bool {
 	return sent || status.Generation <= l.meta.Jumped
 }
 
+// orphaned lists the generations that a cluster is rolling out without their releases, and
+// of which the ledger knows nothing. Relays can read a receipt, so it names no app, and
+// leaves out a number under which another app still awaits its release.
+func (l *Ledger) orphaned(site *Site) (generations []uint64) {
+	var awaited []uint64
+	for _, status := range site.Report.Apps {
+		if status.State != message.RollingOut || status.Release == 0 || slices.Contains(site.Report.Held, status.Release) {
+			continue
+		}
+		if step, sent := l.Step(site.Name, status.App, status.Generation); sent && !step.clashes(status) {
+			awaited = append(awaited, status.Generation)
+		} else {
+			generations = append(generations, status.Generation)
+		}
+	}
+	return slices.DeleteFunc(generations, func(generation uint64) bool { return slices.Contains(awaited, generation) })
+}
+
 // noticeLoss returns the apps of which a report knows more than the ledger. Other
 // clusters may too, unheard, so every counter then jumps as after a vouching.
 func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[string]bool) {

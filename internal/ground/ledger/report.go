@@ -193,7 +193,7 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 	}
 	// It always stands, so that controllers which revive an earlier epoch, or
 	// which a copy has spoken for, find out.
-	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: l.Raised(), Override: site.Override}
+	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: l.Raised(), Override: site.Override, Forgotten: l.orphaned(site)}
 	if site.Stamp.Epoch == site.Report.Epoch {
 		receipt.Term = site.Stamp.Term
 	}

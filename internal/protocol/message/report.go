@@ -255,6 +255,9 @@ type Receipt struct {
 	Unlist bool `cbor:"31,keyasint,omitempty"`
 	// Override is the time of the report's Override.
 	Override int64 `cbor:"32,keyasint,omitempty"`
+	// Forgotten are the generations that the report shows rolling out without their
+	// releases, which the ground will never send.
+	Forgotten []uint64 `cbor:"40,keyasint,omitempty"`
 	// Files are those of which only some parts have arrived.
 	Files []Arrived `cbor:"95,keyasint,omitempty"`
 }
