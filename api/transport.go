@@ -32,6 +32,9 @@ type ClientConfig struct {
 	// URLs are the replicas', or a load balancer's. One is enough.
 	URLs []string
 	// Spread begins with any of them, and not the first, to share the load.
+	// It is off so that a caller's order of addresses holds; set it where many clients read at once. With two
+	// other changes it took the 99th percentile of reads from 365 ms to 210, and it was not measured alone. See
+	// journal/reads.md.
 	Spread bool
 	Token  string
 	// CACert holds the fleet's certificate authority in PEM. Without it the

@@ -60,6 +60,8 @@ func (s *station) browse(chromium string) browser {
 	}))
 	b := browser{t, ctx}
 	t.Cleanup(func() {
+		// Saves pictures of the console. Off because no test reads them; set it to judge a change by eye. Its gain was
+		// not measured, and no journal entry covers it.
 		if dir := os.Getenv("LODESTAR_SCREENSHOTS"); dir != "" {
 			picture, _ := chromedp.Run(ctx, chromedp.CaptureScreenshot())
 			write(t, filepath.Join(dir, t.Name()+".png"), string(picture))

@@ -56,6 +56,8 @@ func marked(files *release.Artifact, mark string) *release.Artifact {
 // A single pair is deployed once, for the memory that its patch takes.
 func TestGroundSavesAndPatchesRealReleases(t *testing.T) {
 	measuring(t)
+	// It gives the ground's rate on real releases, in journal/measurements.md. Off because the repository has
+	// none; set it to take that figure again.
 	if os.Getenv("LODESTAR_PAIRS") == "" {
 		t.Skip("set LODESTAR_PAIRS to a directory of NAME/1.tar, NAME/2.tar and so on")
 	}

@@ -19,6 +19,8 @@ import (
 // measuring skips a test that takes a figure for the docs, unless it was asked for.
 func measuring(t *testing.T) {
 	t.Helper()
+	// It gives the figures in journal/measurements.md. Off because each takes minutes and needs a quiet machine;
+	// set it to take one again.
 	if os.Getenv("LODESTAR_MEASURE") == "" {
 		t.Skip("a measurement of some minutes; set LODESTAR_MEASURE=1")
 	}

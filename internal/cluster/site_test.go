@@ -68,6 +68,8 @@ func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *site {
 		World: world.New(seed), t: t, answers: map[uint64]message.Answer{},
 		logs: map[string]message.Log{}, outcomes: map[uint64]message.Outcome{}, settled: map[string]uint64{},
 	}
+	// Prints the nodes' logs. Off for their length; set it to trace a failure. Its gain was not measured, and no
+	// journal entry covers it.
 	if os.Getenv("LODESTAR_TEST_LOG") != "" {
 		s.LogTo(t.Output(), nil)
 	}

@@ -32,6 +32,8 @@ func everyFeature(t testing.TB, version int) patchtest.Files {
 	}
 }
 
+// Makes the stored patch anew. Off because that would hide a change of format; use it only while the newest
+// format is unreleased. Its gain was not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the stored patch of the newest format, which must not be released yet")
 
 // secondFeatures adds to everyFeature what came with version.Second.

@@ -103,6 +103,8 @@ type Schedule struct {
 	// last contact never ends is not repeated.
 	Period time.Duration
 	// Metered links are paid for by the byte, so their idle time is left idle.
+	// None is unless the plan says so, since spare copies are free on other links and hide a lost contact; mark
+	// those that are billed. The bytes that it saves were not measured; see journal/dead-links.md.
 	Metered []Link
 }
 

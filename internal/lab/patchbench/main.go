@@ -46,7 +46,12 @@ type bench struct {
 func main() {
 	lodestar := flag.String("lodestar", "lodestar", "the binary to measure")
 	generate := flag.String("generate", "", "measure generated artifacts, each KIND:SIZE:CHANGE, instead of pairs")
+	// Measures the quickest effort, which took 5 processor seconds in place of 332 on terraform's first install.
+	// Off because the best effort is the default; use it to compare them. See journal/measurements.md, under
+	// Efforts.
 	fast := flag.Bool("fast", false, "measure patch make --fast")
+	// Shortens a run. Off because a size means little without the others'; use it to compare two builds. Its gain
+	// was not measured; see journal/measurements.md.
 	alone := flag.Bool("alone", false, "leave out the other tools")
 	flag.Parse()
 	if (*generate == "") != (flag.NArg() == 1) {

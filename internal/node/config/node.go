@@ -55,6 +55,9 @@ type Node struct {
 	// Labels describe an agent's machine, for the specs that choose machines.
 	Labels map[string]string `yaml:"labels,omitempty"`
 	// AppUser is who an agent runs all apps as, in place of a user for each.
+	// They can then use what that account owns. It is unset because apps that share a user are less well apart;
+	// set it where the machine's rules allow only known accounts. Its gain was not measured; see
+	// journal/process-runtime.md.
 	AppUser string `yaml:"appUser,omitempty"`
 	// Kubernetes lets an agent run kubernetes apps.
 	Kubernetes spec.KubernetesAccess `yaml:"kubernetes,omitempty"`

@@ -52,7 +52,11 @@ func newApply(term *terminal) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVarP(&a.path, "file", "f", "", "an app file, or a directory of them")
+	// Makes deleting a file remove its app. Off because a partial copy of the directory looks the same; use it in
+	// the pipeline that has all of it. Its gain was not measured; see journal/apply.md.
 	flags.BoolVar(&a.prune, "prune", false, "remove what this directory put there earlier and no longer describes; data is kept")
+	// Shows what a commit would deploy. Off because the command is there to save; use it when a change is
+	// reviewed. Its gain was not measured; see journal/apply.md.
 	flags.BoolVar(&a.dryRun, "dry-run", false, "show the differences and their forecast, and save nothing")
 	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default found from the files)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")

@@ -81,6 +81,8 @@ func newContactsApply(term *terminal) *cobra.Command {
 		Use: "apply FILE", Short: "Replace the contact plan", Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&epoch, "epoch", "", "the RFC 3339 time that relative times count from (default: the last plan's, for an edit of it)")
+	// Shows a plan's changes and warnings first. Off because the command is there to save; use it to check a plan.
+	// Its gain was not measured, and no journal entry covers it.
 	command.Flags().BoolVar(&plan.DryRun, "dry-run", false, "show what would change and save nothing")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) (err error) {
 		if plan.Epoch, err = parseTime("--epoch", epoch); err != nil {

@@ -35,6 +35,8 @@ func newDeploy(term *terminal) *cobra.Command {
 	options.bind(command, api.Deploy)
 	command.Flags().StringVarP(&options.file, "file", "f", "", "the app's spec")
 	command.Flags().StringVar(&options.artifact, "artifact", "", "a directory, an archive or docker://IMAGE, in place of the spec's")
+	// Makes every target run this generation. Off because newer ones must then wait for its bytes and its rollout;
+	// use it for a migration that later releases need. Its gain was not measured; see journal/intents.md.
 	command.Flags().BoolVar(&options.submission.Required, "required", false, "this generation may not be skipped")
 	command.Flags().StringVar(&options.release, "release", "", "in place of an artifact, the release of this generation, or 'running': what each cluster last reported good")
 	command.MarkFlagsMutuallyExclusive("artifact", "release")

@@ -17,11 +17,20 @@ func newFleet(term *terminal) *cobra.Command {
 		Example: `  lodestar init -f fleet.yaml --out fleet
   lodestar fleet apply fleet --dry-run`,
 	}
+	// Shows which sites and keys would change. Off because the command is there to save; use it before a
+	// retirement or a change of keys. Its gain was not measured, and no journal entry covers it.
 	apply.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
 	apply.Flags().Var((*names)(&change.Retire), "retire", "retire these sites, which DIR leaves out, for good")
 	apply.Flags().Var((*names)(&change.RevokeKey), "revoke-key", "replace the keys of these sites although they lack the new ones, which cuts them off meanwhile")
+	// Moves the ground to new computers. Off so that a restore drill cannot take production over; use it once the
+	// old ground has gone for good. Its gain was not measured; see journal/fleet-changes.md.
 	apply.Flags().BoolVar(&change.MoveGround, "move-ground", false, "let a ground that was restored at other addresses take the fleet over")
+	// Resumes delivery to clusters of level 1 with no round trip. Off because a cluster that was raised since the
+	// backup would be sent its releases in the clear; use it if you know that none was. Its gain was not measured;
+	// see journal/bugs/restore-lowers-levels.md.
 	apply.Flags().BoolVar(&change.KeepLevels, "keep-levels", false, "after a restore: no level was raised since the backup, so send to clusters of level 1 in the clear")
+	// Lets admins keep separate directories. Off because an older one retires the clusters that it lacks; use it
+	// once a dry run shows only what you mean. Its gain was not measured; see journal/fleet-changes.md.
 	apply.Flags().BoolVar(&change.Overwrite, "overwrite", false, "apply DIR although the fleet was last changed from another directory")
 	command := &cobra.Command{Use: "fleet", Short: "Change the running fleet", GroupID: groupFleet}
 	command.AddCommand(operatorCommand(apply, func(cmd *cobra.Command, client *api.Client, args []string) error {

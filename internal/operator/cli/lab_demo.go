@@ -24,6 +24,8 @@ func newLabDemoCommand(term *terminal) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return runLabDemo(cmd.Context(), term, keep) },
 	}
+	// Gives a running fleet to explore. Off so that the demo ends by itself; use it to try commands afterwards.
+	// Its gain was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVar(&keep, "keep", false, "leave the fleet up afterwards, until interrupted")
 	return cmd
 }

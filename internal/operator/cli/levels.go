@@ -56,7 +56,11 @@ func newRaise(term *terminal) *cobra.Command {
 		Example: `  lodestar levels raise ground mars
   lodestar levels raise --all --dry-run`,
 	}
+	// Saves naming each site. Off because a raised site cannot go back to an older program; use it once the
+	// upgrade has proved itself everywhere. Its gain was not measured; see journal/levels.md.
 	command.Flags().BoolVar(&change.All, "all", false, "raise every site that is ready")
+	// Shows a raise before it is made for good. Off because the command is there to save; use it before --all. Its
+	// gain was not measured; see journal/levels.md.
 	command.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, sites []string) error {
 		change.Sites = sites

@@ -26,6 +26,8 @@ func newLogin(term *terminal) *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return login(cmd, term, sso) },
 	}
 	bindConnection(command)
+	// Gives a person their group's roles with no lasting token. Off because it needs a provider and a browser; use
+	// it once an admin has set one up. Its gain was not measured; see journal/console.md.
 	command.Flags().BoolVar(&sso, "sso", false, "sign on in a browser, for 12 hours")
 	return command
 }

@@ -19,6 +19,8 @@ func newLogs(term *terminal) *cobra.Command {
 	bindTargets(command, &oneOff.Targets)
 	command.Flags().IntVar(&machine, "machine", 0, "only this machine's (default all)")
 	command.Flags().StringVar(&budget, "budget", "4KiB", "bytes from each cluster, up to 32KiB")
+	// Shows why a hook failed. Off because most apps have none; use it when a rollout fails before any instance
+	// starts. Its gain was not measured, and no journal entry covers it.
 	command.Flags().BoolVar(&oneOff.Hook, "hook", false, "the latest hook's log, and not the instances'")
 	return oneOffCommand(term, command, &oneOff, func(args []string) error {
 		if command.Flags().Changed("machine") {

@@ -76,9 +76,17 @@ func newPatchMake(term *terminal) *cobra.Command {
 			})
 		},
 	}
+	// Made a patch for terraform's first install in 5 processor seconds in place of 332. Off because it took 22.4
+	// MB in place of 12.3; use it where the link is quicker than the coder. See journal/measurements.md, under
+	// Efforts, and journal/effort-and-guesses.md.
 	cmd.Flags().BoolVar(&fast, "fast", false, "take the least time, for a larger patch")
+	// Made a patch for terraform's first install in 12 processor seconds in place of 332, to be applied in 1 in
+	// place of 125. Off because it took 19.4 MB in place of 12.3, and upgrades gain little; use it for a large
+	// install that cannot wait. See journal/measurements.md, under Efforts, and journal/effort-and-guesses.md.
 	cmd.Flags().BoolVar(&quick, "quick", false, "bound the time that a large change takes to make and to apply")
 	cmd.MarkFlagsMutuallyExclusive("fast", "quick")
+	// Keeps an image's digests. Off because a Node.js upgrade with gzip layers took 3,891,549 bytes in place of
+	// 8,540; use it where the result is pulled or verified by digest. See journal/inflated-images.md.
 	cmd.Flags().BoolVar(&exact, "exact", false, "keep images' compressed layers bit for bit, for a larger patch")
 	cmd.Flags().Uint8Var(&format, "format", patch.Version, "the patch format; a site at level 1 reads only 1")
 	return cmd

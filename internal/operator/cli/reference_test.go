@@ -22,6 +22,8 @@ import (
 	"lodestar/internal/operator/schema"
 )
 
+// Saves writing the reference pages by hand. Off so that a stale page fails the test; use it after changing a
+// command, a key or an operation. Its gain was not measured; see journal/manual.md.
 var update = flag.Bool("update", false, "rewrite the manual's generated pages")
 
 // generated ends the part of a page that is written by hand.

@@ -29,6 +29,8 @@ func newRequests(term *terminal) *cobra.Command {
 	options.bindOut(command)
 	command.Flags().StringVar(&app, "app", "", "list only this app's")
 	command.Flags().Uint64Var(&page.From, "from", 0, "list from this ID down (default the latest)")
+	// Frees the link and the ground's disk of a file. Off because it deletes the ground's copy; use it once the
+	// file is downloaded or no longer wanted. Its gain was not measured; see journal/fetching-files.md.
 	command.Flags().BoolVar(&discard, "discard", false, "end this fetch, and delete the ground's copy of its file")
 	command.MarkFlagsMutuallyExclusive("discard", "out")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
@@ -68,6 +70,8 @@ type waitOptions struct {
 }
 
 func (o *waitOptions) bind(command *cobra.Command) {
+	// Gives the answers in the same command. Off because a round trip can take days; use it on short links, or in
+	// a script that needs them. Its gain was not measured, and no journal entry covers it.
 	command.Flags().BoolVar(&o.wait, "wait", false, "wait for every cluster's answer, which takes a round trip")
 	durationFlag(command, &o.timeout, "timeout", "wait, but give up after this long by the wall clock")
 }

@@ -23,6 +23,8 @@ func newStatus(term *terminal) *cobra.Command {
 	command := appCommand("status [APP]", "Show what is desired and what was observed on each cluster")
 	command.Args = cobra.MaximumNArgs(1)
 	bindTargets(command, &query.Targets)
+	// Shows changes without polling. Off so that a script's status ends; use it to follow a rollout. Its gain was
+	// not measured; see journal/bugs/watch-cut-on-a-slow-line.md.
 	command.Flags().BoolVarP(&watch, "watch", "w", false, "go on, and print each row that changes")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if len(args) > 0 {

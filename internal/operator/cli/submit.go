@@ -34,13 +34,20 @@ func (o *submitOptions) bind(command *cobra.Command, action api.Action) {
 	flags.Uint64Var(&o.ifGeneration, "if-generation", 0, "refuse unless this is the app's newest generation (0: it has none)")
 	flags.StringVar(&o.submission.RequestID, "request-id", "", "repeating the command with this id returns the first answer")
 	flags.StringVarP(&o.submission.Message, "message", "m", "", "a note for the history")
+	// Lets a fix pass a required generation that is stuck. Off because later releases may need what that one does;
+	// use it when this one does not. Its gain was not measured; see journal/intents.md.
 	flags.BoolVar(&o.submission.Abandon, "abandon", false, "waive required generations that have not begun")
+	// Shows the bytes and arrival times before any window is spent. Off because the command is there to save; use
+	// it before a large release. Its gain was not measured; see journal/forecasts.md.
 	flags.BoolVar(&o.dryRun, "dry-run", false, "show the forecast and save nothing")
 	if action == api.Cancel {
 		return
 	}
 	flags.StringVar(&o.at, "at", "", "send now, but begin at this RFC 3339 time")
 	flags.StringArrayVar(&o.waves, "wave", nil, "targets that go first, as a,b or key=value; repeat for more waves")
+	// Lets a person judge each wave. Off because each then waits for a round trip, which took 12 hours where a
+	// wave that opened by itself took 10 minutes; use it where health checks cannot tell a bad release. Its gain
+	// was not measured; see journal/waves.md.
 	flags.BoolVar(&o.manual, "manual", false, "open each later wave only by 'lodestar rollout promote'")
 	flags.IntVar(&o.tolerate, "tolerate", 0, "clusters of earlier waves that may still be silent when the next opens")
 }

@@ -30,8 +30,16 @@ func (o *grantOptions) bind(command *cobra.Command) {
 	flags.StringVar((*string)(&o.grant.Role), "role", string(api.Viewer), "viewer, deployer or admin")
 	flags.Var((*names)(&o.grant.Apps), "app", "only these apps; names or patterns such as 'nav-*'")
 	flags.Var((*names)(&o.grant.Clusters), "cluster", "only these clusters; names or patterns")
+	// Lets a fix pass others in a window. Off because urgent work delays every other team's; grant it to those who
+	// answer incidents. Its gain was not measured; see journal/bugs/rollback-permissions.md.
 	flags.BoolVar(&o.grant.Urgent, "urgent", false, "a deployer may use the urgent priority")
+	// Allows apps that need more than a plain user's rights. Off because those can take over a machine; grant it
+	// to those whom you would give root there. Its gain was not measured; see
+	// journal/bugs/rollback-permissions.md.
 	flags.BoolVar(&o.grant.Privileged, "privileged", false, "a deployer may deploy root containers and Kubernetes apps")
+	// Lets one token deploy its own apps and watch the whole fleet. Off because viewers read each app's env; grant
+	// it where teams hide nothing from each other. Its gain was not measured; see
+	// journal/bugs/views-past-a-role.md.
 	flags.BoolVar(&o.viewAll, "view-all", false, "also a viewer of every other app and cluster")
 	completeWords(command, "role", "viewer", "deployer", "admin")
 }
@@ -91,6 +99,8 @@ func newTokenRevoke(term *terminal) *cobra.Command {
 func newTokenResume(term *terminal) *cobra.Command {
 	var change api.Resumption
 	command := &cobra.Command{Use: "resume (NAME... | --all)", Short: "Let tokens that a restore suspended be used again"}
+	// Ends all access in one step. Off because it stops every pipeline too; use it when you cannot tell which
+	// token leaked. Its gain was not measured, and no journal entry covers it.
 	command.Flags().BoolVar(&change.All, "all", false, "every token, and single sign-on")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		change.Names = args
@@ -109,6 +119,9 @@ func newTokenRecover(term *terminal) *cobra.Command {
 	}
 	bindConnection(command)
 	command.Flags().StringVar(&key, "key", "", "the fleet's authority.key, which does not leave this computer")
+	// Gets a token from a ground that waits for a vouching, which itself needs a token. Off because a vouching
+	// accepts the loss of what the replicas lack; use it after a restore that left no admin's token. Its gain was
+	// not measured; see journal/fleet-changes.md.
 	command.Flags().BoolVar(&vouch, "vouch", false, "first vouch for a ground that waits")
 	requireFlags(command, "key")
 	command.RunE = func(cmd *cobra.Command, args []string) error {

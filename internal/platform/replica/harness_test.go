@@ -83,6 +83,8 @@ type site struct {
 
 func newSite(t testing.TB, seed uint64) *site {
 	s := &site{World: world.New(seed), t: t, log: map[[2]uint64]string{}}
+	// Prints the replicas' logs. Off for their length; set it to trace a failure. Its gain was not measured, and
+	// no journal entry covers it.
 	if os.Getenv("LODESTAR_TEST_LOG") != "" {
 		s.LogTo(t.Output(), nil)
 	}

@@ -27,6 +27,8 @@ type App struct {
 	Machines  map[string]string `cbor:"9,keyasint,omitempty" yaml:"machines" json:"machines,omitempty"`
 	Resources Resources         `cbor:"10,keyasint,omitzero" yaml:"resources" json:"resources,omitzero"`
 	// Stateful replicas are numbered, and each stays on its machine.
+	// So each finds its data again. It is off because a replica then waits for a dead machine; set it if the data
+	// cannot be made again. Its gain was not measured; see journal/placement.md.
 	Stateful bool `cbor:"11,keyasint,omitempty" yaml:"stateful" json:"stateful,omitempty"`
 	// Needs maps other apps to the least generation that must have run on the
 	// cluster before this one begins.
@@ -142,6 +144,8 @@ type Health struct {
 	// Exec is a command that exits with 0.
 	Exec []string `cbor:"2,keyasint,omitempty" yaml:"exec" json:"exec,omitempty"`
 	// TCP asks only that the instance's port accepts a connection.
+	// That catches an app that stays up and never listens. It is off because not every app has a port; set it for
+	// a server that speaks no HTTP. Its gain was not measured, and no journal entry covers it.
 	TCP bool `cbor:"65,keyasint,omitempty" yaml:"tcp" json:"tcp,omitempty"`
 }
 

@@ -43,8 +43,10 @@ type AppFile struct {
 		// Artifacts has one for each architecture, in its place.
 		Artifacts map[string]string `yaml:"artifacts"`
 		// Release names one that the ground has, in place of either.
-		Release  digest.Sum              `yaml:"release"`
-		Targets  Targets                 `yaml:"targets"`
+		Release digest.Sum `yaml:"release"`
+		Targets Targets    `yaml:"targets"`
+		// Required makes every target run the generation. It is off because newer ones must then wait for it; set it
+		// for a migration that later releases need. Its gain was not measured; see journal/intents.md.
 		Required bool                    `yaml:"required"`
 		Secrets  map[string]SecretSource `yaml:"secrets"`
 		App      `yaml:",inline"`

@@ -54,8 +54,11 @@ func ParseSignal(text string) (unix.Signal, error) {
 type Volume struct {
 	Host string `cbor:"1,keyasint,omitempty" yaml:"host" json:"host"`
 	// Path is where the instance finds it. It is empty for the same as Host.
-	Path     string `cbor:"2,keyasint,omitempty" yaml:"path"     json:"path,omitempty"`
-	ReadOnly bool   `cbor:"3,keyasint,omitempty" yaml:"readOnly" json:"readOnly,omitempty"`
+	Path string `cbor:"2,keyasint,omitempty" yaml:"path"     json:"path,omitempty"`
+	// ReadOnly keeps the machine's files from the app's mistakes. It is off, as in Docker and Kubernetes, so that
+	// a volume can hold data; set it if the app only reads. Its gain was not measured; see
+	// journal/bugs/volumes-give-too-much.md.
+	ReadOnly bool `cbor:"3,keyasint,omitempty" yaml:"readOnly" json:"readOnly,omitempty"`
 }
 
 // Source is Host, without a last slash.

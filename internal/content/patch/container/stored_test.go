@@ -14,6 +14,8 @@ import (
 	"lodestar/internal/content/patch/version"
 )
 
+// Makes the stored samples anew. Off because that would hide a change of format; use it only while the newest
+// format is unreleased. Its gain was not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite testdata/samples.zip")
 
 func sumOfParts(t *testing.T, data []byte) string {
