@@ -44,7 +44,7 @@ func (r *record) extend(value known.App) known.App {
 		}
 	}
 	news.Claims, news.Over = r.claims()
-	news.Shut = r.shut()
+	news.Shut, news.Staged, news.Followers = r.shut(value.Staged), r.staged(), r.Wave.Tell
 	return value.Extend(news)
 }
 

@@ -21,15 +21,13 @@ type waveTicket struct {
 	Generation uint64         `cbor:"1,keyasint"`
 	Began      int64          `cbor:"2,keyasint"`
 	Ticket     message.Ticket `cbor:"3,keyasint"`
-	// Tell includes those of earlier generations, who must hear that their tickets are withdrawn.
+	// Tell joins the value's followers, which outlast the log: they must hear when a ticket is withdrawn.
 	Tell []contact.Node `cbor:"4,keyasint"`
 }
 
 func (r *record) noteWave(intent message.Intent, now int64) {
 	if len(intent.Wave.Tell) > 0 {
-		tell := slices.Concat(r.Wave.Tell, intent.Wave.Tell)
-		slices.Sort(tell)
-		r.Wave = waveTicket{Generation: intent.Generation, Began: now, Ticket: intent.Wave.Ticket, Tell: slices.Compact(tell)}
+		r.Wave = waveTicket{Generation: intent.Generation, Began: now, Ticket: intent.Wave.Ticket, Tell: intent.Wave.Tell}
 	}
 }
 
@@ -41,12 +39,12 @@ func (a *app) succeeded(generation uint64) bool {
 
 // postSuccesses tells each cluster that follows this one which generations run here.
 func (c *Controller) postSuccesses() {
-	ticketed := slices.DeleteFunc(slices.Clone(c.sorted), func(a *app) bool { return a.record.Wave.Generation == 0 })
+	ticketed := slices.DeleteFunc(slices.Clone(c.sorted), func(a *app) bool { return len(a.known.Followers) == 0 })
 	slices.SortStableFunc(ticketed, func(a, b *app) int { return cmp.Compare(b.record.Wave.Began, a.record.Wave.Began) })
 	told := map[contact.Node][]message.Ticket{}
 	for _, a := range ticketed {
 		h := a.record.Wave
-		for _, follower := range h.Tell {
+		for _, follower := range a.known.Followers {
 			tickets := told[follower]
 			if a.succeeded(h.Generation) && len(tickets) < mostTickets {
 				tickets = append(tickets, h.Ticket)
@@ -84,18 +82,51 @@ func (r *record) takesBack(generation uint64) bool {
 	return slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return (w.Rollback || w.Remove) && w.Generation > generation })
 }
 
-// shut is the newest waiting intent whose gate the ground may have taken away, or that
-// has superseded an earlier one's. The keepers hold it, since a lost log takes what waits.
-func (r *record) shut() known.Revision {
-	follows := func(w message.Intent) bool { return w.Paused && w.Wave.Ticket != message.Ticket{} }
-	first := slices.IndexFunc(r.Waiting, follows)
-	for at, w := range slices.Backward(r.Waiting) {
-		if follows(w) && w.Revision > 0 && len(w.Wave.Gate) == 0 {
-			return known.Revision{Generation: w.Generation, Revision: w.Revision}
-		}
-		if 0 <= first && first < at && (w.Paused || w.NotBefore == 0 || w.Rollback || w.Remove) {
-			return known.Revision{Generation: w.Generation}
+// awaitsWave reports whether an intent is of a later wave, which has yet to open.
+func awaitsWave(w message.Intent) bool { return w.Paused && w.Wave.Ticket != message.Ticket{} }
+
+// behindGate is the intents that wait behind the first of a later wave.
+func (r *record) behindGate() []message.Intent {
+	if first := slices.IndexFunc(r.Waiting, awaitsWave); first >= 0 {
+		return r.Waiting[first+1:]
+	}
+	return nil
+}
+
+// supersedesLater reports whether an intent leaves older gates open until its time comes.
+func supersedesLater(w message.Intent) bool {
+	return !w.Paused && w.NotBefore != 0 && !w.Rollback && !w.Remove
+}
+
+// staged lists the generations that will shut a gate with no change to the record.
+func (r *record) staged() (generations []uint64) {
+	for _, w := range r.behindGate() {
+		if supersedesLater(w) {
+			generations = append(generations, w.Generation)
 		}
 	}
-	return known.Revision{}
+	return generations
+}
+
+// shut is the newest waiting intent whose gate the ground may have taken away, or that
+// has superseded an earlier one's. The keepers hold it, since a lost log takes what waits.
+// A staged generation that the log has lost counts too, since its time went with it.
+func (r *record) shut(staged []uint64) known.Revision {
+	shut := []known.Revision{{}}
+	for _, w := range r.Waiting {
+		if awaitsWave(w) && w.Revision > 0 && len(w.Wave.Gate) == 0 {
+			shut = append(shut, known.Revision{Generation: w.Generation, Revision: w.Revision})
+		}
+	}
+	for _, w := range r.behindGate() {
+		if !supersedesLater(w) {
+			shut = append(shut, known.Revision{Generation: w.Generation})
+		}
+	}
+	for _, generation := range staged {
+		if _, waits := slices.BinarySearchFunc(r.Waiting, generation, byGeneration); !waits && generation > r.Generation {
+			shut = append(shut, known.Revision{Generation: generation})
+		}
+	}
+	return slices.MaxFunc(shut, known.Revision.Compare)
 }

@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -33,6 +34,10 @@ type App struct {
 	Run     Run    `cbor:"10,keyasint,omitzero"`
 	// Shut is the newest intent that was seen paused without its gate, or that superseded one. No older gate opens.
 	Shut Revision `cbor:"85,keyasint,omitzero"`
+	// Staged lists, in order, the generations above Shut that will supersede an older gate when their time comes.
+	Staged []uint64 `cbor:"86,keyasint,omitempty"`
+	// Followers lists, in order, the clusters that may hold a ticket from this one.
+	Followers []contact.Node `cbor:"87,keyasint,omitempty"`
 }
 
 // Revision is one posting of an intent.
@@ -156,6 +161,12 @@ func later[T any](x, y T, compare func(T, T) int) T {
 	return x
 }
 
+func union[T cmp.Ordered](x, y []T) []T {
+	both := slices.Concat(x, y)
+	slices.Sort(both)
+	return slices.Compact(both)
+}
+
 func sum(part any) digest.Short { return digest.Of(wire.Encode(part)).Short() }
 
 // Merge returns all that either value knows.
@@ -165,8 +176,9 @@ func (a App) Merge(b App) App {
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.compare),
 		Run:   a.Run.Merge(b.Run),
 		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled)},
-		Shut:  later(a.Shut, b.Shut, Revision.Compare),
+		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
 	}
+	merged.Staged = slices.DeleteFunc(union(a.Staged, b.Staged), func(staged uint64) bool { return staged <= max(merged.Shut.Generation, merged.Begun.Generation) })
 	claims := slices.DeleteFunc(slices.Concat(a.Claims, b.Claims), func(c Claim) bool { return c.Generation <= merged.Over })
 	slices.SortFunc(claims, func(x, y Claim) int { return cmp.Or(cmp.Compare(x.ID, y.ID), cmp.Compare(y.State, x.State)) })
 	merged.Claims = slices.CompactFunc(claims, func(x, y Claim) bool { return x.ID == y.ID })
@@ -176,7 +188,7 @@ func (a App) Merge(b App) App {
 // Equal reports whether two values know the same.
 func (a App) Equal(b App) bool {
 	return a.Begun.compare(b.Begun) == 0 && a.Verdict.compare(b.Verdict) == 0 && a.Settled.compare(b.Settled) == 0 &&
-		a.Homes.compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) &&
+		a.Homes.compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) && slices.Equal(a.Staged, b.Staged) && slices.Equal(a.Followers, b.Followers) &&
 		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run
 }
 
