@@ -54,7 +54,7 @@ func (r *recovery) hearAnswer(epoch message.Epoch, done func()) {
 		p.answer = &epoch
 		r.soon()
 	}
-	done()
+	r.c.resolveDoubt(epoch, done)
 }
 
 // reviewEpochRequest makes the first of the recovering controllers ask the ground. It asks
@@ -186,8 +186,15 @@ func (r *recovery) endEpochRequest() {
 }
 
 func (r *recovery) requestEpoch(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
-	if c, nonce := r.c, r.epochRequest.nonce; nonce != 0 {
-		epoch := max(c.group.Status().HighestEpoch, c.keeper.Site().Log.Epoch)
+	c, site := r.c, r.c.keeper.Site()
+	ask := func(nonce uint64) {
+		epoch := max(c.group.Status().HighestEpoch, site.Log.Epoch)
 		post(message.KindEpochRequest, c.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: c.report()}))
+	}
+	if nonce := r.epochRequest.nonce; nonce != 0 {
+		ask(nonce)
+	}
+	if site.Doubt.Open() && c.established {
+		ask(site.Doubt.Nonce)
 	}
 }

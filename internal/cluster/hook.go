@@ -15,7 +15,7 @@ import (
 // so a later leader that finds no claim knows that the hook has not run.
 func (c *Controller) startHook(a *app, slots []*slot) {
 	r := a.record
-	if r.Generation <= r.Floor.Generation {
+	if a.known.Floor.Bars(r.Generation) {
 		c.change(a, func(r *record) {
 			if r.Generation <= r.Floor.Settled {
 				r.Phase = rolling
@@ -25,7 +25,7 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 		})
 		return
 	}
-	if c.settleHomes(a, r.Version) {
+	if c.keeper.Site().Doubt.Open() || c.settleHomes(a, r.Version) {
 		return
 	}
 	chosen := c.choose(a, r.Version, slots).chosen

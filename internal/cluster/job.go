@@ -74,6 +74,10 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 	if from := time.Unix(a.record.Scheduled, 0); runs.Count == 0 && a.record.ScheduledBy == a.record.Generation && from.Before(since) {
 		since = from
 	}
+	// The keepers that the crew gave up may have seen to any time before that.
+	if givenUp := time.Unix(c.keeper.Site().Doubt.Time, 0); givenUp.After(since) && !givenUp.After(now.Add(clockDoubt)) {
+		since = givenUp
+	}
 	next := job.Spec.Schedule.Next(since)
 	return runs.State == message.RunDeclined || !next.IsZero() && c.reached(next.Unix())
 }

@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // stallAfter is how long a protected rollout may prove no instance before a
@@ -35,7 +36,13 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 	if reason, waits = r.obstacle(intent, c.config.Depot.Has, c.reached); waits {
 		return reason, true
 	}
+	hooked, barred := len(intent.Spec.Hooks.BeforeRollout) > 0, a.known.Floor.Bars(intent.Generation)
 	switch {
+	case hooked && !barred && c.keeper.Site().Doubt.Open():
+		return message.ForGround, true
+	// Its failure would let later generations pass a hook that may never have run.
+	case hooked && barred && intent.Required && intent.Spec.Hooks.OnUnknown != spec.Continue && intent.Generation > r.Floor.Settled:
+		return message.ForDecision, true
 	case c.controls.holds(a.name):
 		return message.ForCrew, true
 	case !c.needsMet(intent):

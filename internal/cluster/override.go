@@ -17,14 +17,14 @@ func (c *Controller) Override(reason string, done func(error)) {
 		done(err)
 		return
 	}
-	c.keeper.Canvass(func() {
+	c.keeper.Canvass(c.config.Member.config.Count, func(whole bool) {
 		c.loop.Post(func() {
 			if err := c.refuseOverride(); err != nil {
 				done(err)
 			} else if c.keeper.Outnumbered() { // the others are not gone, and know more
 				done(ErrNotLeader)
 			} else {
-				c.override(reason, done)
+				c.override(reason, whole, done)
 			}
 		})
 	})
@@ -45,14 +45,18 @@ func (c *Controller) refuseOverride() error {
 	return nil
 }
 
-func (c *Controller) override(reason string, done func(error)) {
+func (c *Controller) override(reason string, whole bool, done func(error)) {
 	news := c.givenUpBounds()
 	news.Site.Override = message.Override{Time: max(c.now(), c.keeper.Site().Override.Time+1), Reason: truncate(reason, longestNote)}
+	if !whole || c.keeper.Forgotten() {
+		news.Site.Doubt = known.Doubt{Time: news.Site.Override.Time, Nonce: c.loop.Rand().Uint64() | 1}
+	}
 	c.keeper.Declare(keeper.Declaration{Roster: c.membership.inReach(), News: news}, func(made bool) {
 		if c.recovery.soon(); !made {
 			done(errors.New("too few of the nodes in reach could store the override; free their disks, and try again"))
 			return
 		}
+		c.reporter.changed(true)
 		done(nil)
 	})
 }
@@ -72,15 +76,44 @@ func (c *Controller) givenUpBounds() known.Value {
 			news.Apps[name] = known.App{Floor: known.Floor{Generation: value.Begun.Generation}}
 		}
 	}
-	if request.answer == nil {
-		return news
-	}
-	for _, floor := range request.answer.Floors {
-		if value := c.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
-			news.Apps[floor.App] = news.Apps[floor.App].Extend(declared(floor)) // the ground has seen more than is remembered here
-		}
+	if request.answer != nil {
+		c.addForgotten(news.Apps, request.answer.Floors)
 	}
 	return news
+}
+
+// addForgotten adds the floor of each app of which the ground has seen more than is remembered here.
+func (c *Controller) addForgotten(apps map[string]known.App, floors []message.Floor) {
+	for _, floor := range floors {
+		if value := c.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
+			apps[floor.App] = apps[floor.App].Extend(declared(floor))
+		}
+	}
+}
+
+// resolveDoubt bars the hooks that the ground's answer to an override covers, and lets later ones run.
+func (c *Controller) resolveDoubt(answer message.Epoch, done func()) {
+	doubt, reign := c.keeper.Site().Doubt, c.reign
+	if !doubt.Open() || answer.Nonce != doubt.Nonce {
+		done()
+		return
+	}
+	apps := map[string]known.App{}
+	for _, floor := range answer.Floors {
+		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
+	}
+	c.addForgotten(apps, answer.Floors)
+	// Values travel in several messages, so one record could leave a keeper with the answer and without its floors.
+	c.keeper.Record(known.Value{Apps: apps}, func() {
+		doubt.Answered = true
+		c.keeper.Record(known.Value{Site: &known.Site{Doubt: doubt}}, func() {
+			c.wake.Within(0)
+			if reign == c.reign {
+				c.node.Withdraw(message.KindEpochRequest, c.config.Ground, keyOf(doubt.Nonce))
+				done()
+			}
+		})
+	})
 }
 
 // reachesMachine counts one that refuses this leader too. An agent that knows a later

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/lab/world"
+	"lodestar/internal/protocol/message"
 )
 
 func TestAnOverrideNeedsNoMachineToObeyTheOldLog(t *testing.T) {
@@ -39,6 +40,7 @@ func TestAnOverrideNeedsNoMachineToObeyTheOldLog(t *testing.T) {
 		}
 	}
 	equal(t, "the refusal", refusal, nil)
+	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
 	s.install(intent(2, "b"))
 	s.expectRunning("b")
 }

@@ -40,6 +40,9 @@ func (c *Controller) problems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%s is impaired: %v", nameOf(lan.Replica(c.keeper.Site().Voters.Holder(place))), trouble))
 		}
 	}
+	if c.keeper.Site().Doubt.Open() {
+		problems = append(problems, "no hook runs until the ground has answered the crew's override")
+	}
 	if c.canRecord() {
 		return problems
 	}

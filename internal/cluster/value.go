@@ -43,13 +43,13 @@ func (r *record) extend(value known.App) known.App {
 			news.Settled.Outcomes = append(news.Settled.Outcomes, o.Outcome)
 		}
 	}
-	news.Claims, news.Over = r.claims()
+	news.Claims, news.Over = r.claims(value.Merge(known.App{Floor: news.Floor}).Floor)
 	news.Shut, news.Staged, news.Followers = r.shut(value.Staged), r.staged(), r.Wave.Tell
 	return value.Extend(news)
 }
 
 // claims says which hooks the record knows to be open or closed.
-func (r *record) claims() (claims []known.Claim, over uint64) {
+func (r *record) claims(floor known.Floor) (claims []known.Claim, over uint64) {
 	if h := r.Hook; h != nil {
 		claims = append(claims, known.Claim{ID: h.ID, Generation: cmp.Or(h.Generation, r.Generation), Machine: h.Machine, Incarnation: h.Incarnation})
 	}
@@ -57,7 +57,7 @@ func (r *record) claims() (claims []known.Claim, over uint64) {
 		claims = append(claims, r.closed)
 	}
 	// No claim accounts for a hook that release 7496711 saw to, or that a floor forbids.
-	if r.Generation > 0 && (!r.Recorded || r.Generation <= r.Floor.Generation && r.Phase == rolling) {
+	if r.Generation > 0 && (!r.Recorded || floor.Bars(r.Generation) && r.Phase == rolling) {
 		over = r.Generation - uint64(oneIf(r.Hook != nil || r.Phase == hooking))
 	}
 	return claims, over

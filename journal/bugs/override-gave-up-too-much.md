@@ -8,8 +8,20 @@
 
 **Cost.** An override can wait a round trip where it did not, and a hook that had not run may count as `unknown`.
 
-**What remains.** In 70008658 the release before also started, since the only survivors were an empty disk, an old one and a machine that had been frozen throughout. An old disk looks like any restart, so only waiting for the ground at every override would prevent that, and an override is for when the crew cannot wait. It is the limit that `promises.md` states. The seed still fails, and the checker is left strict.
+## A hook still ran twice
+If the old disk was from before the generation began, and the ground had yet to answer, nobody in reach knew that there was a hook to bar. The override also ended the request that would have told of it. A scheduled job repeated its last time in the same way.
 
-Its hook also still runs twice, if the old disk is from before the generation began and the ground has yet to answer. That part could be lifted: keep the request open after the override, and let hooks wait for its floors. It needs the keepers to record that an answer is owed, and was not tried. `TestOverrideWithOnlyAnOldDiskRunsNoHookAgain` is expected to fail.
+**Fix.** An override now records a `Doubt` with the keepers, unless those in reach hold every record: they are a read quorum, or include every controller and those have caught up. The doubt has a fresh nonce, which each leader sends as an epoch request. No hook runs until the answer is recorded, and none up to its floors afterwards. Those floors bar no start, except for an app of which the ground has seen more than the survivors. A schedule counts from the override.
 
-**Tests.** `cluster/given_up_test.go`.
+The request from before the override cannot serve. A side that is cut off asks and is answered, the other side works on for hours, and only then does it burn.
+
+**Cost.** After such an override, generations with a hook wait a round trip, and so do jobs without a schedule. Those saved before the ground heard of it have an `unknown` hook, and by default fail and must be deployed again. A run that was due during the outage is not made up. The ground audits the request as `new-epoch`. A ground on 7496711 answers it, and shows the new reason for waiting as `unknown (9)`.
+
+The checker used to excuse a hook's second run after an override that left no keeper with its disk. It no longer does.
+
+## The older start cannot be prevented
+In 70008658 the release before also starts. The survivors are an empty disk, an old one, and a machine that was frozen throughout. Take a second run, in which the link was down from the moment of that old copy, generation 2 never arrived, and the disk is merely restarted. The survivors hold the same bytes in both, and hear nothing from the ground in either. An override that starts generation 1 in the second run, which is its whole purpose, starts it in the first. One that waits for the ground is no override.
+
+So that is the limit that `promises.md` states. The checker is left strict, and the seed still fails on that one start.
+
+**Tests.** `cluster/given_up_test.go` and `cluster/old_survivor_test.go`.

@@ -42,8 +42,10 @@ type asker struct {
 	waiting, queued []*waiter
 	// guests are asked although no roster names them, which makes them sure.
 	guests []lan.Peer
-	awake  bool
-	slow   *loop.Alarm
+	// lastAnswers are those of the latest pass, and outlast its asking.
+	lastAnswers map[lan.Peer]known.Answer
+	awake       bool
+	slow        *loop.Alarm
 }
 
 // asking is two passes over the keepers, with no change of any value in between.
@@ -85,7 +87,19 @@ func (k *Keeper) Survey(news known.Value, done func()) {
 }
 
 // Canvass calls done once every node in reach has answered, whether or not it is a keeper.
-func (k *Keeper) Canvass(done func()) { k.wait(&waiter{goal: nothing, everyone: true, done: done}) }
+// whole says that they hold every record: they are a read quorum, or they include
+// all of the cluster's controllers, which alone make records, and those are sure.
+func (k *Keeper) Canvass(controllers int, done func(whole bool)) {
+	k.wait(&waiter{goal: nothing, everyone: true, done: func() {
+		heard, sure := asking{answers: k.lastAnswers}, 0
+		for index := range controllers {
+			if k.lastAnswers[lan.Replica(index)].Trust == known.Sure {
+				sure++
+			}
+		}
+		done(sure == controllers || k.judge(heard.answer) >= looked)
+	}})
+}
 
 // Review looks again at whether the log must be trusted.
 func (k *Keeper) Review() { k.wake() }
@@ -156,6 +170,7 @@ func (k *Keeper) begin() {
 func (k *Keeper) pass(peers []*peer) {
 	a := k.asking
 	a.nonce, a.pending, a.answers, a.overdue = k.loop.Rand().Uint64()|1, slices.Clone(peers), map[lan.Peer]known.Answer{}, false
+	k.lastAnswers = a.answers
 	k.slow.Stop()
 	k.slow.Within(loop.Wall(k.loop, askPatience))
 	for _, p := range peers {

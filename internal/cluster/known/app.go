@@ -125,7 +125,12 @@ type Floor struct {
 	Generation uint64 `cbor:"1,keyasint,omitempty"`
 	// Settled is known on the ground to have settled.
 	Settled uint64 `cbor:"2,keyasint,omitempty"`
+	// Hooks is a generation up to which no hook runs either. It bars no start.
+	Hooks uint64 `cbor:"3,keyasint,omitempty"`
 }
+
+// Bars reports whether a generation's hook may have run, and been forgotten.
+func (f Floor) Bars(generation uint64) bool { return generation <= max(f.Generation, f.Hooks) }
 
 func (b Begun) compare(o Begun) int {
 	return cmp.Or(cmp.Compare(b.Generation, o.Generation), cmp.Compare(b.Intent, o.Intent), cmp.Compare(b.Sum, o.Sum))
@@ -175,7 +180,7 @@ func (a App) Merge(b App) App {
 		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.compare),
 		Run:   a.Run.Merge(b.Run),
-		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled)},
+		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled), Hooks: max(a.Floor.Hooks, b.Floor.Hooks)},
 		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
 	}
 	merged.Staged = slices.DeleteFunc(union(a.Staged, b.Staged), func(staged uint64) bool { return staged <= max(merged.Shut.Generation, merged.Begun.Generation) })

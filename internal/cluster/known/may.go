@@ -33,7 +33,7 @@ func (a App) May() Starts {
 	case begun.Version == nil, a.Failed() && !a.Held():
 	case a.HookOver() && len(open) == 0:
 		may.Own = a.Restarted(begun.Version)
-	case !a.HookOver() && !a.Failed() && len(open) == 1 && open[0].Generation == begun.Generation && begun.Generation > a.Floor.Generation:
+	case !a.HookOver() && !a.Failed() && len(open) == 1 && open[0].Generation == begun.Generation && !a.Floor.Bars(begun.Generation):
 		may.Hook = open[0].ID
 	}
 	if run := a.Run; run.Runs.State == message.RunOpen && run.Claim.Generation == begun.Generation && a.AtRest() && len(open) == 0 {

@@ -21,6 +21,25 @@ type Site struct {
 	Request  uint64           `cbor:"5,keyasint,omitempty"`
 	Override message.Override `cbor:"6,keyasint,omitzero"`
 	Voters   Voters           `cbor:"7,keyasint,omitzero"`
+	Doubt    Doubt            `cbor:"8,keyasint,omitzero"`
+}
+
+// Doubt is the last override that may have given up the record of a hook. No hook
+// runs until the ground has said which generations the missing keepers can have had.
+type Doubt struct {
+	// Time is the override's.
+	Time int64 `cbor:"1,keyasint"`
+	// Nonce is drawn at the override, so any answer that repeats it was made later.
+	Nonce uint64 `cbor:"2,keyasint"`
+	// Answered is set once the answer's floors are recorded.
+	Answered bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Open reports whether the ground's answer is still owed.
+func (d Doubt) Open() bool { return d.Nonce != 0 && !d.Answered }
+
+func (d Doubt) compare(o Doubt) int {
+	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered))
 }
 
 // Voters says which controllers hold the three places in the Raft group. At
@@ -150,13 +169,13 @@ func (s Site) Merge(o Site) Site {
 	}
 	return Site{
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
-		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare),
+		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 	}
 }
 
 // Equal reports whether two values know the same.
 func (s Site) Equal(o Site) bool {
-	return s.SameMembers(o) && s.Log == o.Log && s.Controls.compare(o.Controls) == 0 && s.Size == o.Size && s.Request == o.Request && s.Override == o.Override
+	return s.SameMembers(o) && s.Log == o.Log && s.Controls.compare(o.Controls) == 0 && s.Size == o.Size && s.Request == o.Request && s.Override == o.Override && s.Doubt == o.Doubt
 }
 
 // SameMembers reports whether both have the same voters and rosters.

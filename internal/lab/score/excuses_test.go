@@ -81,6 +81,10 @@ func TestAnOverrideExcusesGoingBackOnlyWhileNoKeeperRemembers(t *testing.T) {
 		if findings := checkRough(t, faults, "", events); found(findings, "applied after") == test.excused {
 			t.Errorf("%s: %v", name, findings)
 		}
+		events["again"] = hook(6990, 2)
+		if findings := checkRough(t, faults, "", events); !found(findings, "generation 2 applied after") || !found(findings, "ran twice") {
+			t.Errorf("%s excuses a hook: %v", name, findings)
+		}
 	}
 }
 

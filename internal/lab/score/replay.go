@@ -83,9 +83,6 @@ func (h *history) replay(end float64) {
 func (r *replayer) apply(e record.Event, continued bool) {
 	switch e.Kind {
 	case record.Hook:
-		if r.forgotten(e) {
-			return
-		}
 		r.checkOrder(e)
 		if r.hooked[e.Generation] {
 			r.broke(Ordered, e.T, "the hook of generation %d ran twice", e.Generation)
@@ -166,10 +163,10 @@ func (r *replayer) continues(e record.Event) bool {
 	return e.Generation < r.current && r.unasked(e) || r.forgotten(e)
 }
 
-// forgotten reports whether a hook or a start is of a passed generation, after the crew gave
+// forgotten reports whether a start is of a passed generation, after the crew gave
 // up every keeper that knew of a newer one. Any act of a newer one since shows that some node knew.
 func (r *replayer) forgotten(e record.Event) bool {
-	return e.Kind != record.Stop && e.Generation < r.current && slices.ContainsFunc(r.site.givenUp, func(s stretch) bool {
+	return e.Kind == record.Start && e.Generation < r.current && slices.ContainsFunc(r.site.givenUp, func(s stretch) bool {
 		return s.from < e.T && e.T < s.to && !slices.ContainsFunc(r.acts, func(newer record.Event) bool {
 			return newer.Generation > e.Generation && s.from < newer.T && newer.T < e.T
 		})

@@ -163,6 +163,7 @@ const (
 	ForTime
 	ForCrew
 	ForNeed
+	ForGround
 )
 
 func (r Reason) String() string {
@@ -175,7 +176,8 @@ func (r Reason) String() string {
 		"it is staged, and paused",
 		"it is staged, and its time has not come",
 		"the crew has put it on hold",
-		"an app that it needs has not reached its generation")
+		"an app that it needs has not reached its generation",
+		"it has a hook, and the ground has yet to answer the crew's override")
 }
 
 // Outcome is how one generation ended. The crew's revert turns one that was
