@@ -140,3 +140,29 @@ func TestTheCrewOverridesAWaitForKeepersThatAreGone(t *testing.T) {
 	o.install("relay/orbiter")
 	eventually(t, "the audit's entry", func() bool { return strings.Contains(o.operate("audit"), "controller 0 burned") })
 }
+
+func TestMediaAloneLetHooksRunAgainAfterAnOverride(t *testing.T) {
+	t.Parallel()
+	o := newOutpost(t, 3)
+	o.cutPower(1)
+	o.destroy(controllerOf(0))
+	o.restorePower()
+	o.awaitSite("the wait", func(s crew.Status) bool {
+		return len(s.Problems) > 0 && strings.HasSuffix(s.Problems[0], "silent: controller 0")
+	})
+	config := o.node(controllerOf(1)).Path()
+	o.operate("site", "override", "-m", "controller 0 burned", "--config", config)
+	owed := func(s crew.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "no hook runs") }
+	o.awaitSite("the question", owed)
+	o.carry(2, 1)
+	// The first file may leave before the leader has posted its question, and the second before the ground's answer.
+	eventually(t, "the answer", func() bool {
+		media := t.TempDir()
+		o.operate("export", "ground", filepath.Join(media, "down"), "--config", config)
+		o.operate("import", filepath.Join(media, "down"))
+		o.operate("export", "venus", filepath.Join(media, "up"))
+		o.operate("import", filepath.Join(media, "up"), "--config", config)
+		var status crew.Status
+		return json.Unmarshal([]byte(o.operate("site", "status", "-o", "json", "--config", config)), &status) == nil && !owed(status)
+	})
+}

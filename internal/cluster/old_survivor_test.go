@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -76,6 +78,31 @@ func TestAReleaseWithNoHookNeedsNoAnswerToTheOverride(t *testing.T) {
 	plain := intent(3, "c")
 	plain.Spec.Hooks.BeforeRollout = nil
 	s.install(plain)
+}
+
+func TestAnUnansweredOverrideKeepsNothingFromHealing(t *testing.T) {
+	s, _ := overriddenOnAnOldDisk(t)
+	s.deploy(intent(3, "c"))
+	s.expectWaiting(3, message.ForGround)
+	s.powerCut()
+	for _, m := range []*member{s.controllers[0].member, s.controllers[1].member, s.machines[0].member} {
+		m.Start()
+	}
+	s.expectWaiting(3, message.ForGround)
+	s.expectRunning("a")
+	s.send(message.Intent{App: web, Generation: 4, Remove: true})
+	s.expect(4, message.Removed)
+}
+
+// The survivors hold just what they would if generation 2 had never arrived.
+func TestKnownBugAnOverrideWithOnlyAnOldDiskStartsTheReleaseBefore(t *testing.T) {
+	s, _ := overriddenOnAnOldDisk(t)
+	knownbug.Shows(t, func() error {
+		if len(s.instancesOf("a")) > 0 {
+			return errors.New("generation 1 has started after 2")
+		}
+		return nil
+	})
 }
 
 func TestARequiredHookThatAnOverrideBarsWaitsForADecision(t *testing.T) {

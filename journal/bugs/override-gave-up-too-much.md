@@ -17,11 +17,13 @@ The request from before the override cannot serve. A side that is cut off asks a
 
 **Cost.** After such an override, generations with a hook wait a round trip, and so do jobs without a schedule. Those saved before the ground heard of it have an `unknown` hook, and by default fail and must be deployed again. A run that was due during the outage is not made up. The ground audits the request as `new-epoch`. A ground on 7496711 answers it, and shows the new reason for waiting as `unknown (9)`.
 
+A cluster with no contact still heals, restarts after a power cut, and takes removals and releases with no hook. Carried media can take the question down and the answer up.
+
 The checker used to excuse a hook's second run after an override that left no keeper with its disk. It no longer does.
 
 ## The older start cannot be prevented
 In 70008658 the release before also starts. The survivors are an empty disk, an old one, and a machine that was frozen throughout. Take a second run, in which the link was down from the moment of that old copy, generation 2 never arrived, and the disk is merely restarted. The survivors hold the same bytes in both, and hear nothing from the ground in either. An override that starts generation 1 in the second run, which is its whole purpose, starts it in the first. One that waits for the ground is no override.
 
-So that is the limit that `promises.md` states. The checker is left strict, and the seed still fails on that one start.
+So that is the limit that `promises.md` states. The checker is left strict, and the seed still fails on that one start. `TestKnownBugAnOverrideWithOnlyAnOldDiskStartsTheReleaseBefore` shows it.
 
-**Tests.** `cluster/given_up_test.go` and `cluster/old_survivor_test.go`.
+**Tests.** `cluster/given_up_test.go`, `cluster/old_survivor_test.go` and `TestMediaAloneLetHooksRunAgainAfterAnOverride`.
