@@ -1,12 +1,19 @@
-# Whoever called a gateway's port last took the link
+# Whoever called a gateway's port was sent bundles
 
 **Showed** in the manual, as a limit.
 
-**Cause.** A site with `listen` sent on its newest session, and eight callers displaced the oldest.
+**Cause.** A site with `listen` sent on its newest session, and eight callers displaced the oldest. A first fix preferred the session that had brought
+the peer's newest signed bundle, but drew one at random until any had.
 
-**Fix.** It sends on the session that has brought the peer's newest signed bundle, which a replay cannot better. That session is the last to be displaced.
-Until a bundle has come, each goes to a session drawn at random, so that the gateway gets a share and the peer can answer.
+**Fix.** A caller proves itself by bringing a bundle that the peer signed and that is no repeat. Until then it is sent only a greeting: an empty custody signal,
+which asks the peer for one back. Without that, two sites that both listen would wait for each other. A site also greets when it connects and as each contact opens,
+so a provider has a proof to bring on each new session. The proved session is the last to be displaced.
 
-**Cost.** None. Before the peer is first heard, a stranger still gets some bundles, which are encrypted from level 2. TLS on these sessions would be a new feature.
+**What cannot be had.** A provider has no key, and the released manual asks for none. So nothing tells it from a stranger who carries bundles between the two ports, or who
+brings a recorded one just after a restart. No proof crosses a one-way link. A relay or ground at 7496711 neither greets nor speaks unasked to the sites beyond it.
+In those last two cases any caller is served until one is proved, since the other choice is a link that never works. A challenge for each session was considered:
+it costs a round trip, which is often longer than the session.
 
-**Test.** `TestLaterCallersDoNotTakeTheLinkFromTheGateway`.
+**Cost.** About 170 bytes for each contact and connection. A session that is made again in mid-contact carries nothing until the peer is next heard: one round trip at worst.
+
+**Tests.** `gateway/proof_test.go`, `TestLaterCallersDoNotTakeTheLinkFromTheGateway`. `TestProbesEndNoSession` now proves its session first.

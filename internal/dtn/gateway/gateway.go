@@ -42,6 +42,8 @@ type Config struct {
 	Network  Network
 	// Level says which formats a peer reads.
 	Level func(peer contact.Node) level.Level
+	// Beyond reports whether a peer is sure to send its inventories this way.
+	Beyond func(peer contact.Node) bool
 }
 
 // Links sends each peer's bundles through its gateway, or else over the direct

@@ -76,13 +76,17 @@ func start(t *testing.T, lp looptest.Loop, self contact.Node) *site {
 	return startWith(t, lp, self, gateway.Gateway{Connect: "relay:4556", Peers: []contact.Node{3 - self}})
 }
 
-func startWith(t *testing.T, lp looptest.Loop, self contact.Node, g gateway.Gateway) *site {
+func startWith(t *testing.T, lp looptest.Loop, self contact.Node, g gateway.Gateway, changes ...func(*gateway.Config)) *site {
 	plan := must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{contact.Always(1, 2, rate, 0), contact.Always(2, 1, rate, 0)}}))
 	s := &site{calls: make(pipes, 100)}
-	s.Links = gateway.New(lp, link.New(lp, link.Config{Self: self, Ground: 1, Plan: plan}, &s.radio), gateway.Config{
+	config := gateway.Config{
 		Self: self, Plan: plan, Network: s.calls, Keys: func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
 		Gateways: []gateway.Gateway{g}, Level: func(contact.Node) level.Level { return level.Top },
-	})
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	s.Links = gateway.New(lp, link.New(lp, link.Config{Self: self, Ground: 1, Plan: plan}, &s.radio), config)
 	t.Cleanup(func() { s.Close() })
 	s.Start(s)
 	s.SetActive(true)
@@ -195,6 +199,9 @@ func TestProbesEndNoSession(t *testing.T) {
 		return near
 	}
 	session := must(tcpcl.Open(call(), "ipn:9.0", true))
+	greeting := firstBundle(lp, must(tcpcl.Open(<-start(t, lp, 2).calls, "ipn:9.0", false)))
+	go func() { _ = session.Send(greeting, func() {}) }() // a failure shows in the wait
+	got := collect(lp, session)
 	lp.Await(func() bool { return a.open })
 	lingering := call()
 	for range 20 {
@@ -206,8 +213,7 @@ func TestProbesEndNoSession(t *testing.T) {
 	}
 	a.queue(1, 100)
 	a.Wake(2)
-	lp.Await(func() bool { return len(a.waiting) == 0 })
-	if _, err := session.Receive(); err != nil {
-		t.Errorf("the session has ended: %v", err)
+	if lp.Await(func() bool { return got.bundles == 1 || got.err != nil }); got.err != nil {
+		t.Errorf("the session has ended: %v", got.err)
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -44,10 +43,18 @@ type peer struct {
 	// rest is the parts of a bundle that have yet to be handed over.
 	rest   []link.Outgoing
 	joiner joiner
+
+	// greetings are the two that the peer may send.
+	greetings    struct{ plain, asking []byte }
+	owesGreeting bool
+	// lastCreated and lastSequence are those of its newest bundle.
+	lastCreated  uint64
+	lastSequence uint32
 }
 
 func newPeer(t *trunk, node contact.Node) *peer {
 	p := &peer{trunk: t, node: node, tracked: map[uint64]*line{}}
+	p.greetings.plain, p.greetings.asking = greeting(node, t.config.Self, false), greeting(node, t.config.Self, true)
 	p.alarm = loop.NewAlarm(t.loop, p.pump)
 	return p
 }
@@ -75,29 +82,28 @@ func (p *peer) pump() {
 	}
 	now := p.Now()
 	c, planned := p.config.Plan.Next(p.config.Self, p.node, now)
-	open := planned && c.Open(now) && len(p.lines) > 0
+	p.greet(planned && c.Open(now))
+	open := planned && c.Open(now) && len(p.usable()) > 0
 	switch {
 	case p.open && (p.stale || !open || c != p.window):
 		p.open, p.stale = false, false
 		p.alarm.Within(0)
 		p.user.Closed(p.node)
 	case open && !p.open:
-		p.open, p.window = true, c
+		p.open, p.window, p.owesGreeting = true, c, true
 		p.alarm.Within(0)
 		p.user.Opened(p.node, c)
 	case open:
 		p.alarm.Within(min(c.End.Sub(now), time.Hour))
 		p.sendNext()
-	case planned && len(p.lines) > 0:
+	case planned && !c.Open(now) && len(p.lines) > 0:
 		p.alarm.Within(min(c.Start.Sub(now), time.Hour))
 	}
 }
 
-// line chooses the one that has brought the peer's newest bundle, since anyone can connect,
-// and replay an older one. Until one has, any may be the gateway's. It is nil if the choice is busy.
+// line chooses a usable one. It is nil if all are busy.
 func (p *peer) line() *line {
-	best := slices.MaxFunc(p.lines, func(a, b *line) int { return cmp.Compare(a.newest[p.node], b.newest[p.node]) })
-	free := slices.DeleteFunc(slices.Clone(p.lines), func(l *line) bool { return l.waiting == lineDepth || best.newest[p.node] > 0 && l != best })
+	free := slices.DeleteFunc(p.usable(), func(l *line) bool { return l.waiting == lineDepth })
 	if len(free) == 0 {
 		return nil
 	}
@@ -228,8 +234,11 @@ func (p *peer) unwrap(b bundle.Bundle, l *line) error {
 	if err != nil {
 		return fmt.Errorf("it delivered a bundle that node %d did not sign: %w", p.node, err)
 	}
-	p.heard, l.newest[p.node] = p.Now(), max(l.newest[p.node], b.Created, 1)
-	p.alarm.Within(0)
+	p.heard = p.Now()
+	p.credit(l, b)
+	if p.alarm.Within(0); p.takeGreeting(b.Payload) {
+		return nil
+	}
 	if whole := p.joiner.add(b.Payload); whole != nil && p.user != nil {
 		p.user.Receive(p.node, whole)
 	}

@@ -40,6 +40,8 @@ type line struct {
 	waiting int
 	// newest is, for each peer, the latest creation time of its bundles that came this way.
 	newest map[contact.Node]uint64
+	// asked is when it last carried a request for each peer's greeting.
+	asked map[contact.Node]time.Duration
 }
 
 // handover is a signed bundle. Its functions may be called from any goroutine.
@@ -155,11 +157,14 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, heard fu
 	defer context.AfterFunc(ctx, func() { session.Close() })()
 
 	// Anyone can connect, so bundles go out that way only if there is no other.
-	l := &line{outbox: make(chan handover, lineDepth), newest: map[contact.Node]uint64{}}
+	l := &line{outbox: make(chan handover, lineDepth), newest: map[contact.Node]uint64{}, asked: map[contact.Node]time.Duration{}}
 	if dialled || t.Connect == "" {
 		go t.write(ctx, session, l.outbox)
 		t.post(ctx, func() {
 			t.lines = append(t.lines, l)
+			for _, node := range t.Peers {
+				t.peers[node].owesGreeting = t.peers[node].owesGreeting || dialled
+			}
 			t.wakeAll()
 		})
 		defer t.loop.Post(func() {
@@ -203,8 +208,7 @@ func (t *trunk) read(ctx context.Context, session tcpcl.Session, l *line, heard 
 		}
 		t.loop.Post(func() {
 			<-waiting
-			err := t.receive(data, l)
-			if t.complain(err); err == nil {
+			if t.complain(t.receive(data, l)); len(l.newest) > 0 {
 				heard(proven)
 			}
 		})

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/bundle"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/protocol/level"
+)
+
+// Anyone can call a port, and a gateway has no key. So a caller proves itself by bringing
+// a bundle that the peer signed. A peer with nothing to say sends a greeting: when it
+// connects, as a contact opens, and when a greeting asks for one.
+
+const (
+	// askGap is the least time between two greetings to a caller that has proved nothing.
+	askGap = 5 * time.Minute
+	// longestRun is how far apart the numbers of two bundles from one process are taken to lie.
+	longestRun = 1 << 24
+)
+
+// greeting is a custody signal that says nothing, which a site at 7496711 passes over.
+func greeting(from, to contact.Node, asks bool) []byte {
+	b := bundle.Bundle{
+		Flags: bundle.NoFragment | bundle.AdminRecord, CRC: bundle.CRC16, Lifetime: bundle.Forever,
+		Source: bundle.IPN(from, 0), Destination: bundle.IPN(to, 0), Payload: bundle.Signal{}.Encode(),
+	}
+	if b.SetAge(0); asks {
+		b.Sequence = 1
+	}
+	return b.Encode()
+}
+
+// usable lists the lines that may carry the peer's bundles. Of those that have proved
+// themselves it is the one that brought the newest, which a replay cannot better.
+func (p *peer) usable() []*line {
+	if len(p.lines) == 0 {
+		return nil
+	}
+	best := slices.MaxFunc(p.lines, func(a, b *line) int { return cmp.Compare(a.newest[p.node], b.newest[p.node]) })
+	switch {
+	case best.newest[p.node] > 0:
+		return []*line{best}
+	case p.Connect == "" && p.willSpeak():
+		return nil
+	}
+	return slices.Clone(p.lines)
+}
+
+// willSpeak reports whether a proof can be counted on. None comes over a one-way link,
+// and a site at 7496711 speaks unasked only towards the ground.
+func (p *peer) willSpeak() bool {
+	return slices.Contains(p.config.Plan.Neighbours(p.node), p.config.Self) && (p.config.Level(p.node) >= level.Second || p.config.Beyond(p.node))
+}
+
+// credit takes a signed bundle for its line's proof, unless its sender's later ones have come already.
+func (p *peer) credit(l *line, b bundle.Bundle) {
+	created := max(b.Created, 1)
+	if created <= p.lastCreated && p.lastSequence-uint32(b.Sequence) < longestRun {
+		return
+	}
+	if l.newest[p.node] = max(l.newest[p.node], created); created >= p.lastCreated {
+		p.lastCreated, p.lastSequence = created, uint32(b.Sequence)
+	}
+}
+
+// takeGreeting reports whether a payload is one.
+func (p *peer) takeGreeting(payload []byte) bool {
+	asks := bytes.Equal(payload, p.greetings.asking)
+	p.owesGreeting = p.owesGreeting || asks
+	return asks || bytes.Equal(payload, p.greetings.plain)
+}
+
+// greet sends what is owed. While no line is usable, it has each carry a request for the
+// peer's greeting, since two sites that both listen would otherwise wait for each other.
+func (p *peer) greet(inContact bool) {
+	if l := p.line(); l != nil && p.owesGreeting {
+		p.owesGreeting = false
+		p.hand(l, link.Outgoing{Bytes: greeting(p.config.Self, p.node, false)})
+	}
+	if len(p.usable()) > 0 {
+		return
+	}
+	now := p.loop.Elapsed()
+	for _, l := range p.lines {
+		if at, asked := l.asked[p.node]; l.waiting < lineDepth && (!asked || inContact && now-at >= askGap) {
+			l.asked[p.node] = now
+			p.hand(l, link.Outgoing{Bytes: greeting(p.config.Self, p.node, true)})
+		}
+		p.alarm.Within(askGap)
+	}
+}
