@@ -18,15 +18,21 @@ import (
 
 // releaseDelivered ends custody of what a cluster has, or no longer needs.
 func (n *Node) releaseDelivered(cluster *fleet.Site) {
+	var moved, presumed bool
 	for _, p := range n.hold.OwedTo(cluster.Node) {
 		k := slices.IndexFunc(p.Claims, func(c pieces.Claim) bool { return c.Cluster == cluster.Node })
 		switch {
 		case k < 0:
 		case fleet.Recalled(p, cluster, p.Claims[k].Bound):
 			n.hold.Release(p, cluster.Node, span.Whole(p.Count))
-		case n.hold.Release(p, cluster.Node, cluster.Has[p.Short].Or(cluster.Presumed(p))):
-			cluster.Moved()
+		default:
+			moved = n.hold.Release(p, cluster.Node, cluster.Has[p.Short]) || moved
+			presumed = n.hold.Release(p, cluster.Node, cluster.Presumed(p)) || presumed
 		}
+	}
+	// A cluster that is deaf would otherwise take all the room again after each presumption.
+	if moved || presumed && !n.othersWait(cluster) {
+		cluster.Moved(n.links.Now())
 	}
 }
 
@@ -116,6 +122,9 @@ func (h holder) Landed(fresh []*pieces.Arrival, completed bool) {
 	}
 	h.postInventory(true)
 	h.news.Within(piecesGap)
+	if h.shortOfRoom() {
+		h.reviewWithin(time.Minute)
+	}
 	if completed {
 		h.changed(h.fleet.Self)
 		h.onPieces()

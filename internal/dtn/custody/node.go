@@ -127,6 +127,7 @@ func New(config Config) *Node {
 	}
 	if n.fleet.Self.Role == message.Relay {
 		n.Activate(0, 0)
+		n.reviewWithin(0)
 	}
 	return n
 }

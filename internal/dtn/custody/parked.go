@@ -26,13 +26,10 @@ func (n *Node) reviewCustody() {
 	now, short, was := n.links.Now(), n.shortOfRoom(), n.fleet.ListParked()
 	// What was parked before a restart is cache, but senders book room for it as for custody.
 	full := n.hold.Used > n.fleet.Self.Capacity()/3*2
+	crowded := func(cluster *fleet.Site) bool { return short || full && n.othersWait(cluster) }
 	for _, node := range n.hold.Owed() {
 		cluster := n.fleet.Sites[node]
 		if cluster == n.fleet.Self || len(n.hold.OwedTo(node)) == 0 {
-			// With no custody here, no piece can move to show that it is back.
-			if cluster != nil && (len(cluster.Jobs) == 0 || now.Sub(cluster.InventoryAt).Abs() < parkAfter) {
-				cluster.Moved()
-			}
 			continue
 		}
 		switch arrives, planned := n.fleet.Arrival(n.fleet.Self.Node, node, now); {
@@ -44,9 +41,21 @@ func (n *Node) reviewCustody() {
 			}
 		case short && arrives.Sub(now) > parkAfter && n.othersWait(cluster):
 			cluster.Parked = true
-		case cluster.StillSince.IsZero():
-			cluster.StillSince = now
-		case now.Sub(cluster.StillSince).Abs() > parkAfter && (short || full && n.othersWait(cluster)):
+		default:
+			if cluster.StillSince.IsZero() {
+				cluster.StillSince = cluster.WaitsSince(now)
+			}
+			cluster.Parked = cluster.Parked || now.Sub(cluster.StillSince).Abs() > parkAfter && crowded(cluster)
+		}
+	}
+	for _, cluster := range n.fleet.Clusters {
+		switch {
+		case cluster == n.fleet.Self || len(n.hold.OwedTo(cluster.Node)) > 0:
+		case len(cluster.Jobs) == 0 || now.Sub(cluster.InventoryAt).Abs() < parkAfter:
+			// With no custody here, no piece can move to show that it is back.
+			cluster.Unpark()
+		case now.Sub(cluster.WaitsSince(now)) > parkAfter && crowded(cluster):
+			// It would take the room that parking the others frees, and hold it for a day.
 			cluster.Parked = true
 		}
 	}

@@ -15,12 +15,28 @@ import (
 // parking is a relay's own record of its custody for a cluster.
 type parking struct {
 	Parked bool
-	// StillSince is when custody was first seen, since any last moved on.
+	// StillSince is what WaitsSince gave when custody was first seen, since any last moved on.
 	StillSince time.Time
+	moved      time.Time
 }
 
 // Moved notes that custody of a piece has passed on towards the cluster.
-func (p *parking) Moved() { *p = parking{} }
+func (p *parking) Moved(now time.Time) { *p = parking{moved: now} }
+
+// Unpark forgets that custody has stood still.
+func (p *parking) Unpark() { *p = parking{moved: p.moved} }
+
+// WaitsSince is since when the cluster has wanted something, and this relay has passed nothing on for it.
+// It goes by the jobs, which outlive a restart, and not by custody, for which there may have been no room.
+func (s *Site) WaitsSince(now time.Time) time.Time {
+	since := now
+	for _, j := range s.Jobs {
+		if from := Later(j.Since, s.moved); from.Before(since) {
+			since = from
+		}
+	}
+	return since
+}
 
 // Parks reports whether a relay has said that a cluster is parked there.
 func (b *belief) Parks(cluster *Site) bool { return slices.Contains(b.parks, cluster.Node) }

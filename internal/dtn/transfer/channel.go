@@ -114,11 +114,11 @@ func (c *Channel) handOver(f *Flight) {
 	one := span.One(f.Index)
 	for _, to := range f.Bound {
 		if cluster := c.end.Fleet.Sites[to.Cluster]; cluster != nil && c.end.Store.Release(f.Patch, cluster.Node, one) {
-			cluster.Moved()
+			cluster.Moved(c.end.Links.Now())
 		}
 	}
 	if c.peer.Role == message.Cluster && c.end.Store.Release(f.Patch, c.peer.Node, one) {
-		c.peer.Moved()
+		c.peer.Moved(c.end.Links.Now())
 	}
 }
 
