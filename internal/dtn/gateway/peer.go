@@ -50,6 +50,8 @@ type peer struct {
 	// lastCreated and lastSequence are those of its newest bundle.
 	lastCreated  uint64
 	lastSequence uint32
+	// provedHost is where the last proof came from.
+	provedHost string
 }
 
 func newPeer(t *trunk, node contact.Node) *peer {

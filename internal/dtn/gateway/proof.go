@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -35,21 +34,31 @@ func greeting(from, to contact.Node, asks bool) []byte {
 	return b.Encode()
 }
 
-// usable lists the lines that may carry the peer's bundles. Of those that have proved
-// themselves it is the one that brought the newest, which a replay cannot better.
+// usable lists the lines that may carry the peer's bundles.
 func (p *peer) usable() []*line {
-	if len(p.lines) == 0 {
-		return nil
+	if l := p.proved(); l != nil {
+		return []*line{l}
 	}
-	best := slices.MaxFunc(p.lines, func(a, b *line) int { return cmp.Compare(a.newest[p.node], b.newest[p.node]) })
-	switch {
-	case best.newest[p.node] > 0:
-		return []*line{best}
-	case p.Connect == "" && p.willSpeak():
-		return nil
+	lines := slices.Clone(p.lines)
+	if !p.needsProof() {
+		return lines
 	}
-	return slices.Clone(p.lines)
+	// A gateway may call anew for each contact, and have nothing to bring in one that leads away from here.
+	return slices.DeleteFunc(lines, func(l *line) bool { return l.host == "" || l.host != p.provedHost })
 }
+
+// proved is the line that brought the peer's newest bundle, which a replay cannot better. It may be nil.
+func (p *peer) proved() (best *line) {
+	var newest uint64
+	for _, l := range p.lines {
+		if l.newest[p.node] > newest {
+			best, newest = l, l.newest[p.node]
+		}
+	}
+	return best
+}
+
+func (p *peer) needsProof() bool { return p.Connect == "" && p.willSpeak() }
 
 // willSpeak reports whether a proof can be counted on. None comes over a one-way link,
 // and a site at 7496711 speaks unasked only towards the ground.
@@ -63,6 +72,7 @@ func (p *peer) credit(l *line, b bundle.Bundle) {
 	if created <= p.lastCreated && p.lastSequence-uint32(b.Sequence) < longestRun {
 		return
 	}
+	p.provedHost = l.host
 	if l.newest[p.node] = max(l.newest[p.node], created); created >= p.lastCreated {
 		p.lastCreated, p.lastSequence = created, uint32(b.Sequence)
 	}
@@ -75,14 +85,14 @@ func (p *peer) takeGreeting(payload []byte) bool {
 	return asks || bytes.Equal(payload, p.greetings.plain)
 }
 
-// greet sends what is owed. While no line is usable, it has each carry a request for the
+// greet sends what is owed. While no line is proved, it has each carry a request for the
 // peer's greeting, since two sites that both listen would otherwise wait for each other.
 func (p *peer) greet(inContact bool) {
 	if l := p.line(); l != nil && p.owesGreeting {
 		p.owesGreeting = false
 		p.hand(l, link.Outgoing{Bytes: greeting(p.config.Self, p.node, false)})
 	}
-	if len(p.usable()) > 0 {
+	if !p.needsProof() || p.proved() != nil {
 		return
 	}
 	now := p.loop.Elapsed()

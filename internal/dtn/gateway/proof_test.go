@@ -17,9 +17,19 @@ func listen(t *testing.T, lp looptest.Loop, self contact.Node, change ...func(*g
 	return startWith(t, lp, self, gateway.Gateway{Listen: ":4556", Peers: []contact.Node{3 - self}}, change...)
 }
 
-func (s *site) call(t *testing.T) tcpcl.Session {
+// addressed is a pipe that seems to come from an address.
+type addressed struct {
+	net.Conn
+	from net.Addr
+}
+
+func (a addressed) RemoteAddr() net.Addr { return a.from }
+
+func (s *site) call(t *testing.T) tcpcl.Session { return s.callFrom(t, nil) }
+
+func (s *site) callFrom(t *testing.T, from net.Addr) tcpcl.Session {
 	near, far := net.Pipe()
-	s.calls <- far
+	s.calls <- addressed{far, from}
 	session := must(tcpcl.Open(near, "ipn:9.0", true))
 	t.Cleanup(func() { session.Close() })
 	return session
@@ -133,6 +143,27 @@ func TestAReplayProvesNothingOnceTheGatewayHasGoneAndTheGatewayIsServedAgain(t *
 	current.Store(&again)
 	collect(lp, again, toPeer)
 	lp.Await(func() bool { return len(peer.received) == 5 })
+}
+
+// The gateway brings the peer's bundles in one session, and calls again, with none, to fetch.
+func TestAGatewayThatCallsAgainWithNothingToBringIsServed(t *testing.T) {
+	lp := looptest.New(t, 1000)
+	listener := listen(t, lp, 1)
+	greeting := firstBundle(lp, must(tcpcl.Open(<-start(t, lp, 2).calls, "ipn:9.0", false)))
+	bringing := listener.callFrom(t, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1})
+	collect(lp, bringing)
+	go func() { _ = bringing.Send(greeting, func() {}) }() // a failure shows in the wait
+	lp.Await(func() bool { return listener.open })
+	bringing.Close()
+	lp.Await(func() bool { return !listener.open })
+
+	listener.queue(20, 100)
+	stranger := collect(lp, listener.callFrom(t, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2), Port: 1}))
+	lp.Await(func() bool { return stranger.first != nil })
+	fetching := collect(lp, listener.callFrom(t, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 2}))
+	if lp.Await(func() bool { return fetching.bundles == 20 || stranger.bundles > 0 }); stranger.bundles > 0 {
+		t.Fatal("a stranger was sent the peer's bundles")
+	}
 }
 
 func TestAPeerThatMayNeverSpeakIsServed(t *testing.T) {

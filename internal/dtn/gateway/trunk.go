@@ -38,6 +38,7 @@ type trunk struct {
 type line struct {
 	outbox  chan handover
 	waiting int
+	host    string // the other end's address, without its port
 	// newest is, for each peer, the latest creation time of its bundles that came this way.
 	newest map[contact.Node]uint64
 	// asked is when it last carried a request for each peer's greeting.
@@ -158,6 +159,9 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, heard fu
 
 	// Anyone can connect, so bundles go out that way only if there is no other.
 	l := &line{outbox: make(chan handover, lineDepth), newest: map[contact.Node]uint64{}, asked: map[contact.Node]time.Duration{}}
+	if from, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		l.host = from.IP.String()
+	}
 	if dialled || t.Connect == "" {
 		go t.write(ctx, session, l.outbox)
 		t.post(ctx, func() {
