@@ -81,7 +81,7 @@ The cases on backlogs were not run, for lack of a quiet machine.
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
 
-- **82001242.** Two ground disks go back at once, while the third replica is cut off and a deploy is in mid-commit. That is more than the ground is said to bear.
+- **82001242.** Two ground disks go back at once, while the third replica is cut off and a deploy is in mid-commit. It was [a fault of the checker](bugs/unanswered-op-lost-with-two-disks.md).
 - **70008658.** After the crew's override, an older generation starts and a hook runs again, which is the stated price of an override.
 
 ## By hand

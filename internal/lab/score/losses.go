@@ -92,6 +92,12 @@ func (r *Result) lossOf(t float64) (loss, bool) {
 	return r.losses[at], true
 }
 
+// LostAt is when the ground lost every disk that could hold what was written at t, if it did.
+func (r *Result) LostAt(t float64) (float64, bool) {
+	lost, ok := r.lossOf(t)
+	return lost.to, ok
+}
+
 // excusedBack reports whether all that reading i falls short of was on disks that were
 // lost unnoticed, and is shown again by the time that reports must have brought it.
 func (h *history) excusedBack(i, answeredBefore int, highest uint64) bool {

@@ -67,6 +67,31 @@ func (h *history) forget(lost []score.LostOp) {
 	}
 }
 
+// forgetUnanswered does the same for an op that was read, and then lost before its operator had an
+// answer. Only its retry's number is on record. The reads must fit a ledger in which it took effect.
+func (h *history) forgetUnanswered(lostAt func(t float64) (float64, bool)) {
+	for app, operations := range h.apps {
+		for _, w := range operations {
+			at, lost := lostAt(w.call.Seconds())
+			if !w.write || !lost || w.answer.Seconds() <= at {
+				continue
+			}
+			before := slices.DeleteFunc(slices.Clone(h.apps[app]), func(o operation) bool { return o.answer.Seconds() > at })
+			w.generation = 1
+			for _, o := range before {
+				if o.write {
+					w.generation = max(w.generation, o.generation+1)
+				}
+			}
+			if linearizable(append(before, w)) {
+				h.apps[app] = slices.DeleteFunc(slices.Clone(h.apps[app]), func(o operation) bool {
+					return !o.write && o.generation == w.generation && o.answer.Seconds() <= at
+				})
+			}
+		}
+	}
+}
+
 // check finds the apps whose history no single ledger could have given.
 func (h *history) check() (findings []score.Finding) {
 	if len(h.called) > 0 {

@@ -89,6 +89,34 @@ func TestTheModelRejectsAStaleRead(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredOpMayBeForgottenOnlyWithEveryDiskThatHeldIt(t *testing.T) {
+	const call, loss, answer = 10 * time.Second, 20 * time.Second, 30 * time.Second
+	type reads map[time.Duration]uint64
+	for name, c := range map[string]struct {
+		lost     bool
+		reads    reads
+		findings int
+	}{
+		"it goes back at the loss":      {true, reads{loss - 2: 1, loss + 1: 0}, 0},
+		"no disk was lost":              {false, reads{loss - 2: 1, loss + 1: 0}, 1},
+		"it goes back before the loss":  {true, reads{loss - 4: 1, loss - 2: 0}, 1},
+		"it goes back after the loss":   {true, reads{loss + 1: 1, loss + 3: 0}, 1},
+		"it is read before it is asked": {true, reads{call - 2: 1}, 1},
+		"another number is read":        {true, reads{loss - 2: 2}, 1},
+	} {
+		h, op := newHistory(), &scenario.Op{App: "a", Clusters: []string{"c"}}
+		h.submitted(op, call)
+		h.answered(op, 1, answer)
+		for at, generation := range c.reads {
+			h.read(api.Status{App: "a", Cluster: "c", Desired: api.Desired{Generation: generation}}, at, at+1)
+		}
+		h.forgetUnanswered(func(t float64) (float64, bool) { return loss.Seconds(), c.lost && t <= loss.Seconds() })
+		if got := h.check(); len(got) != c.findings {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 // ledgerState is the naive model of one app, for Porcupine's search.
 type ledgerState struct {
 	newest  uint64

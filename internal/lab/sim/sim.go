@@ -257,6 +257,7 @@ func (r *run) finish() *Outcome {
 	r.checkFetches()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	r.history.forget(outcome.Lost)
+	r.history.forgetUnanswered(outcome.LostAt)
 	outcome.Programs = r.programs()
 	outcome.Broken = slices.Concat(outcome.Broken, r.history.check(), score.CheckPrograms(outcome.Programs), score.CheckJobs(r.jobsSoFar()), r.findings)
 	outcome.Delays, outcome.Traffic, outcome.Kept = r.delays(outcome.Result), r.traffic(), r.kept
