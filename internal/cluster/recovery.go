@@ -123,7 +123,7 @@ func (r *recovery) stuck() bool {
 		r.pairedSince = c.loop.Elapsed()
 	}
 	r.paired = paired
-	if began, slow := c.group.SlowReform(); slow && !r.passed(began+c.wall(slowReformRetry)*time.Duration(2+c.place)/2) {
+	if began, takes, slow := c.group.SlowReform(); slow && !r.passed(began+max(c.wall(slowReformRetry), takes)*time.Duration(2+c.place)/2) {
 		return false
 	}
 	return c.role == order.Leaderless && paired && status.Phase != replica.CatchingUp && !status.Stalled &&

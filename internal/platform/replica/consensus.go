@@ -83,7 +83,7 @@ func (g *Group) follow() {
 	alone := g.countPeers(func(p *peer) bool { return p.heard != nil && p.heard.Trusted }) == 0
 	replaceable := g.stalled && g.countPeers(g.useful) == len(g.peers)
 	// Peers whose disks are slow too would stall in their turn, and pass the lead on for ever.
-	if left := g.stalledAt + g.wall(reformPatience) - g.loop.Elapsed(); replaceable && left > 0 && g.countPeers(isLate) > 0 {
+	if left := g.stalledAt + g.patienceFor(stallSyncs) - g.loop.Elapsed(); replaceable && left > 0 && g.countPeers(isLate) > 0 {
 		replaceable = false
 		g.leave.Within(left)
 	}

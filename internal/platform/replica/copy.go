@@ -83,7 +83,7 @@ func (g *Group) dropStalledCopies() {
 		if p.serving == nil || p.heard == nil || !p.heard.Stalled {
 			continue
 		}
-		if left := p.stalledAt + g.wall(reformPatience) - g.loop.Elapsed(); left > 0 {
+		if left := p.stalledAt + g.patienceFor(stallSyncs) - g.loop.Elapsed(); left > 0 {
 			g.leave.Within(left)
 		} else {
 			p.serving = nil

@@ -55,8 +55,7 @@ type Group struct {
 	stall          *loop.Alarm
 	stalled, late  bool
 	stalledAt      time.Duration
-	// slow is set if the disk's last stall ended by itself within reformPatience.
-	slow bool
+	pace
 	// lateUntil ends the time for which a late sync, here or on a peer, is remembered.
 	lateUntil time.Duration
 	leave     *loop.Alarm
@@ -229,9 +228,7 @@ func (g *Group) sync(done func()) {
 	began := g.loop.Elapsed()
 	g.stall.Within(g.wall(stallAfter))
 	g.kv.Sync(func() {
-		if g.stalled {
-			g.slow = g.loop.Elapsed()-g.stalledAt < g.wall(reformPatience)
-		}
+		g.noteSync(began)
 		g.stalled, g.late = false, g.loop.Elapsed()-began >= g.wall(stallAfter)
 		if g.late {
 			g.noteLate()

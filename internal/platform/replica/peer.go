@@ -25,6 +25,8 @@ type report struct {
 	Fitness fitness `cbor:"10,keyasint,omitzero"`
 	// Late is set if its last sync stalled before it ended.
 	Late bool `cbor:"11,keyasint,omitempty"`
+	// Slow is how many seconds its syncs take, if its disk has proved to be slow.
+	Slow uint32 `cbor:"12,keyasint,omitempty"`
 }
 
 // message holds one of its fields, besides the version.
@@ -94,7 +96,7 @@ func (g *Group) send(to *peer, m message) {
 func (g *Group) report() report {
 	r := report{
 		Identity: g.durable, Term: g.store.Term, Last: g.store.last(),
-		Trusted: g.trusted, Stalled: g.stalled, Late: g.late, Voting: g.votes > 0, Fitness: g.fitness(),
+		Trusted: g.trusted, Stalled: g.stalled, Late: g.late, Slow: g.slow, Voting: g.votes > 0, Fitness: g.fitness(),
 	}
 	if g.node != nil {
 		r.Run, r.Leader = g.run, g.route.leader() == g.index
@@ -128,12 +130,12 @@ func (g *Group) announce() {
 // they would if it were cut off. They would otherwise wait until its disk had room.
 //
 // Leaving ends a founding, and the others cannot always go on alone. So a disk that
-// has proved to be only slow gets longer, or it would end every founding in turn.
+// has proved to be only slow gets longer, or it would end every founding in turn. So does one of a pair.
 func (g *Group) leaveIfStalled() {
 	if !g.stalled {
 		return
 	}
-	if left := g.stalledAt + g.wall(reformPatience) - g.loop.Elapsed(); g.slow && left > 0 {
+	if left := g.stalledAt + g.patienceFor(stallSyncs) - g.loop.Elapsed(); (g.slow > 0 || g.inPair()) && left > 0 {
 		g.leave.Within(left)
 		return
 	}

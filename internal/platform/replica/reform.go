@@ -62,10 +62,10 @@ func (g *Group) takeUpReform(r reform) {
 	}
 }
 
-// SlowReform gives the loop's Elapsed at the last reform, whoever called for it, if a disk
-// in reach is slow. That takes several long syncs, and a newer one would start them again.
-func (g *Group) SlowReform() (began time.Duration, ok bool) {
-	return g.reformedAt, g.reformedAt != 0 && g.loop.Elapsed() < g.lateUntil
+// SlowReform gives the loop's Elapsed at the last reform, whoever called for it, if a disk in reach
+// is slow, and how long its syncs may take. A newer reform would start them again.
+func (g *Group) SlowReform() (began, takes time.Duration, ok bool) {
+	return g.reformedAt, reformSyncs * g.slowest(), g.reformedAt != 0 && (g.loop.Elapsed() < g.lateUntil || g.slowest() > 0)
 }
 
 func isParty(p *peer) bool { return p.party }
@@ -94,7 +94,7 @@ func (g *Group) trackFounding() {
 }
 
 func (g *Group) reformLapsed() {
-	if g.fetch != nil || g.pinned() {
+	if g.fetch != nil || g.pinned() || g.loop.Elapsed() < g.reformedAt+g.patienceFor(reformSyncs) {
 		g.lapse.Within(g.wall(reformPatience))
 		return
 	}
@@ -129,6 +129,9 @@ func (g *Group) found() {
 		g.beginFetch(source, source.heard.Identity.Lineage)
 		g.fetch.founding = true
 	default:
+		if g.late { // or a peer that calls again during each write would never learn to wait
+			g.announce()
+		}
 		g.beginEpoch(&disk.Batch{}, best)
 	}
 }
