@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,35 +17,52 @@ func withSecret(generation uint64, release, secret string, stateful bool) messag
 	return next
 }
 
-func TestNewSecretsStopNothingOnADiskThatTakesNoWrites(t *testing.T) {
-	for _, stateful := range []bool{false, true} {
-		t.Run(fmt.Sprint("stateful=", stateful), func(t *testing.T) {
-			s := newSite(t, 1, 1)
-			s.install(withSecret(1, "v1", "first secret", stateful))
-			old := s.instances(web)[0]
-			s.machines[0].Disk().SetFull(true)
-			s.deploy(withSecret(2, "v2", "second secret", stateful))
-			s.Run(2 * time.Hour)
-			s.expectRunning("v1")
-			equal(t, "the instance", s.instances(web)[0].ID, old.ID)
-			contains(t, s.status().Note, "disk takes no writes")
+func withHookAndSecret(generation uint64, release, secret string) message.Intent {
+	next := withSecret(generation, release, secret, false)
+	next.Spec.Hooks = intent(generation, release).Spec.Hooks
+	return next
+}
 
-			s.machines[0].Disk().SetFull(false)
-			s.expect(2, message.Running)
-			s.expectRunning("v2")
-			equal(t, "the secret", s.instances(web)[0].Env["KEY"], "second secret")
-		})
+func TestNewSecretsRunOnADiskThatTakesNoWrites(t *testing.T) {
+	for _, stateful := range []bool{false, true} {
+		for _, exits := range []bool{false, true} {
+			t.Run(fmt.Sprint("stateful=", stateful, ",exits=", exits), func(t *testing.T) {
+				s := newSite(t, 1, 1)
+				s.install(withSecret(1, "v1", "first secret", stateful))
+				old := s.instances(web)[0]
+				s.machines[0].Disk().SetFull(true)
+				s.deploy(withSecret(2, "v2", "second secret", stateful))
+				if s.Run(time.Second); exits && slices.Contains(s.instances(web), old) {
+					s.crashInstance(old)
+				}
+				s.expect(2, message.Running)
+				s.expectRunning("v2")
+				equal(t, "the secret", s.instances(web)[0].Env["KEY"], "second secret")
+			})
+		}
 	}
+}
+
+func TestAHookWithNewSecretsBeginsThoughEachSyncTakesTwelveSeconds(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(withSecret(1, "v1", "first secret", false))
+	s.machines[0].Disk().SetSyncTime(12 * time.Second)
+	s.install(withHookAndSecret(2, "v2", "second secret"))
+	s.expectRunning("v2")
 }
 
 func TestAnInstanceThatOutlastsNewSecretsRestartsAloneWithItsOwn(t *testing.T) {
 	s := newSite(t, 1, 1)
 	s.install(withSecret(1, "v1", "first secret", false))
 	m, old := s.machines[0], s.instances(web)[0]
-	m.Disk().SetFull(true)
-	s.deploy(withSecret(2, "v2", "second secret", false))
+	s.deploy(withHookAndSecret(2, "v2", "second secret"))
+	s.await("the hook", func() bool { return len(m.programs) == 2 })
+	m.unprepared = syscall.EIO
 	s.Run(time.Hour)
-	s.install(withSecret(3, "v1", "first secret", false))
+	s.deploy(withSecret(3, "v1", "first secret", false))
+	s.Run(time.Second)
+	m.unprepared = nil
+	s.expect(3, message.Running)
 	equal(t, "the instance", s.instances(web)[0].ID, old.ID)
 
 	for _, c := range s.controllers {

@@ -1,15 +1,19 @@
 # A log could outlive the mask of its secrets
 
-**Showed** by reading, and then in a test: an agent that was killed as an instance or hook started could later send its log with a secret in the clear. So could one whose disk was full, or that had refused two starts with other secrets.
+**Showed** by reading, and then in tests. A log held its secrets in the clear, and was masked as it left the machine, by hashes that the agent had stored. So a secret left whenever the two disagreed:
 
-**Cause.** The mask was written with the start, and synced after it. Only the last two masks were kept, whether or not anything had run with them.
+- The agent was killed as an instance started, its disk was full, or it had refused two starts with other secrets.
+- The agent lost its state, and an old hook's log had a secret that was changed since.
+- A bit was flipped in the log's copy of the value. With one flipped in the last byte but one, the old code sent `a-long-secret-value-12355` for `a-long-secret-value-12345`. That fits the fault run with seed 943895, which searched for all but a value's last five bytes. That run kept too little to prove it.
 
-**Fix.** A permit that brings new secrets only has their mask stored. Once that is durable, the agent asks again, since a permit is too short to wait for a disk. A mask that nothing has run with gives its place to the next.
+**A first fix** made each start wait until its mask was durable. That left the last two cases, and made three more: on a full disk an instance that exited during such a deploy stayed down, a stateful replica was stopped and could not start, and with syncs of 12 s a hook never began.
 
-**Cost.** The first start with new secrets takes one more sync and one more permit. On a full disk it waits, and `status` says so after ten seconds; a hook is then declined. The old instance has stopped by then, so a replica that cannot move is down until the disk takes writes, and no deadline ends that. A restart, or a revert to the secrets before, does not wait.
+**Fix.** The shim masks what an instance prints before it writes the log, so no log holds a secret, nothing is stored about secrets, and no start waits. It holds back an end of the output that may be the start of a secret, until it can tell. The last four sets of an app's secrets that its agent remembers are masked too, since an app may have kept one.
 
-**The fix's own bug.** A permit was asked for only after the old instance had stopped. So a deploy with new secrets, on a disk that took no writes, left the replica down until the disk was freed. Now a launch whose sealed secrets differ from the running instance's asks early, only to learn them. The old instance stops once their mask is durable, and the start takes a fresh permit. The mask of a live instance never gives up its place. An order that is taken back meanwhile leaves the instance its secrets and its proof, which a restart with no controller needs.
+The Kubernetes runtime masks each line that it logs. A pod's last words may be of another version or of a removal's hook, so they are masked with the Secret that the pod names. An annotation there lists which variables are secret.
 
-Such a deploy needs a controller in reach before it stops anything. If the old instance exits by itself during the wait, the machine does not start it again unless it is ordered to.
+Release 7496711 writes logs unmasked. A masked log has the mode 0640, and that release's have 0600. A mark in another file could be lost, or outlive its log after a return to that release. An unmasked log is read only by an agent that adopted its instance, and so has its secrets. Any other sends one line that says why not.
 
-**Tests.** `internal/cluster/agent/secrets_test.go`, `internal/cluster/new_secrets_test.go`.
+**Cost.** After the upgrade, the logs of hooks, jobs and instances that had ended can be read only on their machines, until their next start. An instance that 7496711 started is still masked as it is read, so a flipped bit can uncover its secret until it restarts. A secret from before an agent's restart that the app has kept, and prints under a later generation, is no longer masked, unless its instance outlived that restart. The log on the machine no longer shows secrets to its administrator. An unready pod of another version costs one more read of a Secret at each check.
+
+**Tests.** `secrets_test.go` in `internal/runtime/process`, `internal/runtime/kubernetes` and `internal/cluster/agent`; `internal/cluster/new_secrets_test.go`; the stream's in `internal/cluster/agent/mask`.

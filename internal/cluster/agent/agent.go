@@ -99,7 +99,7 @@ type session struct {
 
 // New starts an agent. Call it on the loop. It fails on state from a newer version.
 func New(config Config) (*Agent, error) {
-	config.Runtimes = maskAll(config.Runtimes, config.KV)
+	config.Runtimes = maskAll(config.Runtimes)
 	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}}
 	a.incarnation = a.draw()
 	var err error

@@ -66,9 +66,6 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	}
 	s.changed()
 	v := h.launch.weigh(s.agent, controller, permit)
-	if v == granted && s.masksFirst(h.launch, &h.Version, permit, true) {
-		return
-	}
 	if h.launch = nil; v != granted || s.purgesFirst(permit) {
 		return
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/spec"
 )
@@ -20,6 +21,8 @@ type Instance struct {
 	Env map[string]string `cbor:"7,keyasint,omitempty"`
 	// Restart is the agent's own, and comes back with a survivor.
 	Restart uint64 `cbor:"8,keyasint,omitempty"`
+	// Earlier hides the secrets that the app has had of late, which it may have kept.
+	Earlier mask.Mask `cbor:"-"`
 }
 
 // Event is a change in an instance.
@@ -52,6 +55,7 @@ type Runtime interface {
 	// so that Start is quick. The agent calls it before each Start.
 	Prepare(app string, release digest.Sum, done func(error))
 	// Start starts an instance. A failure to start is an exit.
+	// What it prints goes through its Mask before it is stored.
 	Start(instance Instance)
 	// Stop ends an instance, by force if it lingers. An exit follows.
 	Stop(id string)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +18,8 @@ type leak struct {
 	host    *world.Host
 	log     string
 	refuses bool
+	// kept is what the app also prints, from its data.
+	kept string
 }
 
 type leakyRuntime struct {
@@ -31,7 +32,7 @@ func (r leakyRuntime) Start(instance Instance) {
 		r.agent.loop.Post(func() { r.events(Event{ID: instance.ID, Exited: true, Refused: true}) })
 		return
 	}
-	r.leak.log = "it is " + instance.Env["DB"]
+	r.leak.log = string(instance.Mask().Apply([]byte("it is "+instance.Env["DB"]+r.leak.kept), 0))
 }
 
 func (r leakyRuntime) Tail(_ string, _ bool, _ int, done func([]byte, int64)) {
@@ -95,45 +96,44 @@ func TestASecretIsMaskedThoughPowerIsCutAsItsInstanceStarts(t *testing.T) {
 	}
 }
 
-func TestOnAFullDiskOnlyNewSecretsWait(t *testing.T) {
+func TestAnOldHooksLogShowsNoChangedSecretOnceTheStateIsLost(t *testing.T) {
 	l := newLeak(t, 1)
-	l.deploy(1, "first secret", false)
-	l.host.Disk().SetFull(true)
-	if l.deploy(2, "second secret", false) || !strings.Contains(l.agent.slot("web").status().Stuck, "disk") {
-		t.Fatalf("steps %v, status %+v", l.steps, l.agent.slot("web").status())
+	if !l.deploy(1, "first secret", true) {
+		t.Fatal("the hook did not start")
 	}
-	if l.deploy(3, "second secret", true) || l.agent.slot("web").Hook.State != order.HookDeclined {
-		t.Fatalf("steps %v, hook %+v", l.steps, l.agent.slot("web").Hook)
+	hookLog := l.log
+	l.host.Kill()
+	l.host.Disk().Wipe()
+	l.host.Start()
+	l.Run(time.Second)
+	if !l.deploy(2, "second secret", false) || l.sent() != "it is ***" {
+		t.Fatalf("after the loss: steps %v, and the instance's log is %q", l.steps, l.sent())
 	}
-	l.events(Event{ID: l.agent.slot("web").instance.id, Exited: true})
-	if !l.deploy(4, "first secret", false) {
-		t.Fatal("it cannot go back")
-	}
-	l.deploy(5, "second secret", false)
-	l.host.Disk().SetFull(false)
-	if !l.deploy(5, "second secret", false) || l.agent.slot("web").status().Stuck != "" {
-		t.Errorf("with room again: steps %v, status %+v", l.steps, l.agent.slot("web").status())
+	if l.log = hookLog; l.sent() != "it is ***" { // the fake has one log, where a runtime keeps the hook's apart
+		t.Errorf("the hook's log is sent as %q", l.sent())
 	}
 }
 
-func TestSecretsThatNeverRanDoNotPushOutTheMaskOfTheLog(t *testing.T) {
+func TestNewSecretsWaitForNoDisk(t *testing.T) {
+	for name, spoil := range map[string]func(*world.Disk){
+		"full": func(d *world.Disk) { d.SetFull(true) }, "slow": func(d *world.Disk) { d.SetSyncTime(12 * time.Second) },
+	} {
+		l := newLeak(t, 1)
+		l.deploy(1, "first secret", false)
+		spoil(l.host.Disk())
+		if !l.deploy(2, "second secret", true) || l.sent() != "it is ***" || !l.deploy(3, "third secret", false) || l.sent() != "it is ***" {
+			t.Errorf("on a %s disk: steps %v, and the log is %q", name, l.steps, l.sent())
+		}
+	}
+}
+
+func TestAnEarlierSecretThatTheAppHasKeptIsMasked(t *testing.T) {
 	l := newLeak(t, 1)
 	l.deploy(1, "first secret", false)
 	l.refuses = true
 	l.deploy(2, "second secret", false)
-	if l.deploy(3, "third secret", false); l.sent() != "it is ***" {
+	l.refuses, l.kept = false, ", and was first secret"
+	if l.deploy(3, "third secret", false); l.sent() != "it is ***, and was ***" {
 		t.Errorf("the log is %q", l.sent())
-	}
-}
-
-func TestSecretsThatWaitDoNotPushOutTheMaskOfTheRunningInstance(t *testing.T) {
-	l := newLeak(t, 1)
-	l.deploy(1, "first secret", false)
-	l.host.Disk().SetFull(true)
-	for generation, secret := range []string{"second secret", "third secret", "fourth secret"} {
-		if l.deploy(uint64(2+generation), secret, false); slices.Contains(l.steps, "exit") || l.sent() != "it is ***" {
-			t.Fatalf("with the %s: steps %v, and the log is %q", secret, l.steps, l.sent())
-		}
-		l.events(Event{ID: l.agent.slot("web").instance.id, Healthy: true})
 	}
 }

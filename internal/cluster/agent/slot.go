@@ -275,7 +275,7 @@ func stop(timer *loop.Timer) {
 }
 
 // stepInstance moves the slot towards its version. The old instance stops only
-// once the new one's files are checked, and the mask of its secrets is durable.
+// once the new one's files are checked.
 func (s *slot) stepInstance() {
 	if s.Version == nil {
 		s.stopInstance()
@@ -289,9 +289,6 @@ func (s *slot) stepInstance() {
 	}
 	switch {
 	case !s.launch.files.ready:
-	case s.awaitsMask():
-		s.launch.early = true
-		s.request(s.launch)
 	case s.instance != nil:
 		s.stopInstance()
 	case s.mayStartAlone():
@@ -317,17 +314,13 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	}
 	v := s.launch.weigh(s.agent, controller, permit)
 	// A later order has overtaken it, or the data must go first.
-	if v == granted && (permit.Generation < s.Generation && (permit.Kept || s.displaced()) || !s.launch.early && s.purgesFirst(permit)) {
+	if v == granted && (permit.Generation < s.Generation && (permit.Kept || s.displaced()) || s.purgesFirst(permit)) {
 		v = expired
 	}
 	switch {
 	case v == granted && permit.Instead != nil:
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
-	case v == granted && s.launch.early:
-		s.launch.ask, s.launch.early, s.launch.told = 0, false, true
-		s.masksFirst(s.launch, s.Version, permit, false)
-	case v == granted && s.masksFirst(s.launch, s.Version, permit, false):
 	case v == granted:
 		s.granted, s.OrderedBy = permit.Env, max(permit.Generation, s.OrderedBy)
 		s.startInstance(max(permit.Generation, s.Generation))

@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"bytes"
 	"errors"
-	"maps"
 	"syscall"
 	"time"
 
@@ -22,8 +20,6 @@ const (
 	// savePatience is how long a start waits for the disk. A full one must not
 	// keep apps down.
 	savePatience = time.Second
-	// maskPatience is how long a start waits for its mask before it says so.
-	maskPatience = 10 * time.Second
 
 	firstRetry   = 500 * time.Millisecond
 	lastRetry    = time.Minute
@@ -132,10 +128,6 @@ type launch struct {
 	// since is when the lease began.
 	since   time.Duration
 	unasked *unasked
-	// masking is set while it waits for the mask of its secrets to be durable.
-	masking bool
-	// early is set while it asks only to be told its secrets, and told once it has been.
-	early, told bool
 }
 
 func (l *launch) cancel() {
@@ -161,40 +153,9 @@ func (l *launch) asking() uint64 {
 // request asks for a permit. The slot is saved first, so that a power cut just
 // after the start cannot make the machine forget its number.
 func (s *slot) request(l *launch) {
-	if l.files.ready && l.ask == 0 && !l.masking && !s.edited && s.saving == nil && !s.recheck(l) {
+	if l.files.ready && l.ask == 0 && !s.edited && s.saving == nil && !s.recheck(l) {
 		l.ask, l.since = s.agent.draw(), l.files.checked
 	}
-}
-
-// awaitsMask reports whether the old instance must go on, since the disk may not
-// take the mask of its successor's secrets. Only a permit brings those.
-func (s *slot) awaitsMask() bool {
-	old, sealed := s.instance, s.Version.Spec.Sealed
-	if old == nil || old.stopping || len(sealed) == 0 || maps.EqualFunc(sealed, old.version.Spec.Sealed, bytes.Equal) {
-		return false
-	}
-	return !s.launch.told || s.launch.masking
-}
-
-// masksFirst reports whether a permit has brought secrets whose mask must first reach the disk,
-// lest a log outlive it. The launch then asks again, since a permit cannot wait.
-func (s *slot) masksFirst(l *launch, version *order.Version, permit order.Permit, hook bool) bool {
-	a := s.agent
-	runtime, ok := a.runtime(version.Spec.Runtime).(*masked)
-	var slow loop.Timer
-	if !ok || runtime.covers(Instance{App: s.app, Spec: version.Spec, Env: permit.Env, Hook: hook}, func() {
-		stop(&slow)
-		l.masking, l.files.stuck = false, ""
-		s.changed()
-	}) {
-		return false
-	}
-	l.ask, l.masking = 0, true
-	slow = a.loop.After(a.wall(maskPatience), func() {
-		l.files.stuck = "cannot start with new secrets while its disk takes no writes"
-		s.changed()
-	})
-	return true
 }
 
 // recheck begins another check if the last is no longer fresh, and reports whether it

@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"lodestar/internal/platform/wait"
@@ -33,6 +34,10 @@ const (
 	markSuffix  = ".trimmed"
 )
 
+// maskedMode marks a file whose writers mask secrets. Release 7496711 masks none, and its logs
+// have 0o600. Unlike a mark beside it, a mode cannot be lost or outlive its file.
+const maskedMode = 0o640
+
 // Create returns a new, empty log. The newer part of the one before it is kept
 // with ".previous" added to its name.
 func Create(path string) (*os.File, error) {
@@ -47,7 +52,19 @@ func Create(path string) (*os.File, error) {
 }
 
 func open(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, maskedMode)
+	if err == nil {
+		_ = file.Chmod(maskedMode) // whatever the umask; without it, the log only stays on its machine
+	}
+	return file, err
+}
+
+// Unmasked reports whether a log has a part that was written with its secrets in it.
+func Unmasked(path string) bool {
+	return slices.ContainsFunc([]string{path, path + olderSuffix}, func(part string) bool {
+		info, err := os.Stat(part)
+		return err == nil && info.Size() > 0 && info.Mode()&maskedMode != maskedMode
+	})
 }
 
 func ignoreAbsent(err error) error {

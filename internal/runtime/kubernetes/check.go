@@ -132,7 +132,9 @@ func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines
 	in.initializing = slices.ContainsFunc(pods, kube.Initializing)
 	for _, pod := range pods {
 		if !kube.HoldsUp(unready, pod) {
-			lines = append(lines, kube.Troubles(pod)...)
+			if len(lines) < mostTroubles {
+				lines = append(lines, in.troubles(ctx, pod)...)
+			}
 		} else if err := in.client.Delete(ctx, pod); err != nil {
 			lines = append(lines, fmt.Sprintf("deleting %v: %v", pod.Ref(), err))
 		} else {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/runtime/kube"
 )
 
@@ -79,7 +78,7 @@ func (in *instance) runHooks(ctx context.Context, hooks []kube.Object, event str
 	return in.await(ctx, func() error {
 		err := in.record(ctx, func(v *inventory) {
 			if failure != nil && !optional {
-				v.Change.Failure = in.withoutSecrets(failure.Error())
+				v.Change.Failure = withoutSecrets(failure.Error(), in.Mask())
 			} else if !slices.Contains(v.Change.Done, event) {
 				v.Change.Done = append(v.Change.Done, event)
 			}
@@ -89,15 +88,6 @@ func (in *instance) runHooks(ctx context.Context, hooks []kube.Object, event str
 		}
 		return errors.New(in.change.Failure)
 	})
-}
-
-// withoutSecrets makes a container's last words fit for a ConfigMap.
-func (in *instance) withoutSecrets(text string) string {
-	var values []string
-	for name := range in.Spec.Sealed {
-		values = append(values, in.Env[name])
-	}
-	return strings.ToValidUTF8(string(mask.Of(values...).Apply([]byte(text), 0)), "?")
 }
 
 // clearHooks follows the delete policies of hooks that have run, of which the last may have failed.

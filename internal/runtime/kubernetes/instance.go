@@ -56,7 +56,7 @@ func newInstance(r *Runtime, started agent.Instance, log io.Writer) *instance {
 }
 
 func (in *instance) say(format string, args ...any) {
-	fmt.Fprintf(in.log, "%s %s\n", in.runtime.config.Loop.Now().UTC().Format(time.RFC3339), fmt.Sprintf(format, args...))
+	fmt.Fprintf(in.log, "%s %s\n", in.runtime.config.Loop.Now().UTC().Format(time.RFC3339), withoutSecrets(fmt.Sprintf(format, args...), in.Mask()))
 }
 
 // tell logs how things stand, and reports whether that is news.

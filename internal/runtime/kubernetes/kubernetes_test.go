@@ -35,9 +35,10 @@ type machine struct {
 	app string
 	// releases has a directory for each, so that the same manifests are the same release.
 	releases string
-	// kubeconfig reaches the cluster, and env is the next version's.
+	// kubeconfig reaches the cluster, and env and sealed are the next version's.
 	kubeconfig string
 	env        map[string]string
+	sealed     map[string][]byte
 }
 
 func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
@@ -57,7 +58,7 @@ func (m *machine) start(generation uint64, manifests ...string) string {
 	built := it.Image{Name: "web", Layers: [][]byte{it.Layer()}}
 	files := it.Files{"all.yaml": []byte(strings.Join(manifests, "\n---\n")), "web.tar": it.Layout(built).Tar()}
 	started := agent.Instance{App: m.app, Generation: generation, Env: m.env}
-	started.Spec.Env = m.env
+	started.Spec.Env, started.Spec.Sealed = m.env, m.sealed
 	return m.Rig.Start(started, files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String())))
 }
 

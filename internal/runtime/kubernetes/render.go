@@ -127,8 +127,10 @@ func (in *instance) environmentName() string {
 	if len(in.Spec.Env)+len(in.Spec.Sealed) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("lodestar.%s.%.12s", in.App, digest.Of(wire.Encode([]any{in.Spec.Env, in.Spec.Sealed})).String())
+	return fmt.Sprintf("%s%.12s", environmentPrefix(in.App), digest.Of(wire.Encode([]any{in.Spec.Env, in.Spec.Sealed})).String())
 }
+
+func environmentPrefix(app string) string { return "lodestar." + app + "." }
 
 // environments returns that Secret for each namespace in which placed objects have pods.
 func (in *instance) environments(objects []kube.Object) (secrets []kube.Object) {
@@ -144,9 +146,9 @@ func (in *instance) environments(objects []kube.Object) (secrets []kube.Object) 
 		}
 	}
 	for _, namespace := range slices.Sorted(maps.Keys(namespaces)) {
-		secrets = append(secrets, kube.Object{
-			"apiVersion": "v1", "kind": "Secret", "metadata": map[string]any{"name": name, "namespace": namespace}, "data": data,
-		})
+		secret := kube.Object{"apiVersion": "v1", "kind": "Secret", "metadata": map[string]any{"name": name, "namespace": namespace}, "data": data}
+		secret.Set(strings.Join(slices.Sorted(maps.Keys(in.Spec.Sealed)), " "), "metadata", "annotations", sealedAnnotation)
+		secrets = append(secrets, secret)
 	}
 	return secrets
 }

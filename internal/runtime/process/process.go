@@ -97,6 +97,7 @@ func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 	var survivors []agent.Instance
 	for _, survivor := range r.survivors {
 		survivors = append(survivors, survivor.Instance)
+		r.AdoptLog(survivor.Instance.App, survivor.Instance.Hook)
 		r.supervise(survivor)
 	}
 	r.survivors = nil

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/platform/footprint"
 	"lodestar/internal/runtime/applog"
 )
@@ -45,7 +46,7 @@ func serve() {
 }
 
 func run(request Request, stops <-chan os.Signal, started func(pid int)) *Outcome {
-	output, finish, err := openOutput(request.Log)
+	output, finish, err := openOutput(request.Log, request.Mask)
 	if err != nil {
 		return failure(err)
 	}
@@ -73,7 +74,7 @@ func failure(err error) *Outcome {
 }
 
 // openOutput returns what the command prints to. finish writes out the rest.
-func openOutput(log string) (output *os.File, finish func(), err error) {
+func openOutput(log string, secrets mask.Mask) (output *os.File, finish func(), err error) {
 	if log == "" {
 		output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0)
 		return output, func() {}, err
@@ -85,7 +86,9 @@ func openOutput(log string) (output *os.File, finish func(), err error) {
 	copied := make(chan struct{})
 	go func() {
 		defer close(copied)
-		_, _ = io.Copy(applog.NewWriter(log), struct{ io.Reader }{printed}) // a Writer never fails
+		masked := secrets.Writer(applog.NewWriter(log))
+		_, _ = io.Copy(masked, struct{ io.Reader }{printed}) // a log's Writer never fails
+		_ = masked.Flush()
 	}()
 	finish = func() {
 		output.Close()

@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/runtime/cgroup"
 	"lodestar/internal/runtime/landlock"
 )
@@ -64,7 +65,8 @@ type Request struct {
 	Landlock     *landlock.Rules
 
 	// Log is the file for its output. Without one, the output is dropped.
-	Log string
+	Log  string
+	Mask mask.Mask
 	// Outcome is a file for the Outcome, in case nobody hears it.
 	Outcome string
 

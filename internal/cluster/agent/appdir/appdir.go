@@ -34,6 +34,8 @@ import (
 
 const ballastSize = 1 << 20
 
+const withheld = "lodestar: this log stays on its machine, since an earlier version wrote it and did not mask secrets\n"
+
 // Install readies a release in dir, and checks it. It is called off the loop.
 type Install func(release digest.Sum, dir string) error
 
@@ -46,6 +48,8 @@ type Tree struct {
 	ballast  *ballast.File
 	// preparing holds those who wait for each install under way, by its directory.
 	preparing map[string][]func(error)
+	// adopted has the logs of the instances that outlived an earlier agent.
+	adopted map[string]bool
 }
 
 // Open makes the directories, and empties the trash. own is relative to dir.
@@ -59,7 +63,7 @@ func OpenPerApp(l loop.Loop, dir string, install func(app string, release digest
 }
 
 func open(s *Tree) (*Tree, error) {
-	s.preparing = map[string][]func(error){}
+	s.preparing, s.adopted = map[string][]func(error){}, map[string]bool{}
 	modes := map[string]os.FileMode{
 		s.Path(): 0o711, s.Path("data"): 0o711, s.Path("services"): 0o755, s.Path("logs"): 0o700, s.Path("tmp"): 0o711,
 		s.Own("releases"): 0o711, s.Own("instances"): 0o700, s.Own("run"): 0o711, s.Own("trash"): 0o700,
@@ -162,13 +166,22 @@ func (s *Tree) prepare(app string, id digest.Sum, dir string) {
 	})
 }
 
+// AdoptLog lets Tail read a survivor's log even if that is unmasked, since the agent has its secrets.
+func (s *Tree) AdoptLog(app string, hook bool) { s.adopted[s.LogPath(app, hook)] = true }
+
 // Tail implements agent.Runtime.
 func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dropped int64)) {
 	var tail []byte
 	var dropped int64
+	path := s.LogPath(app, hook)
+	adopted := s.adopted[path]
 	s.loop.Go(func() {
+		if !adopted && applog.Unmasked(path) {
+			tail = []byte(withheld[:min(limit, len(withheld))])
+			return
+		}
 		var err error
-		tail, dropped, err = applog.Tail(s.LogPath(app, hook), limit)
+		tail, dropped, err = applog.Tail(path, limit)
 		s.Warn("cannot read a log", err)
 	}, func() { done(tail, dropped) })
 }

@@ -1,11 +1,11 @@
-// Package mask hides the values of secrets in what an app has printed.
+// Package mask hides the values of secrets in what an app prints.
 package mask
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"io"
 	"net/url"
 	"slices"
 	"strings"
@@ -18,87 +18,137 @@ const Stars = "***"
 // masked wherever they occur.
 const shortestLine = 6
 
-// Mask finds some texts without holding them. So it can stay on disk for as long
-// as their log does, when the secrets themselves must be gone.
-type Mask []pattern
-
-type pattern struct {
-	_    struct{} `cbor:",toarray"`
-	Size int
-	// Sum is that of the bytes. It spares most places in a log their hash.
-	Sum  uint8
-	Hash [16]byte
-}
-
-func hash(text []byte) [16]byte {
-	sum := sha256.Sum256(text)
-	return [16]byte(sum[:16])
-}
+// Mask is the texts to hide. It is as secret as they are, so it is never stored.
+type Mask []string
 
 // Of masks some values, each of their lines, and the encodings in which programs
 // commonly print them.
 func Of(values ...string) (m Mask) {
+	add := func(text string, shortest int) {
+		if len(text) >= shortest {
+			m = append(m, text)
+		}
+	}
 	for _, value := range values {
 		quoted, _ := json.Marshal(value) // a string always encodes
-		m.add(value, 1)
-		m.add(strings.TrimSpace(value), 1)
+		add(value, 1)
+		add(strings.TrimSpace(value), 1)
 		for _, form := range []string{
 			string(quoted[1 : len(quoted)-1]), strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(value),
 			url.QueryEscape(value), url.PathEscape(value), url.User(value).String(), base64.RawStdEncoding.EncodeToString([]byte(value)),
 		} {
-			m.add(form, shortestLine)
+			add(form, shortestLine)
 		}
 		for line := range strings.Lines(value) {
-			m.add(strings.TrimSpace(line), shortestLine)
+			add(strings.TrimSpace(line), shortestLine)
 		}
 	}
-	return m
-}
-
-func (m *Mask) add(text string, shortest int) {
-	p := pattern{Size: len(text), Sum: sums([]byte(text))[len(text)], Hash: hash([]byte(text))}
-	if len(text) >= shortest && !slices.Contains(*m, p) {
-		*m = append(*m, p)
-	}
-}
-
-// sums has, at each offset, the sum of the bytes before it.
-func sums(text []byte) []uint8 {
-	before := make([]uint8, len(text)+1)
-	for i, b := range text {
-		before[i+1] = before[i] + b
-	}
-	return before
+	slices.Sort(m)
+	return slices.Compact(m)
 }
 
 // Longest is the size of the longest text that it finds.
 func (m Mask) Longest() (size int) {
-	for _, p := range m {
-		size = max(size, p.Size)
+	for _, secret := range m {
+		size = max(size, len(secret))
 	}
 	return size
+}
+
+// find marks the bytes of a text that belong to a secret.
+func (m Mask) find(text string) []bool {
+	hidden := make([]bool, len(text))
+	for _, secret := range m {
+		for start, marked := 0, 0; ; start++ {
+			skipped := strings.Index(text[start:], secret)
+			if skipped < 0 {
+				break
+			}
+			start += skipped
+			for marked = max(marked, start); marked < start+len(secret); marked++ {
+				hidden[marked] = true
+			}
+		}
+	}
+	return hidden
+}
+
+// unfinished is where the longest end of a text begins that may yet become a secret.
+func (m Mask) unfinished(text string) int {
+	first := len(text)
+	for _, secret := range m {
+		for start := max(0, len(text)-len(secret)+1); start < first; start++ {
+			if text[start] == secret[0] && strings.HasPrefix(secret, text[start:]) {
+				first = start
+			}
+		}
+	}
+	return first
+}
+
+// star replaces each run of hidden bytes. If one was begun before the text, it has its stars.
+func star(text string, hidden []bool, begun bool) []byte {
+	var out bytes.Buffer
+	for i := range len(text) {
+		if !hidden[i] {
+			out.WriteByte(text[i])
+		} else if !begun {
+			out.WriteString(Stars)
+		}
+		begun = hidden[i]
+	}
+	return out.Bytes()
 }
 
 // Apply returns text from an offset on, with its secrets masked. That includes
 // the rest of one that begins before the offset.
 func (m Mask) Apply(text []byte, from int) []byte {
-	before, hidden := sums(text), make([]bool, len(text))
-	for _, p := range m {
-		for start, marked := max(0, from-p.Size), 0; start+p.Size <= len(text); start++ {
-			if end := start + p.Size; before[end]-before[start] == p.Sum && hash(text[start:end]) == p.Hash {
-				for marked = max(marked, start); marked < end; marked++ {
-					hidden[marked] = true
-				}
-			}
-		}
+	whole := string(text)
+	return star(whole[from:], m.find(whole)[from:], false)
+}
+
+// Writer masks a stream, however its writes divide a secret. It holds back what
+// may be the start of one, until it can tell.
+type Writer struct {
+	mask Mask
+	to   io.Writer
+	held string
+	// hidden marks what of held is known to be secret, and begun whether the byte before it was.
+	hidden []bool
+	begun  bool
+}
+
+// Writer returns one that writes to another.
+func (m Mask) Writer(to io.Writer) *Writer { return &Writer{mask: m, to: to} }
+
+func (w *Writer) Write(data []byte) (int, error) {
+	if len(w.mask) == 0 {
+		return w.to.Write(data)
 	}
-	var out bytes.Buffer
-	for i := from; i < len(text); i++ {
-		if !hidden[i] {
-			out.WriteByte(text[i])
-		} else if i == from || !hidden[i-1] {
-			out.WriteString(Stars)
-		}
+	w.held += string(data)
+	found := w.mask.find(w.held)
+	for i, hidden := range w.hidden {
+		found[i] = found[i] || hidden
 	}
-	return out.Bytes()
+	w.hidden = found
+	return len(data), w.release(w.mask.unfinished(w.held))
+}
+
+// Flush ends the stream. Much of a secret is masked like the whole, since a
+// program can be killed as it prints one.
+func (w *Writer) Flush() error {
+	if len(w.held) >= shortestLine {
+		w.hidden = slices.Repeat([]bool{true}, len(w.held))
+	}
+	return w.release(len(w.held))
+}
+
+func (w *Writer) release(size int) error {
+	if size == 0 {
+		return nil
+	}
+	out := star(w.held[:size], w.hidden, w.begun)
+	w.held, w.hidden, w.begun = w.held[size:], w.hidden[size:], w.hidden[size-1]
+	_, err := w.to.Write(out)
+	return err
 }

@@ -2,18 +2,13 @@ package mask
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
-
-	"lodestar/internal/protocol/wire"
 )
 
 func TestASecretIsMaskedInTheFormsThatProgramsPrint(t *testing.T) {
 	const password, key = `p@ss "w/rd"`, "-----BEGIN KEY-----\nMIIEvQIBADAN\n}\nBgkqhkiG9w0B"
-	stored := wire.Encode(Of(password, key, "pin", ""))
-	m, err := wire.Decode[Mask](stored)
-	if err != nil || bytes.Contains(stored, []byte("MIIEvQ")) {
-		t.Fatalf("the stored mask holds its secret, or is unreadable: %v", err)
-	}
+	m := Of(password, key, "pin", "")
 	for text, want := range map[string]string{
 		"nothing {here}":                        "nothing {here}",
 		"login " + password + " refused":        "login *** refused",
@@ -31,5 +26,28 @@ func TestASecretIsMaskedInTheFormsThatProgramsPrint(t *testing.T) {
 	}
 	if got := string(m.Apply([]byte(password+" refused"), 4)); got != "*** refused" {
 		t.Errorf("cut within a secret: %q", got)
+	}
+}
+
+func TestAStreamIsMaskedAsItsWholeTextIsHoweverItIsDivided(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	draw := func(size int) []byte {
+		text := make([]byte, size)
+		for i := range text {
+			text[i] = "aab\n"[random.IntN(4)]
+		}
+		return text
+	}
+	for range 5000 {
+		m, text := Of(string(draw(1+random.IntN(8))), string(draw(3+random.IntN(6)))), append(draw(60), '.')
+		var out bytes.Buffer
+		w := m.Writer(&out)
+		for rest := text; len(rest) > 0; {
+			n, _ := w.Write(rest[:min(len(rest), random.IntN(7))])
+			rest = rest[n:]
+		}
+		if want := m.Apply(text, 0); !bytes.Equal(out.Bytes(), want) {
+			t.Fatalf("%q under %q gives %q before any flush, not %q", text, m, out.Bytes(), want)
+		}
 	}
 }
