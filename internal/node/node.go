@@ -17,6 +17,7 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/realloop"
 	"lodestar/internal/protocol/keys"
@@ -76,11 +77,20 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if _, err := p.CheckData(p.secrets.Owner); err != nil {
 		return err
 	}
-	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, p.Role == config.Relay); ctx.Err() != nil {
+	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, p.siteOfProgram()); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go func() {
+		if hang := p.upgrader.AwaitHang(watching, p.loop.Post, files.NewWatchdog(string(p.programs())).Probe); hang != nil {
+			p.log.Error("the program hangs; starting again", "error", hang)
+			queue.flush(flushPatience)
+			p.startAgain()
+		}
+	}()
 	switch err = p.run(ctx); {
 	case errors.Is(err, upgrade.ErrRestart):
 		p.upgrader.Steady()
@@ -145,10 +155,14 @@ func (p *process) close() (err error) {
 	return err
 }
 
-// restart runs this program again in the same process, so that it needs no
-// supervisor. The damaged state is set aside as it opens.
+// restart follows damage to the stored state, which is set aside as it opens.
 func (p *process) restart(damage error) {
 	p.log.Error("the stored state is damaged; starting again without it", "error", damage)
+	p.startAgain()
+}
+
+// startAgain runs this program again in the same process, so that it needs no supervisor.
+func (p *process) startAgain() {
 	p.log.Error("cannot start again", "error", p.upgrader.Restart())
 	os.Exit(1)
 }

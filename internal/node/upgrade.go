@@ -12,6 +12,15 @@ import (
 
 func (p *process) programs() upgrade.Dir { return upgrade.Dir(p.dataPath("program")) }
 
+// siteOfProgram has the first level on an agent, which any program can run.
+func (p *process) siteOfProgram() upgrade.Site {
+	site := upgrade.Site{Relay: p.Role == config.Relay}
+	if kept, err := config.ReadCharter(p.Dir); err == nil && p.Role != config.Agent {
+		site.Level = kept.Charter.Level(p.secrets.Site.Node)
+	}
+	return site
+}
+
 // allowUpgrades connects the upgrader to the running node.
 func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	p.upgrader.Node = upgrade.Node{

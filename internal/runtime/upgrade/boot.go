@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"lodestar/internal/protocol/level"
 )
 
 // One program tells the next these through the environment. They are an
@@ -22,13 +24,21 @@ const (
 	programEnv = "LODESTAR_PROGRAM"
 	// trialEnv is set for a candidate, which has its guard's pipe as file 3.
 	trialEnv = "LODESTAR_TRIAL"
-	// countedEnv is set once this start of the node has been counted.
-	countedEnv = "LODESTAR_COUNTED"
+	// countedEnv is set once this start of the node has been counted. It is
+	// countedLate if the installed program did not do that.
+	countedEnv, countedLate = "LODESTAR_COUNTED", "late"
 )
+
+// Site is what Boot must know of a node's site.
+type Site struct {
+	Relay bool
+	// Level is the newest that the node has kept.
+	Level level.Level
+}
 
 // Boot is a node's first step. It holds any trial that is due, and returns only
 // in the program that is to run the node. A candidate's output goes to logs.
-func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, relay bool) (*Upgrader, error) {
+func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site Site) (*Upgrader, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -47,14 +57,8 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, relay 
 		syscall.CloseOnExec(guardPipe)
 		return u, errors.Join(u.Stand(os.NewFile(guardPipe, "guard")), os.Unsetenv(trialEnv))
 	}
-	// An installed program that did not count could not hand back either, and
-	// only a relay's data is sure to be readable by one so old.
-	current, handedOver := u.mu.state.Current, os.Getenv(programEnv) != ""
-	if os.Getenv(countedEnv) == "" && (handedOver && relay || !handedOver && (current.Steadies || current.Release.IsZero())) {
-		u.countStart()
-		if err := os.Setenv(countedEnv, "1"); err != nil {
-			return nil, err
-		}
+	if err := u.countBoot(site); err != nil {
+		return nil, err
 	}
 	if err := u.become(dir); err != nil {
 		return nil, err
@@ -64,7 +68,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, relay 
 		return u, nil
 	}
 	output, verdict := guard(ctx, dir.program(judge.trial.Program), judge, logs)
-	if verdict == nil && relay {
+	if verdict == nil && site.Relay {
 		output, verdict = startAgain(ctx, dir.program(judge.trial.Program), *judge.trial, logs)
 	}
 	if ctx.Err() != nil { // a stop on purpose is not held against it
@@ -73,6 +77,21 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, relay 
 	}
 	u.EndTrial(output, verdict)
 	return u, u.become(dir)
+}
+
+// countBoot counts this start of the node, unless the program that handed over to this one has.
+func (u *Upgrader) countBoot(site Site) error {
+	current, handedOver, counted := u.mu.state.Current, os.Getenv(programEnv) != "", os.Getenv(countedEnv)
+	late := counted == countedLate || counted == "" && handedOver
+	// A relay's data is sure to be readable by any program.
+	u.origin = origin{oneWay: late && !site.Relay, level: site.Level}
+	if counted != "" || !handedOver && !current.Steadies && !current.Release.IsZero() {
+		return nil
+	}
+	if u.countStart(); late {
+		return os.Setenv(countedEnv, countedLate)
+	}
+	return os.Setenv(countedEnv, "1")
 }
 
 // startAgain sees that a candidate can start on what it has written. A relay has no

@@ -2,39 +2,86 @@ package upgrade
 
 import (
 	"context"
-	"errors"
-	"io"
-	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lodestar/internal/platform/knownbug"
 )
 
-func TestKnownBugAProgramThatHangsAfterItsTrialIsKept(t *testing.T) {
-	t.Setenv(installedEnv, "installed")
-	t.Setenv(programEnv, upgraded.name())
-	t.Setenv(countedEnv, "1")
-	dir := stored(t, state{Current: upgraded, Starts: 1})
+// runsAfter is a loop that takes a time over whatever it is posted.
+func runsAfter(d time.Duration) func(func()) { return func(f func()) { time.AfterFunc(d, f) } }
+
+func never(func()) {}
+
+// hangs reports whether a node is found to hang within a day.
+func hangs(t *testing.T, dir Dir, post func(func()), probe func()) (found bool) {
 	synctest.Test(t, func(t *testing.T) {
-		u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, false)
-		if err != nil {
-			t.Fatal(err)
-		}
-		running, stop := context.WithCancelCause(t.Context())
-		defer stop(nil)
-		u.Stop = stop
-		knownbug.Shows(t, func() error {
-			select { // its node never says that it has started
-			case <-running.Done():
-				return nil
-			case <-time.After(24 * time.Hour):
-			}
-			if reopen(t, dir).Running().Release != upgraded.Release {
-				return nil
-			}
-			return errors.New("after a day, the program is neither stopped nor given up")
-		})
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+		defer cancel()
+		found = reopen(t, dir).AwaitHang(ctx, post, probe) != nil
 	})
+	return found
+}
+
+func TestAProgramThatHangsAfterItsTrialIsGivenUp(t *testing.T) {
+	dir := stored(t, state{Current: upgraded, Generation: 3, Starts: 1})
+	for hang := range 3 {
+		if status := reopen(t, dir).Running(); status.Release != upgraded.Release {
+			t.Fatalf("it was given up after %d hangs", hang)
+		}
+		if !hangs(t, dir, never, func() {}) {
+			t.Fatal("after a day, the program is not stopped")
+		}
+	}
+	if status := reopen(t, dir).Running(); !status.Release.IsZero() || !status.Failure.bars(upgraded.Release, 3) {
+		t.Errorf("it was not given up: %+v", status)
+	}
+}
+
+func TestAProgramThatHangsInMidRunIsStopped(t *testing.T) {
+	posts := 0
+	lastsAnHour := func(f func()) {
+		if posts++; posts < int(time.Hour/hangPoll) {
+			f()
+		}
+	}
+	if !hangs(t, stored(t, state{Current: upgraded}), lastsAnHour, func() {}) {
+		t.Error("it was not")
+	}
+}
+
+func TestAProgramThatOnlyTakesLongRunsInTheEnd(t *testing.T) {
+	dir, slow := stored(t, state{Current: upgraded}), runsAfter(3*time.Hour)
+	for starts := 0; ; starts++ {
+		if starts > 5*mostStarts {
+			t.Fatal("it is stopped at every start")
+		}
+		if reopen(t, dir).Running().Release.IsZero() {
+			start(t, dir, 1) // the installed program cannot read the data
+		} else if !hangs(t, dir, slow, func() {}) {
+			return
+		}
+	}
+}
+
+func TestNoProgramIsBlamedForADiskThatStalls(t *testing.T) {
+	var stalled func()
+	post := func(f func()) {
+		if stalled != nil {
+			f()
+		}
+		stalled = f
+	}
+	probe := func() {
+		time.Sleep(5 * time.Hour)
+		stalled()
+	}
+	if hangs(t, stored(t, state{Current: upgraded}), post, probe) {
+		t.Error("it was stopped")
+	}
+}
+
+func TestAProgramThatWasNeverUpgradedIsNotWatched(t *testing.T) {
+	if hangs(t, stored(t, state{}), never, func() {}) {
+		t.Error("it was stopped")
+	}
 }

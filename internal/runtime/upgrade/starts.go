@@ -2,9 +2,11 @@ package upgrade
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
 )
 
 // A program can pass its trial and later fail at every start. One that fails its trial can
@@ -15,24 +17,62 @@ const (
 	mostStarts = 10
 	// lasting is how long, in wall time, a node must run for its start to have lasted.
 	lasting = time.Minute
+	// rescueWithin lets a program wait for the rest of its group, which may hang for hours.
+	rescueWithin = 6 * time.Hour
 )
+
+// origin is what decides how a node can leave a program that keeps failing.
+type origin struct {
+	// oneWay is set if the installed program, as release 7496711, counts no starts and would
+	// never hand back. Another program then takes over only by a trial, which shows that it can.
+	oneWay bool
+	level  level.Level
+}
 
 // countStart holds a start against the current program, until Steady or Excuse is called.
 // After too many, it makes the spare program the current one.
 func (u *Upgrader) countStart() {
 	s := &u.mu.state
-	if s.Current == s.Spare { // both are the installed one
+	if s.Current == s.Spare || u.origin.oneWay && s.Current.Release.IsZero() { // there is only the installed one
 		return
 	}
 	if s.Starts++; s.Starts > mostStarts {
 		problem := fmt.Sprintf("the program passed its trial, and then failed at %d starts in a row", mostStarts)
-		u.log.Error("the program keeps failing, so the other one runs", "release", s.Current.Release.Short(), "other", s.Spare.Release.Short())
+		if s.Hangs > 0 {
+			problem = "the program passed its trial, and then kept hanging"
+		}
 		if !s.Current.Release.IsZero() {
 			s.fail(Failure{Release: s.Current.Release, Generation: s.Generation, Problem: problem})
 		}
-		s.Current, s.Spare, s.Starts = s.Spare, s.Current, 1
+		if s.Starts = 1; u.origin.oneWay {
+			u.beginRescue()
+		} else {
+			u.log.Error("the program keeps failing, so the other one runs", "release", s.Current.Release.Short(), "other", s.Spare.Release.Short())
+			s.Current, s.Spare = s.Spare, s.Current
+		}
 	}
 	u.noteStartsLocked()
+}
+
+// beginRescue calls for a trial of a candidate that may have changed the data, or else of
+// the program before, or the installed one. It passes over those below the site's level.
+func (u *Upgrader) beginRescue() {
+	s := &u.mu.state
+	if s.Trial != nil {
+		return
+	}
+	others := slices.DeleteFunc([]program{s.Spare, s.Previous}, func(p program) bool { return !p.Steadies })
+	if u.origin.level == level.First {
+		others = append(others, program{})
+	}
+	others = slices.DeleteFunc(others, func(p program) bool { return p.Release == s.Current.Release || u.verify(p) != nil })
+	if len(others) == 0 {
+		u.log.Error("the program keeps failing, and no other here can run the node")
+		return
+	}
+	other := others[s.Failure.Repeats%len(others)]
+	u.log.Error("the program keeps failing, so another is tried", "release", s.Current.Release.Short(), "other", other.Release.Short())
+	s.Trial = &trial{Program: other, Generation: s.Generation, Deadline: rescueWithin, Level: u.origin.level, Rescue: true}
 }
 
 // Started tells that the node runs. If it lasts, its program is steady.
@@ -45,7 +85,7 @@ func (u *Upgrader) Steady() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	steady := u.mu.state
-	steady.Starts, steady.Spare, steady.Current.Steadies = 0, program{}, !steady.Current.Release.IsZero()
+	steady.Starts, steady.Hangs, steady.Spare, steady.Current.Steadies = 0, 0, program{}, !steady.Current.Release.IsZero()
 	if u.judge == nil && steady != u.mu.state {
 		u.mu.state = steady
 		u.noteStartsLocked()

@@ -49,6 +49,8 @@ type trial struct {
 	Attempts int `cbor:"5,keyasint,omitempty"`
 	// Level is the site's. A program below it could not read its next intent.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
+	// Rescue is set where the current program keeps failing. The other need only become ready.
+	Rescue bool `cbor:"22,keyasint,omitempty"`
 }
 
 // Failure is why a release did not work here. It is tried again under a
@@ -78,6 +80,8 @@ type state struct {
 	// Starts counts those of Current since one lasted. Spare runs after too many.
 	Starts int     `cbor:"6,keyasint,omitempty"`
 	Spare  program `cbor:"7,keyasint,omitzero"`
+	// Hangs counts those of either program since a start lasted.
+	Hangs int `cbor:"8,keyasint,omitempty"`
 }
 
 func (s *state) fail(failure Failure) {

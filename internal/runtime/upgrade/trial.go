@@ -42,11 +42,14 @@ type Judge struct {
 	has     level.Level
 	limit   time.Duration
 	awaited string
-	// again is set for a candidate that has proved itself, and need only start once more.
+	// again is set for a candidate that need only start: it has proved itself, now or before.
 	again bool
 }
 
 func newJudge(t trial) *Judge {
+	if t.Rescue {
+		return &Judge{trial: &t, limit: t.Deadline, awaited: "ready", again: true}
+	}
 	return &Judge{trial: &t, limit: min(readyWithin, t.Deadline), awaited: "ready"}
 }
 
@@ -117,6 +120,11 @@ func (u *Upgrader) EndTrial(output []byte, verdict error) {
 	s := &u.mu.state
 	t := s.Trial
 	switch s.Trial = nil; {
+	case t.Rescue && (verdict == nil || errors.Is(verdict, errWithdrawn)): // it has heard of something newer, so it works
+		u.log.Info("the other program runs the node", "release", t.Program.Release.Short())
+		s.Current, s.Previous, s.Spare, s.Starts = t.Program, s.Current, program{}, 0
+	case t.Rescue:
+		u.log.Error("the other program does no better", "problem", verdict)
 	case errors.Is(verdict, errWithdrawn):
 		u.log.Info("the trial is withdrawn", "release", t.Program.Release.Short())
 	case verdict != nil:

@@ -29,8 +29,9 @@ type Upgrader struct {
 	disk Disk
 	log  *slog.Logger
 	// judge is set in a candidate.
-	judge io.Writer
-	mu    struct {
+	judge  io.Writer
+	origin origin
+	mu     struct {
 		sync.Mutex
 		state state
 		// failedAt is zero for a failure from before this start.
@@ -250,7 +251,11 @@ func (u *Upgrader) sweep(keep ...digest.Sum) {
 	if u.mu.state.Trial != nil {
 		return
 	}
-	if err := u.disk.Sweep(append(slices.Clip(keep), u.mu.state.Current.Release, u.mu.state.Spare.Release)); err != nil {
+	keep = append(slices.Clip(keep), u.mu.state.Current.Release, u.mu.state.Spare.Release)
+	if u.origin.oneWay {
+		keep = append(keep, u.mu.state.Previous.Release)
+	}
+	if err := u.disk.Sweep(keep); err != nil {
 		u.log.Warn("cannot delete an old program", "error", err)
 	}
 }

@@ -1,0 +1,59 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lodestar/internal/platform/wait"
+)
+
+const (
+	// firstPatience is how long, in wall time, a node may stand still. Each hang in a row
+	// doubles it, so that a start which only takes long gets through in the end.
+	firstPatience, mostPatienceDoublings = 10 * time.Minute, 8
+	hangPoll                             = 10 * time.Second
+	// startsPerHang gives a program up at its third hang.
+	startsPerHang = mostStarts/3 + 1
+)
+
+// AwaitHang returns an error once the node's loop has long run nothing that it was posted, as
+// it starts, runs or stops. The hang is then counted, and the caller must Restart. It is nil
+// when ctx ends, and at once where there is no other program to change to.
+//
+// probe returns when the disk has answered. Time in which that hangs, or the
+// computer is frozen, is not held against the program.
+func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func()) error {
+	u.mu.Lock()
+	s := u.mu.state
+	u.mu.Unlock()
+	if s.Current == s.Spare && u.judge == nil {
+		return nil
+	}
+	patience := firstPatience << min(s.Hangs, mostPatienceDoublings)
+	ran := make(chan struct{}, 1)
+	for still := time.Duration(0); still < patience; {
+		if still == 0 {
+			post(func() { ran <- struct{}{} })
+		} else {
+			probe()
+		}
+		if !wait.For(ctx, hangPoll) {
+			return nil
+		}
+		select {
+		case <-ran:
+			still = 0
+		default:
+			still += hangPoll
+		}
+	}
+	// What hangs may hold the lock, so the state is read afresh.
+	if now, err := Open(u.disk, u.log); err == nil && u.judge == nil {
+		now.mu.state.Hangs++
+		now.mu.state.Starts += startsPerHang - 1
+		now.origin = u.origin
+		now.countStart()
+	}
+	return fmt.Errorf("the node has stood still for %v", patience)
+}
