@@ -87,7 +87,11 @@ func (t *tree) nextLook() time.Duration {
 func (t *tree) reap() (left bool) {
 	for {
 		var status unix.WaitStatus
-		pid, err := unix.Wait4(-1, &status, unix.WNOHANG|unix.WALL, nil)
+		whom := -1
+		if t.launching { // a container can end first, and is not yet known for a main process
+			whom = t.mains[0]
+		}
+		pid, err := unix.Wait4(whom, &status, unix.WNOHANG|unix.WALL, nil)
 		if pid <= 0 {
 			return !errors.Is(err, unix.ECHILD)
 		}
