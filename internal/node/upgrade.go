@@ -12,7 +12,8 @@ import (
 
 func (p *process) programs() upgrade.Dir { return upgrade.Dir(p.dataPath("program")) }
 
-// siteOfProgram has the first level on an agent, which any program can run.
+// siteOfProgram has the first level on an agent, which any program can run. The ground keeps
+// no newer charter than it was installed with, but no program starts on a ledger above its level.
 func (p *process) siteOfProgram() upgrade.Site {
 	site := upgrade.Site{Relay: p.Role == config.Relay}
 	if kept, err := config.ReadCharter(p.Dir); err == nil && p.Role != config.Agent {

@@ -11,8 +11,10 @@
 
 **Cost.** A relay restarts three times for an upgrade, and a site may wait for one more contact. Each start of an upgraded node syncs a small file twice. Trying a program on a copy of the data was not built: it would need the room twice, and would lose the custody taken meanwhile.
 
-**Left.** Where the installed program is 7496711, only a relay counts its starts. That program would never hand back, and may be unable to read another node's data.
+**A program that hung** after its trial was kept, since only a new start was counted. This was found by reading, and kept as a known bug. Now a goroutine posts to the node's loop every 10 s, from before the node starts until it has closed. After 10 minutes with no answer the hang is counted as four starts, and the process runs itself again. Time in which the disk does not answer, or the computer is frozen, is not counted. The patience doubles with each hang in a row, so a start that only takes long gets through in the end. A node that was never upgraded is not watched. It costs an upgraded node one wake-up every 10 s.
 
-A program that hangs after its trial is not given up, since only a new start is counted. A timer that ends a start was weighed and not built: it cannot tell a hang from a long migration or a disk that stalls, so it could end a sound program at every start and hand its data to one that cannot read it. `TestKnownBugAProgramThatHangsAfterItsTrialIsKept` shows it.
+**Under an installed 7496711** only a relay counted its starts, since that program would never hand back and may be unable to read another node's data. Now every node counts its own. After ten it holds a trial of the spare program, the one before, or the installed one, and changes only to one that becomes ready. A controller passes over 7496711 once its charter is raised. A ground replica keeps no charter, and there 7496711 refuses a raised ledger, which fails the trial. It costs the disk for one more program. The `state` file has two more fields.
 
-**Tests.** `internal/runtime/upgrade/starts_test.go`, `TestNoSiteKeepsAProgramThatCannotSend`, `TestAPeerThatIsOnlyHeardHasNotAnswered`.
+**Left.** Under an installed 7496711, a program that dies before it has read its configuration is counted by nobody: none of this code runs, and the released program cannot be changed. A program whose loop answers is not taken to hang, whatever else has stopped. One that lasts a minute between hangs is restarted each time, and not given up.
+
+**Tests.** `starts_test.go` and `hang_test.go` in `internal/runtime/upgrade`, `TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp`, `TestNoSiteKeepsAProgramThatCannotSend`, `TestAPeerThatIsOnlyHeardHasNotAnswered`.

@@ -6,8 +6,8 @@
 // of the program before it, so going back depends on no new code.
 //
 // It decides when a node changes its program, and never which generation a site
-// runs: that follows any app's rules. Only boot.go, guard.go, dir.go and serve.go
-// touch the computer, so the simulator runs all the rest.
+// runs: that follows any app's rules. Only boot.go, guard.go, hang.go, dir.go and
+// serve.go touch the computer, so the simulator runs all the rest.
 package upgrade
 
 import (

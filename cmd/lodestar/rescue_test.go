@@ -1,0 +1,55 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lodestar/internal/lab/family"
+	"lodestar/internal/lab/stage"
+)
+
+// failUntilGivenUp kills a node at each start, until it says that it tries another program.
+func (in *installation) failUntilGivenUp(target string) {
+	in.t.Helper()
+	gaveUp := func() bool { return strings.Contains(in.running[target].printed(), "keeps failing") }
+	for starts := 0; !gaveUp(); starts++ {
+		if starts > 11 {
+			in.t.Fatalf("%s keeps a program that has failed at %d starts", target, starts)
+		}
+		family.Signal(syscall.SIGKILL, in.running[target].PID)
+		<-in.running[target].Done
+		in.start(target)
+		eventually(in.t, target+" to start", func() bool { return strings.Contains(in.running[target].printed(), "msg=started") || gaveUp() })
+	}
+}
+
+func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	runs := func(target, mark string) {
+		t.Helper()
+		eventually(t, target+" to be ready with the program "+mark, func() bool {
+			return markOf(in.running[target].PID) == mark && stage.Health(in.node(target)).Ready
+		})
+	}
+	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,mars")
+	in.operate("wait", "lodestar")
+	for _, target := range []string{"cluster/mars/machine/0", "cluster/mars/controller/1"} {
+		in.failUntilGivenUp(target)
+		runs(target, "")
+	}
+	in.deploy(1, "mars", 1)
+
+	t.Log("The released program cannot read a raised ledger, so it is not left one.")
+	released := in.program
+	in.program = must(os.Executable())
+	in.raise("ground")
+	in.program = released
+	in.failUntilGivenUp("ground/1")
+	eventually(t, "the verdict", func() bool { return strings.Contains(in.running["ground/1"].printed(), "does no better") })
+	runs("ground/1", "new")
+}
