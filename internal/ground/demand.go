@@ -49,11 +49,11 @@ func (d *demands) review() {
 	}
 }
 
-// replan weighs the links against carried media again. The node takes up a contact
+// replan makes again each demand that rests on when things arrive. The node takes up a contact
 // plan after the ledger does, so the ledger's change was judged by the old one.
 func (d *demands) replan() {
 	for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
-		if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil && pair.CarriedUntil != 0 {
+		if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil && (pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred) {
 			d.tell(key)
 		}
 	}

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,7 +15,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
-	"lodestar/internal/lab/world"
 	"lodestar/internal/protocol/message"
 )
 
@@ -56,10 +54,7 @@ func TestAContactThatIsAddedDuringAJourneyBringsAnUrgentRelease(t *testing.T) {
 	if r.export(72 * time.Hour); r.sendsRelease() {
 		t.Fatal("it is booked on a contact that comes after the file")
 	}
-	plan := fmt.Appendf(nil, "a contact +7200 +14400 1 %[1]d 100000\na range +7200 +14400 1 %[1]d 1\n", moon.Node)
-	await(r, func(done func(api.Amendment, error)) {
-		r.ground.ApplyPlan(admin, api.NewPlan{Name: "plan.ionrc", File: plan, Epoch: world.Epoch, RequestID: "plan"}, done)
-	})
+	r.planContact(2 * time.Hour)
 	if !r.sendsRelease() {
 		t.Error("it is still left to the file")
 	}
