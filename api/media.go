@@ -9,19 +9,19 @@ import (
 	"time"
 )
 
-// Export opens a media file with what a cluster lacks. The links leave that
-// out until a report made after the journey says that it has not arrived.
-func (c *Client) Export(ctx context.Context, cluster string, journey time.Duration) (file io.ReadCloser, err error) {
+// Export gives take a media file with what a cluster lacks, and another replica's if take finds
+// it Unavailable. The links leave that out until a report made after the journey says that it has not arrived.
+func (c *Client) Export(ctx context.Context, cluster string, journey time.Duration, take func(file io.Reader) error) error {
 	query := url.Values{"cluster": {cluster}, "journeySeconds": {strconv.FormatInt(int64(journey.Seconds()), 10)}}
 	// A download cannot be hedged, so the replicas are asked in turn.
-	err = c.steadily(ctx, int(c.preferred.Load()), func(l line) error {
-		response, err := c.open(ctx, l.route, http.MethodPost, "/v1/exports?"+query.Encode(), nil) //nolint:bodyclose // The caller closes it.
-		if err == nil {
-			file = response.Body
+	return c.steadily(ctx, int(c.preferred.Load()), func(l line) error {
+		response, err := c.open(ctx, l.route, http.MethodPost, "/v1/exports?"+query.Encode(), nil)
+		if err != nil {
+			return err
 		}
-		return err
+		defer response.Body.Close()
+		return take(response.Body)
 	})
-	return file, err
 }
 
 // Import gives the ground the sealed notices that were carried from a cluster.

@@ -19,12 +19,12 @@ func TestAnExportPassesOverAReplicaThatFailsAfterItsProbe(t *testing.T) {
 	}
 	sound := func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "media") }
 	client := dial(t, time.Minute, replica(refusing(api.Unavailable)), replica(sound))
-	file, err := client.Export(t.Context(), "mars", time.Hour)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer file.Close()
-	if content, err := io.ReadAll(file); err != nil || string(content) != "media" {
+	var content []byte
+	err := client.Export(t.Context(), "mars", time.Hour, func(file io.Reader) (err error) {
+		content, err = io.ReadAll(file)
+		return err
+	})
+	if err != nil || string(content) != "media" {
 		t.Errorf("got %q, %v", content, err)
 	}
 }

@@ -78,7 +78,7 @@ type timedCall struct {
 // calls are in an order in which each can succeed, round after round.
 func (g *grown) calls(ctx context.Context) []timedCall {
 	c, app, on := g.client, api.Query{App: "app-0"}, api.Targets{Clusters: []string{g.cluster}}
-	drain := func(file io.ReadCloser) { must(io.Copy(io.Discard, file)); must(0, file.Close()) }
+	drain := func(file io.Reader) error { must(io.Copy(io.Discard, file)); return nil }
 	var webhook api.Webhook
 	calls := []timedCall{
 		{"Submit", func() { must(c.Submit(ctx, g.deploy)) }},
@@ -124,11 +124,10 @@ func (g *grown) calls(ctx context.Context) []timedCall {
 		}},
 		{"Webhooks", func() { must(c.Webhooks(ctx)) }},
 		{"RemoveWebhook", func() { must(0, c.RemoveWebhook(ctx, webhook.ID)) }},
-		{"Export", func() { drain(must(c.Export(ctx, g.scenario.Fleet.Clusters[9].Name, time.Hour))) }},
+		{"Export", func() { must(0, c.Export(ctx, g.scenario.Fleet.Clusters[9].Name, time.Hour, drain)) }},
 		{"Backup", func() {
 			must(0, c.Backup(ctx, func(file io.Reader, _ api.Replica) error {
-				drain(io.NopCloser(file))
-				return nil
+				return drain(file)
 			}))
 		}},
 	}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,13 +64,21 @@ func (o exportOptions) export(cmd *cobra.Command, site, path string) (media.Cont
 		return media.Contents{}, err
 	}
 	defer client.Close()
-	download, err := client.Export(ctx, site, o.journey)
-	if err != nil {
-		return media.Contents{}, err
-	}
-	defer download.Close()
-	contents, err := media.Copy(ctx, path, download, media.Any)
-	if err != nil && o.journey > 0 && abandonExport(ctx, client, site) != nil {
+	return saveExport(ctx, client, site, path, o.journey)
+}
+
+func saveExport(ctx context.Context, client *api.Client, site, path string, journey time.Duration) (contents media.Contents, _ error) {
+	begun := false
+	err := client.Export(ctx, site, journey, func(file io.Reader) (err error) {
+		begun = true
+		contents, err = media.Copy(ctx, path, file, media.Any)
+		_, local := errors.AsType[*fs.PathError](err)
+		if _, renaming := errors.AsType[*os.LinkError](err); err != nil && !local && !renaming && ctx.Err() == nil {
+			return api.Errorf(api.Unavailable, "the download failed: %v", err)
+		}
+		return err
+	})
+	if err != nil && begun && journey > 0 && abandonExport(ctx, client, site) != nil {
 		return contents, fmt.Errorf("%w; export again, since the links now leave these releases out", err)
 	}
 	return contents, err
@@ -78,11 +88,7 @@ func (o exportOptions) export(cmd *cobra.Command, site, path string) (media.Cont
 func abandonExport(ctx context.Context, client *api.Client, site string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
-	download, err := client.Export(ctx, site, 0)
-	if err != nil {
-		return err
-	}
-	return download.Close()
+	return client.Export(ctx, site, 0, func(io.Reader) error { return nil })
 }
 
 func exportReports(ctx context.Context, nodePath, site, path string) (media.Contents, error) {
