@@ -21,8 +21,7 @@ func sealedApp(t *testing.T, size int) string {
 func TestDeployAndExplainNameTheDearestFiles(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
-	// The guess is not in the log, so another replica that was asked after the save would answer without it.
-	s.run("deploy --addr "+s.url(0)+" --cluster moon -f "+sealedApp(t, 100_000), 0, "cost the most", `"model.enc"`, "plain bytes")
+	s.run("deploy --cluster moon -f "+sealedApp(t, 100_000), 0, "cost the most", `"model.enc"`, "plain bytes")
 	eventually(t, "the patch's own account", func() bool { return strings.Contains(s.run("explain sealed", 0), "it went as plain bytes") })
 }
 

@@ -46,7 +46,7 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 				done(api.Saved{}, err)
 				return
 			}
-			now, answer := g.config.Node.Now().Unix(), g.saved(caller, submission.App, withDearest(submit, done))
+			now, answer := g.config.Node.Now().Unix(), g.saved(caller, submission.App, done)
 			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, now))
 			g.proposeAfter(g.ledger.Precautions(caller, submit, now), ledger.Command{Caller: &caller, Request: request, Submit: &submit}, answer)
 		}
@@ -74,15 +74,13 @@ func errForeign(caller api.Caller, id digest.Sum) error {
 }
 
 // withDearest adds the files that were guessed to cost the most, for targets whose patches are not made yet.
-func withDearest(submit ledger.Submit, done func(api.Saved, error)) func(api.Saved, error) {
-	return func(saved api.Saved, err error) {
-		for i := range saved.Clusters {
-			if forecast := &saved.Clusters[i].Forecast; forecast.Estimated {
-				forecast.Dearest = status.Costs(submit.Dearest)
-			}
+func withDearest(saved api.Saved, dearest []depot.Cost) api.Saved {
+	for i := range saved.Clusters {
+		if forecast := &saved.Clusters[i].Forecast; forecast.Estimated && len(dearest) > 0 {
+			forecast.Dearest = status.Costs(dearest)
 		}
-		done(saved, err)
 	}
+	return saved
 }
 
 // Try answers as Submit would, and saves nothing. The release need not be here.
@@ -108,7 +106,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 			case refusal == nil:
 				quoted := g.view.For(caller).Quote(submission.App, draft)
 				quoted.Bases = guessed
-				withDearest(submit, done)(quoted, nil)
+				done(withDearest(quoted, submit.Dearest), nil)
 			case trial.Earnest:
 				submit.Refused = refusal
 				g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
@@ -268,7 +266,7 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 			done(api.Saved{}, err)
 			return
 		}
-		done(g.view.For(caller).Saved(app, generation), nil)
+		done(withDearest(g.view.For(caller).Saved(app, generation), g.ledger.Dearest(app, generation)), nil)
 	}
 }
 

@@ -67,7 +67,8 @@ func (*member) Estimate(depot.Order, depot.Work) depot.Estimate { return depot.E
 func (m *member) Secure(id digest.Sum, done func(error))        { m.secure(id, done) }
 
 func (m *member) Measure(_ digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
-	m.ground.loop.Post(func() { done(depot.Measured{Size: lt.Size, Added: make([]int64, len(bases))}, nil) })
+	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Dearest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}
+	m.ground.loop.Post(func() { done(measured, nil) })
 }
 
 func (m *member) Build(_ depot.Order, done func(depot.Built, error)) {

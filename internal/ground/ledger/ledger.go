@@ -77,6 +77,7 @@ type Ledger struct {
 	signOn   api.SignOn
 	sessions map[digest.Sum]*Session
 	digest   stateDigest
+	guesses  []dearestGuess
 }
 
 // New returns an empty ledger. changed is called from inside commands, so it

@@ -21,8 +21,8 @@ type Submit struct {
 	Bare bool `cbor:"10,keyasint,omitempty"`
 	// Away are the targets that the plan does not reach within LongAbsence.
 	Away []string `cbor:"85,keyasint,omitempty"`
-	// Dearest is for the proposer's answer, and stays out of the log.
-	Dearest []depot.Cost `cbor:"-"`
+	// Dearest is for the answer, which any replica may give. It stays out of the state.
+	Dearest []depot.Cost `cbor:"88,keyasint,omitempty"`
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
@@ -274,5 +274,6 @@ func (u *update) submit() Result {
 	if u.Raised() {
 		u.withdraw(app, draft.Generation)
 	}
+	u.noteDearest(app.Name, app.Newest, u.Submit.Dearest)
 	return Result{Number: app.Newest}
 }
