@@ -35,7 +35,8 @@ type Difference struct {
 	Refusal *Error `json:"refusal,omitempty"`
 }
 
-// Claim records that an app comes from a file that apply read.
+// Claim records that an app comes from a file that apply read. An app has one for each
+// set that has it, and a cluster belongs to the set that targeted it last.
 type Claim struct {
 	App string `json:"app" cbor:"1,keyasint"`
 	// Set names the apps that are applied together, and File is the app's path in their directory.
@@ -50,7 +51,7 @@ type Claim struct {
 	Archives map[string]digest.Sum `json:"archives,omitempty" cbor:"6,keyasint,omitempty"`
 }
 
-// Claims replaces the claims of some apps.
+// Claims replaces the claims that their sets have to some apps.
 type Claims struct {
 	Claims    []Claim `json:"claims" cbor:"1,keyasint"`
 	RequestID string  `json:"requestId,omitempty" cbor:"2,keyasint,omitempty"`
@@ -91,7 +92,7 @@ func (c *Client) Claims(ctx context.Context) ([]Claim, error) {
 	return get[[]Claim](ctx, c, "/v1/claims", nil)
 }
 
-// Claim replaces the claims of some apps.
+// Claim replaces the claims that their sets have to some apps.
 func (c *Client) Claim(ctx context.Context, claims []Claim) error {
 	for _, batch := range batches(claims) {
 		if _, err := call[struct{}](ctx, c, http.MethodPost, "/v1/claims", Claims{Claims: batch, RequestID: rand.Text()}); err != nil {

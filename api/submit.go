@@ -32,6 +32,11 @@ type Targets struct {
 // IsZero reports whether no target is given.
 func (t Targets) IsZero() bool { return len(t.Clusters) == 0 && len(t.Labels) == 0 }
 
+// Picks reports whether a cluster is among the targets.
+func (t Targets) Picks(cluster string, labels map[string]string) bool {
+	return (len(t.Clusters) == 0 || slices.Contains(t.Clusters, cluster)) && spec.Selects(t.Labels, labels)
+}
+
 // Submission asks for a new generation of an app, on all its targets or none.
 type Submission struct {
 	Action  Action  `json:"action" enum:"deploy,rollback,remove,cancel" cbor:"1,keyasint"`

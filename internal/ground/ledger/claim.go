@@ -15,19 +15,18 @@ const claimPrefix = "claim/" // APP
 // Claims yields what apply has made, in order of app. Their Clusters are as stored.
 func (l *Ledger) Claims() iter.Seq[api.Claim] {
 	return func(yield func(api.Claim) bool) {
-		for _, claim := range sorted.Values(l.claims) {
-			if !yield(claim) {
-				return
+		for _, claims := range sorted.Values(l.claims) {
+			for _, claim := range claims {
+				if !yield(claim) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// Claim is an app's, if apply made it.
-func (l *Ledger) Claim(app string) (claim api.Claim, ok bool) {
-	claim, ok = l.claims[app]
-	return claim, ok
-}
+// ClaimsTo are an app's, one for each set that has it.
+func (l *Ledger) ClaimsTo(app string) []api.Claim { return l.claims[app] }
 
 // WantedOn picks the clusters where the app's newest generation is no removal.
 func (l *Ledger) WantedOn(app string, clusters []string) []string {
@@ -56,21 +55,41 @@ func (u *update) claim() (Result, api.AuditEntry) {
 				return Result{Refusal: refusal}, entry
 			}
 		}
-		clusters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(targeted, u.claims[claim.App].Clusters))))
-		claim.Clusters = u.WantedOn(claim.App, clusters)
+		clusters := targeted
+		for _, old := range u.claims[claim.App] {
+			if old.Set == claim.Set {
+				clusters = slices.Concat(targeted, old.Clusters)
+			}
+		}
+		claim.Clusters = u.WantedOn(claim.App, slices.Compact(slices.Sorted(slices.Values(clusters))))
 		// The empty name refuses one who may deploy the app nowhere.
 		if refusal := u.Caller.Check(api.Deployer, claim.App, slices.Concat(targeted, claim.Clusters, []string{""})); refusal != nil {
 			return Result{Refusal: refusal}, entry
 		}
 	}
 	for _, claim := range claims {
-		if claim.Targets.IsZero() && len(claim.Clusters) == 0 {
-			delete(u.claims, claim.App)
-			u.tx.Delete(claimPrefix + claim.App)
-			continue
-		}
-		u.claims[claim.App] = claim
-		u.put(claimPrefix+claim.App, claim)
+		u.putClaim(claim)
 	}
 	return Result{}, entry
+}
+
+// putClaim takes a claim's clusters from the other sets, whose claims end if that leaves them none.
+func (u *update) putClaim(claim api.Claim) {
+	var claims []api.Claim
+	for _, other := range u.claims[claim.App] {
+		other.Clusters = slices.DeleteFunc(u.WantedOn(other.App, other.Clusters), func(cluster string) bool { return slices.Contains(claim.Clusters, cluster) })
+		if other.Set != claim.Set && len(other.Clusters) > 0 {
+			claims = append(claims, other)
+		}
+	}
+	if !claim.Targets.IsZero() || len(claim.Clusters) > 0 {
+		claims = append(claims, claim)
+	}
+	if len(claims) == 0 {
+		delete(u.claims, claim.App)
+		u.tx.Delete(claimPrefix + claim.App)
+		return
+	}
+	u.claims[claim.App] = claims
+	u.put(claimPrefix+claim.App, claims)
 }

@@ -73,7 +73,7 @@ type Ledger struct {
 	apps     map[string]*App
 	sites    map[string]*Site
 	tokens   map[string]*Token
-	claims   map[string]api.Claim
+	claims   map[string][]api.Claim
 	signOn   api.SignOn
 	sessions map[digest.Sum]*Session
 	digest   stateDigest
@@ -117,9 +117,9 @@ func (l *Ledger) Load(state disk.Reader) {
 	for token := range scan[Token](state, tokenPrefix, "") {
 		l.tokens[token.Name] = &token
 	}
-	l.claims = map[string]api.Claim{}
-	for claim := range scan[api.Claim](state, claimPrefix, "") {
-		l.claims[claim.App] = claim
+	l.claims = map[string][]api.Claim{}
+	for claims := range scan[[]api.Claim](state, claimPrefix, "") {
+		l.claims[claims[0].App] = claims
 	}
 	l.signOn, _ = get[api.SignOn](state, signOnKey)
 	l.sessions = map[digest.Sum]*Session{}

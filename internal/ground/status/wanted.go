@@ -24,20 +24,21 @@ func (v View) Claims() ([]api.Claim, error) {
 
 // lackAlerts names the clusters that an applied file targets, and that are not to run its app.
 func (v View) lackAlerts() (alerts []api.Alert) {
-	fleet := v.Ledger.Fleet()
+	fleet, named := v.Ledger.Fleet(), map[string]bool{}
 	for claim := range v.Ledger.Claims() {
 		// One that was removed everywhere has ended, and is not lacking.
 		if claim.Targets.IsZero() || len(v.Ledger.WantedOn(claim.App, claim.Clusters)) == 0 {
 			continue
 		}
 		for _, cluster := range fleet.Spec.Clusters {
-			named := len(claim.Targets.Clusters) == 0 || slices.Contains(claim.Targets.Clusters, cluster.Name)
-			if !named || !spec.Selects(claim.Targets.Labels, cluster.Labels) {
+			subject := pairName(claim.App, cluster.Name)
+			if named[subject] || !claim.Targets.Picks(cluster.Name, cluster.Labels) {
 				continue
 			}
+			named[subject] = true
 			if pair := v.Ledger.Pair(cluster.Name, claim.App); pair == nil || pair.Newest().Removes() {
 				alerts = append(alerts, api.Alert{
-					Kind: api.AppLacking, Subject: pairName(claim.App, cluster.Name), App: claim.App, Cluster: cluster.Name, Since: v.now,
+					Kind: api.AppLacking, Subject: subject, App: claim.App, Cluster: cluster.Name, Since: v.now,
 					Message: fmt.Sprintf("%s targets this cluster, which lacks the app; apply the file again", claim.File),
 				})
 			}
@@ -115,8 +116,8 @@ func fileOf(app, cluster string, step ledger.Step, origin ledger.Generation) spe
 
 // targetsOf are those of the app's own file, if they pick just these clusters.
 func (v View) targetsOf(app string, clusters []string) api.Targets {
-	if claim, _ := v.Ledger.Claim(app); !claim.Targets.IsZero() {
-		if picked, _ := v.Ledger.Fleet().SelectFor(app, claim.Targets); slices.Equal(picked, clusters) {
+	for _, claim := range v.Ledger.ClaimsTo(app) {
+		if picked, _ := v.Ledger.Fleet().SelectFor(app, claim.Targets); !claim.Targets.IsZero() && slices.Equal(picked, clusters) {
 			return claim.Targets
 		}
 	}

@@ -23,7 +23,8 @@ type Identity struct {
 
 // Identities reads each of a directory's artifacts once at most. It is safe for concurrent use.
 type Identities struct {
-	set       Set
+	// claimed has the releases in each app's archives.
+	claimed   map[string]map[string]digest.Sum
 	artifacts map[string]artifact
 }
 
@@ -34,8 +35,12 @@ type artifact struct {
 
 // Identities takes the way to read an artifact's release.
 func (s Set) Identities(ctx context.Context, read func(ctx context.Context, name string) (digest.Sum, error)) Identities {
-	all := Identities{set: s, artifacts: map[string]artifact{}}
+	all := Identities{claimed: map[string]map[string]digest.Sum{}, artifacts: map[string]artifact{}}
 	for _, file := range s.dir.Files {
+		// Whoever made a claim may deploy to its clusters, but perhaps to no others.
+		if claim := s.claims[file.Metadata.Name]; len(without(s.picked(file), claim.Clusters)) == 0 {
+			all.claimed[claim.App] = claim.Archives
+		}
 		for _, name := range slices.AppendSeq([]string{file.Spec.Artifact}, maps.Values(file.Spec.Artifacts)) {
 			hash := sync.OnceValue(func() digest.Sum { return hashFile(name) })
 			all.artifacts[name] = artifact{hash, sync.OnceValues(func() (Identity, error) {
@@ -57,7 +62,7 @@ func (s Set) Identities(ctx context.Context, read func(ctx context.Context, name
 func (i Identities) Of(app, name string) (Identity, error) {
 	artifact := i.artifacts[name]
 	hash := artifact.hash()
-	if release, ok := i.set.claims[app].Archives[hash.String()]; ok && !hash.IsZero() {
+	if release, ok := i.claimed[app][hash.String()]; ok && !hash.IsZero() {
 		return Identity{Release: release, Archive: hash, Claimed: true}, nil
 	}
 	return artifact.identity()

@@ -29,7 +29,7 @@ func TestAnArchiveIsUnpackedUnlessItsAppsClaimKnowsItsBytes(t *testing.T) {
 		"changing":            {"db", "one", "two", Identity{Release: unpacked}},
 	} {
 		write(c.before)
-		set := Directory{Files: []File{file}}.Set("s", []api.Claim{{App: c.claimant, Archives: map[string]digest.Sum{hash.String(): claimed}}})
+		set := Directory{Files: []File{file}}.Set("s", []api.Claim{{App: c.claimant, Set: "s", Archives: map[string]digest.Sum{hash.String(): claimed}}}, nil)
 		got, err := set.Identities(t.Context(), func(context.Context, string) (digest.Sum, error) {
 			write(c.after)
 			return unpacked, nil

@@ -6,12 +6,15 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/sorted"
 )
 
 // Set is the apps that are applied together. Only they can be pruned.
@@ -20,35 +23,80 @@ type Set struct {
 	dir  Directory
 	// inferred is set if the directory lies elsewhere than the one that began the set.
 	inferred bool
+	// Displaced names another set that was applied from the same place, if this one is new there.
+	Displaced string
+	// claims are the set's own, by app.
 	claims   map[string]api.Claim
+	clusters []api.Cluster
 }
 
-// Set finds a directory's, unless it is named. A directory belongs to the set
-// that most of its files were applied in, under the same names, so a pipeline may
-// check it out anywhere. Any other begins a set of its own, named after its place.
-func (d Directory) Set(name string, claims []api.Claim) Set {
-	set := Set{Name: name, dir: d, claims: map[string]api.Claim{}}
+// Set finds a directory's, unless it is named. A directory belongs to the set that most
+// of its files were applied in, under the same names and to some of the same clusters, so
+// a pipeline may check it out anywhere. Any other begins a set of its own, named after its place.
+func (d Directory) Set(name string, claims []api.Claim, clusters []api.Cluster) Set {
+	set := Set{Name: name, dir: d, claims: map[string]api.Claim{}, clusters: clusters}
+	if name == "" {
+		set.find(claims)
+	}
 	for _, claim := range claims {
-		set.claims[claim.App] = claim
-	}
-	if name != "" {
-		return set
-	}
-	host, _ := os.Hostname()
-	place := host + ":" + absolute(d.Path)
-	files := map[string]int{}
-	for _, file := range d.Files {
-		if claim := set.claims[file.Metadata.Name]; claim.File == file.Name {
-			files[claim.Set]++
-		}
-	}
-	set.Name = place
-	for _, other := range slices.Sorted(maps.Keys(files)) {
-		if files[other] > files[set.Name] {
-			set.Name, set.inferred = other, true
+		if claim.Set == set.Name {
+			set.claims[claim.App] = claim
 		}
 	}
 	return set
+}
+
+func (s *Set) find(claims []api.Claim) {
+	host, _ := os.Hostname()
+	place := host + ":" + absolute(s.dir.Path)
+	here := func(set string) bool { return set == place || strings.HasPrefix(set, place+"#") }
+	byApp := map[string]File{}
+	for _, file := range s.dir.Files {
+		byApp[file.Metadata.Name] = file
+	}
+	files, taken := map[string]int{}, false
+	for _, claim := range claims {
+		file, described := byApp[claim.App]
+		// One file does not show where its directory begins.
+		named := claim.File == file.Name || !s.dir.Whole && path.Base(claim.File) == file.Name
+		if described && (named && here(claim.Set) || (named || !s.dir.Whole) && s.meets(file, claim)) {
+			files[claim.Set]++
+		}
+		taken = taken || claim.Set == place && (described || s.dir.Whole)
+	}
+	s.Name = place
+	for _, other := range slices.Sorted(maps.Keys(files)) {
+		if files[other] > files[s.Name] {
+			s.Name, s.inferred = other, !here(other)
+		}
+	}
+	// Pipelines check many repositories out in one place.
+	if first := s.dir.Files[0]; len(files) == 0 && taken {
+		s.Name, s.Displaced = place+"#"+first.Name+"#"+first.Metadata.Name, place
+	}
+}
+
+// meets reports whether a file and a claim are about some of the same clusters.
+func (s Set) meets(file File, claim api.Claim) bool {
+	return sameTargets(api.Targets(file.Spec.Targets), claim.Targets) || len(without(claim.Clusters, s.picked(file))) < len(claim.Clusters)
+}
+
+// picked are the clusters that a file targets, as far as the caller sees.
+func (s Set) picked(file File) (picked []string) {
+	targets := api.Targets(file.Spec.Targets)
+	if len(targets.Labels) == 0 {
+		return targets.Clusters
+	}
+	for _, cluster := range s.clusters {
+		if targets.Picks(cluster.Name, cluster.Labels) {
+			picked = append(picked, cluster.Name)
+		}
+	}
+	return picked
+}
+
+func sameTargets(a, b api.Targets) bool {
+	return slices.Equal(a.Clusters, b.Clusters) && maps.Equal(a.Labels, b.Labels)
 }
 
 // Claim is what the ground should hold of a file, and whether it does, given the clusters that it targets and its artifacts.
@@ -62,14 +110,12 @@ func (s Set) Claim(file File, targeted []string, identities []Identity) (claim a
 		}
 	}
 	if !s.dir.Whole {
-		// One file does not show where its directory begins.
-		claim.Set, claim.File = cmp.Or(old.Set, claim.Set), cmp.Or(old.File, claim.File)
+		claim.File = cmp.Or(old.File, claim.File)
 	}
-	return claim, claim.Set == old.Set && claim.File == old.File && len(without(targeted, old.Clusters)) == 0 && maps.Equal(claim.Archives, old.Archives) &&
-		slices.Equal(claim.Targets.Clusters, old.Targets.Clusters) && maps.Equal(claim.Targets.Labels, old.Targets.Labels)
+	return claim, claim.File == old.File && len(without(targeted, old.Clusters)) == 0 && maps.Equal(claim.Archives, old.Archives) && sameTargets(claim.Targets, old.Targets)
 }
 
-// Untargeted are the clusters that an app was applied to, and that its file has dropped.
+// Untargeted are the clusters that the set put an app on, and that its file has dropped.
 func (s Set) Untargeted(app string, targeted []string) []string {
 	return without(s.claims[app].Clusters, targeted)
 }
@@ -79,7 +125,7 @@ func without(names, others []string) []string {
 }
 
 // Gone lists the set's apps that have no file now, in order.
-func (s Set) Gone() (gone []api.Claim) {
+func (s Set) Gone() []api.Claim {
 	if !s.dir.Whole {
 		return nil
 	}
@@ -87,12 +133,7 @@ func (s Set) Gone() (gone []api.Claim) {
 	for _, file := range s.dir.Files {
 		delete(others, file.Metadata.Name)
 	}
-	for _, app := range slices.Sorted(maps.Keys(others)) {
-		if others[app].Set == s.Name {
-			gone = append(gone, others[app])
-		}
-	}
-	return gone
+	return sorted.Values(others)
 }
 
 // CheckPrune refuses to take an app for gone while there is reason to doubt it.
@@ -107,9 +148,9 @@ func (s Set) CheckPrune() error {
 		if len(claim.Clusters) == 0 {
 			continue
 		}
-		path := filepath.Join(s.dir.Path, claim.File)
-		if _, err := os.Lstat(path); !read[claim.File] && !errors.Is(err, fs.ErrNotExist) {
-			return exit.BadInput.Errorf("%s, which described the app %s, is still there, and was not read as an app file; mend it, or delete it", path, claim.App)
+		file := filepath.Join(s.dir.Path, claim.File)
+		if _, err := os.Lstat(file); !read[claim.File] && !errors.Is(err, fs.ErrNotExist) {
+			return exit.BadInput.Errorf("%s, which described the app %s, is still there, and was not read as an app file; mend it, or delete it", file, claim.App)
 		}
 		leave++
 	}

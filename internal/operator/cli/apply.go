@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -80,12 +81,22 @@ func (a *applier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	set := dir.Set(a.setName, claims)
+	clusters, err := a.client.Clusters(ctx, api.Targets{})
+	if err != nil {
+		return err
+	}
+	set := dir.Set(a.setName, claims, clusters)
+	if a.prune && set.Displaced != "" {
+		fmt.Fprintf(a.term.err, "Other files were applied from this place before, and their apps stay; to prune them, add --set %q.\n", set.Displaced)
+	}
 	if err := set.CheckPrune(); a.prune && err != nil {
 		return err
 	}
 	changes, err := a.compare(ctx, dir.Files, set.Identities(ctx, identify))
 	if err != nil {
+		return err
+	}
+	if err := a.rehearse(ctx, changes); err != nil {
 		return err
 	}
 	results, failures := a.save(ctx, changes)
@@ -113,7 +124,7 @@ type change struct {
 	failed bool
 }
 
-// compare finds every mistake that can be found before anything is saved.
+// compare finds what differs, and the mistakes that show without a look into an artifact.
 func (a *applier) compare(ctx context.Context, files []apply.File, identities apply.Identities) ([]*change, error) {
 	changes, deploys, mistakes := make([]*change, len(files)), make([]api.Submission, len(files)), make([]error, len(files))
 	var readers errgroup.Group
@@ -177,6 +188,18 @@ func (a *applier) describe(ctx context.Context, c *change, identities apply.Iden
 	return nil
 }
 
+// rehearse tries each deploy, so that a mistake in one stops the others. A refusal that is no file's mistake does not.
+func (a *applier) rehearse(ctx context.Context, changes []*change) error {
+	differing := slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return len(c.Differing) == 0 })
+	if a.dryRun || len(differing) < 2 {
+		return nil
+	}
+	trial := *a
+	trial.dryRun, trial.term = true, &terminal{out: io.Discard, err: io.Discard}
+	_, failures := trial.save(ctx, differing)
+	return apply.Join(slices.DeleteFunc(failures, func(err error) bool { return api.KindOf(err) == api.OverQuota || api.KindOf(err) == api.Conflict }))
+}
+
 // save deploys what differs, a few apps at once, and each after those that it needs.
 func (a *applier) save(ctx context.Context, changes []*change) (results []applied, failures []error) {
 	const atOnce = 4
@@ -184,10 +207,10 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 	var savers errgroup.Group
 	savers.SetLimit(atOnce)
 	for i, c := range changes {
-		var needed []chan struct{}
+		needed := map[string]chan struct{}{}
 		for app := range c.deploy.Spec.Needs {
 			if ended[app] != nil {
-				needed = append(needed, ended[app])
+				needed[app] = ended[app]
 			}
 		}
 		end := make(chan struct{})
@@ -197,7 +220,7 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 			for _, other := range needed {
 				<-other
 			}
-			all[i], errs[i] = a.saveOne(ctx, c, len(needed) > 0)
+			all[i], errs[i] = a.saveOne(ctx, c, slices.Collect(maps.Keys(needed)))
 			return nil
 		})
 	}
@@ -213,13 +236,14 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 	return results, failures
 }
 
-func (a *applier) saveOne(ctx context.Context, c *change, needsOthers bool) (applied, error) {
+// saveOne takes the apps that this one needs among those that are being saved.
+func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (applied, error) {
 	for len(c.Differing) > 0 {
 		deploy := api.DeployOf(c.file.AppFile)
 		deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
-		if a.dryRun && needsOthers {
+		if a.dryRun && len(needed) > 0 {
 			// The ground would refuse it for needing apps that this trial has not saved.
-			deploy.Spec.Needs = a.savedNeeds(ctx, deploy.Spec.Needs)
+			deploy.Spec.Needs = a.savedNeeds(ctx, deploy.Spec.Needs, needed)
 		}
 		prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
 		if err != nil {
@@ -242,12 +266,12 @@ func (a *applier) saveOne(ctx context.Context, c *change, needsOthers bool) (app
 	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation}, nil
 }
 
-// savedNeeds leaves out the apps that the ground has never had.
-func (a *applier) savedNeeds(ctx context.Context, needs map[string]uint64) map[string]uint64 {
+// savedNeeds leaves out those of some apps that the ground has never had.
+func (a *applier) savedNeeds(ctx context.Context, needs map[string]uint64, some []string) map[string]uint64 {
 	apps, _ := a.client.Apps(ctx)
 	known := map[string]uint64{}
 	for app, generation := range needs {
-		if slices.Contains(apps, app) {
+		if slices.Contains(apps, app) || !slices.Contains(some, app) {
 			known[app] = generation
 		}
 	}

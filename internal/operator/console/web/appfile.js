@@ -9,9 +9,9 @@ import {button} from './parts.js';
 
 export function showAppFile(app) {
   openDialog(`The file of ${app}`, () => {
-    const claim = read('claims', app)?.find(other => other.app === app);
+    const files = [...new Set(read('claims', app)?.filter(claim => claim.app === app).map(claim => claim.file))];
     return [
-      claim && h('p', `It was applied from ${claim.file}. The next apply undoes what is changed here.`),
+      files.length ? h('p', `It was applied from ${files.join(' and ')}. The next apply undoes what is changed here.`) : undefined,
       read(withQuery('wanted', {app}), app)?.map(wanted => [h('h3', `Generation ${wanted.generation}, on ${names(wanted.clusters)}`), h('div.log', h('pre', {tabindex: 0}, wanted.file))]),
       h('footer', button('Close', closeDialog)),
     ];

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lodestar/api"
+)
+
+const onMoon, onMars = "{clusters: [moon]}", "{clusters: [mars]}"
+
+// wants checks which apps are to run, as "app@cluster" in order.
+func (s *station) wants(want string) {
+	s.t.Helper()
+	var got []string
+	for _, row := range must(s.client().Status(s.t.Context(), api.Query{})) {
+		if row.Desired.Action != api.Remove {
+			got = append(got, row.App+"@"+row.Cluster)
+		}
+	}
+	if strings.Join(got, " ") != want {
+		s.t.Fatalf("%v are wanted, and not %s", got, want)
+	}
+}
+
+func TestPruneSparesAnAppThatAnotherSetHasOnOtherClusters(t *testing.T) {
+	t.Parallel()
+	for name, arguments := range map[string]string{"named": "%s --set %s", "found": "%[1]s", "one file": "%[1]s/web.yaml"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, staging, prod := newStation(t), t.TempDir(), t.TempDir()
+			writeApplied(t, staging, "web", "{labels: {ring: canary}}", "")
+			writeApplied(t, prod, "web", onMars, "")
+			for range 2 {
+				s.run("apply --prune -f "+fmt.Sprintf(arguments, prod, "prod"), 0, "0 removed")
+				s.run("apply --prune -f "+fmt.Sprintf(arguments, staging, "staging"), 0, "0 removed")
+				s.wants("web@mars web@moon")
+			}
+			if name == "named" {
+				writeApplied(t, prod, "db", onMars, "")
+				must(0, os.Remove(filepath.Join(prod, "web.yaml")))
+				s.run("apply --prune --set prod -f "+prod, 0, "1 removed")
+				s.wants("db@mars web@moon")
+			}
+		})
+	}
+}
+
+func TestASetThatTakesAClusterLeavesTheOthersToTheirSet(t *testing.T) {
+	t.Parallel()
+	s, first, second := newStation(t), t.TempDir(), t.TempDir()
+	web := writeApplied(t, first, "web", "{clusters: [moon, mars]}", "")
+	writeApplied(t, first, "db", onMars, "")
+	writeApplied(t, second, "web", onMoon, "")
+	s.run("apply --prune --set first -f "+first, 0, "2 saved")
+	s.run("apply --prune --set second -f "+second, 0, "0 removed")
+	must(0, os.Remove(web))
+	s.run("apply --prune --set first -f "+first, 0, "1 removed")
+	s.wants("db@mars web@moon")
+}
+
+func TestTwoRepositoriesInOnePlacePruneOnlyTheirOwn(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	checkOut := func(apps ...string) string {
+		must(0, os.RemoveAll(dir))
+		for _, app := range apps {
+			writeApplied(t, dir, app, onMoon, "")
+		}
+		return "apply --prune -f " + dir
+	}
+	s.run(checkOut("a", "b"), 0, "2 saved")
+	s.run(checkOut("x", "y"), 0, "0 removed", "add --set")
+	s.run(checkOut("a"), 0, "1 removed")
+	s.run(checkOut("y"), 0, "1 removed")
+	s.wants("a@moon y@moon")
+}
+
+func TestAMistakeInOneFileStopsTheOthers(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "good", onMoon, "")
+	write(t, filepath.Join(dir, "objects", "m.yaml"), "apiVersion: v1\nkind: ConfigMap\nmetadata: {name: [x\n")
+	for spec, cause := range map[string]string{
+		"artifact: files, command: [./lost]":                       "lost",
+		"artifact: files, command: [sh], needs: {good: 1, nil: 1}": `no app named "nil"`,
+		"artifact: objects, runtime: kubernetes":                   "m.yaml",
+		"artifact: files, runtime: container":                      "image",
+		"release: " + strings.Repeat("ab", 32) + ", command: [sh]": "abab",
+	} {
+		write(t, filepath.Join(dir, "bad.yaml"), fmt.Sprintf("metadata: {name: bad}\nspec: {%s, targets: %s}\n", spec, onMoon))
+		code := 2
+		if strings.HasPrefix(spec, "release") {
+			code = 1
+		}
+		s.run("apply --dry-run -f "+dir, code, "bad.yaml", cause)
+		s.run("apply -f "+dir, code, "bad.yaml", cause)
+		s.wants("")
+	}
+}

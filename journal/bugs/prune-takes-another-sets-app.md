@@ -1,0 +1,15 @@
+# `apply --prune` removed an app that another directory had applied
+
+**Found by** the tester of clients and connectors, with no fault. `prod/web.yaml` and `staging/web.yaml` targeted different clusters. Applying one with `--prune` removed the app from the other's, even with `--set`.
+
+**Cause.** An app had one claim, so the last set to apply it inherited every cluster. Reading the code showed three more ways to the same end:
+
+- Without `--set`, a file's name alone put a directory in a set, so `staging/` passed for a new checkout of `prod/`.
+- A single file always joined the set of its app.
+- Two repositories that a pipeline checked out in one place shared the set that is named after it.
+
+**Fix.** An app has a claim for each set, and a cluster belongs to the set that targeted it last. A file counts towards a set only if it shares a cluster with its claim, or lies in the same place. A directory with no file of its place's set begins another, and says how to prune the first. An archive's claimed release is believed only from a claim that covers every target.
+
+**Cost.** A directory whose files were all replaced at once, or all moved to other clusters in a new checkout, prunes too little until it is given `--set`. Each apply also lists the clusters. The ledger stores a list of claims for each app; 7496711 has none.
+
+**Tests.** `TestPruneSparesAnAppThatAnotherSetHasOnOtherClusters`, `TestASetThatTakesAClusterLeavesTheOthersToTheirSet`, `TestTwoRepositoriesInOnePlacePruneOnlyTheirOwn`.
