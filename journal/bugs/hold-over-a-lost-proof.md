@@ -8,6 +8,8 @@ Healing with the new release was rejected. The crew asked that it get no further
 
 **Fix.** The release before stays good until the hold ends, only if the hold was in force within that minute, and a fault within it silenced a machine that had started the new release.
 
+A review found that too wide, since a pause, a partition or an agent's death loses no instance. If no instance of the new release stops before those machines are back, the excuse now ends with their return.
+
 **Cost.** None to the product.
 
-**Tests.** `TestOnlyAHoldOverALostProofKeepsTheReleaseBeforeGood`, with six neighbouring violations, and `TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine`.
+**Tests.** `TestOnlyAHoldOverALostProofKeepsTheReleaseBeforeGood`, with six neighbouring violations, `TestAHoldExcusesAReplicaThatIsOutOfReachOnlyUntilItIsBack`, and `TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine`.

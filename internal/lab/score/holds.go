@@ -1,6 +1,7 @@
 package score
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/internal/lab/record"
@@ -36,15 +37,32 @@ func (s *site) mayHaveForgotten(from, to float64) bool {
 
 // resumedBy is t, when the current generation had all its replicas, unless a fault took one
 // of them before its proof and the crew's hold kept the rollout from starting another.
+// A replica that was only out of reach is proven once it is back, hold or no hold.
 func (r *replayer) resumedBy(t float64) float64 {
-	proof := stretch{t, t + r.site.notice}
-	interrupts := func(f scenario.Fault) bool {
-		return r.tried[r.current][f.Target.Index] && silences(f) && proof.from <= during(f).from && during(f).from <= proof.to
+	proof, back := stretch{t, t + r.site.notice}, t
+	for _, f := range slices.SortedFunc(slices.Values(r.site.onMachines), func(x, y scenario.Fault) int { return cmp.Compare(x.At, y.At) }) {
+		if away := during(f); r.tried[r.current][f.Target.Index] && silences(f) && t <= away.from && away.from <= back+r.site.notice {
+			back = max(back, away.to+r.site.notice)
+		}
 	}
 	for _, hold := range r.site.holds {
-		if hold.from <= proof.to && proof.from <= hold.to && slices.ContainsFunc(r.site.onMachines, interrupts) {
+		switch {
+		case back == t || hold.from > proof.to || hold.to < proof.from:
+		case r.losesReplica(stretch{t, back + r.site.notice}):
 			return hold.to
+		default:
+			return min(back, hold.to)
 		}
 	}
 	return t
+}
+
+// losesReplica reports whether an instance of the current generation's version stops in some time.
+func (r *replayer) losesReplica(within stretch) bool {
+	return slices.ContainsFunc(r.acts, func(stop record.Event) bool {
+		own := func(start record.Event) bool {
+			return start.Kind == record.Start && start.ID == stop.ID && r.wants(start.Version)
+		}
+		return stop.Kind == record.Stop && within.from <= stop.T && stop.T <= within.to && slices.ContainsFunc(r.acts, own)
+	})
 }

@@ -34,3 +34,18 @@ func TestOnlyAHoldOverALostProofKeepsTheReleaseBeforeGood(t *testing.T) {
 		}
 	}
 }
+
+// The instance runs on through each of these faults, which ends at 5,645 s or at 7,445 s.
+func TestAHoldExcusesAReplicaThatIsOutOfReachOnlyUntilItIsBack(t *testing.T) {
+	for _, kind := range []string{"pause", "partition", "kill-agent"} {
+		for lasts, excused := range map[string]bool{"10m": false, "40m": true} {
+			fault := fmt.Sprintf(`{"at":"5045s","fault":%q,"target":"cluster/c/machine/1","for":%q}`, kind, lasts)
+			before := start(7000, "x", 2, 1)
+			before.Generation = 3
+			events := map[string]record.Event{"hold": {Kind: record.Held, Cluster: "c", Asked: 5044, T: 8000}, "x": before}
+			if findings := checkRough(t, fault, "", events); found(findings, "neither intended") == excused {
+				t.Errorf("%s for %s: %v", kind, lasts, findings)
+			}
+		}
+	}
+}
