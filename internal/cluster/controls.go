@@ -276,6 +276,7 @@ func (d *controls) confirm(answers []uint64, done func()) {
 
 func (d *controls) describe(report *message.Report) {
 	report.Answers, report.Hold = slices.Sorted(maps.Keys(d.answers)), d.current().Holds[""]
+	report.Controls = message.Change{Epoch: d.current().Epoch, Revision: d.current().Revision}
 	for _, e := range d.oneOffs {
 		if e.fetch != nil && e.fetch.chosen {
 			report.Answers = append(report.Answers, e.ID)

@@ -120,7 +120,16 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
-	news := known.Value{Site: &known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request}, Apps: map[string]known.App{}}
+	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: p.recalled()}
+	news := known.Value{Site: &site, Apps: map[string]known.App{}}
+	for _, floor := range p.answer.Floors {
+		news.Apps[floor.App] = known.App{}.Extend(declared(floor))
+	}
+	return news
+}
+
+// recalled is the controls in the ground's answer.
+func (p *epochRequest) recalled() known.Controls {
 	duties := map[int]known.Duty{}
 	for _, machine := range p.answer.Drained.Members() {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Drain}
@@ -128,11 +137,7 @@ func (p *epochRequest) declared() known.Value {
 	for _, machine := range p.answer.Retired.Members() {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Retire}
 	}
-	news.Site.Controls = known.Recalled(p.answer.Holds, duties)
-	for _, floor := range p.answer.Floors {
-		news.Apps[floor.App] = known.App{}.Extend(declared(floor))
-	}
-	return news
+	return known.Recall(p.answer.Controls, p.answer.Holds, duties)
 }
 
 // fences reports whether some nodes are enough to keep the rest from going on

@@ -1,12 +1,11 @@
 package cluster
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
@@ -34,10 +33,21 @@ func (s *site) holdAll(reason string) {
 // emptyKeepers wipes all but the outsider, and answers as the ground would.
 func (s *site) emptyKeepers(outsider *fakeRuntime, then func()) {
 	s.t.Helper()
-	epoch := message.Epoch{Epoch: s.report.Epoch + 1, Keepers: s.report.Keepers}
-	if s.report.Hold != "" {
-		epoch.Holds = map[string]string{"": s.report.Hold}
+	s.emptyKeepersAfter(s.report, outsider, then)
+}
+
+// answerAfter is the answer of a ground that last heard some report, without its nonce.
+func answerAfter(heard message.Report) message.Epoch {
+	epoch := message.Epoch{Epoch: heard.Epoch + 1, Keepers: heard.Keepers, Controls: heard.Controls, Drained: heard.Drained, Retired: heard.Retired}
+	if heard.Hold != "" {
+		epoch.Holds = map[string]string{"": heard.Hold}
 	}
+	return epoch
+}
+
+func (s *site) emptyKeepersAfter(heard message.Report, outsider *fakeRuntime, then func()) {
+	s.t.Helper()
+	epoch := answerAfter(heard)
 	for _, m := range s.members {
 		if m != outsider.member {
 			m.wipe()
@@ -76,16 +86,85 @@ func TestAMachineThatReturnsWithOldControlsLiftsNoHold(t *testing.T) {
 	}
 }
 
-// The ground's copy has no revision, so it cannot be told from one that is older than the machine's.
 func TestAHoldOutlivesEveryKeeperThoughAMachineThatMissedItReturnsWithThem(t *testing.T) {
 	s, outsider := withOldControls(t)
 	outsider.Partition()
 	s.holdAll("docking")
+	s.assign(message.Drain, (outsider.index+1)%len(s.machines))
+	s.assign(message.Retire, (outsider.index+2)%len(s.machines))
+	s.Run(time.Hour)
 	s.emptyKeepers(outsider, outsider.Heal)
-	knownbug.Shows(t, func() error {
-		if s.report.Hold == "" {
-			return errors.New("the hold is gone")
+	equal(t, "the hold, drained and retired", fmt.Sprint(s.report.Hold, " ", len(s.report.Drained.Members()), len(s.report.Retired.Members())), "docking 1 1")
+}
+
+func TestAMachineThatMissedAHoldsEndDoesNotBringItBack(t *testing.T) {
+	s, outsider := withOldControls(t)
+	s.holdAll("docking")
+	outsider.Partition()
+	s.holdAll("")
+	s.emptyKeepers(outsider, outsider.Heal)
+	equal(t, "the hold", s.report.Hold, "")
+}
+
+func TestAMachineThatKnowsALaterHoldThanTheGroundKeepsIt(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		s, outsider := withOldControls(t)
+		s.holdAll("an experiment")
+		heard := s.report
+		s.holdAll("docking")
+		if late {
+			outsider.Partition()
 		}
-		return nil
-	})
+		s.emptyKeepersAfter(heard, outsider, func() {})
+		outsider.Heal()
+		s.Run(time.Hour)
+		equal(t, "the hold", s.report.Hold, "docking")
+	}
+}
+
+// An answer in the clear has no reasons.
+func TestAMachinesOwnCopyOfAHoldOutranksTheGrounds(t *testing.T) {
+	for reason := range 8 { // whichever sum is higher
+		s, outsider := withOldControls(t)
+		s.holdAll("docking")
+		heard := s.report
+		heard.Hold = fmt.Sprint(reason)
+		s.emptyKeepersAfter(heard, outsider, func() {})
+		equal(t, "the hold", s.report.Hold, "docking")
+	}
+}
+
+// A ground replica on 7496711 drops the last change when it stores a report.
+func TestAHoldThatTheGroundCannotDateOutlivesAMachinesReturn(t *testing.T) {
+	s, outsider := withOldControls(t)
+	outsider.Partition()
+	s.holdAll("docking")
+	heard := s.report
+	heard.Controls = message.Change{}
+	s.emptyKeepersAfter(heard, outsider, func() {})
+	outsider.Heal()
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "docking")
+}
+
+func TestAnOverrideOnAnOldDiskKeepsTheHoldThatTheGroundKnows(t *testing.T) {
+	s := installed(t, 5)
+	old := s.controllers[0].Disk().Snapshot()
+	s.machines[0].powerOff()
+	s.Run(time.Hour)
+	s.holdAll("docking")
+	answer := answerAfter(s.report)
+	s.powerCut()
+	s.controllers[0].Disk().Restore(old)
+	s.controllers[1].wipe()
+	for _, m := range []*member{s.controllers[0].member, s.controllers[1].member, s.machines[0].member} {
+		m.Start()
+	}
+	s.Run(time.Hour)
+	answer.Nonce, s.report = s.epochRequest.Nonce, message.Report{}
+	s.tell(message.KindEpoch, answer)
+	s.Run(time.Minute)
+	equal(t, "the refusal", s.overrideAt(0), nil)
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "docking")
 }

@@ -78,6 +78,7 @@ func (c *Controller) givenUpBounds() known.Value {
 	}
 	if request.answer != nil {
 		c.addForgotten(news.Apps, request.answer.Floors)
+		news.Site.Controls = request.recalled()
 	}
 	return news
 }

@@ -110,6 +110,9 @@ type Controls struct {
 	Holds  map[string]string `cbor:"2,keyasint,omitempty"`
 	Duties map[int]Duty      `cbor:"3,keyasint,omitempty"`
 	Sum    digest.Short      `cbor:"4,keyasint,omitempty"`
+	// Recalled marks the ground's copy. It lacks the duties' requests, and may lack
+	// the reasons, so a node's own copy of the same change outranks it.
+	Recalled bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Duty is the last word on one machine.
@@ -129,18 +132,18 @@ func (d Controls) Revise(epoch uint64, holds map[string]string, duties map[int]D
 	return next
 }
 
-// Recalled is the controls as the ground last heard of them. They count only if no
-// node remembers any, since the ground's word may be hours old.
-func Recalled(holds map[string]string, duties map[int]Duty) (recalled Controls) {
-	if len(holds)+len(duties) > 0 {
-		recalled = Controls{Holds: holds, Duties: duties}
+// Recall is the controls as the ground last heard of them. If it lacks their last
+// change, they count only where no node remembers any.
+func Recall(last message.Change, holds map[string]string, duties map[int]Duty) (recalled Controls) {
+	if last.Revision > 0 || len(holds)+len(duties) > 0 {
+		recalled = Controls{Epoch: last.Epoch, Revision: last.Revision, Holds: holds, Duties: duties, Recalled: last.Revision > 0}
 		recalled.Sum = sum(recalled)
 	}
 	return recalled
 }
 
 func (d Controls) compare(o Controls) int {
-	return cmp.Or(cmp.Compare(d.Epoch, o.Epoch), cmp.Compare(d.Revision, o.Revision), cmp.Compare(d.Sum, o.Sum))
+	return cmp.Or(cmp.Compare(d.Epoch, o.Epoch), cmp.Compare(d.Revision, o.Revision), oneIf(o.Recalled)-oneIf(d.Recalled), cmp.Compare(d.Sum, o.Sum))
 }
 
 // Size is how many machines one of the ground's charters gives the cluster.

@@ -69,7 +69,7 @@ func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command
 // steps as settled, but those left nothing running that machines could remember.
 func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
-	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
+	epoch.Floors, epoch.Keepers, epoch.Controls = slices.Clone(epoch.Floors), site.Report.Keepers, site.Report.Controls
 	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public || l.Withholds(site, "")), site.Report.Drained, site.Report.Retired
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]

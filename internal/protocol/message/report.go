@@ -44,6 +44,8 @@ type Report struct {
 	Retired Bitmap `cbor:"15,keyasint,omitempty"`
 	// Hold is the crew's reason, while they hold every app.
 	Hold string `cbor:"16,keyasint,omitempty"`
+	// Controls is the last change to the holds, and to the drained and retired machines.
+	Controls Change `cbor:"33,keyasint,omitzero"`
 	// Keepers is the cluster's roster, which the ground hands back if all forget it.
 	Keepers Keepers `cbor:"17,keyasint,omitzero"`
 	// Architectures are those of the machines that have answered.
@@ -61,6 +63,12 @@ type Report struct {
 	Level level.Level `cbor:"21,keyasint,omitempty"`
 	// Keys counts the signing keys that the reporter holds, those not yet in use too.
 	Keys uint32 `cbor:"40,keyasint,omitempty"`
+}
+
+// Change orders the changes to a cluster's controls, by Epoch and then Revision.
+type Change struct {
+	Epoch    uint64 `cbor:"1,keyasint,omitempty"`
+	Revision uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Keepers names the nodes whose disks hold what a cluster has done.
