@@ -58,7 +58,10 @@ func (s *Solo) Accept(intent message.Intent) {
 
 // Learn takes up what the ground knows and this site may have forgotten.
 func (s *Solo) Learn(floor message.Floor) {
-	if known := s.Status; floor.Settled > known.Generation || floor.Settled == known.Generation && known.State == message.RollingOut {
+	known := s.Status
+	// An old disk may bring back a trial that had succeeded, and fail it.
+	outdated := known.State == message.RollingOut || known.State == message.Failed && floor.State != message.Failed
+	if floor.Settled > known.Generation || floor.Settled == known.Generation && outdated {
 		s.Status = message.AppStatus{App: spec.SelfApp, Generation: floor.Settled, Intent: floor.Intent, State: floor.State, Note: floor.Note}
 		s.Current, s.Good = message.Intent{Generation: floor.Settled, LastGood: true}, message.Intent{}
 	}

@@ -68,3 +68,16 @@ func TestTheGroundsStandingFollowsItsReports(t *testing.T) {
 	equal(t, "good, current and waiting", []uint64{s.Good.Generation, s.Current.Generation, s.Waiting[0].Generation}, []uint64{1, 2, 3})
 	equal(t, "the good release", s.Good.Release, lt.Release(1))
 }
+
+func TestAnUpgradeThatRanOnARelayStaysGoodThoughAnOldDiskFailsIt(t *testing.T) {
+	d, fleet := lt.New(), lt.Fleet()
+	fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "orbiter", Node: 9}, Storage: 8 * lt.Size}}
+	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}}), 0)
+	saved(t, upgrade(d, 1, lt.Size, "orbiter"), 1)
+	for _, state := range []message.State{message.Running, message.RollingOut, message.Failed} {
+		d.Hear("orbiter", message.Report{Nonce: 7, Apps: []message.AppStatus{{App: spec.SelfApp, Generation: 1, State: state}}})
+	}
+	reminder, _ := d.Reminder(d.Pair("orbiter", spec.SelfApp))
+	equal(t, "the outcome", reminder.Floors[0].State, message.Running)
+	equal(t, "it names the good program", reminder.Floors[0].Good != nil, true)
+}

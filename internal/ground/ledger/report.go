@@ -95,6 +95,10 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if !ok || step.Clashed && u.Raised() || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
 			continue
 		}
+		// No crew reverts a bare site. Only an old disk fails there what had succeeded, and Reminder corrects that.
+		if pair.site.Bare && u.Raised() && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
+			continue
+		}
 		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)
 		seen := pair.Shown != nil && pair.Shown.Status.Generation == step.Generation
 		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.Jumped)

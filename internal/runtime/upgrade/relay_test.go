@@ -193,3 +193,17 @@ func TestProgressIsStoredAsTheReleasedProgramReadsIt(t *testing.T) {
 		t.Errorf("it is stored as %v: %v", stored, err)
 	}
 }
+
+func TestARelayWhoseOldDiskFailsAProvenUpgradeTakesTheGroundsWord(t *testing.T) {
+	o := newOrbit(t)
+	o.send(intentFor(1))
+	o.wants(1)
+	o.groundLevel = level.Second
+	o.upgrader.mu.state.Failure = &Failure{Release: intentFor(1).Release, Generation: 1, Problem: "the node went down"}
+	o.restart()
+	o.wants(0)
+	o.answer(o.report.Nonce, message.Floor{Generation: 1, Settled: 1, State: message.Running, Good: new(intentFor(1))})
+	if o.wants(1); o.report.Apps[0].State != message.Running || o.report.Apps[0].Healthy != 0 {
+		t.Errorf("it reports %+v", o.report.Apps)
+	}
+}
