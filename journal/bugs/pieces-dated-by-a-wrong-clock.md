@@ -10,8 +10,3 @@ One that had been accepted then was likewise believed to be there, whatever late
 **Cost.** Those pieces may cross twice.
 
 **Test.** `TestWhatWasSentByAClockThatRanAheadIsNotAwaitedUntilThen`.
-
-## Still open: a cluster's own time
-
-A cluster that hears only relays dates its reports, and starts staged generations, by its own clock, even a wrong one (`TestAClusterBehindARelayLearnsTheTimeForItsReports`).
-A time signed by the ground was considered. It proves only that the present is later, and it has waited hours at a relay, so it cannot correct an error of minutes, or any clock that is ahead.

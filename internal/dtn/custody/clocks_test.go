@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/transfer"
+	"lodestar/internal/lab/world"
 	"lodestar/internal/protocol/message"
 )
 
@@ -31,4 +32,24 @@ func TestWhatWasSentByAClockThatRanAheadIsNotAwaitedUntilThen(t *testing.T) {
 			net.mustArrive(10, patch, 80)
 		}
 	}
+}
+
+func TestTheGroundTellsTheTimeHourlyToTheLeaderThatAsked(t *testing.T) {
+	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay}})
+	answers := map[time.Duration]bool{}
+	net.radios[10].disputed = true
+	net.radios[10].settle = func(asked time.Duration, heard time.Time) {
+		if answers[asked] = true; heard.Before(world.Epoch.Add(asked)) || heard.After(world.Epoch.Add(net.Now())) {
+			t.Errorf("the question of %v was answered at %v with %v", asked, net.Now(), heard)
+		}
+	}
+	if net.runUntil(6 * 60); len(answers) < 3 || len(answers) > 6 {
+		t.Fatalf("six hours brought %d answers", len(answers))
+	}
+
+	net.hosts[10].PowerOff()
+	net.hosts[10].Start()
+	net.radios[10].settle = func(time.Duration, time.Time) { t.Error("a new process took the answer to the last") }
+	net.ship(10, net.job("a", message.Routine, net.patch(mb)))
+	net.mustArrive(10, net.patch(mb), 7*60)
 }

@@ -28,8 +28,10 @@ func (n *Node) Ship(to contact.Node, shipment message.Shipment) {
 func (n *Node) postShipment(cluster *fleet.Site, lazy bool) {
 	// A cluster that was never sent anything needs no empty shipment.
 	slot := message.Slot{Kind: message.KindShipment, From: n.fleet.Self.Node, To: cluster.Node}
-	if n.fleet.Self == n.fleet.Ground && n.active() && (cluster.Served() || n.flood.Posted(slot) || n.owed(cluster)) {
-		n.flood.Post(slot, wire.Encode(cluster.Shipment), lazy)
+	shipment := cluster.Shipment
+	shipment.Time = n.peers[cluster.Node].time
+	if n.fleet.Self == n.fleet.Ground && n.active() && (cluster.Served() || n.flood.Posted(slot) || n.owed(cluster) || shipment.Time.Asked > 0) {
+		n.flood.Post(slot, wire.Encode(shipment), lazy)
 	}
 }
 

@@ -209,6 +209,9 @@ type radio struct {
 	active  bool
 	open    map[contact.Node]*contact.Contact
 	busy    map[contact.Node]bool
+	// settle is told of the ground's answers while disputed is set.
+	disputed bool
+	settle   func(asked time.Duration, heard time.Time)
 }
 
 func (r *radio) Start(user link.User)                       { r.user = user }
@@ -216,6 +219,7 @@ func (r *radio) SetActive(active bool)                      { r.active = active 
 func (r *radio) Cancel(contact.Node, uint64)                {}
 func (r *radio) Now() time.Time                             { return r.process.Now() }
 func (r *radio) TrustedNow() time.Time                      { return r.Now() }
+func (r *radio) Disputed() bool                             { return r.disputed }
 func (r *radio) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
 func (r *radio) Heard(contact.Node) time.Time               { return time.Time{} }
 func (r *radio) Goodput(contact.Node) float64               { return 1 }
@@ -224,6 +228,8 @@ func (r *radio) Stats(contact.Node) link.Stats              { return link.Stats{
 func (r *radio) Weather(contact.Node) link.Weather          { return 0 }
 func (r *radio) SetWeather(contact.Node, link.Weather)      {}
 func (r *radio) Wake(peer contact.Node)                     { r.process.Post(func() { r.send(peer) }) }
+
+func (r *radio) Settle(asked time.Duration, heard time.Time) { r.settle(asked, heard) }
 
 func (r *radio) SetPlan(plan *contact.Plan) {
 	if r.plan != nil && bytes.Equal(plan.Encode(), r.plan.Encode()) {

@@ -47,6 +47,9 @@ func (n *Node) takeInventory() fleet.Inventory {
 		s.Reserved, s.Status = n.fleet.Self.Reserved, n.fleet.Self.Status
 		s.Delivered, s.Surveys, s.Failing = n.fleet.Delivered(), n.fleet.Self.Surveys, n.fleet.Failing(n.links.Now())
 	}
+	if n.fleet.Self.Role == message.Cluster && n.links.Disputed() {
+		s.Asked = n.loop.Elapsed()
+	}
 	var idle []*pieces.Patch
 	for _, p := range n.hold.All() {
 		if p.Rejected {
@@ -105,6 +108,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 		n.onStatus()
 	}
 	n.recallOwed(s)
+	n.answerTime(from, s)
 	if from.Role == message.Cluster || from.Served() {
 		n.releaseDelivered(from.Site)
 		n.checkShipmentSeen(from.Site)

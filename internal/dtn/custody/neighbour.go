@@ -31,6 +31,8 @@ type peer struct {
 	// planned is the region's count of changes when the queue was made.
 	planned  uint64
 	crowding crowding
+	// time is the ground's answer to its question.
+	time message.TimeAnswer
 
 	closing, wake *loop.Alarm
 }

@@ -82,6 +82,7 @@ func (n *Node) actOn(held *flood.Notice) {
 		shipment, err := wire.Decode[message.Shipment](notice.Body)
 		if cluster := n.fleet.Sites[slot.To]; readable && err == nil && cluster != nil && cluster != n.fleet.Ground {
 			cluster.Shipped = held.Stamp
+			n.takeTime(cluster, shipment.Time)
 			if n.want(cluster, shipment) && n.shortOfRoom() {
 				n.reviewWithin(piecesGap)
 			}

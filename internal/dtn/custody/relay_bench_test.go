@@ -36,6 +36,7 @@ func (closedLinks) SetPlan(*contact.Plan)                      {}
 func (closedLinks) SetActive(bool)                             {}
 func (closedLinks) TrustedNow() time.Time                      { return time.Now() }
 func (closedLinks) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
+func (closedLinks) Disputed() bool                             { return false }
 func (closedLinks) Now() time.Time                             { return time.Now() }
 
 func must[T any](value T, err error) T {

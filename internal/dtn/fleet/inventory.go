@@ -43,6 +43,8 @@ type Inventory struct {
 	Parked []contact.Node `cbor:"57,keyasint,omitempty"`
 	// Weather is, by sender, the loss on the links that are worse than senders assume.
 	Weather map[contact.Node]link.Weather `cbor:"58,keyasint,omitempty"`
+	// Asked is the steady clock of a cluster that doubts its own time, and wants the ground's.
+	Asked time.Duration `cbor:"59,keyasint,omitempty"`
 }
 
 // Holding is one patch's pieces at a site.

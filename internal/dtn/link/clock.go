@@ -83,6 +83,7 @@ type clock struct {
 	jump time.Duration
 	// setBackFrom is its origin before its last step, if that was backward.
 	setBackFrom time.Time
+	steppedAt   time.Duration
 	others      []*witness
 	sightings   []*sighting
 
@@ -90,6 +91,8 @@ type clock struct {
 	// tellUntil is how long peers may remember that this node has borrowed.
 	tellUntil time.Duration
 	origin    time.Time
+	// refuted is set once the ground has shown that the own clock is wrong, and the borrowed one may be right.
+	refuted bool
 }
 
 func (c *clock) agree(a, b time.Time) bool { return a.Sub(b).Abs() <= c.tolerance }
@@ -104,6 +107,7 @@ func (c *clock) now() time.Time {
 		slept := c.slept() - c.sleptSoFar
 		c.sleptSoFar += slept
 		c.woke(slept)
+		c.steppedAt, c.refuted = elapsed, false
 		if step -= slept; step.Abs() > c.tolerance {
 			c.own.doubtUntil, c.jump, c.setBackFrom = elapsed+voteLife, max(step, 0), time.Time{}
 			if step < 0 {
@@ -129,19 +133,38 @@ func (c *clock) woke(slept time.Duration) {
 }
 
 // trusted is the time for anything but contacts. Relays are not trusted, so it is
-// the node's own unless that cannot be right, or the ground vouches for its own.
+// the node's own unless that cannot be right, or the ground vouches for its own or refutes this one.
 // Others can also overrule a step backward, but only in favour of the time that the
 // node had before. The ground would otherwise date reports before they were made.
 func (c *clock) trusted() time.Time {
 	now, ground := c.now(), c.witness(c.layer.ground)
 	vouched := ground != nil && ground.firstHand() && !ground.disowned && c.agree(ground.origin, c.origin)
 	switch {
-	case c.lost(), vouched:
+	case c.lost(), vouched, c.refuted:
 		return now
 	case c.agree(c.setBackFrom, c.origin):
 		return c.setBackFrom.Add(c.layer.loop.Elapsed())
 	}
 	return c.layer.loop.Now().Round(0)
+}
+
+// disputed reports whether the node follows a clock that it does not trust, with no witness for its own.
+func (c *clock) disputed() bool {
+	now := c.layer.loop.Elapsed()
+	seconds := func(w *witness) bool { return now-w.read <= voteLife && c.agree(w.origin, c.own.origin) }
+	return !c.agree(c.now(), c.trusted()) && !slices.ContainsFunc(c.others, seconds)
+}
+
+// settle takes what the ground's clock showed at some moment between asked and now. A relay
+// can only lengthen that stretch, so it cannot have a right clock refuted.
+func (c *clock) settle(asked time.Duration, shown time.Time) {
+	now := c.layer.loop.Elapsed()
+	fits := func(origin time.Time) bool {
+		return !shown.Before(origin.Add(asked-c.tolerance)) && !shown.After(origin.Add(now+c.tolerance))
+	}
+	if c.disputed() && asked >= c.steppedAt && fits(c.origin) && !fits(c.own.origin) {
+		c.refuted = true
+	}
 }
 
 // lost reports whether the node's own clock has been reset.
@@ -295,7 +318,7 @@ func (c *clock) elect() {
 		c.layer.replanSoon()
 	}
 	if borrowed == nil && c.borrowed != nil {
-		c.tellUntil = now + voteLife
+		c.tellUntil, c.refuted = now+voteLife, false
 	}
 	c.borrowed, c.origin = borrowed, origin
 }

@@ -180,3 +180,52 @@ func TestANodeThatSleptKeepsItsRightClock(t *testing.T) {
 		expectRightClocks(r, []*station{a, b})
 	}
 }
+
+func TestOnlyAGroundsTimeThatRulesOutTheOwnClockRefutesIt(t *testing.T) {
+	const skew = 7 * time.Hour
+	for name, c := range map[string]struct {
+		// The question left, and the ground heard it, this long before the answer came.
+		asked, heard     time.Duration
+		stepped, refuted bool
+	}{
+		"an answer in time":                 {asked: 6 * time.Hour, heard: 2 * time.Hour, refuted: true},
+		"one that was held back":            {asked: 10 * time.Hour, heard: 2 * time.Hour},
+		"one that rules out the relay's":    {asked: 6 * time.Hour, heard: 30 * time.Hour},
+		"one from before the clock stepped": {asked: 6 * time.Hour, heard: 2 * time.Hour, stepped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, stations := chain(t)
+			s := stations[2]
+			s.host.Kill()
+			s.host.Skew(skew)
+			s.host.Start()
+			r.Run(23 * time.Hour)
+			if c.stepped {
+				s.host.Skew(skew + time.Hour)
+				s.links.Now()
+			}
+			if r.Run(time.Hour); !s.links.Disputed() || stations[1].links.Disputed() {
+				t.Fatal("the cluster alone should dispute the time")
+			}
+			s.links.Settle(r.Now()-c.asked, at(r.Now()-c.heard))
+			r.Run(24 * time.Hour)
+			if off := s.links.TrustedNow().Sub(at(r.Now())); (off.Abs() < 3*time.Second) != c.refuted || s.links.Disputed() == c.refuted {
+				t.Errorf("its time is %v off", off)
+			}
+		})
+	}
+}
+
+func TestAGroundWhoseClockAloneIsWrongRefutesNoCluster(t *testing.T) {
+	r, stations := chain(t)
+	stations[0].host.Kill()
+	stations[0].host.Skew(year)
+	stations[0].host.Start()
+	for range 72 {
+		r.Run(time.Hour)
+		s := stations[2]
+		if s.links.Settle(r.Now()-time.Minute, at(r.Now()+year)); !s.links.TrustedNow().Equal(at(r.Now())) {
+			t.Fatalf("at %v the cluster's clock shows %v", r.Now(), s.links.TrustedNow())
+		}
+	}
+}

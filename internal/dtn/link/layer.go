@@ -172,6 +172,12 @@ func (l *Layer) Now() time.Time { return l.clock.now() }
 // TrustedNow implements Links.
 func (l *Layer) TrustedNow() time.Time { return l.clock.trusted() }
 
+// Disputed implements Links.
+func (l *Layer) Disputed() bool { return l.clock.disputed() }
+
+// Settle implements Links.
+func (l *Layer) Settle(asked time.Duration, heard time.Time) { l.clock.settle(asked, heard) }
+
 // Heard implements Links.
 func (l *Layer) Heard(node contact.Node) time.Time {
 	if p := l.peers[node]; p != nil && p.receiver.current != nil {

@@ -84,8 +84,13 @@ type Links interface {
 	// its neighbours'.
 	Now() time.Time
 	// TrustedNow is the time for all else. No relay can move it, unless the
-	// node's own clock has been reset.
+	// node's own clock has been reset, or refuted by Settle.
 	TrustedNow() time.Time
+	// Disputed reports whether the two differ, and the ground could tell which is right.
+	Disputed() bool
+	// Settle takes the time, signed by the ground, at which it had heard what this
+	// process sent when its steady clock showed asked.
+	Settle(asked time.Duration, heard time.Time)
 	// Heard is when a peer was last heard, by Now. It is zero if it never was.
 	Heard(peer contact.Node) time.Time
 	// Goodput is the share of a busy contact's rate that carries bundles.

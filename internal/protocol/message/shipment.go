@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/wire"
@@ -11,6 +12,18 @@ import (
 // A newer shipment recalls whatever it leaves out.
 type Shipment struct {
 	Jobs []Job `cbor:"1,keyasint,omitempty"`
+	// Time is for a cluster that has asked for it.
+	Time TimeAnswer `cbor:"2,keyasint,omitzero"`
+}
+
+// TimeAnswer says when the ground had an inventory that asked for the time.
+type TimeAnswer struct {
+	_ struct{} `cbor:",toarray"`
+	// Incarnation and Asked are that inventory's.
+	Incarnation uint32
+	Asked       time.Duration
+	// Heard is in Unix milliseconds.
+	Heard int64
 }
 
 // Job is the patches that lead from releases the cluster holds to the release
