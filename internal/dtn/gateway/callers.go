@@ -14,6 +14,8 @@ const maxCallers = 8
 type callers struct {
 	mutex sync.Mutex
 	open  []*caller
+	// spoken is set if one has spoken since the last look.
+	spoken bool
 }
 
 type caller struct {
@@ -48,7 +50,17 @@ func (cs *callers) admit(conn net.Conn) *caller {
 func (cs *callers) heard(c *caller, shown standing) {
 	cs.mutex.Lock()
 	defer cs.mutex.Unlock()
-	c.shown = max(c.shown, shown)
+	c.shown, cs.spoken = max(c.shown, shown), true
+}
+
+// called reports whether a caller is connected, or has spoken since the last look.
+// An STCP gateway says nothing until it has a bundle.
+func (cs *callers) called() bool {
+	cs.mutex.Lock()
+	defer cs.mutex.Unlock()
+	called := cs.spoken || len(cs.open) > 0
+	cs.spoken = false
+	return called
 }
 
 // leave reports whether the caller ever spoke.

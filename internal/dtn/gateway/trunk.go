@@ -56,7 +56,11 @@ func (t *trunk) start(ctx context.Context) {
 		go t.persist(ctx, t.dial)
 	}
 	if t.Listen != "" {
-		go t.persist(ctx, t.listen)
+		all := &callers{}
+		go t.persist(ctx, func(ctx context.Context) error { return t.listen(ctx, all) })
+		if t.Connect == "" || t.Simple { // a dialled TCPCL session carries both ways
+			go t.awaitCalls(ctx, all)
+		}
 	}
 }
 
@@ -73,19 +77,49 @@ func (t *trunk) persist(ctx context.Context, attempt func(context.Context) error
 		if failed, ok := errors.AsType[*net.OpError](err); !ok || failed.Op != "dial" {
 			worked = time.Now()
 		} else if time.Since(worked) > unreachableAfter {
-			t.post(ctx, t.tellIgnored)
+			t.post(ctx, func() { t.tellIgnored(true) })
 		}
 		wait.For(ctx, pause)
 	}
 }
 
-// unreachableAfter is how long a gateway cannot be dialled before another replica may do better with it.
+// unreachableAfter is how long a gateway cannot be dialled, or does not call, before another replica may do better with it.
 const unreachableAfter = time.Minute
 
-func (t *trunk) tellIgnored() {
+// awaitCalls tells of a gateway that does not call while a contact is open.
+func (t *trunk) awaitCalls(ctx context.Context, all *callers) {
+	var uncalled time.Duration
+	for wait.For(ctx, lastRetry) {
+		t.post(ctx, func() {
+			if all.called() {
+				if uncalled > unreachableAfter {
+					t.tellIgnored(false)
+				}
+				uncalled = 0
+			} else if t.inContact() {
+				if uncalled += lastRetry; uncalled > unreachableAfter {
+					t.tellIgnored(true)
+				}
+			}
+		})
+	}
+}
+
+// inContact reports whether the plan has bundles crossing a caller's connection now.
+func (t *trunk) inContact() bool {
+	open := func(from, to contact.Node) bool {
+		c, planned := t.config.Plan.Next(from, to, t.Now())
+		return planned && c.Open(t.Now())
+	}
+	return slices.ContainsFunc(t.Peers, func(node contact.Node) bool {
+		return open(node, t.config.Self) || t.Connect == "" && open(t.config.Self, node)
+	})
+}
+
+func (t *trunk) tellIgnored(ignored bool) {
 	if watcher, ok := t.user.(link.Watcher); ok {
 		for _, node := range t.Peers {
-			watcher.Ignored(node, true)
+			watcher.Ignored(node, ignored)
 		}
 	}
 }
@@ -116,14 +150,13 @@ func (t *trunk) dial(ctx context.Context) error {
 	return t.serve(ctx, conn, true, func(standing) {})
 }
 
-func (t *trunk) listen(ctx context.Context) error {
+func (t *trunk) listen(ctx context.Context, all *callers) error {
 	listener, err := t.config.Network.Listen(t.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var all callers
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
