@@ -28,10 +28,10 @@ func (d partialDepot) Fetch(id digest.Sum, done func(error)) {
 func TestABackupFetchesTheReleasesThatItCanAndCountsTheRest(t *testing.T) {
 	lost, here, atPeers := digest.Of([]byte("lost")), digest.Of([]byte("here")), digest.Of([]byte("at peers"))
 	g := &Ground{config: Config{Depot: partialDepot{here: here, atPeers: atPeers}}}
-	var releases []digest.Sum
+	var releases, absent []digest.Sum
 	var lacking int
-	g.gather(media.Label{Lacking: new(int)}, []digest.Sum{lost, here, atPeers}, func(label media.Label) { releases, lacking = label.Releases, *label.Lacking })
-	if !slices.Equal(releases, []digest.Sum{here, atPeers}) || lacking != 1 {
-		t.Errorf("it holds %v, and lacks %d", releases, lacking)
+	g.gather(media.Label{Lacking: new(int)}, []digest.Sum{lost, here, atPeers}, func(label media.Label) { releases, absent, lacking = label.Releases, label.Absent, *label.Lacking })
+	if !slices.Equal(releases, []digest.Sum{here, atPeers}) || !slices.Equal(absent, []digest.Sum{lost}) || lacking != 1 {
+		t.Errorf("it holds %v, and lacks %d: %v", releases, lacking, absent)
 	}
 }

@@ -102,6 +102,7 @@ func (g *Ground) gather(label media.Label, rest []digest.Sum, done func(media.La
 		if err == nil {
 			label.Releases = append(label.Releases, rest[0])
 		} else {
+			label.Absent = append(label.Absent, rest[0])
 			*label.Lacking++
 		}
 		g.gather(label, rest[1:], done)

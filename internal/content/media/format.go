@@ -57,6 +57,8 @@ type Label struct {
 	// Lacking counts the releases that a backup should hold and does not. A ground
 	// of the first level leaves it nil.
 	Lacking *int `cbor:"20,keyasint,omitempty"`
+	// Absent names them.
+	Absent []digest.Sum `cbor:"21,keyasint,omitempty"`
 
 	key message.PatchKey
 }

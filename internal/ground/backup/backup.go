@@ -30,6 +30,18 @@ func Check(ctx context.Context, r io.Reader) (media.Label, error) {
 	return label, nil
 }
 
+// Label reads a backup as far as the label of its releases.
+func Label(r io.Reader) (media.Label, error) {
+	if err := replica.Restore(sieve{}, r); err != nil {
+		return media.Label{}, err
+	}
+	releases, err := media.NewReader(r)
+	if err != nil {
+		return media.Label{}, err
+	}
+	return releases.Label, nil
+}
+
 // Depot is where Restore puts releases.
 type Depot interface {
 	Unload(file *media.Reader) (letGo func(), err error)

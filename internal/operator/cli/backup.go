@@ -9,10 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
 	"lodestar/internal/ground/backup"
 	"lodestar/internal/platform/disk/files"
@@ -43,7 +45,7 @@ func newBackup(term *terminal) *cobra.Command {
 	})
 }
 
-// saveBackup never lets a backup that lacks a release replace a file, which may hold its last copy.
+// saveBackup never lets a backup that lacks a release replace a file that may hold its last copy.
 func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Replica) (releases int, err error) {
 	draft, err := files.NewDraft(filepath.Dir(path))
 	if err != nil {
@@ -62,12 +64,26 @@ func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Rep
 	}
 	written := path
 	for n := 1; exists(written); n++ {
-		written = fmt.Sprintf("%s.partial-%d", path, n)
+		if written = fmt.Sprintf("%s.partial-%d", path, n); outdates(label, written) {
+			break
+		}
 	}
 	if err := draft.Commit(filepath.Base(written)); err != nil {
 		return 0, err
 	}
 	return 0, fmt.Errorf("%s was written, but without %d releases that the replica lacks; see `lodestar replicas`", written, lacking)
+}
+
+// outdates reports whether a file is a partial backup with none of the releases that a newer one lacks.
+func outdates(newer media.Label, path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	older, err := backup.Label(file)
+	return err == nil && len(older.Absent) > 0 && len(newer.Absent) > 0 &&
+		!slices.ContainsFunc(newer.Absent, func(id digest.Sum) bool { return slices.Contains(older.Releases, id) })
 }
 
 func exists(path string) bool {

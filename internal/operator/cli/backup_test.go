@@ -2,19 +2,27 @@ package cli
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/store"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 )
 
 func backupLacking(t *testing.T, lacking *int) []byte {
+	return backupOf(t, media.Label{Lacking: lacking}, nil)
+}
+
+func backupOf(t *testing.T, label media.Label, source media.Source) []byte {
 	var file bytes.Buffer
 	w := world.New(1)
 	w.NewSite("ground").Add(lan.Replica(0), func(p *world.Process) {
@@ -25,7 +33,7 @@ func backupLacking(t *testing.T, lacking *int) []byte {
 		group.Backup(&file, func(error) {})
 	}).Start()
 	w.Run(time.Minute)
-	if err := media.Write(t.Context(), &file, media.Label{Lacking: lacking}, nil); err != nil {
+	if err := media.Write(t.Context(), &file, label, source); err != nil {
 		t.Fatal(err)
 	}
 	return file.Bytes()
@@ -49,5 +57,34 @@ func TestOnlyAWholeBackupReplacesAFile(t *testing.T) {
 	kept, _ := os.ReadFile(path)
 	if partial, _ := filepath.Glob(path + ".partial-*"); !bytes.Equal(kept, whole) || len(partial) != 2 {
 		t.Errorf("the whole backup is kept: %v; beside it are %v", bytes.Equal(kept, whole), partial)
+	}
+}
+
+func TestAPartialBackupReplacesOnlyOneThatHasNothingThatItLacks(t *testing.T) {
+	source, err := store.Open(t.TempDir(), func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	kept, err := release.New(nil)
+	if err == nil {
+		err = source.Commit(kept)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	path, lost := filepath.Join(t.TempDir(), "ground.bak"), digest.Of([]byte("lost"))
+	one := media.Label{Lacking: new(1), Absent: []digest.Sum{lost}, Releases: []digest.Sum{kept.ID()}}
+	both := media.Label{Lacking: new(2), Absent: []digest.Sum{lost, kept.ID()}}
+	for i, step := range []struct {
+		label media.Label
+		name  string
+	}{{one, ""}, {one, ".partial-1"}, {one, ".partial-1"}, {both, ".partial-2"}, {both, ".partial-2"}, {one, ".partial-1"}} {
+		step.label.Site = fmt.Sprint(i)
+		file := backupOf(t, step.label, source)
+		_, err := saveBackup(t.Context(), path, bytes.NewReader(file), api.Replica{})
+		if written, _ := os.ReadFile(path + step.name); err == nil || !bytes.Equal(written, file) {
+			t.Errorf("backup %d should fail, and be in ground.bak%s: %v", i, step.name, err)
+		}
 	}
 }
