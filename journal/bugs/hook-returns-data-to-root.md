@@ -8,4 +8,4 @@
 
 **Cost.** A start waits while another of the same app changes the data's owner.
 
-**Test.** None forces the order. With pauses put in by hand after the `mkdir` and before the hook's look, that test failed in the same line twice of twice without the lock, and passed four times of four with it.
+**Test.** `TestAHookDoesNotReturnNewDataToRoot` holds a first start half done while a hook begins. With pauses put in by hand after the `mkdir` and before the hook's look, the adoption test failed in the same line twice of twice without the lock, and passed four times of four with it.

@@ -10,9 +10,11 @@ A leader whose build of a patch keeps failing for any other cause gives each rep
 
 **Cost.** A follower sends a small message at most once a minute for each neighbour that it hears. A hand-over is a change of leader: requests under way are repeated.
 
-**Tests.** `fitness_test.go` in `platform/replica`, and `hung_test.go` in `content/depot/ondisk`. That a replica reports its troubles: `TestAGroundLeaderThatCannotStoreAPatchGivesWay`, `TestAGroundLeaderThatIsNotHeardGivesWay`, `TestALeadingControllerThatCannotStoreAReleaseGivesWay`, `TestAGroupIsToldOfItsReplicasLinksAndOfPiecesThatItCannotStore`, `TestAReplicaFetchesWhatItLacksSoonAfterItsDiskRecovers`.
+**Tests.** `fitness_test.go` in `platform/replica`, and `hung_test.go` in `content/depot/ondisk`. That a replica reports its troubles: `TestAGroundLeaderThatCannotStoreAPatchGivesWay`, `TestAGroundLeaderThatIsNotHeardGivesWay`, `TestAGroundLeaderThatCannotStoreAFetchedFileGivesWay`, `TestADeafReplicaIsNamedUntilItHears`, `TestAPartForADiskThatHangsIsTurnedAway`, `TestALeadingControllerThatCannotStoreAReleaseGivesWay`, `TestAGroupIsToldOfItsReplicasLinksAndOfPiecesThatItCannotStore`, `TestAReplicaFetchesWhatItLacksSoonAfterItsDiskRecovers`.
 
 **A leader that hears but is not heard,** or that alone cannot dial a gateway, looks just like a link that is down. So three missed answers from a peer that is heard, or a minute of failed dials, only break a tie: each replica gets a turn, at most once in two hours, and no alert is raised. Tests: `TestASenderLearnsThatAPeerWhichItHearsDoesNotHearIt`, `TestAGatewayThatCannotBeDialledForLongIsReported`.
+
+**A leader that its gateway cannot call** went unnoticed, as a review found by reading. A minute of open contact with no caller now breaks the tie too, until one calls (`TestAGatewayThatDoesNotCallDuringAContactIsReported`). Cost: a gateway that calls only when it has bundles, or is down, sends the lead round once, and again after two hours at the soonest.
 
 **Turns grow longer.** With a link that was dead one way for good, the lead first went round every hour. A piece that needs three windows of a thin link beside it was then
 never finished. So a replica's wait for another turn grows fourfold, up to two days (`TestALinkThatIsDeadOneWayStopsNoThinLinkBesideIt`). If a leader's own uplink fails within

@@ -1,0 +1,14 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"lodestar/api"
+)
+
+func TestADeafLeadersNoteSaysSo(t *testing.T) {
+	if note := replicaNote(api.Replica{Phase: "running", Deaf: true}); !strings.Contains(note, "does not hear a link") {
+		t.Errorf("the note is %q", note)
+	}
+}
