@@ -11,3 +11,5 @@
 **Test.** `TestAContainersExitNeedNotSyncTheDisk`.
 
 **The same at a start.** Seeding a stateful container's volume synced the whole file system, and with 3 GB of other programs' writes waiting, the tests of volumes gave up after a minute in eight runs of eight. The seed's own files and directories are now synced one by one, which is slower for a seed of very many files on an idle disk.
+
+Writing its test showed that the volume's new name was never synced. After a loss of power, what the app had synced there could have been left under the draft's name, and the volume seeded again. Its directory is now synced too. `TestASeededVolumeIsSyncedFileByFileBeforeItIsUsed` covers both.

@@ -10,6 +10,10 @@
 
 **Cost.** A user's own link must be replaced by its target in the spec.
 
-**Left.** Mounts are still made by name, a moment after the check, so an app that is running and swaps a folder for a link in that moment is not caught (`TestKnownBugAVolumeThatBecomesALinkAfterItsCheckIsMounted`). Pinning each volume with a mount in the container's bundle was weighed and not built, since the bundle is deleted whole. A disk that is mounted below a volume after the start is writable until the next one.
+**Two more ways** were found by reading, and kept as known issues.
+- Mounts and Landlock rules were made by name, a moment after the check. An app that swapped a folder for a link in that moment got the link's target. Under an agent without root, that could be the node's own files. Now `hostpath` walks a path by descriptors, and each mount, rule and group is taken from the descriptor. runc takes only names, so each volume is first mounted in the bundle. That mount is in the shim's own namespace, where the agent's deletion of the bundle cannot reach.
+- A disk that was mounted below a `readOnly` volume after the start arrived writable. Linux cannot pass a mount on as read-only, so such a volume's mounts are now private, as Docker's are.
 
-**Tests.** `TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes` in both runtimes, and `TestOnlyRootsLinksLeadToAVolume`.
+**Their cost.** An instance sees no disk that is mounted below a read-only volume after its start, an automount included. It also holds one that is unmounted there, until it ends. Writable volumes still follow the machine.
+
+**Tests.** In both runtimes, `TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes`, `TestAVolumeThatBecomesALinkAfterItsCheckIsNotFollowed` and `TestADiskThatIsMountedBelowAReadOnlyVolumeLaterIsNotWritable`. Also `TestOnlyRootsLinksLeadToAVolume`.

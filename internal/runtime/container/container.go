@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent/appdir"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 	"lodestar/internal/runtime/shim"
@@ -37,12 +38,14 @@ type launcher struct {
 	config process.Config
 	// fallback runs an image that names no user, or root.
 	fallback user
+	// sync makes a file or a directory durable.
+	sync func(path string) error
 }
 
 // New returns the container runtime, beside the process runtime that config
 // made. It works without runc: each start then fails, and says why.
 func New(config process.Config, processes *process.Runtime) (_ *process.Runtime, err error) {
-	l := &launcher{config: config, fallback: user{uid: nobody, gid: nobody}}
+	l := &launcher{config: config, fallback: user{uid: nobody, gid: nobody}, sync: files.SyncDir}
 	if uid, gid := processes.User(); uid > 0 {
 		l.fallback = user{uid: uint32(uid), gid: uint32(gid)}
 	}
@@ -104,7 +107,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			// Any user of the container may read its files, and no other can reach them.
 			return errors.Join(l.writeBundle(launch.ID, description), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
-		if err := errors.Join(err, launch.ProvideVolumes(plan.UID, plan.GID), seedVolumes(launch, volumes, runAs)); err != nil {
+		if err := errors.Join(err, launch.ProvideVolumes(plan.UID, plan.GID), l.seedVolumes(launch, volumes, runAs)); err != nil {
 			return err
 		}
 		return shim.OnDoomedThread(func() error {
@@ -112,6 +115,9 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 				return err
 			}
 			if err := launch.MountData(); err != nil {
+				return err
+			}
+			if err := pinVolumes(l.bundle(launch.ID), launch.Spec.Volumes); err != nil {
 				return err
 			}
 			return cmd.Start()

@@ -16,11 +16,13 @@ import (
 	"lodestar/internal/content/image"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/cgroup"
+	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
 
 const (
 	bundleRoot    = "root"
+	pinsDir       = "pins"
 	dataMount     = "/lodestar/data"
 	servicesMount = "/lodestar/services"
 	filesMount    = "/lodestar/files"
@@ -61,10 +63,6 @@ func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes
 	if err != nil {
 		return nil, err
 	}
-	mounted, err := mounts(launch, volumes)
-	if err != nil {
-		return nil, err
-	}
 	return &specs.Spec{
 		Version: "1.0.2",
 		Root:    &specs.Root{Path: bundleRoot},
@@ -75,7 +73,7 @@ func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes
 
 			Capabilities: capabilities(runAs, launch.Spec.Capabilities), NoNewPrivileges: true,
 		},
-		Mounts: mounted,
+		Mounts: mounts(launch, volumes),
 		Linux: &specs.Linux{
 			Namespaces:  namespaces(),
 			CgroupsPath: cgroup.Name(launch.ID),
@@ -136,8 +134,7 @@ func refusedCalls() []specs.LinuxSyscall {
 // findDevices describes the machine's devices. The container gets nodes of its own, which are its user's.
 func findDevices(paths []string, runAs user) (devices []specs.LinuxDevice, err error) {
 	for _, path := range paths {
-		var stat unix.Stat_t
-		err := unix.Stat(path, &stat)
+		stat, err := hostpath.Stat(path)
 		kind := map[uint32]string{unix.S_IFCHR: "c", unix.S_IFBLK: "b"}[stat.Mode&unix.S_IFMT]
 		if err != nil || kind == "" {
 			return nil, process.Unfit(fmt.Errorf("%s is not a device on this machine", path))

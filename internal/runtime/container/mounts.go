@@ -1,15 +1,18 @@
 package container
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
 
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 )
 
@@ -17,7 +20,7 @@ func mount(kind, source, destination, options string) specs.Mount {
 	return specs.Mount{Type: kind, Source: source, Destination: destination, Options: strings.Split(options, ",")}
 }
 
-func mounts(launch process.Launch, volumes []imageVolume) ([]specs.Mount, error) {
+func mounts(launch process.Launch, volumes []imageVolume) []specs.Mount {
 	list := []specs.Mount{
 		mount("proc", "proc", "/proc", "nosuid,noexec,nodev"),
 		mount("tmpfs", "tmpfs", "/dev", "nosuid,mode=755,size=64m"),
@@ -38,21 +41,20 @@ func mounts(launch process.Launch, volumes []imageVolume) ([]specs.Mount, error)
 	if len(launch.Spec.Health.Exec) > 0 && !launch.Hook {
 		list = append(list, shimMounts()...)
 	}
-	asked, err := appMounts(launch, volumes)
-	return append(list, asked...), err
+	return append(list, appMounts(launch, volumes)...)
 }
 
 // appMounts are those that the spec and the image ask for, with each directory before what it holds.
-func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount, err error) {
+func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount) {
 	for _, volume := range volumes {
 		list = append(list, mount("bind", volume.dir, volume.target, "bind,nosuid,nodev"))
 	}
-	for _, volume := range launch.Spec.Volumes {
+	for i, volume := range launch.Spec.Volumes {
 		options := "rbind,nosuid"
 		if volume.ReadOnly {
 			options += ",ro"
 		}
-		list = append(list, mount("bind", volume.Source(), volume.Target(), options))
+		list = append(list, mount("bind", pin(i), volume.Target(), options))
 	}
 	if len(launch.Spec.Files) > 0 {
 		list = append(list, mount("bind", launch.Config, filesMount, "bind,ro"))
@@ -62,31 +64,20 @@ func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount
 			list = append(list, mount("bind", filepath.Join(launch.Config, name), name, "bind,ro"))
 		}
 	}
-	disks, err := readOnlyDisks(launch, list)
-	list = append(list, disks...)
 	slices.SortStableFunc(list, func(a, b specs.Mount) int { return strings.Compare(a.Destination, b.Destination) })
-	return list, err
+	return list
 }
 
-// readOnlyDisks are the machine's mounts below read-only volumes, but for those that other mounts cover.
-func readOnlyDisks(launch process.Launch, others []specs.Mount) (list []specs.Mount, err error) {
-	for _, volume := range launch.Spec.Volumes {
-		if !volume.ReadOnly {
-			continue
-		}
-		below, err := process.MountsBelow(volume.Source())
-		if err != nil {
-			return nil, process.Unfit(err)
-		}
-		for _, name := range below {
-			target := path.Join(volume.Target(), name)
-			covers := func(m specs.Mount) bool {
-				return len(m.Destination) > len(volume.Target()) && process.Within(target, m.Destination)
-			}
-			if !slices.ContainsFunc(others, covers) {
-				list = append(list, mount("bind", filepath.Join(volume.Source(), name), target, "rbind,nosuid,ro"))
-			}
+// pin is where runc finds a volume, relative to the bundle.
+func pin(volume int) string { return filepath.Join(pinsDir, strconv.Itoa(volume)) }
+
+// pinVolumes mounts the spec's volumes in the bundle, since runc would follow any link that an
+// app had put in their way by then. The mounts are this thread's own, so whoever deletes the bundle sees none.
+func pinVolumes(bundle string, volumes []spec.Volume) error {
+	for i, volume := range volumes {
+		if err := process.Pin(volume, filepath.Join(bundle, pin(i))); err != nil {
+			return process.Unfit(fmt.Errorf("the app needs %s on its machine: %w", volume.Source(), err))
 		}
 	}
-	return list, nil
+	return nil
 }

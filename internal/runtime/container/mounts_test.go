@@ -3,13 +3,15 @@ package container
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 )
@@ -28,17 +30,84 @@ func TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes(t *testing.T) {
 	r.prints(r.image(oci.ImageConfig{}), app, `cd /top; for d in . "a disk" out; do touch "$d/f" 2>/dev/null && echo "$d"; done; echo end`, "out\nend")
 }
 
-func TestKnownBugAVolumeThatBecomesALinkAfterItsCheckIsMounted(t *testing.T) {
-	volume, other := filepath.Join(must(filepath.EvalSymlinks(t.TempDir())), "inner"), t.TempDir()
-	must(0, os.Mkdir(volume, 0o755))
-	var launch process.Launch
-	launch.Spec.Volumes = []spec.Volume{{Host: volume, Path: "/inner", ReadOnly: true}}
-	source := must(appMounts(launch, nil))[0].Source
-	must(0, errors.Join(os.Remove(volume), os.Symlink(other, volume)))
-	knownbug.Shows(t, func() error {
-		if found, err := os.Stat(source); err == nil && os.SameFile(found, must(os.Stat(other))) {
-			return errors.New("what runc is to mount is now the link's target")
+func TestADiskThatIsMountedBelowAReadOnlyVolumeLaterIsNotWritable(t *testing.T) {
+	r := newRig(t)
+	top := t.TempDir()
+	must(0, unix.Mount("top", top, "tmpfs", 0, "mode=777"))
+	defer func() { _ = unix.Unmount(top, unix.MNT_DETACH) }()
+	must(0, unix.Mount("", top, "", unix.MS_SHARED, "")) // as systemd has every mount
+	must(0, errors.Join(os.Mkdir(top+"/late", 0o755), os.MkdirAll(top+"/out/late", 0o755)))
+	app := spec.App{Volumes: []spec.Volume{{Host: top, Path: "/top", ReadOnly: true}, {Host: top + "/out", Path: "/top/out"}}}
+	id := r.start(r.image(oci.ImageConfig{}), app, `cd /top; echo up; until test -e go; do sleep 0.05; done; for d in late out/late; do touch $d/f 2>/dev/null && echo $d; done`)
+	r.awaitLog("up")
+	must(0, errors.Join(unix.Mount("disk", top+"/late", "tmpfs", 0, "mode=777"), unix.Mount("disk", top+"/out/late", "tmpfs", 0, "mode=777")))
+	must(0, os.WriteFile(top+"/go", nil, 0o644))
+	if exit := r.Exit(id); r.Log("web") != "up\nout/late\n" {
+		t.Errorf("got %q and %+v", r.Log("web"), exit)
+	}
+}
+
+// meddled calls a function between a launch's checks and its mounts, or between those and runc.
+type meddled struct {
+	*launcher
+	early  bool
+	meddle func()
+}
+
+func (m meddled) Plan(launch process.Launch) (process.Plan, error) {
+	plan, err := m.launcher.Plan(launch)
+	start := plan.Start
+	if m.early {
+		m.meddle()
+	} else {
+		plan.Start = func(cmd *exec.Cmd) error {
+			defer m.meddle()
+			return start(cmd)
 		}
-		return nil
-	})
+	}
+	return plan, err
+}
+
+func (r *rig) newLauncher() *launcher {
+	return &launcher{Tree: r.containers.Tree, fallback: user{uid: nobody, gid: nobody}, sync: files.SyncDir}
+}
+
+func (r *rig) launchWith(l process.Launcher) {
+	r.containers = must(r.containers.Sibling(r.containers.Tree, l))
+	r.Use(r.containers)
+}
+
+func TestAVolumeThatBecomesALinkAfterItsCheckIsNotFollowed(t *testing.T) {
+	r := newRig(t)
+	image := r.image(oci.ImageConfig{})
+	for _, early := range []bool{false, true} {
+		volume, other := filepath.Join(t.TempDir(), "inner"), t.TempDir()
+		must(0, errors.Join(os.MkdirAll(volume+"/mine", 0o755), os.Mkdir(other+"/others", 0o755)))
+		r.launchWith(meddled{r.newLauncher(), early, func() {
+			must(0, errors.Join(os.Rename(volume, volume+".old"), os.Symlink(other, volume), os.Lchown(volume, nobody, nobody)))
+		}})
+		exit := r.Exit(r.start(image, spec.App{Volumes: []spec.Volume{{Host: volume, Path: "/inner", ReadOnly: true}}}, "ls /inner"))
+		if refused := exit.Refused && strings.Contains(exit.Problem, "inner is a link"); early && !refused || !early && r.Log("web") != "mine\n" {
+			t.Errorf("early is %v: got %q and %+v", early, r.Log("web"), exit)
+		}
+		if _, err := os.Stat(volume + ".old/mine"); err != nil {
+			t.Errorf("the volume went with the instance: %v", err)
+		}
+	}
+	r.checkNothingIsLeft()
+}
+
+func TestAFileCanBeAVolume(t *testing.T) {
+	r := newRig(t)
+	file := filepath.Join(t.TempDir(), "file")
+	must(0, os.WriteFile(file, []byte("text"), 0o644))
+	app := spec.App{User: "root", Volumes: []spec.Volume{{Host: file, Path: "/f", ReadOnly: true}}}
+	r.prints(r.image(oci.ImageConfig{}), app, "{ echo more >>/f; } 2>/dev/null; cat /f", "text")
+}
+
+func TestTheWholeMachineCanBeAReadOnlyVolume(t *testing.T) {
+	r := newRig(t)
+	dir := t.TempDir()
+	app := spec.App{User: "root", Volumes: []spec.Volume{{Host: dir, Path: "/out"}, {Host: "/", Path: "/host", ReadOnly: true}}}
+	r.prints(r.image(oci.ImageConfig{}), app, "touch /out/f /f; cd /host"+dir+"; touch g 2>/dev/null; ls", "f")
 }

@@ -20,6 +20,7 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/runtime/process"
 )
 
@@ -55,22 +56,22 @@ func inImage(launch process.Launch, target string) (string, error) {
 }
 
 // seedVolumes gives each new volume what the image has there, as Docker does.
-func seedVolumes(launch process.Launch, volumes []imageVolume, runAs user) error {
+func (l *launcher) seedVolumes(launch process.Launch, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
 		if _, err := os.Lstat(volume.dir); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := seed(launch, volume, runAs); err != nil {
+		if err := l.seed(launch, volume, runAs); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
 	}
 	return nil
 }
 
-func seed(launch process.Launch, volume imageVolume, runAs user) error {
+func (l *launcher) seed(launch process.Launch, volume imageVolume, runAs user) error {
 	parent := filepath.Dir(volume.dir)
 	draft := filepath.Join(parent, "%draft-"+launch.ID) // no escaped name begins so
-	if err := os.MkdirAll(parent, 0o700); err != nil {
+	if err := files.MakeDir(parent); err != nil {
 		return err
 	}
 	defer os.RemoveAll(draft)
@@ -89,25 +90,24 @@ func seed(launch process.Launch, volume imageVolume, runAs user) error {
 	}
 	// A volume is never seeded again, so a loss of power must not leave it in part.
 	if launch.Spec.Stateful {
-		err = cmp.Or(err, syncTree(draft))
+		err = cmp.Or(err, l.syncTree(draft))
 	}
 	if err != nil {
 		return err
 	}
-	return os.Rename(draft, volume.dir)
+	if err := os.Rename(draft, volume.dir); err != nil || !launch.Spec.Stateful {
+		return err
+	}
+	return l.sync(parent) // or what the app syncs there could be left under the draft's name
 }
 
 // syncTree makes a tree durable. A sync of its file system would wait for all that other apps have written.
-func syncTree(top string) error {
+func (l *launcher) syncTree(top string) error {
 	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Type() == fs.ModeSymlink { // a link is synced with its directory
 			return err
 		}
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(file.Sync(), file.Close())
+		return l.sync(path)
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/runtime/hostpath"
 )
 
 const (
@@ -45,6 +47,13 @@ type Rules struct {
 	Hidden []string
 	// Shown and Own may lie inside what is hidden.
 	Shown, Own []string
+	Volumes    []Volume
+}
+
+// Volume is shown or owned too, but only root's links lead to it.
+type Volume struct {
+	Path     string
+	ReadOnly bool
 }
 
 // Restrict confines this thread, and all that it starts.
@@ -66,6 +75,13 @@ func (c Rules) Restrict() error {
 	}
 	for _, path := range withTargets(c.Own) {
 		err = errors.Join(err, rules.allow(path, allRights))
+	}
+	for _, volume := range c.Volumes {
+		rights := uint64(allRights)
+		if volume.ReadOnly {
+			rights = readRights
+		}
+		err = errors.Join(err, rules.allowBy(hostpath.Open, volume.Path, rights))
 	}
 	if err := errors.Join(err, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)); err != nil {
 		return fmt.Errorf("making Landlock rules: %w", err)
@@ -119,13 +135,18 @@ func within(dir, path string) bool {
 
 // allow gives rights over all under path. It follows no link, which could lead to what is hidden.
 func (r ruleset) allow(path string, rights uint64) error {
-	fd, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	return r.allowBy(func(path string) (*os.File, error) { return os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0) }, path, rights)
+}
+
+func (r ruleset) allowBy(open func(string) (*os.File, error), path string, rights uint64) error {
+	file, err := open(path)
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
 		return err
 	} else if err != nil {
 		return nil // it is gone, or closed to the agent too
 	}
-	defer unix.Close(fd)
+	defer file.Close()
+	fd := int(file.Fd())
 	var stat unix.Stat_t
 	if unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFDIR {
 		rights &= fileRights

@@ -2,14 +2,15 @@ package process
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/protocol/spec"
 )
 
 // OwnMounts gives this thread a mount namespace, which only it and its children
@@ -33,10 +34,6 @@ func (n *native) mount(launch Launch) error {
 	if err := protectVolumes(launch, n.Path()); err != nil {
 		return err
 	}
-	var volumes []string
-	for _, volume := range launch.Spec.Volumes {
-		volumes = append(volumes, volume.Source())
-	}
 	for _, name := range userFiles {
 		if own := n.Own("run", launch.ID, name); unix.Access(own, unix.F_OK) == nil {
 			if err := unix.Mount(own, "/etc/"+name, "", unix.MS_BIND, ""); err != nil {
@@ -44,7 +41,7 @@ func (n *native) mount(launch Launch) error {
 			}
 		}
 	}
-	return tunnel(n.barrier, append(volumes, n.Path())...)
+	return tunnel(n.barrier, n.Path(), launch.Spec.Volumes)
 }
 
 // outermostBarrier is the first directory on the way to dir that a user may
@@ -59,47 +56,54 @@ func outermostBarrier(dir string, uid int) (barrier string) {
 	return barrier
 }
 
-// tunnel makes barrier hold nothing but the way to some paths, in this thread's
-// own mounts. So apps reach their files under a private directory, such as
-// /root, by the usual path, and still see nothing else in it.
-func tunnel(barrier string, paths ...string) error {
+// tunnel makes barrier hold nothing but the way to the runtime's own directory and
+// some volumes, in this thread's own mounts. So apps reach their files under a private
+// directory, such as /root, by the usual path, and still see nothing else in it.
+func tunnel(barrier, own string, volumes []spec.Volume) error {
 	if barrier == "" {
 		return nil
 	}
-	var held []*os.File
-	for _, path := range slices.Sorted(slices.Values(paths)) {
-		if strings.HasPrefix(path+"/", barrier+"/") {
-			file, err := os.OpenFile(path, unix.O_PATH, 0)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			held = append(held, file)
+	resolved, err := filepath.EvalSymlinks(own)
+	if err != nil {
+		return err
+	}
+	sources := map[string]string{own: resolved}
+	for _, volume := range volumes {
+		if within(volume.Source(), barrier) {
+			sources[volume.Source()] = volume.Source()
 		}
+	}
+	paths, trees := slices.Sorted(maps.Keys(sources)), map[string]*os.File{}
+	for _, path := range paths {
+		if trees[path], err = copyMounts(sources[path]); err != nil {
+			return err
+		}
+		defer trees[path].Close()
 	}
 	if err := unix.Mount("tmpfs", barrier, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=711,size=64k"); err != nil {
 		return err
 	}
-	for _, file := range held {
-		if err := makeMountPoint(file); err != nil {
-			return err
+	for i, path := range paths {
+		// What lies in another has come with it, and an app may be changing the way there.
+		if slices.ContainsFunc(paths[:i], func(outer string) bool { return within(path, outer) }) {
+			_, err = os.Stat(path)
+		} else if err = makeMountPoint(trees[path], path); err == nil {
+			err = unix.MoveMount(int(trees[path].Fd()), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
 		}
-		if err := unix.Mount(fmt.Sprint("/proc/self/fd/", file.Fd()), file.Name(), "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func makeMountPoint(file *os.File) error {
-	if info, err := file.Stat(); err != nil || info.IsDir() {
-		return cmp.Or(err, os.MkdirAll(file.Name(), 0o711))
+// makeMountPoint makes a directory or a file, whichever a tree's top is.
+func makeMountPoint(tree *os.File, path string) error {
+	if info, err := tree.Stat(); err != nil || info.IsDir() {
+		return cmp.Or(err, os.MkdirAll(path, 0o711))
 	}
-	if err := os.MkdirAll(filepath.Dir(file.Name()), 0o711); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o711); err != nil {
 		return err
 	}
-	if err := unix.Mknod(file.Name(), unix.S_IFREG, 0); !errors.Is(err, unix.EEXIST) {
-		return err
-	}
-	return nil
+	return unix.Mknod(path, unix.S_IFREG, 0)
 }

@@ -71,7 +71,7 @@ func openNative(config Config) (n *native, err error) {
 		if err := OwnMounts(); err != nil {
 			return err
 		}
-		return tunnel(n.barrier, n.Path())
+		return tunnel(n.barrier, n.Path(), nil)
 	})
 	if n.canMount = err == nil; err != nil && n.barrier != "" {
 		return nil, fmt.Errorf("apps cannot enter %s (%w); run chmod o+x on it, or move the agent's data", n.barrier, err)
@@ -214,11 +214,7 @@ func (n *native) rules(launch Launch) *landlock.Rules {
 		Own:    []string{launch.Files, launch.Data, n.temp(launch.ID)},
 	}
 	for _, volume := range launch.Spec.Volumes {
-		if volume.ReadOnly {
-			rules.Shown = append(rules.Shown, volume.Source())
-		} else {
-			rules.Own = append(rules.Own, volume.Source())
-		}
+		rules.Volumes = append(rules.Volumes, landlock.Volume{Path: volume.Source(), ReadOnly: volume.ReadOnly})
 	}
 	return rules
 }

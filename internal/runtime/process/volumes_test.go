@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,18 +37,18 @@ func TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes(t *testing.T) {
 func TestOnlyRootsLinksLeadToAVolume(t *testing.T) {
 	needRoot(t)
 	r := newRig(t)
-	shared := openDir(r.dir, "..", "shared")
-	private := filepath.Join(shared, "..", "private")
+	open := openDir(r.dir, "..", "open")
+	private := filepath.Join(open, "..", "private")
 	must(0, os.MkdirAll(filepath.Join(private, "empty"), 0o755))
-	must(0, os.Symlink("../private", filepath.Join(shared, "apps")))
-	must(0, os.Lchown(filepath.Join(shared, "apps"), firstAppID, firstAppID))
-	must(0, os.Symlink(filepath.Join(shared, "apps"), filepath.Join(shared, "by-way-of")))
+	must(0, os.Symlink("../private", filepath.Join(open, "apps")))
+	must(0, os.Lchown(filepath.Join(open, "apps"), firstAppID, firstAppID))
+	must(0, os.Symlink(filepath.Join(open, "apps"), filepath.Join(open, "by-way-of")))
 	for id, link := range map[string]string{"a": "apps", "b": "by-way-of"} {
 		instance := script(id, "")
-		instance.Spec.Volumes = []spec.Volume{{Host: filepath.Join(shared, link, "empty")}}
+		instance.Spec.Volumes = []spec.Volume{{Host: filepath.Join(open, link, "empty")}}
 		r.prepare(testRelease)
 		r.Start(instance)
-		if exit := r.awaitExit(id); !exit.Refused || !strings.Contains(exit.Problem, "shared/apps is a link") {
+		if exit := r.awaitExit(id); !exit.Refused || !strings.Contains(exit.Problem, "open/apps is a link") {
 			t.Errorf("exit: %+v", exit)
 		}
 		// The link may also appear after that check.
@@ -58,9 +59,69 @@ func TestOnlyRootsLinksLeadToAVolume(t *testing.T) {
 		t.Errorf("root's directory was given to user %d", stat.Uid)
 	}
 
-	must(0, os.Mkdir(filepath.Join(shared, "disk"), 0o755))
-	must(0, os.Symlink("../shared/./disk", filepath.Join(shared, "roots")))
-	instance := script("c", fmt.Sprintf("touch %s/roots/f && echo written", shared))
-	instance.Spec.Volumes = []spec.Volume{{Host: shared, ReadOnly: true}, {Host: filepath.Join(shared, "roots")}}
+	must(0, os.Mkdir(filepath.Join(open, "disk"), 0o755))
+	must(0, os.Symlink("../open/./disk", filepath.Join(open, "roots")))
+	instance := script("c", fmt.Sprintf("touch %s/roots/f && echo written", open))
+	instance.Spec.Volumes = []spec.Volume{{Host: open, ReadOnly: true}, {Host: filepath.Join(open, "roots")}}
 	r.prints(instance, "written\n")
+}
+
+func TestADiskThatIsMountedBelowAReadOnlyVolumeLaterIsNotWritable(t *testing.T) {
+	needRoot(t)
+	r := newRig(t)
+	top := openDir(r.dir, "..", "top")
+	must(0, unix.Mount("top", top, "tmpfs", 0, "mode=777"))
+	defer func() { _ = unix.Unmount(top, unix.MNT_DETACH) }()
+	must(0, unix.Mount("", top, "", unix.MS_SHARED, "")) // as systemd has every mount
+	must(0, errors.Join(os.Mkdir(top+"/late", 0o755), os.MkdirAll(top+"/out/late", 0o755)))
+	instance := script("a", "cd "+top+`; echo up; until test -e go; do sleep 0.05; done; for d in late out/late; do touch $d/f 2>/dev/null && echo $d; done`)
+	instance.Spec.Volumes = []spec.Volume{{Host: top, ReadOnly: true}, {Host: top + "/out"}}
+	r.Start(instance)
+	r.loop.Await(func() bool { return r.output() == "up\n" })
+	must(0, errors.Join(unix.Mount("disk", top+"/late", "tmpfs", 0, "mode=777"), unix.Mount("disk", top+"/out/late", "tmpfs", 0, "mode=777")))
+	must(0, os.WriteFile(top+"/go", nil, 0o644))
+	if exit := r.awaitExit("a"); r.output() != "up\nout/late\n" {
+		t.Errorf("got %q and %+v", r.output(), exit)
+	}
+}
+
+// meddled calls a function between a launch's checks and its start.
+type meddled struct {
+	Launcher
+	meddle func()
+}
+
+func (m meddled) Plan(launch Launch) (Plan, error) {
+	defer m.meddle()
+	return m.Launcher.Plan(launch)
+}
+
+// Without root, it is Landlock's rules that could follow the link.
+func TestAVolumeThatBecomesALinkAfterItsCheckIsNotFollowed(t *testing.T) {
+	r := newRig(t)
+	volume, private := openDir(r.dir, "..", "inner"), openDir(r.dir, "private")
+	must(0, os.WriteFile(private+"/f", []byte("the node's"), 0o644))
+	r.launcher = meddled{r.launcher, func() {
+		must(0, errors.Join(os.Remove(volume), os.Symlink(private, volume)))
+		if os.Geteuid() == 0 {
+			must(0, os.Lchown(volume, firstAppID, firstAppID))
+		}
+	}}
+	instance := script("a", "cat "+volume+"/f")
+	instance.Spec.Volumes = []spec.Volume{{Host: volume, ReadOnly: true}}
+	r.Start(instance)
+	if exit := r.awaitExit("a"); exit.Problem == "" || strings.Contains(r.output(), "the node's") {
+		t.Errorf("got %q and %+v", r.output(), exit)
+	}
+}
+
+func TestTheWholeMachineCanBeAReadOnlyVolume(t *testing.T) {
+	needRoot(t)
+	r := newRig(t)
+	other := must(os.MkdirTemp("/tmp", "other"))
+	defer os.RemoveAll(other)
+	must(0, os.Chmod(other, 0o777))
+	instance := script("a", `touch `+other+`/f 2>/dev/null || echo kept; touch "$LODESTAR_DATA/f" "$TMPDIR/f" && echo written`)
+	instance.Spec.Volumes = []spec.Volume{{Host: "/", ReadOnly: true}}
+	r.prints(instance, "kept\nwritten\n")
 }
