@@ -101,3 +101,13 @@ func TestAMistakeInOneFileStopsTheOthers(t *testing.T) {
 		s.wants("")
 	}
 }
+
+func TestAFileThatBecomesRequiredIsSavedAgainWhileItWaits(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", onMoon, "")
+	s.applies(dir, "[{web saved 1}]")
+	writeApplied(t, dir, "web", onMoon, "  required: true\n")
+	s.applies(dir, "[{web saved 2}]")
+	s.applies(dir, "[{web unchanged 2}]")
+}

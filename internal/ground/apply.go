@@ -50,8 +50,10 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 	prints, origins := g.fingerprints(deploy), map[uint64]ledger.Generation{}
 	for _, cluster := range clusters {
 		var step ledger.Step
+		skippable := false
 		if pair := g.ledger.Pair(cluster, deploy.App); pair != nil {
 			step = pair.Newest()
+			skippable = !step.Required && !step.Settled() && !pair.Begun(step)
 		}
 		origin, read := origins[step.Origin]
 		if !read {
@@ -66,7 +68,7 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 		release := deploy.ReleaseFor(cluster)
 		sameRelease := release == step.Release || !release.IsZero() && release == origin.Sources[cluster]
 		difference.Generation = max(difference.Generation, step.Generation)
-		if step.Origin != 0 && sameSecrets && sameRelease && step.Version == deploy.Version &&
+		if step.Origin != 0 && sameSecrets && sameRelease && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
 			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels))) {
 			continue
 		}

@@ -144,7 +144,7 @@ type Generation struct {
 	Spec  spec.App            `cbor:"10,keyasint,omitzero"`
 	Specs map[string]spec.App `cbor:"11,keyasint,omitempty"`
 	Waves *Waves              `cbor:"12,keyasint,omitzero"`
-	// Fingerprints are those of its secrets, by name, and Sources are its submission's. No rule reads them.
+	// Fingerprints are those of its secrets, by name, and Sources are its submission's.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Sources      map[string]digest.Sum   `cbor:"87,keyasint,omitempty"`
 	// Version is a deploy's metadata.version.

@@ -16,11 +16,17 @@ import (
 // rememberedFailures bounds App.Failures.
 const rememberedFailures = 64
 
-// content names what a step runs: its release and its spec, whichever
-// generation brought them.
+// content names what a step runs: its release, spec and secrets, whichever generation
+// brought them. Secrets with no fingerprints are not known to be any other generation's.
 func (l *Ledger) content(app string, step Step) digest.Short {
 	origin, _ := l.Generation(app, step.Origin)
-	return digest.Of(wire.Encode([]any{step.Release, origin.Spec})).Short()
+	parts := []any{step.Release, origin.Spec}
+	if len(origin.Fingerprints) > 0 {
+		parts = append(parts, origin.Fingerprints)
+	} else if slices.ContainsFunc(origin.Clusters, func(cluster string) bool { return len(origin.SpecOn(cluster).Sealed) > 0 }) {
+		parts = append(parts, origin.Number)
+	}
+	return digest.Of(wire.Encode(parts)).Short()
 }
 
 func (u *update) noteFailure(pair *Pair, step Step) {

@@ -267,6 +267,9 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 	if intent.Rollback {
 		intent.Origin = step.Origin
 	}
+	if at, _ := slices.BinarySearchFunc(pair.Steps, step.Generation, Step.compare); at > 0 && intent.Rollback && (intent.Spec.Job || step.LastGood) {
+		intent.Undoes = pair.Steps[at-1].Generation
+	}
 	if pair.Purged < step.Generation {
 		intent.Purged = pair.Purged
 	}

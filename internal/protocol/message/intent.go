@@ -42,6 +42,8 @@ type Intent struct {
 	Wave   Wave   `cbor:"85,keyasint,omitzero"`
 	// Origin is the deploy that a rollback returns to, if the ground chose it.
 	Origin uint64 `cbor:"32,keyasint,omitempty"`
+	// Undoes is the cluster's generation before a rollback that may return to a job.
+	Undoes uint64 `cbor:"50,keyasint,omitempty"`
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.
