@@ -66,3 +66,16 @@ func TestAnEmptiedClusterIsToldTheReleaseThatItsCrewWentBackTo(t *testing.T) {
 		t.Errorf("got %+v", good)
 	}
 }
+
+func TestTheCrewsRevertOfAHeldFailureReachesItsOutcome(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	hear := func(note string, outcomes ...message.Outcome) string {
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Failed, Note: note, Outcomes: outcomes}}})
+		step, _ := d.Step("a", lt.App, 1)
+		return step.Outcome.Note
+	}
+	hear("", message.Outcome{Generation: 1, State: message.Failed, Note: "it crashed"})
+	equal(t, "after a passing note", hear("machine 0 is slow"), "it crashed")
+	equal(t, "after the revert", hear("", message.Outcome{Generation: 1, State: message.Failed, Note: "reverted"}), "reverted")
+}

@@ -92,6 +92,12 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 	for i := range pair.Steps {
 		step := &pair.Steps[i]
 		outcome, ok := outcomeOf(*step, status, pair.site.Report.Time)
+		// The crew's revert of a held failure changes only its note.
+		if ok && u.Raised() && outcome.State == message.Failed && step.Outcome.State == message.Failed && !step.Clashed &&
+			status.Generation == step.Generation && slices.Contains(status.Outcomes, outcome) && outcome.Note != step.Outcome.Note {
+			step.Outcome.Note = outcome.Note
+			u.saveStep(pair, *step)
+		}
 		if !ok || step.Clashed && u.Raised() || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
 			continue
 		}
