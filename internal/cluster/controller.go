@@ -362,6 +362,9 @@ func (c *Controller) recorded(a *app, previous *record) {
 		a.progressed, a.relapses = c.loop.Elapsed(), nil
 		c.loop.Log().Info("generation", "app", a.name, "generation", r.Generation, "state", r.Phase.state(), "note", r.Note)
 	}
+	if kept := previous.keptPort(); kept != 0 && kept != r.keptPort() {
+		c.wake.Within(0)
+	}
 	c.touch(a)
 	c.touchUsers(a)
 	c.reporter.changed(len(r.Outcomes) > len(previous.Outcomes) || r.Phase != previous.Phase && !r.Phase.inProgress() || len(r.Logs) > len(previous.Logs))

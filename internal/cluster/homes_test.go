@@ -36,6 +36,12 @@ func stateful(generation uint64, replicas spec.Replicas, settings ...string) mes
 	return next
 }
 
+func stateless(generation uint64, replicas spec.Replicas) message.Intent {
+	next := stateful(generation, replicas)
+	next.Spec.Stateful = false
+	return next
+}
+
 // replicas lists MACHINE=REPLICA for each instance.
 func (s *site) replicas() (text string) {
 	for _, p := range s.instances(web) {

@@ -121,12 +121,26 @@ func (c *Controller) misfit(a *app, version *order.Version, index int) string {
 	if port == 0 {
 		return ""
 	}
+	own := a.slots[index]
+	has := own != nil && own.Detail != nil && own.Detail.Spec.Port == port
 	for _, s := range m.slots {
-		if s.App != a.name && s.Detail != nil && s.Detail.Spec.Port == port {
+		switch {
+		case s.App == a.name || s.Detail == nil:
+		case s.Detail.Spec.Port == port:
 			return fmt.Sprintf("has given port %d to %s", port, s.App)
+		case !has && c.apps[s.App].record.keptPort() == port:
+			return fmt.Sprintf("keeps port %d until the rollout of %s has ended", port, s.App)
 		}
 	}
 	return ""
+}
+
+// keptPort is the fixed port that an app's instances may have to go back to, or 0.
+func (r *record) keptPort() int {
+	if r.Good == nil || !r.Phase.inProgress() && r.Phase != failed {
+		return 0
+	}
+	return r.Good.Spec.Port
 }
 
 // equipped reports whether a machine has said that it has a version's runtime.

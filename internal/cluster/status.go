@@ -45,6 +45,9 @@ func (c *Controller) status(a *app) message.AppStatus {
 		status.Note, status.Stuck = cmp.Or(blocker, r.Note), blocker != ""
 	} else if status.Healthy < status.Replicas {
 		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target))
+		if r.Phase == failed && status.Note != "" {
+			status.Note = r.withCause(status.Note)
+		}
 	}
 	if status.Note == "" && (r.Phase == running || r.Phase == removed) {
 		status.Note = c.unheard(a)
@@ -129,12 +132,16 @@ func crashing(slots []*slot) string {
 	return ""
 }
 
+// withCause keeps a later note on a failed generation from hiding why it failed.
+func (r *record) withCause(note string) string {
+	return note + "; the generation failed first: " + r.Note
+}
+
 // blockedRevert says why a failed generation has not given way to the last good release.
 func blockedRevert(r *record, slots []*slot) string {
 	for _, s := range slots {
 		if r.Phase == failed && r.Good != nil && s.Version == r.Good.ID && s.Failure != nil {
-			blocked := fmt.Sprintf("the revert is blocked on machine %d: %s", s.machine, s.Failure.Problem)
-			return truncate(blocked, longestNote) + "; the generation failed first: " + r.Note
+			return truncate(fmt.Sprintf("the revert is blocked on machine %d: %s", s.machine, s.Failure.Problem), longestNote)
 		}
 	}
 	return ""

@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func onPort(next message.Intent, port int) message.Intent {
+	next.Spec.Port = port
+	return next
+}
+
+func proxyOn(port int) message.Intent {
+	proxy := onPort(intent(1, "proxy"), port)
+	proxy.App, proxy.Spec.Replicas, proxy.Spec.Hooks.BeforeRollout = "proxy", spec.All, nil
+	return proxy
+}
+
+// leavingAPort has an unproven instance on port 81, and a proxy that wants its old one.
+func leavingAPort(t *testing.T) *site {
+	s := newSite(t, 1, 2)
+	s.install(onPort(stateful(1, 1), 80))
+	next := onPort(stateful(2, 1), 81)
+	next.Spec.Rollout.MinHealthy, next.Spec.Rollout.Deadline = spec.Duration(20*time.Minute), spec.Duration(time.Hour)
+	s.deploy(next)
+	s.await("the new instance", func() bool { return len(s.instancesOf("2")) == 1 })
+	s.deploy(proxyOn(80))
+	s.Run(time.Minute)
+	equal(t, "proxies", len(s.instances("proxy")), 1)
+	return s
+}
+
+func TestARolloutKeepsItsOldPortToGoBackTo(t *testing.T) {
+	s := leavingAPort(t)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	s.Run(time.Hour)
+	s.expectRunning("1")
+}
+
+func TestAnOldPortIsFreeOnceTheRolloutHasSettled(t *testing.T) {
+	s := leavingAPort(t)
+	s.expect(2, message.Running)
+	s.Run(time.Second)
+	equal(t, "proxies", len(s.instances("proxy")), 2)
+}
+
+func TestARolloutTakesNoPortFromAnAppThatHasIt(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(onPort(stateless(1, 1), 80))
+	s.deploy(proxyOn(80))
+	s.Run(time.Minute)
+	proxy := s.instances("proxy")[0]
+	s.install(onPort(stateless(2, 2), 81))
+	equal(t, "the proxy runs on", slices.Contains(s.instances("proxy"), proxy), true)
+}
+
+func TestAFailureKeepsItsCauseBesideWhatBlocksItsRevert(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(onPort(stateful(1, 1), 80))
+	next := onPort(stateful(2, 1), 81)
+	next.Keep = append(next.Keep, releaseOf("1").Short())
+	s.install(next)
+	s.deploy(proxyOn(80))
+	s.Run(time.Minute)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "too slow", done) }), nil)
+	s.Run(time.Hour)
+	contains(t, s.status().Note, "has given port 80 to proxy")
+	contains(t, s.status().Note, "too slow")
+}

@@ -1,0 +1,11 @@
+# Another app took the port that a revert needed
+
+**Seen.** A tester found it in plain use on real processes. A stateful app moved to a new port, and a proxy was deployed on its old one. The rollout failed, the last good release never came back, and the alert gave the port as the cause.
+
+**Cause.** A machine's ports were only those of the versions that it had at that moment. And a failed generation's note gave way to whatever then kept a replica down.
+
+**Fix.** Until a rollout has ended, its machines keep the last good version's port too, except from an app that already has it there. A later note on a failed generation also gives the first cause.
+
+**Cost.** The other app gets those machines only after the rollout. If it is stateful and at home there, its generation fails and says why, as it does while the old instance runs. The port is not kept for a rollback or the crew's revert after that.
+
+**Tests.** `cluster/port_test.go`.
