@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,6 +26,29 @@ func TestTheUnitsLiftTheLimitsOnFilesAndTasks(t *testing.T) {
 			t.Errorf("%s allows %q files and %q tasks", name, unit["LimitNOFILE"], unit["TasksMax"])
 		}
 	}
+}
+
+func TestPurgingThePackageDeletesItsFolderOnlyIfThatIsEmpty(t *testing.T) {
+	home := filepath.Join(t.TempDir(), "lodestar")
+	script := strings.ReplaceAll(string(must(os.ReadFile(filepath.Join("..", "..", "packaging", "debian", "postrm")))), "/var/lib/lodestar", home)
+	purge := func() {
+		t.Helper()
+		if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "postrm", "purge").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	keys := filepath.Join(home, "keys")
+	write(t, keys, "secret")
+	if purge(); !exists(keys) {
+		t.Fatal("it deleted a node's keys")
+	}
+	if err := os.Remove(keys); err != nil {
+		t.Fatal(err)
+	}
+	if purge(); exists(home) {
+		t.Error("it left an empty folder")
+	}
+	purge()
 }
 
 // It plays a shutdown as systemd would: the agent's unit stops, and then the apps' unit.
