@@ -62,8 +62,7 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet, state := g.ledger.Fleet(), g.group.Status()
 	needed, unsent := pair.Needed(), pair.Unsent()
 	for _, step := range pair.Steps {
-		// The cluster may have an older form of any intent that was revised.
-		if !step.Among(needed) && (step.Revision == 0 || !step.Among(unsent)) {
+		if !step.Among(needed) && !step.Among(unsent) {
 			continue
 		}
 		if _, ok := pair.Holding(step.Release); ok && step.Among(needed) && pair.Open(step) && !pair.Retains(step) {

@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
 )
 
 func needing(app string, needs map[string]uint64) api.Submission {
@@ -31,4 +34,57 @@ func TestARollbackNamesTheDeployThatItReturnsTo(t *testing.T) {
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2, fails, rollback")
 	equal(t, "origin", newest(d, "a").Origin, 1)
+}
+
+func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {
+	type step struct {
+		// client is the generation of it that the step needs, and at is in hours from now.
+		client uint64
+		at     int
+		paused bool
+	}
+	for name, c := range map[string]struct {
+		steps  []step
+		needed []uint64
+	}{
+		"expand and contract":              {[]step{{}, {client: 2}}, []uint64{2, 3}},
+		"twice over":                       {[]step{{}, {client: 2}, {client: 3}}, []uint64{2, 3, 4}},
+		"the newest of each run":           {[]step{{}, {}, {client: 2}, {client: 2}}, []uint64{3, 5}},
+		"a need that is met":               {[]step{{}, {client: 1}}, []uint64{3}},
+		"a need that was dropped":          {[]step{{}, {client: 2}, {}}, []uint64{4}},
+		"past a paused one":                {[]step{{}, {paused: true}, {client: 2}}, []uint64{2, 4}},
+		"a staged one before a need":       {[]step{{at: 5}, {client: 2}}, []uint64{2, 3}},
+		"staged one after another":         {[]step{{at: 5}, {at: 6}, {at: 7}}, []uint64{2, 3, 4}},
+		"staged, then staged for sooner":   {[]step{{at: 6}, {at: 5}}, []uint64{3}},
+		"behind more than a pair may hold": {append([]step{{}}, slices.Repeat([]step{{client: 2}}, 270)...), []uint64{2, 272}},
+	} {
+		d := lt.New()
+		saved(t, d.Submit(needing("client", nil)), 1)
+		saved(t, d.Submit(lt.Deploy(1, "a")), 1)
+		d.Hear("a", message.Report{Apps: []message.AppStatus{
+			{App: "client", Generation: 1, State: message.Running}, {App: lt.App, Generation: 1, State: message.Running},
+		}})
+		for i, s := range c.steps {
+			deploy := lt.Deploy(2+i, "a")
+			if s.client != 0 {
+				deploy.Spec.Needs = map[string]uint64{"client": s.client}
+			}
+			if s.at != 0 {
+				deploy.NotBefore = d.Now.Add(time.Duration(s.at) * time.Hour)
+			}
+			if saved(t, d.SubmitAs(lt.Admin, deploy, 1, 1), uint64(2+i)); s.paused {
+				play(t, d, "pause")
+			}
+		}
+		pair := d.Pair("a", lt.App)
+		var needed []uint64
+		for _, step := range pair.Needed() {
+			if holding, _ := pair.Holding(step.Release); !holding.Gone {
+				needed = append(needed, step.Generation)
+			}
+		}
+		if !slices.Equal(needed, c.needed) {
+			t.Errorf("%s: %v are needed, not %v", name, needed, c.needed)
+		}
+	}
 }

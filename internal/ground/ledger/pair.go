@@ -53,6 +53,8 @@ type Step struct {
 	Clashed bool `cbor:"47,keyasint,omitempty"`
 	// Needs is set if its spec waits for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
+	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
+	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 }
 
 func (s Step) clashes(status message.AppStatus) bool {
@@ -157,13 +159,19 @@ func (p *Pair) Confirmed(step Step) bool {
 }
 
 // Needed lists the steps that the cluster must be able to run, oldest first:
-// the newest, the newest that may begin at once, and every binding one.
+// the newest, the newest that is neither staged nor held, every binding one, and
+// those that may run while one of these waits.
 func (p *Pair) Needed() []*Step {
 	needed, ready := make([]*Step, 0, len(p.Steps)), false
+	var meanwhile uint64
 	for i := range slices.Backward(p.Steps) {
 		step := &p.Steps[i]
-		if len(needed) == 0 || step.binding() || (!ready && !step.deferred() && !step.Settled()) {
-			needed = append(needed, step)
+		first := step.Generation <= meanwhile && !step.HeldBack() && !step.Abandoned
+		if first {
+			meanwhile = 0
+		}
+		if len(needed) == 0 || step.binding() || (first || !ready && !step.deferred()) && !step.Settled() {
+			needed, meanwhile = append(needed, step), max(meanwhile, p.yieldsTo(step))
 		}
 		ready = ready || !step.deferred()
 	}

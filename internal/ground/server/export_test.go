@@ -74,3 +74,25 @@ func TestAFileHasTheReleaseThatARemovalBeforeItDeletes(t *testing.T) {
 		t.Errorf("the file has %v", cargo.Releases)
 	}
 }
+
+func TestAFileHasWhatIsStagedForBeforeTheNewest(t *testing.T) {
+	for _, first := range []api.Action{api.Remove, api.Deploy} {
+		r := newRig(t)
+		release := r.deploy(message.Routine)
+		r.hear(message.Report{Held: []digest.Short{release.Short()}, Apps: []message.AppStatus{{App: r.app, Generation: 1, State: message.Running, Release: release.Short()}}})
+		var releases []digest.Sum
+		for i, action := range []api.Action{first, api.Deploy} {
+			submission := api.Submission{Action: action}
+			if action == api.Deploy {
+				submission = r.upload(i + 1)
+				releases = append(releases, submission.Release)
+			}
+			submission.NotBefore = r.node.Now().AddDate(0, 0, i+1)
+			r.submit(submission)
+		}
+		slices.SortFunc(releases, digest.Sum.Compare)
+		if cargo := r.export(time.Hour); len(cargo.Notices) != 2 || !slices.Equal(cargo.Releases, releases) {
+			t.Errorf("after a staged %s the file has %d intents, and %v of %v", first, len(cargo.Notices), cargo.Releases, releases)
+		}
+	}
+}

@@ -111,14 +111,22 @@ func (r *rig) submit(submission api.Submission) {
 	await(r, func(done func(api.Saved, error)) { r.ground.Submit(admin, submission, done) })
 }
 
-// deploy names the same release each time.
-func (r *rig) deploy(priority message.Priority) digest.Sum {
+// upload gives the deploy of a version.
+func (r *rig) upload(version int) api.Submission {
 	r.t.Helper()
-	submission := api.Submission{Action: api.Deploy, Release: r.depot.Release(r.app, 0), Spec: spec.DefaultApp(), Priority: &priority}
+	submission := api.Submission{Action: api.Deploy, Release: r.depot.Release(r.app, version), Spec: spec.DefaultApp()}
 	submission.Spec.Command = []string{"serve"}
 	await(r, func(done func(nothing, error)) {
 		r.depot.Upload(submission.Release, func(err error) { done(nothing{}, err) })
 	})
+	return submission
+}
+
+// deploy names the same release each time.
+func (r *rig) deploy(priority message.Priority) digest.Sum {
+	r.t.Helper()
+	submission := r.upload(0)
+	submission.Priority = &priority
 	r.submit(submission)
 	return submission.Release
 }

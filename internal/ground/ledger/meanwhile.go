@@ -1,0 +1,41 @@
+package ledger
+
+import "lodestar/api"
+
+// A step that waits for its time, or for another app, does not supersede the ones before it
+// yet. One of those may run meanwhile, and may be just what the other app waits for.
+
+// meanwhile is the Meanwhile of a step that is about to join the pair. Steps that wait
+// for no more than the last one share its, so that a run of them needs only one release.
+func (l *Ledger) meanwhile(pair *Pair, step Step, needs map[string]uint64) uint64 {
+	if !l.Raised() || len(pair.Steps) == 0 {
+		return 0
+	}
+	last := pair.Newest()
+	waits, longer := step.NotBefore > step.Saved, step.NotBefore > max(step.Saved, last.NotBefore)
+	if step.Needs && step.Action == api.Deploy {
+		origin, _ := l.Generation(pair.App, last.Origin)
+		before := origin.SpecOn(pair.Cluster).Needs
+		for app, need := range needs {
+			if other := l.Pair(pair.Cluster, app); app != pair.App && (other == nil || !other.Provides(need)) {
+				had, named := before[app]
+				waits, longer = true, longer || !named || had < need || last.Action != api.Deploy
+			}
+		}
+	}
+	switch {
+	case longer:
+		return last.Generation
+	case waits:
+		return last.Meanwhile
+	}
+	return 0
+}
+
+// yieldsTo is the newest generation that may still run before the step, or zero.
+func (p *Pair) yieldsTo(step *Step) uint64 {
+	if step.Meanwhile == 0 || step.Settled() || p.Begun(*step) || !step.Needs && step.NotBefore <= p.Newest().Saved {
+		return 0
+	}
+	return step.Meanwhile
+}

@@ -1,0 +1,17 @@
+# A release was skipped for a newer one that could not begin yet
+
+**Showed** in two ways, both to testers who used the product on real processes, with no fault.
+
+- The tester of the core saved `api` 2, a `client` that needs it, and `api` 3 that needs that client, all between two windows. The three waited for ever.
+- The tester of operators' work staged a removal or a deploy, staged another deploy for later, and exported. The first never happened.
+
+**Cause.** The ground shipped the releases of the newest generation, and of the newest that was neither staged nor held. One that waited for another app counted as ready, and of
+several staged ones only the last counted. The others' releases travelled only if no merged patch was smaller. An export also left out their intents, which the links send.
+
+**Fix.** A step that waits for a later time, or for more needs, than the one before it names that one as able to run meanwhile. `Pair.Needed` follows those names. A step that waits for no more
+takes over its predecessor's, so an app whose file always has the same `needs` is still merged to one patch. An export has every intent that the links would send.
+
+**Cost.** Releases that may run in between are now sent, kept and not merged away. The quota counted them already. One new key in a step, written once the ground's level is raised.
+Until then `needs` is refused, and of several staged deploys only the last is sure to have its release.
+
+**Tests.** `TestWhatMayRunWhileLaterStepsWaitIsNeeded`, `TestAFileHasWhatIsStagedForBeforeTheNewest`.
