@@ -6,11 +6,12 @@ import (
 	"strings"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
-// answerDrains ends each request to drain a machine once its instances have left, or
-// names those that have not. Whoever waits for the answer will then switch it off.
+// answerDrains ends each request to drain a machine once its instances have left and its
+// hooks have ended, or names those that have not. Whoever waits for the answer will then switch it off.
 func (d *controls) answerDrains() {
 	for _, e := range slices.Clone(d.oneOffs) {
 		if !e.draining {
@@ -36,6 +37,8 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 	}
 	for _, s := range c.machines[index].slots {
 		switch {
+		case s.Hook.State.Open() || c.apps[s.App].hasClaimOn(index):
+			leaving = append(leaving, s.App)
 		case s.App == spec.SelfApp || s.Detail != nil && s.Detail.Spec.Stateful:
 		case s.Version != 0 && c.apps[s.App].record.Phase == held:
 			kept = append(kept, s.App)
@@ -44,6 +47,12 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 		}
 	}
 	return leaving, kept
+}
+
+// hasClaimOn reports whether a machine has been given a hook or a run, which it may not have heard of yet.
+func (a *app) hasClaimOn(machine int) bool {
+	hook, run := a.record.Hook, a.known.Run
+	return hook != nil && hook.Machine == machine || run.Runs.State == message.RunOpen && run.Claim.ID != 0 && run.Claim.Machine == machine
 }
 
 // stopping reports whether a slot that was emptied has yet to be. An instance that cannot
