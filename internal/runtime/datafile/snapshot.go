@@ -86,6 +86,10 @@ func (d *Dir) take(target, app, path string) (described message.File, still bool
 		return described, false, err
 	}
 	time.Sleep(stillness)
+	again := sha256.New() // writes through a mapping may leave the time as it was
+	if _, err := io.Copy(again, io.NewSectionReader(file, 0, h.Size)); err != nil || digest.Sum(again.Sum(nil)) != h.Sum {
+		return described, false, err
+	}
 	after, err := file.Stat()
 	if err != nil || h.Size != after.Size() || !before.ModTime().Equal(after.ModTime()) {
 		return described, false, err

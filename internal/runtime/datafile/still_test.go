@@ -1,6 +1,7 @@
 package datafile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,4 +31,22 @@ func TestAFileIsTakenOnlyOnceItsWriterHasStopped(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A store to a mapped page that is already dirty changes neither size nor time.
+func TestAFileThatChangesUnderTheSameTimeIsReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		write := func(content string) {
+			path := filepath.Join(dir, "dump")
+			if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, time.Time{}, time.Unix(1, 0))); err != nil {
+				t.Error(err)
+			}
+		}
+		write("new old")
+		time.AfterFunc(stillness/2, func() { write("new new") })
+		if file, err := Open(dir, t.TempDir()).Snapshot(1, ".", "dump"); err != nil || file.Sum != digest.Of([]byte("new new")) {
+			t.Errorf("got %+v and %v", file, err)
+		}
+	})
 }
