@@ -41,14 +41,27 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	switch r := a.record; {
 	case busy:
 	case r.Phase.inProgress() && (ready != nil || !scheduled(job) || r.Phase == reverting):
+		since := c.inForceSince(a, job)
 		c.change(a, func(r *record) {
 			if r.finish(c.now()); scheduled(job) {
-				r.Scheduled, r.ScheduledBy = c.now(), r.Generation
+				r.Scheduled, r.ScheduledBy = since, r.Generation
 			}
 		})
 	case ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec):
 		c.claimRun(a, ready)
 	}
+}
+
+// inForceSince is when the schedule of a job that is about to settle came into force.
+func (c *Controller) inForceSince(a *app, job *order.Version) int64 {
+	switch r, runs := a.record, runsOf(a); {
+	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule:
+	case r.Good != nil && r.ScheduledBy >= r.Proven && r.ScheduledBy > max(r.Removed, r.Purged):
+		return min(r.Scheduled, c.now())
+	case runs.Count > 0: // the record has lost it
+		return min(runs.Last, c.now())
+	}
+	return c.now()
 }
 
 // runsOf leaves out those from before the app was last removed.
@@ -59,8 +72,8 @@ func runsOf(a *app) message.Runs {
 	return message.Runs{}
 }
 
-// due reports whether a time of the schedule has passed since the last run. However
-// many were missed, one run makes up for them.
+// due reports whether a time of the schedule has passed since the last run, and while it
+// was in force. However many were missed, one run makes up for them.
 func (c *Controller) due(a *app, job *order.Version) bool {
 	now, runs := c.node.Now(), runsOf(a)
 	if removed := max(a.record.Removed, a.record.Purged); a.scheduledAt.IsZero() || a.scheduledAt.After(now) || a.scheduledAfter != removed {
@@ -71,7 +84,7 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 		since = a.scheduledAt
 	}
 	// The first time may have passed under another leader, or none.
-	if from := time.Unix(a.record.Scheduled, 0); runs.Count == 0 && a.record.ScheduledBy == a.record.Generation && from.Before(since) {
+	if from := time.Unix(a.record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.record.ScheduledBy == a.record.Generation) {
 		since = from
 	}
 	// The keepers that the crew gave up may have seen to any time before that.
@@ -110,8 +123,8 @@ func (c *Controller) followRun(a *app) bool {
 		return true
 	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
-		// An agent that is only cut off ends the run at its timeout.
-		if job == nil || c.passed(c.machines[claim.Machine].since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.grace()) {
+		// The run's shim stops it at its timeout, and kills it after its grace period.
+		if job == nil || c.passed(c.machines[claim.Machine].since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.wall(job.Spec.Stop.Period()+hiccup)+c.grace()) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}
 		return true

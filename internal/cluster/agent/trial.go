@@ -169,10 +169,12 @@ func (s *slot) fail(problem string) {
 	})
 }
 
-// limit is a spec's time limit, as this machine applies it.
-func (a *Agent) limit(d spec.Duration) time.Duration {
-	return max(time.Duration(d), a.wall(leastDeadline))
+// Limit is a spec's time limit, as a machine applies it.
+func Limit(l loop.Loop, d spec.Duration) time.Duration {
+	return max(time.Duration(d), loop.Wall(l, leastDeadline))
 }
+
+func (a *Agent) limit(d spec.Duration) time.Duration { return Limit(a.loop, d) }
 
 // awake sets a timer that starts again if the machine was frozen when it came
 // due, since an app is not to blame for time in which it could not run.

@@ -75,6 +75,9 @@ func (in *instance) start() error {
 		in.Cgroup = cgroup.Of(launch.ID)
 		in.request.Cgroup = in.Cgroup
 	}
+	if l := r.config.Loop; launch.Hook && launch.Spec.Schedule != "" { // the next run may start elsewhere after that
+		in.request.Timeout = time.Duration(float64(agent.Limit(l, launch.Spec.Hooks.Timeout)) / l.Speed())
+	}
 	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
 	unlock := r.lockData(launch.App)
 	in.borrowData(plan)
@@ -217,6 +220,8 @@ func (in *instance) judge() (lost, refused bool, problem string) {
 		return true, false, "its shim was killed, so it was ended"
 	case o == nil:
 		return true, false, "it exited, with a status that only the agent before could see"
+	case o.TimedOut:
+		return false, false, fmt.Sprintf("still running after %v", in.Instance.Spec.Hooks.Timeout)
 	case o.OutOfMemory:
 		return false, false, fmt.Sprintf("it ran out of memory at its limit of %v (%s)", in.Instance.Spec.Resources.Memory, o.Problem)
 	case o.Problem != "" && in.request.Kind != shim.Container && isNoExec(in.launch().Files):

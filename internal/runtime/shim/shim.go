@@ -78,6 +78,8 @@ type Request struct {
 	// Signal asks the processes to end, and SIGKILL follows after Grace.
 	Signal syscall.Signal
 	Grace  time.Duration
+	// Timeout, unless it is 0, stops the command whether or not any agent is there.
+	Timeout time.Duration
 }
 
 // User is who a command runs as.
@@ -102,6 +104,8 @@ type Outcome struct {
 	Errno syscall.Errno
 	// OutOfMemory is set if it failed after a kill at its limit.
 	OutOfMemory bool
+	// TimedOut is set if it was stopped at its Timeout.
+	TimedOut bool
 }
 
 // ReadOutcome reads the file that a Request named. It is nil if the shim left none.

@@ -46,7 +46,10 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) *Outcome {
 	if t.launching = t.Kind == Container; !t.launching {
 		t.started(first)
 	}
-	var measure <-chan time.Time
+	var measure, timeout <-chan time.Time
+	if t.Timeout != 0 {
+		timeout = time.After(t.Timeout)
+	}
 	if t.Memory != 0 && t.Cgroup == "" {
 		measure = time.Tick(memoryPoll)
 	}
@@ -60,6 +63,9 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) *Outcome {
 		case <-exits:
 		case <-again:
 		case <-stops:
+			t.stop()
+		case <-timeout:
+			t.outcome.TimedOut = t.killAt.IsZero()
 			t.stop()
 		case <-measure:
 			if exceeds(descendants(), t.Memory) {

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestANewScheduleMakesUpForNoTimeFromBeforeIt(t *testing.T) {
+	for _, first := range []spec.Schedule{"10 * * * *", "50 * * * *"} { // one has run by then, and one has not
+		s := newSite(t, 1, 3)
+		s.deploy(job(1, first))
+		s.Run(30*time.Minute - s.Now())
+		before := len(s.runs)
+		for generation := range uint64(2) {
+			s.deploy(job(2+generation, "20 * * * *"))
+			s.expect(2+generation, message.Running)
+		}
+		s.Run(79*time.Minute - s.Now())
+		equal(t, "the runs before its first time", len(s.runs), before)
+		s.Run(2 * time.Minute)
+		equal(t, "the runs after that", len(s.runs), before+1)
+	}
+}
+
+func TestANewGenerationMakesUpForATimeOfTheSameSchedule(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.deploy(job(1, "*/10 * * * *", "HOOK=slow"))
+	s.Run(25*time.Minute - s.Now())
+	s.deploy(job(2, "*/10 * * * *"))
+	s.Run(39*time.Minute - s.Now())
+	equal(t, "the runs", len(s.runs), 2)
+}
+
+// busyMachine waits until one runs something.
+func (s *site) busyMachine() (busy *fakeRuntime) {
+	s.await("a start", func() bool {
+		for _, m := range s.machines {
+			if len(m.programs) > 0 {
+				busy = m
+			}
+		}
+		return busy != nil
+	})
+	return busy
+}
+
+func TestDrainIsAnsweredOnlyOnceAHookOrARunHasEnded(t *testing.T) {
+	stateful := job(1, "", "HOOK=slow")
+	stateful.Spec.Stateful = true
+	for _, in := range []message.Intent{job(1, "", "HOOK=slow"), job(1, "*/10 * * * *", "HOOK=slow"), stateful} {
+		s := newSite(t, 1, 3)
+		s.deploy(in)
+		on := s.busyMachine()
+		s.Run(10 * time.Minute)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Drain, Machine: on.index})
+		s.await("an answer", func() bool { return s.answers[1].ID != 0 })
+		equal(t, "what runs there", len(on.programs), 0)
+		equal(t, "the problem", s.answers[1].Problem, "")
+	}
+}
+
+func TestARunOnASilentMachineIsGivenItsGracePeriodToo(t *testing.T) {
+	s := newSite(t, 1, 3)
+	in := job(1, "*/10 * * * *", "HOOK=slow")
+	in.Spec.Timeout, in.Spec.Stop.Grace = spec.Duration(time.Minute), spec.Duration(30*time.Minute)
+	s.deploy(in)
+	s.busyMachine().powerOff()
+	s.Run(31 * time.Minute)
+	equal(t, "the runs while the first may be stopping", len(s.runs), 1)
+	s.Run(5 * time.Minute)
+	equal(t, "the runs after that", len(s.runs), 2)
+}
