@@ -24,7 +24,7 @@ func (r *record) noteOutside(generation uint64) {
 	if runsOutside(r.Version) || runsOutside(r.Good) {
 		r.Outside = generation
 	} else if r.Phase == removed && r.Purged == r.Generation {
-		r.Outside = 0
+		r.Outside, r.Gap = 0, false
 	}
 }
 
@@ -39,14 +39,17 @@ func (c *Controller) leaveOutside(a *app) {
 // clearedOutside reports whether an app with no instance left has nothing in Kubernetes either.
 func (c *Controller) clearedOutside(a *app) bool {
 	r := a.record
-	if r.Outside == 0 && !runsOutside(r.Version) {
+	ranOutside := r.Outside != 0 || runsOutside(r.Version)
+	if !ranOutside && (!r.Gap || r.Purged != r.Generation) {
 		return true
 	}
 	if s := c.withdraw(a, nil); s != nil && !s.acknowledged() {
 		return false
 	} else if s == nil && r.Phase == removing {
 		for index, m := range c.machines {
-			if m.present || c.controls.retired(index) || m.told && m.labels[spec.Kubernetes.Label()] == "" {
+			// On a mere doubt, a machine that has not been heard is not waited for. It purges what it has run when it returns.
+			mayReach := m.labels[spec.Kubernetes.Label()] != "" || !m.told && ranOutside
+			if m.present || c.controls.retired(index) || !mayReach {
 				continue
 			}
 			if note := fmt.Sprintf("%s; bring machine %d back, or retire it", awaitsOutside, index); r.Note != note {

@@ -97,6 +97,34 @@ func TestAPurgeLongAfterARemovalNeedsNoMachineThatRanTheApp(t *testing.T) {
 	s.expect(5, message.Removed)
 }
 
+func TestAPurgeAfterALostLogNeedsNoMachineThatRanTheApp(t *testing.T) {
+	s := newSite(t, 1, 6)
+	s.install(manifests(1, "a"))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.wipeControllers()
+	s.machines[1].powerOff()
+	s.outside.withdrawals = nil
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
+	s.expect(3, message.Removed)
+	equal(t, "the withdrawals", fmt.Sprint(slices.Compact(s.outside.withdrawals)), "[3 true]")
+
+	s.outside.down = true
+	s.install(intent(4, "b"))
+	s.send(message.Intent{App: web, Generation: 5, Remove: true, Purge: true})
+	s.expect(5, message.Removed)
+}
+
+func TestAnInstanceKnowsWhetherItsGenerationIsARollback(t *testing.T) {
+	s := newSite(t, 1, 4)
+	for i, rollback := range []bool{false, true, false} {
+		next := manifests(uint64(i+1), fmt.Sprint(i))
+		next.Rollback = rollback
+		s.install(next)
+		equal(t, "whether it is a rollback", s.instances(web)[0].Rollback, rollback)
+	}
+}
+
 func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {
 	for name, end := range map[string]func(*site){
 		"[2 false]": func(s *site) { s.machines[3].Host.Start() },

@@ -81,7 +81,8 @@ func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choos
 		case instead:
 			c.send(s.machine, order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})
 		default:
-			c.grant(a, s, order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true}, version, value.Homes.Machines)
+			permit := order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
+			c.grant(a, s, permit, version, value.Homes.Machines)
 		}
 	})
 }

@@ -136,6 +136,8 @@ type record struct {
 	// Outside is the last generation that began while the app may have run in Kubernetes.
 	// It is 0 if none has since the last purge.
 	Outside uint64 `cbor:"70,keyasint,omitempty"`
+	// Gap is set if the log has missed generations since that purge, which may have run there.
+	Gap bool `cbor:"71,keyasint,omitempty"`
 
 	// Scheduled is when a job's schedule last came into force, in Unix seconds, and ScheduledBy the generation then.
 	Scheduled   int64  `cbor:"75,keyasint,omitempty"`

@@ -95,6 +95,7 @@ func (r *record) learn(value known.App, now int64) bool {
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Lost, r.Note = false, false, nil, ""
 	}
+	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, byGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
 		r.noteWave(r.Waiting[at], r.Wave.Began)
 		r.noteOrigin(r.Waiting[at])

@@ -6,6 +6,6 @@
 
 **Fix.** The inventory keeps what was handed over. Nothing deletes it until a generation has ended with its version ready, and a rollback or a failed install never does. When the owner's label is no longer the applier's, the earlier fields go to another manager. The inventory's version is checked before each deletion, its own included.
 
-**Cost.** An immutable field cannot change in the generation of the handover. One more read for each deletion. An object that is given back stays as the failed version applied it: to restore it would need a copy of it, Secrets included, and would undo what others had written meanwhile.
+**Cost.** An immutable field cannot change in the generation of the handover. One more read for each deletion.
 
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `given`, `unfit`, `heir`, `overtaken`.

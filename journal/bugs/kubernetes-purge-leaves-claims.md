@@ -6,6 +6,6 @@
 
 **Fix.** When a version is ready, and before a set is deleted or replaced, its claims get the app's label and enter the inventory. They are those with the set's names and labels that are no older than it. An older one was made by someone else, and counts only if it is given the label.
 
-**Cost.** The kubeconfig needs to list and patch claims, or they stay. So do the claims of a set that 7496711 removed.
+**Cost.** The kubeconfig needs to list and patch claims, or they stay. So do the claims of a set that 7496711 removed, until they are labelled, and the log names them at the next install. That cannot be lifted: 7496711 deleted the set and the inventory, and gave the claims no mark, so they look just like those of a set that someone made by hand. A guess could delete another's data.
 
-**Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `claims`, `successor`.
+**Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `claims`, `successor`, `older`.

@@ -21,6 +21,8 @@ type Instance struct {
 	Env map[string]string `cbor:"7,keyasint,omitempty"`
 	// Restart is the agent's own, and comes back with a survivor.
 	Restart uint64 `cbor:"8,keyasint,omitempty"`
+	// Rollback is set if the permit said that the generation is one.
+	Rollback bool `cbor:"-"`
 	// Earlier hides the secrets that the app has had of late, which it may have kept.
 	Earlier mask.Mask `cbor:"-"`
 }

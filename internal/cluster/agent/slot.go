@@ -60,9 +60,11 @@ type slot struct {
 	// granted is what the last permit added to the version's environment. It is
 	// never stored, because of the secrets.
 	granted map[string]string
-	trial   trial
-	fetch   *preparation
-	hook    *hook
+	// rollback is the last permit's word on its generation.
+	rollback bool
+	trial    trial
+	fetch    *preparation
+	hook     *hook
 	// heardOf is what other machines knew of the app, when no controller was in reach.
 	heardOf known.App
 	// hooks holds how each one ended, so that none is attempted twice.
@@ -322,7 +324,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
 	case v == granted:
-		s.granted, s.OrderedBy = permit.Env, max(permit.Generation, s.OrderedBy)
+		s.granted, s.rollback, s.OrderedBy = permit.Env, permit.Rollback, max(permit.Generation, s.OrderedBy)
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil
@@ -334,6 +336,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
+	started.Rollback = s.rollback
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime

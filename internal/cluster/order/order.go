@@ -198,6 +198,8 @@ type Permit struct {
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
 	// Kept says that the keepers were asked, as release 7496711 does not.
 	Kept bool `cbor:"31,keyasint,omitempty"`
+	// Rollback says that the generation is one.
+	Rollback bool `cbor:"70,keyasint,omitempty"`
 }
 
 // FromAgent is one message from an agent: all its slots, one that changed, or a log.

@@ -103,7 +103,7 @@ func (c *connection) exchange(request *http.Request) (answer Object, err error) 
 	case code == http.StatusNotFound && answer.Text("details", "name") == "":
 		return nil, fmt.Errorf("%w: %w for %s", ErrUnavailable, errNoPath, request.URL.Path)
 	case code >= http.StatusMultipleChoices:
-		return nil, refusal{code, cmp.Or(answer.Text("message"), response.Status)}
+		return nil, refusal{code, cmp.Or(answer.Text("message"), response.Status), answer.List("details", "causes")}
 	case answer.Text("kind") == "":
 		return nil, fmt.Errorf("%w: the answer for %s is not an API server's", ErrUnavailable, request.URL.Path)
 	}

@@ -31,6 +31,22 @@ var (
 type refusal struct {
 	code    int
 	message string
+	causes  []Object
+}
+
+var specPart = regexp.MustCompile(`^spec\.(\w+)`)
+
+// RefusedParts lists the keys of a spec that a refusal is about. It is empty if that is about anything else too.
+func RefusedParts(err error) (keys []string) {
+	r, _ := errors.AsType[refusal](err)
+	for _, cause := range r.causes {
+		found := specPart.FindStringSubmatch(cause.Text("field"))
+		if found == nil {
+			return nil
+		}
+		keys = append(keys, found[1])
+	}
+	return keys
 }
 
 var (

@@ -2,6 +2,10 @@ package kube
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -40,13 +44,21 @@ func isApplied(entry Object) bool {
 // Disown gives what FieldManager has applied to another manager, if someone has
 // since changed the label that says for whom. The next apply then leaves those fields.
 func (c *Client) Disown(ctx context.Context, live Object, label string) (Object, error) {
-	entries := live.Clone().List("metadata", "managedFields")
-	at := slices.IndexFunc(entries, isApplied)
-	if at < 0 || entries[at].Get("fieldsV1", "f:metadata", "f:labels", "f:"+label) != nil {
+	if !slices.ContainsFunc(live.List("metadata", "managedFields"), isApplied) || appliedWith(live, label) != nil {
 		return live, nil
 	}
-	entries[at]["manager"] = FieldManager + "-before-" + live.Text("metadata", "labels", label)
-	return c.Patch(ctx, live, entries, "metadata", "managedFields")
+	return c.Patch(ctx, live, disowned(live, label), "metadata", "managedFields")
+}
+
+func formerManager(live Object, label string) string {
+	return FieldManager + "-before-" + live.Text("metadata", "labels", label)
+}
+
+// disowned are the managed fields of an object that FieldManager has applied, with another in its place.
+func disowned(live Object, label string) []Object {
+	entries := live.Clone().List("metadata", "managedFields")
+	entries[slices.IndexFunc(entries, isApplied)]["manager"] = formerManager(live, label)
+	return entries
 }
 
 // subtract takes one set of managed fields from another. In such a set, a field
@@ -81,4 +93,86 @@ func OthersWrote(live Object) bool {
 		}
 	}
 	return false
+}
+
+// Restore gives the fields that FieldManager has applied the values that an earlier copy has,
+// and disowns them. It leaves what others have written elsewhere. A list is one field.
+// It does nothing if the last apply was for another value of the label.
+func (c *Client) Restore(ctx context.Context, live, earlier Object, label string) error {
+	ours := appliedWith(live, label)
+	if ours == nil {
+		return nil
+	}
+	if was := earlier.Ref().APIVersion; was != live.Ref().APIVersion {
+		return fmt.Errorf("its copy is of %s, whose fields may differ", was)
+	}
+	patch := undoing(ours, live, earlier, false)
+	patch.Set(live.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
+	patch.Set(disowned(live, label), "metadata", "managedFields")
+	_, err := c.call(ctx, http.MethodPatch, live.Ref(), "fieldManager="+url.QueryEscape(formerManager(live, label)), mergePatch(patch))
+	return err
+}
+
+// appliedWith gives the fields that FieldManager has applied, if a label is still among them.
+func appliedWith(live Object, label string) Object {
+	for _, entry := range live.List("metadata", "managedFields") {
+		if isApplied(entry) && entry.Get("fieldsV1", "f:metadata", "f:labels", "f:"+label) != nil {
+			return entry.Map("fieldsV1")
+		}
+	}
+	return nil
+}
+
+// undoing is the merge patch for a set of managed fields. In a spec, an apply may
+// also have dropped fields that were not its own.
+func undoing(ours, live, earlier Object, inSpec bool) Object {
+	patch := Object{}
+	for name, was := range earlier {
+		if inSpec && live[name] == nil {
+			patch[name] = was
+		}
+	}
+	for key := range ours {
+		name, isField := strings.CutPrefix(key, "f:")
+		switch inner := ours.Map(key); {
+		case !isField:
+		case live.Map(name) == nil:
+			patch[name] = earlier[name]
+		case len(inner) == 0: // all of this map is one field
+			patch[name] = replacing(live[name], earlier[name])
+		case earlier[name] == nil && inSpec: // the rest of it are defaults
+			patch[name] = nil
+		default:
+			patch[name] = map[string]any(undoing(inner, live.Map(name), earlier.Map(name), inSpec || name == "spec"))
+		}
+	}
+	return patch
+}
+
+// Overwrite makes some keys of a live spec exactly a manifest's, whoever set what was there.
+// The manifest's plain values go too, since they may decide what those keys can hold.
+func (c *Client) Overwrite(ctx context.Context, live, manifest Object, keys []string) (Object, error) {
+	spec := Object{}
+	maps.Copy(spec, manifest.Map("spec"))
+	maps.DeleteFunc(spec, func(key string, value any) bool {
+		return value == nil || manifest.Map("spec", key) != nil || manifest.List("spec", key) != nil
+	})
+	for _, key := range keys {
+		spec[key] = replacing(live.Get("spec", key), manifest.Get("spec", key))
+	}
+	return c.Patch(ctx, live, spec, "spec")
+}
+
+// replacing is the merge patch that turns one value into another.
+func replacing(from, to any) any {
+	before, _ := from.(map[string]any)
+	after, isMap := to.(map[string]any)
+	if !isMap {
+		return to
+	}
+	patch := maps.Clone(after)
+	for name, value := range before {
+		patch[name] = replacing(value, after[name])
+	}
+	return patch
 }

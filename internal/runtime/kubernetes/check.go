@@ -108,10 +108,10 @@ func (in *instance) examine(ctx context.Context) (troubles []string, first error
 		if left = append(left, f); problems[i] == nil {
 			continue
 		}
-		// Any of the StatefulSets may be held up, and what comes before it may wait on that.
+		// Any of the StatefulSets and Jobs may be held up, and what comes before it may wait on that.
 		if first == nil {
 			first, troubles = fmt.Errorf("%v: %w", f.Ref, problems[i]), in.examinePods(ctx, live[i])
-		} else if f.Type() == kube.StatefulSet {
+		} else if f.Type() == kube.StatefulSet || runsOnce(f.Ref) {
 			in.examinePods(ctx, live[i])
 		}
 	}
@@ -134,6 +134,9 @@ func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines
 		if !kube.HoldsUp(unready, pod) {
 			if len(lines) < mostTroubles {
 				lines = append(lines, in.troubles(ctx, pod)...)
+			}
+			if err := in.redirect(ctx, unready, pod); err != nil {
+				lines = append(lines, fmt.Sprintf("giving %v this machine's images: %v", pod.Ref(), err))
 			}
 		} else if err := in.client.Delete(ctx, pod); err != nil {
 			lines = append(lines, fmt.Sprintf("deleting %v: %v", pod.Ref(), err))

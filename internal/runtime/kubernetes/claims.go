@@ -55,6 +55,9 @@ func (in *instance) listClaims(ctx context.Context, v *inventory, set kube.Objec
 	claims, err := in.claimsOf(ctx, set)
 	for _, claim := range claims {
 		isNew := owner(claim) == "" && made(claim) >= made(set)
+		if owner(claim) == "" && !isNew && in.settled.IsZero() {
+			in.say("%v is older than its set, so a purge leaves it unless you label it %s=%s", claim.Ref(), ownerLabel, in.App)
+		}
 		if err != nil || claim.Deleting() || !isNew && owner(claim) != in.App {
 			continue
 		}

@@ -18,7 +18,10 @@ func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
 		"old-pods": oldPodsKeepWhatTheyUse, "partition": aPartitionKeepsWhatItsPodsWouldUse, "borrowed": aRemovalLeavesWhatOthersUse,
 		"mid-run": workInMidRunOutlivesItsMachine, "stranded": workThatHasNotBegunMovesWithTheApp, "retired": aRetiredVersionHidesNothing,
 		"claims": aPurgeDeletesTheClaimsThatASetMade, "successor": aPurgeSparesClaimsThatAnotherSetUses, "overtaken": pruningStopsWhenOvertaken,
-		"bound": aPurgeSparesTheVolumeOfAClaimThatStays,
+		"bound": aPurgeSparesTheVolumeOfAClaimThatStays, "redirected": aSparedJobsNextPodPullsFromTheNewMachine, "older": anOlderClaimIsPurgedOnceItIsHandedOver,
+		"restored": aFailureRestoresWhatWasHandedOver, "restored-set": aRestoredSetLosesItsBrokenPod, "again": aSecondHandoverTakesNoFieldOfTheFirst,
+		"unseen": aRollbackToAVersionThatNeverRanGivesBack, "retried": aFailedTakeoverTakesNoField, "scaled": aWorkloadKeepsTheReplicasThatOthersGaveIt,
+		"refused": aRefusalIsNeverTakenForAbsence, "narrow": aNarrowAccountDoesWhatItMay,
 	})
 }
 
@@ -190,6 +193,26 @@ func workInMidRunOutlivesItsMachine(m *machine) {
 	m.equal("the Job and the Pod's image", state(), before)
 }
 
+func aSparedJobsNextPodPullsFromTheNewMachine(m *machine) {
+	release := []string{job("first", kubetest.Endless, "", ""), job("second", kubetest.Endless, "", "completions: 2")}
+	m.stalls("it has not completed", 1, release...)
+	m.awaitPods(2, isUnderWay)
+	m.Do(func(done func(error)) { m.Retain(nil); done(nil) }) // it serves the image no more
+	other := m.other()
+	other.start(1, release...)
+	other.Loop.Await(func() bool { return strings.Contains(other.Log(m.app), "it has not completed") })
+	m.k.Send(http.MethodPatch, m.path("batch/jobs/second"), kube.Object{"spec": kube.Object{"parallelism": 2}})
+	from := func(on *machine) func(kube.Object) bool {
+		return func(pod kube.Object) bool {
+			return strings.HasPrefix(containers(pod)[0].Text("image"), on.config.Registry.String()+"/")
+		}
+	}
+	m.awaitPods(1, func(pod kube.Object) bool {
+		return from(other)(pod) && m.k.Pull(containers(pod)[0].Text("image")) == nil
+	})
+	m.awaitPods(2, from(m))
+}
+
 func workThatHasNotBegunMovesWithTheApp(m *machine) {
 	for generation, annotations := range []string{"", "helm.sh/hook: pre-upgrade"} {
 		release := job(fmt.Sprint("job", generation), "fine", annotations, "suspend: true")
@@ -251,6 +274,19 @@ func aPurgeDeletesTheClaimsThatASetMade(m *machine) {
 	m.other().withdraw(3, true)
 	m.are(false, claims+"data-web-1", claims+"data-web-2")
 	m.are(true, claims+"data-web-0", claims+"data-web-copy")
+}
+
+// Nothing tells the claim of a set that 7496711 removed from one that someone else made.
+func anOlderClaimIsPurgedOnceItIsHandedOver(m *machine) {
+	const claim = "persistentvolumeclaims/data-web-0"
+	m.byHand("persistentvolumeclaims", "data-web-0", kube.Object{"app": "s"}, claimFields())
+	made := must(time.Parse(time.RFC3339, m.get(claim).Text("metadata", "creationTimestamp")))
+	m.k.Await("the next second", func() bool { return time.Since(made) > time.Second })
+	m.settle(1, storing(1))
+	m.equal("whether the log names it", strings.Contains(m.Log(m.app), "data-web-0 is older than its set"), "true")
+	m.k.Send(http.MethodPatch, m.path(claim), kube.Object{"metadata": kube.Object{"labels": kube.Object{ownerLabel: m.app}}})
+	m.withdraw(2, true)
+	m.are(false, claim)
 }
 
 func aPurgeSparesClaimsThatAnotherSetUses(m *machine) {

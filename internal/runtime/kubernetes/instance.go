@@ -39,6 +39,8 @@ type instance struct {
 	// owned is all that the version has. followed are those with a health of their own.
 	owned    []kube.Ref
 	followed []*followed
+	// images are the release's own, as they are named after the registry's address.
+	images map[string]bool
 	// proven is true if the version has been ready before.
 	proven bool
 	// settled is when it first was here. While inUse is set, pruning has had to leave
@@ -52,7 +54,7 @@ type instance struct {
 }
 
 func newInstance(r *Runtime, started agent.Instance, log io.Writer) *instance {
-	return &instance{Instance: started, runtime: r, client: r.client, log: log}
+	return &instance{Instance: started, runtime: r, client: r.client, log: log, images: map[string]bool{}}
 }
 
 func (in *instance) say(format string, args ...any) {

@@ -34,6 +34,8 @@ type inventory struct {
 	Adopted    []kube.Ref `json:"adopted,omitempty"`
 	// Good are the latest versions that have been ready, the newest last.
 	Good []string `json:"good,omitempty"`
+	// Scales has the replicas of the workloads that are being replaced.
+	Scales map[string]int64 `json:"scales,omitempty"`
 	// Change is how the version that was applied last came to be.
 	Change change `json:"change,omitzero"`
 
@@ -47,6 +49,9 @@ type change struct {
 	Version string `json:"version"`
 	// Event is Helm's word for it. It is empty if that is not known.
 	Event string `json:"event,omitempty"`
+	// Back is set if an operator asked for a rollback. To the hooks it may be an upgrade,
+	// since the version need never have run here.
+	Back bool `json:"back,omitempty"`
 	// Run is different for each change, and marks the hooks that were made for it.
 	Run string `json:"run"`
 	// Done names the hooks and Jobs that have completed.
@@ -58,6 +63,9 @@ type change struct {
 }
 
 const install, upgrade, rollback = "install", "upgrade", "rollback"
+
+// goesBack reports whether objects that were handed over are given back, and not pruned.
+func (c change) goesBack() bool { return c.Back || c.Event == rollback }
 
 // begin gives the inventory to an instance.
 func (v *inventory) begin(generation uint64, holder, version string) {
@@ -96,7 +104,7 @@ func (v *inventory) succeed() {
 		v.Good = v.Good[:at]
 	}
 	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
-	v.Change.Ready = true
+	v.Change.Ready, v.Scales = true, nil
 }
 
 func loadInventory(ctx context.Context, client *kube.Client, app string) (*inventory, error) {

@@ -114,6 +114,29 @@ func keepRunningImages(pod, live kube.Object) {
 	}
 }
 
+// redirect has a pod of work that was spared pull from this machine what it cannot pull from the one that it names.
+func (in *instance) redirect(ctx context.Context, work, pod kube.Object) error {
+	if !runsOnce(work.Ref()) || !kube.Owns(work, pod) && !work.Ref().Same(pod.Ref()) {
+		return nil
+	}
+	pod, registry, moved := pod.Clone(), in.runtime.config.Registry.String(), false
+	statuses := slices.Concat(pod.List("status", "initContainerStatuses"), pod.List("status", "containerStatuses"))
+	for _, container := range containers(pod) {
+		host, pinned, _ := strings.Cut(container.Text("image"), "/")
+		stuck := slices.ContainsFunc(statuses, func(status kube.Object) bool {
+			return status.Text("name") == container.Text("name") && strings.Contains(status.Text("state", "waiting", "reason"), "ImagePull")
+		})
+		if stuck && host != registry && in.images[pinned] {
+			container["image"], moved = registry+"/"+pinned, true
+		}
+	}
+	if !moved {
+		return nil
+	}
+	_, err := in.client.Save(ctx, pod)
+	return err
+}
+
 // isStranded reports whether a hook has yet to begin, and expects its image from another machine.
 func (in *instance) isStranded(ctx context.Context, hook, live kube.Object) (bool, error) {
 	moved := false

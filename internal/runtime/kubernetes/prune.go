@@ -93,7 +93,10 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 		return false, err
 	case owner(live) != in.App:
 		return true, nil
-	case lists(v.Adopted, ref) || v.Change.Event == rollback && lists(v.HandedOver, ref) && due(live):
+	case lists(v.Adopted, ref) || v.Change.goesBack() && lists(v.HandedOver, ref) && due(live):
+		if err := in.giveBack(ctx, v, live); err != nil {
+			return false, err
+		}
 		in.say("left %v, which was there before it was handed over", ref)
 		return true, nil
 	case !due(live):

@@ -18,7 +18,7 @@ func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Obj
 	ref := object.Ref()
 	switch {
 	case live == nil:
-		return in.client.Apply(ctx, object)
+		return in.create(ctx, object)
 	case live.Deleting():
 		return nil, errLeaving
 	}
@@ -38,8 +38,8 @@ func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Obj
 	if err := in.client.CouldCreate(ctx, withoutAddresses(object)); err != nil {
 		return nil, err
 	}
-	if live.Map("spec") != nil && ref.Type() != kube.Job && ref.Type() != "Pod" {
-		if applied, refusal = in.applyAfresh(ctx, object); !errors.Is(refusal, kube.ErrInvalid) {
+	if !runsOnce(ref) {
+		if applied, refusal = in.applyAfresh(ctx, object, refusal); !errors.Is(refusal, kube.ErrInvalid) {
 			return applied, refusal
 		}
 	}
@@ -57,16 +57,24 @@ func (in *instance) applyAlone(ctx context.Context, object, live kube.Object) (k
 	return in.client.Apply(ctx, object)
 }
 
-// applyAfresh also drops the defaults that the server filled in, and what others
-// added. They may not fit the new spec, as rollingUpdate does not fit Recreate.
-func (in *instance) applyAfresh(ctx context.Context, object kube.Object) (kube.Object, error) {
-	live, err := in.client.Get(ctx, object.Ref())
+// applyAfresh first makes those parts of the spec that were refused exactly the manifest's. The
+// server's defaults there may not fit the rest, as rollingUpdate does not fit Recreate. That is
+// one write, which leaves no trace if it fails. What others have set in other parts stays.
+func (in *instance) applyAfresh(ctx context.Context, object kube.Object, refusal error) (kube.Object, error) {
+	parts := kube.RefusedParts(refusal)
+	v, err := in.held(ctx)
 	if err != nil {
 		return nil, err
 	}
-	whole := object.Clone()
-	whole["spec"] = live["spec"]
-	if live, err = in.client.Apply(ctx, whole); err != nil {
+	// Nothing tells its defaults from what its maker gave its pods.
+	if len(parts) == 0 || lists(v.Adopted, object.Ref()) && (slices.Contains(parts, "template") || slices.Contains(parts, "jobTemplate")) {
+		return nil, refusal
+	}
+	live, err := in.client.Get(ctx, object.Ref())
+	if err == nil {
+		live, err = in.client.Overwrite(ctx, live, object, parts)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return in.applyAlone(ctx, object, live)
@@ -107,6 +115,9 @@ func (in *instance) replace(ctx context.Context, object, live kube.Object, refus
 		if err := errors.Join(in.listClaims(ctx, v, live), in.growClaims(ctx, object)); err != nil {
 			return err
 		}
+	}
+	if err := in.keepScale(ctx, live); err != nil {
+		return err
 	}
 	in.say("replacing %v: %v", live.Ref(), refusal)
 	if !isSet || !podsFit(object, live) {

@@ -40,7 +40,8 @@ func (in *instance) render() ([]kube.Object, error) {
 		kube.EachImage(object, func(holder kube.Object) {
 			found, findErr := opened.Find(holder.Text("image"), runtime.GOARCH)
 			if err = cmp.Or(err, findErr); found != nil {
-				holder["image"] = fmt.Sprintf("%v/%s@%s", in.runtime.config.Registry, in.App, found.Digests[0])
+				pinned := fmt.Sprintf("%s@%s", in.App, found.Digests[0])
+				holder["image"], in.images[pinned] = fmt.Sprintf("%v/%s", in.runtime.config.Registry, pinned), true
 				if holder["imagePullPolicy"] == "Never" { // no node has it under that name
 					holder["imagePullPolicy"] = "IfNotPresent"
 				}

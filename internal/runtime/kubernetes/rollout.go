@@ -107,6 +107,7 @@ func (in *instance) begin(ctx context.Context, objects []kube.Object) error {
 	if v.begin(in.Generation, in.ID, in.version()); v.Change.Failure != "" {
 		return errors.New(v.Change.Failure)
 	}
+	v.Change.Back = v.Change.Back || in.Rollback
 	in.change, in.proven = v.Change, slices.Contains(v.Good, in.version())
 	if in.change.Event == rollback {
 		in.restoreAdmission(ctx, v, objects)
@@ -179,12 +180,14 @@ func (in *instance) skipShared(ctx context.Context, definitions *[]kube.Object) 
 // claim checks that every object is the app's to change, and lists them in the inventory.
 func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 	slices.SortStableFunc(*objects, func(x, y kube.Object) int { return rank(x) - rank(y) })
-	exists := map[kube.Ref]bool{}
+	exists, found := map[kube.Ref]bool{}, []kube.Object(nil)
 	err := in.sift(objects, func(object kube.Object) error {
 		object.Set(in.App, "metadata", "labels", ownerLabel)
 		return in.await(ctx, func() error {
 			live, err := in.live(ctx, object.Ref())
-			exists[object.Ref()] = live != nil && !live.Deleting()
+			if exists[object.Ref()] = live != nil && !live.Deleting(); exists[object.Ref()] {
+				found = append(found, live)
+			}
 			return err
 		})
 	})
@@ -193,6 +196,9 @@ func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 	}
 	for _, object := range *objects {
 		in.owned = append(in.owned, object.Ref())
+	}
+	if err := in.tolerate(in.awaitWrite(ctx, func() error { return in.keepOriginals(ctx, found) })); err != nil {
+		return err
 	}
 	return in.await(ctx, func() error {
 		return in.record(ctx, func(v *inventory) {

@@ -54,6 +54,9 @@ func (in *instance) storeDeleteHooks(ctx context.Context, v *inventory) error {
 }
 
 func (in *instance) loadDeleteHooks(ctx context.Context, v *inventory) error {
+	if !lists(v.Objects, v.removalRef()) { // the account may have no right to Secrets
+		return nil
+	}
 	secret, err := in.live(ctx, v.removalRef())
 	if secret == nil {
 		return err
@@ -87,7 +90,7 @@ func (r *Runtime) withdraw(app string, generation uint64, data bool) error {
 		v.Adopted = slices.Clone(v.HandedOver)
 	}
 	if v.pass(generation, ""); wasHeld {
-		v.Change, v.Good = change{Run: fmt.Sprint("removal ", generation)}, nil
+		v.Change, v.Good, v.Scales = change{Run: fmt.Sprint("removal ", generation)}, nil, nil
 	}
 	in.change = v.Change
 	in.Spec.Rollout = spec.DefaultApp().Rollout

@@ -1,0 +1,122 @@
+package kubernetes
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/runtime/kube"
+)
+
+// An object that is handed over is copied before the app first changes it, so that
+// a version which fails can give it back as it was. The copy is a Secret beside it,
+// since the object may be one, and Kubernetes deletes it with the object.
+
+const originalKey, mostConflicts = "original", 50
+
+// originalOf is an empty Secret with the name and the place of an object's copy.
+func (in *instance) originalOf(ctx context.Context, live kube.Object) (kube.Object, error) {
+	secret := kube.Object{"apiVersion": "v1", "kind": "Secret"}
+	secret.Set(fmt.Sprintf("lodestar.%s.before.%s", in.App, live.Text("metadata", "uid")), "metadata", "name")
+	secret.Set(live.Ref().Namespace, "metadata", "namespace")
+	return secret, in.client.Place(ctx, secret)
+}
+
+// lasting passes on an error that may end, and logs any other, which must not hold the app up for good.
+func (in *instance) lasting(err error, consequence string, live kube.Object) error {
+	if err == nil || interrupts(err) || errors.Is(err, kube.ErrNotYet) {
+		return err
+	}
+	in.say("%v %s: %v", live.Ref(), consequence, err)
+	return nil
+}
+
+// keepOriginals copies those of some objects that the inventory does not list.
+// They were read before it is, so no version of the app has changed them.
+func (in *instance) keepOriginals(ctx context.Context, objects []kube.Object) error {
+	v, err := in.held(ctx)
+	for _, live := range objects {
+		if err == nil && !lists(v.Objects, live.Ref()) && !holdsData(live.Ref()) {
+			err = in.lasting(in.keepOriginal(ctx, live), "cannot be copied, so no revert will restore it", live)
+		}
+	}
+	return err
+}
+
+func (in *instance) keepOriginal(ctx context.Context, live kube.Object) error {
+	original, ref := live.Clone(), live.Ref()
+	delete(original, "status")
+	delete(original.Map("metadata"), "managedFields")
+	text, err := json.Marshal(original)
+	if err != nil {
+		return err
+	}
+	secret, err := in.originalOf(ctx, live)
+	if err != nil {
+		return err
+	}
+	secret.Set(text, "data", originalKey)
+	secret.Set([]kube.Object{{"apiVersion": ref.APIVersion, "kind": ref.Kind, "name": ref.Name, "uid": live.Text("metadata", "uid")}}, "metadata", "ownerReferences")
+	_, err = in.client.Apply(ctx, secret)
+	return about(secret, err)
+}
+
+// giveBack undoes what the app has applied to an object that was handed over.
+func (in *instance) giveBack(ctx context.Context, v *inventory, live kube.Object) error {
+	secret, err := in.originalOf(ctx, live)
+	if err == nil {
+		secret, err = in.client.Get(ctx, secret.Ref())
+	}
+	if isGone(err) {
+		return nil
+	} else if err == nil {
+		err = in.restore(ctx, v, live, secret)
+	}
+	return in.lasting(err, "stays as it was last applied", live)
+}
+
+func (in *instance) restore(ctx context.Context, v *inventory, live, secret kube.Object) error {
+	var original kube.Object
+	text, err := base64.StdEncoding.DecodeString(secret.Text("data", originalKey))
+	if err != nil {
+		return err
+	}
+	if err := kube.Decode(text, &original); err != nil {
+		return err
+	}
+	// A newer version may have begun since, and want it.
+	if err := v.unchanged(ctx); err != nil {
+		return err
+	}
+	err = in.client.Restore(ctx, live, original, ownerLabel)
+	// The controller of a workload that is in trouble writes its status often.
+	for tries := 1; errors.Is(err, kube.ErrConflict) && tries < mostConflicts && wait.For(ctx, firstRetry); tries++ {
+		if live, err = in.client.Get(ctx, live.Ref()); err == nil && live.Text("metadata", "uid") == original.Text("metadata", "uid") {
+			err = in.client.Restore(ctx, live, original, ownerLabel)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if live.Ref().Type() == kube.StatefulSet {
+		in.freeSet(ctx, live.Ref())
+	}
+	return in.client.Delete(ctx, secret)
+}
+
+// freeSet deletes a broken pod that would keep a restored set from going back, since nothing will follow it.
+func (in *instance) freeSet(ctx context.Context, ref kube.Ref) {
+	limited, cancel := context.WithTimeout(ctx, min(statusWait, in.deadline()/3))
+	defer cancel()
+	_ = in.await(limited, func() error {
+		set, err := in.client.Get(limited, ref)
+		if set.Number("status", "observedGeneration") < set.Number("metadata", "generation") {
+			return kube.NotYet(fmt.Errorf("%v: its controller has not seen it restored", ref))
+		}
+		in.examinePods(ctx, set)
+		return err
+	})
+}

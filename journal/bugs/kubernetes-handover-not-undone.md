@@ -1,0 +1,11 @@
+# A handed-over object stayed broken, or was deleted by a rollback
+
+**Showed as** two faults. Reading found that an object was given back as the failed version had applied it, so someone's working Deployment went on crashing. The tester of the clients (find 4) rolled back to a generation that the cluster had skipped, and the object was deleted.
+
+**Cause.** No copy was kept. And the runtime knew a rollback only by a version that had been ready there.
+
+**Fix.** The object is copied to a Secret before the app first changes it. Giving it back restores the fields that the app applied, and disowns them, so that a second handover does not drop them. A restored StatefulSet's broken pod is deleted. The permit to start says whether the generation is a rollback. That decides only what is given back: a version that never ran here still needs its upgrade hooks.
+
+**Cost.** One Secret for each such object, for as long as that lasts. A list is one field, so what others added to it meanwhile is undone. Claims, volumes and definitions are not restored, since their changes may be one-way. The permit and the inventory have a field more; a controller on 7496711 does not set it.
+
+**Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `restored`, `restored-set`, `again`, `unseen`. `TestAnInstanceKnowsWhetherItsGenerationIsARollback`.
