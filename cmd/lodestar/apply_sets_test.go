@@ -111,3 +111,16 @@ func TestAFileThatBecomesRequiredIsSavedAgainWhileItWaits(t *testing.T) {
 	s.applies(dir, "[{web saved 2}]")
 	s.applies(dir, "[{web unchanged 2}]")
 }
+
+func TestARemovalEndsASetsClaimToItsCluster(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", "{clusters: [moon, mars]}", "")
+	s.run("apply -f "+dir, 0, "1 saved")
+	file := writeApplied(t, dir, "web", onMoon, "")
+	s.run("apply -f "+dir, 0, "No file puts web on mars")
+	s.run("remove web --cluster mars", 0)
+	s.run("deploy --cluster mars -f "+file, 0)
+	s.run("apply --prune -f "+dir, 0, "0 removed")
+	s.wants("web@mars web@moon")
+}

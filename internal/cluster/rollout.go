@@ -90,7 +90,9 @@ func (c *Controller) step(a *app) {
 func (c *Controller) publishAll(a *app) []*slot {
 	slots := c.present(a)
 	for _, s := range slots {
-		c.publish(s.machine, s.Detail)
+		if c.publish(s.machine, s.Detail); s.Hook.State.Open() {
+			c.publish(s.machine, a.record.target())
+		}
 	}
 	return slots
 }
@@ -265,7 +267,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.try(a, target, p.chosen, slots)
 	}
 	proven := p.proven(target)
-	surplus := surplusOf(r.Good, slots)
+	surplus := surplusOf(r.Good, slots, p.spare)
 	for _, s := range p.spare {
 		if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID {
 			surplus -= oneIf(extra && s.Phase >= order.Healthy)
@@ -290,13 +292,14 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 }
 
 // surplusOf counts a version's healthy instances beyond its replicas. Restarts with no
-// leader can leave some, which would stay for as long as a rollout is stuck.
-func surplusOf(version *order.Version, slots []*slot) (surplus int) {
+// leader can leave some, which would stay for as long as a rollout is stuck. One that is
+// to take a spare one's place counts only once it is proven.
+func surplusOf(version *order.Version, slots, spare []*slot) (surplus int) {
 	if version == nil || version.Spec.Replicas == spec.All {
 		return 0
 	}
 	for _, s := range slots {
-		surplus += oneIf(s.Version == version.ID && s.Phase >= order.Healthy)
+		surplus += oneIf(s.Version == version.ID && (s.Phase == order.Proven || s.Phase == order.Healthy && slices.Contains(spare, s)))
 	}
 	return surplus - int(version.Spec.Replicas)
 }

@@ -100,15 +100,30 @@ func (c *Controller) addServices(env map[string]string, user spec.App) {
 // needsUp reports whether each service that a spec needs has a healthy instance.
 func (c *Controller) needsUp(user spec.App) bool {
 	for name := range user.Needs {
-		other := c.apps[name]
-		if other == nil || other.record.target() == nil || other.record.target().Spec.Job {
-			continue
-		}
-		if !slices.ContainsFunc(c.present(other), func(s *slot) bool { return s.Phase >= order.Healthy }) {
+		version := c.standing(name)
+		if version == nil || !version.Spec.Job && !slices.ContainsFunc(c.present(c.apps[name]), func(s *slot) bool { return s.Phase >= order.Healthy }) {
 			return false
 		}
 	}
 	return true
+}
+
+// needGone names an app that a spec needs and that is no longer here. One that is merely down says so itself.
+func (c *Controller) needGone(user spec.App) string {
+	for _, name := range slices.Sorted(maps.Keys(user.Needs)) {
+		if c.standing(name) == nil {
+			return "it needs " + name + ", which is not on this cluster"
+		}
+	}
+	return ""
+}
+
+// standing is the version that an app is to run, or holds after a failure.
+func (c *Controller) standing(name string) *order.Version {
+	if a := c.apps[name]; a != nil {
+		return a.record.shown(c.present(a))
+	}
+	return nil
 }
 
 func (c *Controller) addresses(name string) (addresses []string) {

@@ -13,3 +13,5 @@
 **Cost.** A directory whose files were all replaced at once, or all moved to other clusters in a new checkout, prunes too little until it is given `--set`. Each apply also lists the clusters. The ledger stores a list of claims for each app; 7496711 has none.
 
 **Tests.** `TestPruneSparesAnAppThatAnotherSetHasOnOtherClusters`, `TestASetThatTakesAClusterLeavesTheOthersToTheirSet`, `TestTwoRepositoriesInOnePlacePruneOnlyTheirOwn`.
+
+**Two more, from the same tester.** A claim kept a cluster from which the app had been removed by hand, so a later deploy by hand was pruned. The ledger now drops the cluster with the removal (`TestARemovalEndsASetsClaimToItsCluster`). And a valid app file inside another app's artifact was deployed; it is now passed over, with a note (`TestAnAppFileInsideAnotherAppsArtifactIsPassedOver`).

@@ -85,11 +85,27 @@ func (u *update) putClaim(claim api.Claim) {
 	if !claim.Targets.IsZero() || len(claim.Clusters) > 0 {
 		claims = append(claims, claim)
 	}
+	u.saveClaims(claim.App, claims)
+}
+
+// trimClaims gives up the clusters from which an app has been removed, so that whoever brings it back there has it.
+func (u *update) trimClaims(app string) {
+	claims, trimmed := slices.Clone(u.claims[app]), false
+	for i, claim := range claims {
+		claims[i].Clusters = u.WantedOn(app, claim.Clusters)
+		trimmed = trimmed || len(claims[i].Clusters) < len(claim.Clusters)
+	}
+	if trimmed {
+		u.saveClaims(app, claims)
+	}
+}
+
+func (u *update) saveClaims(app string, claims []api.Claim) {
 	if len(claims) == 0 {
-		delete(u.claims, claim.App)
-		u.tx.Delete(claimPrefix + claim.App)
+		delete(u.claims, app)
+		u.tx.Delete(claimPrefix + app)
 		return
 	}
-	u.claims[claim.App] = claims
-	u.put(claimPrefix+claim.App, claims)
+	u.claims[app] = claims
+	u.put(claimPrefix+app, claims)
 }

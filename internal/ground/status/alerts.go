@@ -283,7 +283,7 @@ func troubleOf(pair *ledger.Pair) api.AlertKind {
 		return api.RolloutStuck
 	case shown.State == message.Running && shown.Healthy < shown.Replicas:
 		return api.AppDegraded
-	case shown.Runs.Failing:
+	case shown.Runs.Failing, shown.State == message.Running && shown.Stuck && shown.Replicas == 0:
 		return api.JobFailed
 	}
 	return ""
@@ -296,6 +296,9 @@ func troubleText(kind api.AlertKind, seen *api.Observed) string {
 	case api.RolloutStuck:
 		return fmt.Sprintf("generation %d is stuck: %s", seen.Generation, strings.Trim(seen.Reason+"; "+seen.Remnant(), "; "))
 	case api.JobFailed:
+		if seen.Runs == nil || !seen.Runs.Failing {
+			return "no run can start: " + seen.Reason
+		}
 		return seen.Runs.String()
 	case api.AppMissing:
 		return fmt.Sprintf("the cluster has lost its record of generation %d", seen.Generation)

@@ -310,3 +310,12 @@ func TestADeadMachineExplainsOnlyWhatItCanHaveCaused(t *testing.T) {
 	r.Hear("b", message.Report{Machines: 3, Down: message.Bitmap{1}, Apps: app(1, message.Running, 1, "")})
 	r.want("machine-down/a/machine/0", "machine-down/b/machine/0", "app-degraded/nav on a", "app-degraded/nav on b")
 }
+
+func TestAJobThatCannotStartRaisesAnAlert(t *testing.T) {
+	r := newRelayed(t)
+	r.Submit(lt.Deploy(1, "a"))
+	r.Hear("a", message.Report{Machines: 3, Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Stuck: true, Note: "no machine"}}})
+	if got := r.want("job-failed/nav on a")[0].Message; got != "no run can start: no machine" {
+		t.Error(got)
+	}
+}

@@ -34,6 +34,8 @@ type Directory struct {
 	Files []File
 	// Foreign are the YAML files of other programs that lie outside any artifact.
 	Foreign []string
+	// Shipped are the app files that lie in another app's artifact.
+	Shipped []string
 }
 
 // Read takes one app file, or all that are under a directory. It fails if any has a mistake.
@@ -58,9 +60,16 @@ func Read(path string) (Directory, error) {
 			dir.Files = append(dir.Files, file)
 		}
 	}
+	shipped := dir.shipped()
+	for _, file := range dir.Files {
+		if isWithin(file.Path, shipped) {
+			dir.Shipped = append(dir.Shipped, file.Path)
+		}
+	}
+	dir.Files = slices.DeleteFunc(dir.Files, func(file File) bool { return slices.Contains(dir.Shipped, file.Path) })
 	mistakes, used := dir.duplicates(), dir.used()
 	for _, name := range names {
-		if unread[name] == nil {
+		if unread[name] == nil || isWithin(filepath.Join(path, name), shipped) {
 			continue
 		}
 		switch file := filepath.Join(path, name); {
@@ -220,4 +229,17 @@ func inOrder(files []File) (ordered []File) {
 		place(file.Metadata.Name)
 	}
 	return ordered
+}
+
+// shipped is used without the directories that hold their own app's file, since other apps' files may lie there too.
+func (d Directory) shipped() map[string]bool {
+	shipped := map[string]bool{}
+	for _, file := range d.Files {
+		for _, path := range file.Sources {
+			if !isWithin(file.Path, map[string]bool{absolute(path): true}) {
+				shipped[absolute(path)] = true
+			}
+		}
+	}
+	return shipped
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"golang.org/x/text/encoding/unicode"
 )
@@ -42,5 +43,24 @@ func TestADirectoryIsReadWhateverItsSubdirectoriesAreCalled(t *testing.T) {
 		if names, err := yamlUnder(root); err != nil || !slices.Equal(names, []string{"caf\xe9/a.yaml"}) {
 			t.Errorf("under %s: %q, %v", root, names, err)
 		}
+	}
+}
+
+func TestAnAppFileInsideAnotherAppsArtifactIsPassedOver(t *testing.T) {
+	dir := t.TempDir()
+	file := func(name, artifact string) *fstest.MapFile {
+		return &fstest.MapFile{Data: []byte("metadata: {name: " + name + "}\nspec: {artifact: " + artifact + ", command: [sh], targets: {clusters: [a]}}\n")}
+	}
+	err := os.CopyFS(dir, fstest.MapFS{
+		"web.yaml": file("web", "src"), "src/examples/demo.yaml": file("demo", ".."), "src/broken.yaml": {Data: []byte("apiVersion: lodestar/v1\n")},
+		"tools/a.yaml": file("a", "."), "tools/b.yaml": file("b", "."),
+	})
+	read, unread := Read(dir)
+	var apps []string
+	for _, file := range read.Files {
+		apps = append(apps, file.Metadata.Name)
+	}
+	if err != nil || unread != nil || !slices.Equal(apps, []string{"a", "b", "web"}) {
+		t.Errorf("it read %v: %v, %v", apps, err, unread)
 	}
 }

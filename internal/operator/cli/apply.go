@@ -77,6 +77,9 @@ func (a *applier) run(ctx context.Context) error {
 	for _, path := range dir.Foreign {
 		fmt.Fprintf(a.term.err, "Passing over %s, which is no app file.\n", plain(path))
 	}
+	for _, path := range dir.Shipped {
+		fmt.Fprintf(a.term.err, "Passing over %s, which lies in another app's artifact.\n", plain(path))
+	}
 	claims, err := a.client.Claims(ctx)
 	if err != nil {
 		return err

@@ -1,0 +1,40 @@
+package cluster
+
+import (
+	"testing"
+
+	"lodestar/internal/protocol/message"
+)
+
+// undoing is the rollback to a job that cancels the generation before its own.
+func undoing(generation uint64, to message.Intent) message.Intent {
+	to.Generation, to.Rollback, to.Origin, to.Undoes = generation, true, to.Generation, generation-1
+	return to
+}
+
+func TestCancellingAJobThatNeverBeganRunsNoEarlierOneAgain(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.deploy(job(1, ""))
+	s.expect(1, message.Running)
+	s.deploy(undoing(3, job(1, "")))
+	s.expect(3, message.Running)
+	equal(t, "the runs", len(s.hooks), 1)
+
+	s.deploy(job(4, "", "HOOK=fail"))
+	s.expect(4, message.Failed)
+	s.deploy(undoing(6, job(4, "", "HOOK=fail")))
+	s.expect(6, message.Failed)
+	contains(t, s.outcomes[6].Note, "generation 4")
+	equal(t, "the runs", len(s.hooks), 2)
+}
+
+func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.deploy(undoing(3, job(1, "")))
+	s.expect(3, message.Running)
+	s.deploy(job(4, ""))
+	s.expect(4, message.Running)
+	s.deploy(undoing(5, job(1, "")))
+	s.expect(5, message.Running)
+	equal(t, "the runs", len(s.hooks), 3)
+}
