@@ -124,7 +124,7 @@ func (c *Controller) serve(a *app) bool {
 	}
 	// An intent whose release is here begins in the entry that records it.
 	if intent, ok := c.next(a, next); ok && c.ready() {
-		next.begin(intent, c.now())
+		next.advance(intent, c.now())
 	}
 	c.commit(a, next, requests)
 	return true

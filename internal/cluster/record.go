@@ -271,7 +271,6 @@ func (r *record) conclude(o message.Outcome) {
 
 // begin makes a waiting intent the current generation.
 func (r *record) begin(intent message.Intent, now int64) {
-	defer r.spareJob(*r, intent, now)
 	r.noteOutside(intent.Generation)
 	r.Protected = r.Phase.inProgress()
 	if r.Phase == reverting {

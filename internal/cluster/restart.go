@@ -38,6 +38,9 @@ func (c *Controller) restartOutcome(a *app, slots []*slot) (problem string, know
 	case len(chosen) == 0:
 		return "no machine in reach can run the app", true
 	case !slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven }):
+		if machines := c.unreached(a); len(machines) > 0 {
+			return truncate(fmt.Sprintf("machines %v are out of reach, and may still have an instance that was not restarted", machines), longestNote), c.awaited(a, target, slots) == 0
+		}
 		return "", true
 	}
 	return stuck(chosen), stuck(chosen) != ""

@@ -42,7 +42,7 @@ func (c *Controller) step(a *app) {
 	}
 	c.cancelStrayHooks(a, slots)
 	if intent, ok := c.next(a, r); ok {
-		c.change(a, func(r *record) { r.begin(intent, c.now()) })
+		c.change(a, func(r *record) { r.advance(intent, c.now()) })
 		return
 	}
 	if r.Phase == unborn || r.behind() || c.recallHomes(a, slots) {

@@ -38,3 +38,13 @@ func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {
 	s.expect(5, message.Running)
 	equal(t, "the runs", len(s.hooks), 3)
 }
+
+func TestAJobThatSucceededIsNotCalledSuperseded(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(job(1, ""))
+	s.deploy(job(2, "", "HOOK=slow"))
+	s.await("its run", func() bool { return len(s.hooks) == 2 })
+	s.deploy(job(3, "", "HOOK=fail"))
+	s.expect(3, message.Failed)
+	equal(t, "its outcome", s.outcomes[2].State, message.Running)
+}

@@ -1,0 +1,27 @@
+package cluster
+
+import (
+	"fmt"
+
+	"lodestar/internal/protocol/message"
+)
+
+// advance begins a cluster's next generation, minding the jobs that run once on either side of it.
+func (r *record) advance(intent message.Intent, now int64) {
+	if r.Phase == rolling && r.Version.Spec.Job && !scheduled(r.Version) { // its run has succeeded
+		r.finish(now)
+	}
+	before := *r
+	r.begin(intent, now)
+	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.
+	if r.Phase != hooking || !r.Version.Spec.Job || intent.Undoes <= before.Generation || intent.Origin > before.Generation {
+		return
+	}
+	switch {
+	case r.Version.ID == idOf(before.Good):
+		r.settle(running, now)
+	case r.Version.ID == idOf(before.Version) && before.Phase == hooking: // its run has yet to start
+	default:
+		r.fail(fmt.Sprintf("the job of generation %d did not succeed here; deploy it to run it again", intent.Origin), now)
+	}
+}

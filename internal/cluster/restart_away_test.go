@@ -1,0 +1,29 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+func TestARestartIsNotDoneWhileAnInstanceIsOutOfReach(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		s := installed(t, 3)
+		s.machines[2].Kill()
+		s.Run(5 * time.Second)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
+		s.Run(time.Minute)
+		equal(t, "the answer so far", s.answers[1].ID, 0)
+		if returns {
+			s.machines[2].Host.Start()
+		}
+		s.await("an answer", func() bool { return s.answers[1].ID != 0 })
+		if returns {
+			equal(t, "the problem", s.answers[1].Problem, "")
+			equal(t, "the starts", len(s.starts), 6)
+		} else {
+			contains(t, s.answers[1].Problem, "[2] are out of reach")
+		}
+	}
+}
