@@ -22,6 +22,9 @@ On three rounds of the `deep-ops` mix, run alternately with `GOGC=100`, the lead
 
 ## What is left
 Memory still grows with the count of files, so the limit of 2,000,000 cannot fit in 512 MB. That needs manifests read from disk.
+At 1,880,000 files, with the store and the patch code alone in a process, the peak was 1.7 GB to install, 1.3 GB to upgrade and 3.1 GB to make the patches.
+Of the upgrade's live heap, the two manifests were 540 MB and the chunk index 230 MB. The install had 640 MB in nodes and runs. So no one change is enough: all three would have to move to disk.
+Mapping them from a file was rejected, since a path that outlived its manifest would end the process. A lower limit would refuse what 7496711 accepts.
 Making a patch gives every file of both releases a node, changed or not, which is most of the ground's peak.
 
 The aim of 128 MB for real programs is still missed, at 128 to 236 MB on the tuning pairs. That memory is a unit's source, target and

@@ -1,21 +1,53 @@
 package release_test
 
 import (
+	"errors"
 	"fmt"
+	"runtime"
 	"testing"
-	"unsafe"
 
 	"lodestar/internal/content/release"
+	"lodestar/internal/content/store"
 	"lodestar/internal/platform/knownbug"
 )
 
-// A controller holds the manifests of a patch's base and of its target in memory at once.
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// A controller holds the manifests of a patch's base and of its target in memory at once,
+// and the index of their chunks. This measures a fortieth of the largest, and scales that up.
 func TestTheLargestReleasesManifestsFitAControllersMemory(t *testing.T) {
+	const memory, scale = 512 << 20, 40
+	chunks, err := store.Open(t.TempDir(), func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer chunks.Close()
+	before := liveBytes()
+	var both [2]*release.Manifest
+	for version := range both {
+		entries := make([]release.Entry, release.MaxEntries/scale)
+		for i := range entries {
+			text := fmt.Append(nil, i)
+			entries[i] = release.Entry{Path: fmt.Sprintf("as-long-as-a-path-in-node_modules-%012d.js", i), Chunks: []release.Chunk{release.ChunkOf(text)}}
+			err = errors.Join(err, chunks.Put(entries[i].Chunks[0], text))
+		}
+		if err == nil {
+			both[version], err = release.New(entries)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	taken := scale * (liveBytes() - before)
+	runtime.KeepAlive(both)
 	knownbug.Shows(t, func() error {
-		const memory, pathLength = 512 << 20, len("node_modules/package-1234/lib/part1/file-123456.js")
-		each := int(unsafe.Sizeof(release.Entry{})+unsafe.Sizeof(release.Chunk{})) + pathLength
-		if both := 2 * release.MaxEntries * each; both > memory {
-			return fmt.Errorf("two releases of %d files take at least %d MB", release.MaxEntries, both>>20)
+		if taken > memory {
+			return fmt.Errorf("two releases of %d files take at least %d MB", release.MaxEntries, taken>>20)
 		}
 		return nil
 	})
