@@ -74,7 +74,7 @@ func (r *record) obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 	switch {
 	case intent.Required && len(intent.Spec.Hooks.BeforeRollout) > 0 && forgotten(intent.Generation):
 		return message.ForDecision, true
-	case forgotten(after) && !r.mayRepeat(after):
+	case forgotten(after) && !r.mayRepeat(after), r.stranded(intent, has):
 		return message.ForDecision, true
 	case unsettled(after) || slices.ContainsFunc(r.Waiting, purgesFirst):
 		return message.ForRequired, true
@@ -93,13 +93,13 @@ func (r *record) obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 // after is the required generation that a waiting intent must follow. Later
 // intents wait for a purge, so what they waive is waived for the purge too.
 func (r *record) after(intent message.Intent) uint64 {
-	after := intent.After
+	after := r.follows(intent)
 	if !intent.Purge {
 		return after
 	}
 	for _, later := range r.Waiting {
 		if later.Generation > intent.Generation {
-			after = min(after, later.After)
+			after = min(after, r.follows(later))
 		}
 	}
 	return after

@@ -206,8 +206,11 @@ func (r *record) accept(intent message.Intent, now int64) bool {
 	news := r.file(intent, now) || r.recallOrigin(intent)
 	// A required generation after the purge comes first, and names it too.
 	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
-		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep}
+		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep, Blank: intent.Blank}
 		if at, waiting := slices.BinarySearchFunc(r.Waiting, purge, byGeneration); waiting && (r.Waiting[at].Paused || r.Waiting[at].NotBefore != 0) {
+			if r.Waiting[at].Paused && intent.PurgeRevision <= r.Waiting[at].Revision {
+				return news // the ground has lost that pause
+			}
 			named.Revision = r.Waiting[at].Revision + 1 // it has been released since
 		}
 		news = r.file(named, now) || news
@@ -238,9 +241,12 @@ func (r *record) file(intent message.Intent, now int64) bool {
 	}
 	r.Waiting = slices.Insert(r.Waiting, at, intent)
 	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
+	after := r.follows(newest)
 	r.skip(now, func(w message.Intent) bool {
-		if w.Required || w.Purge {
-			return w.Required && newest.After < w.Generation && w.Generation < newest.Generation // abandoned
+		if withdrawsLost(newest, w) {
+			return true
+		} else if w.Required || w.Purge {
+			return w.Required && after < w.Generation && w.Generation < newest.Generation // abandoned
 		}
 		excess--
 		return excess >= 0 && w.Generation < newest.Generation

@@ -51,7 +51,7 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 	for _, cluster := range clusters {
 		var step ledger.Step
 		skippable := false
-		if pair := g.ledger.Pair(cluster, deploy.App); pair != nil {
+		if pair := g.ledger.Pair(cluster, deploy.App); pair != nil && g.ledger.Missed(pair) < pair.Newest().Generation {
 			step = pair.Newest()
 			skippable = !step.Required && !step.Settled() && !pair.Begun(step)
 		}

@@ -53,6 +53,8 @@ type Step struct {
 	Clashed bool `cbor:"47,keyasint,omitempty"`
 	// Needs is set if its spec waits for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
+	// Blank is its intent's.
+	Blank message.Blank `cbor:"60,keyasint,omitzero"`
 	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 }
@@ -108,6 +110,10 @@ type Pair struct {
 	Purged  uint64  `cbor:"41,keyasint,omitempty"`
 	Spilled Spilled `cbor:"85,keyasint,omitzero"`
 	Pages   pages   `cbor:"87,keyasint,omitzero"`
+	// Missed is Ledger.Missed as of the latest report.
+	Missed uint64 `cbor:"60,keyasint,omitempty"`
+	// Since is its first generation, or zero. Earlier steps are those of a retired cluster with this name.
+	Since uint64 `cbor:"61,keyasint,omitempty"`
 
 	site     *Site
 	rewrites int
@@ -265,11 +271,11 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Required: step.Required, After: step.After, Keep: step.Keep,
 		Rollback: step.Action != api.Deploy && !step.Removes(), LastGood: step.LastGood,
 		Remove: step.Removes(), Purge: step.Purge,
-		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave,
+		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, Blank: step.Blank,
 	}
 	for i := range pair.Steps {
 		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {
-			intent.LastPurge = earlier.Generation
+			intent.LastPurge, intent.PurgeRevision = earlier.Generation, earlier.Revision
 		}
 	}
 	if intent.Rollback {

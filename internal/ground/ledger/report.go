@@ -62,6 +62,7 @@ func (u *update) report() {
 		last := pair.Steps[0]
 		pair.Unlisted = u.Raised() && last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""
 		u.unspill(pair)
+		u.noteMissed(pair)
 		settled := u.settle(pair, newEpoch && previous != nil || wentBack, forgotten[pair.App])
 		pair.show(previous)
 		pair.takeInventory(u.Time)

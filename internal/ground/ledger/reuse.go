@@ -43,8 +43,9 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 // reused finds the step whose release a target takes, and the cluster that it was on.
 func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *api.Error) {
 	if deploy.Running {
-		if step, ok := l.reportedGood(l.Pair(cluster, deploy.App)); ok {
-			return step, cluster, nil
+		pair := l.Pair(cluster, deploy.App)
+		if step, ok := l.reportedGood(pair); ok {
+			return step, cluster, l.checkRunning(pair, step)
 		}
 		return Step{}, "", api.Errorf(api.Conflict, "%s has reported no release of %s as running; name a generation, or give the artifact", cluster, deploy.App)
 	}

@@ -24,7 +24,11 @@ func (l *Ledger) pastFrom(pair *Pair, spilled uint64) iter.Seq[Step] {
 				return
 			}
 		}
-		scan[Step](l.state, stepsOf(pair.Cluster, pair.App), newestFirst(max(spilled, pair.Steps[0].Generation-1)))(yield)
+		for step := range scan[Step](l.state, stepsOf(pair.Cluster, pair.App), newestFirst(max(spilled, pair.Steps[0].Generation-1))) {
+			if step.Generation < pair.Since || !yield(step) {
+				return
+			}
+		}
 	}
 }
 
@@ -38,7 +42,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	unopened := l.Raised() && newest.HeldBack() && l.cancellable(pair)
 	switch {
 	case submission.To != 0:
-		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); !ok || target.Origin == 0 {
+		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); !ok || target.Origin == 0 || target.Generation < pair.Since {
 			return Step{}, api.Errorf(api.NotFound, "generation %d of %s put no release on %s", submission.To, pair.App, pair.Cluster)
 		}
 	case unopened && l.firstInstall(pair, now) && submission.LastGood:
@@ -50,12 +54,14 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	case submission.Action == api.Cancel && !l.cancellable(pair):
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
 	case submission.Action == api.Cancel, unopened:
-		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok || l.Raised() && l.forgotten(pair) {
+		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok || l.Raised() && l.forgotten(pair) || l.checkTarget(pair, target) != nil {
 			return l.blindCancellation(pair, now)
 		}
 	default:
 		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok {
 			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed", pair.App, pair.Cluster)
+		} else if refusal := l.checkTarget(pair, target); refusal != nil {
+			return Step{}, refusal
 		}
 	}
 	if app := l.apps[pair.App]; l.expired(app, now) || !slices.Contains(app.Releases(), target.Release) {

@@ -157,6 +157,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if pair = current.clone(); l.expired(l.apps[pair.App], generation.Saved) {
 			pair.forgetReleases()
 		}
+	} else if l.Raised() {
+		pair.Since = generation.Number
 	}
 	step, origin := Step{}, generation
 	switch submission.Action {
@@ -179,6 +181,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
+	step.Blank = l.blank(pair, generation.Saved, submission.Abandon)
 	step.Wave, step.Follows = l.firstWave(generation.Waves, cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()

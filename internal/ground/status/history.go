@@ -90,7 +90,7 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 		outcome.State, outcome.Reason = api.StateUnknown, "the cluster has passed it, and its outcome was lost"
 	case step.Settled():
 		outcome.State, outcome.Reason, outcome.Time = step.Outcome.State.String(), step.Outcome.Note, new(api.Unix(step.Outcome.Time))
-	case pair == nil:
+	case pair == nil || step.Generation < pair.Since:
 		outcome.Reason = "the cluster was retired"
 	case pair.Begun(step):
 		outcome.State, outcome.Reason = api.StateRollingOut, pair.Reported().Note

@@ -56,6 +56,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && need != "" {
 				return need, true
 			}
+			if v.Ledger.BehindLost(pair, step, waiting.Reason) {
+				return "a required generation that the ground has lost must settle first, unless --abandon waives it", false
+			}
 			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
 				return wait.reason, false
 			}

@@ -79,6 +79,9 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		target.FailedBefore = restored.Outcome.State == message.Failed
 	}
 	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	if before.Generation < pair.Since {
+		before = ledger.Step{}
+	}
 	if v.Ledger.Raised() && step.Withdraws(before) && !before.Settled() && !pair.Begun(before) {
 		target.Withdraws = before.Generation
 	}

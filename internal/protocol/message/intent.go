@@ -36,6 +36,9 @@ type Intent struct {
 	// LastPurge is the last purge before this generation that the ground has
 	// released and not seen done. So no order of arrival can skip it.
 	LastPurge uint64 `cbor:"30,keyasint,omitempty"`
+	// PurgeRevision is that purge's revision, as far as the ground remembers.
+	PurgeRevision uint32 `cbor:"60,keyasint,omitempty"`
+	Blank         Blank  `cbor:"61,keyasint,omitzero"`
 	// Purged is the last that the ground has seen done. A cluster may forget that,
 	// while a machine that was away still has the data.
 	Purged uint64 `cbor:"31,keyasint,omitempty"`

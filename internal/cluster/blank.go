@@ -1,0 +1,53 @@
+package cluster
+
+import (
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// The ground orders and withdraws generations by its ledger. For those that
+// the ledger has lost, the cluster applies the same rules itself.
+
+// follows is an intent's After, or a later required generation that the ground has lost.
+func (r *record) follows(intent message.Intent) uint64 {
+	after := intent.After
+	if intent.Blank.Until == 0 {
+		return after
+	}
+	if r.Required && r.Phase.inProgress() && intent.Blank.Binds(r.Generation) {
+		after = max(after, r.Generation)
+	}
+	for _, w := range r.Waiting {
+		if w.Required && w.Generation < intent.Generation && intent.Blank.Binds(w.Generation) {
+			after = max(after, w.Generation)
+		}
+	}
+	return after
+}
+
+// stranded reports whether an intent follows a lost generation that may need the ground in order to begin.
+func (r *record) stranded(intent message.Intent, has func(digest.Sum) bool) bool {
+	return r.after(intent) > intent.After && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
+		return w.Required && w.Generation < intent.Generation && intent.Blank.Binds(w.Generation) && (w.Paused || !has(w.Release) || !r.knows(w.After))
+	})
+}
+
+// knows reports whether a generation has begun, been passed or arrived.
+func (r *record) knows(generation uint64) bool {
+	_, waiting := slices.BinarySearchFunc(r.Waiting, generation, byGeneration)
+	return waiting || generation <= r.Generation
+}
+
+// withdrawsLost reports whether an intent replaced a removal that the ground has lost, before that was due.
+func withdrawsLost(intent, removal message.Intent) bool {
+	if !removal.Remove || !intent.Blank.Has(removal.Generation) || removal.Generation >= intent.Generation {
+		return false
+	}
+	early := intent.Blank.Ended < removal.NotBefore
+	if removal.Purge {
+		return early || removal.Paused
+	}
+	return early && (intent.Remove || intent.NotBefore <= removal.NotBefore)
+}

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+// restoredAt is the first generation from a ground whose backup ended with generation 1.
+const restoredAt = 1001
+
+func (s *site) afterRestore(next message.Intent) message.Intent {
+	next.Blank = message.Blank{After: 1, Until: restoredAt - 1, Ended: s.in(0)}
+	return next
+}
+
+// in is a time from now, in Unix seconds.
+func (s *site) in(d time.Duration) int64 { return s.leader().node.Now().Add(d).Unix() }
+
+func TestAPurgeStaysPausedThoughTheGroundHasLostThePause(t *testing.T) {
+	for known, data := range map[uint32]string{0: "[1 1 1]", 1: "[1 1 1]", 2: "[1001 1001 1001]"} {
+		s := installed(t, 3)
+		paused, next := purge(2), intent(restoredAt, "c")
+		paused.Paused, paused.Revision, next.LastPurge, next.PurgeRevision = true, 1, 2, known
+		s.send(paused)
+		s.install(next)
+		equal(t, "the data", s.dataSince(), data)
+	}
+}
+
+func TestALostRemovalIsWithdrawnAsAKnownOneIs(t *testing.T) {
+	for name, c := range map[string]struct {
+		purge, arrivesLate bool
+		savedIn, nextIn    time.Duration
+		outcome            message.State
+	}{
+		"a purge":                           {true, false, 0, 2 * time.Hour, message.Superseded},
+		"a purge that comes second":         {true, true, 0, 2 * time.Hour, message.Superseded},
+		"a purge that was due":              {true, false, time.Hour, 2 * time.Hour, message.Removed},
+		"a removal, and a return after it":  {false, false, 0, 2 * time.Hour, message.Removed},
+		"a removal, and a deploy before it": {false, false, 0, time.Minute, message.Superseded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := installed(t, 3)
+			lost, next := purge(2), s.afterRestore(intent(restoredAt, "c"))
+			lost.Purge, lost.NotBefore, next.NotBefore, next.Blank.Ended = c.purge, s.in(time.Hour), s.in(c.nextIn), s.in(c.savedIn)
+			if c.arrivesLate {
+				s.send(next)
+			}
+			s.send(lost)
+			s.send(next)
+			s.Run(90 * time.Minute)
+			s.install(next)
+			equal(t, "its outcome", s.outcomes[2].State, c.outcome)
+			equal(t, "whether the data was kept", s.dataSince() == "[1 1 1]", !c.purge || c.outcome == message.Superseded)
+		})
+	}
+}
+
+func TestALostRequiredGenerationIsSkippedOnlyIfItIsWaived(t *testing.T) {
+	for waived, outcome := range map[bool]message.State{false: message.Running, true: message.Superseded} {
+		s := installed(t, 3)
+		required, next := intent(2, "b"), s.afterRestore(intent(restoredAt, "c"))
+		required.Required, required.NotBefore = true, s.in(5*time.Hour)
+		s.send(required)
+		s.deploy(next)
+		s.expectWaiting(restoredAt, message.ForDecision) // the ground cannot send its release
+		s.build(required.Release)
+		s.expectWaiting(restoredAt, message.ForRequired)
+		next.Generation, next.Blank.Waived = restoredAt+1, waived
+		s.send(next)
+		s.Run(3 * time.Hour)
+		s.expect(restoredAt+1, message.Running)
+		equal(t, "its outcome", s.outcomes[2].State, outcome)
+	}
+}
+
+func TestALostRequiredGenerationThatHasStalledDoesNotGiveWay(t *testing.T) {
+	s := installed(t, 3)
+	nowhere := intent(2, "b")
+	nowhere.Required, nowhere.Spec.Machines = true, map[string]string{"odd": "maybe"}
+	s.deploy(nowhere)
+	s.deploy(s.afterRestore(intent(restoredAt, "c")))
+	s.expectWaiting(restoredAt, message.ForRequired)
+}

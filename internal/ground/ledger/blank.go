@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+)
+
+// After a loss, a cluster may have generations that the ledger lacks. The cluster is told
+// which numbers those can have, and the ground chooses no release past one that it has heard of.
+
+// blank is the stretch that the ledger may have lost before a pair's next step, unless the cluster is past it.
+func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank) {
+	if !l.Raised() || l.meta.Jumped == 0 {
+		return blank
+	}
+	var last Step
+	if len(pair.Steps) > 0 {
+		last = pair.Newest()
+	}
+	if pair.Shown == nil || pair.Shown.Status.Generation <= last.Blank.Until {
+		blank = last.Blank
+	}
+	if last.Generation <= l.meta.Jumped {
+		if blank.Until == 0 || blank.Waived {
+			blank = message.Blank{After: last.Generation, Ended: saved}
+		}
+		blank.Until = l.meta.Jumped
+	}
+	blank.Waived = blank.Waived || waive && blank.Until != 0
+	return blank
+}
+
+// Missed is the newest generation that the pair's cluster has reported and the ledger lacks, or zero.
+func (l *Ledger) Missed(pair *Pair) uint64 {
+	missed, status := pair.Missed, pair.Reported()
+	note := func(generation uint64, same func(Step) bool) {
+		if generation <= missed || generation > believable || l.Raised() && generation > l.meta.Jumped {
+			return
+		}
+		if step, sent := l.Step(pair.Cluster, pair.App, generation); !sent || !same(step) {
+			missed = generation
+		}
+	}
+	note(status.Generation, func(step Step) bool { return !step.clashes(status) })
+	for _, waiting := range status.Waiting {
+		// The ledger's own intent replaces another that waits under its number.
+		note(waiting.Generation, func(Step) bool { return true })
+	}
+	return missed
+}
+
+// noteMissed keeps what the latest report shows of orders that the ledger has lost.
+func (u *update) noteMissed(pair *Pair) {
+	if !u.Raised() {
+		return
+	}
+	pair.Missed = u.Missed(pair)
+	for _, waiting := range pair.Reported().Waiting {
+		step := pair.step(waiting.Generation)
+		if step != nil && step.Purge && !step.HeldBack() && waiting.Reason == message.ForResume && waiting.Revision > step.Revision && waiting.Is(step.Hash) {
+			step.Paused, step.Revision, step.Revised = true, waiting.Revision, u.Time
+			u.saveStep(pair, *step)
+		}
+	}
+}
+
+// checkTarget refuses a rollback to what may not be the release before the latest deploy.
+func (l *Ledger) checkTarget(pair *Pair, target Step) *api.Error {
+	if missed := l.Missed(pair); l.Raised() && target.Generation <= missed {
+		return api.Errorf(api.Conflict, "%s has had generation %d of %s, which the ground has lost, so what came before is not known; roll back with --to, or deploy again",
+			pair.Cluster, missed, pair.App)
+	}
+	return nil
+}
+
+// checkRunning refuses to take a step for what its cluster runs, if a lost generation may have replaced it.
+func (l *Ledger) checkRunning(pair *Pair, step Step) *api.Error {
+	reported := pair.Reported()
+	switch {
+	case pair.site.Moment == nil && step.Generation <= l.meta.Jumped:
+		return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, so what it runs is not known; name a generation, or give the artifact", pair.Cluster)
+	case reported.Release == step.Release.Short():
+	case step.Generation <= l.Missed(pair), step.Generation <= l.meta.Jumped && reported.Generation > l.meta.Jumped:
+		return api.Errorf(api.Conflict, "%s may run a release of %s that the ground has lost; name a generation, or give the artifact", pair.Cluster, pair.App)
+	}
+	return nil
+}
+
+// BehindLost reports whether a step waits for a required generation that the ledger lacks.
+func (l *Ledger) BehindLost(pair *Pair, step Step, reason message.Reason) bool {
+	reported, missed := pair.Reported(), l.Missed(pair)
+	open := missed > reported.Generation || missed == reported.Generation && !reported.State.Settled()
+	known := pair.step(step.After)
+	return reason == message.ForRequired && (known == nil || !known.binding()) && step.Blank.Binds(missed) && open
+}

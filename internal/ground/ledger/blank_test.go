@@ -1,0 +1,109 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestIntentsNameWhatARestoreMayHaveLostUntilTheClusterIsPastIt(t *testing.T) {
+	for script, want := range map[string]struct{ has, binds bool }{
+		"deploy 2":                                 {false, false},
+		"vouch, deploy 2":                          {true, true},
+		"vouch, deploy 2, a day, deploy 3":         {true, true},
+		"vouch, deploy 2, vouch, deploy 3":         {true, true},
+		"vouch, deploy 2 abandon, deploy 3":        {true, false},
+		"vouch, deploy 2, runs, deploy 3":          {false, false},
+		"vouch, deploy 2 abandon, vouch, deploy 3": {false, false},
+	} {
+		d := lt.New()
+		began := d.Now.Unix()
+		play(t, d, "deploy 1, runs, "+script)
+		if blank := newest(d, "a").Blank; blank.Has(1) || blank.Has(2) != want.has || blank.Binds(2) != want.binds || want.has && blank.Ended != began {
+			t.Errorf("%s: %+v", script, blank)
+		}
+	}
+}
+
+func hearWaiting(d *lt.Fixture, generation uint64, version int, waiting message.Waiting) {
+	status := message.AppStatus{App: lt.App, Generation: generation, State: message.Running, Release: lt.Release(version).Short(), Waiting: []message.Waiting{waiting}}
+	d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{status}})
+}
+
+func TestAPurgeWhosePauseWasLostIsNotCalledForOnceItIsReported(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, remove purge at 5, vouch, a day")
+	hearWaiting(d, 1, 1, message.Waiting{Generation: 2, Reason: message.ForResume, Revision: 1})
+	play(t, d, "deploy 2")
+	equal(t, "the purge that it names", newest(d, "a").LastPurge, 0)
+}
+
+func TestAnIntentNamesTheRevisionOfItsPurge(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, remove purge, pause")
+	equal(t, "the resumption", steer(d, api.Resume, 2).Refusal, nil)
+	play(t, d, "deploy 2")
+	equal(t, "the revision", newest(d, "a").PurgeRevision, 2)
+}
+
+func running(d *lt.Fixture) (int, *api.Error) {
+	deploy, refusal := d.Reuse(api.Submission{Action: api.Deploy, App: lt.App, Running: true}, []string{"a"})
+	for version := range 9 {
+		if deploy.Release == lt.Release(version) {
+			return version, refusal
+		}
+	}
+	return -1, refusal
+}
+
+func TestNoReleaseIsChosenPastAGenerationThatWasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		then     func(d *lt.Fixture)
+		running  int // -1 for a refusal
+		rollback string
+	}{
+		"no report":    {func(*lt.Fixture) {}, -1, "generation 1"},
+		"none is lost": {func(d *lt.Fixture) { d.Report("a", 2, message.Running, 2) }, 2, "generation 1"},
+		"one runs":     {func(d *lt.Fixture) { d.Report("a", 3, message.Running, 3) }, -1, "refused"},
+		"one failed":   {func(d *lt.Fixture) { d.Report("a", 3, message.Failed, 2) }, 2, "refused"},
+		"one waits":    {func(d *lt.Fixture) { hearWaiting(d, 2, 2, message.Waiting{Generation: 3}) }, 2, "refused"},
+		"one is turned back to": {func(d *lt.Fixture) {
+			d.Report("a", 3, message.Running, 3)
+			play(t, d, "deploy 4")
+			d.Report("a", newest(d, "a").Generation, message.Failed, 3)
+		}, -1, "refused"},
+		"two have followed": {func(d *lt.Fixture) {
+			d.Report("a", 3, message.Running, 3)
+			play(t, d, "deploy 4, runs, deploy 5, runs")
+		}, 5, "generation 5000001"},
+	} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, deploy 2, runs, vouch")
+		c.then(d)
+		if version, refusal := running(d); version != c.running || (refusal != nil) != (c.running < 0) {
+			t.Errorf("%s: version %d is taken to run: %v", name, version, refusal)
+		}
+		equal(t, name, choice(d, d.Submit(order(d, "rollback"))), c.rollback)
+		equal(t, name+", by number", choice(d, d.Submit(order(d, "rollback to 2"))), "generation 2")
+	}
+}
+
+func TestANewClusterInheritsNothingFromARetiredOneOfItsName(t *testing.T) {
+	for line, want := range map[string]string{"cancel": "removal", "rollback": "refused", "rollback to 1": "refused"} {
+		d, fleet := lt.New(), lt.Fleet()
+		play(t, d, "deploy 1, runs")
+		without := fleet
+		without.Clusters, fleet.Clusters[0].Node = fleet.Clusters[1:], 9
+		saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: without}}), 0)
+		saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet, Revision: 1}}), 0)
+		play(t, d, "deploy 2")
+		if _, refusal := running(d); refusal == nil || !strings.Contains(refusal.Message, "no release") {
+			t.Errorf("the running release: %v", refusal)
+		}
+		equal(t, line, choice(d, d.Submit(order(d, line))), want)
+	}
+}

@@ -1,0 +1,20 @@
+# A restored ground acted as if what it had lost had never been sent
+
+**Found by** a tester who worked as an operator, on real processes. Each showed in three runs of three, and not without the restore.
+
+| After a restore | Cause |
+|---|---|
+| A deploy carried out a purge that had been paused since the backup, and the data was deleted | Its `LastPurge` counted as a resumption |
+| A purge that was staged since the backup deleted the data, although a newer generation had arrived before its time | Only the ledger's steps were withdrawn |
+| A required generation that waited on the cluster was skipped | An `After` below it counted as a waiver |
+| `--release running` and `rollback` went to an older release than they should, and `apply` said "unchanged" | They read only the ledger's steps |
+
+**Fix.** A deploy may be saved before the first report, so the first three are the cluster's to get right. An intent names its purge's revision, and only a later one ends a pause. It also names the numbers that the ledger may have lost, until the cluster is past them. For those the cluster applies the ground's rules itself: a removal that was replaced before its time is superseded, and a required generation goes first unless `--abandon` waived it. If that one is paused or lacks its release, status asks for a decision.
+
+The ground remembers the newest lost generation that a report has shown. It refuses a rollback that would pass it without `--to`, and `--release running` unless the report names that release. `apply` counts the file as different.
+
+**What is left.** A cluster on 7496711 ignores the new fields, and an unraised ledger names no lost numbers. Before the first report, a rollback can only go by the backup. A lost generation that reaches the cluster after a newer one has begun is too late.
+
+**Cost.** Two more fields in an intent, about 30 bytes, and only after a loss or beside a purge. Those refusals.
+
+**Tests.** `blank_test.go` in `cluster`, `ground` and `ground/ledger`.
