@@ -131,10 +131,14 @@ func (c *Controller) Revert(app string, generation uint64, reason string, done f
 		case !c.config.Depot.Has(good.Release):
 			refusal = fmt.Errorf("the earlier release of %s is no longer kept here", app)
 		default:
+			note := "reverted by the crew: " + reason
 			if r.Phase == running {
 				r.Good, r.Prior, r.Proven = good, nil, r.PriorProven
 			}
-			r.Phase, r.Note = reverting, truncate("reverted by the crew: "+reason, longestNote)
+			if r.Phase == held {
+				note = r.withCause(note)
+			}
+			r.Phase, r.Note = reverting, truncate(note, longestNote)
 		}
 		return refusal == nil
 	}, func() { done(refusal) })

@@ -268,3 +268,27 @@ func TestStatefulReplicasStayWithTheirData(t *testing.T) {
 	equal(t, "after a drain and a retirement", numbers(), "1=1 2=2 3=0 ")
 	equal(t, "hooks ran at home", slices.ContainsFunc(s.hooks, func(p *program) bool { return p.machine > 2 }), false)
 }
+
+func TestCrewRevertsAHeldFailure(t *testing.T) {
+	for name, meanwhile := range map[string]func(*site){
+		"nothing":     func(*site) {},
+		"a power cut": func(s *site) { s.powerCut(); s.startAll() },
+		"a lost log":  (*site).wipeControllers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := installed(t, 3)
+			next := intent(2, "b", "APP=crash")
+			next.Spec.Rollout.OnFailure = spec.Hold
+			s.deploy(next)
+			s.expect(2, message.Failed)
+			cause := s.outcomes[2].Note
+			equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "back", done) }), nil)
+			meanwhile(s)
+			s.Run(time.Hour)
+			s.expectRunning("a a a")
+			equal(t, "state and healthy", fmt.Sprint(s.status().State, s.status().Healthy), "failed 3")
+			equal(t, "note", s.outcomes[2].Note, "reverted by the crew: back; the generation failed first: "+cause)
+			s.install(intent(3, "c"))
+		})
+	}
+}

@@ -29,7 +29,8 @@ func (r *record) extend(value known.App) known.App {
 		verdict.Generation, verdict.Failed = r.Generation, r.Phase == reverting || r.Phase.state() == message.Failed
 	}
 	if verdict.Failed {
-		verdict.Note = r.Note
+		// Only the crew takes a generation that has settled as failed back to reverting.
+		verdict.Note, verdict.Reverted = r.Note, r.Phase == reverting && r.Settled == r.Generation && r.SettledState == message.Failed
 	}
 	if r.Good != nil && r.Proven == 0 { // release 7496711 did not always say
 		verdict.Proven = max(verdict.Generation, r.Purged+1)
@@ -37,7 +38,7 @@ func (r *record) extend(value known.App) known.App {
 	if verdict.Generation >= news.Verdict.Generation {
 		news.Verdict = verdict
 	}
-	news.Settled = known.Settled{Generation: r.Settled, State: r.SettledState, Intent: r.SettledIntent, Held: r.Phase == held}
+	news.Settled = known.Settled{Generation: r.Settled, State: r.SettledState, Intent: r.SettledIntent, Held: r.Phase == held || verdict.Reverted}
 	for _, o := range r.Outcomes {
 		if o.Outcome.State != message.Superseded {
 			news.Settled.Outcomes = append(news.Settled.Outcomes, o.Outcome)
@@ -141,7 +142,7 @@ func phaseOf(value known.App) phase {
 		return unborn
 	case value.Held():
 		return held
-	case value.AtRest() && state == message.Failed:
+	case value.AtRest() && state == message.Failed && !value.Settled.Held:
 		return failed
 	case value.Failed():
 		return reverting

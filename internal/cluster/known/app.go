@@ -76,6 +76,8 @@ type Verdict struct {
 	Prior       *order.Version `cbor:"6,keyasint,omitempty"`
 	PriorProven uint64         `cbor:"7,keyasint,omitempty"`
 	Sum         digest.Short   `cbor:"8,keyasint,omitempty"`
+	// Reverted is the crew's word that a failure is to be held no longer.
+	Reverted bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Settled is the newest generation whose outcome is final, short of the crew's revert.
@@ -83,7 +85,7 @@ type Settled struct {
 	Generation uint64        `cbor:"1,keyasint"`
 	State      message.State `cbor:"2,keyasint,omitempty"`
 	Intent     digest.Short  `cbor:"3,keyasint,omitempty"`
-	// Held is a failure that leaves the instances as they are.
+	// Held is a failure that leaves the instances as they are. It gives way once they have been reverted.
 	Held bool `cbor:"4,keyasint,omitempty"`
 	// Outcomes are those that the ground had yet to confirm. Without them it
 	// would take a generation that ran for superseded.
@@ -137,13 +139,13 @@ func (b Begun) compare(o Begun) int {
 }
 
 func (v Verdict) rank(o Verdict) int {
-	return cmp.Or(cmp.Compare(v.Generation, o.Generation), oneIf(v.Failed)-oneIf(o.Failed))
+	return cmp.Or(cmp.Compare(v.Generation, o.Generation), oneIf(v.Failed)-oneIf(o.Failed), oneIf(v.Reverted)-oneIf(o.Reverted))
 }
 
 func (v Verdict) compare(o Verdict) int { return cmp.Or(v.rank(o), cmp.Compare(v.Sum, o.Sum)) }
 
 func (s Settled) rank(o Settled) int {
-	return cmp.Or(cmp.Compare(s.Generation, o.Generation), oneIf(s.State == message.Failed)-oneIf(o.State == message.Failed))
+	return cmp.Or(cmp.Compare(s.Generation, o.Generation), oneIf(s.State == message.Failed)-oneIf(o.State == message.Failed), oneIf(o.Held)-oneIf(s.Held))
 }
 
 func (s Settled) compare(o Settled) int { return cmp.Or(s.rank(o), cmp.Compare(s.Sum, o.Sum)) }

@@ -54,7 +54,7 @@ func (a App) AtRest() bool { return a.Settled.Generation == a.Begun.Generation }
 func (a App) Failed() bool { return a.Verdict.Failed && a.Verdict.Generation == a.Begun.Generation }
 
 // Held reports whether it has failed, and its instances stay as they are.
-func (a App) Held() bool { return a.AtRest() && a.Settled.Held }
+func (a App) Held() bool { return a.AtRest() && a.Settled.Held && !a.Verdict.Reverted }
 
 // HookOver reports whether the newest generation has no hook left to run.
 func (a App) HookOver() bool {
