@@ -65,11 +65,65 @@ func (c *Controller) recallHomes(a *app, slots []*slot) bool {
 	return a.committing
 }
 
+func isStateful(version *order.Version) bool { return version != nil && version.Spec.Stateful }
+
+// followInstances moves the homes with an app that is not stateful, which would otherwise
+// return to stale data when it next is. It reports whether it committed.
+func (c *Controller) followInstances(a *app, slots []*slot) bool {
+	r := a.record
+	if len(r.Homes) == 0 || isStateful(r.Good) || isStateful(r.target()) || r.behind() || !c.canRecord() {
+		return false
+	}
+	var started []int
+	for _, s := range slots {
+		if s.Version != 0 && (s.Ran || s.Phase != order.Idle) && !isStateful(s.Detail) {
+			started = append(started, s.machine)
+		}
+	}
+	if len(started) == 0 {
+		return false
+	}
+	if homes := c.homesAmong(a, started); !slices.Equal(homes, r.Homes) {
+		c.change(a, func(r *record) { r.Homes = homes })
+	}
+	return a.committing
+}
+
+// homesAmong gives each home that the app has left to another of the machines that run it.
+// If none is spare, the homes end before the first whose data is known to be stale.
+func (c *Controller) homesAmong(a *app, started []int) []int {
+	homes := slices.Clone(a.record.Homes)
+	var stale, kept []int
+	for replica, home := range homes {
+		s := cmp.Or(a.slots[home], &slot{})
+		switch _, untouched := s.owner(a.record.Purged); {
+		case c.atHand(home) && s.Version != 0:
+		case untouched || s.Version != 0 || home < len(c.machines) && !c.machines[home].heard:
+			kept = append(kept, replica)
+		default:
+			stale = append(stale, replica)
+		}
+	}
+	spare := slices.DeleteFunc(slices.Clone(started), func(machine int) bool { return slices.Contains(homes, machine) })
+	for at, replica := range slices.Concat(stale, kept) {
+		if at < len(spare) {
+			homes[replica] = spare[at]
+		}
+	}
+	switch {
+	case len(stale) <= len(spare):
+		return homes
+	case stale[len(spare)] == 0: // with none at all, they would be recalled from the machines
+		return started[:1]
+	}
+	return homes[:stale[len(spare)]]
+}
+
 // stopStrays stops each replica that is not at its home, whatever else holds the app.
 func (c *Controller) stopStrays(a *app, slots []*slot) {
 	for _, s := range slots {
 		moved := len(a.record.Homes) > 0 && !slices.Contains(a.record.Homes, s.machine)
-		if s.Detail != nil && s.Detail.Spec.Stateful && (moved || c.controls.retired(s.machine)) {
+		if isStateful(s.Detail) && (moved || c.controls.retired(s.machine)) {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
@@ -91,6 +145,9 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 		if home, found := c.findHome(a, version, replica, homes); !found {
 			break
 		} else if replica < len(homes) {
+			if stopped := slices.Index(homes, home); stopped > replica {
+				homes = homes[:stopped] // the data of any above it still says whose it is
+			}
 			homes[replica] = home
 		} else {
 			homes = append(homes, home)
@@ -142,10 +199,39 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 	if vacant := c.best(a, version, 1, used); len(vacant) > 0 {
 		return vacant[0], true
 	}
-	for _, index := range c.best(a, version, 1, barred) {
-		c.setAside(a, c.slot(a, index))
+	if clearable := c.best(a, version, 1, barred); len(clearable) > 0 {
+		c.setAside(a, c.slot(a, clearable[0]))
+	} else if s := c.stoppedHome(a, version, homes); s != nil && s.vacant() {
+		return s.machine, true
+	} else if s != nil {
+		c.setAside(a, s)
 	}
 	return 0, false
+}
+
+// stoppedHome is the last resort: the machine of the highest replica that neither a
+// version nor its revert would run. It is nil while another may only be rebooting.
+func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (found *slot) {
+	for index, m := range c.machines {
+		if !m.present && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
+			return nil
+		}
+	}
+	highest := int(version.Spec.Replicas) - 1
+	if good := a.record.Good; isStateful(good) {
+		highest = max(highest, int(good.Spec.Replicas)-1)
+	}
+	for _, index := range c.best(a, version, len(c.machines), nil) {
+		s := c.slot(a, index)
+		replica := slices.Index(homes, index)
+		if owner, known := s.owner(a.record.Purged); replica < 0 && known {
+			replica = owner
+		}
+		if replica > highest && s.Version == 0 && (s.vacant() || c.machines[index].level > level.First) {
+			found, highest = s, replica
+		}
+	}
+	return found
 }
 
 // setAside has a machine move the app's data out of use. The keepers are asked first, since

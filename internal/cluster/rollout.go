@@ -40,7 +40,9 @@ func (c *Controller) step(a *app) {
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
-	c.cancelStrayHooks(a, slots)
+	if c.cancelStrayHooks(a, slots); c.followInstances(a, slots) {
+		return
+	}
 	if intent, ok := c.next(a, r); ok {
 		c.change(a, func(r *record) { r.advance(intent, c.now()) })
 		return
