@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zip"
 	"github.com/ulikunitz/xz/lzma"
@@ -28,7 +29,10 @@ func readZip(ctx context.Context, file io.ReaderAt, size int64, files *tree, has
 	}
 	var pending []pendingFile
 	for _, entry := range archive.File {
-		name, mode := zipNameAndMode(entry)
+		name, mode, err := zipNameAndMode(entry)
+		if err != nil {
+			return err
+		}
 		if entry.Flags&1 != 0 {
 			return invalid("%q is encrypted", name)
 		}
@@ -68,17 +72,34 @@ func endsWithOwnDirectory(file io.ReaderAt, size int64) bool {
 
 // zipNameAndMode gives entries written on Windows, which have no permissions,
 // those that let any of them be a command.
-func zipNameAndMode(entry *zip.File) (string, fs.FileMode) {
+func zipNameAndMode(entry *zip.File) (string, fs.FileMode, error) {
 	const creatorUnix, creatorMacOS = 3, 19
 	creator := entry.CreatorVersion >> 8
-	if (creator == creatorUnix || creator == creatorMacOS) && entry.Mode().Perm() != 0 {
-		return entry.Name, entry.Mode()
+	name, unix := cmp.Or(unicodePath(entry), entry.Name), creator == creatorUnix || creator == creatorMacOS
+	switch {
+	case unix && entry.Mode().Perm() != 0:
+		return name, entry.Mode(), nil
+	case !unix && !utf8.ValidString(name):
+		return "", 0, invalid("the name %q is in a Windows code page, and the zip does not say which; zip it with UTF-8 names, or make a tar", name)
 	}
-	name := strings.ReplaceAll(entry.Name, `\`, "/")
-	if strings.HasSuffix(name, "/") {
-		return name, fs.ModeDir | 0o755
+	if name = strings.ReplaceAll(name, `\`, "/"); strings.HasSuffix(name, "/") {
+		return name, fs.ModeDir | 0o755, nil
 	}
-	return name, entry.Mode().Type() | 0o755
+	return name, entry.Mode().Type() | 0o755, nil
+}
+
+// unicodePath is the UTF-8 name in Info-ZIP's extra field, if that still stands for the entry's own.
+func unicodePath(entry *zip.File) string {
+	const tag, headerSize, nameAt = 0x7075, 4, 5
+	for extra := entry.Extra; len(extra) >= headerSize; {
+		end := min(headerSize+int(binary.LittleEndian.Uint16(extra[2:])), len(extra))
+		if field := extra[headerSize:end]; binary.LittleEndian.Uint16(extra) == tag && len(field) > nameAt && field[0] == 1 &&
+			binary.LittleEndian.Uint32(field[1:]) == crc32.ChecksumIEEE([]byte(entry.Name)) {
+			return string(field[nameAt:])
+		}
+		extra = extra[end:]
+	}
+	return ""
 }
 
 func readZipLink(entry *zip.File) ([]byte, error) {

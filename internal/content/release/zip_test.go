@@ -3,6 +3,8 @@ package release
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"testing"
 )
 
@@ -21,4 +23,24 @@ func TestACutZipIsNotTakenForOneThatItStores(t *testing.T) {
 			refused(t, name, saved(t, buf.Bytes()[:end]), "truncated")
 		}
 	}
+}
+
+func TestANameInAWindowsCodePageIsReadOrRefused(t *testing.T) {
+	const legacy, name = "caf\x82.txt", "café.txt"
+	zipped := func(standsFor string) []byte {
+		var buf bytes.Buffer
+		w, header := zip.NewWriter(&buf), &zip.FileHeader{Name: legacy, NonUTF8: true}
+		if standsFor != "" {
+			header.Extra = binary.LittleEndian.AppendUint32([]byte{0x75, 0x70, byte(5 + len(name)), 0, 1}, crc32.ChecksumIEEE([]byte(standsFor)))
+			header.Extra = append(header.Extra, name...)
+		}
+		must(w.CreateHeader(header))
+		ok(t, w.Close())
+		return buf.Bytes()
+	}
+	if _, m := unpacked(t, zipped(legacy)); m.Entries()[0].Path != name {
+		t.Errorf("it has %v", m.Entries())
+	}
+	refused(t, "with no other name", saved(t, zipped("")), "code page")
+	refused(t, "renamed by a tool that left the other name", saved(t, zipped("old.txt")), "code page")
 }
