@@ -81,7 +81,10 @@ func Unready(o Object) error {
 		if err := atLeast(wanted-o.Number("spec", "updateStrategy", "rollingUpdate", "partition"), "updatedReplicas", "updated"); rolls && err != nil {
 			return err
 		}
-		return atLeast(wanted, "readyReplicas", "ready")
+		if err := atLeast(wanted, "readyReplicas", "ready"); err != nil || o.Number("spec", "minReadySeconds") == 0 {
+			return err // before Kubernetes 1.22, a set has neither of the other fields
+		}
+		return atLeast(wanted, "availableReplicas", "available")
 	case "apps/DaemonSet":
 		wanted = status.Number("desiredNumberScheduled")
 		if err := atLeast(wanted, "updatedNumberScheduled", "updated"); rolls && err != nil {
