@@ -95,3 +95,33 @@ func (in *instance) listFollowedClaims(ctx context.Context, v *inventory) error 
 	}
 	return nil
 }
+
+var whenDeletedPath = []string{"spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"}
+
+// detachClaims is kube.ErrNotYet until deleting a StatefulSet would delete none of its claims.
+func (in *instance) detachClaims(ctx context.Context, set kube.Object) error {
+	claims, err := in.claimsOf(ctx, set)
+	deletes := set.Text(whenDeletedPath...) == "Delete"
+	switch {
+	case errors.Is(err, kube.ErrForbidden) && !deletes:
+		return nil
+	case err != nil || len(claims) == 0:
+		return err
+	case deletes:
+		if set, err = in.client.Patch(ctx, set, "Retain", whenDeletedPath...); err != nil {
+			return err
+		}
+	}
+	claims = slices.DeleteFunc(claims, func(claim kube.Object) bool { return !kube.Owns(set, claim) })
+	if set.Number("status", "observedGeneration") < set.Number("metadata", "generation") {
+		return kube.NotYet(errors.New("its controller has not seen that its claims are to stay"))
+	}
+	// The controller does this only for the claims of pods that it reaches.
+	for _, claim := range claims {
+		others := slices.DeleteFunc(claim.List("metadata", "ownerReferences"), func(o kube.Object) bool { return o.Text("uid") == set.Text("metadata", "uid") })
+		if _, err := in.client.Patch(ctx, claim, others, "metadata", "ownerReferences"); err != nil {
+			return about(claim, err)
+		}
+	}
+	return nil
+}

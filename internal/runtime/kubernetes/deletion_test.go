@@ -21,7 +21,8 @@ func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
 		"bound": aPurgeSparesTheVolumeOfAClaimThatStays, "redirected": aSparedJobsNextPodPullsFromTheNewMachine, "older": anOlderClaimIsPurgedOnceItIsHandedOver,
 		"restored": aFailureRestoresWhatWasHandedOver, "restored-set": aRestoredSetLosesItsBrokenPod, "again": aSecondHandoverTakesNoFieldOfTheFirst,
 		"unseen": aRollbackToAVersionThatNeverRanGivesBack, "retried": aFailedTakeoverTakesNoField, "scaled": aWorkloadKeepsTheReplicasThatOthersGaveIt,
-		"refused": aRefusalIsNeverTakenForAbsence, "narrow": aNarrowAccountDoesWhatItMay,
+		"renamed-set": aSetThatIsPrunedLeavesItsClaims,
+		"refused":     aRefusalIsNeverTakenForAbsence, "narrow": aNarrowAccountDoesWhatItMay,
 	})
 }
 
@@ -286,6 +287,29 @@ func anOlderClaimIsPurgedOnceItIsHandedOver(m *machine) {
 	m.equal("whether the log names it", strings.Contains(m.Log(m.app), "data-web-0 is older than its set"), "true")
 	m.k.Send(http.MethodPatch, m.path(claim), kube.Object{"metadata": kube.Object{"labels": kube.Object{ownerLabel: m.app}}})
 	m.withdraw(2, true)
+	m.are(false, claim)
+}
+
+func aSetThatIsPrunedLeavesItsClaims(m *machine) {
+	const claim = "persistentvolumeclaims/data-db-0"
+	set := func(name, argument, ports string) string {
+		policy := "persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}, volumeClaimTemplates: [{metadata: {name: data}, " + claimSpec("1Gi") + "}]"
+		return strings.NewReplacer("{name: web}", "{name: "+name+"}", "args:", "ports: ["+ports+"], args:").Replace(workload("StatefulSet", name, argument, policy))
+	}
+	const port = "{containerPort: 5432, hostPort: 5432}"
+	good := set("db", "one", port)
+	m.settle(1, good)
+	before := m.uid(claim)
+	kept := func(when string) {
+		m.are(false, "apps/statefulsets/db")
+		m.equal("the claim "+when, []any{m.uid(claim), m.alive(claim), m.get(claim).Get("metadata", "ownerReferences")}, "["+before+" true <nil>]")
+	}
+	m.stalls(kubetest.LastWords, 2, set("broken", kubetest.Broken, port))
+	kept("of a set that made way")
+	m.settle(2, good)
+	m.settle(3, set("unproven", "one", ""))
+	kept("once another is ready")
+	m.withdraw(4, true)
 	m.are(false, claim)
 }
 

@@ -116,6 +116,11 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	if err := in.listClaims(ctx, v, live); err != nil {
 		return false, err
 	}
+	if in.ID != "" { // it is no removal, so the version may yet fail and want the set back
+		if err := in.detachClaims(ctx, live); err != nil {
+			return false, err
+		}
+	}
 	if ref.Type() == kube.Definition {
 		if used, err := in.isUsed(ctx, live); err != nil && interrupts(err) {
 			return false, err

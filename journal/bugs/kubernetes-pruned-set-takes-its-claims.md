@@ -1,0 +1,11 @@
+# A failed upgrade destroyed a StatefulSet's claims
+
+**Found** by the tester of the clients (find 9): a release renamed a set that had a host port and `whenDeleted: Delete`, and failed. The revert came back on empty volumes.
+
+**Cause.** The old set was pruned at once, to free its port, and its claims went with it. The usual pruning has the same fault, since a version is ready before it is proven.
+
+**Fix.** Before a rollout prunes a set, its policy becomes `Retain`. Once its controller has seen that, the claims lose their reference to it. They stay in the inventory for a purge. Refusing would have blocked a revert too, whose failed set may hold the port.
+
+**Cost.** Such claims use storage until a purge, although the policy asked otherwise. A kubeconfig that may not list and patch claims cannot prune such a set.
+
+**Test.** `TestWhatIsDeletedAndWhatIsSpared`: `renamed-set`.
