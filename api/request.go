@@ -127,11 +127,20 @@ func (c *Client) Request(ctx context.Context, id uint64, wait bool) (request Req
 		}
 		return nil
 	}
-	if err = read(Update{}); errors.Is(err, ErrStop) {
-		return request, nil
-	} else if err != nil {
-		return request, err
+	err = read(Update{})
+	for err == nil {
+		at := slices.IndexFunc(request.Clusters, func(a Answer) bool { return a.Time == nil })
+		watched := c.Watch(ctx, Query{App: request.App, Targets: Targets{Clusters: []string{request.Clusters[at].Name}}, NoForecast: true}, read)
+		if KindOf(watched) != NotFound {
+			return request, watched
+		}
+		// The cluster may have been retired, which answers for it.
+		if err = read(Update{}); err == nil && request.Clusters[at].Time == nil {
+			err = watched
+		}
 	}
-	err = c.Watch(ctx, Query{App: request.App, Targets: Targets{Clusters: []string{request.Clusters[0].Name}}, NoForecast: true}, read)
+	if errors.Is(err, ErrStop) {
+		err = nil
+	}
 	return request, err
 }

@@ -25,6 +25,14 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	}
 	err = c.Watch(ctx, query, func(update Update) error {
 		replaceRows(rows, update.Rows)
+		if update.Whole { // a cluster that is retired, or no longer selected, will never show it
+			rows = slices.DeleteFunc(rows, func(r Status) bool {
+				return !slices.ContainsFunc(update.Rows, func(now Status) bool { return now.Cluster == r.Cluster })
+			})
+		}
+		if len(rows) == 0 {
+			return Errorf(NotFound, "none of the clusters that awaited generation %d of %s is left", wanted.Generation, query.App)
+		}
 		failed := slices.ContainsFunc(rows, func(r Status) bool { return r.shows(wanted.Generation) && r.Observed.State == StateFailed })
 		if slices.ContainsFunc(rows, func(r Status) bool {
 			return !r.shows(wanted.Generation) && !r.stranded(wanted.Generation) && (!failed || !r.Halted)

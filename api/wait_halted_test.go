@@ -29,3 +29,23 @@ func TestAWaitEndsForAWaveThatIsHalted(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAWaitEndsOnceAClusterThatItAwaitsHasGone(t *testing.T) {
+	const near = `{"cluster": "a", "desired": {"generation": 2}, "observed": {"generation": 2, "state": "running"}}`
+	const lost = `{"cluster": "b", "desired": {"generation": 2}}`
+	for left, want := range map[string]api.Kind{near: api.KindOf(nil), "": api.NotFound} {
+		client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case strings.HasSuffix(r.URL.Path, "/watch"):
+				fmt.Fprintf(w, "data: {\"whole\": true, \"rows\": [%s]}\n\ndata: not for a wait that has ended\n\n", left)
+			case strings.HasSuffix(r.URL.Path, "/status"):
+				fmt.Fprintf(w, "[%s]", strings.TrimPrefix(left+","+lost, ","))
+			default:
+				fmt.Fprint(w, `[{"generation": 2, "clusters": [{"name": "a", "state": "running"}, {"name": "b"}]}]`)
+			}
+		})
+		if _, err := client.Wait(t.Context(), api.Query{App: "web"}, 0); api.KindOf(err) != want || (err == nil) != (left == near) {
+			t.Errorf("with [%s] left: %v", left, err)
+		}
+	}
+}

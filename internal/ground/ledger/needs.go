@@ -18,6 +18,25 @@ func (p *Pair) Provides(need uint64) bool {
 	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.ran() && (s.LastGood && s.Generation >= need || s.Meets(need)) })
 }
 
+// lacksNeed reports whether a step cannot have begun for want of another app: one has not met
+// its need, and either nothing on its way could, or the cluster has passed the step over.
+func (l *Ledger) lacksNeed(pair *Pair, step Step) bool {
+	if !step.Needs {
+		return false
+	}
+	origin, _ := l.Generation(pair.App, step.Origin)
+	for app, need := range origin.SpecOn(pair.Cluster).Needs {
+		other := l.Pair(pair.Cluster, app)
+		if app == pair.App || other != nil && other.Provides(need) {
+			continue
+		}
+		if other == nil || step.Settled() && !step.Lost || !slices.ContainsFunc(other.Steps, func(s Step) bool { return !s.Settled() && s.Meets(need) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkCircle refuses a deploy that would wait for another app's, which waits for it in turn.
 // pair ends with its step.
 func (l *Ledger) checkCircle(pair *Pair, needs map[string]uint64) *api.Error {

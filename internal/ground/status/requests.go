@@ -60,7 +60,9 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 					answer.Logs = append(answer.Logs, logOf(log))
 				}
 			}
-		} else if site := v.Ledger.Site(cluster); site != nil && v.Percent != nil && v.Percent(site, sent.ID) > 0 {
+		} else if site := v.Ledger.Site(cluster); site == nil {
+			answer.Time, answer.Problem = &request.Time, "the cluster was retired before it answered"
+		} else if v.Percent != nil && v.Percent(site, sent.ID) > 0 {
 			answer.Percent = v.Percent(site, sent.ID)
 		} else if arrives, planned := v.outbound(cluster, request.Time); planned {
 			answer.Due = optional(v.inbound(cluster, arrives))

@@ -1,0 +1,45 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"lodestar/api"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestARollbackPassesOverAGenerationThatItsNeedsKeptFromRunning(t *testing.T) {
+	for name, c := range map[string]struct {
+		db         message.State
+		superseded bool
+		want       uint64
+	}{
+		"the need failed":                    {message.Failed, false, 1},
+		"the need was met":                   {message.Running, true, 2},
+		"it was passed over while it waited": {message.RollingOut, true, 1},
+		"it may have run, unreported":        {message.RollingOut, false, 2},
+	} {
+		d := lt.New()
+		d.Submit(needing("db", nil))
+		d.Submit(needing("db", nil))
+		d.Submit(lt.Deploy(1, "a"))
+		d.Submit(needing(lt.App, map[string]uint64{"db": 2}))
+		d.Submit(lt.Deploy(3, "a"))
+		status := func(app string, generation uint64, state message.State) message.AppStatus {
+			s := message.AppStatus{App: app, Generation: generation, State: state}
+			if state.Settled() {
+				s.Outcomes = []message.Outcome{{Generation: generation, State: state}}
+			}
+			return s
+		}
+		d.Hear("a", message.Report{Apps: []message.AppStatus{status("db", 2, c.db), status(lt.App, 1, message.Running)}})
+		if c.superseded {
+			own := status(lt.App, 3, message.Running)
+			own.Outcomes = slices.Insert(own.Outcomes, 0, message.Outcome{Generation: 2, State: message.Superseded})
+			d.Hear("a", message.Report{Apps: []message.AppStatus{status("db", 2, c.db), own}})
+		}
+		saved(t, d.Submit(lt.Act(api.Rollback, "a")), 4)
+		equal(t, name, newest(d, "a").Origin, c.want)
+	}
+}
