@@ -141,7 +141,7 @@ func (a *Agent) wall(d time.Duration) time.Duration { return loop.Wall(a.loop, d
 
 func (a *Agent) slot(app string) *slot {
 	if a.slots[app] == nil {
-		a.slots[app] = &slot{agent: a, app: app}
+		a.slots[app] = &slot{agent: a, app: app, stored: stored{KeepsTags: true}}
 	}
 	return a.slots[app]
 }

@@ -32,7 +32,10 @@ func (a *Agent) loadTags() error {
 		}
 	}
 	for _, s := range a.sorted() {
-		s.replica = int(tags[replicaTag(s.app)])
+		if s.replica = int(tags[replicaTag(s.app)]); !s.KeepsTags { // the data may be another replica's by now
+			s.tagReplica(0)
+			s.KeepsTags, s.edited = true, true
+		}
 		if s.DataSince != tags[s.app] {
 			a.config.Tags.Set(s.app, s.DataSince)
 		}

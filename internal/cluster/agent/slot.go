@@ -44,6 +44,8 @@ type stored struct {
 	Judged uint64 `cbor:"50,keyasint,omitempty"`
 	// Proved is the last version that was proven here.
 	Proved digest.Short `cbor:"51,keyasint,omitempty"`
+	// KeepsTags is false in what release 7496711 has stored, which changes data and leaves its tags.
+	KeepsTags bool `cbor:"52,keyasint,omitempty"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
