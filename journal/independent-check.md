@@ -362,7 +362,7 @@ Lost controllers excuse less than they did, and history, purges, holds, waves, j
 | An upgrade's outcome that a restore forgot is no longer the last good one; a wave that an operator waived and promoted is not checked | Right: every copy is gone, and a promotion opens a wave. 7496711 had neither check |
 
 Every row of the two lists of faults found in 7496711 (wrong answers, and identities, paths and hosts) was mapped to a Go test, mostly by the tests' names.
-The units' limits and the stop signal at a shutdown had none, and now have. Still with none: a real ION or HDTN node, Firefox itself (only its rule for certificates), the package's `postrm`, and the 2% bound on what small datagrams cost.
+The units' limits and the stop signal at a shutdown had none, and now have. So have the package's `postrm`, and the 2% bound on what small datagrams cost. Still with none: Firefox itself (only its rule for certificates), and a real ION or HDTN node, which neither Debian 12 nor conda-forge has.
 
 ### After the last fixes
 

@@ -32,6 +32,12 @@ Our reading of the simulator's better figure is that its instances start in no p
 
 Without that app, p99 is 8.2 minutes, and 3.2 simulated. So no news was delayed, and the row was true. We changed neither side: holding a rollout back so that a report can call the last one settled would cost real lateness, to improve a figure.
 
+The simulator's own worst case has the same cause. It went from 5 minutes to 365 over a round of fixes, and was 556 after the next, with p99 at 1.2. All 18 pairs of that run that were over 15 minutes late were traced.
+Each had been skipped or displaced, on one of four clusters. In each, a later generation was still rolling out, or turning back, when the window closed. The last report of that window said so, and it arrived at the plan's earliest time.
+So the worst case is the gap to the next window, whenever a window happens to close in mid-rollout.
+
+An earlier run on 29 machines gave a p99 of 155 minutes, against 2.4 simulated. Its record is gone, so it cannot be traced. It needs 81 such pairs of 8,044, where the run above had 301 from one app.
+
 ## What the runs found
 | Seen | Cause | Change |
 |---|---|---|

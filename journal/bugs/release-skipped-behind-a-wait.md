@@ -2,7 +2,7 @@
 
 **Showed** in two ways, both to testers who used the product on real processes, with no fault.
 
-- The tester of the core saved `api` 2, a `client` that needs it, and `api` 3 that needs that client, all between two windows. The three waited for ever.
+- The tester of the core saved `api` 2, a `client` that needs it, and `api` 3 that needs that client, all between two windows. The three waited for ever. Of two deploys staged between windows, the first did not run.
 - The tester of operators' work staged a removal or a deploy, staged another deploy for later, and exported. The first never happened.
 
 **Cause.** The ground shipped the releases of the newest generation, and of the newest that was neither staged nor held. One that waited for another app counted as ready, and of
@@ -14,4 +14,4 @@ takes over its predecessor's, so an app whose file always has the same `needs` i
 **Cost.** Releases that may run in between are now sent, kept and not merged away. The quota counted them already. One new key in a step, written once the ground's level is raised.
 Until then `needs` is refused, and of several staged deploys only the last is sure to have its release.
 
-**Tests.** `TestWhatMayRunWhileLaterStepsWaitIsNeeded`, `TestAFileHasWhatIsStagedForBeforeTheNewest`.
+**Tests.** `TestWhatMayRunWhileLaterStepsWaitIsNeeded`, `TestAFileHasWhatIsStagedForBeforeTheNewest`. `TestKnownBugAGroundAtTheFirstLevelNeedsOnlyTheLastStagedRelease` shows what is left: replicas at 7496711 derive each intent from the old rule, and all three must agree.

@@ -1,12 +1,15 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -87,4 +90,15 @@ func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {
 			t.Errorf("%s: %v are needed, not %v", name, needed, c.needed)
 		}
 	}
+}
+
+func TestKnownBugAGroundAtTheFirstLevelNeedsOnlyTheLastStagedRelease(t *testing.T) {
+	d := lt.NewAt(level.First)
+	play(t, d, "deploy 1, runs, deploy 2 at 5, deploy 3 at 6")
+	knownbug.Shows(t, func() error {
+		if first := d.Pair("a", lt.App).Needed()[0]; first.Generation != 2 {
+			return fmt.Errorf("the first that is needed is %d", first.Generation)
+		}
+		return nil
+	})
 }
