@@ -10,7 +10,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// answerDrains ends each request to drain a machine once its instances have left and its
+// answerDrains ends each request to drain or retire a machine once its instances have left and its
 // hooks have ended, or names those that have not. Whoever waits for the answer will then switch it off.
 func (d *controls) answerDrains() {
 	for _, e := range slices.Clone(d.oneOffs) {
@@ -18,18 +18,22 @@ func (d *controls) answerDrains() {
 			continue
 		}
 		leaving, kept := d.c.leftOn(e.Machine)
+		duty := "drained"
+		if d.retired(e.Machine) {
+			duty = "retired"
+		}
 		switch {
 		case !d.excused(e.Machine) || len(leaving)+len(kept) == 0:
 			d.finish(e, "")
 		case len(leaving) == 0:
-			d.finish(e, truncate(fmt.Sprintf("the machine is drained, but onFailure: hold keeps %s on it until the next generation", strings.Join(kept, ", ")), longestNote))
+			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but onFailure: hold keeps %s on it until the next generation", duty, strings.Join(kept, ", ")), longestNote))
 		case d.c.passed(e.drained, stallAfter):
-			d.finish(e, truncate(fmt.Sprintf("the machine is drained, but still runs %s; see their status", strings.Join(append(leaving, kept...), ", ")), longestNote))
+			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but still runs %s; see their status", duty, strings.Join(append(leaving, kept...), ", ")), longestNote))
 		}
 	}
 }
 
-// leftOn lists the apps that a drain has yet to move from a machine in reach, and those
+// leftOn lists the apps that a drain or a retirement has yet to move from a machine in reach, and those
 // that it will not, because their failure is held.
 func (c *Controller) leftOn(index int) (leaving, kept []string) {
 	if !c.atHand(index) {
@@ -39,7 +43,11 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 		switch {
 		case s.Hook.State.Open() || c.apps[s.App].hasClaimOn(index):
 			leaving = append(leaving, s.App)
-		case s.App == spec.SelfApp || s.Detail != nil && s.Detail.Spec.Stateful:
+		case s.App == spec.SelfApp:
+		case isStateful(s.Detail):
+			if c.controls.retired(index) {
+				leaving = append(leaving, s.App)
+			}
 		case s.Version != 0 && c.apps[s.App].record.Phase == held:
 			kept = append(kept, s.App)
 		case s.Version != 0 || s.Busy:

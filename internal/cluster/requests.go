@@ -25,7 +25,7 @@ type oneOff struct {
 	begun bool
 	// restarting is set once a restart is on record.
 	restarting bool
-	// draining is set once a drain is on record, which it was at drained.
+	// draining is set once a drain or a retirement is on record, which it was at drained.
 	draining bool
 	drained  time.Duration
 	// A request for logs is answered once no machine owes one.
@@ -115,7 +115,7 @@ func (d *controls) assign(e *oneOff) {
 			return
 		}
 		d.propose(command, func() {
-			if e.Action != message.Drain {
+			if e.Action == message.Enlist {
 				d.finish(e, "")
 				return
 			}

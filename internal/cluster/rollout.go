@@ -74,7 +74,7 @@ func (c *Controller) step(a *app) {
 	case (r.Phase == hooking || r.Phase == rolling) && (c.failUnreadable(a) || c.failMisfit(a) || c.failForgotten(a)):
 	case r.Phase == hooking:
 		c.heal(a, slots)
-		if r.Hook == nil {
+		if r.Hook == nil && !a.committing {
 			c.startHook(a, slots)
 		}
 	case r.Phase == held:
@@ -164,6 +164,9 @@ func (c *Controller) rolledOut(a *app, slots []*slot) bool {
 func (c *Controller) heal(a *app, slots []*slot) {
 	good := a.record.Good
 	if c.permitRestarts(a, slots); good == nil || good.Spec.Job || a.record.Version.Spec.Rollout.OnFailure == spec.Hold || !c.passed(a.progressed, c.grace()) {
+		return
+	}
+	if c.settleHomes(a, good) {
 		return
 	}
 	p := c.choose(a, good, slots)

@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestARetirementIsAnsweredOnceItsInstancesHaveLeft(t *testing.T) {
+	for _, first := range []message.Intent{stateless(1, 1), stateful(1, 1)} {
+		s := newSite(t, 1, 3)
+		s.install(first)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: 0})
+		s.await("the answer", func() bool { return s.leader().controls.served(1) })
+		for _, p := range s.instances(web) {
+			equal(t, "an instance's machine", p.machine, 1)
+		}
+		s.Run(time.Hour)
+		equal(t, "machines and problem", s.where(web)+s.answers[1].Problem, "[1]")
+	}
+}
+
+func TestARetirementNamesWhatAHeldFailureKeeps(t *testing.T) {
+	s := installed(t, 4)
+	held := intent(2, "b", "HOOK=fail")
+	held.Spec.Rollout.OnFailure = spec.Hold
+	s.deploy(held)
+	s.expect(2, message.Failed)
+	contains(t, s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 1}).Problem, "retired, but onFailure: hold keeps web on it")
+}
+
+func TestARetiredReplicaIsReplacedWhileARolloutIsHeldUp(t *testing.T) {
+	// Each returns the machine that the rollout has reached.
+	for name, holdUp := range map[string]func(*site) int{
+		"by the crew": func(s *site) int {
+			s.deploy(stateful(2, 2))
+			s.await("the first new instance", func() bool { return len(s.instancesOf("2")) == 1 })
+			s.holdAll("docking")
+			return s.instancesOf("2")[0].machine
+		},
+		"by its hook": func(s *site) int {
+			slow := stateful(2, 2, "HOOK=slow")
+			slow.Spec.Hooks.Timeout = spec.Duration(24 * time.Hour)
+			s.deploy(slow)
+			s.Run(time.Minute)
+			return s.hooks[1].machine
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 4)
+			s.install(stateful(1, 2))
+			reached := holdUp(s)
+			s.assign(message.Retire, 1-reached)
+			s.runOnce(10 * time.Minute)
+			equal(t, "replicas", s.replicas(), fmt.Sprintf("%d=%d 2=%d ", reached, reached, 1-reached))
+			equal(t, "the state, and the replacement's release", s.status().State.String()+" "+s.instances(web)[1].Env["RELEASE"], "rolling-out 1")
+		})
+	}
+}
