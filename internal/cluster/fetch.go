@@ -73,6 +73,10 @@ func (d *controls) locate(e *oneOff, a *app) {
 			return
 		}
 	}
+	if away := c.dataAway(a); len(away) > 0 && e.Machine == message.AnyMachine {
+		d.finish(e, truncate(fmt.Sprintf("machines %v are out of reach, and may have a newer copy; name another with --machine, or retire them", away), longestNote))
+		return
+	}
 	if !c.node.CanSendParts() {
 		d.finish(e, "none of the cluster's relays has level 2; upgrade one, and run `lodestar levels raise`")
 		return
@@ -92,6 +96,17 @@ func (d *controls) locate(e *oneOff, a *app) {
 			d.finish(e, fmt.Sprintf("machines %v did not answer", e.owing))
 		}
 	})
+}
+
+// dataAway lists the machines out of reach that have an app's data, or may have for all that this leader knows.
+func (c *Controller) dataAway(a *app) (away []int) {
+	for index, m := range c.machines {
+		s, homes := a.slots[index], a.record.Homes
+		if !m.present && !c.controls.retired(index) && (s != nil && s.DataSince != 0 || slices.Contains(homes, index) || !m.heard && len(homes) == 0) {
+			away = append(away, index)
+		}
+	}
+	return away
 }
 
 func (d *controls) beginSending(e *oneOff, machine int) {
