@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
@@ -66,7 +67,12 @@ func (a *app) hasClaimOn(machine int) bool {
 // stopping reports whether a slot that was emptied has yet to be. An instance that cannot
 // be killed would hold its app for good, so retiring its machine gives it up.
 func (c *Controller) stopping(s *slot) bool {
-	return (s.Busy || !s.acknowledged()) && (!c.controls.retired(s.machine) || !c.passed(s.stopped, c.grace()))
+	return (s.Busy || !s.acknowledged()) && (!c.controls.retired(s.machine) || !c.passed(s.stopped, c.stopWithin(s)))
+}
+
+// stopWithin is how long after it was told to stop a slot's process is taken for one that cannot be killed.
+func (c *Controller) stopWithin(s *slot) time.Duration {
+	return c.wall(time.Duration(s.Grace)) + c.grace()
 }
 
 // endRetiredHooks stops the hooks and runs on retired machines.
@@ -87,5 +93,5 @@ func (c *Controller) givenUp(a *app, machine int, incarnation uint64) bool {
 }
 
 func (c *Controller) unstoppable(s *slot) bool {
-	return s.Hook.State.Open() && s.endedHook == s.Hook.ID+1 && c.controls.retired(s.machine) && c.passed(s.endedHookAt, c.grace())
+	return s.Hook.State.Open() && s.endedHook == s.Hook.ID+1 && c.controls.retired(s.machine) && c.passed(s.endedHookAt, c.stopWithin(s))
 }

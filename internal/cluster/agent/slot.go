@@ -180,7 +180,10 @@ func (s *slot) status() order.Slot {
 		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.release.Short(), s.fetch.ready, order.Brief(s.fetch.stuck)
 	}
 	if s.hook != nil {
-		status.Hook.Ask = s.hook.launch.asking()
+		status.Hook.Ask, status.Grace = s.hook.launch.asking(), s.hook.Version.Spec.Stop.Grace
+	}
+	if s.instance != nil {
+		status.Grace = max(status.Grace, s.instance.version.Spec.Stop.Grace)
 	}
 	return status
 }

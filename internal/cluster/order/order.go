@@ -288,6 +288,8 @@ type Slot struct {
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Unchecked is true from when the agent adopts an instance until its first check has ended.
 	Unchecked bool `cbor:"41,keyasint,omitempty"`
+	// Grace is the longer stop.grace of the instance and the hook that are there, in wall time. It is 0 for the default.
+	Grace spec.Duration `cbor:"52,keyasint,omitempty"`
 }
 
 // Displaced reports whether a later generation's hook has run over a version
