@@ -30,7 +30,7 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 }
 
 func (c *Controller) permitStart(a *app, s *slot) {
-	asked := s.Version
+	asked, detail := s.Version, s.Detail
 	c.permit(a, s, s.Ask, &s.permitted, func(may known.Starts) (version *order.Version, instead bool) {
 		for _, version := range []**order.Version{&may.Own, &may.Good} {
 			if *version != nil && (*version).Spec.Job { // it has no instances
@@ -47,6 +47,10 @@ func (c *Controller) permitStart(a *app, s *slot) {
 		case may.Good == nil:
 			return may.Own, true
 		case may.Own != nil && may.Own.Spec.Rollout.OnFailure == spec.Hold: // no old code is to start anew
+			// One that a restart has yet to reach is nothing new, and a held failure would leave it down.
+			if restarted := c.keeper.App(a.name).Restarted(detail); restarted != nil && may.Allows(restarted.ID) {
+				return restarted, true
+			}
 			return nil, false
 		}
 		return may.Good, true
