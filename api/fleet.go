@@ -160,7 +160,7 @@ type NewFleet struct {
 	Retire []string `json:"retire,omitempty"`
 	// RevokeKey names sites whose key is replaced although they lack the new one.
 	RevokeKey []string `json:"revokeKey,omitempty"`
-	// MoveGround lets a ground that was restored at other addresses take the fleet over.
+	// MoveGround lets a ground that was restored at other addresses, or under an earlier clock, take the fleet over.
 	MoveGround bool `json:"moveGround,omitempty"`
 	// KeepLevels says that a restore or a vouching has lost the raising of no level.
 	KeepLevels bool   `json:"keepLevels,omitempty"`

@@ -34,21 +34,21 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 // ApplyFleet replaces the sites, their keys, quotas and labels.
 func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api.Amendment, error)) {
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
-		now, facts, elsewhere, unconfirmed := g.config.Node.Now(), g.facts(), g.elsewhere(), g.unconfirmed()
+		now, facts, rival, unconfirmed := g.config.Node.Now(), g.facts(), g.rival(), g.unconfirmed()
 		doubted := g.doubted()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			members, err := wire.Decode[[]message.Member](input.Members)
 			switch {
 			case err != nil:
 				return amend.Draft{}, api.Errorf(api.Invalid, "the fleet's keys cannot be read: %v", err)
-			case elsewhere && !input.MoveGround:
-				return amend.Draft{}, api.Errorf(api.Conflict, elsewhereText)
+			case rival != "" && !input.MoveGround:
+				return amend.Draft{}, api.Errorf(api.Conflict, "%s", rival)
 			case !g.config.Keys.Holds(message.Charter{Members: members}.Ground().Keys):
 				return amend.Draft{}, api.Errorf(api.Conflict,
 					"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.config.Index)
 			}
 			draft, err := amend.Fleet(fleet, charter, input, members, facts, now)
-			if err == nil && elsewhere {
+			if err == nil && rival != "" {
 				draft.Changes = append(draft.Changes, "this ground takes the fleet over")
 				draft.Warnings = append(draft.Warnings, "the ground that was backed up must never run again")
 			} else if err == nil && unconfirmed {
@@ -110,9 +110,11 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 		fleet, adopted := g.ledger.Fleet(), g.config.Node.Charter()
 		present := fleet.Charter
 		// After a restore, nodes may hold charters that the ledger has forgotten.
-		version := max(present.Version, adopted.Version, g.ledger.Reformed()) + 1
+		passing := g.ledger.Passing()
+		reformed := max(g.ledger.Reformed(), passing)
+		version := max(present.Version, adopted.Version, reformed) + 1
 		var next amend.Draft
-		draft, notice, reformed := prepare(), g.notice(), g.ledger.Reformed()
+		draft, notice := prepare(), g.notice()
 		g.loop.Go(func() { next, err = draft(fleet.Spec, present) }, func() {
 			if err == nil && !next.Whole && notice != "" {
 				err = api.Errorf(api.Conflict, "%s", notice)
@@ -130,9 +132,10 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			}
 			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks, KeepLevels: next.KeepsLevels}
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
-				amendment.Home, amendment.AppliedIn = g.config.Addresses, reformed
+				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.config.Addresses, reformed, passing
 			}
-			if !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {
+			// The nodes may have ignored the charter that this ground last gave.
+			if passing != 0 || !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {
 				next.Charter.Version, amendment.Charter = version, &next.Charter
 			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Amend: &amendment}, func(_ uint64, err error) {

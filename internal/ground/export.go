@@ -81,7 +81,7 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 		}
 		cargo.Notices = append(cargo.Notices, message.Sign(message.Notice{
 			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: key},
-			Stamp: message.Stamp{Epoch: state.Epoch, Term: state.Term},
+			Stamp: g.stamp(state),
 			Body:  wire.Encode(g.ledger.Intent(pair, step)),
 		}, g.config.Keys))
 	}

@@ -213,12 +213,17 @@ func (g *Ground) takeChanges() []ledger.Change {
 	return changes
 }
 
+// stamp is the lowest of a term's notices. The ledger's epoch is above the group's once it has passed another ground's.
+func (g *Ground) stamp(state replica.Status) message.Stamp {
+	return message.Stamp{Epoch: max(state.Epoch, g.ledger.Reformed()), Term: state.Term}
+}
+
 // lead makes the node follow the group's leadership, and reports whether it
 // has just been activated.
 func (g *Ground) lead(state replica.Status) bool {
 	var leading message.Stamp
 	if state.Leading && g.ledger.Fleet() != nil && !g.elsewhere() {
-		leading = message.Stamp{Epoch: state.Epoch, Term: state.Term}
+		leading = g.stamp(state)
 	}
 	if leading == g.leading {
 		return false

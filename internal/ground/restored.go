@@ -13,6 +13,18 @@ import (
 
 const elsewhereText = "this ground was restored at other addresses than the fleet knows, so it sends nothing; if it is no drill, run `lodestar fleet apply DIR --move-ground`"
 
+const outdoneText = "the clusters have heard a ground that was vouched for at a later time, and ignore this one; if no other ground is running, run `lodestar fleet apply DIR --move-ground`"
+
+// rival says why this ground does not steer the fleet until an admin lets it take over, or is empty.
+func (g *Ground) rival() string {
+	if g.elsewhere() {
+		return elsewhereText
+	} else if g.ledger.Passing() != 0 {
+		return outdoneText
+	}
+	return ""
+}
+
 func (g *Ground) unconfirmed() bool {
 	fleet := g.ledger.Fleet()
 	return fleet != nil && fleet.AppliedIn < g.ledger.Reformed()
@@ -61,8 +73,8 @@ func (g *Ground) checkConfirmed() *api.Error {
 
 // notice is what an admin has yet to do after a restore, or empty.
 func (g *Ground) notice() string {
-	if g.elsewhere() {
-		return elsewhereText
+	if rival := g.rival(); rival != "" {
+		return rival
 	}
 	if refusal := g.checkConfirmed(); refusal != nil {
 		return refusal.Message

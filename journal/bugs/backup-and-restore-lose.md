@@ -8,4 +8,4 @@
 
 **A number was used twice** (`restore-after-a-vouch-reuses-no-number`). Each vouch added a million, which put the counter eleven days ahead of the clock that was to keep restores apart. The epoch is now a million for each second, so the clock passes any number of jumps. Only the proposer changed, so replicas of both versions agree. Cost: numbers after a vouch have 16 digits, not 10. Tests: `TestARestorePassesEveryNumberHoweverManyVouchingsItsBackupMissed`, `TestNumbersAfterAVouchingBeginAtTheClocksEpoch`.
 
-A clock that has gone back can still give a number twice, to a cluster that has not reported since the restore. Nothing on the ground then knows better. The first report raises the counter.
+A clock that has gone back can still give a number twice, to a cluster that has not reported since the restore. Nothing on the ground then knows better. The first report raises the counter; see [a restore under an earlier clock](restore-under-an-earlier-clock.md).

@@ -149,6 +149,8 @@ type Amendment struct {
 	Remarks
 	// KeepLevels is an admin's word that no raising of a level has been lost.
 	KeepLevels bool `cbor:"49,keyasint,omitempty"`
+	// Epoch, unless it is zero, is what Passing gave.
+	Epoch uint64 `cbor:"70,keyasint,omitempty"`
 }
 
 func (u *update) amend() *api.Error {
@@ -164,6 +166,10 @@ func (u *update) amend() *api.Error {
 	}
 	if u.Amend.KeepLevels {
 		u.meta.LevelsDoubted = false
+		u.saveMeta()
+	}
+	if u.Amend.Epoch > u.meta.Reformed {
+		u.beginEpoch(u.Amend.Epoch)
 		u.saveMeta()
 	}
 	u.saveFleet(next)

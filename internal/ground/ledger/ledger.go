@@ -57,6 +57,8 @@ type meta struct {
 	SignOnSuspended bool `cbor:"46,keyasint,omitempty"`
 	// LevelsDoubted is set from a vouching that may have lost commands, until an admin keeps the levels.
 	LevelsDoubted bool `cbor:"47,keyasint,omitempty"`
+	// Outdone is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
+	Outdone uint64 `cbor:"70,keyasint,omitempty"`
 }
 
 // Change names what a command touched: one app on a cluster, the whole cluster

@@ -83,7 +83,7 @@ func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[st
 		return nil
 	}
 	forgotten = map[string]bool{}
-	var seen uint64
+	seen := u.noticeLaterEpoch(report)
 	for _, status := range report.Apps {
 		if !u.explains(site.Name, status) {
 			forgotten[status.App], seen = true, max(seen, newestIn(status))

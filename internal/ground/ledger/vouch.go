@@ -33,6 +33,11 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 		u.doubtLevels()
 	}
 	// Epochs follow the clock, which keeps two restores of one backup apart.
+	u.beginEpoch(max(epoch, u.meta.Reformed+1))
+	u.audit(api.AuditEntry{By: vouching.By, Action: "vouch"})
+}
+
+func (u *update) beginEpoch(epoch uint64) {
 	u.meta.Reformed, u.meta.Jumped = epoch, max(u.highestNumber()+generationJump, epoch)
 	for _, site := range u.Sites() {
 		site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, message.Report{}, message.Stamp{}, nil, nil
@@ -46,5 +51,4 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 			u.savePair(pair)
 		}
 	}
-	u.audit(api.AuditEntry{By: vouching.By, Action: "vouch"})
 }
