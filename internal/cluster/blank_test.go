@@ -84,3 +84,27 @@ func TestALostRequiredGenerationThatHasStalledDoesNotGiveWay(t *testing.T) {
 	s.deploy(s.afterRestore(intent(restoredAt, "c")))
 	s.expectWaiting(restoredAt, message.ForRequired)
 }
+
+func TestAPauseOutranksAnEarlierIntentThatNamesItsPurge(t *testing.T) {
+	for _, pauseFirst := range []bool{true, false} {
+		s := installed(t, 3)
+		staged, next := purge(2), intent(3, "c")
+		staged.NotBefore, next.LastPurge = s.in(24*time.Hour), 2
+		paused := staged
+		paused.Paused, paused.Revision = true, 1
+		r := s.leader().app(web).record.clone()
+		for _, arrived := range map[bool][]message.Intent{true: {staged, paused, next}, false: {staged, next, paused}}[pauseFirst] {
+			r.accept(arrived, 0)
+		}
+		equal(t, "whether the purge is paused", r.Waiting[0].Paused, true)
+	}
+}
+
+func TestAStagedPurgeThatALaterIntentNamesIsDue(t *testing.T) {
+	s := installed(t, 3)
+	staged, next := purge(2), intent(3, "c")
+	staged.NotBefore, next.LastPurge = s.in(24*time.Hour), 2
+	s.send(staged)
+	s.install(next)
+	equal(t, "the data", s.dataSince(), "[3 3 3]")
+}

@@ -207,13 +207,12 @@ func (r *record) accept(intent message.Intent, now int64) bool {
 	// A required generation after the purge comes first, and names it too.
 	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
 		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep, Blank: intent.Blank}
-		if at, waiting := slices.BinarySearchFunc(r.Waiting, purge, byGeneration); waiting && (r.Waiting[at].Paused || r.Waiting[at].NotBefore != 0) {
-			if r.Waiting[at].Paused && intent.PurgeRevision <= r.Waiting[at].Revision {
-				return news // the ground has lost that pause
-			}
-			named.Revision = r.Waiting[at].Revision + 1 // it has been released since
-		}
+		named.Revision = intent.PurgeRevision // so that it ends only an earlier pause, and yields to a later one
 		news = r.file(named, now) || news
+		// It was due by the ground's clock.
+		if at, waiting := slices.BinarySearchFunc(r.Waiting, purge, byGeneration); waiting && !r.Waiting[at].Paused && r.Waiting[at].NotBefore != 0 {
+			r.Waiting[at].NotBefore, r.replaced, news = 0, append(r.replaced, purge), true
+		}
 	}
 	return news
 }
