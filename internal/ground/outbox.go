@@ -149,15 +149,33 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 			reminders = append(reminders, notice{slot{message.KindEpoch, o.ledger.Fleet().Node(pair.Cluster), ""}, reminder})
 		}
 	}
-	o.replace(owner, reminders)
 	for _, old := range before.list {
 		if current, _ := findOffer(now.list, old.generation); current.slot != old.slot {
 			o.node.Withdraw(old.kind, old.to, old.key)
 		}
 	}
+	if voided := o.posted[owner]; len(voided) > 0 { // an intent that is offered again takes its slot back
+		o.posted[owner] = slices.DeleteFunc(voided, func(s slot) bool {
+			return slices.ContainsFunc(now.list, func(offered offer) bool { return offered.slot == s })
+		})
+	}
+	o.replace(owner, append(reminders, o.voids(owner)...))
 	if delete(o.offers, owner); len(now.list) > 0 {
 		o.offers[owner] = now
 	}
+}
+
+// voids take the place of some intents on the relays, which keep a slot's last notice.
+// Every version passes over an intent of generation 0.
+func (o *outbox) voids(owner ledger.Change) (voids []notice) {
+	pair := o.ledger.Pair(owner.Cluster, owner.App)
+	if pair == nil {
+		return nil
+	}
+	for _, generation := range o.ledger.Recalled(pair) {
+		voids = append(voids, notice{slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, generation)}, message.Intent{App: pair.App}})
+	}
+	return voids
 }
 
 func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {

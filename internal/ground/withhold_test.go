@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/level"
@@ -88,5 +90,75 @@ func TestWhatALedgerThatMayHaveLostARaiseSends(t *testing.T) {
 				t.Errorf("the upgrade, which is public, is held back: %v", offered)
 			}
 		})
+	}
+}
+
+func TestControllersThatFallBackToTheFirstLevelAreSentOnlyTheirUpgrade(t *testing.T) {
+	upgraded := message.Report{Level: level.Top, Keepers: message.Keepers{Number: 1}}
+	for name, c := range map[string]struct {
+		before, asking message.Report
+		then           func(d *lt.Fixture)
+		withheld       bool
+	}{
+		"emptied":              {upgraded, message.Report{}, func(*lt.Fixture) {}, true},
+		"in their new epoch":   {upgraded, message.Report{}, func(d *lt.Fixture) { d.Hear("a", message.Report{Epoch: 2}) }, true},
+		"an earlier report":    {upgraded, message.Report{}, func(d *lt.Fixture) { d.Now = d.Now.Add(-time.Minute); d.Hear("a", upgraded) }, true},
+		"upgraded again":       {upgraded, message.Report{}, func(d *lt.Fixture) { d.Hear("a", upgraded) }, false},
+		"with the new package": {upgraded, message.Report{Level: level.Top}, func(*lt.Fixture) {}, false},
+		"never upgraded":       {message.Report{}, message.Report{}, func(*lt.Fixture) {}, false},
+		"the upgrade is removed": {upgraded, message.Report{}, func(d *lt.Fixture) {
+			d.Submit(api.Submission{Action: api.Remove, App: spec.SelfApp, Targets: lt.On("a")})
+		}, false},
+	} {
+		d, upgrade := lt.NewAt(level.First), lt.Deploy(2, "a")
+		upgrade.App = spec.SelfApp
+		d.Submit(upgrade)
+		d.Hear("a", c.before)
+		d.Now = d.Now.Add(time.Hour)
+		c.asking.Time = d.Now.Unix()
+		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1, Report: c.asking}}})
+		if c.then(d); d.Withholds(d.Site("a"), lt.App) != c.withheld || d.Withholds(d.Site("a"), spec.SelfApp) {
+			t.Errorf("%s: an app's intents should be withheld: %v, and never the upgrade's", name, c.withheld)
+		}
+	}
+}
+
+// intents is the generation in each intent that a node would be offering.
+type intents map[string]uint64
+
+func (i intents) Post(kind message.Kind, _ contact.Node, key string, body []byte) {
+	if intent, err := wire.Decode[message.Intent](body); kind == message.KindIntent && err == nil && intent.App == lt.App {
+		i[key] = intent.Generation
+	}
+}
+
+func (i intents) PostWithPriority(kind message.Kind, to contact.Node, key string, body []byte, _ message.Priority) {
+	i.Post(kind, to, key, body)
+}
+
+func (i intents) Withdraw(_ message.Kind, _ contact.Node, key string) { delete(i, key) }
+
+func TestRelaysAreLeftNoHeldIntentForControllersThatMayFallBack(t *testing.T) {
+	d, upgrade, offered := lt.NewAt(level.First), lt.Deploy(2, "a"), intents{}
+	upgrade.App = spec.SelfApp
+	d.Submit(upgrade)
+	d.Submit(lt.Deploy(1, "a"))
+	out := outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: offered}
+	out.forget()
+	arrived := []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1}}}}
+	for i, step := range []struct {
+		report message.Report
+		want   intents
+	}{
+		{message.Report{Hold: "spacewalk"}, intents{"nav/1": 1}},
+		{message.Report{Hold: "spacewalk", Apps: arrived}, intents{"nav/1": 0}},
+		{message.Report{Hold: "spacewalk"}, intents{"nav/1": 1}},
+		{message.Report{Apps: arrived}, intents{}},
+	} {
+		step.report.Keepers.Number = 1
+		d.Hear("a", step.report)
+		if out.update(ledger.Change{Cluster: "a"}); !maps.Equal(offered, step.want) {
+			t.Errorf("after report %d it offers %v", i, offered)
+		}
 	}
 }

@@ -148,6 +148,7 @@ func (u *update) epochRequest() {
 	}
 	// An epoch request has no place in any log, so only its clock can say that it is news.
 	if _, last := site.Latest(); last == nil || epochRequest.Report.Time > last.Observed {
+		site.Relapsed = site.Relapsed || site.Report.Keepers.Number != 0 && keepsNothing(epochRequest.Report)
 		site.Recovering = &Recovering{Report: tidied(epochRequest.Report), Moment: Moment{Observed: epochRequest.Report.Time, Received: u.Time}}
 		u.saveSite(site)
 	}

@@ -40,6 +40,7 @@ func (u *update) report() {
 	if site.Recovering != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Recovering.Moment.Observed) {
 		site.Recovering = nil
 	}
+	site.Relapsed = site.Relapsed && (site.Recovering != nil || report.Keepers.Number == 0)
 	previous, newEpoch := site.Moment, report.Epoch != site.Report.Epoch
 	if newEpoch {
 		site.Logs = nil

@@ -46,6 +46,8 @@ type Site struct {
 	Override int64 `cbor:"40,keyasint,omitempty"`
 	// Evidence is a remark.
 	Evidence Evidence `cbor:"46,keyasint,omitempty"`
+	// Relapsed is a remark too: see Ledger.Relapsed.
+	Relapsed bool `cbor:"47,keyasint,omitempty"`
 	// Fetched are its latest files, the oldest first.
 	Fetched []KeptFile `cbor:"96,keyasint,omitempty"`
 

@@ -55,9 +55,38 @@ func (l *Ledger) Doubts(site *Site) bool {
 	return l.meta.LevelsDoubted && !site.Bare && site.Evidence == 0 && l.fleet.Level(site.Name) == level.First
 }
 
+// keepsNothing reports whether a report is from a controller of the first level, which knows no keepers.
+func keepsNothing(report message.Report) bool {
+	return report.Level == level.First && report.Keepers.Number == 0
+}
+
+// Relapsed reports whether an upgraded cluster's controllers have lost their disks, and
+// run the installed program until they upgrade again. That one would overlook the holds
+// and retirements that the keepers have. At a higher level it cannot read an intent anyway.
+func (l *Ledger) Relapsed(site *Site) bool {
+	upgrade := site.pairs[spec.SelfApp]
+	return site.Relapsed && upgrade != nil && !upgrade.removed() && l.fleet.Level(site.Name) == level.First
+}
+
+// Recalled lists the generations that such controllers must not get from a relay either. So they
+// are recalled beforehand, as soon as they are known to have arrived under a hold.
+func (l *Ledger) Recalled(pair *Pair) (generations []uint64) {
+	site, relapsed := pair.site, l.Relapsed(pair.site)
+	held := site.pairs[spec.SelfApp] != nil && site.Report.Keepers.Number != 0 && site.Report.Hold+pair.Reported().Hold != ""
+	if !relapsed && !held || pair.App == spec.SelfApp || l.fleet.Level(site.Name) > level.First || l.WasRaised(site) || l.Doubts(site) {
+		return nil
+	}
+	for _, step := range pair.Steps {
+		if !step.Settled() && (relapsed || pair.Confirmed(step)) {
+			generations = append(generations, step.Generation)
+		}
+	}
+	return generations
+}
+
 // Withholds reports whether a cluster is sent nothing of an app for now. The empty name stands for its one-offs.
 func (l *Ledger) Withholds(site *Site, app string) bool {
-	return !message.Public(app) && (l.WasRaised(site) || l.Doubts(site))
+	return !message.Public(app) && (l.WasRaised(site) || l.Doubts(site) || l.Relapsed(site))
 }
 
 // WhyWithheld says what ends that.
@@ -65,6 +94,9 @@ func (l *Ledger) WhyWithheld(site *Site) string {
 	switch {
 	case l.WasRaised(site):
 		return fmt.Sprintf("nothing is sent, since the ground has lost the raising of this cluster's level; run `lodestar levels raise %s %s`", spec.GroundName, site.Name)
+	case l.Relapsed(site):
+		return fmt.Sprintf("nothing is sent until its emptied controllers have upgraded again, since their installed program would overlook the crew's holds; "+
+			"if they cannot, install the new package, or run `lodestar remove %s --cluster %s`", spec.SelfApp, site.Name)
 	case site.Moment == nil:
 		return "nothing is sent until this cluster reports, since the ground may have lost the raising of its level; " + keepIf
 	}
