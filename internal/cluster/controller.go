@@ -102,10 +102,9 @@ type Controller struct {
 	apps     map[string]*app
 	sorted   []*app // by name
 	machines []machine
-	// chartered is the newest size heard here. early holds the agents in reach
-	// that are not yet among the machines.
+	// size counts the machines that belong to the cluster. chartered is the newest size heard here.
+	size      int
 	chartered known.Size
-	early     map[int]bool
 	// copies holds the computers that are kept out, by the node that each claims to be.
 	copies map[string]sighting
 	// successes holds the tickets that other clusters have sent in this reign.
@@ -179,7 +178,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	}
 	c := &Controller{
 		config: config, loop: config.Loop, group: group, node: node, keeper: member.keeper, net: member.net, place: member.place, copies: map[string]sighting{},
-		apps: map[string]*app{}, machines: make([]machine, config.Machines), early: map[int]bool{}, successes: map[contact.Node][]message.Ticket{},
+		apps: map[string]*app{}, machines: make([]machine, config.Machines), size: config.Machines, successes: map[contact.Node][]message.Ticket{},
 	}
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)

@@ -241,13 +241,12 @@ func (d *controls) holds(app string) bool {
 }
 
 func (d *controls) retired(machine int) bool {
-	return d.current().Duties[machine].Action == message.Retire
+	return machine >= d.c.size || d.current().Duties[machine].Action == message.Retire
 }
 
 // excused reports whether a machine is drained or retired.
 func (d *controls) excused(machine int) bool {
-	action := d.current().Duties[machine].Action
-	return action == message.Drain || action == message.Retire
+	return d.retired(machine) || d.current().Duties[machine].Action == message.Drain
 }
 
 // propose commits a command, for as long as this controller leads.
@@ -282,7 +281,7 @@ func (d *controls) describe(report *message.Report) {
 			report.Answers = append(report.Answers, e.ID)
 		}
 	}
-	for index := range d.c.machines {
+	for index := range d.c.size {
 		if d.retired(index) {
 			report.Retired.Add(index)
 		} else if d.excused(index) {

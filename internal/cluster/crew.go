@@ -68,8 +68,8 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 	switch {
 	case !c.established:
 		done(c.notEstablished())
-	case machine < 0 || machine >= len(c.machines):
-		done(fmt.Errorf("this cluster's machines are 0 to %d", len(c.machines)-1))
+	case machine < 0 || machine >= c.size:
+		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
 		c.command(controlsCommand{Duty: &known.Duty{Machine: machine, Action: action}}, done)
 	}

@@ -27,7 +27,7 @@ const (
 // all that was saved until the epoch request arrived, so none waits for nothing.
 func (r *recovery) patience() time.Duration {
 	c := r.c
-	if read, _ := c.keeper.Quorums(); !read && len(c.keeper.InReach()) >= c.config.Member.config.Count+len(c.machines) {
+	if read, _ := c.keeper.Quorums(); !read && len(c.keeper.InReach()) >= c.config.Member.config.Count+c.size {
 		return min(requestEpochAfter, c.wall(requestEpochSoon))
 	}
 	return requestEpochAfter

@@ -162,8 +162,8 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 // mayMove reports whether a home has been given up, and its replica has had time to stop.
 func (c *Controller) mayMove(a *app, home int) bool {
 	switch s := a.slots[home]; {
-	case home >= len(c.machines):
-		return true
+	case home >= len(c.machines): // its agent may have yet to connect
+		return c.passed(0, c.wall(hiccup))
 	case !c.controls.retired(home):
 		return false
 	case !c.atHand(home): // its agent may only be restarting

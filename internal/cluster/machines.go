@@ -90,13 +90,12 @@ type agents Controller
 func (h *agents) knows(peer lan.Peer) bool { return peer.Machine && peer.Index < len(h.machines) }
 
 func (h *agents) Up(peer lan.Peer) {
-	if c := (*Controller)(h); h.knows(peer) {
+	if c := (*Controller)(h); peer.Machine && peer.Index < spec.MaxMachines {
+		c.track(peer.Index + 1)
 		c.machines[peer.Index].up = true
 		if c.role != order.Follower {
 			c.greet(peer.Index)
 		}
-	} else if peer.Machine {
-		c.early[peer.Index] = true
 	}
 }
 
@@ -105,8 +104,6 @@ func (h *agents) Down(peer lan.Peer) {
 		m := &c.machines[peer.Index]
 		m.up, m.present, m.since, m.answer = false, false, c.loop.Elapsed(), nil
 		c.machinesChanged()
-	} else if peer.Machine {
-		delete(c.early, peer.Index)
 	}
 }
 

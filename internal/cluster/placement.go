@@ -76,7 +76,7 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 	case version.Spec.Stateful:
 		machines = c.atHome(a, version)
 	case version.Spec.Replicas == spec.All:
-		machines, replicas = c.best(a, version, len(c.machines), nil), len(c.machines)
+		machines, replicas = c.best(a, version, len(c.machines), nil), c.size
 	default:
 		machines = c.best(a, version, replicas-max(c.awaited(a, version, slots), c.withheld(a, version, slots)), nil)
 	}

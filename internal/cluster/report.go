@@ -154,7 +154,7 @@ func (c *Controller) report() message.Report {
 		position = c.recovery.marked
 	}
 	report := message.Report{
-		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: len(c.machines),
+		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: c.size,
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
 		Keys: c.config.Keys, Keepers: c.keepers(), Problems: c.problems(), Level: level.Top,
 	}

@@ -85,7 +85,7 @@ func (d *controls) begin(e *oneOff) {
 	switch {
 	case e.Action < message.ReadLogs || e.Action > message.Fetch:
 		d.finish(e, "this cluster's version does not know that request")
-	case ofMachine && (e.Machine < 0 || e.Machine >= len(d.c.machines)):
+	case ofMachine && (e.Machine < 0 || e.Machine >= d.c.size):
 		d.finish(e, fmt.Sprintf("the cluster has no machine %d", e.Machine))
 	case ofMachine:
 		d.assign(e)

@@ -1,12 +1,6 @@
 package cluster
 
-import (
-	"maps"
-	"slices"
-
-	"lodestar/internal/cluster/known"
-	"lodestar/internal/platform/lan"
-)
+import "lodestar/internal/cluster/known"
 
 // Resize takes up a charter's count of machines. A lower one counts from the
 // next start, and only down to Config.Machines.
@@ -24,16 +18,18 @@ func (c *Controller) commitSize() {
 	}
 }
 
-// grow also greets the agents that were started before the ground's word came.
+// grow raises the count of machines.
 func (c *Controller) grow(machines int) {
-	if machines <= len(c.machines) {
-		return
+	if machines > c.size {
+		c.size = machines
+		c.track(machines)
+		c.membership.soon()
+		c.machinesChanged()
 	}
-	c.machines = append(c.machines, make([]machine, machines-len(c.machines))...)
-	for _, index := range slices.Sorted(maps.Keys(c.early)) {
-		if index < machines {
-			delete(c.early, index)
-			(*agents)(c).Up(lan.Machine(index))
-		}
-	}
+}
+
+// track makes room for so many machines. Those beyond the count are as if retired: one may
+// have been started before the ground's word came, or still run what it had before a lower count.
+func (c *Controller) track(machines int) {
+	c.machines = append(c.machines, make([]machine, max(0, machines-len(c.machines)))...)
 }

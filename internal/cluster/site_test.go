@@ -31,6 +31,8 @@ type site struct {
 	controllers []*controllerHost
 	machines    []*fakeRuntime
 	members     []*member
+	// uncounted is how many of the last machines the controllers' configuration leaves out.
+	uncounted int
 
 	outside outside
 
@@ -111,7 +113,7 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 		c.Controller = &Controller{}
 		return
 	}
-	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines), Unseal: unseal}
+	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines) - s.uncounted, Unseal: unseal}
 	if c.Controller, err = start(config, c.node, func(func()) arrivals { return c.node }); err != nil {
 		s.t.Fatal(err)
 	}

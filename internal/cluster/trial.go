@@ -64,7 +64,7 @@ func (c *Controller) lost(a *app) []int {
 
 // turns is how many machines may try a version together.
 func (c *Controller) turns(version *order.Version) int {
-	replicas := len(c.machines)
+	replicas := c.size
 	if version.Spec.Replicas != spec.All {
 		replicas = min(replicas, int(version.Spec.Replicas))
 	}

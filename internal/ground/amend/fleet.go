@@ -91,7 +91,7 @@ func (d *Draft) compareCluster(was, is spec.Cluster, chartered int) {
 		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)
 	}
 	if is.Machines < was.Machines {
-		d.warn("%s goes on using machines %d and up until its controllers restart with the new node.yaml; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
+		d.warn("%s goes on using machines %d and up until its controllers restart with the new node.yaml, and then gives them up with their data; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
 	}
 	if !maps.Equal(was.Labels, is.Labels) {
 		d.change("%s: labels %s, from %s", is.Name, api.LabelText(is.Labels), api.LabelText(was.Labels))
