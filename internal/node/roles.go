@@ -232,7 +232,8 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err := p.addRuntimes(ctx, &parts, depot); err != nil {
 		return err
 	}
-	if parts.Tags, err = datatag.Open(p.loop, p.dataPath("apps")); err != nil {
+	owner := p.secrets.Owner
+	if parts.Tags, err = datatag.Open(p.loop, p.dataPath("apps"), fmt.Sprintf("%x %v %s", owner.Fleet, owner.Node, owner.Site)); err != nil {
 		return err
 	}
 	if err := p.checkOrigin(&parts); err != nil {

@@ -62,11 +62,25 @@ func (s *slot) askPurge(generation uint64) {
 }
 
 // purgesFirst reports whether a start must wait for data from before a purge to go.
+// So must one that was permitted while nobody knew of the data.
 func (s *slot) purgesFirst(permit order.Permit) bool {
+	found := s.DataSince == 0 && s.findsData()
 	if s.DataSince != 0 {
 		s.askPurge(permit.Purge)
 	}
-	return s.Purge
+	return s.Purge || found
+}
+
+// findsData looks for tagged data on a disk that has been mounted since the agent started.
+func (s *slot) findsData() bool {
+	tags, err := s.agent.config.Tags.All()
+	if err != nil { // another app's disk must not keep this one down
+		s.agent.loop.Log().Warn("cannot read the tags of the apps' data", "error", err)
+	}
+	if tags[s.app] != 0 {
+		s.DataSince, s.replica, s.edited = tags[s.app], int(tags[replicaTag(s.app)]), true
+	}
+	return tags[s.app] != 0
 }
 
 func (s *slot) stepPurge() {

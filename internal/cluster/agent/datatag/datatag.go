@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -47,17 +49,37 @@ func Decode(tag string) uint64 {
 type Dir struct {
 	loop            loop.Loop
 	dir, tags, data string
+	cluster         string
+	// copying has a *sync.Mutex for each app.
+	copying sync.Map
 }
 
-// Open uses the directory that holds data/APP.
-func Open(l loop.Loop, dir string) (*Dir, error) {
-	d := &Dir{loop: l, dir: dir, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
+// Open uses the directory that holds data/APP. cluster tells this one from any other, of any fleet.
+func Open(l loop.Loop, dir, cluster string) (*Dir, error) {
+	d := &Dir{loop: l, cluster: cluster, dir: dir, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
 	return d, os.MkdirAll(d.tags, 0o700)
 }
 
 // All maps each app that has data or a tag to its tag, or to 0 if that is missing.
-// A tag that cannot be read is not missing, and is an error.
+// A tag that cannot be read is not missing, and is an error. Data brings back the tags that it has a copy of.
 func (d *Dir) All() (map[string]uint64, error) {
+	linked, err := d.links()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(linked)) {
+		switch {
+		case strings.Contains(name, "@"):
+		case linked[name] != 0: // it may have been moved to another disk
+			d.renewCopy(name)
+		default: // one app's failing disk must not keep the agent down
+			d.warn(d.restore(name))
+		}
+	}
+	return d.links()
+}
+
+func (d *Dir) links() (map[string]uint64, error) {
 	all := map[string]uint64{}
 	for _, dir := range []string{d.data, d.tags} {
 		entries, err := os.ReadDir(dir)
@@ -75,15 +97,24 @@ func (d *Dir) All() (map[string]uint64, error) {
 	return all, nil
 }
 
-// Set changes an app's tag. 0 deletes it.
-func (d *Dir) Set(app string, since uint64) {
-	if path := filepath.Join(d.tags, app); since == 0 {
+// Set changes a tag, which is an app's age, or another of its tags as APP@NAME. 0 deletes it.
+func (d *Dir) Set(name string, since uint64) {
+	app, _, _ := strings.Cut(name, "@")
+	if name == app && since == 0 {
+		d.dropCopy(app)
+	} else if name == app {
+		d.warn(os.Remove(filepath.Join(d.tags, app+purgedSuffix)))
+	}
+	if path := filepath.Join(d.tags, name); since == 0 {
 		d.warn(os.Remove(path))
 	} else {
 		d.warn(renameio.Symlink(Encode(since), path))
 	}
-	d.loop.Go(func() { d.warn(files.SyncDir(d.tags)) }, func() {})
+	d.renewCopy(app)
+	d.sync(d.tags)
 }
+
+func (d *Dir) sync(dir string) { d.loop.Go(func() { d.warn(files.SyncDir(dir)) }, func() {}) }
 
 // SetAside moves an app's data directory and volumes into a new directory under aside/APP.
 func (d *Dir) SetAside(app string, done func(error)) {

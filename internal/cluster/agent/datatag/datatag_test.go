@@ -12,7 +12,7 @@ import (
 
 func TestTagsAreReadBackAndDamagedOnesAreNotBelieved(t *testing.T) {
 	dir := t.TempDir()
-	tags, err := Open(looptest.New(t, 1), dir)
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +32,7 @@ func TestTagsAreReadBackAndDamagedOnesAreNotBelieved(t *testing.T) {
 }
 
 func TestTagsThatCannotBeReadAreNotTakenForMissing(t *testing.T) {
-	tags, err := Open(looptest.New(t, 1), t.TempDir())
+	tags, err := Open(looptest.New(t, 1), t.TempDir(), "moon")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestAnyFlippedBitIsMended(t *testing.T) {
 
 func TestDataThatIsSetAsideIsOutOfUseAndKept(t *testing.T) {
 	dir := t.TempDir()
-	tags, err := Open(looptest.New(t, 1), dir)
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func TestDataThatIsSetAsideIsOutOfUseAndKept(t *testing.T) {
 
 func TestAnEmptiedDiskNeedNotBeMoved(t *testing.T) {
 	dir := t.TempDir()
-	tags, err := Open(looptest.New(t, 1), dir)
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
 	found := filepath.Join(dir, "data", "db", "lost+found")
 	if err := errors.Join(err, os.MkdirAll(found, 0o700), tags.setAside("db")); err != nil {
 		t.Fatal(err)

@@ -17,7 +17,7 @@ func TestOneTagThatCannotBeReadIsNotTakenForMissing(t *testing.T) {
 	for len(dir)+len(app) < syscall.PathMax {
 		dir = filepath.Join(dir, strings.Repeat("d", 100))
 	}
-	tags, err := Open(looptest.New(t, 1), dir)
+	tags, err := Open(looptest.New(t, 1), dir, "moon")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,71 @@
+package datatag
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/loop/looptest"
+)
+
+// inline does its blocking work at once.
+type inline struct{ looptest.Loop }
+
+func (inline) Go(work, done func()) {
+	work()
+	done()
+}
+
+func TestDataBringsItsTagsBackToItsOwnClusterOnly(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir := t.TempDir()
+	data := filepath.Join(dir, "data", "db")
+	fill := func() { check(errors.Join(os.MkdirAll(data, 0o700), os.WriteFile(data+"/rows", nil, 0o600))) }
+	reinstall := func(cluster string) *Dir {
+		check(os.RemoveAll(filepath.Join(dir, "since")))
+		tags, err := Open(inline{looptest.New(t, 1)}, dir, cluster)
+		check(err)
+		return tags
+	}
+	expect := func(what string, tags *Dir, since, replica uint64) {
+		t.Helper()
+		all, err := tags.All()
+		maps.DeleteFunc(all, func(_ string, n uint64) bool { return n == 0 })
+		if err != nil || all["db"] != since || all["db@replica"] != replica || since == 0 && len(all) > 0 {
+			t.Errorf("%s has the tags %v: %v", what, all, err)
+		}
+	}
+	fill()
+	tags := reinstall("moon")
+	tags.Set("db", 3)
+	tags.Set("db@replica", 2)
+	backup, err := readCopy(data)
+	check(err)
+	putBack := func() {
+		fill()
+		check(unix.Setxattr(data, attribute, []byte(backup), 0))
+	}
+	expect("another cluster's disk", reinstall("mars"), 0, 0)
+	tags = reinstall("moon")
+	expect("a disk that was kept", tags, 3, 2)
+
+	check(os.Remove(data + "/rows"))
+	tags.Set("db@replica", 0)
+	tags.Set("db", 0)
+	putBack()
+	expect("a backup that was put back after a purge", tags, 0, 0)
+	check(os.Remove(data + "/rows"))
+	expect("a disk that was emptied", reinstall("moon"), 0, 0)
+	check(os.Rename(data, dir+"/old"))
+	putBack()
+	expect("a backup in a new directory", reinstall("moon"), 0, 0)
+}
