@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,6 +11,7 @@ import (
 
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
+	"lodestar/internal/platform/knownbug"
 )
 
 // failUntilGivenUp kills a node at each start, until it says that it tries another program.
@@ -52,4 +55,26 @@ func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) 
 	in.failUntilGivenUp("ground/1")
 	eventually(t, "the verdict", func() bool { return strings.Contains(in.running["ground/1"].printed(), "does no better") })
 	runs("ground/1", "new")
+}
+
+func TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept(t *testing.T) {
+	t.Parallel()
+	const relay = "relay/orbiter"
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(append(three("ground"), relay)...)
+	broken := filepath.Join(t.TempDir(), "broken")
+	in.operate("deploy", "-f", writeUpgrade(t, "new", "test -e "+broken+" && exit 9"), "--cluster", "orbiter")
+	in.operate("wait", "lodestar")
+	in.running[relay].interrupt().exits(0)
+	write(t, broken, "")
+	knownbug.Shows(t, func() error {
+		for range 25 {
+			in.start(relay)
+			if in.running[relay].awaitListening(in.node(relay)); !in.running[relay].Gone() {
+				return nil
+			}
+			in.running[relay].exits(9)
+		}
+		return errors.New("it has died at 25 starts in a row")
+	})
 }

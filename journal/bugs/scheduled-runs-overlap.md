@@ -6,6 +6,6 @@
 
 **Fix.** A scheduled run's shim keeps the timeout too, and notes it in the outcome. The leader also waits for the grace period.
 
-**Cost.** After a machine goes silent, the next run waits longer by `stop.grace` and 10 s. Time in which the machine was frozen counts against a scheduled run. A run that loses both its agent and its shim goes on until the agent is back.
+**Cost.** After a machine goes silent, the next run waits longer by `stop.grace` and 10 s. Time in which the machine was frozen counts against a scheduled run. A run that loses both its agent and its shim goes on until the agent is back (`TestKnownBugARunThatLosesItsAgentAndItsShimHasNoTimeout`).
 
 **Tests.** `TestAScheduledRunEndsAtItsTimeoutWithNoAgent`, `TestARunOnASilentMachineIsGivenItsGracePeriodToo`.

@@ -6,6 +6,6 @@
 
 **Fix.** The agent marks each slot that it stores, and 7496711 drops that mark when it stores one. A slot without it loses its replica tag, as if this were the first upgrade. Comparing the data's ages was rejected, since it shows only a purge.
 
-**Cost.** One field in the slot. After a return to 7496711, data does not know its replica until that next starts. If the agent's own state is lost between that return and the next upgrade, the old tags are still believed.
+**Cost.** One field in the slot. After a return to 7496711, data does not know its replica until that next starts. If the agent's own state is lost between that return and the next upgrade, the old tags are still believed, since nothing then tells them from true ones (`TestKnownBugAStaleReplicaTagIsBelievedOnceTheStateIsLost`).
 
 **Test.** `TestAReplicasTagIsDroppedOnlyIfTheReleasedAgentHasHadTheData`.

@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 )
 
@@ -17,6 +20,33 @@ type keptTags struct {
 
 func (k keptTags) All() (map[string]uint64, error) { return k.tags, nil }
 func (k keptTags) Set(app string, since uint64)    { k.tags[app] = since }
+
+func TestAStartAsksAgainOnceItFindsDataThatNobodyKnewOf(t *testing.T) {
+	b := newBench(t)
+	b.agent.config.Tags = keptTags{tags: map[string]uint64{"web": 1, replicaTag("web"): 2}}
+	b.run(3)
+	if b.Run(time.Second); slices.Contains(b.steps, "start") || b.agent.slot("web").status().Replica != 2 {
+		t.Errorf("it took the steps %v, and tells %+v", b.steps, b.agent.slot("web").status())
+	}
+	if b.run(3); !slices.Contains(b.steps, "start") {
+		t.Errorf("with a second permit, it took the steps %v", b.steps)
+	}
+}
+
+func TestKnownBugAStaleReplicaTagIsBelievedOnceTheStateIsLost(t *testing.T) {
+	b := newBench(t)
+	// Release 7496711 has given the data to another replica, and left only these.
+	b.agent.config.Tags = keptTags{tags: map[string]uint64{"db": 1, replicaTag("db"): 2}}
+	if err := b.agent.loadTags(); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error {
+		if b.agent.slot("db").status().Replica == 2 {
+			return errors.New("the data is called its earlier replica's")
+		}
+		return nil
+	})
+}
 
 func TestAReplicasTagIsDroppedOnlyIfTheReleasedAgentHasHadTheData(t *testing.T) {
 	b, tags := &bench{World: world.New(1)}, keptTags{tags: map[string]uint64{"db": 1, replicaTag("db"): 2}}

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestKnownBugAnAppThatSharesItsUserCanChangeAnothersModes(t *testing.T) {
@@ -48,5 +50,29 @@ func TestKnownBugAHookTakesTheDataWhereUsersCannotBeMapped(t *testing.T) {
 	r.awaitExit("hook")
 	if must(0, unix.Stat(data+"/new", &made)); made.Uid != 1000 {
 		t.Errorf("after the hook, its file is user %d's", made.Uid)
+	}
+}
+
+func TestKnownBugARunThatLosesItsAgentAndItsShimHasNoTimeout(t *testing.T) {
+	r := newRig(t)
+	run := hook("run", "exec sleep 600")
+	run.Spec.Schedule, run.Spec.Hooks.Timeout = "* * * * *", spec.Duration(5*time.Minute)
+	r.Start(run)
+	var left record
+	r.loop.Await(func() bool {
+		left, _ = readRecord(r.Own("instances", run.ID), run.ID)
+		return left.PID != 0
+	})
+	r.Close()
+	must(0, unix.Kill(left.Shim, unix.SIGKILL))
+	must(unix.Wait4(left.Shim, nil, 0, nil))
+	knownbug.Shows(t, func() error {
+		if birth(left.PID) == left.Birth {
+			return errors.New("it goes on, and nothing is left that knows its timeout")
+		}
+		return nil
+	})
+	if r.open(); birth(left.PID) == left.Birth {
+		t.Error("the next agent has left it running")
 	}
 }
