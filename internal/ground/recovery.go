@@ -62,13 +62,16 @@ func (g *Ground) Vouch(caller api.Caller) error {
 		return api.Errorf(api.Conflict, "the replicas in reach are empty; start one that has the ground's state, or restore a backup")
 	}
 	epoch := max(state.HighestEpoch+1, ledger.EpochAt(now))
-	// Of two logs, one has each revocation. One alone, or a backup, may lack any.
-	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: state.Holders < 2}
+	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: g.MayLackCommands()}
 	if err := g.group.Reform(epoch, wire.Encode(vouching)); err != nil {
 		return api.Errorf(api.Conflict, "%v: start a second replica, with an empty data directory if need be", err)
 	}
 	return nil
 }
+
+// MayLackCommands reports whether a vouching must suspend the tokens. Of two logs,
+// one has each revocation. One alone, or a backup, may lack any.
+func (g *Ground) MayLackCommands() bool { return g.group.Status().Holders < 2 }
 
 // Backup writes the group's state to w, off the loop, and labels the releases that
 // belong with it. One that is not here is fetched, or else counted as lacking.

@@ -14,6 +14,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/keys"
 )
 
@@ -95,11 +96,11 @@ func (s *Server) ownVerdict(ctx context.Context, hash digest.Sum) (ground.Verdic
 }
 
 // bestVerdict is that of the newest disk in reach, since this replica's may be
-// from before a revocation. It counts the peers whose word it has.
-func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Verdict, heard int, err error) {
+// from before a revocation. It also gives the status with which each peer answered.
+func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Verdict, statuses []int, err error) {
 	hash := digest.Of([]byte(token))
 	if best, err = s.ownVerdict(ctx, hash); err != nil {
-		return best, 0, err
+		return best, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
@@ -116,13 +117,26 @@ func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Ver
 			best = verdict
 		}
 	}
-	for _, status := range statuses {
+	return best, statuses, nil
+}
+
+// checkPeers refuses a vouching while a peer in reach has not judged the token, or would not do its part.
+func (s *Server) checkPeers(best ground.Verdict, statuses []int) error {
+	heard := 0
+	for i, status := range statuses {
+		older := status == http.StatusNotFound
+		if older && s.ground.MayLackCommands() && s.ground.Replica().Phase == replica.Waiting {
+			return api.Errorf(api.Conflict, "the replica at %s runs an older program, which would go on taking tokens that may have been revoked; install this version there first", s.config.Peers.URLs[i])
+		}
 		// A replica of the first level gives no verdict, so any disk that is not empty must do.
-		if status == http.StatusOK || status == http.StatusNotFound && best.Epoch != 0 {
+		if status == http.StatusOK || older && best.Epoch != 0 {
 			heard++
 		}
 	}
-	return best, heard, nil
+	if heard < s.ground.Replica().Connected {
+		return api.Errorf(api.Unavailable, "a replica in reach did not say whether it knows your token; try again, or on a replica that has the ground's state")
+	}
+	return nil
 }
 
 // askPeer gives a status of 0 if there was no whole answer.
@@ -159,7 +173,7 @@ func (s *Server) addVouch() {
 	operation := huma.Operation{OperationID: "vouch", Method: http.MethodPost, Path: "/v1/vouch", Summary: "Let a waiting ground go on from the best log in reach"}
 	huma.Register(s.api, operation, func(ctx context.Context, _ *nothing) (*body[nothing], error) {
 		given := ctx.Value(credentialKey{}).(credential)
-		verdict, heard, err := s.bestVerdict(ctx, given.token)
+		verdict, statuses, err := s.bestVerdict(ctx, given.token)
 		if err != nil {
 			return nil, err
 		}
@@ -167,8 +181,8 @@ func (s *Server) addVouch() {
 			return nil, verdict.Refusal
 		}
 		return onLoop(ctx, s, func(done func(*body[nothing], error)) {
-			if heard < s.ground.Replica().Connected {
-				done(nil, api.Errorf(api.Unavailable, "a replica in reach did not say whether it knows your token; try again, or on a replica that has the ground's state"))
+			if err := s.checkPeers(verdict, statuses); err != nil {
+				done(nil, err)
 				return
 			}
 			done(&body[nothing]{}, s.ground.Vouch(given.caller))

@@ -1,0 +1,11 @@
+# A revoked token worked on two replicas after a vouching
+
+**Found by** the tester of the operator's tools. A ground had been upgraded over its links and not yet raised. Two disks were lost, and the survivor, which had missed a revocation, was vouched for. The command said that the tokens were suspended, but two replicas took the revoked one, also after they had upgraded.
+
+**Cause.** The emptied replicas ran their installed 7496711, which ignores the part of a vouching that suspends tokens and doubts levels. Those marks are left out of the digest, so nothing showed it.
+
+**Fix.** A vouching that may have lost commands is refused while a replica in reach runs that program.
+
+**Cost.** The new package must be on those replicas before such a ground goes on. A vouching that is asked of a replica on 7496711 is that program's own, and suspends nothing.
+
+**Test.** `TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing`.
