@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,9 +32,7 @@ func TestPurgingThePackageDeletesItsFolderOnlyIfThatIsEmpty(t *testing.T) {
 	script := strings.ReplaceAll(string(must(os.ReadFile(filepath.Join("..", "..", "packaging", "debian", "postrm")))), "/var/lib/lodestar", home)
 	purge := func() {
 		t.Helper()
-		if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "postrm", "purge").CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
+		launch(t, []string{"/bin/sh"}, nil, "-c", script, "postrm", "purge").exits(0)
 	}
 	keys := filepath.Join(home, "keys")
 	write(t, keys, "secret")
