@@ -42,6 +42,8 @@ type peerState struct {
 	// Leaderless is true while the sender has that role.
 	Leaderless bool        `cbor:"30,keyasint,omitempty"`
 	Level      level.Level `cbor:"31,keyasint,omitempty"`
+	// Upgraded is true if the sender runs another program than its installed one.
+	Upgraded bool `cbor:"59,keyasint,omitempty"`
 }
 
 // holdings keeps the right releases on this controller.
@@ -52,7 +54,9 @@ type holdings struct {
 	own    peerState
 	peers  [lan.Replicas]*peerState  // nil while out of reach
 	levels [lan.Replicas]level.Level // as last heard
-	copies map[digest.Sum]*copying
+	// upgraded is likewise as last heard, and has this controller's too.
+	upgraded [lan.Replicas]bool
+	copies   map[digest.Sum]*copying
 
 	retained []digest.Sum
 	// current is set once the log is known to have caught up, and asking while that is found out.
@@ -132,7 +136,7 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 		}
 	}
 	if h.peers[peer.Index] = heard; heard != nil {
-		h.levels[peer.Index] = heard.Level
+		h.levels[peer.Index], h.upgraded[peer.Index] = heard.Level, heard.Upgraded
 		h.c.recovery.hearOf(known.Position{Epoch: heard.Epoch})
 	}
 	h.c.recovery.soon()
@@ -148,6 +152,11 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 func (h *holdings) lacks(release digest.Sum) bool {
 	_, retained := slices.BinarySearchFunc(h.retained, release, digest.Sum.Compare)
 	return !retained || h.copies[release] != nil || !h.c.config.Depot.Has(release)
+}
+
+// SetUpgraded says, before the loop runs, that this process is not the installed program.
+func (c *Controller) SetUpgraded() {
+	c.holdings.own.Upgraded, c.holdings.upgraded[c.place] = true, true
 }
 
 func (h *holdings) announce(own peerState) {
@@ -186,7 +195,7 @@ func (h *holdings) review() {
 	}
 	wanted := h.wanted(names)
 	own := slices.DeleteFunc(sortedSums(wanted), func(release digest.Sum) bool { return !whole[release] })
-	h.announce(peerState{Held: own, Recovering: h.own.Recovering, Leaderless: h.own.Leaderless, Level: level.Top})
+	h.announce(peerState{Held: own, Recovering: h.own.Recovering, Leaderless: h.own.Leaderless, Level: level.Top, Upgraded: h.own.Upgraded})
 	if c.group.Status().Phase != replica.Running || c.broken != nil {
 		h.current = false
 		return // the records may be old, so they must not decide what is deleted

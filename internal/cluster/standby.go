@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // leastSilence is in wall time, so that a fast fleet clock replaces no controller
@@ -88,6 +89,10 @@ func (c *Controller) describeControllers(report *message.Report) {
 		if place != c.place {
 			report.Level = min(report.Level, max(c.level, c.holdings.levels[place]))
 		}
+	}
+	// They are about to go back to the installed program, whose level is unknown.
+	if a := c.apps[spec.SelfApp]; a != nil && a.record.target() == nil && slices.Contains(c.holdings.upgraded[:], true) {
+		report.Level = min(report.Level, c.level)
 	}
 	for _, number := range c.standbys() {
 		if _, answers := c.keeper.Node(lan.Replica(number)); !answers {

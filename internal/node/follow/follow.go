@@ -51,6 +51,9 @@ func Ground(u *upgrade.Upgrader, index int, group *upgrade.Group, g *ground.Grou
 
 // Controller follows the cluster's log.
 func Controller(u *upgrade.Upgrader, place int, group *upgrade.Group, c *cluster.Controller) {
+	if !u.Running().Release.IsZero() {
+		c.SetUpgraded()
+	}
 	u.Follow(place, group, func() (upgrade.Want, bool) {
 		version, generation, ok := c.Target(spec.SelfApp)
 		return upgrade.WantOf(version, generation), ok

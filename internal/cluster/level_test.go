@@ -1,0 +1,37 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestAClusterClaimsNoLevelWhileAControllerHasYetToGoBack(t *testing.T) {
+	s := newSite(t, 1, 1)
+	upgrade := intent(1, "new")
+	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Replicas, upgrade.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
+	s.deploy(upgrade)
+	s.Run(time.Hour)
+	restart := func(c *controllerHost, upgraded bool) {
+		c.Kill()
+		if c.Start(); upgraded {
+			c.SetUpgraded()
+		}
+		s.Run(2 * time.Hour)
+	}
+	for _, c := range s.controllers {
+		restart(c, true)
+	}
+	equal(t, "the level once upgraded", s.report.Level, level.Top)
+
+	s.send(message.Intent{App: spec.SelfApp, Generation: 2, Remove: true})
+	s.await("the removal", func() bool { return s.statusOf(spec.SelfApp).State == message.Removed })
+	for _, c := range s.controllers {
+		equal(t, "the level before all have gone back", s.report.Level, level.First)
+		restart(c, false)
+	}
+	equal(t, "the level of an installed program that is new", s.report.Level, level.Top)
+}
