@@ -48,6 +48,8 @@ type Config struct {
 	Ground contact.Node
 	// Machines counts the cluster's agents, which are numbered from 0.
 	Machines int
+	// Stored, if set, gives the bytes in Depot.
+	Stored func() int64
 	// PatchFormat is the newest patch format that Depot applies.
 	PatchFormat uint8
 	// Version is that of this program.

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -157,6 +158,9 @@ func (c *Controller) report() message.Report {
 		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: c.size,
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
 		Keys: c.config.Keys, Keepers: c.keepers(), Problems: c.problems(), Level: level.Top,
+	}
+	if c.heard > replica.FirstEpoch && c.config.Stored != nil {
+		report.Stored = c.config.Stored()
 	}
 	if override := c.keeper.Site().Override; override.Time != c.reporter.overrideHeard {
 		report.Override = override

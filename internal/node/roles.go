@@ -166,7 +166,7 @@ func (p *process) startController(ctx context.Context) error {
 		return err
 	}
 	controller, err := cluster.New(cluster.Config{
-		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Node: node,
+		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
 		Keys: uint32(len(p.secrets.Site.Signing)),
 	})
@@ -183,13 +183,15 @@ func (p *process) startController(ctx context.Context) error {
 	p.onCharter = append(p.onCharter, resize)
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
 	exchange := media.Exchange{Loop: p.loop, Node: node, KV: parts.KV}
-	go media.Inbox{Data: p.Data, Depot: depot, Unseal: p.ring.Unseal, Inject: exchange.Inject, Log: p.log}.Run(ctx)
+	inbox := media.Inbox{Data: p.Data, Depot: depot, Unseal: p.ring.Unseal, Inject: exchange.Inject, Log: p.log}
+	go inbox.Run(ctx)
 	p.allowUpgrades(ctx, depot)
 	follow.Controller(p.upgrader, place, p.group(ctx), controller)
 	routes := http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.NoticesPath, forReplicas(exchange))
+	routes.Handle("POST "+media.InboxPath, forReplicas(inbox))
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }

@@ -178,6 +178,7 @@ func (s *Store) forgetUnused(floor uint32) ([]*pack, map[*pack][]record) {
 		if at.used < floor && !slices.Contains(s.unsealed, at.pack) {
 			delete(s.chunks, sum)
 			at.pack.live--
+			s.bytes -= int64(at.size)
 			shrunk[at.pack] = true
 		}
 	}

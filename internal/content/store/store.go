@@ -44,6 +44,8 @@ type Store struct {
 	mu     sync.Mutex
 	packs  []*pack
 	chunks map[digest.Sum]place
+	// bytes sums their sizes.
+	bytes int64
 	// epoch advances at each collection, which spares chunks used since the
 	// oldest lease began.
 	epoch  uint32
@@ -147,9 +149,18 @@ func (s *Store) Close() error {
 func (s *Store) addLocked(p *pack, r record) {
 	if old, ok := s.chunks[r.chunk.Sum]; ok {
 		old.pack.live--
+	} else {
+		s.bytes += int64(r.chunk.Size)
 	}
 	s.chunks[r.chunk.Sum] = place{pack: p, offset: r.offset, size: r.chunk.Size, used: s.epoch}
 	p.live++
+}
+
+// Bytes is the size of the distinct chunks, those that await collection too.
+func (s *Store) Bytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
 }
 
 // holdsLocked reports whether a record is the copy of its chunk that is in use.
@@ -165,6 +176,7 @@ func (s *Store) forget(p *pack, records ...record) {
 		if s.holdsLocked(p, r) {
 			delete(s.chunks, r.chunk.Sum)
 			p.live--
+			s.bytes -= int64(r.chunk.Size)
 		}
 	}
 }

@@ -60,7 +60,8 @@ func (p *Pair) Exported(step Step) bool {
 // arrives, whichever of the earlier ones it gets first.
 func (p *Pair) Retains(step Step) bool {
 	holding, _ := p.Holding(step.Release)
-	return holding.Whole && !slices.ContainsFunc(p.Steps, func(s Step) bool {
+	// After a restore, and until a report, what it held then may have been deleted since.
+	return holding.Whole && (p.site.Moment != nil || step.Settled()) && !slices.ContainsFunc(p.Steps, func(s Step) bool {
 		return s.Generation < step.Generation && p.Open(s) && (s.Removes() || s.Release != step.Release && !slices.Contains(s.Keep, step.Release.Short()))
 	})
 }

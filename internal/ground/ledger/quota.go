@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -159,7 +160,30 @@ func (s *Site) Used() (used int64) {
 	for _, pair := range s.pairs {
 		used += pair.Share()
 	}
-	return used
+	return used + s.unrecorded(nil)
+}
+
+// unrecorded is what the cluster stores of releases that the ledger has lost. next, if set, replaces its app's pair.
+func (s *Site) unrecorded(next *Pair) int64 {
+	if s.Report.Stored == 0 {
+		return 0
+	}
+	pairs := maps.Clone(s.pairs)
+	if next != nil {
+		pairs[next.App] = next
+	}
+	left, known := s.Report.Stored, map[digest.Short]bool{}
+	for _, pair := range pairs {
+		for _, holding := range pair.Holdings {
+			if holding.Whole {
+				left, known[holding.Release.Short()] = left-holding.Added, true
+			}
+		}
+	}
+	if !slices.ContainsFunc(s.Report.Held, func(release digest.Short) bool { return !known[release] }) {
+		return 0 // the rest is on its way in, or out
+	}
+	return max(left, 0)
 }
 
 // fits returns the quota left if next replaces the cluster's pair. What adds
@@ -171,6 +195,10 @@ func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 		share = func(p *Pair) int64 { return p.share(baseCopies) }
 	}
 	free, more := int64(cluster.Quota), share(next)
+	if l.Raised() {
+		lost := next.site.unrecorded(nil)
+		free, more = free-lost, more-lost+next.site.unrecorded(next)
+	}
 	for _, pair := range next.site.pairs {
 		taken := share(pair)
 		if free -= taken; pair.App == next.App {

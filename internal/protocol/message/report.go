@@ -24,6 +24,9 @@ type Report struct {
 	Apps []AppStatus `cbor:"-"`
 	// Held lists the releases that are whole on a controller and being kept.
 	Held []digest.Short `cbor:"-"`
+	// Stored is the bytes of the reporter's releases. It is told only to a ground that has been
+	// restored, and so may not know them all.
+	Stored int64 `cbor:"59,keyasint,omitempty"`
 	// Damage is what the cluster could not repair from its own copies.
 	Damage []Damage `cbor:"6,keyasint,omitempty"`
 	// Machines counts the cluster's machines. Down lists those out of reach.

@@ -108,6 +108,9 @@ func (d *Depot) Close() error {
 // Has implements depot.Depot.
 func (d *Depot) Has(id digest.Sum) bool { return d.store.Has(id) }
 
+// Stored is the size of its distinct chunks.
+func (d *Depot) Stored() int64 { return d.store.Bytes() }
+
 // Releases implements depot.Depot.
 func (d *Depot) Releases() []digest.Sum {
 	return slices.DeleteFunc(d.store.Known(), func(id digest.Sum) bool { return !d.store.Has(id) })

@@ -1,0 +1,39 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestAfterARestoreAnExportTakesNoReleaseForStillThere(t *testing.T) {
+	for script, retained := range map[string]bool{"deploy 1": true, "vouch, deploy 1": false} {
+		d := lt.New()
+		play(t, d, "deploy 1")
+		d.Report("a", 1, message.Running, 1)
+		play(t, d, script)
+		pair := d.Pair("a", lt.App)
+		equal(t, script, pair.Retains(pair.Newest()), retained)
+	}
+}
+
+func TestAfterARestoreTheQuotaCountsTheReleasesThatTheGroundHasLost(t *testing.T) {
+	d := lt.New()
+	play(t, d, "vouch")
+	hear := func(held ...digest.Short) {
+		d.Hear("a", message.Report{Heard: d.Reformed(), Held: held, Stored: 700})
+	}
+	hear(lt.Release(9).Short())
+	equal(t, "used", d.Site("a").Used(), 700)
+	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 200, 200), api.OverQuota, "300 B of 1 kB is free")
+	equal(t, "the lost release, deployed again", d.SubmitAs(lt.Admin, lt.Deploy(9, "a"), 700, 700).Refusal, nil)
+	equal(t, "used once it is known", d.Site("a").Used(), 700)
+
+	d = lt.New()
+	play(t, d, "vouch")
+	hear()
+	equal(t, "used by what awaits collection", d.Site("a").Used(), 0)
+}

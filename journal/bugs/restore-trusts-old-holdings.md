@@ -1,0 +1,14 @@
+# After a restore, the ground went by what a cluster held at the backup
+
+**Showed** to the tester of operators' work, on real processes. A third app was accepted at 11 MB of a quota of 10, since the other two had been deployed after the backup.
+And an export left out a release that the cluster had deleted since.
+
+**Cause.** The quota summed only the releases in the ledger, and a report names the others without their sizes. A vouching cleared each report, but not the marks that it had left on the releases.
+
+**Fix.** A cluster that has heard of a restore reports the bytes that it stores. While it holds a release that the ledger does not know, what the ledger cannot account for counts against the quota.
+Until the first report, an export has the release of every generation that has no outcome.
+
+**Cost.** About 7 bytes in each report, for good, once a ground has been restored. Those bytes include a patch that is being applied, so the quota can briefly be too strict. Before the first report
+the lost releases still count as nothing: nobody at the ground knows of them. The same holds for a cluster at 7496711.
+
+**Tests.** `ledger/restored_test.go`, `TestBytesCountsEachChunkOnceUntilItIsCollected`.
