@@ -3,6 +3,7 @@ package ground
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -26,6 +27,7 @@ func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(
 // requestOf tells submissions apart by their secrets too, which their encoding leaves out.
 // The hash is keyed, so that the ledger gives no way to test a guess.
 func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.Request {
+	submission = asGiven(submission)
 	plain := ledger.NewRequest(caller, submission.RequestID, submission)
 	if len(submission.Secrets) == 0 {
 		return plain
@@ -33,6 +35,22 @@ func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.
 	request := ledger.NewRequest(caller, submission.RequestID, []any{submission, g.config.Keys.Fingerprint(wire.Encode(submission.Secrets))})
 	request.Former = plain.Content
 	return request
+}
+
+// asGiven puts its source in the place of each release that was derived from one. That
+// depends on a cluster's architectures, level and room, which may change before a retry.
+func asGiven(submission api.Submission) api.Submission {
+	if len(submission.Sources) == 0 {
+		return submission
+	}
+	given := map[string]digest.Sum{}
+	maps.Copy(given, submission.Releases)
+	maps.Copy(given, submission.Sources)
+	submission.Release, submission.Releases, submission.Sources = given[slices.Min(slices.Collect(maps.Keys(given)))], given, nil
+	if len(submission.AllReleases()) == 1 {
+		submission.Releases = nil
+	}
+	return submission
 }
 
 func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
