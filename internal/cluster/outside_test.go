@@ -16,6 +16,8 @@ import (
 type outside struct {
 	down        bool
 	withdrawals []string
+	// confirmed are the generations of the instances that have been.
+	confirmed []uint64
 }
 
 type fakeWithdrawer struct{ *fakeRuntime }
@@ -29,6 +31,12 @@ func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data bool, done fu
 		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(generation, data))
 	}
 	r.Process().Post(func() { done(err) })
+}
+
+func (r fakeWithdrawer) Confirm(id string) {
+	if p := r.programs[id]; p != nil {
+		r.site.outside.confirmed = append(r.site.outside.confirmed, p.Generation)
+	}
 }
 
 func (r *fakeRuntime) equip(config *agent.Config) {
@@ -123,6 +131,20 @@ func TestAnInstanceKnowsWhetherItsGenerationIsARollback(t *testing.T) {
 		s.install(next)
 		equal(t, "whether it is a rollback", s.instances(web)[0].Rollback, rollback)
 	}
+}
+
+func TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns(t *testing.T) {
+	s := newSite(t, 1, 4)
+	confirmed := func() string { return fmt.Sprint(slices.Compact(slices.Clone(s.outside.confirmed))) }
+	s.install(manifests(1, "a"))
+	next := manifests(2, "b")
+	next.Spec.Rollout.MinHealthy = spec.Duration(time.Hour)
+	s.deploy(next)
+	s.Run(30 * time.Minute)
+	equal(t, "on trial", fmt.Sprint(s.instances(web)[0].Generation, confirmed()), "2[1]")
+	s.Run(time.Hour)
+	s.expect(2, message.Running)
+	equal(t, "once it runs", confirmed(), "[1 2]")
 }
 
 func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {

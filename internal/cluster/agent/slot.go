@@ -117,6 +117,7 @@ func (s *slot) changed() {
 		s.stepPurge()
 		s.stepAside()
 		s.stepWithdrawal()
+		s.stepConfirmation()
 		s.agent.retain()
 		s.publish()
 	})

@@ -12,6 +12,18 @@ type Withdrawer interface {
 	// Withdraw takes down what an app with no instance here left, unless a later
 	// generation has taken it over. What holds data stays, unless data is set.
 	Withdraw(app string, generation uint64, data bool, done func(error))
+	// Confirm says, perhaps again, that an instance's version is the last good one,
+	// so that no failure will need what earlier ones left.
+	Confirm(id string)
+}
+
+func (s *slot) stepConfirmation() {
+	if s.instance == nil || s.instance.version.ID != s.Settled.Good {
+		return
+	}
+	if runtime, ok := as[Withdrawer](s.instance.runtime); ok {
+		runtime.Confirm(s.instance.id)
+	}
 }
 
 // withdrawal is a call of Withdraw that has yet to succeed.

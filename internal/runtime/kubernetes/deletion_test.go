@@ -21,8 +21,8 @@ func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
 		"bound": aPurgeSparesTheVolumeOfAClaimThatStays, "redirected": aSparedJobsNextPodPullsFromTheNewMachine, "older": anOlderClaimIsPurgedOnceItIsHandedOver,
 		"restored": aFailureRestoresWhatWasHandedOver, "restored-set": aRestoredSetLosesItsBrokenPod, "again": aSecondHandoverTakesNoFieldOfTheFirst,
 		"unseen": aRollbackToAVersionThatNeverRanGivesBack, "retried": aFailedTakeoverTakesNoField, "scaled": aWorkloadKeepsTheReplicasThatOthersGaveIt,
-		"renamed-set": aSetThatIsPrunedLeavesItsClaims,
-		"refused":     aRefusalIsNeverTakenForAbsence, "narrow": aNarrowAccountDoesWhatItMay,
+		"renamed-set": aSetThatIsPrunedLeavesItsClaims, "on-trial": whatARevertCannotMakeOutlastsTheTrial,
+		"refused": aRefusalIsNeverTakenForAbsence, "narrow": aNarrowAccountDoesWhatItMay,
 	})
 }
 
@@ -249,8 +249,7 @@ func aRetiredVersionHidesNothing(m *machine) {
 	serve(1, "v1", "v2")
 	m.settle(1, object(group+"/v1", "Widget", "pruned", ""), object(group+"/v1", "Widget", "removed", ""))
 	serve(2, "v2", "v1")
-	m.settle(2, object(group+"/v2", "Widget", "removed", ""))
-	m.has(false, widget("v2", "pruned"))
+	m.prunes(widget("v2", "pruned"), 2, object(group+"/v2", "Widget", "removed", ""))
 	serve(3, "v1", "v2")
 	m.has(true, widget("v1", "removed"))
 	m.withdraw(3, false)
@@ -311,6 +310,29 @@ func aSetThatIsPrunedLeavesItsClaims(m *machine) {
 	kept("once another is ready")
 	m.withdraw(4, true)
 	m.are(false, claim)
+}
+
+func whatARevertCannotMakeOutlastsTheTrial(m *machine) {
+	const group = "trial.example"
+	const widget = "/apis/" + group + "/v1/namespaces/on-trial/widgets/db"
+	kind := definition(group, served("v1", "storage: true"))
+	good := []string{kind, object(group+"/v1", "Widget", "db", ""), job("migrate", "fine", "", ""), object("v1", "Secret", "made", ""), configMap("plain")}
+	m.settle(1, good...)
+	m.k.Send(http.MethodPatch, m.path("secrets/made"), kube.Object{"stringData": kube.Object{"password": "a"}})
+	uids := func() string {
+		return m.k.Get(widget).Text("metadata", "uid") + m.uid("batch/jobs/migrate") + m.uid("secrets/made")
+	}
+	before := uids()
+	m.settle(2, kind)
+	m.are(false, "configmaps/plain")
+	m.settle(2, good...)
+	m.equal("the objects after a revert", uids(), before)
+
+	id := m.start(3, kind)
+	m.Healthy(id)
+	m.equal("the objects on trial", uids(), before)
+	m.Confirm(id)
+	m.k.Await("the pruning", func() bool { return uids() == "" })
 }
 
 func aPurgeSparesClaimsThatAnotherSetUses(m *machine) {

@@ -43,6 +43,9 @@ type instance struct {
 	images map[string]bool
 	// proven is true if the version has been ready before.
 	proven bool
+	// confirmed reports whether it is the last good one. If it was not when pruning began, onTrial is set.
+	confirmed func() bool
+	onTrial   bool
 	// settled is when it first was here. While inUse is set, pruning has had to leave
 	// something, and is tried again from pruneAt.
 	settled, pruneAt time.Time

@@ -48,6 +48,13 @@ func replaceable(ref kube.Ref) bool {
 	}, group) || slices.Contains([]string{"storage.k8s.io/StorageClass", "storage.k8s.io/CSIDriver"}, ref.Type())
 }
 
+// comesBackWhole reports whether a revert that made an object again would have it as it was.
+// Work would be done twice, and a load balancer would get another address.
+func comesBackWhole(live kube.Object) bool {
+	ref := live.Ref()
+	return (replaceable(ref) || ref.Type() == "ServiceAccount") && !runsOnce(ref) && !kube.OthersWrote(live) && live.Text("spec", "type") != "LoadBalancer"
+}
+
 // governs reports whether an object can refuse or alter others. One that has
 // left the release must not keep the release from becoming ready.
 func governs(ref kube.Ref) bool {

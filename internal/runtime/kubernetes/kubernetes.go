@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/cluster/agent"
@@ -41,11 +42,11 @@ type Config struct {
 // Runtime is the kubernetes runtime.
 type Runtime struct {
 	*appdir.Tree
-	ctx    context.Context
-	config Config
-	client *kube.Client
-	events func(agent.Event)
-	stops  map[string]context.CancelFunc
+	ctx     context.Context
+	config  Config
+	client  *kube.Client
+	events  func(agent.Event)
+	running map[string]*running
 
 	mu struct {
 		sync.Mutex
@@ -53,11 +54,17 @@ type Runtime struct {
 	}
 }
 
+// running is the loop's hold on an instance.
+type running struct {
+	stop      context.CancelFunc
+	confirmed atomic.Bool
+}
+
 var _ agent.Withdrawer = (*Runtime)(nil)
 
 // New starts serving the installed releases' images. Its work ends with ctx.
 func New(ctx context.Context, config Config) (_ *Runtime, err error) {
-	r := &Runtime{ctx: ctx, config: config, client: kube.NewClient(config.Kubeconfig), stops: map[string]context.CancelFunc{}}
+	r := &Runtime{ctx: ctx, config: config, client: kube.NewClient(config.Kubeconfig), running: map[string]*running{}}
 	r.mu.served = map[digest.Sum][]*image.Image{}
 	install := func(id digest.Sum, dir string) error { return config.Install(id, dir, -1, -1) }
 	if r.Tree, err = appdir.Open(config.Loop, config.Dir, string(spec.Kubernetes), install); err != nil {
@@ -129,14 +136,17 @@ func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 // Start implements agent.Runtime.
 func (r *Runtime) Start(started agent.Instance) {
 	ctx, stop := context.WithCancel(r.ctx)
-	r.stops[started.ID] = stop
+	handle := &running{stop: stop}
+	r.running[started.ID] = handle
 	go func() {
 		defer stop()
 		exit := agent.Event{ID: started.ID, Exited: true}
 		if log, err := r.CreateLog(started.App, started.Hook); err != nil {
 			exit.Problem, exit.Refused = err.Error(), true
 		} else {
-			if err := newInstance(r, started, log).run(ctx); err != nil {
+			in := newInstance(r, started, log)
+			in.confirmed = handle.confirmed.Load
+			if err := in.run(ctx); err != nil {
 				exit.Problem, exit.Refused = strings.ToValidUTF8(err.Error(), "?"), interrupts(err)
 			}
 			log.Close()
@@ -152,7 +162,7 @@ func (r *Runtime) emit(event agent.Event) {
 	}
 	r.config.Loop.Post(func() {
 		if event.Exited {
-			delete(r.stops, event.ID)
+			delete(r.running, event.ID)
 		}
 		r.events(event)
 	})
@@ -160,8 +170,15 @@ func (r *Runtime) emit(event agent.Event) {
 
 // Stop implements agent.Runtime.
 func (r *Runtime) Stop(id string) {
-	if stop := r.stops[id]; stop != nil {
-		stop()
+	if handle := r.running[id]; handle != nil {
+		handle.stop()
+	}
+}
+
+// Confirm implements agent.Withdrawer.
+func (r *Runtime) Confirm(id string) {
+	if handle := r.running[id]; handle != nil {
+		handle.confirmed.Store(true)
 	}
 }
 

@@ -72,6 +72,17 @@ func (m *machine) settle(generation uint64, manifests ...string) {
 	m.Rig.Stop(id)
 }
 
+// prunes runs a version until it is the last good one, and an object has gone.
+func (m *machine) prunes(path string, generation uint64, manifests ...string) {
+	m.t.Helper()
+	m.has(true, path)
+	id := m.start(generation, manifests...)
+	m.Healthy(id)
+	m.Confirm(id)
+	m.k.Await("the pruning of "+path, func() bool { return m.k.Get(path) == nil })
+	m.Rig.Stop(id)
+}
+
 func (m *machine) fails(want string, generation uint64, manifests ...string) {
 	m.t.Helper()
 	if exit := m.Exit(m.start(generation, manifests...)); !strings.Contains(exit.Problem, want) || exit.Refused {
@@ -124,8 +135,7 @@ func touchesOnlyItsOwn(m *machine) {
 
 	label("given", nil)
 	m.k.Send(http.MethodPost, configMaps, kube.Object{"metadata": kube.Object{"name": "copied", "labels": kube.Object{ownerLabel: m.app}}})
-	m.settle(3, configMap("first"))
-	m.has(false, configMaps+"theirs")
+	m.prunes(configMaps+"theirs", 3, configMap("first"))
 	m.withdraw(4, true)
 	m.has(false, configMaps+"first", configMaps+"lodestar.owner")
 	m.has(true, configMaps+"given", configMaps+"copied")

@@ -39,6 +39,7 @@ func (in *instance) settle(ctx context.Context) error {
 	if err := in.listFollowedClaims(ctx, v); err != nil {
 		return err
 	}
+	in.onTrial = !in.confirmed()
 	if err := in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) }); err != nil {
 		return err
 	}
@@ -104,6 +105,11 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	case live.Kept():
 		in.say("left %v, which is marked to be kept", ref)
 		return true, nil
+	case in.onTrial && (!comesBackWhole(live) || lists(v.HandedOver, ref)):
+		if in.inUse = true; in.settled.IsZero() {
+			in.say("left %v until this version is proven", ref)
+		}
+		return false, nil
 	}
 	if user, found, err := users.of(ctx, live); err != nil {
 		return false, err

@@ -1,0 +1,11 @@
+# An upgrade pruned a database, and then failed
+
+**Found** by the tester of the clients (find 16): a release dropped a custom object, was ready for a moment and crashed within `minHealthy`. The revert made a new, empty one.
+
+**Cause.** Pruning followed the first healthy check, and the runtime never heard of the generation's outcome.
+
+**Fix.** The agent tells the runtime when an instance's version has become the last good one. Until then, pruning leaves what a revert could not make again as it was. The rest goes as before, so that the version is proven without it.
+
+**Cost.** Those objects outlast `running` by up to ten seconds and a quarter of the time since the version was ready, and a failure to delete them no longer fails the generation. They are read again at each try during the trial.
+
+**Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `on-trial`. `TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns`.
