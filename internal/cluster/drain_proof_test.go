@@ -21,3 +21,17 @@ func TestADrainedInstanceStaysUntilItsReplacementIsProven(t *testing.T) {
 	s.await("an answer", func() bool { return s.answers[1].ID != 0 })
 	equal(t, "machines and problem", s.where(web)+s.answers[1].Problem, "[1]")
 }
+
+func TestADrainedInstanceStaysUntilThenUnderAHookToo(t *testing.T) {
+	s := newSite(t, 1, 3)
+	two, next := intent(1, "a"), intent(2, "b", "HOOK=slow")
+	two.Spec.Replicas, two.Spec.Rollout.MinHealthy, next.Spec.Replicas = 2, spec.Duration(2*time.Minute), 2
+	s.install(two)
+	s.deploy(next)
+	s.Run(5 * time.Minute)
+	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Drain, Machine: 1})
+	s.Run(time.Minute)
+	equal(t, "the instances during the proof", len(s.instances(web)), 3)
+	s.Run(2 * time.Minute)
+	equal(t, "the instances after it", len(s.instances(web)), 2)
+}

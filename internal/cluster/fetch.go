@@ -100,9 +100,11 @@ func (d *controls) locate(e *oneOff, a *app) {
 
 // dataAway lists the machines out of reach that have an app's data, or may have for all that this leader knows.
 func (c *Controller) dataAway(a *app) (away []int) {
+	version := c.standing(a.name)
+	stateful := version != nil && version.Spec.Stateful
 	for index, m := range c.machines {
 		s, homes := a.slots[index], a.record.Homes
-		if !m.present && !c.controls.retired(index) && (s != nil && s.DataSince != 0 || slices.Contains(homes, index) || !m.heard && len(homes) == 0) {
+		if !m.present && !c.controls.retired(index) && (s != nil && s.DataSince != 0 || slices.Contains(homes, index) || !m.heard && !stateful) {
 			away = append(away, index)
 		}
 	}

@@ -19,3 +19,15 @@ func TestAFetchTakesNoCopyWhileANewerOneMayBeOutOfReach(t *testing.T) {
 		contains(t, answer.Problem, "machines [2] are out of reach")
 	}
 }
+
+func TestAFetchDoubtsAnUnheardMachineThoughTheAppWasOnceStateful(t *testing.T) {
+	s := newSite(t, 1, 3)
+	once := intent(1, "a")
+	once.Spec.Stateful, once.Spec.Replicas = true, 1
+	s.install(once)
+	s.install(intent(2, "a"))
+	s.machines[2].powerOff()
+	s.leader().Kill()
+	s.Run(time.Hour)
+	contains(t, s.ask(message.Request{ID: 1, Action: message.Fetch, App: web, Machine: message.AnyMachine, Path: "rows"}).Problem, "machines [2] are out of reach")
+}

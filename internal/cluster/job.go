@@ -56,6 +56,7 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 func (c *Controller) inForceSince(a *app, job *order.Version) int64 {
 	switch r, runs := a.record, runsOf(a); {
 	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule:
+	case r.ScheduledBy == r.Generation && r.Version.Spec.Schedule != job.Spec.Schedule: // the crew has reverted another
 	case r.Good != nil && r.ScheduledBy >= r.Proven && r.ScheduledBy > max(r.Removed, r.Purged):
 		return min(r.Scheduled, c.now())
 	case runs.Count > 0: // the record has lost it

@@ -47,7 +47,7 @@ func (c *Controller) obstacle(a *app, r *record, intent message.Intent) (reason 
 		return message.ForCrew, true
 	case !c.needsMet(intent):
 		return message.ForNeed, true
-	case r.Hook != nil || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):
+	case r.Hook != nil || a.known.Run.Runs.State == message.RunOpen || slices.ContainsFunc(slots, func(s *slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):
 		return message.ForHook, true
 	case r.Phase.inProgress() && !r.behind() && !c.yields(a, r, intent, slots):
 		return message.ForRollout, true

@@ -20,8 +20,7 @@ func (r *record) advance(intent message.Intent, now int64) {
 	switch {
 	case r.Version.ID == idOf(before.Good):
 		r.settle(running, now)
-	case r.Version.ID == idOf(before.Version) && before.Phase == hooking: // its run has yet to start
-	default:
+	case r.Version.ID == idOf(before.Version) && before.Phase != hooking: // under that, its run has yet to start
 		r.fail(fmt.Sprintf("the job of generation %d did not succeed here; deploy it to run it again", intent.Origin), now)
 	}
 }

@@ -48,3 +48,11 @@ func TestAJobThatSucceededIsNotCalledSuperseded(t *testing.T) {
 	s.expect(3, message.Failed)
 	equal(t, "its outcome", s.outcomes[2].State, message.Running)
 }
+
+func TestARollbackPastAJobThatRanRunsItsOwnThoughALaterOneWasQueued(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(job(1, ""))
+	s.install(job(2, ""))
+	s.install(undoing(4, job(1, "")))
+	equal(t, "the runs", len(s.hooks), 3)
+}

@@ -222,11 +222,11 @@ func missingOf(version *order.Version, slots []*slot) int {
 // noteUnfit has a replica move off a machine on which the good version fails, while the
 // failed one is left elsewhere. It would use up maxUnavailable, and so keep that running.
 func noteUnfit(r *record, slots []*slot) {
-	if r.Phase != reverting && r.Phase != failed || !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 && s.Version != r.Good.ID }) {
-		return
-	}
+	needed := (r.Phase == reverting || r.Phase == failed) && slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 && s.Version != r.Good.ID })
 	for _, s := range slots {
-		if s.Version == r.Good.ID && s.Failure != nil {
+		if s.Version == s.unfit && s.Phase == order.Proven {
+			s.unfit = 0
+		} else if needed && s.Version == r.Good.ID && s.Failure != nil {
 			s.unfit = r.Good.ID
 		}
 	}

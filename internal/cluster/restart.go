@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
 )
 
 // answerRestarts ends the requests to restart an app once it is known what came
@@ -38,10 +39,22 @@ func (c *Controller) restartOutcome(a *app, slots []*slot) (problem string, know
 	case len(chosen) == 0:
 		return "no machine in reach can run the app", true
 	case !slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven }):
-		if machines := c.unreached(a); len(machines) > 0 {
+		if machines := c.unrestarted(a, target, slots); len(machines) > 0 {
 			return truncate(fmt.Sprintf("machines %v are out of reach, and may still have an instance that was not restarted", machines), longestNote), c.awaited(a, target, slots) == 0
 		}
 		return "", true
 	}
 	return stuck(chosen), stuck(chosen) != ""
+}
+
+// unrestarted lists the machines out of reach that may run an earlier instance. One that
+// this leader has never heard counts while a replica is unaccounted for.
+func (c *Controller) unrestarted(a *app, target *order.Version, slots []*slot) (machines []int) {
+	behind, short := c.unreached(a), target.Spec.Replicas == spec.All || missingOf(target, slots) > 0
+	for index, m := range c.machines {
+		if slices.Contains(behind, index) || short && !m.heard && !m.present && !c.controls.retired(index) {
+			machines = append(machines, index)
+		}
+	}
+	return machines
 }

@@ -27,3 +27,11 @@ func TestARestartIsNotDoneWhileAnInstanceIsOutOfReach(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderTooNamesTheInstanceThatARestartMissed(t *testing.T) {
+	s := installed(t, 3)
+	s.machines[2].Kill()
+	s.leader().Kill()
+	s.Run(time.Minute)
+	contains(t, s.ask(message.Request{ID: 1, Action: message.Restart, App: web}).Problem, "[2] are out of reach")
+}

@@ -175,7 +175,7 @@ func (c *Controller) heal(a *app, slots []*slot) {
 			c.order(a, s, order.Order{Run: good})
 		}
 	}
-	if !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase < order.Healthy }) {
+	if !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
 		for _, s := range p.spare {
 			c.order(a, s, order.Order{Stop: true})
 		}

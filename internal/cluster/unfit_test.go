@@ -49,3 +49,13 @@ func TestRevertWithNowhereToGoKeepsMaxUnavailableUntilTheMachineIsDrained(t *tes
 		s.expectRunning("a a")
 	}
 }
+
+func TestAMachineThatWasMendedKeepsItsReplicaThroughACrash(t *testing.T) {
+	s, _ := revertPast(t, 3, 0)
+	delete(s.machines[0].data, web+" is spoilt")
+	s.Run(time.Hour)
+	s.expectRunning("a a a")
+	for _, slot := range s.leader().Controller.apps[web].slots {
+		equal(t, "what is held against a machine", slot.unfit, 0)
+	}
+}

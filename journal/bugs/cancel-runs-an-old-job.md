@@ -9,3 +9,5 @@
 **Cost.** One more field in those intents. 7496711 has no jobs.
 
 **Tests.** `TestCancellingAJobThatNeverBeganRunsNoEarlierOneAgain`, `TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed`, `TestTheCancellationOfAJobNamesWhatItUndoes`.
+
+**The fix's tester broke it.** With a deploy queued, `rollback --to` an older job failed, though a later one had run. It now fails only where the job that it returns to is the one that has just failed (`TestARollbackPastAJobThatRanRunsItsOwnThoughALaterOneWasQueued`).

@@ -9,3 +9,5 @@
 **Cost.** A drain takes `minHealthy` longer, as its help always said.
 
 **Test.** `TestADrainedInstanceStaysUntilItsReplacementIsProven`.
+
+The fix's tester found the same under a hook or the crew's hold, which heal by another path. That waits for the proof too (`TestADrainedInstanceStaysUntilThenUnderAHookToo`).

@@ -9,3 +9,5 @@
 **Cost.** While such a machine is away and not retired, a fetch must name its machine. Learning that costs a round trip.
 
 **Test.** `TestAFetchTakesNoCopyWhileANewerOneMayBeOutOfReach`.
+
+The fix's tester found that an app which had once been stateful still passed for it (`TestAFetchDoubtsAnUnheardMachineThoughTheAppWasOnceStateful`).

@@ -9,3 +9,5 @@
 **Cost.** A restart is answered with that problem for as long as a machine that had the app is away and not retired.
 
 **Test.** `TestARestartIsNotDoneWhileAnInstanceIsOutOfReach`.
+
+The fix's tester found that a new leader still said "done". A machine that it has never heard now counts while a replica is missing (`TestANewLeaderTooNamesTheInstanceThatARestartMissed`).

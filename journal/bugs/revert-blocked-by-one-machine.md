@@ -11,3 +11,5 @@ With no free machine, or for a stateful replica, the revert still waits, and sta
 **Cost.** If the good release can start nowhere, it is tried on each free machine in turn. No format changed.
 
 **Tests.** `TestRevertGetsPastAMachineOnWhichTheGoodReleaseFails`, `TestRevertWithNowhereToGoKeepsMaxUnavailableUntilTheMachineIsDrained`.
+
+**The fix's tester broke it.** The mark on the machine outlived a later proof, so one crash moved a mended replica off its data. A proof now clears it (`TestAMachineThatWasMendedKeepsItsReplicaThroughACrash`).
