@@ -6,6 +6,8 @@
 
 **Fix.** The data's directory holds a copy of its tags in an extended attribute. An agent that finds no tag takes them from there, at its start and before an app's first start. A copy is believed only in its own cluster and on its own directory, and not where this machine has purged the app since. So a backup that is put back with its attributes is not purged. Setting aside all untagged data was rejected: that is also what an administrator puts there for a new install.
 
-**Cost.** An attribute on each data directory, and one link for each purged app whose disk stays mounted. An app's first start on a machine reads all tags. A file system without such attributes, as NFS 3, is as before. So is a disk that was mounted under a running app, until its agent next starts.
+The fix's tester broke it: data that was moved away for a purge, and put back after it, was deleted by the next deploy. The purge had been noted only where it found a copy. It always is now.
+
+**Cost.** An attribute on each data directory, and one link for each purged app. An app's first start on a machine reads all tags. A file system without such attributes, as NFS 3, is as before. So is a disk that was mounted under a running app, until its agent next starts.
 
 **Tests.** `TestDataBringsItsTagsBackToItsOwnClusterOnly`, `TestAStartAsksAgainOnceItFindsDataThatNobodyKnewOf`.

@@ -81,12 +81,13 @@ func (d *Dir) dataIsApart() bool {
 	return unix.Stat(d.data, &data) == nil && unix.Stat(d.tags, &tags) == nil && data.Dev != tags.Dev
 }
 
-// dropCopy follows a purge. A directory that has outlived it is noted, so that no copy is
-// believed if someone puts a backup there.
+// dropCopy follows a purge. That is noted, so that no copy is believed if someone
+// puts back a backup, or data that they had moved out of its way.
 func (d *Dir) dropCopy(app string) {
+	d.warn(renameio.Symlink(Encode(0), filepath.Join(d.tags, app+purgedSuffix)))
 	data := filepath.Join(d.data, app)
 	if err := unix.Removexattr(data, attribute); !cannotHaveCopy(err) {
-		d.warn(errors.Join(err, renameio.Symlink(Encode(0), filepath.Join(d.tags, app+purgedSuffix))))
+		d.warn(err)
 		d.sync(data)
 	}
 }

@@ -68,4 +68,11 @@ func TestDataBringsItsTagsBackToItsOwnClusterOnly(t *testing.T) {
 	check(os.Rename(data, dir+"/old"))
 	putBack()
 	expect("a backup in a new directory", reinstall("moon"), 0, 0)
+
+	tags = reinstall("moon")
+	tags.Set("db", 5)
+	check(os.Rename(data, dir+"/safe"))
+	tags.Set("db", 0)
+	check(os.Rename(dir+"/safe", data))
+	expect("data that was kept out of a purge's way", tags, 0, 0)
 }

@@ -87,6 +87,9 @@ func (d *Dir) links() (map[string]uint64, error) {
 			return nil, err
 		}
 		for _, entry := range entries {
+			if strings.HasSuffix(entry.Name(), purgedSuffix) { // a note, and no tag
+				continue
+			}
 			target, err := os.Readlink(filepath.Join(d.tags, entry.Name()))
 			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) { // EINVAL: it is no link
 				return nil, err
