@@ -6,8 +6,8 @@
 
 No fix is possible: no disk had the deploy, and two old disks look like a restart. The manual lists that among its [limits](../../docs/promises.md#limits). The checker allowed for it only where the op had been answered.
 
-**Fix.** Reads of such an op are forgotten only if it was first sent while the third replica was away, both other disks were then lost, it was answered after that, and the reads before the loss fit a ledger in which it took the next number. Reads after the loss are judged as before.
+**Fix.** Reads of such an op are forgotten only if it was first sent while the third replica was away, both other disks were then lost, it was answered after that, and the reads before the loss fit a ledger in which it took the next number. Reads after the loss are judged as before. A review found two cases that this also excused, and closed them: a read of an op that was refused, and a number given again after a vouch.
 
 **Cost.** None to the product.
 
-**Tests.** `TestAnUnansweredOpMayBeForgottenOnlyWithEveryDiskThatHeldIt`, with five neighbouring violations, and the saved case `82001242`. The seed's own timing has since moved, so the case has the same faults under the first random seed that still shows it.
+**Tests.** `TestAnUnansweredOpMayBeForgottenOnlyWithEveryDiskThatHeldIt`, with five neighbouring violations, `TestALossExcusesNoReadOfARefusedOpAndAVouchNoNumberUsedTwice`, and the saved case `82001242`. The seed's own timing has since moved, so the case has the same faults under the first random seed that still shows it.

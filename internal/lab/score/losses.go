@@ -92,10 +92,11 @@ func (r *Result) lossOf(t float64) (loss, bool) {
 	return r.losses[at], true
 }
 
-// LostAt is when the ground lost every disk that could hold what was written at t, if it did.
-func (r *Result) LostAt(t float64) (float64, bool) {
+// LostAt is when the ground lost every disk that could hold what was written at t, if it did,
+// and whether a person then had to vouch for it.
+func (r *Result) LostAt(t float64) (at float64, noticed, ok bool) {
 	lost, ok := r.lossOf(t)
-	return lost.to, ok
+	return lost.to, lost.noticed, ok
 }
 
 // excusedBack reports whether all that reading i falls short of was on disks that were

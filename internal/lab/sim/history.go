@@ -69,11 +69,12 @@ func (h *history) forget(lost []score.LostOp) {
 
 // forgetUnanswered does the same for an op that was read, and then lost before its operator had an
 // answer. Only its retry's number is on record. The reads must fit a ledger in which it took effect.
-func (h *history) forgetUnanswered(lostAt func(t float64) (float64, bool)) {
+// A refused op never did, and after a vouch the number that was read may not be given again.
+func (h *history) forgetUnanswered(lostAt func(t float64) (at float64, noticed, ok bool)) {
 	for app, operations := range h.apps {
 		for _, w := range operations {
-			at, lost := lostAt(w.call.Seconds())
-			if !w.write || !lost || w.answer.Seconds() <= at {
+			at, noticed, lost := lostAt(w.call.Seconds())
+			if !w.write || w.generation == 0 || !lost || w.answer.Seconds() <= at {
 				continue
 			}
 			before := slices.DeleteFunc(slices.Clone(h.apps[app]), func(o operation) bool { return o.answer.Seconds() > at })
@@ -83,7 +84,8 @@ func (h *history) forgetUnanswered(lostAt func(t float64) (float64, bool)) {
 					w.generation = max(w.generation, o.generation+1)
 				}
 			}
-			if linearizable(append(before, w)) {
+			reused := noticed && slices.ContainsFunc(operations, func(o operation) bool { return o.write && o.generation == w.generation })
+			if !reused && linearizable(append(before, w)) {
 				h.apps[app] = slices.DeleteFunc(slices.Clone(h.apps[app]), func(o operation) bool {
 					return !o.write && o.generation == w.generation && o.answer.Seconds() <= at
 				})

@@ -110,7 +110,33 @@ func TestAnUnansweredOpMayBeForgottenOnlyWithEveryDiskThatHeldIt(t *testing.T) {
 		for at, generation := range c.reads {
 			h.read(api.Status{App: "a", Cluster: "c", Desired: api.Desired{Generation: generation}}, at, at+1)
 		}
-		h.forgetUnanswered(func(t float64) (float64, bool) { return loss.Seconds(), c.lost && t <= loss.Seconds() })
+		h.forgetUnanswered(func(t float64) (float64, bool, bool) { return loss.Seconds(), false, c.lost && t <= loss.Seconds() })
+		if got := h.check(); len(got) != c.findings {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+// Number 1 is read before the loss. After it another op is saved, and then the first is answered.
+func TestALossExcusesNoReadOfARefusedOpAndAVouchNoNumberUsedTwice(t *testing.T) {
+	const loss = 20 * time.Second
+	for name, c := range map[string]struct {
+		vouched       bool
+		answer, other uint64
+		findings      int
+	}{
+		"the ground restarts, and gives it to another": {false, 2, 1, 0},
+		"a vouch passes it":                            {true, vouchJump + 2, vouchJump + 1, 0},
+		"it is given again after a vouch":              {true, 2, 1, 1},
+		"the op is refused":                            {false, 0, 1, 1},
+	} {
+		h, op, other := newHistory(), &scenario.Op{App: "a", Clusters: []string{"c"}}, &scenario.Op{App: "a", Clusters: []string{"c"}}
+		h.submitted(op, loss-3)
+		h.read(api.Status{App: "a", Cluster: "c", Desired: api.Desired{Generation: 1}}, loss-2, loss-1)
+		h.submitted(other, loss+1)
+		h.answered(other, c.other, loss+2)
+		h.answered(op, c.answer, loss+3)
+		h.forgetUnanswered(func(t float64) (float64, bool, bool) { return loss.Seconds(), c.vouched, t <= loss.Seconds() })
 		if got := h.check(); len(got) != c.findings {
 			t.Errorf("%s: got %v", name, got)
 		}
