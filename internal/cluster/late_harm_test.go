@@ -1,21 +1,25 @@
 package cluster
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // fellLate switches off each machine 20 minutes after it starts release b, and lists them.
-func (s *site) fellLate() []int {
+func (s *site) fellLate() []int { return s.fellFirst(len(s.machines)) }
+
+func (s *site) fellFirst(most int) []int {
 	felled := map[int]bool{}
 	s.RunUntil(6*time.Hour, func() bool {
 		for _, p := range s.instancesOf("b") {
-			if !felled[p.machine] {
+			if !felled[p.machine] && len(felled) < most {
 				felled[p.machine] = true
 				s.After(20*time.Minute, s.machines[p.machine].powerOff)
 			}
@@ -43,6 +47,24 @@ func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) 
 		equal(t, "machines brought down under the next leader", len(s.fellLate()), 0)
 		contains(t, s.status().Note, "went silent soon after they started this release")
 	}
+}
+
+// The count is the leader's own until it withholds a replica.
+func TestKnownBugALeaderThatTakesOfficeBetweenTheLossesLetsAReleaseFellMore(t *testing.T) {
+	s := installed(t, 20)
+	s.deploy(intent(2, "b"))
+	s.After(35*time.Minute, func() {
+		leader := s.leader()
+		leader.Kill()
+		s.After(time.Minute, leader.Start)
+	})
+	felled := len(s.fellLate())
+	knownbug.Shows(t, func() error {
+		if felled > 6 {
+			return fmt.Errorf("with 3 replicas, it brought down %d machines", felled)
+		}
+		return nil
+	})
 }
 
 func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
@@ -79,6 +101,11 @@ func TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout(t *testing.T) {
 	s.install(intent(2, "b"))
 	s.Run(20 * time.Minute)
 	s.cutPowerOf(s.instances(web))
+	s.expectRunning("b b b")
+
+	s = installed(t, 8)
+	s.deploy(intent(2, "b"))
+	equal(t, "the machines that fail at the very same times", len(s.fellFirst(3)), 3)
 	s.expectRunning("b b b")
 }
 

@@ -8,6 +8,8 @@
 
 **What cannot be had.** The expected-failure test asked that three replicas fell at most three machines. Until the replacements start, that history is the same as that of a rack that loses power 20 minutes after a rollout, whose replicas must be replaced. `TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout` plays that. So the test now asks for exactly six, of 20 machines where it had eight, and none under the next leader.
 
-**Cost.** An app that by chance loses its machines twice over, each within a day of the start there, stays short until one returns or is retired. A leader that takes office before anything is withheld counts from none. The record's list of lost machines is reused, so no format changed.
+**Cost.** An app that by chance loses its machines twice over, each within a day of the start there, stays short until one returns or is retired. The record's list of lost machines is reused, so no format changed.
+
+**Still open,** as the review of the changed test showed. A leader that takes office before anything is withheld counts from none, so one change of leader let three replicas fell nine machines: `TestKnownBugALeaderThatTakesOfficeBetweenTheLossesLetsAReleaseFellMore`.
 
 **Tests.** `cluster/late_harm_test.go`.
