@@ -137,3 +137,24 @@ Each fix was undone by hand, its test run, and the fix put back.
 | `TestOnlyWhatCannotStartIsRefused` | Had asserted the old allowance, which 7496711's docs/apps.md rules out (write only to the data and temporary directories). Now demands the refusal; other rows unchanged. It has no row for a health check that is accepted |
 | `TestMediaGoBothWaysWithNoLink` | As strict: the set-up moved, word for word |
 | Not declared: `TestASupersededWaveNeverOpens` (4886f95) | Lost its check that the gate is emptied, as the design moved that to the cluster, where `TestAGateStaysShutOnceANewerWaveWaits` checks it. The test was new this round. Accepted |
+
+## Tests changed since 78901ba
+
+Read by a model that wrote none of them: every changed or deleted line of a test or checker, and every line added to an existing test.
+
+| Change | Verdict |
+|---|---|
+| a6a003b, the checker forgets reads of an op lost before its answer | The excuse is the manual's limit on two old disks. **It was too wide:** it also hid a read of a refused op, and a number given again after a vouch. Narrowed, with a test seen to fail |
+| 01d1c5b, the excuse under a hold; 6f34202, no excuse for a hook after an override | Only stricter. The first begins on the same condition as before, and never ends later |
+| c1f8dbd, six machines felled where three were asked | The old test was wrong: three machines that fail at the very same times must be replaced, which a test now plays. **The new bound fails across a change of leader** (nine machines): a known bug, with its test |
+| 0ea41b3, a rollout with no release ends on the ground's word, not within a day | Sound: the cluster alone cannot tell a lost release from a late one. It now also asserts the state, the note and what runs |
+| Secrets | As strict. The agent's fake runtime now does the masking, so its tests show only that the mask reaches a runtime. The real runtime's tests show the rest. Taking the mask from the shim, from problems, or from a survivor's successor each failed a test |
+| A hung program; the released package | Stricter on the rule. Both now call below `Boot`. The second has a test on real processes. **No test shows that a node calls `AwaitHang`**; that was run once by hand |
+| A volume that becomes a link | Stricter: a real container, with the link made at two moments |
+| The restored charter | The old test asked for a mechanism, and the new one for the promise. With the withholding of releases undone, and then that of intents, it found each on the relay's disk |
+| An export's calling off | As strict: the retries are the fix, the call-off must still come last, and no file may be left |
+| The largest release's memory | Stricter: measured, with the index, against the same 512 MB |
+| Two override tests get the ground's answer before a hook | That wait is the fix's stated cost. Other tests show that nothing else waits |
+| Full disks exit with 1, not 3 | It had asserted the bug |
+| Gateways' callers and probes; waves, holds, slow disks and the sick machine without their wrappers; the dearest files; new signatures | As strict or stricter |
+| `test/faults` | A comment only |
