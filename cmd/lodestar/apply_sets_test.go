@@ -124,3 +124,21 @@ func TestARemovalEndsASetsClaimToItsCluster(t *testing.T) {
 	s.run("apply --prune -f "+dir, 0, "0 removed")
 	s.wants("web@mars web@moon")
 }
+
+func TestFilesInCommonDoNotMakeOneSetOfTwoDirectories(t *testing.T) {
+	t.Parallel()
+	s, prod, staging, tools := newStation(t), t.TempDir(), t.TempDir(), t.TempDir()
+	for _, dir := range []string{prod, staging} {
+		writeApplied(t, dir, "a", onMoon, "")
+		writeApplied(t, dir, "b", onMoon, "")
+	}
+	writeApplied(t, prod, "web", onMars, "")
+	writeApplied(t, staging, "web", onMoon, "")
+	for _, app := range []string{"a", "b", "x", "y"} {
+		writeApplied(t, tools, app, onMoon, "")
+	}
+	for _, dir := range []string{prod, staging, prod, tools, staging} {
+		s.run("apply --prune -f "+dir, 0, "0 removed")
+	}
+	s.wants("a@moon b@moon web@mars web@moon x@moon y@moon")
+}

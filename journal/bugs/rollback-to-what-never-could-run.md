@@ -9,3 +9,5 @@
 **Cost.** Two more reads of the ledger for each such generation that a rollback looks at.
 
 **Test.** `TestARollbackPassesOverAGenerationThatItsNeedsKeptFromRunning`.
+
+**The fix's tester broke it twice.** A need that was staged for later counted as on its way. And after a crew's revert, a need that had long been met counted as unmet, so a rollback went back two releases. The ledger now looks at the other app's whole past, as the forecast of `--to last-good` does (`TestARollbackPassesOverAGenerationWhoseNeedIsStagedForLater`, `TestANeedStaysMetOnceTheCrewHasRevertedToWhatMetIt`).

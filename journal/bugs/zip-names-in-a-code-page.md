@@ -9,3 +9,5 @@
 **Cost.** Such a zip was accepted before, and must now be packed again.
 
 **Test.** `TestANameInAWindowsCodePageIsReadOrRefused`.
+
+The fix's tester found Chinese names whose bytes are also valid UTF-8. So a name that is not ASCII now needs the zip's flag for UTF-8, which also refuses old tools that wrote UTF-8 without it.

@@ -73,14 +73,15 @@ func endsWithOwnDirectory(file io.ReaderAt, size int64) bool {
 // zipNameAndMode gives entries written on Windows, which have no permissions,
 // those that let any of them be a command.
 func zipNameAndMode(entry *zip.File) (string, fs.FileMode, error) {
-	const creatorUnix, creatorMacOS = 3, 19
+	const creatorUnix, creatorMacOS, isUTF8 = 3, 19, 1 << 11
 	creator := entry.CreatorVersion >> 8
 	name, unix := cmp.Or(unicodePath(entry), entry.Name), creator == creatorUnix || creator == creatorMacOS
 	switch {
 	case unix && entry.Mode().Perm() != 0:
 		return name, entry.Mode(), nil
-	case !unix && !utf8.ValidString(name):
-		return "", 0, invalid("the name %q is in a Windows code page, and the zip does not say which; zip it with UTF-8 names, or make a tar", name)
+	// Bytes in a code page may happen to be valid UTF-8, so only the flag or the extra field says that they are.
+	case !unix && unicodePath(entry) == "" && entry.Flags&isUTF8 == 0 && strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }):
+		return "", 0, invalid("the name %q may be in a Windows code page, and the zip does not say which; zip it with UTF-8 names, or make a tar", name)
 	}
 	if name = strings.ReplaceAll(name, `\`, "/"); strings.HasSuffix(name, "/") {
 		return name, fs.ModeDir | 0o755, nil

@@ -41,6 +41,11 @@ func TestANameInAWindowsCodePageIsReadOrRefused(t *testing.T) {
 	if _, m := unpacked(t, zipped(legacy)); m.Entries()[0].Path != name {
 		t.Errorf("it has %v", m.Entries())
 	}
+	var buf bytes.Buffer
+	w := zip.NewWriter(&buf)
+	must(w.CreateHeader(&zip.FileHeader{Name: "\xcd\xbc\xc6\xac", NonUTF8: true}))
+	ok(t, w.Close())
+	refused(t, "in GBK that is also valid as UTF-8", saved(t, buf.Bytes()), "code page")
 	refused(t, "with no other name", saved(t, zipped("")), "code page")
 	refused(t, "renamed by a tool that left the other name", saved(t, zipped("old.txt")), "code page")
 }

@@ -46,7 +46,7 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 		horizon, current := now, pair.Reported().Generation
 		for step := range l.pastFrom(pair, pair.Spilled.Restorable) {
 			began := step.Generation == current || step.Settled() && step.Outcome.State != message.Superseded
-			free := !step.HeldBack() && !step.Abandoned && (began || !l.lacksNeed(pair, step))
+			free := !step.HeldBack() && !step.Abandoned && (began || !l.lacksNeed(pair, step, now))
 			if !yield(step, began || free && step.NotBefore <= max(horizon, step.Saved)) {
 				return
 			}

@@ -19,19 +19,29 @@ func (p *Pair) Provides(need uint64) bool {
 }
 
 // lacksNeed reports whether a step cannot have begun for want of another app: one has not met
-// its need, and either nothing on its way could, or the cluster has passed the step over.
-func (l *Ledger) lacksNeed(pair *Pair, step Step) bool {
+// its need, and either nothing that may have begun could, or the cluster has passed the step over.
+func (l *Ledger) lacksNeed(pair *Pair, step Step, now int64) bool {
 	if !step.Needs {
 		return false
 	}
 	origin, _ := l.Generation(pair.App, step.Origin)
 	for app, need := range origin.SpecOn(pair.Cluster).Needs {
 		other := l.Pair(pair.Cluster, app)
-		if app == pair.App || other != nil && other.Provides(need) {
+		if app == pair.App || other != nil && l.everMet(other, need) {
 			continue
 		}
-		if other == nil || step.Settled() && !step.Lost || !slices.ContainsFunc(other.Steps, func(s Step) bool { return !s.Settled() && s.Meets(need) }) {
+		if other == nil || step.Settled() && !step.Lost || !slices.ContainsFunc(other.Steps, func(s Step) bool { return s.mayHaveBegun(now) && s.Meets(need) }) {
 			return true
+		}
+	}
+	return false
+}
+
+// everMet is Provides with the steps that are no longer in play, as after the crew's revert.
+func (l *Ledger) everMet(pair *Pair, need uint64) bool {
+	for step := range l.past(pair) {
+		if step.Generation < need || step.ran() && (step.LastGood || step.Meets(need)) {
+			return step.Generation >= need
 		}
 	}
 	return false

@@ -80,6 +80,12 @@ func (l *Ledger) sameArchitectures(a, b string) bool {
 	return l.sites[a] != nil && l.sites[b] != nil && l.sites[a].Report.Architectures != 0 && l.sites[a].Report.Architectures == l.sites[b].Report.Architectures
 }
 
+// HasGood reports whether a cluster is known to have a good release to go back to.
+func (l *Ledger) HasGood(pair *Pair) bool {
+	_, ok := l.reportedGood(pair)
+	return ok
+}
+
 // reportedGood is the newest step that its cluster reported running, unless the app was removed since.
 func (l *Ledger) reportedGood(pair *Pair) (Step, bool) {
 	if pair == nil {

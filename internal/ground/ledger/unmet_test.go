@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
@@ -42,4 +43,32 @@ func TestARollbackPassesOverAGenerationThatItsNeedsKeptFromRunning(t *testing.T)
 		saved(t, d.Submit(lt.Act(api.Rollback, "a")), 4)
 		equal(t, name, newest(d, "a").Origin, c.want)
 	}
+}
+
+func TestARollbackPassesOverAGenerationWhoseNeedIsStagedForLater(t *testing.T) {
+	d := lt.New()
+	staged := needing("db", nil)
+	staged.NotBefore = d.Now.Add(24 * time.Hour)
+	for _, submission := range []api.Submission{needing("db", nil), staged, lt.Deploy(1, "a"), needing(lt.App, map[string]uint64{"db": 2}), lt.Deploy(3, "a")} {
+		d.Submit(submission)
+	}
+	saved(t, d.Submit(lt.Act(api.Rollback, "a")), 4)
+	equal(t, "origin", newest(d, "a").Origin, 1)
+}
+
+func TestANeedStaysMetOnceTheCrewHasRevertedToWhatMetIt(t *testing.T) {
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		d.Submit(lt.Deploy(version, "a"))
+		d.Report("a", uint64(version), message.Running, version)
+	}
+	d.Report("a", 2, message.Failed, 1)
+	for range 3 {
+		d.Submit(needing("web", map[string]uint64{lt.App: 1}))
+	}
+	back := lt.Act(api.Rollback, "a")
+	back.App = "web"
+	saved(t, d.Submit(back), 4)
+	equal(t, "origin", d.Pair("a", "web").Newest().Origin, 2)
+	equal(t, "whether a good release is known", d.HasGood(d.Pair("a", lt.App)), true)
 }

@@ -90,7 +90,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		target.Waits = wait.reason
 	}
 	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
-	if step.LastGood && !slices.ContainsFunc(pair.Steps, func(s ledger.Step) bool { return s.Outcome.State == message.Running }) {
+	if step.LastGood && !v.Ledger.HasGood(pair) {
 		target.Changes = []string{"a stop, unless a release has succeeded there unreported"}
 	}
 	return target

@@ -31,7 +31,7 @@ type Set struct {
 }
 
 // Set finds a directory's, unless it is named. A directory belongs to the set that most
-// of its files were applied in, under the same names and to some of the same clusters, so
+// of its files were applied in, under the same names and each to some of the same clusters, so
 // a pipeline may check it out anywhere. Any other begins a set of its own, named after its place.
 func (d Directory) Set(name string, claims []api.Claim, clusters []api.Cluster) Set {
 	set := Set{Name: name, dir: d, claims: map[string]api.Claim{}, clusters: clusters}
@@ -54,16 +54,22 @@ func (s *Set) find(claims []api.Claim) {
 	for _, file := range s.dir.Files {
 		byApp[file.Metadata.Name] = file
 	}
-	files, taken := map[string]int{}, false
+	files, apart, taken := map[string]int{}, map[string]bool{}, false
 	for _, claim := range claims {
 		file, described := byApp[claim.App]
 		// One file does not show where its directory begins.
 		named := claim.File == file.Name || !s.dir.Whole && path.Base(claim.File) == file.Name
 		if described && (named && here(claim.Set) || (named || !s.dir.Whole) && s.meets(file, claim)) {
 			files[claim.Set]++
+		} else if described && named && len(claim.Clusters) > 0 {
+			apart[claim.Set] = true // it is another directory's file for the same app
 		}
 		taken = taken || claim.Set == place && (described || s.dir.Whole)
 	}
+	known := slices.ContainsFunc(slices.Collect(maps.Keys(files)), here)
+	maps.DeleteFunc(files, func(set string, count int) bool {
+		return !here(set) && (known || apart[set] || 2*count <= len(s.dir.Files))
+	})
 	s.Name = place
 	for _, other := range slices.Sorted(maps.Keys(files)) {
 		if files[other] > files[s.Name] {
