@@ -2,7 +2,7 @@ package ledger
 
 import "lodestar/api"
 
-// A step that waits for its time, or for another app, does not supersede the ones before it
+// A step that waits for its time, another app or the ground's word does not supersede the ones before it
 // yet. One of those may run meanwhile, and may be just what the other app waits for.
 
 // meanwhile is the Meanwhile of a step that is about to join the pair. Steps that wait
@@ -34,8 +34,15 @@ func (l *Ledger) meanwhile(pair *Pair, step Step, needs map[string]uint64) uint6
 
 // yieldsTo is the newest generation that may still run before the step, or zero.
 func (p *Pair) yieldsTo(step *Step) uint64 {
-	if step.Meanwhile == 0 || step.Settled() || p.Begun(*step) || !step.Needs && step.NotBefore <= p.Newest().Saved {
+	var before uint64
+	switch {
+	case step.Yields && step.HeldBack():
+		before = step.Generation - 1
+	case step.Needs || step.NotBefore > p.Newest().Saved:
+		before = step.Meanwhile
+	}
+	if before == 0 || step.Settled() || p.Begun(*step) {
 		return 0
 	}
-	return step.Meanwhile
+	return before
 }

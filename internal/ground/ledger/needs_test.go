@@ -57,6 +57,8 @@ func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {
 		"a need that was dropped":          {[]step{{}, {client: 2}, {}}, []uint64{4}},
 		"past a paused one":                {[]step{{}, {paused: true}, {client: 2}}, []uint64{2, 4}},
 		"a staged one before a need":       {[]step{{at: 5}, {client: 2}}, []uint64{2, 3}},
+		"staged, then a paused one":        {[]step{{at: 5}, {paused: true}}, []uint64{2, 3}},
+		"staged twice, then two paused":    {[]step{{at: 5}, {at: 6}, {paused: true}, {paused: true}}, []uint64{2, 3, 5}},
 		"staged one after another":         {[]step{{at: 5}, {at: 6}, {at: 7}}, []uint64{2, 3, 4}},
 		"staged, then staged for sooner":   {[]step{{at: 6}, {at: 5}}, []uint64{3}},
 		"behind more than a pair may hold": {append([]step{{}}, slices.Repeat([]step{{client: 2}}, 270)...), []uint64{2, 272}},
@@ -90,6 +92,16 @@ func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {
 			t.Errorf("%s: %v are needed, not %v", name, needed, c.needed)
 		}
 	}
+}
+
+func TestAStagedDeployIsNeededWhileANewerOneWaitsForItsWave(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2 at 5")
+	waved := lt.Deploy(3, "a", "b")
+	waved.Waves = &api.Waves{First: []api.Targets{lt.On("b")}, Manual: true}
+	saved(t, d.Submit(waved), 3)
+	equal(t, "queued", d.Pair("a", lt.App).Newest().Queued, true)
+	equal(t, "the first that is needed", d.Pair("a", lt.App).Needed()[0].Generation, 2)
 }
 
 func TestKnownBugAGroundAtTheFirstLevelNeedsOnlyTheLastStagedRelease(t *testing.T) {

@@ -57,6 +57,8 @@ type Step struct {
 	Blank message.Blank `cbor:"60,keyasint,omitzero"`
 	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
+	// Yields is set if it was saved by a raised ledger. While it is held back, the step before it is then needed.
+	Yields bool `cbor:"58,keyasint,omitempty"`
 }
 
 func (s Step) clashes(status message.AppStatus) bool {

@@ -190,7 +190,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}
-	step.Meanwhile = l.meanwhile(pair, step, origin.SpecOn(cluster).Needs)
+	step.Meanwhile, step.Yields = l.meanwhile(pair, step, origin.SpecOn(cluster).Needs), l.Raised()
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
