@@ -152,6 +152,10 @@ func (command controlsCommand) amend(holds map[string]string, duties map[int]kno
 		next, last := *command.Duty, duties[command.Duty.Machine]
 		if next.Request == 0 || next.Request > last.Request {
 			next.Request = max(next.Request, last.Request)
+			// A retired machine is drained already, and the drain may have been sent first. Release 7496711 undid it.
+			if command.Recorded && next.Action == message.Drain && last.Action == message.Retire {
+				next.Action = message.Retire
+			}
 			duties[next.Machine], changed = next, next != last
 		}
 	}

@@ -130,6 +130,8 @@ func (c *Controller) Revert(app string, generation uint64, reason string, done f
 			refusal = fmt.Errorf("no earlier release of %s has been good here", app)
 		case !c.config.Depot.Has(good.Release):
 			refusal = fmt.Errorf("the earlier release of %s is no longer kept here", app)
+		case c.misfitEverywhere(a, good) != "":
+			refusal = fmt.Errorf("the earlier release of %s could not start: %s", app, c.misfitEverywhere(a, good))
 		default:
 			note := "reverted by the crew: " + reason
 			if r.Phase == running {

@@ -26,6 +26,8 @@ func (d *controls) answerDrains() {
 		switch {
 		case !d.excused(e.Machine) || len(leaving)+len(kept) == 0:
 			d.finish(e, "")
+		case !d.c.atHand(e.Machine):
+			d.answerForSilent(e, append(leaving, kept...))
 		case len(leaving) == 0:
 			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but onFailure: hold keeps %s on it until the next generation", duty, strings.Join(kept, ", ")), longestNote))
 		case d.c.passed(e.drained, stallAfter):
@@ -34,11 +36,22 @@ func (d *controls) answerDrains() {
 	}
 }
 
-// leftOn lists the apps that a drain or a retirement has yet to move from a machine in reach, and those
-// that it will not, because their failure is held.
+// answerForSilent waits out an agent's restart, through which its instances run on. Only a retirement gives them up.
+func (d *controls) answerForSilent(e *oneOff, apps []string) {
+	switch {
+	case !d.c.passed(d.c.machines[e.Machine].since, d.c.grace()):
+	case d.retired(e.Machine):
+		d.finish(e, "")
+	default:
+		d.finish(e, truncate("the machine is drained, but it is out of reach, and may still run "+strings.Join(apps, ", "), longestNote))
+	}
+}
+
+// leftOn lists the apps that a drain or a retirement has yet to move from a machine, as it was
+// last heard, and those that it will not, because their failure is held.
 func (c *Controller) leftOn(index int) (leaving, kept []string) {
-	if !c.atHand(index) {
-		return nil, nil
+	if !c.machines[index].heard {
+		return []string{"any app"}, nil
 	}
 	for _, s := range c.machines[index].slots {
 		switch {

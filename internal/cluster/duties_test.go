@@ -60,3 +60,35 @@ func TestARetiredReplicaIsReplacedWhileARolloutIsHeldUp(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainWaitsForAnAgentThatIsRestarting(t *testing.T) {
+	for _, action := range []message.Action{message.Drain, message.Retire} {
+		s := newSite(t, 1, 4)
+		s.install(stateless(1, 1))
+		s.machines[0].Kill()
+		s.Run(time.Second)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: action, Machine: 0})
+		s.After(time.Minute, s.machines[0].Host.Start)
+		s.await("the answer", func() bool { return s.answers[1].ID != 0 })
+		equal(t, "machines and problem", s.where(web)+s.answers[1].Problem, "[1]")
+	}
+}
+
+func TestADrainSaysThatItsMachineStayedSilent(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(stateless(1, 1))
+	s.machines[0].Partition()
+	s.Run(time.Hour)
+	contains(t, s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 0}).Problem, "out of reach, and may still run web")
+	equal(t, "a retirement's problem", s.ask(message.Request{ID: 2, Action: message.Retire, Machine: 0}).Problem, "")
+}
+
+func TestALateDrainUndoesNoRetirement(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(stateful(1, 1))
+	s.machines[0].powerOff()
+	s.assign(message.Retire, 0)
+	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Drain, Machine: 0})
+	s.Run(time.Hour)
+	equal(t, "replicas and retired", fmt.Sprint(s.replicas(), s.report.Retired.Members()), "1=0 [0]")
+}

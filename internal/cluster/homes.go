@@ -71,12 +71,12 @@ func isStateful(version *order.Version) bool { return version != nil && version.
 // return to stale data when it next is. It reports whether it committed.
 func (c *Controller) followInstances(a *app, slots []*slot) bool {
 	r := a.record
-	if len(r.Homes) == 0 || isStateful(r.Good) || isStateful(r.target()) || r.behind() || !c.canRecord() {
+	if len(r.Homes) == 0 || r.Good == nil || isStateful(r.Good) || isStateful(r.target()) || r.behind() || !c.canRecord() {
 		return false
 	}
 	var started []int
 	for _, s := range slots {
-		if s.Version != 0 && (s.Ran || s.Phase != order.Idle) && !isStateful(s.Detail) {
+		if s.Version == r.Good.ID && s.Ran || s.Phase == order.Proven && !isStateful(s.Detail) {
 			started = append(started, s.machine)
 		}
 	}
@@ -134,7 +134,7 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 	if !version.Spec.Stateful {
 		return false
 	}
-	homes := slices.Clone(a.record.Homes)
+	homes := c.homesInUse(a, version)
 	for replica := range int(version.Spec.Replicas) {
 		if replica < len(homes) && !c.mayMove(a, homes[replica]) {
 			if s := a.slots[homes[replica]]; s != nil && c.atHand(s.machine) && !c.controls.retired(s.machine) && s.foreign(replica, a.record.Purged) {
@@ -157,6 +157,22 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 		c.change(a, func(r *record) { r.Homes = homes })
 	}
 	return a.committing
+}
+
+// homesInUse is a copy of the homes for a version. If the app is becoming stateful, and runs
+// at those of replicas that the version lacks, they replace the ones that it has left.
+func (c *Controller) homesInUse(a *app, version *order.Version) []int {
+	homes, good := slices.Clone(homesOf(a, version)), a.record.Good
+	higher := a.record.Homes[len(homes):]
+	running := slices.DeleteFunc(slices.Clone(higher), func(home int) bool {
+		return good == nil || isStateful(good) || !c.atHand(home) || c.slot(a, home).Version != good.ID
+	})
+	for replica, home := range homes {
+		if s := cmp.Or(a.slots[home], &slot{}); len(running) > 0 && home < len(c.machines) && c.machines[home].heard && s.Version == 0 && s.Fetch == 0 {
+			homes[replica], running, higher = running[0], running[1:], nil
+		}
+	}
+	return append(homes, higher...)
 }
 
 // mayMove reports whether a home has been given up, and its replica has had time to stop.
@@ -209,17 +225,19 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 	return 0, false
 }
 
-// stoppedHome is the last resort: the machine of the highest replica that neither a
-// version nor its revert would run. It is nil while another may only be rebooting.
+// stoppedHome is the last resort: the machine of the highest replica that neither the
+// target nor its revert would run. It is nil while another may only be rebooting.
 func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (found *slot) {
 	for index, m := range c.machines {
 		if !m.present && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
 			return nil
 		}
 	}
-	highest := int(version.Spec.Replicas) - 1
-	if good := a.record.Good; isStateful(good) {
-		highest = max(highest, int(good.Spec.Replicas)-1)
+	highest := -1
+	for _, wanted := range []*order.Version{a.record.target(), a.record.Good} {
+		if isStateful(wanted) {
+			highest = max(highest, int(wanted.Spec.Replicas)-1)
+		}
 	}
 	for _, index := range c.best(a, version, len(c.machines), nil) {
 		s := c.slot(a, index)
@@ -259,6 +277,24 @@ func (c *Controller) failMisfit(a *app) bool {
 		c.change(a, func(r *record) { r.fail(why, c.now()) })
 	}
 	return why != ""
+}
+
+// misfitEverywhere says why the machines in reach could not take a version, if they could not.
+func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why string) {
+	if version.Spec.Stateful {
+		return c.misfitHome(a, version)
+	}
+	for index, m := range c.machines {
+		if !m.present || c.controls.excused(index) {
+			continue
+		}
+		misfit := c.misfit(a, version, index)
+		if misfit == "" {
+			return ""
+		}
+		why = cmp.Or(why, fmt.Sprintf("no machine fits it, and machine %d %s", index, misfit))
+	}
+	return why
 }
 
 func (c *Controller) misfitHome(a *app, version *order.Version) string {

@@ -129,7 +129,7 @@ func (c *Controller) misfit(a *app, version *order.Version, index int) string {
 		case s.Detail.Spec.Port == port:
 			return fmt.Sprintf("has given port %d to %s", port, s.App)
 		case !has && c.apps[s.App].record.keptPort() == port:
-			return fmt.Sprintf("keeps port %d until the rollout of %s has ended", port, s.App)
+			return fmt.Sprintf("keeps port %d for the last good release of %s", port, s.App)
 		}
 	}
 	return ""
@@ -137,7 +137,7 @@ func (c *Controller) misfit(a *app, version *order.Version, index int) string {
 
 // keptPort is the fixed port that an app's instances may have to go back to, or 0.
 func (r *record) keptPort() int {
-	if r.Good == nil || !r.Phase.inProgress() && r.Phase != failed {
+	if r.Good == nil || r.Phase == running {
 		return 0
 	}
 	return r.Good.Spec.Port

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,16 +59,45 @@ func TestARolloutTakesNoPortFromAnAppThatHasIt(t *testing.T) {
 	equal(t, "the proxy runs on", slices.Contains(s.instances("proxy"), proxy), true)
 }
 
-func TestAFailureKeepsItsCauseBesideWhatBlocksItsRevert(t *testing.T) {
+func TestAHeldFailureKeepsItsOldPortForTheCrewsRevert(t *testing.T) {
 	s := newSite(t, 1, 2)
 	s.install(onPort(stateful(1, 1), 80))
-	next := onPort(stateful(2, 1), 81)
-	next.Keep = append(next.Keep, releaseOf("1").Short())
-	s.install(next)
+	next := onPort(stateful(2, 1, "APP=crash"), 81)
+	next.Spec.Rollout.OnFailure = spec.Hold
+	s.deploy(next)
+	s.expect(2, message.Failed)
 	s.deploy(proxyOn(80))
-	s.Run(time.Minute)
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "too slow", done) }), nil)
 	s.Run(time.Hour)
-	contains(t, s.status().Note, "has given port 80 to proxy")
-	contains(t, s.status().Note, "too slow")
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	s.Run(time.Hour)
+	s.expectRunning("1")
+}
+
+func TestARevertToAPortThatIsTakenIsRefused(t *testing.T) {
+	for _, version := range []func(uint64, spec.Replicas) message.Intent{
+		stateless, func(generation uint64, replicas spec.Replicas) message.Intent { return stateful(generation, replicas) },
+	} {
+		s := newSite(t, 1, 2)
+		s.install(onPort(version(1, 1), 80))
+		next := onPort(version(2, 1), 81)
+		next.Keep = append(next.Keep, releaseOf("1").Short())
+		s.install(next)
+		s.deploy(proxyOn(80))
+		s.Run(time.Minute)
+		contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "has given port 80 to proxy")
+		s.Run(time.Hour)
+		s.expectRunning("2")
+	}
+}
+
+func TestAFailureKeepsItsCauseBesideWhatKeepsAReplicaDown(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(stateful(1, 1))
+	s.deploy(stateful(2, 1, "HOOK=fail"))
+	s.expect(2, message.Failed)
+	s.assign(message.Drain, 1)
+	s.assign(message.Retire, 0)
+	s.Run(time.Hour)
+	contains(t, s.status().Note, "replica 0 waits for a machine")
+	contains(t, s.status().Note, "exit status 3")
 }

@@ -148,3 +148,42 @@ func TestFewerReplicasTakeNoDataThatARevertWouldNeed(t *testing.T) {
 	s.runOnce(time.Hour)
 	equal(t, "replicas and set aside", fmt.Sprint(s.replicas(), s.machines[2].aside), "1=1 2=2 []")
 }
+
+func TestAFailedStatelessDeployMovesNoHome(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	before := s.data()
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.assign(message.Drain, 0)
+	broken := stateless(3, 1)
+	broken.Spec.Env["APP"] = "crash"
+	s.deploy(broken)
+	s.expect(3, message.Failed)
+	s.assign(message.Enlist, 0)
+	s.install(stateful(4, 1))
+	equal(t, "its data", s.data(), before)
+}
+
+func TestAnAppThatRunsAtAHigherReplicasHomeStaysThere(t *testing.T) {
+	for replicas, want := range map[spec.Replicas]string{1: "1=0 ", 2: "0=0 1=1 "} {
+		s := newSite(t, 1, 3)
+		s.install(stateful(1, 2))
+		s.assign(message.Drain, 0)
+		s.install(stateless(2, 1))
+		s.assign(message.Enlist, 0)
+		s.install(stateful(3, replicas))
+		equal(t, "replicas and set aside", fmt.Sprint(s.replicas(), s.machines[0].aside, s.machines[1].aside), want+"[] []")
+	}
+}
+
+func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(stateful(1, 1))
+	s.deploy(stateful(2, 2))
+	s.await("the new replica", func() bool { return s.machines[1].writer != "" && len(s.instancesOf("2")) > 0 })
+	s.holdAll("docking")
+	s.assign(message.Retire, 0)
+	s.runOnce(time.Hour)
+	equal(t, "set aside", len(s.machines[1].aside), 0)
+}

@@ -4,8 +4,10 @@
 
 **Cause.** A machine's ports were only those of the versions that it had at that moment. And a failed generation's note gave way to whatever then kept a replica down.
 
-**Fix.** Until a rollout has ended, its machines keep the last good version's port too, except from an app that already has it there. A later note on a failed generation also gives the first cause.
+**Fix.** Until a rollout has succeeded, its machines keep the last good version's port too, except from an app that already has it there. A later note on a failed generation also gives the first cause.
 
-**Cost.** The other app gets those machines only after the rollout. If it is stateful and at home there, its generation fails and says why, as it does while the old instance runs. The port is not kept for a rollback or the crew's revert after that.
+A tester of the fix found the same loss under `onFailure: hold`, where the crew reverts later. A held failure now keeps the port too, and `site revert` refuses if the earlier release could not start.
+
+**Cost.** The other app gets those machines only after the rollout, or once a held failure has been replaced. If it is stateful and at home there, its generation fails and says why, as it does while the old instance runs. The port is not kept for a rollback or the crew's revert after that.
 
 **Tests.** `cluster/port_test.go`.

@@ -11,6 +11,8 @@
 
 A held failure's instance is still not moved, since that would start old code anew. Stopping it could take down the app's only replica.
 
-**Cost.** The answer for a machine in reach waits for the move, 15 minutes at most.
+A tester of the fix found two more. A machine whose agent was restarting counted as empty, so its drain was done at once. The answer now waits out a reboot, and a drain then says that the machine is out of reach. And a drain that arrived after the crew's retirement undid it, which left a stateful replica down. Only `enlist` does now.
+
+**Cost.** The answer waits for the move, 15 minutes at most. An `enlist` that is overtaken by a later `drain` leaves a retired machine retired.
 
 **Tests.** `cluster/duties_test.go`.
