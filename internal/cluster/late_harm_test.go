@@ -1,13 +1,11 @@
 package cluster
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -49,8 +47,7 @@ func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) 
 	}
 }
 
-// The count is the leader's own until it withholds a replica.
-func TestKnownBugALeaderThatTakesOfficeBetweenTheLossesLetsAReleaseFellMore(t *testing.T) {
+func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
 	s := installed(t, 20)
 	s.deploy(intent(2, "b"))
 	s.After(35*time.Minute, func() {
@@ -58,13 +55,7 @@ func TestKnownBugALeaderThatTakesOfficeBetweenTheLossesLetsAReleaseFellMore(t *t
 		leader.Kill()
 		s.After(time.Minute, leader.Start)
 	})
-	felled := len(s.fellLate())
-	knownbug.Shows(t, func() error {
-		if felled > 6 {
-			return fmt.Errorf("with 3 replicas, it brought down %d machines", felled)
-		}
-		return nil
-	})
+	equal(t, "the machines that 3 replicas brought down", len(s.fellLate()), 6)
 }
 
 func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {

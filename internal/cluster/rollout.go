@@ -239,7 +239,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.finish(a)
 		return
 	}
-	if c.settleHomes(a, target) || c.noteFelled(a, target, slots) {
+	if c.settleHomes(a, target) || c.noteFelled(a, target) {
 		return
 	}
 	p := c.choose(a, target, slots)

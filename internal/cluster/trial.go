@@ -119,14 +119,14 @@ func (c *Controller) mayPlace(a *app, version *order.Version, index int) bool {
 const young = 24 * time.Hour
 
 // felled lists the silent machines that a generation's version may have brought down, and
-// counts those that went silent in this reign for another reason.
+// counts the other silent ones.
 func (c *Controller) felled(a *app, version *order.Version) (felled []int, others int) {
 	for index, m := range c.machines {
 		switch s := a.slots[index]; {
 		case m.present || c.controls.retired(index):
 		case slices.Contains(a.record.Lost, index), s != nil && s.Version == version.ID && s.Ran && m.since-s.ordered < young:
 			felled = append(felled, index)
-		case m.heard:
+		default:
 			others++
 		}
 	}
@@ -137,28 +137,33 @@ func (c *Controller) felled(a *app, version *order.Version) (felled []int, other
 // down each machine that it gets. The first losses look just like a rack's, so each replica
 // moves once, or twice if it is the only one, and once more for each unrelated loss.
 func (c *Controller) withheld(a *app, version *order.Version, slots []*slot) int {
-	r, missing := a.record, missingOf(version, slots)
-	if missing <= 0 || r.Phase != rolling && r.Phase != running || version.ID != idOf(r.Version) || version.Spec.Stateful || version.Spec.Job {
+	missing := missingOf(version, slots)
+	if missing <= 0 || !a.record.spreads(version) {
 		return 0
 	}
 	felled, others := c.felled(a, version)
 	return min(missing, max(0, len(felled)-others-max(2, int(version.Spec.Replicas))))
 }
 
-// noteFelled records those machines for later leaders, once a replica is withheld for
-// longer than a reboot takes. It reports whether it committed.
-func (c *Controller) noteFelled(a *app, version *order.Version, slots []*slot) bool {
-	if c.withheld(a, version, slots) == 0 || !c.canRecord() {
+// spreads reports whether a version is the generation's own, and its lost replicas move to other machines.
+func (r *record) spreads(version *order.Version) bool {
+	return (r.Phase == rolling || r.Phase == running) && version.ID == idOf(r.Version) && !version.Spec.Stateful && !version.Spec.Job && version.Spec.Replicas != spec.All
+}
+
+// noteFelled records those machines for later leaders, once they are silent for longer than
+// a reboot takes, and forgets those that have returned. It reports whether it committed.
+func (c *Controller) noteFelled(a *app, version *order.Version) bool {
+	r := a.record
+	// Until the version has passed, the list is noteLosses'.
+	if !r.spreads(version) || r.Phase == rolling && !r.Passed || !c.canRecord() {
 		return false
 	}
-	felled, _ := c.felled(a, version)
-	lost := slices.Clone(a.record.Lost)
-	for _, index := range felled {
-		if !slices.Contains(lost, index) && c.passed(c.machines[index].since, c.grace()) {
-			lost = append(lost, index)
-		}
-	}
-	if len(lost) > len(a.record.Lost) {
+	lost, _ := c.felled(a, version)
+	lost = slices.DeleteFunc(lost, func(index int) bool {
+		return !slices.Contains(r.Lost, index) && !c.passed(c.machines[index].since, c.grace())
+	})
+	// One loss alone is everyday, and takes no entry in the log.
+	if !slices.Equal(lost, r.Lost) && len(lost)+len(r.Lost) > 1 {
 		c.change(a, func(r *record) { r.Lost = lost })
 	}
 	return a.committing

@@ -4,12 +4,10 @@
 
 **Cause.** Losses counted against a release only until one machine had proven it.
 
-**Fix.** The leader counts the silent machines that had started the version less than a day before they went, less those that went silent for another reason. Beyond the count of replicas, or two, each such loss withholds one replacement. Once it withholds any, it records those machines for later leaders. Status names them.
+**Fix.** The leader counts the silent machines that had started the version less than a day before they went, less those that went silent for another reason. Beyond the count of replicas, or two, each such loss withholds one replacement. It records them for later leaders. Status names them.
 
 **What cannot be had.** The expected-failure test asked that three replicas fell at most three machines. Until the replacements start, that history is the same as that of a rack that loses power 20 minutes after a rollout, whose replicas must be replaced. `TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout` plays that. So the test now asks for exactly six, of 20 machines where it had eight, and none under the next leader.
 
 **Cost.** An app that by chance loses its machines twice over, each within a day of the start there, stays short until one returns or is retired. The record's list of lost machines is reused, so no format changed.
 
-**Still open,** as the review of the changed test showed. A leader that takes office before anything is withheld counts from none, so one change of leader let three replicas fell nine machines: `TestKnownBugALeaderThatTakesOfficeBetweenTheLossesLetsAReleaseFellMore`.
-
-**Tests.** `cluster/late_harm_test.go`.
+**The review of the changed test broke it.** They had been recorded only once a replica was withheld, so one change of leader let three replicas fell nine machines. They now are from the second loss on, at a log entry for each, and one that returns is forgotten (`TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting`). A new leader still does not know of a lone first loss, or of one in the last 130 s, and allows for each as for an unrelated one.
