@@ -6,6 +6,6 @@
 
 **Fix.** Work that has begun is left as it is. Work that has not is made again with the new address. Reading showed that a spared Job's later pods still named the old machine, so one that cannot pull its image is now given this machine's address.
 
-**Cost.** Such a pod fails to pull once first. The kubeconfig needs to list and update pods, and a Job with `lodestar/wait: "false"` is not watched.
+**Cost.** Such a pod fails to pull once first. The kubeconfig needs to list and update pods.
 
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `mid-run`, `stranded`, `redirected`.

@@ -81,6 +81,13 @@ func subtract(theirs, ours Object) {
 	}
 }
 
+// OthersLabelled reports whether someone else has set a label too. Own ends that.
+func OthersLabelled(live Object, label string) bool {
+	return slices.ContainsFunc(live.List("metadata", "managedFields"), func(entry Object) bool {
+		return !strings.HasPrefix(entry.Text("manager"), FieldManager) && entry.Get("fieldsV1", "f:metadata", "f:labels", "f:"+label) != nil
+	})
+}
+
 // OthersWrote reports whether another manager has put keys in a ConfigMap or a Secret.
 func OthersWrote(live Object) bool {
 	for _, entry := range live.List("metadata", "managedFields") {

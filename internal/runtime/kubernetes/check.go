@@ -33,11 +33,14 @@ type followed struct {
 	needsStatusUntil time.Time
 	// expiresIn is a Job's time to live.
 	expiresIn any
+	// unawaited is set for a Job that has no say in the app's health, and is followed only to its end.
+	unawaited bool
 }
 
 func (in *instance) follow(ctx context.Context, object, before, live kube.Object) {
 	f := &followed{Ref: object.Ref(), expiresIn: object.Get("spec", expiry)}
-	if object.Text("metadata", "annotations", waitAnnotation) == "false" || live["status"] == nil && !isCustom(f.Ref) {
+	f.unawaited = object.Text("metadata", "annotations", waitAnnotation) == "false"
+	if f.unawaited && f.Type() != kube.Job || live["status"] == nil && !isCustom(f.Ref) {
 		return
 	}
 	if isCustom(f.Ref) && len(live.Map("status")) == 0 {
@@ -105,11 +108,14 @@ func (in *instance) examine(ctx context.Context) (troubles []string, first error
 				continue
 			}
 		}
+		if f.unawaited && isGone(problems[i]) {
+			continue
+		}
 		if left = append(left, f); problems[i] == nil {
 			continue
 		}
 		// Any of the StatefulSets and Jobs may be held up, and what comes before it may wait on that.
-		if first == nil {
+		if first == nil && !f.unawaited {
 			first, troubles = fmt.Errorf("%v: %w", f.Ref, problems[i]), in.examinePods(ctx, live[i])
 		} else if f.Type() == kube.StatefulSet || runsOnce(f.Ref) {
 			in.examinePods(ctx, live[i])

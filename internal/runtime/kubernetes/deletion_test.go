@@ -22,6 +22,7 @@ func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
 		"restored": aFailureRestoresWhatWasHandedOver, "restored-set": aRestoredSetLosesItsBrokenPod, "again": aSecondHandoverTakesNoFieldOfTheFirst,
 		"unseen": aRollbackToAVersionThatNeverRanGivesBack, "retried": aFailedTakeoverTakesNoField, "scaled": aWorkloadKeepsTheReplicasThatOthersGaveIt,
 		"renamed-set": aSetThatIsPrunedLeavesItsClaims, "on-trial": whatARevertCannotMakeOutlastsTheTrial,
+		"inherited": aHandoverToTheReleasedVersionIsKnown, "unawaited": aJobThatIsNotWaitedForExpires, "restarted": aRestartMakesABarePodAnew,
 		"refused": aRefusalIsNeverTakenForAbsence, "narrow": aNarrowAccountDoesWhatItMay,
 	})
 }

@@ -103,3 +103,27 @@ func aFailedTakeoverTakesNoField(m *machine) {
 		m.equal("their fields", []any{spec["replicas"], spec.Get("template", "spec", "nodeSelector")}, "[2 map[disk:fast]]")
 	}
 }
+
+func aHandoverToTheReleasedVersionIsKnown(m *machine) {
+	ctx := m.t.Context()
+	for _, applies := range []int{0, 2} { // before the rollback, by this version
+		// As 7496711 left them: applied, and in an inventory with no other list.
+		v := must(loadInventory(ctx, m.client, m.app))
+		given, own := fmt.Sprint("given", applies), fmt.Sprint("own", applies)
+		m.byHand("configmaps", given, kube.Object{ownerLabel: m.app}, kube.Object{})
+		for _, name := range []string{given, own} {
+			v.add(must(m.client.Apply(ctx, kube.Object{"apiVersion": "v1", "kind": "ConfigMap", "metadata": map[string]any{
+				"name": name, "namespace": m.app, "labels": map[string]any{ownerLabel: m.app},
+			}})).Ref())
+		}
+		v.Generation, v.Holder, v.Change, v.Good = v.Generation+1, "released", change{}, nil
+		must(0, v.save(ctx))
+		for range applies {
+			m.settle(v.Generation, configMap(given), configMap(own))
+		}
+		m.rollback = v.Generation + 1
+		m.prunes(m.path("configmaps/"+own), m.rollback, configMap("earlier"))
+		m.are(true, "configmaps/"+given)
+		m.equal("whether it is given back", strings.Contains(m.Log(m.app), given+", which was there before"), "true")
+	}
+}

@@ -156,6 +156,11 @@ func (v *inventory) drop(ref kube.Ref) {
 	}
 }
 
+// wasHandedOver goes by who labelled an object too, since 7496711 kept no list.
+func (v *inventory) wasHandedOver(live kube.Object) bool {
+	return lists(v.HandedOver, live.Ref()) || !holdsData(live.Ref()) && kube.OthersLabelled(live, ownerLabel)
+}
+
 // unchanged fails if anyone else has written since the inventory was loaded.
 func (v *inventory) unchanged(ctx context.Context) error {
 	stored, err := v.client.Get(ctx, v.stored.Ref())

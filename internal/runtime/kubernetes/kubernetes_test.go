@@ -35,8 +35,8 @@ type machine struct {
 	app string
 	// releases has a directory for each, so that the same manifests are the same release.
 	releases string
-	// rollback is a generation that is one.
-	rollback uint64
+	// rollback is a generation that is one, and restart the last request for that.
+	rollback, restart uint64
 	// kubeconfig reaches the cluster, and env and sealed are the next version's.
 	kubeconfig string
 	env        map[string]string
@@ -59,7 +59,7 @@ func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
 func (m *machine) start(generation uint64, manifests ...string) string {
 	built := it.Image{Name: "web", Layers: [][]byte{it.Layer()}}
 	files := it.Files{"all.yaml": []byte(strings.Join(manifests, "\n---\n")), "web.tar": it.Layout(built).Tar()}
-	started := agent.Instance{App: m.app, Generation: generation, Env: m.env, Rollback: generation == m.rollback}
+	started := agent.Instance{App: m.app, Generation: generation, Env: m.env, Rollback: generation == m.rollback, Restart: m.restart}
 	started.Spec.Env, started.Spec.Sealed = m.env, m.sealed
 	return m.Rig.Start(started, files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String())))
 }

@@ -94,7 +94,7 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 		return false, err
 	case owner(live) != in.App:
 		return true, nil
-	case lists(v.Adopted, ref) || v.Change.goesBack() && lists(v.HandedOver, ref) && due(live):
+	case lists(v.Adopted, ref) || v.Change.goesBack() && v.wasHandedOver(live) && due(live):
 		if err := in.giveBack(ctx, v, live); err != nil {
 			return false, err
 		}
@@ -105,7 +105,7 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	case live.Kept():
 		in.say("left %v, which is marked to be kept", ref)
 		return true, nil
-	case in.onTrial && (!comesBackWhole(live) || lists(v.HandedOver, ref)):
+	case in.onTrial && (!comesBackWhole(live) || v.wasHandedOver(live)):
 		if in.inUse = true; in.settled.IsZero() {
 			in.say("left %v until this version is proven", ref)
 		}

@@ -211,6 +211,11 @@ func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 				}
 				v.add(ref)
 			}
+			for _, live := range found {
+				if v.wasHandedOver(live) && !lists(v.HandedOver, live.Ref()) {
+					v.HandedOver = append(v.HandedOver, live.Ref())
+				}
+			}
 		})
 	})
 }
@@ -276,6 +281,8 @@ func (in *instance) apply(ctx context.Context, object kube.Object) error {
 			return nil // it has expired
 		}
 		put = in.putJob
+	} else if ref.Type() == "Pod" {
+		put = in.putPod
 	}
 	live, err := put(ctx, object.Clone(), before)
 	if err != nil {
