@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -92,4 +93,31 @@ func TestNewSecretsLeaveEveryReplicaUpThoughOneDiskTakesNoWrites(t *testing.T) {
 		s.expect(2, message.Running)
 		s.expectRunning("v2 v2 v2")
 	}
+}
+
+// shownAfterAReboot is what a log would keep of the first secret, once others have followed it.
+func shownAfterAReboot(t *testing.T, others uint64) string {
+	s := newSite(t, 1, 1)
+	s.install(withSecret(1, "v", "first secret", false))
+	for generation := range others {
+		s.install(withSecret(2+generation, "v", fmt.Sprint("later secret ", generation), false))
+	}
+	s.machines[0].powerOff()
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	return string(s.instances(web)[0].Mask().Apply([]byte("first secret"), 0))
+}
+
+func TestTheSecretBeforeIsStillMaskedAfterAReboot(t *testing.T) {
+	equal(t, "what the log shows", shownAfterAReboot(t, 1), "***")
+}
+
+func TestKnownBugASecretOfTwoGenerationsAgoIsNotMaskedAfterAReboot(t *testing.T) {
+	shown := shownAfterAReboot(t, 2)
+	knownbug.Shows(t, func() error {
+		if shown != "***" {
+			return fmt.Errorf("the log shows %q", shown)
+		}
+		return nil
+	})
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -133,6 +134,7 @@ func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.
 		c.loop.Log().Error("cannot permit a start", "app", a.name, "error", err)
 		return
 	}
+	permit.Earlier = c.earlierSecrets(a, permit.Env)
 	if version.Spec.Stateful {
 		replica := slices.Index(homes, s.machine)
 		// The replica has another home or is about to, or may be running on the original.
@@ -146,4 +148,20 @@ func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.
 	c.publish(s.machine, version)
 	c.addServices(permit.Env, version.Spec)
 	c.send(s.machine, order.ToAgent{Permit: &permit})
+}
+
+// earlierSecrets are those of the last two good versions that a start is not given.
+func (c *Controller) earlierSecrets(a *app, given map[string]string) (earlier []string) {
+	for _, version := range []*order.Version{a.record.Good, a.record.Prior} {
+		if version == nil {
+			continue
+		}
+		secrets, _ := version.Spec.Unseal(a.name, c.config.Unseal) // one whose key has gone cannot be masked
+		for _, name := range slices.Sorted(maps.Keys(secrets)) {
+			if secrets[name] != given[name] {
+				earlier = append(earlier, secrets[name])
+			}
+		}
+	}
+	return earlier
 }

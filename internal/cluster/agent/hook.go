@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/loop"
 )
@@ -70,7 +71,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
-	started.Hook = true
+	started.Hook, started.Earlier = true, mask.Of(permit.Earlier...)
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {
 		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()

@@ -76,7 +76,7 @@ func (r *masked) Watch(events func(Event)) []Instance {
 func (r *masked) Start(instance Instance) {
 	known, own := r.masks[instance.App], instance.Mask()
 	others := slices.DeleteFunc(known.recent, func(m mask.Mask) bool { return slices.Equal(m, own) })
-	instance.Earlier = append(slices.Concat(others...), known.adopted...)
+	instance.Earlier = slices.Concat(instance.Earlier, slices.Concat(others...), known.adopted)
 	known.recent = append(others[max(0, len(others)+1-rememberedMasks):], own)
 	r.masks[instance.App] = known
 	r.live[instance.ID] = instance

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strconv"
 
+	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
@@ -60,8 +61,9 @@ type slot struct {
 	// rest delays the next launch.
 	rest loop.Timer
 	// granted is what the last permit added to the version's environment. It is
-	// never stored, because of the secrets.
+	// never stored, because of the secrets. Nor is earlier, which masks that permit's older ones.
 	granted map[string]string
+	earlier mask.Mask
 	// rollback is the last permit's word on its generation.
 	rollback bool
 	trial    trial
@@ -331,6 +333,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.setVersion(permit.Instead)
 	case v == granted:
 		s.granted, s.rollback, s.OrderedBy = permit.Env, permit.Rollback, max(permit.Generation, s.OrderedBy)
+		s.earlier = mask.Of(permit.Earlier...)
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil
@@ -342,6 +345,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
+	started.Earlier = s.earlier
 	started.Rollback = s.rollback
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
