@@ -28,12 +28,17 @@ func (l *Ledger) Claims() iter.Seq[api.Claim] {
 // ClaimsTo are an app's, one for each set that has it.
 func (l *Ledger) ClaimsTo(app string) []api.Claim { return l.claims[app] }
 
-// WantedOn picks the clusters where the app's newest generation is no removal.
-func (l *Ledger) WantedOn(app string, clusters []string) []string {
+// WantedOn picks the clusters where the app's newest generation is no removal, or one that still waits for its time or a word.
+func (l *Ledger) WantedOn(app string, clusters []string, now int64) []string {
 	return slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool {
 		pair := l.Pair(cluster, app)
-		return pair == nil || pair.Newest().Removes()
+		return pair == nil || pair.removedBy(now)
 	})
+}
+
+func (p *Pair) removedBy(now int64) bool {
+	newest := p.Newest()
+	return p.removed() || newest.Removes() && !newest.HeldBack() && newest.NotBefore <= now
 }
 
 func (u *update) claim() (Result, api.AuditEntry) {
@@ -61,7 +66,7 @@ func (u *update) claim() (Result, api.AuditEntry) {
 				clusters = slices.Concat(targeted, old.Clusters)
 			}
 		}
-		claim.Clusters = u.WantedOn(claim.App, slices.Compact(slices.Sorted(slices.Values(clusters))))
+		claim.Clusters = u.WantedOn(claim.App, slices.Compact(slices.Sorted(slices.Values(clusters))), u.Time)
 		// The empty name refuses one who may deploy the app nowhere.
 		if refusal := u.Caller.Check(api.Deployer, claim.App, slices.Concat(targeted, claim.Clusters, []string{""})); refusal != nil {
 			return Result{Refusal: refusal}, entry
@@ -77,7 +82,7 @@ func (u *update) claim() (Result, api.AuditEntry) {
 func (u *update) putClaim(claim api.Claim) {
 	var claims []api.Claim
 	for _, other := range u.claims[claim.App] {
-		other.Clusters = slices.DeleteFunc(u.WantedOn(other.App, other.Clusters), func(cluster string) bool { return slices.Contains(claim.Clusters, cluster) })
+		other.Clusters = slices.DeleteFunc(u.WantedOn(other.App, other.Clusters, u.Time), func(cluster string) bool { return slices.Contains(claim.Clusters, cluster) })
 		if other.Set != claim.Set && len(other.Clusters) > 0 {
 			claims = append(claims, other)
 		}
@@ -92,7 +97,7 @@ func (u *update) putClaim(claim api.Claim) {
 func (u *update) trimClaims(app string) {
 	claims, trimmed := slices.Clone(u.claims[app]), false
 	for i, claim := range claims {
-		claims[i].Clusters = u.WantedOn(app, claim.Clusters)
+		claims[i].Clusters = u.WantedOn(app, claim.Clusters, u.Time)
 		trimmed = trimmed || len(claims[i].Clusters) < len(claim.Clusters)
 	}
 	if trimmed {

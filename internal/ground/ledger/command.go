@@ -98,6 +98,7 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		if submission.Abandon {
 			detail += ", waiving required generations"
 		}
+		u.trimClaims(submission.App) // a staged removal may have come due
 		defer u.trimClaims(submission.App)
 		return u.submit(), api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
 	case u.Steer != nil:

@@ -15,7 +15,7 @@ func (v View) Claims() ([]api.Claim, error) {
 	claims := []api.Claim{}
 	for claim := range v.Ledger.Claims() {
 		if v.sees(claim.App, "") {
-			claim.Clusters = slices.DeleteFunc(v.Ledger.WantedOn(claim.App, claim.Clusters), func(cluster string) bool { return !v.sees(claim.App, cluster) })
+			claim.Clusters = slices.DeleteFunc(v.Ledger.WantedOn(claim.App, claim.Clusters, v.now.Unix()), func(cluster string) bool { return !v.sees(claim.App, cluster) })
 			claims = append(claims, claim)
 		}
 	}
@@ -27,7 +27,7 @@ func (v View) lackAlerts() (alerts []api.Alert) {
 	fleet, named := v.Ledger.Fleet(), map[string]bool{}
 	for claim := range v.Ledger.Claims() {
 		// One that was removed everywhere has ended, and is not lacking.
-		if claim.Targets.IsZero() || len(v.Ledger.WantedOn(claim.App, claim.Clusters)) == 0 {
+		if claim.Targets.IsZero() || len(v.Ledger.WantedOn(claim.App, claim.Clusters, v.now.Unix())) == 0 {
 			continue
 		}
 		for _, cluster := range fleet.Spec.Clusters {
@@ -36,7 +36,7 @@ func (v View) lackAlerts() (alerts []api.Alert) {
 				continue
 			}
 			named[subject] = true
-			if pair := v.Ledger.Pair(cluster.Name, claim.App); pair == nil || pair.Newest().Removes() {
+			if len(v.Ledger.WantedOn(claim.App, []string{cluster.Name}, v.now.Unix())) == 0 {
 				alerts = append(alerts, api.Alert{
 					Kind: api.AppLacking, Subject: subject, App: claim.App, Cluster: cluster.Name, Since: v.now,
 					Message: fmt.Sprintf("%s targets this cluster, which lacks the app; apply the file again", claim.File),

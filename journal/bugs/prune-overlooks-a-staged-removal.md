@@ -1,0 +1,11 @@
+# `apply --prune` left an app whose removal was staged
+
+**Found by** a tester of the clients. The file was deleted, `--prune` said "0 removed", and the app ran on until the staged time.
+
+**Cause.** The ledger took any newest removal for done, so the set's claim ended when that was saved.
+
+**Fix.** A claim lasts until the removal comes into effect. `--prune` so removes the app at once, and a removal that is paused or taken back leaves the app in its set.
+
+**Cost.** Pruning supersedes a staged removal. If that was a purge, the data is kept.
+
+**Test.** `TestAClaimLastsUntilARemovalComesIntoEffect`.
