@@ -269,3 +269,22 @@ func TestConsoleSingleSignOn(t *testing.T) {
 	b.press("Sign on at")
 	b.sees("sso:ada@example.com", "● Live")
 }
+
+func TestConsoleTicksTheClustersOfTheFileThatWasChosenLast(t *testing.T) {
+	t.Parallel()
+	b := newStation(t).console()
+	b.goTo("d", "Deploy")
+	b.sees("moon", "mars")
+	choose := func(name, targets, ticked string) {
+		t.Helper()
+		b.choose("spec", write(t, filepath.Join(t.TempDir(), "app.yaml"), "metadata: {name: "+name+"}\nspec: {command: [run], targets: {clusters: ["+targets+"]}}\n"))
+		b.sees("the app " + name)
+		b.until(`[...document.querySelectorAll('.boxes :checked')].map(box => box.value).join() === '` + ticked + `'`)
+	}
+	choose("first", "moon", "moon")
+	choose("second", "mars", "mars")
+	choose("mistyped", "mars, mon", "")
+	b.sees("It targets mon, and there is no such cluster")
+	b.press("all")
+	choose("last", "moon", "mars,moon")
+}

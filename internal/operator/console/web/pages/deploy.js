@@ -29,19 +29,29 @@ async function send(draft, name, path, file) {
     sent.error = error;
   }
   redraw();
+  return sent;
 }
 
 async function chooseSpec(draft, file) {
   draft.secrets = {};
-  await send(draft, 'spec', 'specs', file);
-  if (draft.targets.size > 0) return;
-  const {clusters = [], labels} = draft.spec?.answer?.targets ?? {};
-  if (clusters.length > 0 || labels) {
-    const picks = cluster => (clusters.length === 0 || clusters.includes(cluster.name)) && Object.entries(labels ?? {}).every(([key, value]) => cluster.labels?.[key] === value);
-    for (const cluster of read('clusters') ?? []) if (picks(cluster)) draft.targets.add(cluster.name);
-    return redraw();
-  }
-  for (const row of live.apps.get(draft.spec?.answer?.app)?.values() ?? []) if (row.desired.action !== 'remove') draft.targets.add(row.cluster);
+  // What an earlier file ticked goes with it. What the person ticked stays.
+  if (draft.suggested === String([...draft.targets].sort())) draft.targets.clear();
+  draft.suggested = null;
+  const sent = await send(draft, 'spec', 'specs', file);
+  if (sent !== draft.spec || !sent.answer || draft.targets.size > 0) return;
+  const known = read('clusters') ?? [], unknown = sent.answer.targets?.clusters?.filter(name => !known.some(cluster => cluster.name === name)) ?? [];
+  if (unknown.length > 0) sent.unknown = unknown;
+  else for (const name of targetsOf(sent.answer, known)) draft.targets.add(name);
+  draft.suggested = String([...draft.targets].sort());
+  redraw();
+}
+
+// targetsOf are the clusters that a file names, or else those that have its app.
+function targetsOf({app, targets}, known) {
+  const {clusters = [], labels} = targets ?? {};
+  if (clusters.length === 0 && !labels) return [...live.apps.get(app)?.values() ?? []].filter(row => row.desired.action !== 'remove').map(row => row.cluster);
+  const picks = cluster => (clusters.length === 0 || clusters.includes(cluster.name)) && Object.entries(labels ?? {}).every(([key, value]) => cluster.labels?.[key] === value);
+  return known.filter(picks).map(cluster => cluster.name);
 }
 
 function fileField(draft, name, label, choose, hint, describe) {
@@ -150,7 +160,8 @@ export function deployPage({app = ''}) {
   return [heading(`Deploy ${app}`.trim()), form(h('div.columns.deploy',
     h('fieldset', {disabled: change.locked},
       card('1. What', null, h('div.fields',
-        fileField(draft, 'spec', 'App file', file => chooseSpec(draft, file), 'The YAML file that lodestar deploy -f reads.', file => [`the app ${file.app} `, app && file.app !== app && warning(`not ${app}`)]),
+        fileField(draft, 'spec', 'App file', file => chooseSpec(draft, file), 'The YAML file that lodestar deploy -f reads.', file => [`the app ${file.app} `, app && file.app !== app && warning(`not ${app}`),
+          draft.spec.unknown && warning(`It targets ${draft.spec.unknown.join(', ')}, and there is no such cluster. Mend the file, or tick the clusters yourself.`)]),
         releaseField(draft),
         values.release === 'own' && fileField(draft, 'archive', 'Archive', file => send(draft, 'archive', 'archives', file), 'A tar, a zip or an image archive. It replaces spec.artifact.',
           () => [`${size(bytes)}, release `, releaseName({release: stored(draft).release, version: draft.spec?.answer?.version}),
