@@ -189,6 +189,9 @@ func (g *Ground) flush() {
 	if g.ledger.Upgraded() && (activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" })) {
 		g.relays.Within(0)
 	}
+	if activated || g.leading != (message.Stamp{}) && slices.Contains(changes, ledger.Change{}) {
+		g.noteMove()
+	}
 	if activated {
 		g.outbox.update(ledger.Change{})
 	} else if g.leading != (message.Stamp{}) {

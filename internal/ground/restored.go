@@ -2,10 +2,13 @@ package ground
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // After a vouching, the ledger may describe another ground or an older fleet than
@@ -36,12 +39,39 @@ func (g *Ground) elsewhere() bool {
 	if !g.unconfirmed() || len(g.config.Addresses) == 0 {
 		return false
 	}
-	fleet := g.ledger.Fleet()
-	home := fleet.Home
-	if len(home) == 0 {
-		home = fleet.Charter.Ground().Addresses
-	}
+	home := g.home()
 	return len(home) > 0 && !slices.ContainsFunc(home, func(address string) bool { return slices.Contains(g.config.Addresses, address) })
+}
+
+// home is where the ledger has the ground, or empty.
+func (g *Ground) home() []string {
+	fleet := g.ledger.Fleet()
+	if len(fleet.Home) > 0 {
+		return fleet.Home
+	}
+	return fleet.Charter.Ground().Addresses
+}
+
+func (g *Ground) moved() bool {
+	return len(g.config.Addresses) > 0 && !g.unconfirmed() && !slices.Equal(g.home(), g.config.Addresses)
+}
+
+// noteMove records the addresses of a ground that has moved with its disks. No admin need apply
+// the fleet after that, and a drill on the computers that it left would count as the real ground.
+func (g *Ground) noteMove() {
+	if !g.moved() {
+		return
+	}
+	g.read(func(err error) {
+		if err != nil || !g.moved() {
+			return
+		}
+		fleet, caller := g.ledger.Fleet(), api.Administrator(spec.GroundName)
+		amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: fleet.Spec, Remarks: fleet.Remarks, Summary: "the ground is at " + strings.Join(g.config.Addresses, ", ")}
+		amendment.Home = g.config.Addresses
+		// If it fails, the next leader or the next change of the fleet brings another try.
+		g.propose(ledger.Command{Caller: &caller, Amend: &amendment}, func(uint64, error) {})
+	})
 }
 
 // behind reports whether this replica's files are newer than the ledger's fleet,

@@ -28,6 +28,8 @@ type trio struct {
 	*world.World
 	t       *testing.T
 	members []*member
+	// addresses are where they listen from their next start.
+	addresses []string
 }
 
 // member is a replica. It stands in for its own depot, which has every release and finishes no patch.
@@ -100,7 +102,7 @@ func newTrioAt(t *testing.T, started int, at level.Level) *trio {
 			m.links.Links = radio.Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})
 			ring := keys.NewRing(authority.Private(fleet.Ground), charter)
 			node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: ring, Loop: p, KV: p.KV(), Links: &m.links})
-			if m.ground, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m, Files: p.Blobs(), Node: node, Keys: ring, Fleet: fleet}); err != nil {
+			if m.ground, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m, Files: p.Blobs(), Node: node, Keys: ring, Fleet: fleet, Addresses: s.addresses}); err != nil {
 				t.Fatal(err)
 			}
 		})
