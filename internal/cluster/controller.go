@@ -232,7 +232,7 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
-	c.request(c.app(intent.App), func(r *record) bool { return r.accept(intent, c.now()) }, done)
+	c.request(c.app(intent.App), func(r *record) bool { return r.accept(intent.Unveil(), c.now()) }, done)
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {

@@ -14,7 +14,7 @@ import (
 
 // Cargo is what a cluster lacks, for carried media.
 type Cargo struct {
-	// Notices are its intents, signed.
+	// Notices are its intents and its unanswered one-offs, signed.
 	Notices [][]byte
 	// Releases are those that they need.
 	Releases []digest.Sum
@@ -27,6 +27,9 @@ type Cargo struct {
 // With no journey, they go on sending, and take up what earlier exports had.
 func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration, done func(Cargo, error)) {
 	g.read(func(err error) {
+		if err == nil && g.elsewhere() {
+			err = api.Errorf(api.Conflict, "%s", elsewhereText)
+		}
 		if err != nil {
 			done(Cargo{}, err)
 			return
@@ -48,6 +51,7 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 					}
 				}
 			}
+			g.addOneOffs(&cargo, caller, site)
 		}
 		if journey <= 0 {
 			carry.Until = 0
@@ -59,7 +63,7 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 }
 
 func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
-	fleet, state := g.ledger.Fleet(), g.group.Status()
+	fleet := g.ledger.Fleet()
 	needed, unsent := pair.Needed(), pair.Unsent()
 	for _, step := range pair.Steps {
 		if !step.Among(needed) && !step.Among(unsent) {
@@ -79,10 +83,23 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 		if step.Revision > 0 {
 			key += "/" + strconv.FormatUint(uint64(step.Revision), 10)
 		}
-		cargo.Notices = append(cargo.Notices, message.Sign(message.Notice{
-			Slot:  message.Slot{Kind: message.KindIntent, From: fleet.Spec.Ground.Node, To: fleet.Node(pair.Cluster), Key: key},
-			Stamp: g.stamp(state),
-			Body:  wire.Encode(g.ledger.Intent(pair, step)),
-		}, g.config.Keys))
+		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Sent(pair, step)})
 	}
+}
+
+// addOneOffs adds those that the caller could have asked for.
+func (g *Ground) addOneOffs(cargo *Cargo, caller api.Caller, site *ledger.Site) {
+	for _, n := range g.outbox.oneOffs(site) {
+		if app := n.body.(message.Request).App; caller.CheckAdmin() == nil || app != "" && caller.May(api.Deployer, app, site.Name) {
+			g.addNotice(cargo, n)
+		}
+	}
+}
+
+func (g *Ground) addNotice(cargo *Cargo, n notice) {
+	cargo.Notices = append(cargo.Notices, message.Sign(message.Notice{
+		Slot:  message.Slot{Kind: n.kind, From: g.ledger.Fleet().Spec.Ground.Node, To: n.to, Key: n.key},
+		Stamp: g.stamp(g.group.Status()),
+		Body:  wire.Encode(n.body),
+	}, g.config.Keys))
 }

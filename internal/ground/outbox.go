@@ -39,6 +39,7 @@ type offers struct {
 	list []offer
 	// rewrites is the pair's count when they were.
 	rewrites int
+	veiled   bool
 }
 
 type offer struct {
@@ -65,7 +66,7 @@ type notice struct {
 
 func (o *outbox) update(change ledger.Change) {
 	switch {
-	case change.App != "":
+	case change.App != "" && change.App != spec.SelfApp: // an upgrade bears on the site's other apps
 		o.updatePair(change, false)
 	case change.Cluster != "":
 		if site := o.ledger.Site(change.Cluster); site != nil {
@@ -111,15 +112,20 @@ func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 	for _, offer := range site.Offers {
 		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: o.ledger.Epoch(site, offer)})
 	}
-	if !o.ledger.Withholds(site, "") {
-		for _, request := range site.OneOffs {
-			notices = append(notices, notice{slot: slot{message.KindRequest, to, strconv.FormatUint(request.ID, 10)}, body: request})
-		}
-	}
-	o.replace(ledger.Change{Cluster: site.Name}, notices)
+	o.replace(ledger.Change{Cluster: site.Name}, append(notices, o.oneOffs(site)...))
 	for _, pair := range site.Pairs() {
 		o.updatePair(ledger.Change{Cluster: site.Name, App: pair.App}, afresh)
 	}
+}
+
+func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
+	if o.ledger.Withholds(site, "") {
+		return nil
+	}
+	for _, request := range site.OneOffs {
+		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request})
+	}
+	return notices
 }
 
 // repeatReceipt has a posted receipt stamped anew, so that every hop takes it for news.
@@ -141,7 +147,8 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	var reminders []notice
 	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName && !o.ledger.Withholds(pair.Site(), pair.App) {
 		unchanged := before.list
-		if now.rewrites = pair.Rewrites(); afresh || now.rewrites != before.rewrites || pair.Site().Bare {
+		now.rewrites, now.veiled = pair.Rewrites(), o.ledger.Veils(pair)
+		if afresh || now.rewrites != before.rewrites || now.veiled != before.veiled || pair.Site().Bare {
 			unchanged = nil
 		}
 		now.list = o.postIntents(pair, unchanged)
@@ -196,7 +203,7 @@ func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
 			continue
 		}
 		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, step.Generation)}
-		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Intent(pair, *step)), next.priority)
+		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Sent(pair, *step)), next.priority)
 	}
 	return list
 }

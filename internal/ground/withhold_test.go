@@ -123,12 +123,15 @@ func TestControllersThatFallBackToTheFirstLevelAreSentOnlyTheirUpgrade(t *testin
 	}
 }
 
-// intents is the generation in each intent that a node would be offering.
-type intents map[string]uint64
+// intents are those that a node would be offering.
+type intents map[string]reading
+
+// reading is the generation that 7496711 finds in an intent, and the one that this program does.
+type reading struct{ released, upgraded uint64 }
 
 func (i intents) Post(kind message.Kind, _ contact.Node, key string, body []byte) {
 	if intent, err := wire.Decode[message.Intent](body); kind == message.KindIntent && err == nil && intent.App == lt.App {
-		i[key] = intent.Generation
+		i[key] = reading{intent.Generation, intent.Unveil().Generation}
 	}
 }
 
@@ -150,10 +153,11 @@ func TestRelaysAreLeftNoHeldIntentForControllersThatMayFallBack(t *testing.T) {
 		report message.Report
 		want   intents
 	}{
-		{message.Report{Hold: "spacewalk"}, intents{"nav/1": 1}},
-		{message.Report{Hold: "spacewalk", Apps: arrived}, intents{"nav/1": 0}},
-		{message.Report{Hold: "spacewalk"}, intents{"nav/1": 1}},
-		{message.Report{Apps: arrived}, intents{}},
+		{message.Report{Hold: "spacewalk"}, intents{"nav/1": {0, 1}}},
+		{message.Report{Hold: "spacewalk", Apps: arrived}, intents{"nav/1": {}}},
+		{message.Report{Hold: "spacewalk"}, intents{"nav/1": {0, 1}}},
+		{message.Report{Apps: arrived}, intents{"nav/1": {}}},
+		{message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running}}}, intents{}},
 	} {
 		step.report.Keepers.Number = 1
 		d.Hear("a", step.report)
@@ -161,4 +165,29 @@ func TestRelaysAreLeftNoHeldIntentForControllersThatMayFallBack(t *testing.T) {
 			t.Errorf("after report %d it offers %v", i, offered)
 		}
 	}
+}
+
+func TestAnIntentIsVeiledOnlyWhileItsClusterIsUpgraded(t *testing.T) {
+	d, upgrade, offered := lt.NewAt(level.First), lt.Deploy(2, "a"), intents{}
+	upgrade.App = spec.SelfApp
+	d.Submit(upgrade)
+	d.Submit(lt.Deploy(1, "a"))
+	out := outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: offered}
+	out.forget()
+	expect := func(when string, change ledger.Change, want reading) {
+		t.Helper()
+		if out.update(change); offered["nav/1"] != want {
+			t.Errorf("%s it offers %v", when, offered)
+		}
+	}
+	site, upgraded := ledger.Change{Cluster: "a"}, message.Report{Keepers: message.Keepers{Number: 1}}
+	expect("before the upgrade", site, reading{1, 1})
+	d.Hear("a", upgraded)
+	expect("after it", site, reading{0, 1})
+	d.Hear("a", message.Report{})
+	expect("once the cluster has given it up", site, reading{1, 1})
+	d.Hear("a", upgraded)
+	expect("after another", site, reading{0, 1})
+	d.Submit(api.Submission{Action: api.Remove, App: spec.SelfApp, Targets: lt.On("a")})
+	expect("with its removal", ledger.Change{Cluster: "a", App: spec.SelfApp}, reading{1, 1})
 }

@@ -6,8 +6,10 @@
 
 **Fix.** Once such controllers ask for an epoch, the ground sends only the upgrade, until an upgraded one reports or `lodestar` is removed there. And as soon as an intent is known to have arrived under a hold on such a cluster, the ground replaces it in its slot with one of generation 0, which every version passes over.
 
-**What is left.** The old program still obeys an intent that a relay has before that replacement, which takes a report and one more trip. Raising the level, or installing the new package, closes that too.
+That left the intents of the last round trip, whose replacement raced the epoch's answer. So an upgraded cluster at level 1 now gets every intent veiled: generation 0, with the number in a key that only the new program reads. Copies from before the upgrade are replaced once they are known to have arrived. The race was found by reading; one run on real processes did not hit it, with or without the veil.
 
-**Cost.** A small notice for each held intent. Other apps wait for the second upgrade, which needs all three controllers; an alert says so.
+**What is left.** The ground veils from the first report of the upgrade, and until it sends a rollback or a removal of it. Outside that time the cluster may be running 7496711 on purpose.
 
-**Tests.** `TestControllersThatFallBackToTheFirstLevelAreSentOnlyTheirUpgrade` and `TestRelaysAreLeftNoHeldIntentForControllersThatMayFallBack`.
+**Cost.** A small notice for each intent at level 1. A cluster that falls back unasked gets its intents a round trip later. Other apps wait for the second upgrade, which needs all three controllers; an alert says so.
+
+**Tests.** `TestControllersThatFallBackToTheFirstLevelAreSentOnlyTheirUpgrade`, `TestAnIntentIsVeiledOnlyWhileItsClusterIsUpgraded`, `TestAVeiledIntentIsCarriedOut` and `TestRelaysAreLeftNoHeldIntentForControllersThatMayFallBack`.

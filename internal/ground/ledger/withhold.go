@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"lodestar/api"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -68,12 +69,31 @@ func (l *Ledger) Relapsed(site *Site) bool {
 	return site.Relapsed && upgrade != nil && !upgrade.removed() && l.fleet.Level(site.Name) == level.First
 }
 
-// Recalled lists the generations that such controllers must not get from a relay either. So they
-// are recalled beforehand, as soon as they are known to have arrived under a hold.
+// Veils reports whether a pair's intents go in a form that such controllers pass over, since a relay
+// would give them its copies. That ends as soon as the cluster is told to go back to an earlier program.
+func (l *Ledger) Veils(pair *Pair) bool {
+	upgrade := pair.site.pairs[spec.SelfApp]
+	if upgrade == nil || upgrade == pair || pair.site.Report.Keepers.Number == 0 || l.fleet.Level(pair.Cluster) > level.First {
+		return false
+	}
+	newest := upgrade.Newest()
+	return newest.Action == api.Deploy || newest.Settled()
+}
+
+// Sent is a step's intent as it leaves the ground.
+func (l *Ledger) Sent(pair *Pair, step Step) message.Intent {
+	if l.Veils(pair) {
+		return l.Intent(pair, step).Veil()
+	}
+	return l.Intent(pair, step)
+}
+
+// Recalled lists the generations of which a relay may have a copy with no veil. They are
+// recalled beforehand, once they are known to have arrived.
 func (l *Ledger) Recalled(pair *Pair) (generations []uint64) {
 	site, relapsed := pair.site, l.Relapsed(pair.site)
 	held := site.pairs[spec.SelfApp] != nil && site.Report.Keepers.Number != 0 && site.Report.Hold+pair.Reported().Hold != ""
-	if !relapsed && !held || pair.App == spec.SelfApp || l.fleet.Level(site.Name) > level.First || l.WasRaised(site) || l.Doubts(site) {
+	if !relapsed && !held && !l.Veils(pair) || pair.App == spec.SelfApp || l.fleet.Level(site.Name) > level.First || l.WasRaised(site) || l.Doubts(site) {
 		return nil
 	}
 	for _, step := range pair.Steps {

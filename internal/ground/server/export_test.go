@@ -15,6 +15,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
+	"lodestar/internal/ground"
 	"lodestar/internal/protocol/message"
 )
 
@@ -93,6 +94,33 @@ func TestAFileHasWhatIsStagedForBeforeTheNewest(t *testing.T) {
 		slices.SortFunc(releases, digest.Sum.Compare)
 		if cargo := r.export(time.Hour); len(cargo.Notices) != 2 || !slices.Equal(cargo.Releases, releases) {
 			t.Errorf("after a staged %s the file has %d intents, and %v of %v", first, len(cargo.Notices), cargo.Releases, releases)
+		}
+	}
+}
+
+func TestAFileHasTheRequestsThatItsCallerCouldMake(t *testing.T) {
+	r := newRig(t)
+	r.deploy(message.Routine)
+	on := api.Targets{Clusters: []string{moon.Name}}
+	for _, ask := range []api.OneOff{{Action: "restart", App: r.app, Targets: on}, {Action: "retire", Machine: new(0), Targets: on}} {
+		ask.RequestID = ask.Action
+		await(r, func(done func(api.Request, error)) { r.ground.Ask(admin, ask, done) })
+	}
+	deployer := func(apps ...string) api.Caller {
+		return api.Caller{Name: "ci", Grants: []api.Grant{{Role: api.Deployer, Apps: apps}}}
+	}
+	for _, c := range []struct {
+		caller api.Caller
+		want   []string
+	}{{admin, []string{"1", "2"}}, {deployer(), []string{"1"}}, {deployer("other"), nil}} {
+		var requests []string
+		for _, signed := range await(r, func(done func(ground.Cargo, error)) { r.ground.Export(c.caller, moon.Name, 0, done) }).Notices {
+			if notice, _ := message.ParseNotice(signed); notice.Slot.Kind == message.KindRequest {
+				requests = append(requests, notice.Slot.Key)
+			}
+		}
+		if !slices.Equal(requests, c.want) {
+			t.Errorf("a file for %v has the requests %v", c.caller.Grants, requests)
 		}
 	}
 }

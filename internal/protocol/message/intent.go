@@ -47,6 +47,20 @@ type Intent struct {
 	Origin uint64 `cbor:"32,keyasint,omitempty"`
 	// Undoes is the cluster's generation before a rollback that may return to a job.
 	Undoes uint64 `cbor:"50,keyasint,omitempty"`
+	// Veiled takes the place of Generation on the way, if a program of the first level must pass the intent over.
+	Veiled uint64 `cbor:"62,keyasint,omitempty"`
+}
+
+// Veil gives the intent in a form that only a later program acts on.
+func (i Intent) Veil() Intent {
+	i.Generation, i.Veiled = 0, i.Generation
+	return i
+}
+
+// Unveil undoes Veil, and leaves any other intent as it is.
+func (i Intent) Unveil() Intent {
+	i.Generation, i.Veiled = max(i.Generation, i.Veiled), 0
+	return i
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.
