@@ -146,7 +146,7 @@ Read by a model that wrote none of them: every changed or deleted line of a test
 |---|---|
 | a6a003b, the checker forgets reads of an op lost before its answer | The excuse is the manual's limit on two old disks. **It was too wide:** it also hid a read of a refused op, and a number given again after a vouch. Narrowed, with a test seen to fail |
 | 01d1c5b, the excuse under a hold; 6f34202, no excuse for a hook after an override | Only stricter. The first begins on the same condition as before, and never ends later |
-| c1f8dbd, six machines felled where three were asked | The old test was wrong: three machines that fail at the very same times must be replaced, which a test now plays. **The new bound fails across a change of leader** (nine machines): a known bug, with its test |
+| c1f8dbd, six machines felled where three were asked | The old test was wrong: three machines that fail at the very same times must be replaced, which a test now plays. **The new bound failed across a change of leader** (nine machines). Fixed in 015dd8d, whose test asks for exactly six |
 | 0ea41b3, a rollout with no release ends on the ground's word, not within a day | Sound: the cluster alone cannot tell a lost release from a late one. It now also asserts the state, the note and what runs |
 | Secrets | As strict. The agent's fake runtime now does the masking, so its tests show only that the mask reaches a runtime. The real runtime's tests show the rest. Taking the mask from the shim, from problems, or from a survivor's successor each failed a test |
 | A hung program; the released package | Stricter on the rule. Both now call below `Boot`. The second has a test on real processes. **No test shows that a node calls `AwaitHang`**; that was run once by hand |
@@ -157,4 +157,6 @@ Read by a model that wrote none of them: every changed or deleted line of a test
 | Two override tests get the ground's answer before a hook | That wait is the fix's stated cost. Other tests show that nothing else waits |
 | Full disks exit with 1, not 3 | It had asserted the bug |
 | Gateways' callers and probes; waves, holds, slow disks and the sick machine without their wrappers; the dearest files; new signatures | As strict or stricter |
+| a9db6ff, Kubernetes prunes some kinds only after the proof | **Looser, undeclared.** Every test's version stayed on trial, which spares those kinds anyway, so the package passed with an upgrade that pruned claims. Its versions are now confirmed, and that fails again |
+| A revert to a port that is taken | It is now refused, so the test of the two-part note has another cause. As strict |
 | `test/faults` | A comment only |

@@ -68,12 +68,12 @@ func whatWasHandedOverOutlivesAFailure(m *machine) {
 	claim := object("v1", "PersistentVolumeClaim", "data", "spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}")
 
 	// Each of these versions is ready, and fails before it is proven.
-	m.settle(1, configMap("a"), configMap("own"), configMap("hook, annotations: {helm.sh/hook: pre-install, helm.sh/hook-delete-policy: hook-succeeded}"))
+	m.tries(1, configMap("a"), configMap("own"), configMap("hook, annotations: {helm.sh/hook: pre-install, helm.sh/hook-delete-policy: hook-succeeded}"))
 	m.withdraw(1, false)
 	m.are(true, "configmaps/a", "configmaps/hook")
 	m.are(false, "configmaps/own")
 	m.settle(2, configMap("own"))
-	m.settle(3, configMap("own"), configMap("a"), claim)
+	m.tries(3, configMap("own"), configMap("a"), claim)
 	m.settle(3, configMap("own"))
 	m.are(true, "configmaps/a")
 
@@ -324,7 +324,7 @@ func whatARevertCannotMakeOutlastsTheTrial(m *machine) {
 		return m.k.Get(widget).Text("metadata", "uid") + m.uid("batch/jobs/migrate") + m.uid("secrets/made")
 	}
 	before := uids()
-	m.settle(2, kind)
+	m.tries(2, kind)
 	m.are(false, "configmaps/plain")
 	m.settle(2, good...)
 	m.equal("the objects after a revert", uids(), before)

@@ -64,8 +64,17 @@ func (m *machine) start(generation uint64, manifests ...string) string {
 	return m.Rig.Start(started, files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String())))
 }
 
-// settle runs a version until it is healthy.
+// settle runs a version until it is healthy. It is the last good one, so its trial spares nothing.
 func (m *machine) settle(generation uint64, manifests ...string) {
+	m.t.Helper()
+	id := m.start(generation, manifests...)
+	m.Confirm(id)
+	m.Healthy(id)
+	m.Rig.Stop(id)
+}
+
+// tries runs a version until it is healthy, and ends it before its proof.
+func (m *machine) tries(generation uint64, manifests ...string) {
 	m.t.Helper()
 	id := m.start(generation, manifests...)
 	m.Healthy(id)
