@@ -8,6 +8,9 @@ And an export left out a release that the cluster had deleted since.
 **Fix.** A cluster that has heard of a restore reports the bytes that it stores. While it holds a release that the ledger does not know, what the ledger cannot account for counts against the quota.
 Until the first report, an export has the release of every generation that has no outcome.
 
+**A bug of that fix.** A tester of the fixes found that an app which had moved on by small changes counted three times, so that every deploy was refused. The ground cannot know what its lost releases share
+with the ones that it has. It now takes them to share everything. If they share nothing, the cluster can exceed its quota by one release while it receives the next.
+
 **Cost.** About 7 bytes in each report, for good, once a ground has been restored. Those bytes include a patch that is being applied, so the quota can briefly be too strict. Before the first report
 the lost releases still count as nothing: nobody at the ground knows of them. The same holds for a cluster at 7496711.
 

@@ -174,9 +174,15 @@ func (s *Site) unrecorded(next *Pair) int64 {
 	}
 	left, known := s.Report.Stored, map[digest.Short]bool{}
 	for _, pair := range pairs {
+		// An app's lost releases are taken to be made of the chunks that its share counts already.
+		running := pair.Reported().Release
+		movedOn := running != 0 && !slices.ContainsFunc(pair.Holdings, func(h Holding) bool { return h.Release.Short() == running })
 		for _, holding := range pair.Holdings {
 			if holding.Whole {
-				left, known[holding.Release.Short()] = left-holding.Added, true
+				known[holding.Release.Short()] = true
+			}
+			if holding.Whole || movedOn {
+				left -= holding.Added
 			}
 		}
 	}

@@ -37,3 +37,23 @@ func TestAfterARestoreTheQuotaCountsTheReleasesThatTheGroundHasLost(t *testing.T
 	hear()
 	equal(t, "used by what awaits collection", d.Site("a").Used(), 0)
 }
+
+func TestAfterARestoreAnAppThatHasMovedOnIsNotCountedAgain(t *testing.T) {
+	for _, backedUp := range []bool{true, false} {
+		d := lt.New()
+		if backedUp {
+			saved(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 400, 400), 1)
+			d.Report("a", 1, message.Running, 1)
+		}
+		play(t, d, "vouch")
+		lost := lt.Release(6).Short()
+		d.Hear("a", message.Report{
+			Heard: d.Reformed(), Held: []digest.Short{lost}, Stored: 400,
+			Apps: []message.AppStatus{{App: lt.App, Generation: 6, State: message.Running, Release: lost}},
+		})
+		equal(t, "a small change", d.SubmitAs(lt.Admin, lt.Deploy(7, "a"), 400, 1).Refusal, nil)
+		if used := d.Site("a").Used(); used < 800 || used > 802 {
+			t.Errorf("a release of 400 bytes, and room to receive it, count as %d", used)
+		}
+	}
+}
