@@ -1,47 +1,73 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
+	"lodestar/api"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/knownbug"
 )
 
-func TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing(t *testing.T) {
-	t.Parallel()
-	released, current := releasedProgram(t), must(os.Executable())
-	in, _, _ := newInstallationOf(t, released)
-	in.program = current
+// loseTwoDisks leaves replica 0 of an unraised ground running this program, with a second admin's token.
+func loseTwoDisks(t *testing.T) (in *installation, token string) {
+	in, _, _ = newInstallationOf(t, releasedProgram(t))
+	in.program = must(os.Executable())
 	in.install(three("ground")...)
-	in.operate("token", "create", "ada", "--role", "admin")
-	// The token is on every disk once all three have the same digest.
+	token = ask[struct{ Token string }](in, "token", "create", "ada", "--role", "admin").Token
 	in.ledgersAgree()
 	for _, replica := range three("ground") {
 		in.running[replica].interrupt().exits(0)
 	}
-	emptied := three("ground")[1:]
-	for _, replica := range emptied {
+	for _, replica := range three("ground")[1:] {
 		must(0, release.Remove(in.node(replica).Data))
 	}
-	in.program = released
-	for _, replica := range emptied {
-		in.start(replica)
-	}
-	in.program = current
 	in.start("ground/0")
-	vouch := func(want string) {
-		t.Helper()
-		eventually(t, want, func() bool {
-			vouch := launch(t, []string{current}, environment(in.out), "replicas", "vouch")
-			<-vouch.Done
-			return strings.Contains(vouch.exits(vouch.Status.ExitStatus()), want)
-		})
-	}
-	vouch("runs an older program")
-	for _, replica := range emptied {
-		in.running[replica].interrupt().exits(0)
-		in.start(replica)
-	}
-	vouch("tokens are suspended")
+	return in, token
+}
+
+func (in *installation) vouchUntil(said string) {
+	in.t.Helper()
+	eventually(in.t, said, func() bool {
+		vouch := start(in.t, environment(in.out), "replicas", "vouch")
+		<-vouch.Done
+		return strings.Contains(vouch.printed(), said)
+	})
+}
+
+func TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing(t *testing.T) {
+	t.Parallel()
+	in, _ := loseTwoDisks(t)
+	in.program = releasedProgram(t)
+	in.start("ground/1")
+	in.running["ground/1"].awaitListening(in.node("ground/1"))
+	in.vouchUntil("runs an older program")
+	in.running["ground/1"].interrupt().exits(0)
+	in.program = must(os.Executable())
+	in.start("ground/1")
+	in.vouchUntil("tokens are suspended")
+}
+
+func TestKnownBugAReplicaThatJoinsOnTheReleasedProgramTakesSuspendedTokens(t *testing.T) {
+	t.Parallel()
+	in, token := loseTwoDisks(t)
+	in.start("ground/1")
+	in.vouchUntil("tokens are suspended")
+	in.program = releasedProgram(t)
+	in.install("ground/2")
+	s := &station{t: t, env: environment(in.out)}
+	client := s.with("LODESTAR_ADDR=" + strings.Split(s.variable("LODESTAR_ADDR"), ",")[2]).with("LODESTAR_TOKEN=" + token).client()
+	var err error
+	eventually(t, "its verdict", func() bool {
+		_, err = client.Caller(t.Context())
+		return api.KindOf(err) != api.Unavailable
+	})
+	knownbug.Shows(t, func() error {
+		if err == nil {
+			return errors.New("it takes a token that the other two have suspended")
+		}
+		return nil
+	})
 }

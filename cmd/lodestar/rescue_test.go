@@ -57,6 +57,25 @@ func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) 
 	runs("ground/1", "new")
 }
 
+func TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage(t *testing.T) {
+	t.Parallel()
+	const machine = "cluster/mars/machine/0"
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,mars")
+	in.operate("wait", "lodestar")
+	released := in.program
+	in.program = must(os.Executable())
+	in.raise("ground", "mars")
+	in.program = released
+	eventually(t, "the agent to hear of the raise", func() bool { return exists(filepath.Join(in.node(machine).Data, "level-2")) })
+	in.failUntilGivenUp(machine)
+	if said := in.running[machine].printed(); !strings.Contains(said, "no other here can run the node") {
+		t.Fatalf("it tries the released program:\n%s", said)
+	}
+	in.deploy(1, "mars", 1)
+}
+
 func TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept(t *testing.T) {
 	t.Parallel()
 	const relay = "relay/orbiter"

@@ -311,8 +311,16 @@ func (c *Controller) keeperChanged(name string) {
 	c.touch(a)
 }
 
-// SetLevel takes up the site's level from a charter.
-func (c *Controller) SetLevel(site level.Level) { c.level = site }
+// SetLevel takes up the site's level from a charter, and tells the agents of a raise.
+func (c *Controller) SetLevel(site level.Level) {
+	raised := site > c.level
+	c.level = site
+	for index, m := range c.machines {
+		if raised && m.up && c.role != order.Follower {
+			c.greet(index)
+		}
+	}
+}
 
 func (c *Controller) become(role order.Role, fence order.Fence) {
 	if c.established {

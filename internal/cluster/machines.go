@@ -164,7 +164,7 @@ func (c *Controller) machinesChanged() {
 func (c *Controller) greet(index int) {
 	c.seq++
 	c.machines[index].greeting = c.seq
-	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.role, Fence: c.fence, Seq: c.seq}})
+	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.role, Fence: c.fence, Seq: c.seq, Level: c.level}})
 }
 
 func (c *Controller) send(index int, m order.ToAgent) {

@@ -12,11 +12,13 @@ import (
 
 func (p *process) programs() upgrade.Dir { return upgrade.Dir(p.dataPath("program")) }
 
-// siteOfProgram has the first level on an agent, which any program can run. The ground keeps
+// siteOfProgram has the newest level that the node has kept. The ground keeps
 // no newer charter than it was installed with, but no program starts on a ledger above its level.
 func (p *process) siteOfProgram() upgrade.Site {
 	site := upgrade.Site{Relay: p.Role == config.Relay}
-	if kept, err := config.ReadCharter(p.Dir); err == nil && p.Role != config.Agent {
+	if p.Role == config.Agent {
+		site.Level = p.keptLevel()
+	} else if kept, err := config.ReadCharter(p.Dir); err == nil {
 		site.Level = kept.Charter.Level(p.secrets.Site.Node)
 	}
 	return site

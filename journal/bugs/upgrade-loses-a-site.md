@@ -15,6 +15,8 @@
 
 **Under an installed 7496711** only a relay counted its starts, since that program would never hand back and may be unable to read another node's data. Now every node counts its own. After ten it holds a trial of the spare program, the one before, or the installed one, and changes only to one that becomes ready. A controller passes over 7496711 once its charter is raised. A ground replica keeps no charter, and there 7496711 refuses a raised ledger, which fails the trial. It costs the disk for one more program. The `state` file has two more fields.
 
+**That fix's tester broke it.** Ten quick power cuts sent an agent of a raised cluster back to 7496711, which is given no work. The controllers now tell their agents the level, and each keeps a note of it and passes over that program too (`TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage`).
+
 **Left.** Under an installed 7496711, a program that dies before it has read its configuration is counted by nobody: none of this code runs, and the released program cannot be changed (`TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept`). A program whose loop answers is not taken to hang, whatever else has stopped. One that lasts a minute between hangs is restarted each time, and not given up.
 
 **Tests.** `starts_test.go` and `hang_test.go` in `internal/runtime/upgrade`, `TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp`, `TestNoSiteKeepsAProgramThatCannotSend`, `TestAPeerThatIsOnlyHeardHasNotAnswered`.

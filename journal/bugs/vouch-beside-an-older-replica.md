@@ -6,6 +6,8 @@
 
 **Fix.** A vouching that may have lost commands is refused while a replica in reach runs that program.
 
-**Cost.** The new package must be on those replicas before such a ground goes on. A vouching that is asked of a replica on 7496711 is that program's own, and suspends nothing.
+**Cost.** The new package must be on those replicas before such a ground goes on.
+
+**Open,** as the fix's tester showed. A third replica that joins later on 7496711 takes suspended tokens until it has upgraded (`TestKnownBugAReplicaThatJoinsOnTheReleasedProgramTakesSuspendedTokens`). Revoking them through the log, which that program follows, has not been tried. A vouching that is asked of a replica on 7496711 is that program's own, and suspends nothing; to read more into its entry would make replicas differ.
 
 **Test.** `TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing`.

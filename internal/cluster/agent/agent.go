@@ -39,6 +39,8 @@ type Config struct {
 	Tags  DataTags
 	// OnVoters, if set, is told which controllers vote, at the start and when that changes.
 	OnVoters func(known.Voters)
+	// OnLevel, if set, is told the site's level by each controller that greets the agent.
+	OnLevel func(level.Level)
 	// AskMachines soon gives all that those of some machines that are in reach know of
 	// an app. It is nil where machines cannot reach each other.
 	AskMachines func(machines []int, app string, done func(known.App))
@@ -283,6 +285,9 @@ func (a *Agent) read(asker lan.Peer, read order.Read) {
 }
 
 func (a *Agent) greet(controller int, hello order.Hello) {
+	if a.config.OnLevel != nil {
+		a.config.OnLevel(hello.Level)
+	}
 	if hello.Role == order.Leader {
 		if hello.Fence.Compare(a.fence) < 0 {
 			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(order.FromAgent{Epoch: a.fence.Epoch, Term: a.fence.Term}))

@@ -117,6 +117,8 @@ type Hello struct {
 	Fence Fence `cbor:"2,keyasint,omitzero"`
 	// Seq starts the numbers of the orders that follow.
 	Seq uint64 `cbor:"3,keyasint,omitempty"`
+	// Level is the site's.
+	Level level.Level `cbor:"32,keyasint,omitempty"`
 }
 
 // Order changes one slot. The agent answers each with the slot.
