@@ -60,7 +60,8 @@ func TestTheExampleRepositoryIsAppliedUpgradedAndRolledBack(t *testing.T) {
 		eventually(t, text, func() bool { return strings.Contains(fetch("http://127.0.0.1:"+o.portOf("web")+"/"), text) })
 	}
 	edit("db/app.yaml", "/usr/lib/postgresql/15/bin", installed[0])
-	// The lab's clock would leave initdb 18 seconds, which a busy disk can use up.
+	// The lab's clock would leave initdb 18 seconds. A busy disk can take minutes over its thousand syncs.
+	edit("db/app.yaml", "initdb -D", "initdb --no-sync -D")
 	edit("db/app.yaml", "hooks:\n", "hooks:\n    timeout: 5h\n")
 	edit("db/app.yaml", "deadline: 1h", "deadline: 5h")
 	edit("backup/app.yaml", "30 2 * * *", "*/5 * * * *")

@@ -178,7 +178,10 @@ func (c *Cluster) Pull(reference string) error {
 	dir := must(os.MkdirTemp(c.dir, "pull"))
 	log := must(os.Create(dir + ".log"))
 	defer log.Close()
-	if err := c.run(c.t.Context(), log, c.skopeo, "--insecure-policy", "copy", "-q", "--src-tls-verify=false", "docker://"+reference, "dir:"+dir); err != nil {
+	// Every skopeo on a machine would queue for one cache file, and sync it while it holds the lock.
+	// One that counts as rootless, and has no folder for that file, keeps its cache in memory.
+	uncached := []string{"/usr/bin/env", "_CONTAINERS_ROOTLESS_UID=1", "XDG_DATA_HOME=" + os.DevNull, c.skopeo}
+	if err := c.run(c.t.Context(), log, append(uncached, "--insecure-policy", "copy", "-q", "--src-tls-verify=false", "docker://"+reference, "dir:"+dir)...); err != nil {
 		return fmt.Errorf("%w: %s", err, must(os.ReadFile(log.Name())))
 	}
 	return nil
