@@ -3,6 +3,7 @@ package cluster
 import (
 	"slices"
 
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 )
@@ -50,4 +51,22 @@ func withdrawsLost(intent, removal message.Intent) bool {
 		return early || removal.Paused
 	}
 	return early && (intent.Remove || intent.NotBefore <= removal.NotBefore)
+}
+
+// noteForgotten keeps what the ground must know before it chooses a release, though later generations replace it.
+func (r *record) noteForgotten(blank message.Blank) {
+	note := func(generation uint64) {
+		if blank.Has(generation) {
+			r.Forgotten = max(r.Forgotten, generation)
+		}
+	}
+	note(r.Generation)
+	for _, w := range r.Waiting {
+		note(w.Generation)
+	}
+}
+
+// misguided reports whether a rollback would leave the good release for one that was chosen without knowing of a later generation.
+func (r *record) misguided(intent message.Intent) bool {
+	return intent.Guess != 0 && r.Forgotten > intent.Guess && order.NewVersion(intent.Release, intent.Spec, r.Restart).ID != idOf(r.Good)
 }

@@ -108,3 +108,30 @@ func TestAStagedPurgeThatALaterIntentNamesIsDue(t *testing.T) {
 	s.install(next)
 	equal(t, "the data", s.dataSince(), "[3 3 3]")
 }
+
+func TestARollbackThatWasChosenWithoutALostGenerationFails(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost, guessed bool
+		outcome       message.State
+		runs          string
+	}{
+		"a guess":         {true, true, message.Failed, "c"},
+		"by its number":   {true, false, message.Running, "a"},
+		"nothing is lost": {false, true, message.Running, "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := installed(t, 3)
+			if c.lost {
+				s.install(intent(2, "b"))
+			}
+			s.install(s.afterRestore(intent(restoredAt, "c")))
+			back := intent(restoredAt+1, "a")
+			back.Rollback, back.Origin, back.Guess = true, 1, uint64(oneIf(c.guessed))
+			s.deploy(back)
+			s.expect(back.Generation, c.outcome)
+			status := s.leader().status(s.leader().apps[back.App])
+			equal(t, "the release", status.Release, intent(1, c.runs).Release.Short())
+			equal(t, "what it reports as lost", status.Forgotten, uint64(2*oneIf(c.lost)))
+		})
+	}
+}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"lodestar/internal/cluster/known"
@@ -143,6 +144,9 @@ type record struct {
 	Scheduled   int64  `cbor:"75,keyasint,omitempty"`
 	ScheduledBy uint64 `cbor:"76,keyasint,omitempty"`
 
+	// Forgotten is the newest generation that came here and that the ground may have lost.
+	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
+
 	// inline counts the waiting intents that are stored in the record itself.
 	inline int
 	// replaced lists the waiting generations that this change gives another intent.
@@ -241,6 +245,7 @@ func (r *record) file(intent message.Intent, now int64) bool {
 	r.Waiting = slices.Insert(r.Waiting, at, intent)
 	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
 	after := r.follows(newest)
+	r.noteForgotten(newest.Blank)
 	r.skip(now, func(w message.Intent) bool {
 		if withdrawsLost(newest, w) {
 			return true
@@ -307,6 +312,9 @@ func (r *record) begin(intent message.Intent, now int64) {
 		}
 	case intent.LastGood && r.Good == nil:
 		r.Phase, r.Version, r.Note = reverting, nil, "no release has been good on this cluster"
+	case r.misguided(intent):
+		r.Phase, r.Version = reverting, r.Good
+		r.Note = fmt.Sprintf("it would go back past generation %d, which the ground has lost; roll back with --to, or deploy again", r.Forgotten)
 	case intent.LastGood:
 		r.roll(r.Good)
 	default:
@@ -325,7 +333,7 @@ func (r *record) hookName() string {
 	if r.Version.Spec.Job {
 		return "the job"
 	}
-	return "the hook"
+	return message.TheHook
 }
 
 // loseHook moves on from a hook whose outcome nobody knows.

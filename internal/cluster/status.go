@@ -17,7 +17,7 @@ const hashedWaiting = 8
 // status is one app in a report.
 func (c *Controller) status(a *app) message.AppStatus {
 	r, slots := a.record, c.present(a)
-	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.controls.current().Holds[a.name]}
+	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.controls.current().Holds[a.name], Forgotten: r.Forgotten}
 	target := r.shown(slots)
 	if target != nil {
 		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)

@@ -44,9 +44,7 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 	if difference.Refusal = cmp.Or(refusal, caller.Check(api.Deployer, deploy.App, clusters), g.checkOverrides(deploy)); difference.Refusal != nil {
 		return difference
 	}
-	if difference.Targeted = clusters; g.ledger.App(deploy.App) != nil {
-		difference.Newest = g.ledger.App(deploy.App).Newest
-	}
+	difference.Targeted, difference.Newest = clusters, g.ledger.Latest(deploy.App)
 	prints, origins := g.fingerprints(deploy), map[uint64]ledger.Generation{}
 	for _, cluster := range clusters {
 		var step ledger.Step

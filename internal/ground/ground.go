@@ -190,7 +190,7 @@ func (g *Ground) flush() {
 		g.relays.Within(0)
 	}
 	if activated || g.leading != (message.Stamp{}) && slices.Contains(changes, ledger.Change{}) {
-		g.noteMove()
+		g.catchUp()
 	}
 	if activated {
 		g.outbox.update(ledger.Change{})
@@ -204,6 +204,20 @@ func (g *Ground) flush() {
 			g.loop.Post(func() { w.changed(change.Cluster, change.App) })
 		}
 	}
+}
+
+// catchUp commits what the ledger lacks, and no operator will ask for. If that
+// fails, the next leader or the next change of the fleet brings another try.
+func (g *Ground) catchUp() {
+	if !g.moved() && len(g.ledger.Overdue()) == 0 {
+		return
+	}
+	g.read(func(err error) {
+		if err == nil {
+			g.withdrawOverdue()
+			g.noteMove()
+		}
+	})
 }
 
 // takeChanges leaves out those that a wider one covers.

@@ -62,16 +62,10 @@ func (g *Ground) noteMove() {
 	if !g.moved() {
 		return
 	}
-	g.read(func(err error) {
-		if err != nil || !g.moved() {
-			return
-		}
-		fleet, caller := g.ledger.Fleet(), api.Administrator(spec.GroundName)
-		amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: fleet.Spec, Remarks: fleet.Remarks, Summary: "the ground is at " + strings.Join(g.config.Addresses, ", ")}
-		amendment.Home = g.config.Addresses
-		// If it fails, the next leader or the next change of the fleet brings another try.
-		g.propose(ledger.Command{Caller: &caller, Amend: &amendment}, func(uint64, error) {})
-	})
+	fleet := g.ledger.Fleet()
+	amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: fleet.Spec, Remarks: fleet.Remarks, Summary: "the ground is at " + strings.Join(g.config.Addresses, ", ")}
+	amendment.Home = g.config.Addresses
+	g.propose(ledger.Command{Caller: new(api.Administrator(spec.GroundName)), Amend: &amendment}, func(uint64, error) {})
 }
 
 // behind reports whether this replica's files are newer than the ledger's fleet,

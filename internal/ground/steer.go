@@ -3,6 +3,7 @@ package ground
 import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/spec"
 )
 
 // Steer pauses, resumes or hastens a generation, or opens its next wave.
@@ -41,6 +42,13 @@ func (g *Ground) proposeAfter(pauses []api.Steering, command ledger.Command, don
 		}
 		g.proposeAfter(pauses[1:], command, done)
 	})
+}
+
+// withdrawOverdue pauses the removals that 7496711 left staged although they had been replaced.
+func (g *Ground) withdrawOverdue() {
+	for _, pause := range g.ledger.Overdue() {
+		g.propose(ledger.Command{Caller: new(api.Administrator(spec.GroundName)), Steer: &pause}, func(uint64, error) {})
+	}
 }
 
 // Ask saves a one-off request.

@@ -15,7 +15,7 @@ The ground remembers the newest lost generation that a report has shown. It refu
 
 The same tester then showed the first with no restore: a late copy of the deploy, from a relay or on media, ended the pause. The cluster had also made up a revision for the purge, which could tie with a pause that came next. It now uses the ground's.
 
-**What is left.** A cluster on 7496711 ignores the new fields, and an unraised ledger names no lost numbers. Before the first report, a rollback can only go by the backup. A lost generation that reaches the cluster after a newer one has begun is too late.
+**What is left.** A cluster on 7496711 ignores the new fields, and an unraised ledger names no lost numbers. A lost generation that reaches the cluster after a newer one has begun is too late.
 
 **Cost.** Two more fields in an intent, about 30 bytes, and only after a loss or beside a purge. Those refusals.
 

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"iter"
+	"math"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -31,10 +33,18 @@ func (l *Ledger) content(app string, step Step) digest.Short {
 
 func (u *update) noteFailure(pair *Pair, step Step) {
 	app := u.apps[pair.App]
-	if content := u.content(pair.App, step); step.Origin != 0 && !slices.Contains(app.Failures, content) {
+	if content := u.content(pair.App, step); step.Origin != 0 && !step.misguided(pair) && !slices.Contains(app.Failures, content) {
 		app.Failures = lastOf(append(app.Failures, content), rememberedFailures)
 		u.saveApp(app)
 	}
+}
+
+// misguided reports whether the cluster has had a generation that the step was chosen without, and so would not try it.
+func (s Step) misguided(pair *Pair) bool { return s.Guess != 0 && pair.Missed > s.Guess }
+
+// stoppedInHook reports whether a rollback or a cancellation failed before it touched an instance.
+func (s Step) stoppedInHook() bool {
+	return s.Action != api.Deploy && strings.HasPrefix(s.Outcome.Note, message.TheHook)
 }
 
 func (s Step) ran() bool { return s.Outcome.State == message.Running }
@@ -64,10 +74,14 @@ func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) 
 		return l.unraisedTarget(pair)
 	}
 	var failed, retreats []Step
-	before := false
+	before, nextRan := false, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
 		if step.Outcome.State == message.Failed {
 			failed = append(failed, step)
+		} else if step.ran() {
+			// It stayed the cluster's good release through such a return to it.
+			failed = slices.DeleteFunc(failed, func(s Step) bool { return s.Origin == step.Origin && s.Generation < nextRan && s.stoppedInHook() })
+			nextRan = step.Generation
 		}
 		switch {
 		case !before:

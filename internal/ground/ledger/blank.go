@@ -42,11 +42,39 @@ func (l *Ledger) Missed(pair *Pair) uint64 {
 		}
 	}
 	note(status.Generation, func(step Step) bool { return !step.clashes(status) })
+	note(status.Forgotten, func(Step) bool { return true })
 	for _, waiting := range status.Waiting {
 		// The ledger's own intent replaces another that waits under its number.
 		note(waiting.Generation, func(Step) bool { return true })
 	}
 	return missed
+}
+
+// Latest is an app's newest generation, be it one that only a report has shown, or zero.
+func (l *Ledger) Latest(name string) (latest uint64) {
+	app := l.apps[name]
+	if app == nil {
+		return 0
+	} else if !l.Raised() {
+		return app.Newest
+	}
+	for _, pair := range app.pairs {
+		latest = max(latest, pair.Missed)
+	}
+	return max(latest, app.Newest, app.Seen)
+}
+
+// guess is the Intent.Guess of a return to a step that the ledger has chosen.
+func (l *Ledger) guess(pair *Pair, target Step) uint64 {
+	if !l.Raised() || target.Generation > l.meta.Jumped {
+		return 0
+	}
+	for step := range l.past(pair) {
+		if step.Generation <= l.meta.Jumped {
+			return step.Generation
+		}
+	}
+	return 0
 }
 
 // noteMissed keeps what the latest report shows of orders that the ledger has lost.

@@ -107,3 +107,35 @@ func TestANewClusterInheritsNothingFromARetiredOneOfItsName(t *testing.T) {
 		equal(t, line, choice(d, d.Submit(order(d, line))), want)
 	}
 }
+
+func TestARollbackAcrossALossIsCheckedByTheClusterOrItsReport(t *testing.T) {
+	for script, want := range map[string]uint64{
+		"rollback":                          0,
+		"vouch, rollback":                   2,
+		"vouch, rollback to 1":              0,
+		"vouch, deploy 3, runs, rollback":   2,
+		"vouch, deploy 3, deploy 4, cancel": 0,
+	} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, deploy 2, runs, "+script)
+		equal(t, script, newest(d, "a").Guess, want)
+	}
+	d := lt.New()
+	play(t, d, "deploy 1, runs, vouch, deploy 3")
+	status := message.AppStatus{App: lt.App, Generation: newest(d, "a").Generation, State: message.Running, Forgotten: 2}
+	d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{status}})
+	equal(t, "once it has reported one that it is past", choice(d, d.Submit(order(d, "rollback"))), "refused")
+}
+
+func TestIfGenerationCountsOneThatWasLost(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, vouch")
+	d.Report("a", 2, message.Running, 2)
+	for _, generation := range []uint64{1, 2} {
+		deploy := lt.Deploy(3, "a")
+		deploy.IfGeneration = &generation
+		if refusal := d.Submit(deploy).Refusal; (refusal == nil) != (generation == 2) {
+			t.Errorf("with %d: %v", generation, refusal)
+		}
+	}
+}

@@ -53,8 +53,9 @@ type Step struct {
 	Clashed bool `cbor:"47,keyasint,omitempty"`
 	// Needs is set if its spec waits for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
-	// Blank is its intent's.
+	// Blank and Guess are its intent's.
 	Blank message.Blank `cbor:"60,keyasint,omitzero"`
+	Guess uint64        `cbor:"63,keyasint,omitempty"`
 	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 	// Yields is set if it was saved by a raised ledger. While it is held back, the step before it is then needed.
@@ -273,7 +274,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Required: step.Required, After: step.After, Keep: step.Keep,
 		Rollback: step.Action != api.Deploy && !step.Removes(), LastGood: step.LastGood,
 		Remove: step.Removes(), Purge: step.Purge,
-		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, Blank: step.Blank,
+		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, Blank: step.Blank, Guess: step.Guess,
 	}
 	for i := range pair.Steps {
 		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {

@@ -67,7 +67,11 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	if app := l.apps[pair.App]; l.expired(app, now) || !slices.Contains(app.Releases(), target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
-	return Step{Origin: target.Origin, Release: target.Release, Size: target.Size}, nil
+	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size}
+	if submission.To == 0 {
+		step.Guess = l.guess(pair, target)
+	}
+	return step, nil
 }
 
 // cancellable reports whether the newest step is a deploy that no report has shown

@@ -78,8 +78,8 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if known := l.apps[submission.App]; known != nil {
 		app = *known
 	}
-	if want := submission.IfGeneration; want != nil && *want != app.Newest {
-		return Draft{}, api.Errorf(api.Conflict, "the newest generation of %s is %d, not %d", submission.App, app.Newest, *want)
+	if want := submission.IfGeneration; want != nil && *want != l.Latest(submission.App) {
+		return Draft{}, api.Errorf(api.Conflict, "the newest generation of %s is %d, not %d", submission.App, l.Latest(submission.App), *want)
 	}
 	draft := Draft{Generation: Generation{
 		Number: max(app.Newest, app.Seen, l.meta.Jumped) + 1, Action: submission.Action, By: caller.Name, Saved: now,

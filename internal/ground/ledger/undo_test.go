@@ -62,6 +62,9 @@ func play(t *testing.T, d *lt.Fixture, script string) {
 			d.Report("a", newest(d, "a").Generation, message.Running)
 		case "fails":
 			d.Report("a", newest(d, "a").Generation, message.Failed)
+		case "fails its hook":
+			outcome := message.Outcome{Generation: newest(d, "a").Generation, State: message.Failed, Note: "the hook on machine 0: exit status 1"}
+			d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: outcome.Generation, State: outcome.State, Outcomes: []message.Outcome{outcome}}}})
 		case "is held":
 			d.Report("a", newest(d, "a").Generation, message.Failed, 1)
 		case "is removed":
@@ -105,6 +108,11 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, remove purge at 5, remove purge at 50, a day", "rollback", "generation 1"},
 		{"deploy 1 at 5, a day, deploy 2", "cancel", "generation 1"},
 		{"deploy 1, pause, deploy 2", "cancel", "last good"},
+
+		{"deploy 1, runs, deploy 2, runs, deploy 3 at 5, cancel, fails its hook, deploy 4, runs", "rollback", "generation 2"},
+		{"deploy 1, runs, deploy 2, runs, deploy 3, fails, rollback, fails its hook, deploy 4, runs", "rollback", "generation 2"},
+		{"deploy 1, runs, deploy 2, runs, deploy 3 at 5, cancel, fails, deploy 4, runs", "rollback", "generation 1"},
+		{"deploy 1, runs, deploy 2, runs, deploy 3, runs, rollback, fails its hook", "rollback", "generation 1"},
 		{"deploy 1, is held, deploy 2", "cancel", "refused"},
 		{"deploy 1, runs, deploy 2, fails, rollback, fails, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, vouch", "cancel", "refused"},

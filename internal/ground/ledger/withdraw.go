@@ -136,3 +136,16 @@ func (l *Ledger) Precautions(caller api.Caller, submit Submit, now int64) (pause
 	}
 	return pauses
 }
+
+// Overdue are the pauses that withdraw the staged removals which were replaced before the ledger was raised.
+func (l *Ledger) Overdue() (pauses []api.Steering) {
+	for _, pair := range l.Touched(Change{}) {
+		for i, step := range pair.Steps {
+			if step.Removes() && !step.HeldBack() && !step.Settled() && !pair.Begun(step) &&
+				slices.ContainsFunc(pair.Steps[i+1:], func(later Step) bool { return later.Withdraws(step) }) {
+				pauses = append(pauses, api.Steering{Verb: api.Pause, App: pair.App, Generation: step.Generation, Targets: api.Targets{Clusters: []string{pair.Cluster}}})
+			}
+		}
+	}
+	return pauses
+}

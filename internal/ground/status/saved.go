@@ -36,10 +36,7 @@ func (v View) Saved(app string, number uint64) api.Saved {
 
 // Quote describes a generation that is not saved.
 func (v View) Quote(app string, draft ledger.Draft) api.Saved {
-	saved := api.Saved{App: app, Generation: draft.Generation.Number, Follows: new(uint64)}
-	if known := v.Ledger.App(app); known != nil {
-		*saved.Follows = known.Newest
-	}
+	saved := api.Saved{App: app, Generation: draft.Generation.Number, Follows: new(v.Ledger.Latest(app))}
 	forecasts := v.guessDrafts(draft.Pairs)
 	for i, pair := range draft.Pairs {
 		step := pair.Newest()

@@ -47,6 +47,9 @@ type Intent struct {
 	Origin uint64 `cbor:"32,keyasint,omitempty"`
 	// Undoes is the cluster's generation before a rollback that may return to a job.
 	Undoes uint64 `cbor:"50,keyasint,omitempty"`
+	// Guess is set on a rollback whose release the ground chose across a Blank. It is the last generation
+	// that the ground remembers from before. If the cluster had a later one there, the choice is wrong.
+	Guess uint64 `cbor:"63,keyasint,omitempty"`
 	// Veiled takes the place of Generation on the way, if a program of the first level must pass the intent over.
 	Veiled uint64 `cbor:"62,keyasint,omitempty"`
 }

@@ -124,6 +124,8 @@ type AppStatus struct {
 	Old int `cbor:"30,keyasint,omitempty"`
 	// Stuck is true if the rollout cannot go on by itself. Note says why.
 	Stuck bool `cbor:"31,keyasint,omitempty"`
+	// Forgotten is the newest generation that the cluster has had within an intent's Blank.
+	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 }
 
 // State is how far a generation has come.
@@ -274,3 +276,6 @@ type Receipt struct {
 	// Files are those of which only some parts have arrived.
 	Files []Arrived `cbor:"95,keyasint,omitempty"`
 }
+
+// TheHook begins the note of a generation that failed in its hook, before any instance was replaced.
+const TheHook = "the hook"

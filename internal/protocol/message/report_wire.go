@@ -19,9 +19,10 @@ type reportFields Report // without its methods
 type wireReport struct {
 	reportFields
 	Packed []byte `cbor:"4,keyasint,omitempty"`
-	// Rollouts and Runs hold, by place in Apps, what the packed form has no room for.
-	Rollouts map[int]rollout `cbor:"30,keyasint,omitempty"`
-	Runs     map[int]Runs    `cbor:"81,keyasint,omitempty"`
+	// These hold, by place in Apps, what the packed form has no room for.
+	Rollouts  map[int]rollout `cbor:"30,keyasint,omitempty"`
+	Runs      map[int]Runs    `cbor:"81,keyasint,omitempty"`
+	Forgotten map[int]uint64  `cbor:"63,keyasint,omitempty"`
 }
 
 type rollout struct {
@@ -38,7 +39,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	for i, problem := range r.Problems {
 		r.Problems[i] = legible(problem)
 	}
-	rollouts, runs := map[int]rollout{}, map[int]Runs{}
+	rollouts, runs, forgotten := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}
 	for i, app := range r.Apps {
 		if app.Old != 0 || app.Stuck {
 			rollouts[i] = rollout{Old: app.Old, Stuck: app.Stuck}
@@ -46,8 +47,11 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		if app.Runs != (Runs{}) {
 			runs[i] = app.Runs
 		}
+		if app.Forgotten != 0 {
+			forgotten[i] = app.Forgotten
+		}
 	}
-	return wire.Encode(wireReport{reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs}), nil
+	return wire.Encode(wireReport{reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten}), nil
 }
 
 // UnmarshalCBOR reads what MarshalCBOR wrote.
@@ -63,6 +67,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	}
 	for i := range r.Apps {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
+		r.Apps[i].Forgotten = read.Forgotten[i]
 	}
 	return nil
 }

@@ -1,0 +1,15 @@
+# After a restore, a rollback passed a lost generation that no report had shown
+
+**Found by** the fixer of the restore bugs, for a rollback before the first report, and by a tester of the ledger, for a lost generation that a new deploy had replaced by then. The cluster went back two releases. The tester also showed that `--if-generation` did not count a lost generation that status showed.
+
+**Cause.** The ground learnt of a lost generation only while it was the cluster's current one, or waited.
+
+**First attempt.** Refusing a rollback until the first report failed drawn seed 61063071, rightly: nothing had been lost there, and the rollback was refused all the same.
+
+**Fix.** The cluster remembers and reports the newest generation that it has had among the numbers that an intent names as possibly lost. The ground then refuses as before. A rollback that it chose earlier names the last generation that it remembers. If the cluster had a later one, it fails that rollback, says why, and keeps its good release. `--if-generation` compares with the newest generation that the ledger or a report has.
+
+**What is left.** It needs a raised ground and an upgraded cluster, whose controllers have kept their log.
+
+**Cost.** A few bytes in such a rollback, and in reports for each app that has had a lost generation.
+
+**Tests.** `TestARollbackThatWasChosenWithoutALostGenerationFails`, `TestARollbackAcrossALossIsCheckedByTheClusterOrItsReport` and `TestIfGenerationCountsOneThatWasLost`.
