@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -21,7 +22,9 @@ func (d *controls) answerDrains() {
 		leaving, kept := d.c.leftOn(e.Machine)
 		duty := "drained"
 		if d.retired(e.Machine) {
-			duty = "retired"
+			if duty = "retired"; d.c.atHand(e.Machine) && d.c.keeper.Site().Keeps(lan.Machine(e.Machine)) {
+				leaving = append(leaving, "a keeper")
+			}
 		}
 		switch {
 		case !d.excused(e.Machine) || len(leaving)+len(kept) == 0:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -91,4 +92,33 @@ func TestALateDrainUndoesNoRetirement(t *testing.T) {
 	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Drain, Machine: 0})
 	s.Run(time.Hour)
 	equal(t, "replicas and retired", fmt.Sprint(s.replicas(), s.report.Retired.Members()), "1=0 [0]")
+}
+
+func TestRetiredMachinesCanBeSwitchedOffAsSoonAsThatIsAnswered(t *testing.T) {
+	s := newSite(t, 1, 8)
+	s.install(stateless(1, 1))
+	for machine := 1; machine < 8; machine++ {
+		id := uint64(machine)
+		s.tell(message.KindRequest, message.Request{ID: id, Action: message.Retire, Machine: machine})
+		s.await("the answer", func() bool { return s.leader().controls.served(id) })
+		equal(t, "it is a keeper", s.leader().keeper.Site().Keeps(lan.Machine(machine)), false)
+	}
+	for _, m := range s.machines[1:] {
+		m.powerOff()
+	}
+	s.install(stateless(2, 1))
+	for id, answer := range s.answers {
+		equal(t, fmt.Sprint("the problem of ", id), answer.Problem, "")
+	}
+}
+
+func TestADrainIsAnsweredOnAClusterWithNoApp(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.machines[0].powerOff()
+	for _, c := range s.controllers {
+		c.Kill()
+		c.Start()
+	}
+	s.Run(30 * time.Second)
+	contains(t, s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 0}).Problem, "out of reach")
 }

@@ -42,10 +42,15 @@ func (m *membership) soon() { m.alarm.Within(0) }
 
 func (m *membership) works(peer lan.Peer) bool {
 	node, ok := m.c.keeper.Node(peer)
-	return ok && !node.Stalled && (!peer.Machine || !m.c.controls.retired(peer.Index))
+	return ok && !node.Stalled && !m.retired(peer)
 }
 
-// lasting lists the keepers that work, or have not been failing for long.
+func (m *membership) retired(peer lan.Peer) bool {
+	return peer.Machine && m.c.controls.retired(peer.Index)
+}
+
+// lasting lists the keepers that work, or have not been failing for long. A retired one
+// goes at once, since it is about to be switched off.
 func (m *membership) lasting(roster known.Roster) (members []lan.Peer) {
 	now, failing := m.c.loop.Elapsed(), map[lan.Peer]time.Duration{}
 	for _, peer := range roster.Members() {
@@ -53,7 +58,7 @@ func (m *membership) lasting(roster known.Roster) (members []lan.Peer) {
 		if !before || m.works(peer) {
 			since = now
 		}
-		if left := since + replaceAfter - now; left > 0 {
+		if left := since + replaceAfter - now; left > 0 && !m.retired(peer) {
 			members = append(members, peer)
 			if !m.works(peer) {
 				m.alarm.Within(left)
@@ -98,6 +103,7 @@ func (m *membership) review() {
 		c.keeper.Change(next, func() {
 			m.changing = false
 			m.soon()
+			c.wake.Within(0)
 		})
 	}
 }

@@ -78,6 +78,7 @@ func (d *controls) work() {
 			d.begin(e)
 		}
 	}
+	d.answerDrains() // a cluster may have no app whose step would
 }
 
 func (d *controls) begin(e *oneOff) {

@@ -13,6 +13,8 @@ A held failure's instance is still not moved, since that would start old code an
 
 A tester of the fix found two more. A machine whose agent was restarting counted as empty, so its drain was done at once. The answer now waits out a reboot, and a drain then says that the machine is out of reach. And a drain that arrived after the crew's retirement undid it, which left a stateful replica down. Only `enlist` does now.
 
+Another tester retired seven of eight machines and switched them off, which stopped every deploy. A retired keeper was kept for five minutes, as a silent one is. It is now replaced or dropped at once, and the answer waits for that. A drained machine is still a keeper.
+
 **Cost.** The answer waits for the move, 15 minutes at most. An `enlist` that is overtaken by a later `drain` leaves a retired machine retired.
 
 **Tests.** `cluster/duties_test.go`.
