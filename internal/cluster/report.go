@@ -173,6 +173,7 @@ func (c *Controller) report() message.Report {
 			report.Level, report.Architectures = min(report.Level, m.level), report.Architectures|m.architecture
 		}
 	}
+	report.Remembers = report.Epoch > replica.FirstEpoch && c.remembers()
 	c.controls.describe(&report)
 	c.describeControllers(&report)
 	for _, a := range c.sorted {
@@ -187,4 +188,11 @@ func (c *Controller) report() message.Report {
 		}
 	}
 	return report
+}
+
+// remembers reports whether the keepers have held every app's past without a break.
+func (c *Controller) remembers() bool {
+	return c.established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *app) bool {
+		return c.keeper.App(a.name).Floor.Bars(1) || a.record.Floor.Generation > 0 || a.record.Generation > 0 && !a.record.Recorded
+	})
 }

@@ -53,6 +53,7 @@ func (u *update) report() {
 	u.weighLevel(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := u.Raised() && !newEpoch && report.Confirmed > site.Report.Index
+	gap := wentBack || newEpoch && previous != nil && (!report.Remembers || !u.Raised())
 	site.Report, site.Stamp, site.Moment = report, u.Report.Stamp, &Moment{Observed: report.Time, Received: u.Time}
 	site.Offers = slices.DeleteFunc(site.Offers, func(offer Offer) bool {
 		return report.Epoch >= offer.Epoch.Epoch || u.Time > offer.Made+offerLife
@@ -64,7 +65,7 @@ func (u *update) report() {
 		pair.Unlisted = u.Raised() && last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""
 		u.unspill(pair)
 		u.noteMissed(pair)
-		settled := u.settle(pair, newEpoch && previous != nil || wentBack, forgotten[pair.App])
+		settled := u.settle(pair, gap, forgotten[pair.App])
 		pair.show(previous)
 		pair.takeInventory(u.Time)
 		if u.Raised() {

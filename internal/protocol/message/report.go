@@ -18,6 +18,8 @@ type Report struct {
 	Index uint64 `cbor:"2,keyasint,omitempty"`
 	// Confirmed is the highest Index, of this epoch, whose outcomes a receipt has made the cluster drop.
 	Confirmed uint64 `cbor:"19,keyasint,omitempty"`
+	// Remembers says that no earlier epoch took with it the outcome of a generation that began.
+	Remembers bool `cbor:"34,keyasint,omitempty"`
 	// Time is when it was observed, in Unix seconds. It orders nothing.
 	Time int64 `cbor:"3,keyasint,omitempty"`
 	// Apps are in order of name. A removed app stays listed.
