@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -190,4 +192,17 @@ func TestAnIntentIsVeiledOnlyWhileItsClusterIsUpgraded(t *testing.T) {
 	expect("after another", site, reading{0, 1})
 	d.Submit(api.Submission{Action: api.Remove, App: spec.SelfApp, Targets: lt.On("a")})
 	expect("with its removal", ledger.Change{Cluster: "a", App: spec.SelfApp}, reading{1, 1})
+}
+
+func TestKnownBugAnIntentHasNoVeilUntilTheUpgradeIsReported(t *testing.T) {
+	d, upgrade := lt.NewAt(level.First), lt.Deploy(2, "a")
+	upgrade.App = spec.SelfApp
+	d.Submit(upgrade)
+	d.Submit(lt.Deploy(1, "a"))
+	knownbug.Shows(t, func() error {
+		if pair := d.Pair("a", lt.App); d.Sent(pair, pair.Newest()).Generation != 0 {
+			return errors.New("the cluster may have upgraded and been put on hold, and 7496711 would obey the relay's copy")
+		}
+		return nil
+	})
 }
