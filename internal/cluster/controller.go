@@ -81,7 +81,7 @@ type uplink interface {
 // arrivals is the part of the intake that a controller uses.
 type arrivals interface {
 	Needed() []digest.Sum
-	Progress(app string) (arrived, total int64)
+	Progress(app string, release digest.Sum) (arrived, total int64)
 }
 
 // Controller is one of a cluster's three.

@@ -75,7 +75,7 @@ func (n *fakeNode) Deactivate()                                         { n.acti
 func (n *fakeNode) OnContact(func())                                    {}
 func (n *fakeNode) Now() time.Time                                      { return n.process.Now() }
 func (n *fakeNode) Needed() []digest.Sum                                { return nil }
-func (n *fakeNode) Progress(string) (arrived, total int64)              { return 1, 4 }
+func (n *fakeNode) Progress(string, digest.Sum) (arrived, total int64)  { return 1, 4 }
 
 func (n *fakeNode) Handle(kind message.Kind, receive func(message.Notice, func())) {
 	n.handlers[kind] = receive

@@ -67,7 +67,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 			waiting.Reason = reason
 		}
 		if waiting.Reason == message.ForRelease {
-			arrived, total := c.intake.Progress(a.name)
+			arrived, total := c.intake.Progress(a.name, intent.Release)
 			waiting.Percent = uint8(100 * arrived / max(1, total))
 		}
 		status.Waiting = append(status.Waiting, waiting)

@@ -1,6 +1,6 @@
 # A cluster behind relays kept its wrong clock
 
-**Showed** in the manual, as a limit, and was found by reading it. Such a cluster kept its contacts by the relay's time, but dated its reports, and began staged
+**Showed** in the manual, as a limit, and was found by the review of the manual's admitted limits. Such a cluster kept its contacts by the relay's time, but dated its reports, and began staged
 generations, by its own clock, even one that was a year out.
 
 **Cause.** It hears the ground's time only from a relay, which may lie. Nothing that the ground signed told it the time.

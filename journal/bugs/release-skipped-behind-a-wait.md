@@ -11,6 +11,8 @@ several staged ones only the last counted. The others' releases travelled only i
 **Fix.** A step that waits for a later time, or for more needs, than the one before it names that one as able to run meanwhile. `Pair.Needed` follows those names. A step that waits for no more
 takes over its predecessor's, so an app whose file always has the same `needs` is still merged to one patch. A step that is paused, or waits for its wave, yields to the one before it: the first fix left that out, and the tester of the ledger found a staged deploy stuck behind a wave. An export has every intent that the links would send.
 
+That tester also saw "100% of its release has arrived" for the skipped release, since the figure was of all the app's patches. It now counts those up to the release, and is left out if none leads there (`TestAReleaseThatIsNotSentShowsNoProgress`).
+
 **Cost.** Releases that may run in between are now sent, kept and not merged away. The quota counted them already. Two new keys in a step, written once the ground's level is raised.
 Until then `needs` is refused, and of several staged deploys only the last is sure to have its release.
 

@@ -14,4 +14,4 @@ with the ones that it has. It now takes them to share everything. If they share 
 **Cost.** About 7 bytes in each report, for good, once a ground has been restored. Those bytes include a patch that is being applied, so the quota can briefly be too strict. Before the first report
 the lost releases still count as nothing: nobody at the ground knows of them. The same holds for a cluster at 7496711.
 
-**Tests.** `ledger/restored_test.go`, `TestBytesCountsEachChunkOnceUntilItIsCollected`.
+**Tests.** `ledger/restored_test.go`, `TestBytesCountsEachChunkOnceUntilItIsCollected`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.

@@ -13,7 +13,7 @@ at causes, so it also covers a gateway that is down. Custody ends wholly for a c
 A restart forgets who was parked, and leaves too little custody to park them again: a neighbour then waited nearly three days. So while another cluster waits,
 cache counts towards the two thirds.
 
-The day was also counted from when custody was first seen. So a restart began it again, and each silent cluster that took the freed room had a day of its own.
+The [attempts to break the fixes](../breaking-the-fixes.md) found that, and it led to one more. The day was also counted from when custody was first seen. So a restart began it again, and each silent cluster that took the freed room had a day of its own.
 It now counts from the cluster's oldest job, or from the last piece that moved, and a silent cluster can be parked before it has any custody. A piece that is only presumed
 delivered is no movement while another cluster waits. In 150 random histories with two to four silent clusters, and a restart, a wipe or neither, the neighbour waited over
 18 hours in 64 and up to 132. Now it waits for at most two contacts of the trunk, 12 hours.

@@ -91,21 +91,27 @@ func (in *Intake) Needed() []digest.Sum {
 	})
 }
 
-// Progress is how many bytes of an app's patches have arrived, of how many.
-func (in *Intake) Progress(app string) (arrived, total int64) {
-	for _, job := range in.node.Shipment().Jobs {
-		if job.App != app {
-			continue
+// Progress is how many bytes of an app's patches, up to one for a release, have arrived,
+// of how many. Both are zero if that release is not being sent.
+func (in *Intake) Progress(app string, release digest.Sum) (arrived, total int64) {
+	for _, patch := range leadingTo(in.node.Shipment(), app, release) {
+		bytes := patch.Size
+		if in.survey().waiting[useOf(patch)] {
+			bytes, _ = in.node.Received(patch.ID)
 		}
-		for _, patch := range job.Patches {
-			bytes := patch.Size
-			if in.survey().waiting[useOf(patch)] {
-				bytes, _ = in.node.Received(patch.ID)
-			}
-			arrived, total = arrived+bytes, total+patch.Size
-		}
+		arrived, total = arrived+bytes, total+patch.Size
 	}
 	return arrived, total
+}
+
+// leadingTo lists an app's patches as far as the one that builds a release, if any does.
+func leadingTo(shipment message.Shipment, app string, release digest.Sum) (patches []message.Patch) {
+	for _, job := range shipment.Jobs {
+		if job.App == app {
+			patches = append(patches, job.Patches...)
+		}
+	}
+	return patches[:1+slices.IndexFunc(patches, func(patch message.Patch) bool { return patch.Target == release.Short() })]
 }
 
 // survey compares the shipment with the releases that are here.

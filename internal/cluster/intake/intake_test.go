@@ -54,3 +54,17 @@ func TestOnePatchServesEachAppThatHasIt(t *testing.T) {
 		t.Fatalf("%v wait, and %v are unbuilt", s.waiting, s.unbuilt)
 	}
 }
+
+func TestAReleaseThatIsNotSentShowsNoProgress(t *testing.T) {
+	id := func(name string) digest.Sum { return digest.Of([]byte(name)) }
+	var shipment message.Shipment
+	for _, step := range []string{"ac", "cd"} {
+		patch := message.Patch{ID: id(step), Size: 10, Target: id(step[1:]).Short(), Bases: []digest.Short{id(step[:1]).Short()}}
+		shipment.Jobs = append(shipment.Jobs, message.Job{App: "web", Goal: true, Patches: []message.Patch{patch}})
+	}
+	for release, want := range map[string]int{"b": 0, "c": 1, "d": 2} {
+		if got := len(leadingTo(shipment, "web", id(release))); got != want {
+			t.Errorf("the progress of %s counts %d patches, not %d", release, got, want)
+		}
+	}
+}

@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -55,5 +57,31 @@ func TestAfterARestoreAnAppThatHasMovedOnIsNotCountedAgain(t *testing.T) {
 		if used := d.Site("a").Used(); used < 800 || used > 802 {
 			t.Errorf("a release of 400 bytes, and room to receive it, count as %d", used)
 		}
+	}
+}
+
+// The cluster stores 900 bytes of its 1,000, in releases that were saved after the backup.
+func TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota(t *testing.T) {
+	lost := lt.Release(6).Short()
+	for name, report := range map[string]*message.Report{
+		"before the first report": nil,
+		"from 7496711":            {Held: []digest.Short{lost}},
+		"if the app's next release shares nothing with the lost one": {
+			Held: []digest.Short{lost}, Stored: 900, Apps: []message.AppStatus{{App: lt.App, Generation: 6, State: message.Running, Release: lost}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := lt.New()
+			if play(t, d, "vouch"); report != nil {
+				report.Heard = d.Reformed()
+				d.Hear("a", *report)
+			}
+			knownbug.Shows(t, func() error {
+				if d.SubmitAs(lt.Admin, lt.Deploy(7, "a"), 80, 80).Refusal == nil {
+					return errors.New("80 more bytes, and as much to receive them, were accepted")
+				}
+				return nil
+			})
+		})
 	}
 }
