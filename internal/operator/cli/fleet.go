@@ -22,7 +22,7 @@ func newFleet(term *terminal) *cobra.Command {
 	apply.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
 	apply.Flags().Var((*names)(&change.Retire), "retire", "retire these sites, which DIR leaves out, for good")
 	apply.Flags().Var((*names)(&change.RevokeKey), "revoke-key", "replace the keys of these sites although they lack the new ones, which cuts them off meanwhile")
-	// Moves the ground to new computers. Off so that a restore drill cannot take production over; use it once the
+	// Lets a restored ground speak for the fleet. Off so that a restore drill cannot take production over; use it once the
 	// old ground has gone for good. Its gain was not measured; see journal/fleet-changes.md.
 	apply.Flags().BoolVar(&change.MoveGround, "move-ground", false, "let a ground that was restored at other addresses, or under an earlier clock, take the fleet over")
 	// Resumes delivery to clusters of level 1 with no round trip. Off because a cluster that was raised since the
