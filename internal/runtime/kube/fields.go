@@ -83,9 +83,7 @@ func subtract(theirs, ours Object) {
 
 // OthersLabelled reports whether someone else has set a label too. Own ends that.
 func OthersLabelled(live Object, label string) bool {
-	return slices.ContainsFunc(live.List("metadata", "managedFields"), func(entry Object) bool {
-		return !strings.HasPrefix(entry.Text("manager"), FieldManager) && entry.Get("fieldsV1", "f:metadata", "f:labels", "f:"+label) != nil
-	})
+	return slices.ContainsFunc(othersFields(live), func(set Object) bool { return set.Get("f:metadata", "f:labels", "f:"+label) != nil })
 }
 
 // OthersWrote reports whether another manager has put keys in a ConfigMap or a Secret.
@@ -113,7 +111,7 @@ func (c *Client) Restore(ctx context.Context, live, earlier Object, label string
 	if was := earlier.Ref().APIVersion; was != live.Ref().APIVersion {
 		return fmt.Errorf("its copy is of %s, whose fields may differ", was)
 	}
-	patch := undoing(ours, live, earlier, false)
+	patch := undoing(ours, othersFields(live), live, earlier, false)
 	patch.Set(live.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
 	patch.Set(disowned(live, label), "metadata", "managedFields")
 	_, err := c.call(ctx, http.MethodPatch, live.Ref(), "fieldManager="+url.QueryEscape(formerManager(live, label)), mergePatch(patch))
@@ -130,27 +128,46 @@ func appliedWith(live Object, label string) Object {
 	return nil
 }
 
-// undoing is the merge patch for a set of managed fields. In a spec, an apply may
-// also have dropped fields that were not its own.
-func undoing(ours, live, earlier Object, inSpec bool) Object {
+// othersFields lists the sets of fields that managers other than Lodestar's have.
+func othersFields(live Object) (sets []Object) {
+	for _, entry := range live.List("metadata", "managedFields") {
+		if !strings.HasPrefix(entry.Text("manager"), FieldManager) {
+			sets = append(sets, entry.Map("fieldsV1"))
+		}
+	}
+	return sets
+}
+
+// undoing is the merge patch for a set of managed fields, beside which others have theirs.
+func undoing(ours Object, theirs []Object, live, earlier Object, inSpec bool) Object {
 	patch := Object{}
-	for name, was := range earlier {
-		if inSpec && live[name] == nil {
-			patch[name] = was
+	// A change of type also drops what did not fit it.
+	if inSpec && ours["f:type"] != nil && live.Text("type") != earlier.Text("type") {
+		for name, was := range earlier {
+			if live[name] == nil {
+				patch[name] = was
+			}
 		}
 	}
 	for key := range ours {
+		var within []Object
+		for _, set := range theirs {
+			if len(set.Map(key)) > 0 {
+				within = append(within, set.Map(key))
+			}
+		}
 		name, isField := strings.CutPrefix(key, "f:")
 		switch inner := ours.Map(key); {
 		case !isField:
+		case len(inner) == 0 && within != nil: // it was applied empty, for others to fill
 		case live.Map(name) == nil:
 			patch[name] = earlier[name]
 		case len(inner) == 0: // all of this map is one field
 			patch[name] = replacing(live[name], earlier[name])
-		case earlier[name] == nil && inSpec: // the rest of it are defaults
+		case earlier[name] == nil && inSpec && within == nil: // the rest of it are defaults
 			patch[name] = nil
 		default:
-			patch[name] = map[string]any(undoing(inner, live.Map(name), earlier.Map(name), inSpec || name == "spec"))
+			patch[name] = map[string]any(undoing(inner, within, live.Map(name), earlier.Map(name), inSpec || name == "spec"))
 		}
 	}
 	return patch

@@ -98,8 +98,23 @@ func (in *instance) listFollowedClaims(ctx context.Context, v *inventory) error 
 
 var whenDeletedPath = []string{"spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"}
 
-// detachClaims is kube.ErrNotYet until deleting a StatefulSet would delete none of its claims.
+// detachClaims sees that deleting a StatefulSet will delete none of its claims.
 func (in *instance) detachClaims(ctx context.Context, set kube.Object) error {
+	if set.Ref().Type() != kube.StatefulSet {
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, min(statusWait, in.deadline()/3))
+	defer cancel()
+	return in.await(limited, func() error {
+		live, err := in.live(ctx, set.Ref())
+		if live == nil {
+			return err
+		}
+		return in.stepDetaching(ctx, live)
+	})
+}
+
+func (in *instance) stepDetaching(ctx context.Context, set kube.Object) error {
 	claims, err := in.claimsOf(ctx, set)
 	deletes := set.Text(whenDeletedPath...) == "Delete"
 	switch {

@@ -34,7 +34,7 @@ type inventory struct {
 	Adopted    []kube.Ref `json:"adopted,omitempty"`
 	// Good are the latest versions that have been ready, the newest last.
 	Good []string `json:"good,omitempty"`
-	// Scales has the replicas of the workloads that are being replaced.
+	// Scales has the replicas of the workloads that were deleted, and may be made again.
 	Scales map[string]int64 `json:"scales,omitempty"`
 	// Change is how the version that was applied last came to be.
 	Change change `json:"change,omitzero"`
@@ -49,7 +49,7 @@ type change struct {
 	Version string `json:"version"`
 	// Event is Helm's word for it. It is empty if that is not known.
 	Event string `json:"event,omitempty"`
-	// Back is set if an operator asked for a rollback. To the hooks it may be an upgrade,
+	// Back is set for the undoing of an install, or an operator's rollback. To the hooks that may be an upgrade,
 	// since the version need never have run here.
 	Back bool `json:"back,omitempty"`
 	// Run is different for each change, and marks the hooks that were made for it.
@@ -104,7 +104,7 @@ func (v *inventory) succeed() {
 		v.Good = v.Good[:at]
 	}
 	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
-	v.Change.Ready, v.Scales = true, nil
+	v.Change.Ready = true
 }
 
 func loadInventory(ctx context.Context, client *kube.Client, app string) (*inventory, error) {

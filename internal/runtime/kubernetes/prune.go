@@ -43,6 +43,7 @@ func (in *instance) settle(ctx context.Context) error {
 	if err := in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) }); err != nil {
 		return err
 	}
+	in.inUse = in.forgetScales(v) || in.inUse
 	v.succeed()
 	return v.save(ctx)
 }
@@ -122,8 +123,13 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	if err := in.listClaims(ctx, v, live); err != nil {
 		return false, err
 	}
-	if in.ID != "" { // it is no removal, so the version may yet fail and want the set back
+	if in.ID != "" || v.Change.Back { // it is no removal
 		if err := in.detachClaims(ctx, live); err != nil {
+			return false, err
+		}
+	}
+	if in.ID != "" { // the version may yet fail, and want it back
+		if err := v.keepScale(ctx, live); err != nil {
 			return false, err
 		}
 	}

@@ -108,7 +108,7 @@ func (in *instance) replace(ctx context.Context, object, live kube.Object, refus
 		return fmt.Errorf("%w; it is not replaced, since it is marked to be kept", refusal)
 	case kube.OthersWrote(live):
 		return fmt.Errorf("%w; it is not replaced, since it holds keys that others wrote", refusal)
-	case isSet && !podsFit(object, live) && live.Text("spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted") == "Delete":
+	case isSet && !podsFit(object, live) && live.Text(whenDeletedPath...) == "Delete" && !v.Change.goesBack():
 		return fmt.Errorf("%w; it is not replaced, since its claims would be deleted with it", refusal)
 	}
 	if isSet {
@@ -116,11 +116,14 @@ func (in *instance) replace(ctx context.Context, object, live kube.Object, refus
 			return err
 		}
 	}
-	if err := in.keepScale(ctx, live); err != nil {
+	if err := v.keepScale(ctx, live); err != nil {
 		return err
 	}
 	in.say("replacing %v: %v", live.Ref(), refusal)
 	if !isSet || !podsFit(object, live) {
+		if err := in.detachClaims(ctx, live); err != nil {
+			return err
+		}
 		return in.discard(ctx, live)
 	}
 	if err := in.client.DeleteAlone(ctx, live); err != nil {

@@ -86,11 +86,12 @@ func (r *Runtime) withdraw(app string, generation uint64, data bool) error {
 		in.log = log
 	}
 	wasHeld := v.Holder != ""
-	if wasHeld && v.Generation == generation { // it is no removal: the install has failed
+	failed := wasHeld && v.Generation == generation
+	if failed { // it is no removal, but the undoing of an install
 		v.Adopted = slices.Clone(v.HandedOver)
 	}
 	if v.pass(generation, ""); wasHeld {
-		v.Change, v.Good, v.Scales = change{Run: fmt.Sprint("removal ", generation)}, nil, nil
+		v.Change, v.Good, v.Scales = change{Run: fmt.Sprint("removal ", generation), Back: failed}, nil, nil
 	}
 	in.change = v.Change
 	in.Spec.Rollout = spec.DefaultApp().Rollout

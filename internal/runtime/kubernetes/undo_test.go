@@ -1,0 +1,72 @@
+package kubernetes
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kube/kubetest"
+)
+
+func TestWhatUndoingAFailureLeaves(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){
+		"policy": aFailedReleasesPolicyDeletesNoClaim, "rescaled": aPrunedWorkloadReturnsAtItsScale, "placeholder": aRestoreLeavesWhatOthersDidSince,
+	})
+}
+
+func aFailedReleasesPolicyDeletesNoClaim(m *machine) {
+	const claim, policy = "persistentvolumeclaims/data-web-0", "serviceName: other, persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}, "
+	broken := strings.NewReplacer("[one]", "["+kubetest.Broken+"]", "replicas:", policy+"replicas:").Replace(storing(1))
+	m.settle(1, storing(1))
+	want := "[" + m.uid(claim) + " true <nil>]"
+	state := func() []any {
+		return []any{m.uid(claim), m.alive(claim), m.get(claim).Get("metadata", "ownerReferences")}
+	}
+	fail := func(generation uint64) {
+		id := m.start(generation, broken)
+		m.k.Await("the set to own the claim", func() bool { return kube.Owns(m.get("apps/statefulsets/web"), m.get(claim)) })
+		m.Rig.Stop(id)
+	}
+	fail(2)
+	m.settle(2, storing(1))
+	m.equal("after a revert", state(), want)
+	m.withdraw(3, false)
+	fail(4)
+	m.withdraw(4, false)
+	m.equal("after a failed install", state(), want)
+}
+
+func aPrunedWorkloadReturnsAtItsScale(m *machine) {
+	const web = "apps/deployments/web"
+	good := workload("Deployment", "d", "one", "")
+	m.settle(1, good)
+	m.k.Send(http.MethodPatch, m.path(web)+"/scale", kube.Object{"spec": kube.Object{"replicas": 2}})
+	m.settle(2, configMap("unproven"))
+	m.are(false, web)
+	m.settle(2, good)
+	m.equal("after a revert", m.get(web).Get("spec", "replicas"), "2")
+
+	id := m.start(3, configMap("proven"))
+	m.Healthy(id)
+	m.Confirm(id)
+	m.k.Await("the scale to be forgotten", func() bool { return must(loadInventory(m.t.Context(), m.client, m.app)).Scales == nil })
+}
+
+func aRestoreLeavesWhatOthersDidSince(m *machine) {
+	const web = "apps/deployments/web"
+	template := func(fields kube.Object) {
+		m.k.Send(http.MethodPatch, m.path(web), kube.Object{"spec": kube.Object{"template": fields}})
+	}
+	m.workloadByHand("apps/deployments/", "d")
+	template(kube.Object{"spec": kube.Object{"nodeSelector": kube.Object{"disk": "fast"}}})
+	m.byHand("configmaps", "keys", kube.Object{ownerLabel: m.app}, kube.Object{"data": kube.Object{"a": "first"}})
+	m.restart = 1 // which annotates the template
+	m.settle(1, object("v1", "ConfigMap", "keys", "data: {}"), workload("Deployment", "d", "one", ""))
+	m.k.Send(http.MethodPatch, m.path("configmaps/keys"), kube.Object{"data": kube.Object{"a": "rotated", "b": "second"}})
+	template(kube.Object{"metadata": kube.Object{"annotations": kube.Object{"theirs": "a"}}, "spec": kube.Object{"nodeSelector": nil}})
+	m.withdraw(1, false)
+	m.equal("the keys", m.get("configmaps/keys")["data"], "map[a:rotated b:second]")
+	pod := podOf(m.get(web))
+	m.equal("the template", []any{pod.Get("metadata", "annotations"), pod.Get("spec", "nodeSelector"), m.argument(web)}, "[map[theirs:a] <nil> [theirs]]")
+}
