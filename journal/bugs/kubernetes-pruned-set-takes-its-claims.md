@@ -9,3 +9,5 @@
 **Cost.** Such claims use storage until a purge, although the policy asked otherwise. A kubeconfig that may not list and patch claims cannot prune such a set, or undo its install.
 
 **Test.** `TestWhatIsDeletedAndWhatIsSpared`: `renamed-set`. `TestWhatUndoingAFailureLeaves`: `policy`.
+
+`policy` once hung under load. The tests' kubelet wrote a status by the pod's name, so a broken pod's could land on its successor. With a slowed pull that happened 8 times in 8, and never once the write named the version that was read.

@@ -127,9 +127,11 @@ func oldPodsKeepWhatTheyUse(m *machine) {
 	m.settle(1, append(mounting("old", onDelete), configMap("unused"))...)
 	used := []string{m.variables("web-0"), "configmaps/old", "serviceaccounts/old"}
 	m.env = map[string]string{"LEVEL": "debug"}
-	m.Healthy(m.start(2, mounting("new", onDelete)...))
+	id := m.start(2, mounting("new", onDelete)...)
+	m.Confirm(id)
+	m.Healthy(id)
+	m.k.Await("the pruning of what is unused", func() bool { return !m.alive("configmaps/unused") })
 	m.are(true, used...)
-	m.are(false, "configmaps/unused")
 	m.k.Send(http.MethodDelete, m.path("pods/web-0"), kube.Object{})
 	for _, name := range used {
 		m.k.Await("the pruning of "+name, func() bool { return !m.alive(name) })
@@ -317,7 +319,7 @@ func whatARevertCannotMakeOutlastsTheTrial(m *machine) {
 	const group = "trial.example"
 	const widget = "/apis/" + group + "/v1/namespaces/on-trial/widgets/db"
 	kind := definition(group, served("v1", "storage: true"))
-	good := []string{kind, object(group+"/v1", "Widget", "db", ""), job("migrate", "fine", "", ""), object("v1", "Secret", "made", ""), configMap("plain")}
+	good := []string{kind, object(group+"/v1", "Widget", "db", ""), job("migrate", "fine", "", ""), object("v1", "Secret", "made", "")}
 	m.settle(1, good...)
 	m.k.Send(http.MethodPatch, m.path("secrets/made"), kube.Object{"stringData": kube.Object{"password": "a"}})
 	uids := func() string {
@@ -325,7 +327,6 @@ func whatARevertCannotMakeOutlastsTheTrial(m *machine) {
 	}
 	before := uids()
 	m.tries(2, kind)
-	m.are(false, "configmaps/plain")
 	m.settle(2, good...)
 	m.equal("the objects after a revert", uids(), before)
 

@@ -46,6 +46,8 @@ type instance struct {
 	// confirmed reports whether it is the last good one. If it was not when pruning began, onTrial is set.
 	confirmed func() bool
 	onTrial   bool
+	// heldBack is set once pruning has left an object for that. So are all after it, which may be its operator.
+	heldBack bool
 	// settled is when it first was here. While inUse is set, pruning has had to leave
 	// something, and is tried again from pruneAt.
 	settled, pruneAt time.Time

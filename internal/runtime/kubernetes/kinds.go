@@ -49,10 +49,10 @@ func replaceable(ref kube.Ref) bool {
 }
 
 // comesBackWhole reports whether a revert that made an object again would have it as it was.
-// Work would be done twice, and a load balancer would get another address.
+// Work would be done twice, a Service would get other addresses, and an account's tokens would be void.
 func comesBackWhole(live kube.Object) bool {
 	ref := live.Ref()
-	return (replaceable(ref) || ref.Type() == "ServiceAccount") && !runsOnce(ref) && !kube.OthersWrote(live) && live.Text("spec", "type") != "LoadBalancer"
+	return replaceable(ref) && !runsOnce(ref) && !kube.OthersWrote(live) && ref.Type() != "Service"
 }
 
 // governs reports whether an object can refuse or alter others. One that has

@@ -59,7 +59,7 @@ func isData(live kube.Object) bool {
 // instance's, the last applied first. What others use goes after them.
 // What it has done is saved, even if it fails.
 func (in *instance) prune(ctx context.Context, v *inventory, due func(live kube.Object) bool) (err error) {
-	in.inUse = false
+	in.inUse, in.heldBack = false, false
 	changed, users := false, &users{in.client, map[string][]kube.Object{}}
 	for turn := range layers {
 		for _, ref := range slices.Backward(slices.Clone(v.Objects)) {
@@ -106,8 +106,8 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	case live.Kept():
 		in.say("left %v, which is marked to be kept", ref)
 		return true, nil
-	case in.onTrial && (!comesBackWhole(live) || v.wasHandedOver(live)):
-		if in.inUse = true; in.settled.IsZero() {
+	case in.onTrial && (in.heldBack || !comesBackWhole(live) || v.wasHandedOver(live)):
+		if in.inUse, in.heldBack = true, true; in.settled.IsZero() {
 			in.say("left %v until this version is proven", ref)
 		}
 		return false, nil

@@ -12,6 +12,7 @@ import (
 func TestWhatUndoingAFailureLeaves(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"policy": aFailedReleasesPolicyDeletesNoClaim, "rescaled": aPrunedWorkloadReturnsAtItsScale, "placeholder": aRestoreLeavesWhatOthersDidSince,
+		"operator": anOperatorIsNotPrunedBeforeItsObject, "addresses": aServiceAndAnAccountOutlastTheTrial,
 	})
 }
 
@@ -42,7 +43,7 @@ func aPrunedWorkloadReturnsAtItsScale(m *machine) {
 	good := workload("Deployment", "d", "one", "")
 	m.settle(1, good)
 	m.k.Send(http.MethodPatch, m.path(web)+"/scale", kube.Object{"spec": kube.Object{"replicas": 2}})
-	m.settle(2, configMap("unproven"))
+	m.tries(2, configMap("unproven"))
 	m.are(false, web)
 	m.settle(2, good)
 	m.equal("after a revert", m.get(web).Get("spec", "replicas"), "2")
@@ -62,11 +63,32 @@ func aRestoreLeavesWhatOthersDidSince(m *machine) {
 	template(kube.Object{"spec": kube.Object{"nodeSelector": kube.Object{"disk": "fast"}}})
 	m.byHand("configmaps", "keys", kube.Object{ownerLabel: m.app}, kube.Object{"data": kube.Object{"a": "first"}})
 	m.restart = 1 // which annotates the template
-	m.settle(1, object("v1", "ConfigMap", "keys", "data: {}"), workload("Deployment", "d", "one", ""))
+	m.tries(1, object("v1", "ConfigMap", "keys", "data: {}"), workload("Deployment", "d", "one", ""))
 	m.k.Send(http.MethodPatch, m.path("configmaps/keys"), kube.Object{"data": kube.Object{"a": "rotated", "b": "second"}})
 	template(kube.Object{"metadata": kube.Object{"annotations": kube.Object{"theirs": "a"}}, "spec": kube.Object{"nodeSelector": nil}})
 	m.withdraw(1, false)
 	m.equal("the keys", m.get("configmaps/keys")["data"], "map[a:rotated b:second]")
 	pod := podOf(m.get(web))
 	m.equal("the template", []any{pod.Get("metadata", "annotations"), pod.Get("spec", "nodeSelector"), m.argument(web)}, "[map[theirs:a] <nil> [theirs]]")
+}
+
+func anOperatorIsNotPrunedBeforeItsObject(m *machine) {
+	const group, operator = "operated.example", "apps/deployments/web"
+	kind := definition(group, served("v1", "storage: true"))
+	m.settle(1, kind, object(group+"/v1", "Widget", "db", ""), workload("Deployment", "d", "one", ""), configMap("settings"))
+	m.tries(2, kind)
+	m.are(true, operator, "configmaps/settings")
+	m.prunes(m.path(operator), 2, kind)
+	m.has(false, "/apis/"+group+"/v1/namespaces/operator/widgets/db")
+}
+
+func aServiceAndAnAccountOutlastTheTrial(m *machine) {
+	for i, c := range []struct{ name, manifest string }{
+		{"services/web", object("v1", "Service", "web", "spec: {type: NodePort, ports: [{port: 80}]}")},
+		{"serviceaccounts/web", object("v1", "ServiceAccount", "web", "")},
+	} {
+		m.settle(uint64(2*i+1), c.manifest)
+		m.tries(uint64(2*i+2), configMap("next"))
+		m.prunes(m.path(c.name), uint64(2*i+2), configMap("next"))
+	}
 }

@@ -209,7 +209,9 @@ func (c *Cluster) runPods(path string) {
 			if len(pod.List("status", "containerStatuses")) == 0 {
 				status := c.runPod(pod)
 				c.noteRun(pod)
-				c.Send(http.MethodPatch, path+"/"+pod.Ref().Name+"/status", kube.Object{"status": status})
+				// During the pull, a StatefulSet may have made another pod of that name.
+				same := kube.Object{"resourceVersion": pod.Text("metadata", "resourceVersion")}
+				c.Send(http.MethodPatch, path+"/"+pod.Ref().Name+"/status", kube.Object{"metadata": same, "status": status})
 			}
 		}
 	}
