@@ -9,3 +9,4 @@
 **Cost.** The kubeconfig needs to list and patch claims, or they stay. So do the claims of a set that 7496711 removed, until they are labelled, and the log names them at the next install. That cannot be lifted: 7496711 deleted the set and the inventory, and gave the claims no mark, so they look just like those of a set that someone made by hand. A guess could delete another's data.
 
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `claims`, `successor`, `older`.
+`TestKnownBugAPurgeMissesTheClaimsOfASetThatTheReleasedVersionRemoved` shows what is left, which was found by reading.

@@ -14,3 +14,4 @@
 **Cost.** A field more in the ledger, and in an amendment. It needs the ground's level raised. Before the first report nothing on the ground knows better, so a number can still be given twice, or below one that has run. On real processes such a deploy never ran, and `history` called it unknown.
 
 **Tests.** `TestAGroundWhoseClockWentBackPassesTheVouchingThatItLost`, and on real processes `TestAGroundRestoredUnderAnEarlierClockTakesTheFleetOver`.
+`TestKnownBugARestoreUnderAnEarlierClockNumbersTooLowUntilAReport` shows what is left.
