@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/platform/knownbug"
 )
 
 const onMoon, onMars = "{clusters: [moon]}", "{clusters: [mars]}"
@@ -137,8 +139,49 @@ func TestFilesInCommonDoNotMakeOneSetOfTwoDirectories(t *testing.T) {
 	for _, app := range []string{"a", "b", "x", "y"} {
 		writeApplied(t, tools, app, onMoon, "")
 	}
-	for _, dir := range []string{prod, staging, prod, tools, staging} {
+	s.run("apply --prune -f "+prod, 0, "0 removed")
+	for _, dir := range []string{staging, tools} {
+		s.run("apply --prune -f "+dir, 3, "--set")
+		s.run("apply -f "+dir, 0, "0 removed", "add --set")
+	}
+	for _, dir := range []string{prod, staging, tools, staging} {
 		s.run("apply --prune -f "+dir, 0, "0 removed")
 	}
 	s.wants("a@moon b@moon web@mars web@moon x@moon y@moon")
+}
+
+func TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	checkOut := func(app, targets string) string {
+		dir := t.TempDir()
+		writeApplied(t, dir, "a", onMoon, "")
+		writeApplied(t, dir, "b", onMoon, "")
+		writeApplied(t, dir, app, targets, "")
+		return "apply --prune -f " + dir
+	}
+	s.run(checkOut("shop", onMars)+" --set prod", 0, "3 saved")
+	s.run(checkOut("trial", onMoon), 3, `--set "prod"`)
+	s.run(checkOut("shop", onMoon), 3, `--set "prod"`)
+	s.wants("a@moon b@moon shop@mars")
+	s.run(checkOut("shop", onMoon)+" --set prod", 0, "1 removed")
+	s.wants("a@moon b@moon shop@moon")
+}
+
+func TestKnownBugADirectoryWithOnlyCopiesOfMostOfAnothersFilesPrunesTheRest(t *testing.T) {
+	t.Parallel()
+	s, prod, staging := newStation(t), t.TempDir(), t.TempDir()
+	for _, dir := range []string{prod, staging} {
+		writeApplied(t, dir, "a", onMoon, "")
+		writeApplied(t, dir, "b", onMoon, "")
+	}
+	writeApplied(t, prod, "shop", onMars, "")
+	s.run("apply --prune -f "+prod, 0, "3 saved")
+	printed := s.run("apply --prune -f "+staging, 0)
+	knownbug.Shows(t, func() error {
+		if !strings.Contains(printed, "0 removed") {
+			return errors.New(printed)
+		}
+		return nil
+	})
 }

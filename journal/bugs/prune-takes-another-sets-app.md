@@ -17,3 +17,5 @@
 **Two more, from the same tester.** A claim kept a cluster from which the app had been removed by hand, so a later deploy by hand was pruned. The ledger now drops the cluster with the removal (`TestARemovalEndsASetsClaimToItsCluster`). And a valid app file inside another app's artifact was deployed; it is now passed over, with a note (`TestAnAppFileInsideAnotherAppsArtifactIsPassedOver`).
 
 The fix's tester found that one file in common still joined two directories. A directory in a new place now joins a set only with over half of its files, and never if the set has one of its files on other clusters alone (`TestFilesInCommonDoNotMakeOneSetOfTwoDirectories`).
+
+That fix's tester showed that no rule on files alone is right both ways. Two files in common still joined two directories, and a fresh checkout that moved one app was silently taken for a new one. Where the files leave that doubt, `--prune` is now refused until `--set` settles it (`TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither`). A directory that holds only copies of most of another's files still cannot be told from a commit that deletes the rest.

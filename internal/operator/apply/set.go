@@ -23,8 +23,10 @@ type Set struct {
 	dir  Directory
 	// inferred is set if the directory lies elsewhere than the one that began the set.
 	inferred bool
-	// Displaced names another set that was applied from the same place, if this one is new there.
-	Displaced string
+	// Resembles names a set that a new one might be mistaken for: it came from the same place, or
+	// has files of the same names. split is set if some of those are also for the same clusters.
+	Resembles string
+	split     bool
 	// claims are the set's own, by app.
 	claims   map[string]api.Claim
 	clusters []api.Cluster
@@ -67,6 +69,8 @@ func (s *Set) find(claims []api.Claim) {
 		taken = taken || claim.Set == place && (described || s.dir.Whole)
 	}
 	known := slices.ContainsFunc(slices.Collect(maps.Keys(files)), here)
+	alike := slices.Concat(slices.Sorted(maps.Keys(files)), slices.Sorted(maps.Keys(apart)))
+	split := len(files) > 0
 	maps.DeleteFunc(files, func(set string, count int) bool {
 		return !here(set) && (known || apart[set] || 2*count <= len(s.dir.Files))
 	})
@@ -76,9 +80,12 @@ func (s *Set) find(claims []api.Claim) {
 			s.Name, s.inferred = other, !here(other)
 		}
 	}
+	if len(files) == 0 && len(alike) > 0 {
+		s.Resembles, s.split = alike[0], split
+	}
 	// Pipelines check many repositories out in one place.
 	if first := s.dir.Files[0]; len(files) == 0 && taken {
-		s.Name, s.Displaced = place+"#"+first.Name+"#"+first.Metadata.Name, place
+		s.Name, s.Resembles = place+"#"+first.Name+"#"+first.Metadata.Name, cmp.Or(s.Resembles, place)
 	}
 }
 
@@ -163,6 +170,10 @@ func (s Set) CheckPrune() error {
 	if s.inferred && leave > stay {
 		return exit.Refused.Errorf("%s has only %d of the %d apps that were applied as %s, so it may be the wrong directory; to prune the others all the same, add --set %[4]q",
 			s.dir.Path, stay, stay+leave, s.Name)
+	}
+	if s.split || s.inferred && leave > 0 && stay < len(s.dir.Files) {
+		return exit.Refused.Errorf("%s has some of the files that were applied as %s, and others of its own; if it is that directory, add --set %[2]q, and if not, --set with a new name",
+			s.dir.Path, cmp.Or(s.Resembles, s.Name))
 	}
 	return nil
 }

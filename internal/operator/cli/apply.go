@@ -89,11 +89,11 @@ func (a *applier) run(ctx context.Context) error {
 		return err
 	}
 	set := dir.Set(a.setName, claims, clusters)
-	if a.prune && set.Displaced != "" {
-		fmt.Fprintf(a.term.err, "Other files were applied from this place before, and their apps stay; to prune them, add --set %q.\n", set.Displaced)
-	}
 	if err := set.CheckPrune(); a.prune && err != nil {
 		return err
+	}
+	if set.Resembles != "" {
+		fmt.Fprintf(a.term.err, "These files begin a set of their own. If they are those of an earlier one, add --set %q, or what that has dropped is never pruned.\n", set.Resembles)
 	}
 	changes, err := a.compare(ctx, dir.Files, set.Identities(ctx, identify))
 	if err != nil {
