@@ -159,4 +159,5 @@ Read by a model that wrote none of them: every changed or deleted line of a test
 | Gateways' callers and probes; waves, holds, slow disks and the sick machine without their wrappers; the dearest files; new signatures | As strict or stricter |
 | a9db6ff, Kubernetes prunes some kinds only after the proof | **Looser, undeclared.** Every test's version stayed on trial, which spares those kinds anyway, so the package passed with an upgrade that pruned claims. Its versions are now confirmed, and that fails again |
 | A revert to a port that is taken | It is now refused, so the test of the two-part note has another cause. As strict |
-| `test/faults` | A comment only |
+| Held intents are veiled; one released replica beside the survivor, not two | As strict: 7496711 now reads an intent in fewer of the steps, and one such replica must bar the vouch |
+| `test/faults`, profile `growth` | Seed 724078 broke P36, since a blackout and the install each started the new machine, and the second copy rightly refused its data. The install now waits for the fault, and starts only a node that is down. No rule or fault changed. With the overlap forced, the old harness broke P36 again and the new one did not; the seed passes. Written by this reviewer, so not judged here |
