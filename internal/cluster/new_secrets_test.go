@@ -112,6 +112,17 @@ func TestTheSecretBeforeIsStillMaskedAfterAReboot(t *testing.T) {
 	equal(t, "what the log shows", shownAfterAReboot(t, 1), "***")
 }
 
+func TestTheSecretFromBeforeARemovalIsStillMaskedAfterAReboot(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(withSecret(1, "v", "first secret", false))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.machines[0].powerOff()
+	s.machines[0].Host.Start()
+	s.install(withSecret(3, "v", "second secret", false))
+	equal(t, "what the log shows", string(s.instances(web)[0].Mask().Apply([]byte("first secret"), 0)), "***")
+}
+
 func TestKnownBugASecretOfTwoGenerationsAgoIsNotMaskedAfterAReboot(t *testing.T) {
 	shown := shownAfterAReboot(t, 2)
 	knownbug.Shows(t, func() error {

@@ -14,7 +14,7 @@ The Kubernetes runtime masks each line that it logs. A pod's last words may be o
 
 Release 7496711 writes logs unmasked. A masked log has the mode 0640, and that release's have 0600. A mark in another file could be lost, or outlive its log after a return to that release. An unmasked log is read only by an agent that adopted its instance, and so has its secrets. Any other sends one line that says why not.
 
-**The fix's tester broke it** with an app that prints its previous secret: after a restart of the agent, that left in the clear. Each permit now also brings the secrets of the last two good versions, to be masked (`TestTheSecretBeforeIsStillMaskedAfterAReboot`).
+**The fix's tester broke it** with an app that prints its previous secret: after a restart of the agent, that left in the clear. Each permit now also brings the secrets of the last two good versions, to be masked (`TestTheSecretBeforeIsStillMaskedAfterAReboot`). The next tester found that a removal forgot those, so the record keeps the last good ones, sealed, until a purge (`TestTheSecretFromBeforeARemovalIsStillMaskedAfterAReboot`).
 
 **Cost.** After the upgrade, the logs of hooks, jobs and instances that had ended can be read only on their machines, until their next start. An instance that 7496711 started is still masked as it is read, so a flipped bit can uncover its secret until it restarts. A secret that the app has kept from before the last two good generations is no longer masked once its agent has restarted. Storing hashes of secrets again would bring back what they cost above. The log on the machine no longer shows secrets to its administrator. An unready pod of another version costs one more read of a Secret at each check.
 
