@@ -8,7 +8,9 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -82,6 +84,10 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 		key := g.outbox.intentKey(pair, step.Generation)
 		if step.Revision > 0 {
 			key += "/" + strconv.FormatUint(uint64(step.Revision), 10)
+		}
+		// The same goes for the other form of an intent whose veil may come and go.
+		if pair.App != spec.SelfApp && fleet.Level(pair.Cluster) == level.First && g.ledger.Pair(pair.Cluster, spec.SelfApp) != nil {
+			key += "/veiled=" + strconv.FormatBool(g.ledger.Veils(pair))
 		}
 		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Sent(pair, step)})
 	}

@@ -192,6 +192,9 @@ func TestAnIntentIsVeiledOnlyWhileItsClusterIsUpgraded(t *testing.T) {
 	expect("after another", site, reading{0, 1})
 	d.Submit(api.Submission{Action: api.Remove, App: spec.SelfApp, Targets: lt.On("a")})
 	expect("with its removal", ledger.Change{Cluster: "a", App: spec.SelfApp}, reading{1, 1})
+	upgraded.Apps = []message.AppStatus{{App: spec.SelfApp, Generation: 2, State: message.Removed}}
+	d.Hear("a", upgraded)
+	expect("when that is reported, before the controllers restart", site, reading{1, 1})
 }
 
 func TestKnownBugAnIntentHasNoVeilUntilTheUpgradeIsReported(t *testing.T) {
@@ -205,4 +208,25 @@ func TestKnownBugAnIntentHasNoVeilUntilTheUpgradeIsReported(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestACarriedIntentIsNewsToAClusterThatPassedOverItsVeiledForm(t *testing.T) {
+	s, upgrade := newTrioAt(t, 3, level.First), lt.Deploy(2, "a")
+	upgrade.App = spec.SelfApp
+	g := s.leader().ground
+	g.propose(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: upgrade}}, func(uint64, error) {})
+	s.save(lt.Deploy(1, "a"))
+	slots := map[string]bool{g.outbox.intentKey(g.ledger.Pair("a", lt.App), 1): true}
+	for i, keepers := range []message.Keepers{{Number: 1}, {}} {
+		report := message.Report{Epoch: 1, Index: uint64(i + 1), Keepers: keepers}
+		g.propose(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}}, func(uint64, error) {})
+		s.Run(time.Minute)
+		var cargo Cargo
+		g.addCargo(&cargo, g.ledger.Pair("a", lt.App))
+		notice, _ := message.ParseNotice(cargo.Notices[0])
+		slots[notice.Slot.Key] = true
+	}
+	if len(slots) != 3 {
+		t.Errorf("the links and the two files share slots: %v", slots)
+	}
 }

@@ -8,6 +8,8 @@
 
 That left the intents of the last round trip, whose replacement raced the epoch's answer. So an upgraded cluster at level 1 now gets every intent veiled: generation 0, with the number in a key that only the new program reads. Copies from before the upgrade are replaced once they are known to have arrived. The race was found by reading; one run on real processes did not hit it, with or without the veil.
 
+A tester of the ground then showed that the veil came back when the upgrade's removal was reported, and that a carried file could not replace a veiled intent, having its slot and stamp. The veil now stays off after a removal, and each form has its own slot in a file (`TestACarriedIntentIsNewsToAClusterThatPassedOverItsVeiledForm`).
+
 **What is left.** The ground veils from the first report of the upgrade, and until it sends a rollback or a removal of it. Outside that time the cluster may be running 7496711 on purpose.
 
 **Cost.** A small notice for each intent at level 1. A cluster that falls back unasked gets its intents a round trip later. Other apps wait for the second upgrade, which needs all three controllers; an alert says so.

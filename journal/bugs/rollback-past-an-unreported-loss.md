@@ -8,6 +8,8 @@
 
 **Fix.** The cluster remembers and reports the newest generation that it has had among the numbers that an intent names as possibly lost. The ground then refuses as before. A rollback that it chose earlier names the last generation that it remembers. If the cluster had a later one, it fails that rollback, says why, and keeps its good release. `--if-generation` compares with the newest generation that the ledger or a report has.
 
+A later tester of the ground showed that a second cancellation or rollback returned to the first one's choice, and lost its mark. It now inherits it (`TestAReturnToAGuessIsAGuess`).
+
 **What is left.** It needs a raised ground and an upgraded cluster, whose controllers have kept their log.
 
 **Cost.** A few bytes in such a rollback, and in reports for each app that has had a lost generation.

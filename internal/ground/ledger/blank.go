@@ -66,8 +66,11 @@ func (l *Ledger) Latest(name string) (latest uint64) {
 
 // guess is the Intent.Guess of a return to a step that the ledger has chosen.
 func (l *Ledger) guess(pair *Pair, target Step) uint64 {
-	if !l.Raised() || target.Generation > l.meta.Jumped {
+	switch since := target.Generation > l.meta.Jumped; {
+	case !l.Raised(), since && target.ran():
 		return 0
+	case since:
+		return target.Guess
 	}
 	for step := range l.past(pair) {
 		if step.Generation <= l.meta.Jumped {
@@ -94,7 +97,7 @@ func (u *update) noteMissed(pair *Pair) {
 
 // checkTarget refuses a rollback to what may not be the release before the latest deploy.
 func (l *Ledger) checkTarget(pair *Pair, target Step) *api.Error {
-	if missed := l.Missed(pair); l.Raised() && target.Generation <= missed {
+	if missed := l.Missed(pair); l.Raised() && (target.Generation <= missed || target.misguided(pair) && !target.ran()) {
 		return api.Errorf(api.Conflict, "%s has had generation %d of %s, which the ground has lost, so what came before is not known; roll back with --to, or deploy again",
 			pair.Cluster, missed, pair.App)
 	}

@@ -139,3 +139,15 @@ func TestIfGenerationCountsOneThatWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturnToAGuessIsAGuess(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2, runs, vouch, deploy 4, cancel, deploy 5, cancel")
+	equal(t, "the second cancellation's guess", newest(d, "a").Guess, 2)
+
+	d = lt.New()
+	play(t, d, "deploy 1, runs, deploy 2, runs, vouch, rollback, deploy 5")
+	status := message.AppStatus{App: lt.App, Generation: newest(d, "a").Generation, State: message.Running, Forgotten: 3}
+	d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{status}})
+	equal(t, "once the guess is known to be wrong", choice(d, d.Submit(order(d, "rollback"))), "refused")
+}

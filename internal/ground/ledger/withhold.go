@@ -77,7 +77,7 @@ func (l *Ledger) Veils(pair *Pair) bool {
 		return false
 	}
 	newest := upgrade.Newest()
-	return newest.Action == api.Deploy || newest.Settled()
+	return newest.Action == api.Deploy || newest.Settled() && !newest.Removes()
 }
 
 // Sent is a step's intent as it leaves the ground.
