@@ -102,6 +102,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A lab of real processes](real-lab.md)
 - [Real processes against the simulator](many-machines.md)
 - [The whole fleet on separate machines, again](whole-fleet.md)
+- [`deep-ops` and `status-flood` on part of one machine](largest-on-one-machine.md)
 - [The independent check](independent-check.md)
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)
