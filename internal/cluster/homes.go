@@ -279,17 +279,17 @@ func (c *Controller) failMisfit(a *app) bool {
 	return why != ""
 }
 
-// misfitEverywhere says why the machines in reach could not take a version, if they could not.
+// misfitEverywhere says why no machine could take a version. One that is away or drained may yet.
 func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why string) {
 	if version.Spec.Stateful {
 		return c.misfitHome(a, version)
 	}
 	for index, m := range c.machines {
-		if !m.present || c.controls.excused(index) {
+		if c.controls.retired(index) {
 			continue
 		}
 		misfit := c.misfit(a, version, index)
-		if misfit == "" {
+		if misfit == "" || !m.present {
 			return ""
 		}
 		why = cmp.Or(why, fmt.Sprintf("no machine fits it, and machine %d %s", index, misfit))

@@ -98,7 +98,7 @@ func (m *membership) review() {
 	guests := slices.DeleteFunc(next.Members(), site.Keeps)
 	c.keeper.Invite(guests)
 	unsure := slices.ContainsFunc(guests, func(peer lan.Peer) bool { node, _ := c.keeper.Node(peer); return node.Trust != known.Sure })
-	if m.changing = c.canRecord() && !unsure && (!current.Done || !slices.Equal(next.Members(), current.Members())); m.changing {
+	if m.changing = c.canRecord() && !unsure && m.viable(next) && (!current.Done || !slices.Equal(next.Members(), current.Members())); m.changing {
 		c.loop.Log().Info("changing the keepers", "controllers", next.Controllers, "machines", next.Machines)
 		c.keeper.Change(next, func() {
 			m.changing = false
@@ -106,6 +106,16 @@ func (m *membership) review() {
 			c.wake.Within(0)
 		})
 	}
+}
+
+// viable reports whether a roster could record now. One that could not would stop the
+// cluster as soon as it was proposed, so it waits until its silent members are dropped too.
+func (m *membership) viable(roster known.Roster) bool {
+	tally := roster.Count(func(peer lan.Peer) (known.Answer, bool) {
+		node, ok := m.c.keeper.Node(peer)
+		return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
+	})
+	return tally.Stored()
 }
 
 // inReach is a roster of nodes that work now, with those that are keepers already first.

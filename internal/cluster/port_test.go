@@ -101,3 +101,20 @@ func TestAFailureKeepsItsCauseBesideWhatKeepsAReplicaDown(t *testing.T) {
 	contains(t, s.status().Note, "replica 0 waits for a machine")
 	contains(t, s.status().Note, "exit status 3")
 }
+
+func TestARevertIsTakenWhileTheOnlyMachineThatFitsIsAway(t *testing.T) {
+	for name, leave := range map[string]func(*site){
+		"down":    func(s *site) { s.machines[1].powerOff() },
+		"drained": func(s *site) { s.assign(message.Drain, 1) },
+	} {
+		s := newSite(t, 1, 3)
+		for generation := range uint64(2) {
+			next := stateless(generation+1, 1)
+			next.Spec.Machines, next.Keep = map[string]string{"odd": "true"}, append(next.Keep, releaseOf("1").Short())
+			s.install(next)
+		}
+		leave(s)
+		s.Run(time.Minute)
+		equal(t, "the revert while it is "+name, s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	}
+}

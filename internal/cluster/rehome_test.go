@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -186,4 +187,42 @@ func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
 	s.assign(message.Retire, 0)
 	s.runOnce(time.Hour)
 	equal(t, "set aside", len(s.machines[1].aside), 0)
+}
+
+func TestKnownBugAJobThatBecomesStatefulAgainReturnsToStaleData(t *testing.T) {
+	s := newSite(t, 1, 3)
+	run := func(generation uint64, stateful bool) (machine int) {
+		next := job(generation, "0 * * * *")
+		next.Spec.Stateful = stateful
+		s.install(next)
+		s.Run(2 * time.Hour)
+		return s.leader().keeper.App(web).Run.Claim.Machine
+	}
+	home := run(1, true)
+	s.assign(message.Drain, home)
+	moved := run(2, false)
+	equal(t, "it has moved", moved != home, true)
+	s.assign(message.Enlist, home)
+	last := run(3, true)
+	knownbug.Shows(t, func() error {
+		if last != moved {
+			return fmt.Errorf("it runs on machine %d, and its latest data is on %d", last, moved)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugLoweringReplicasWaitsIfNoneThatRemainsHasAHome(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 3))
+	s.assign(message.Retire, 0)
+	s.deploy(stateful(2, 1))
+	s.Run(24 * time.Hour)
+	equal(t, "the generation", s.status().Generation, 2)
+	knownbug.Shows(t, func() error {
+		if s.status().State == message.RollingOut {
+			return fmt.Errorf("it still waits: %s", s.status().Note)
+		}
+		return nil
+	})
 }
