@@ -12,7 +12,9 @@ import (
 type layer int
 
 const (
-	topmost layer = iota
+	// operated are custom objects, whose operator may be any of the rest.
+	operated layer = iota
+	plain
 	belowPods
 	belowClaims
 	layers
@@ -25,7 +27,10 @@ func layerOf(ref kube.Ref) layer {
 	case "PersistentVolume":
 		return belowClaims
 	}
-	return topmost
+	if isCustom(ref) {
+		return operated
+	}
+	return plain
 }
 
 // referenceKinds says what the fields of a pod's spec name, at whatever depth.

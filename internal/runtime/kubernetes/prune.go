@@ -39,8 +39,16 @@ func (in *instance) settle(ctx context.Context) error {
 	if err := in.listFollowedClaims(ctx, v); err != nil {
 		return err
 	}
-	in.onTrial = !in.confirmed()
-	if err := in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) }); err != nil {
+	prune := func(due func(kube.Object) bool) error {
+		return in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) && due(live) })
+	}
+	// The first time, waiting would count against the deadline.
+	if in.onTrial = !in.confirmed(); !in.onTrial && !in.settled.IsZero() {
+		if err := in.removeCustom(ctx, prune); err != nil {
+			return err
+		}
+	}
+	if err := prune(func(kube.Object) bool { return true }); err != nil {
 		return err
 	}
 	in.inUse = in.forgetScales(v) || in.inUse

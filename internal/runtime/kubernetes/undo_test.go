@@ -13,6 +13,7 @@ func TestWhatUndoingAFailureLeaves(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"policy": aFailedReleasesPolicyDeletesNoClaim, "rescaled": aPrunedWorkloadReturnsAtItsScale, "placeholder": aRestoreLeavesWhatOthersDidSince,
 		"operator": anOperatorIsNotPrunedBeforeItsObject, "addresses": aServiceAndAnAccountOutlastTheTrial,
+		"two-steps": anOperatorOutlastsAnObjectThatAnEarlierVersionDropped,
 	})
 }
 
@@ -91,4 +92,21 @@ func aServiceAndAnAccountOutlastTheTrial(m *machine) {
 		m.tries(uint64(2*i+2), configMap("next"))
 		m.prunes(m.path(c.name), uint64(2*i+2), configMap("next"))
 	}
+}
+
+func anOperatorOutlastsAnObjectThatAnEarlierVersionDropped(m *machine) {
+	const group, name = "retiring.example", "apps/deployments/web"
+	const widget = "/apis/" + group + "/v1/namespaces/two-steps/widgets/db"
+	kind, operator := definition(group, served("v1", "storage: true")), workload("Deployment", "d", "one", "")
+	m.settle(1, kind, object(group+"/v1", "Widget", "db, finalizers: [retiring.example/clean]", ""), operator)
+	m.tries(2, kind, operator)
+	id := m.start(3, kind)
+	m.Healthy(id)
+	m.are(true, name)
+	m.Confirm(id)
+	m.Loop.Await(func() bool { return strings.Contains(m.Log(m.app), "it is being deleted") || !m.alive(name) })
+	before, _, _ := strings.Cut(m.Log(m.app), "pruned Deployment")
+	m.equal("whether the object was waited for first", strings.Contains(before, "it is being deleted"), "true")
+	m.k.Send(http.MethodPatch, widget, kube.Object{"metadata": kube.Object{"finalizers": nil}})
+	m.k.Await("the pruning of the operator", func() bool { return !m.alive(name) })
 }
