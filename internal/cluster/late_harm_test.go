@@ -47,6 +47,19 @@ func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) 
 	}
 }
 
+func TestALoneReplicaStopsSpreadingThoughEachLossHasANewLeader(t *testing.T) {
+	s := installed(t, 20)
+	next := intent(2, "b")
+	next.Spec.Replicas = 1
+	s.install(next)
+	felled := 0
+	for ; felled < 10 && len(s.instancesOf("b")) > 0; felled++ {
+		s.cutPowerOf(s.instancesOf("b"))
+		s.restartLeader()
+	}
+	equal(t, "machines brought down", felled, 3)
+}
+
 func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
 	s := installed(t, 20)
 	s.deploy(intent(2, "b"))

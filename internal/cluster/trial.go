@@ -162,8 +162,8 @@ func (c *Controller) noteFelled(a *app, version *order.Version) bool {
 	lost = slices.DeleteFunc(lost, func(index int) bool {
 		return !slices.Contains(r.Lost, index) && !c.passed(c.machines[index].since, c.grace())
 	})
-	// One loss alone is everyday, and takes no entry in the log.
-	if !slices.Equal(lost, r.Lost) && len(lost)+len(r.Lost) > 1 {
+	// The loss of one replica among several is everyday, and takes no entry in the log.
+	if !slices.Equal(lost, r.Lost) && (len(lost)+len(r.Lost) > 1 || version.Spec.Replicas == 1) {
 		c.change(a, func(r *record) { r.Lost = lost })
 	}
 	return a.committing

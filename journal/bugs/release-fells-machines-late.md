@@ -10,4 +10,4 @@
 
 **Cost.** An app that by chance loses its machines twice over, each within a day of the start there, stays short until one returns or is retired. The record's list of lost machines is reused, so no format changed.
 
-**The review of the changed test broke it.** They had been recorded only once a replica was withheld, so one change of leader let three replicas fell nine machines. They now are from the second loss on, at a log entry for each, and one that returns is forgotten (`TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting`). A new leader still does not know of a lone first loss, or of one in the last 130 s, and allows for each as for an unrelated one.
+**The review of the changed test broke it.** They had been recorded only once a replica was withheld, so one change of leader let three replicas fell nine machines. They now are from the second loss on, at a log entry for each, and one that returns is forgotten (`TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting`). That fix's tester showed that an app with one replica, whose losses all come singly, still had no bound, so its first is recorded too (`TestALoneReplicaStopsSpreadingThoughEachLossHasANewLeader`). A new leader still does not know of the first loss among several replicas, or of one in the last 130 s, and allows for each as for an unrelated one.
