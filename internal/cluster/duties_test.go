@@ -124,14 +124,16 @@ func TestADrainIsAnsweredOnAClusterWithNoApp(t *testing.T) {
 }
 
 func TestARetirementJustAfterTwoDeathsStopsNoDeploy(t *testing.T) {
-	s := newSite(t, 1, 3)
-	s.install(stateless(1, 1))
-	s.controllers[(s.leader().place+1)%3].PowerOff()
-	s.machines[2].powerOff()
-	s.Run(time.Minute)
-	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: 1})
-	s.Run(time.Minute)
-	s.install(stateless(2, 1))
-	s.Run(time.Hour)
-	equal(t, "the answer, and the keepers", fmt.Sprint(s.answers[1].ID, s.answers[1].Problem, s.leader().keeper.Site().Newest().Machines), "1[0]")
+	for _, since := range []time.Duration{0, time.Minute} { // before and after the leader notices
+		s := newSite(t, 1, 3)
+		s.install(stateless(1, 1))
+		s.controllers[(s.leader().place+1)%3].PowerOff()
+		s.machines[2].powerOff()
+		s.Run(since)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: 1})
+		s.Run(time.Minute)
+		s.install(stateless(2, 1))
+		s.Run(time.Hour)
+		equal(t, "the answer, and the keepers", fmt.Sprint(s.answers[1].ID, s.answers[1].Problem, s.leader().keeper.Site().Newest().Machines), "1[0]")
+	}
 }

@@ -99,13 +99,38 @@ func (m *membership) review() {
 	c.keeper.Invite(guests)
 	unsure := slices.ContainsFunc(guests, func(peer lan.Peer) bool { node, _ := c.keeper.Node(peer); return node.Trust != known.Sure })
 	if m.changing = c.canRecord() && !unsure && m.viable(next) && (!current.Done || !slices.Equal(next.Members(), current.Members())); m.changing {
-		c.loop.Log().Info("changing the keepers", "controllers", next.Controllers, "machines", next.Machines)
-		c.keeper.Change(next, func() {
+		if slices.ContainsFunc(current.Members(), m.retired) {
+			m.changeIfAnswered(current, next)
+		} else {
+			m.change(next)
+		}
+	}
+}
+
+// changeIfAnswered is for a change that gives up a keeper which may still work, while
+// others may have died unnoticed.
+func (m *membership) changeIfAnswered(current, next known.Roster) {
+	c := m.c
+	c.keeper.Probe(next, func(answers bool) {
+		if answers && c.established && c.keeper.Site().Newest().Compare(current) == 0 {
+			m.change(next)
+			return
+		}
+		c.loop.After(c.wall(hiccup), func() {
 			m.changing = false
 			m.soon()
-			c.wake.Within(0)
 		})
-	}
+	})
+}
+
+func (m *membership) change(next known.Roster) {
+	c := m.c
+	c.loop.Log().Info("changing the keepers", "controllers", next.Controllers, "machines", next.Machines)
+	c.keeper.Change(next, func() {
+		m.changing = false
+		m.soon()
+		c.wake.Within(0)
+	})
 }
 
 // viable reports whether a roster could record now. One that could not would stop the

@@ -15,7 +15,7 @@ A tester of the fix found two more. A machine whose agent was restarting counted
 
 Another tester retired seven of eight machines and switched them off, which stopped every deploy. A retired keeper was kept for five minutes, as a silent one is. It is now replaced or dropped at once, and the answer waits for that. A drained machine is still a keeper.
 
-A tester of that fix retired a machine just after two other keepers had died. The smaller roster still named those, so it had no write quorum, and proposing it stopped the cluster. A roster is now proposed only if it has one.
+A tester of that fix retired a machine just after two other keepers had died. The smaller roster still named those, so it had no write quorum, and proposing it stopped the cluster. A roster is now proposed only if it has one. The same tester then retired it before the deaths were noticed, so the remaining keepers are first asked whether they answer. That holds up other records for at most 1.5 s, and only if one is silent.
 
 **Cost.** The answer waits for the move, 15 minutes at most. An `enlist` that is overtaken by a later `drain` leaves a retired machine retired.
 

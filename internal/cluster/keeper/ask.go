@@ -33,7 +33,11 @@ type waiter struct {
 	declaration *Declaration
 	// everyone also asks the nodes that are no keepers.
 	everyone bool
+	// patient waits for each answer that may yet come, and not only for a quorum.
+	patient bool
 }
+
+func (w *waiter) isPatient() bool { return w.patient }
 
 // asker runs one asking at a time, for all the waiters that came before it began.
 type asker struct {
@@ -98,6 +102,14 @@ func (k *Keeper) Canvass(controllers int, done func(whole bool)) {
 			}
 		}
 		done(sure == controllers || k.judge(heard.answer) >= looked)
+	}})
+}
+
+// Probe reports whether a write quorum of a roster answers now. A session outlasts its node for a while.
+func (k *Keeper) Probe(roster known.Roster, done func(answers bool)) {
+	k.wait(&waiter{goal: nothing, patient: true, done: func() {
+		heard := asking{answers: k.lastAnswers}
+		done(roster.Count(heard.answer).Stored())
 	}})
 }
 
@@ -225,6 +237,10 @@ func (k *Keeper) advance(a *asking) {
 	case slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.declaration != nil }):
 		if a.quiet() {
 			k.conclude(a)
+		}
+	case slices.ContainsFunc(k.waiting, (*waiter).isPatient):
+		if a.quiet() {
+			k.finish((*waiter).isPatient)
 		}
 	case reached == recorded, reached == looked && (k.waitsFor(looked) || k.doubtful()) && (a.quiet() || !k.waitsFor(recorded)):
 		a.reached, a.first = reached, a.answers
