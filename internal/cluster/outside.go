@@ -81,7 +81,7 @@ func (c *Controller) withdraw(a *app, target *order.Version) *slot {
 		if able(index) {
 			s := c.slot(a, index)
 			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation}
-			if !o.Stop {
+			if o.WithdrawUndoes = target == nil && r.Phase != removing && r.Phase != removed; !o.Stop {
 				o.Run = target
 			}
 			s.withdrawn = r.Generation

@@ -16,6 +16,7 @@ import (
 type outside struct {
 	down        bool
 	withdrawals []string
+	undoes      []bool
 	// confirmed are the generations of the instances that have been.
 	confirmed []uint64
 }
@@ -25,7 +26,8 @@ type fakeWithdrawer struct{ *fakeRuntime }
 // Watch leaves events to the runtime that it shares its programs with.
 func (fakeWithdrawer) Watch(func(agent.Event)) []agent.Instance { return nil }
 
-func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data bool, done func(error)) {
+func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data, undoes bool, done func(error)) {
+	r.site.outside.undoes = append(r.site.outside.undoes, undoes)
 	err, o := errors.New("the API is down"), &r.site.outside
 	if !o.down {
 		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(generation, data))
@@ -145,6 +147,26 @@ func TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns(t *testing.T) {
 	s.Run(time.Hour)
 	s.expect(2, message.Running)
 	equal(t, "once it runs", confirmed(), "[1 2]")
+}
+
+func TestARollbackOfAHeldInstallIsNoRemoval(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		s := newSite(t, 1, 4)
+		first := manifests(1, "a", "APP=crash")
+		first.Spec.Rollout.OnFailure = spec.Hold
+		s.deploy(first)
+		s.expect(1, message.Failed)
+		if away {
+			s.machines[1].powerOff()
+		}
+		s.send(message.Intent{App: web, Generation: 2, Rollback: true, LastGood: true})
+		s.Run(time.Hour)
+		equal(t, "whether it undoes", fmt.Sprint(slices.Compact(s.outside.undoes)), "[true]")
+		s.outside.undoes = nil
+		s.send(message.Intent{App: web, Generation: 3, Remove: true})
+		s.expect(3, message.Removed)
+		equal(t, "whether a removal does", slices.Contains(s.outside.undoes, true), false)
+	}
 }
 
 func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {

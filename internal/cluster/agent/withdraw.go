@@ -2,6 +2,7 @@ package agent
 
 import (
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -11,7 +12,8 @@ type Withdrawer interface {
 	Runtime
 	// Withdraw takes down what an app with no instance here left, unless a later
 	// generation has taken it over. What holds data stays, unless data is set.
-	Withdraw(app string, generation uint64, data bool, done func(error))
+	// undoes is set if that is no removal, but the end of an install that never was good.
+	Withdraw(app string, generation uint64, data, undoes bool, done func(error))
 	// Confirm says, perhaps again, that an instance's version is the last good one,
 	// so that no failure will need what earlier ones left.
 	Confirm(id string)
@@ -31,7 +33,8 @@ type withdrawal struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Data       bool   `cbor:"2,keyasint,omitempty"`
 	// Then is the generation of another that follows, and leaves the data.
-	Then uint64 `cbor:"3,keyasint,omitempty"`
+	Then   uint64 `cbor:"3,keyasint,omitempty"`
+	Undoes bool   `cbor:"4,keyasint,omitempty"`
 }
 
 // noteWithdrawal sees whether an order ends the app's life in such a runtime. A
@@ -43,13 +46,13 @@ func (s *slot) noteWithdrawal(o order.Order) {
 		if w := s.Withdrawal; w != nil && w.Data && !o.WithdrawData { // a purge comes first
 			w.Then = o.Generation
 		} else {
-			s.Withdrawal = &withdrawal{Generation: o.Generation, Data: o.WithdrawData}
+			s.Withdrawal = &withdrawal{Generation: o.Generation, Data: o.WithdrawData, Undoes: o.WithdrawUndoes}
 		}
 	case s.Outside == "":
 	case o.Purge:
 		s.Withdrawal = &withdrawal{Generation: o.PurgedBy, Data: true}
 	case o.Settled != nil && (o.Run == nil || o.Run.Spec.Runtime != s.Outside) && s.Withdrawal == nil:
-		s.Withdrawal = &withdrawal{Generation: o.Generation}
+		s.Withdrawal = &withdrawal{Generation: o.Generation, Undoes: o.Run == nil && o.Settled.State == message.Failed}
 	}
 }
 
@@ -81,7 +84,7 @@ func (s *slot) stepWithdrawal() {
 	}
 	s.withdrawing = true
 	if runtime, ok := as[Withdrawer](s.agent.runtime(s.Outside)); ok {
-		runtime.Withdraw(s.app, w.Generation, w.Data, done)
+		runtime.Withdraw(s.app, w.Generation, w.Data, w.Undoes, done)
 	} else { // the machine is no longer set up for it
 		done(nil)
 	}

@@ -150,14 +150,23 @@ func Owns(workload, pod Object) bool {
 	return slices.ContainsFunc(pod.List("metadata", "ownerReferences"), func(owner Object) bool { return owner.Text("uid") == workload.Text("metadata", "uid") })
 }
 
-// HoldsUp reports whether a StatefulSet waits for ever on a pod: one of a broken
-// revision, which its controller does not replace when the set is turned back.
-func HoldsUp(set, pod Object) bool {
-	revision := pod.Text("metadata", "labels", "controller-revision-hash")
-	return set.Ref().Type() == StatefulSet && Owns(set, pod) && !pod.Is("Ready") && !pod.Deleting() &&
-		set.Text("spec", "updateStrategy", "type") != "OnDelete" && set.Number("spec", "updateStrategy", "rollingUpdate", "partition") == 0 &&
-		set.Number("status", "observedGeneration") >= set.Number("metadata", "generation") &&
-		revision != set.Text("status", "updateRevision") && revision != set.Text("status", "currentRevision")
+// HoldsUp reports whether a StatefulSet waits for ever on one of some pods, which its controller
+// does not replace: one of a revision that was given up, or an unready one of the current revision.
+// The latter stays while an updated pod is unready, lest a worse release spread.
+func HoldsUp(set, pod Object, pods []Object) bool {
+	revision := func(pod Object) string { return pod.Text("metadata", "labels", "controller-revision-hash") }
+	update, rolling := set.Text("status", "updateRevision"), set.Map("spec", "updateStrategy", "rollingUpdate")
+	switch {
+	case set.Ref().Type() != StatefulSet, !Owns(set, pod), pod.Is("Ready"), pod.Deleting(), revision(pod) == update,
+		set.Text("spec", "updateStrategy", "type") == "OnDelete", rolling.Number("partition") != 0,
+		set.Number("status", "observedGeneration") < set.Number("metadata", "generation"):
+		return false
+	case revision(pod) != set.Text("status", "currentRevision"):
+		return true
+	}
+	// With no rollingUpdate, the controller may make the pod again as it was.
+	return rolling != nil &&
+		!slices.ContainsFunc(pods, func(other Object) bool { return Owns(set, other) && revision(other) == update && !other.Is("Ready") })
 }
 
 // Initializing reports whether a pod is held by an init container.

@@ -137,7 +137,7 @@ func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines
 	}
 	in.initializing = slices.ContainsFunc(pods, kube.Initializing)
 	for _, pod := range pods {
-		if !kube.HoldsUp(unready, pod) {
+		if !kube.HoldsUp(unready, pod, pods) {
 			if len(lines) < mostTroubles {
 				lines = append(lines, in.troubles(ctx, pod)...)
 			}
@@ -147,7 +147,7 @@ func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines
 		} else if err := in.client.Delete(ctx, pod); err != nil {
 			lines = append(lines, fmt.Sprintf("deleting %v: %v", pod.Ref(), err))
 		} else {
-			in.say("deleted %v, which is of a revision that was given up", pod.Ref())
+			in.say("deleted %v, which is of another revision and holds up its set", pod.Ref())
 		}
 	}
 	return lines[:min(len(lines), mostTroubles)]

@@ -183,9 +183,9 @@ func (r *Runtime) Confirm(id string) {
 }
 
 // Withdraw implements agent.Withdrawer.
-func (r *Runtime) Withdraw(app string, generation uint64, data bool, done func(error)) {
+func (r *Runtime) Withdraw(app string, generation uint64, data, undoes bool, done func(error)) {
 	go func() {
-		err := r.withdraw(app, generation, data)
+		err := r.withdraw(app, generation, data, undoes)
 		r.config.Loop.Post(func() { done(err) })
 	}()
 }

@@ -100,7 +100,7 @@ func (m *machine) fails(want string, generation uint64, manifests ...string) {
 }
 
 func (m *machine) withdraw(generation uint64, data bool) {
-	m.Do(func(done func(error)) { m.Withdraw(m.app, generation, data, done) })
+	m.Do(func(done func(error)) { m.Withdraw(m.app, generation, data, generation == m.rollback, done) })
 }
 
 func (m *machine) has(want bool, paths ...string) {

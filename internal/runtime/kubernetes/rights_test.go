@@ -45,7 +45,7 @@ func aRefusalIsNeverTakenForAbsence(m *machine) {
 	blind.fails(`secrets "web" is forbidden`, 2, configMap("web"), secret)
 	blind.fails(`secrets "web" is forbidden`, 3, configMap("web"))
 	for _, on := range []*machine{blind, m.limited("keeping", "* configmaps", "get secrets")} {
-		if err := on.Runtime.withdraw(m.app, 4, true); !errors.Is(err, kube.ErrForbidden) {
+		if err := on.Runtime.withdraw(m.app, 4, true, false); !errors.Is(err, kube.ErrForbidden) {
 			m.t.Errorf("a purge that may not delete: %v", err)
 		}
 	}

@@ -13,7 +13,7 @@ func TestWhatUndoingAFailureLeaves(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"policy": aFailedReleasesPolicyDeletesNoClaim, "rescaled": aPrunedWorkloadReturnsAtItsScale, "placeholder": aRestoreLeavesWhatOthersDidSince,
 		"operator": anOperatorIsNotPrunedBeforeItsObject, "addresses": aServiceAndAnAccountOutlastTheTrial,
-		"two-steps": anOperatorOutlastsAnObjectThatAnEarlierVersionDropped,
+		"two-steps": anOperatorOutlastsAnObjectThatAnEarlierVersionDropped, "held": aRollbackOfAnInstallGivesBack, "sick": aSoundReleaseReachesABrokenSet,
 	})
 }
 
@@ -109,4 +109,19 @@ func anOperatorOutlastsAnObjectThatAnEarlierVersionDropped(m *machine) {
 	m.equal("whether the object was waited for first", strings.Contains(before, "it is being deleted"), "true")
 	m.k.Send(http.MethodPatch, widget, kube.Object{"metadata": kube.Object{"finalizers": nil}})
 	m.k.Await("the pruning of the operator", func() bool { return !m.alive(name) })
+}
+
+func aRollbackOfAnInstallGivesBack(m *machine) {
+	m.byHand("configmaps", "given", kube.Object{ownerLabel: m.app}, kube.Object{"data": kube.Object{"a": "theirs"}})
+	m.tries(1, object("v1", "ConfigMap", "given", "data: {a: ours}"), configMap("own"))
+	m.rollback = 2
+	m.withdraw(2, false)
+	m.equal("what was given", m.get("configmaps/given")["data"], "map[a:theirs]")
+	m.are(false, "configmaps/own")
+}
+
+func aSoundReleaseReachesABrokenSet(m *machine) {
+	m.stalls(kubetest.LastWords, 1, workload("StatefulSet", "s", kubetest.Broken, ""))
+	m.settle(2, workload("StatefulSet", "s", "one", ""))
+	m.equal("the pod", containers(m.get("pods/web-0"))[0]["args"], "[one]")
 }

@@ -75,7 +75,7 @@ func (in *instance) loadDeleteHooks(ctx context.Context, v *inventory) error {
 }
 
 // withdraw is Helm's uninstall. It can be repeated after a failure at any point.
-func (r *Runtime) withdraw(app string, generation uint64, data bool) error {
+func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) error {
 	ctx, in := r.ctx, newInstance(r, agent.Instance{App: app, Generation: generation}, io.Discard)
 	v, err := loadInventory(ctx, in.client, app)
 	if err != nil || v.Format == 0 || v.Generation > generation {
@@ -86,12 +86,12 @@ func (r *Runtime) withdraw(app string, generation uint64, data bool) error {
 		in.log = log
 	}
 	wasHeld := v.Holder != ""
-	failed := wasHeld && v.Generation == generation
-	if failed { // it is no removal, but the undoing of an install
-		v.Adopted = slices.Clone(v.HandedOver)
-	}
+	failed := wasHeld && (undoes || v.Generation == generation) // a controller on 7496711 may not say
 	if v.pass(generation, ""); wasHeld {
 		v.Change, v.Good, v.Scales = change{Run: fmt.Sprint("removal ", generation), Back: failed}, nil, nil
+	}
+	if failed {
+		v.Adopted = slices.Clone(v.HandedOver)
 	}
 	in.change = v.Change
 	in.Spec.Rollout = spec.DefaultApp().Rollout
