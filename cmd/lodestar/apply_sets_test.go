@@ -166,6 +166,9 @@ func TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither(t *testing.T) {
 	s.wants("a@moon b@moon shop@mars")
 	s.run(checkOut("shop", onMoon)+" --set prod", 0, "1 removed")
 	s.wants("a@moon b@moon shop@moon")
+
+	s.run(strings.Replace(checkOut("trial", onMoon), " --prune", "", 1), 0, "a set of their own")
+	s.run(checkOut("shop", onMoon)+" --set prod", 0, "0 removed")
 }
 
 func TestKnownBugADirectoryWithOnlyCopiesOfMostOfAnothersFilesPrunesTheRest(t *testing.T) {

@@ -18,4 +18,4 @@
 
 The fix's tester found that one file in common still joined two directories. A directory in a new place now joins a set only with over half of its files, and never if the set has one of its files on other clusters alone (`TestFilesInCommonDoNotMakeOneSetOfTwoDirectories`).
 
-That fix's tester showed that no rule on files alone is right both ways. Two files in common still joined two directories, and a fresh checkout that moved one app was silently taken for a new one. Where the files leave that doubt, `--prune` is now refused until `--set` settles it (`TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither`). A directory that holds only copies of most of another's files still cannot be told from a commit that deletes the rest.
+That fix's tester showed that no rule on files alone is right both ways. Two files in common still joined two directories, and a fresh checkout that moved one app was silently taken for a new one. Where the files leave that doubt, `--prune` is now refused until `--set` settles it (`TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither`). Without `--prune` such a directory begins a set of its own, and says so, since the next tester showed that joining only put the harm off. A directory that holds only copies of most of another's files still cannot be told from a commit that deletes the rest.

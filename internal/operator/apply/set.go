@@ -56,7 +56,7 @@ func (s *Set) find(claims []api.Claim) {
 	for _, file := range s.dir.Files {
 		byApp[file.Metadata.Name] = file
 	}
-	files, apart, taken := map[string]int{}, map[string]bool{}, false
+	files, apart, more, taken := map[string]int{}, map[string]bool{}, map[string]bool{}, false
 	for _, claim := range claims {
 		file, described := byApp[claim.App]
 		// One file does not show where its directory begins.
@@ -66,13 +66,15 @@ func (s *Set) find(claims []api.Claim) {
 		} else if described && named && len(claim.Clusters) > 0 {
 			apart[claim.Set] = true // it is another directory's file for the same app
 		}
+		more[claim.Set] = more[claim.Set] || !described && s.dir.Whole && len(claim.Clusters) > 0
 		taken = taken || claim.Set == place && (described || s.dir.Whole)
 	}
 	known := slices.ContainsFunc(slices.Collect(maps.Keys(files)), here)
 	alike := slices.Concat(slices.Sorted(maps.Keys(files)), slices.Sorted(maps.Keys(apart)))
 	split := len(files) > 0
 	maps.DeleteFunc(files, func(set string, count int) bool {
-		return !here(set) && (known || apart[set] || 2*count <= len(s.dir.Files))
+		eachHasItsOwn := more[set] && count < len(s.dir.Files)
+		return !here(set) && (known || apart[set] || eachHasItsOwn || 2*count <= len(s.dir.Files))
 	})
 	s.Name = place
 	for _, other := range slices.Sorted(maps.Keys(files)) {
@@ -171,9 +173,9 @@ func (s Set) CheckPrune() error {
 		return exit.Refused.Errorf("%s has only %d of the %d apps that were applied as %s, so it may be the wrong directory; to prune the others all the same, add --set %[4]q",
 			s.dir.Path, stay, stay+leave, s.Name)
 	}
-	if s.split || s.inferred && leave > 0 && stay < len(s.dir.Files) {
+	if s.split {
 		return exit.Refused.Errorf("%s has some of the files that were applied as %s, and others of its own; if it is that directory, add --set %[2]q, and if not, --set with a new name",
-			s.dir.Path, cmp.Or(s.Resembles, s.Name))
+			s.dir.Path, s.Resembles)
 	}
 	return nil
 }
