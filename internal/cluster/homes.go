@@ -279,7 +279,7 @@ func (c *Controller) failMisfit(a *app) bool {
 	return why != ""
 }
 
-// misfitEverywhere says why no machine could take a version. One that is away or drained may yet.
+// misfitEverywhere says why no machine could take a version. One that is away or drained counts as it was last heard.
 func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why string) {
 	if version.Spec.Stateful {
 		return c.misfitHome(a, version)
@@ -289,7 +289,7 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 			continue
 		}
 		misfit := c.misfit(a, version, index)
-		if misfit == "" || !m.present {
+		if misfit == "" || !m.told {
 			return ""
 		}
 		why = cmp.Or(why, fmt.Sprintf("no machine fits it, and machine %d %s", index, misfit))

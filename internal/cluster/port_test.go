@@ -118,3 +118,19 @@ func TestARevertIsTakenWhileTheOnlyMachineThatFitsIsAway(t *testing.T) {
 		equal(t, "the revert while it is "+name, s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
 	}
 }
+
+func TestAMachineThatIsDownAndKnownNotToFitExcusesNoRevert(t *testing.T) {
+	s := newSite(t, 1, 3)
+	for generation := range uint64(2) {
+		next := onPort(stateless(generation+1, 1), 80+int(generation))
+		next.Spec.Machines, next.Keep = map[string]string{"odd": "true"}, append(next.Keep, releaseOf("1").Short())
+		s.install(next)
+	}
+	s.deploy(proxyOn(80))
+	s.Run(time.Minute)
+	s.machines[2].powerOff()
+	s.Run(time.Minute)
+	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "no machine fits it")
+	s.Run(time.Hour)
+	s.expectRunning("2")
+}
