@@ -6,7 +6,7 @@
 
 **Fix.** The agent tells the runtime when an instance's version has become the last good one. Until then, pruning leaves what a revert could not make again as it was. The rest goes as before, so that the version is proven without it.
 
-The tester of the second pass (finds 1 and 3) showed that this pruned an operator before its object, which then was never finalized, and that a Service came back with other addresses. So Services and accounts wait too, and nothing is pruned out of its turn. The tester of the third pass (find 4) dropped the object and its operator in two generations, which reversed that order. So custom objects always go first, and their finalizers get a third of the deadline, as in a removal. Health is not checked meanwhile.
+The tester of the second pass (finds 1 and 3) showed that this pruned an operator before its object, which then was never finalized, and that a Service came back with other addresses. So Services and accounts wait too, and nothing is pruned out of its turn. The tester of the third pass (find 4) dropped the object and its operator in two generations, which reversed that order. So custom objects always go first, and their finalizers get a third of the deadline, as in a removal. The tester of the fifth pass (finds 1 and 4) showed that waiting in a check made the app unhealthy, and that the next instance did not wait. So the object stays in the inventory until it has gone, and pruning comes back later.
 
 **Cost.** Those objects outlast `running` by up to ten seconds and a quarter of the time since the version was ready, and a failure to delete them no longer fails the generation. They are read again at each try during the trial.
 

@@ -46,8 +46,10 @@ type instance struct {
 	// confirmed reports whether it is the last good one. If it was not when pruning began, onTrial is set.
 	confirmed func() bool
 	onTrial   bool
-	// heldBack is set once pruning has left an object for that. So are all after it, which may be its operator.
-	heldBack bool
+	// heldBack is set once pruning has left an object for that, or for its finalizers. So are all after it,
+	// which may be its operator. finalizing is when it first waited for those.
+	heldBack   bool
+	finalizing time.Time
 	// settled is when it first was here. While inUse is set, pruning has had to leave
 	// something, and is tried again from pruneAt.
 	settled, pruneAt time.Time

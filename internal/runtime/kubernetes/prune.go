@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -39,16 +40,8 @@ func (in *instance) settle(ctx context.Context) error {
 	if err := in.listFollowedClaims(ctx, v); err != nil {
 		return err
 	}
-	prune := func(due func(kube.Object) bool) error {
-		return in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) && due(live) })
-	}
-	// The first time, waiting would count against the deadline.
-	if in.onTrial = !in.confirmed(); !in.onTrial && !in.settled.IsZero() {
-		if err := in.removeCustom(ctx, prune); err != nil {
-			return err
-		}
-	}
-	if err := prune(func(kube.Object) bool { return true }); err != nil {
+	in.onTrial = !in.confirmed()
+	if err := in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) }); err != nil {
 		return err
 	}
 	in.inUse = in.forgetScales(v) || in.inUse
@@ -114,9 +107,16 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	case live.Kept():
 		in.say("left %v, which is marked to be kept", ref)
 		return true, nil
-	case in.onTrial && (in.heldBack || !comesBackWhole(live) || v.wasHandedOver(live)):
+	case in.ID != "" && isCustom(ref) && live.Deleting():
+		return !in.awaitsFinalizers(live), nil
+	case in.onTrial && (!comesBackWhole(live) || v.wasHandedOver(live)):
 		if in.inUse, in.heldBack = true, true; in.settled.IsZero() {
 			in.say("left %v until this version is proven", ref)
+		}
+		return false, nil
+	case in.heldBack && (in.onTrial || !isCustom(ref)):
+		if in.settled.IsZero() {
+			in.say("left %v until what goes before it has gone", ref)
 		}
 		return false, nil
 	}
@@ -157,7 +157,19 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 		return false, err
 	}
 	in.say("pruned %v", ref)
-	return true, nil
+	return in.ID == "" || !isCustom(ref) || live.Get("metadata", "finalizers") == nil || !in.awaitsFinalizers(live), nil
+}
+
+// awaitsFinalizers holds back the rest of the pruning for a while, since that may include a deleted object's operator.
+func (in *instance) awaitsFinalizers(live kube.Object) bool {
+	if in.finalizing.IsZero() {
+		in.finalizing = time.Now()
+		in.say("waiting for %v: it is being deleted", live.Ref())
+	} else if time.Since(in.finalizing) > in.deadline()/3 {
+		return false
+	}
+	in.inUse, in.heldBack = true, true
+	return true
 }
 
 // isUsed reports whether deleting a definition would delete anyone's objects.

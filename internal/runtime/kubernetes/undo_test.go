@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
@@ -104,9 +105,19 @@ func anOperatorOutlastsAnObjectThatAnEarlierVersionDropped(m *machine) {
 	m.Healthy(id)
 	m.are(true, name)
 	m.Confirm(id)
-	m.Loop.Await(func() bool { return strings.Contains(m.Log(m.app), "it is being deleted") || !m.alive(name) })
-	before, _, _ := strings.Cut(m.Log(m.app), "pruned Deployment")
-	m.equal("whether the object was waited for first", strings.Contains(before, "it is being deleted"), "true")
+	waits := func(who string) {
+		m.Loop.Await(func() bool { return strings.Contains(m.Log(m.app), "it is being deleted") || !m.alive(name) })
+		before, _, _ := strings.Cut(m.Log(m.app), "pruned Deployment")
+		m.equal("whether "+who+" waits for the object", strings.Contains(before, "it is being deleted"), "true")
+	}
+	waits("the version")
+	m.Loop.Idle(time.Millisecond)
+	m.equal("its health meanwhile", m.Last[id].Healthy, "true")
+	m.Rig.Stop(id)
+	id = m.start(4, kind, configMap("next"))
+	m.Healthy(id)
+	m.Confirm(id)
+	waits("the next one")
 	m.k.Send(http.MethodPatch, widget, kube.Object{"metadata": kube.Object{"finalizers": nil}})
 	m.k.Await("the pruning of the operator", func() bool { return !m.alive(name) })
 }
