@@ -113,4 +113,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The promises that are checked](promises.md)
 - [Runs of the independent check](fault-runs.md)
 - [Attempts to break the fixes](breaking-the-fixes.md)
+- [What the testers found](testers.md)
 - [What the fixes cost](cost-of-the-fixes.md)

@@ -22,8 +22,12 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | b17ba6e | 419888 | The first 13, by the original run | 9,616 | 1,235 | P6 |
 | 3cf5487 | 186308 | The same | 8,977 | 1,198 | P22, while two ground replicas were full |
 | 089d605 | 841206 | The same | 8,761 | 1,174 | None |
+| 01b98e3 | 60611 | The same | 10,213 | 1,260 | None |
+| 01b98e3 | 60622 | All 19 | 12,962 | 1,875 | None |
+| e016d23 | 724078 | All 19 | 8,321 | 1,468 | [P9](bugs/outcome-unknown-with-nothing-lost.md); P36, where the run itself had started a machine twice |
+| 9fad597 | 585304 | The first 13, by the original run | 9,680 | 1,235 | None |
 
-The last of these came after the last fix.
+The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 
 Until 050a4cf, `errors` also took a node's descriptors away. The machine refused that call, and the run then made it under the node's own group. That went round a refusal, so the fault was taken out.
 
@@ -49,7 +53,7 @@ Until 050a4cf, `errors` also took a node's descriptors away. The machine refused
 | P9 | An app stayed `rolling-out`, with its old instances up | Its generation had begun when the ground was restored from an earlier backup and all three controllers were emptied, so no disk had the release | Fixed: [rollout-whose-release-is-lost](bugs/rollout-whose-release-is-lost.md) |
 | P54 | A secret was on the ground's disk, once | Not known. A machine's bits were flipped just before its log was fetched, and a flip in the value's last five bytes would defeat the mask but not the search | **Unexplained.** Damaging the masks on purpose leaked nothing. The run now records what follows a match |
 
-One disagreement stands. While two ground replicas are full at once, a deploy that is not urgent is refused, as the manual says, and `sound-is-saved` calls that broken. That is the P22 of seed 308544, and the author of that code met it on seed 997964. The rule was left as it is, so `disks` can fail this way.
+While two ground replicas were full at once, a deploy that was not urgent was refused, which is the P22 of seeds 308544 and 186308. It now [gets no final answer](bugs/fault-given-as-a-refusal.md), and the `disks` profile of both seeds passes.
 
 ## The soak
 
@@ -57,6 +61,7 @@ One disagreement stands. While two ground replicas are full at once, a deploy th
 |---|---|
 | a183a37 | 8 faults in 90 minutes. From minute 70 the ground lacked releases that it had saved, 24 by the end: [the collector](bugs/saved-release-collected.md) |
 | ddf2e50, with that mended | 278 releases in 90 minutes, and no fault. Later changes to deletion and timers came after its start |
+| 01b98e3 | 282 releases in 90 minutes, and no fault |
 
 ## The cases
 
@@ -65,8 +70,8 @@ One disagreement stands. While two ground replicas are full at once, a deploy th
 | a183a37 | The 129 earlier ones that need no quiet machine, and their 40 second instances | Seven second instances: `far-future-time-is-harmless`, `failing-check-shows-its-cause`, `hook-and-check-are-in-artifact`, `secret-in-archive-is-not-shipped`, `timed-out-wait-gives-true-age`, `purge-passes-a-mounted-data-directory` and `ledger-of-another-fleet-is-refused`. `stateful-app-keeps-its-image-volume` could not be set up under load, and passed on ddf2e50 |
 | 4ed3f36 | All 298 but the ten on backlogs | `console-loads-over-a-slow-line`: [a watch's event had five seconds](bugs/watch-cut-on-a-slow-line.md). It passes on 9fdc262 |
 | b17ba6e | The same 298 | None |
-
-The cases on backlogs were not run, for lack of a quiet machine.
+| e016d23 | The same 298 | `set-id-file-gives-no-other-user`, at a load of about 600, with output that suggests that it could not be set up. It passed alone |
+| 3749940 | The ten on backlogs | None |
 
 ## Drawn seeds
 
@@ -78,11 +83,12 @@ The cases on backlogs were not run, for lack of a quiet machine.
 | 4ed3f36 | 1,000 from 8,400,001 | None |
 | e1471eb | 1,000 from 1,600,001, and 1,000 from 600,001 | None |
 | 050a4cf | 1,000 from 85,000,001 | None |
+| From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md) and still fail |
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
 
 - **82001242.** Two ground disks go back at once, while the third replica is cut off and a deploy is in mid-commit. It was [a fault of the checker](bugs/unanswered-op-lost-with-two-disks.md).
-- **70008658.** After the crew's override, an older generation starts and a hook runs again, which is the stated price of an override.
+- **70008658.** After the crew's override, an older generation starts, which is among the known issues. Its hook no longer runs again.
 
 ## By hand
 
