@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
 )
 
 // A stateful replica runs only at its home, and on its own data. A home is recorded
@@ -284,8 +285,10 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 	if version.Spec.Stateful {
 		return c.misfitHome(a, version)
 	}
+	labelled := slices.ContainsFunc(c.machines, func(m machine) bool { return m.present && spec.Selects(version.Spec.Machines, m.labels) })
 	for index, m := range c.machines {
-		if c.controls.retired(index) {
+		// One that was never heard must not cost the app the machines that can serve it now.
+		if c.controls.retired(index) || !m.told && labelled {
 			continue
 		}
 		misfit := c.misfit(a, version, index)

@@ -131,6 +131,12 @@ func TestAMachineThatIsDownAndKnownNotToFitExcusesNoRevert(t *testing.T) {
 	s.machines[2].powerOff()
 	s.Run(time.Minute)
 	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "no machine fits it")
+	for _, c := range s.controllers { // which then know nothing of that machine
+		c.Kill()
+		c.Start()
+	}
+	s.Run(time.Hour)
+	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "no machine fits it")
 	s.Run(time.Hour)
 	s.expectRunning("2")
 }
