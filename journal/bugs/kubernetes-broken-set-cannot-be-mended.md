@@ -4,8 +4,10 @@
 
 **Cause.** A set's controller replaces no unready pod. The runtime deleted one only if it was of a revision that had been given up.
 
-**Fix.** It also deletes an unready pod of the current revision, while no updated pod is unready.
+**Fix.** It also deletes the unready pod of a set with one replica.
 
-**Cost.** Such a pod is updated out of its turn, even if it was about to recover. A set that names `RollingUpdate` with no `rollingUpdate` is still held up, since its pod could return as it was.
+**Open** for several replicas, and for a set that names `RollingUpdate` with no `rollingUpdate`. Deleting any unready pod while no updated one was unready was tried. The tester of the fifth pass (find 5) showed that this deleted them all during a leader election, so it was taken out.
 
-**Test.** `TestWhatUndoingAFailureLeaves`: `sick`.
+**Cost.** That one pod is deleted even if it was about to recover.
+
+**Tests.** `TestWhatUndoingAFailureLeaves`: `sick`. `TestAnUpdateSparesAPodThatIsUnreadyWhileAnotherIsReplaced`, `TestKnownBugACrashingPodHoldsUpASetOfSeveral`.

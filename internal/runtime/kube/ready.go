@@ -150,23 +150,17 @@ func Owns(workload, pod Object) bool {
 	return slices.ContainsFunc(pod.List("metadata", "ownerReferences"), func(owner Object) bool { return owner.Text("uid") == workload.Text("metadata", "uid") })
 }
 
-// HoldsUp reports whether a StatefulSet waits for ever on one of some pods, which its controller
-// does not replace: one of a revision that was given up, or an unready one of the current revision.
-// The latter stays while an updated pod is unready, lest a worse release spread.
-func HoldsUp(set, pod Object, pods []Object) bool {
-	revision := func(pod Object) string { return pod.Text("metadata", "labels", "controller-revision-hash") }
-	update, rolling := set.Text("status", "updateRevision"), set.Map("spec", "updateStrategy", "rollingUpdate")
-	switch {
-	case set.Ref().Type() != StatefulSet, !Owns(set, pod), pod.Is("Ready"), pod.Deleting(), revision(pod) == update,
-		set.Text("spec", "updateStrategy", "type") == "OnDelete", rolling.Number("partition") != 0,
-		set.Number("status", "observedGeneration") < set.Number("metadata", "generation"):
-		return false
-	case revision(pod) != set.Text("status", "currentRevision"):
-		return true
-	}
+// HoldsUp reports whether a StatefulSet waits for ever on an unready pod, which its controller
+// does not replace: one of a revision that was given up, or its only one. Among several,
+// one of the current revision may be unready only because another is being updated.
+func HoldsUp(set, pod Object) bool {
+	revision, rolling := pod.Text("metadata", "labels", "controller-revision-hash"), set.Map("spec", "updateStrategy", "rollingUpdate")
 	// With no rollingUpdate, the controller may make the pod again as it was.
-	return rolling != nil &&
-		!slices.ContainsFunc(pods, func(other Object) bool { return Owns(set, other) && revision(other) == update && !other.Is("Ready") })
+	alone := set.Number("spec", "replicas") == 1 && set.Number("status", "replicas") == 1 && rolling != nil
+	return set.Ref().Type() == StatefulSet && Owns(set, pod) && !pod.Is("Ready") && !pod.Deleting() &&
+		set.Text("spec", "updateStrategy", "type") != "OnDelete" && rolling.Number("partition") == 0 &&
+		set.Number("status", "observedGeneration") >= set.Number("metadata", "generation") &&
+		revision != set.Text("status", "updateRevision") && (alone || revision != set.Text("status", "currentRevision"))
 }
 
 // Initializing reports whether a pod is held by an init container.

@@ -137,7 +137,7 @@ func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines
 	}
 	in.initializing = slices.ContainsFunc(pods, kube.Initializing)
 	for _, pod := range pods {
-		if !kube.HoldsUp(unready, pod, pods) {
+		if !kube.HoldsUp(unready, pod) {
 			if len(lines) < mostTroubles {
 				lines = append(lines, in.troubles(ctx, pod)...)
 			}
