@@ -285,7 +285,10 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 	if version.Spec.Stateful {
 		return c.misfitHome(a, version)
 	}
-	labelled := slices.ContainsFunc(c.machines, func(m machine) bool { return m.present && spec.Selects(version.Spec.Machines, m.labels) })
+	labelled := false
+	for index, m := range c.machines {
+		labelled = labelled || m.present && !c.controls.retired(index) && spec.Selects(version.Spec.Machines, m.labels)
+	}
 	for index, m := range c.machines {
 		// One that was never heard must not cost the app the machines that can serve it now.
 		if c.controls.retired(index) || !m.told && labelled {

@@ -140,3 +140,20 @@ func TestAMachineThatIsDownAndKnownNotToFitExcusesNoRevert(t *testing.T) {
 	s.Run(time.Hour)
 	s.expectRunning("2")
 }
+
+func TestARetiredMachinesLabelsRefuseNoRevert(t *testing.T) {
+	s := newSite(t, 1, 5)
+	s.assign(message.Retire, 3)
+	for generation := range uint64(2) {
+		next := stateless(generation+1, 1)
+		next.Spec.Machines, next.Keep = map[string]string{"odd": "true"}, append(next.Keep, releaseOf("1").Short())
+		s.install(next)
+	}
+	s.machines[1].powerOff()
+	for _, c := range s.controllers { // which then know nothing of the one that fits
+		c.Kill()
+		c.Start()
+	}
+	s.Run(time.Hour)
+	equal(t, "the revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+}

@@ -11,3 +11,5 @@ The tester of the second pass (finds 1 and 3) showed that this pruned an operato
 **Cost.** Those objects outlast `running` by up to ten seconds and a quarter of the time since the version was ready, and a failure to delete them no longer fails the generation. They are read again at each try during the trial.
 
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `on-trial`. `TestWhatUndoingAFailureLeaves`: `operator`, `addresses`, `two-steps`. `TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns`.
+
+The last tester found that one clock served all of a version's objects, so one that was deleted late got no wait. Each now has its own (`TestEachDeletedObjectHasItsOwnTimeToFinalize`).

@@ -11,3 +11,5 @@ A tester of the fix found the same loss under `onFailure: hold`, where the crew 
 **Cost.** The other app gets those machines only after the rollout, or once a held failure has been replaced. If it is stateful and at home there, its generation fails and says why, as it does while the old instance runs. The port is not kept for a rollback or the crew's revert after that.
 
 **Tests.** `cluster/port_test.go`.
+
+The last tester found that a retired machine with the labels made `site revert` pass over the unheard one that fits. Retired machines no longer count (`TestARetiredMachinesLabelsRefuseNoRevert`).

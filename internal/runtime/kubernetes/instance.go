@@ -47,9 +47,9 @@ type instance struct {
 	confirmed func() bool
 	onTrial   bool
 	// heldBack is set once pruning has left an object for that, or for its finalizers. So are all after it,
-	// which may be its operator. finalizing is when it first waited for those.
+	// which may be its operator. finalizing has when it first waited for each object's.
 	heldBack   bool
-	finalizing time.Time
+	finalizing map[kube.Ref]time.Time
 	// settled is when it first was here. While inUse is set, pruning has had to leave
 	// something, and is tried again from pruneAt.
 	settled, pruneAt time.Time

@@ -162,10 +162,13 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 
 // awaitsFinalizers holds back the rest of the pruning for a while, since that may include a deleted object's operator.
 func (in *instance) awaitsFinalizers(live kube.Object) bool {
-	if in.finalizing.IsZero() {
-		in.finalizing = time.Now()
+	if in.finalizing == nil {
+		in.finalizing = map[kube.Ref]time.Time{}
+	}
+	if since, waited := in.finalizing[live.Ref()]; !waited {
+		in.finalizing[live.Ref()] = time.Now()
 		in.say("waiting for %v: it is being deleted", live.Ref())
-	} else if time.Since(in.finalizing) > in.deadline()/3 {
+	} else if time.Since(since) > in.deadline()/3 {
 		return false
 	}
 	in.inUse, in.heldBack = true, true
