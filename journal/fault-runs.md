@@ -26,6 +26,7 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | 01b98e3 | 60622 | All 19 | 12,962 | 1,875 | None |
 | e016d23 | 724078 | All 19 | 8,321 | 1,468 | [P9](bugs/outcome-unknown-with-nothing-lost.md); P36, where the run itself had started a machine twice |
 | 9fad597 | 585304 | The first 13, by the original run | 9,680 | 1,235 | None |
+| 4d697a6 | 806359 | The same | 9,270 | 1,227 | None |
 
 The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 

@@ -13,11 +13,12 @@ Each tester was a model that had written none of the code, and was given the man
 | The next twelve fixes | e016d23 | 6 | 2 |
 | The next, on clusters | 3c28994 | 9 | 3 |
 | The next, on the ground | 3c28994 | 4 | 2 |
-| The last | 9fad597 | 6 | 4 |
+| The next | 9fad597 | 6 | 4 |
+| The last three | 4d697a6 | 3 | 2 |
 
 A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, in `apply --prune`, and after a restore.
 
-Fixes that came after 2161f2c have had no tester. Those to links, slow disks and a relay's upgrade were mostly read, and not run.
+The two fixes of 8d40d25 have had no tester. Those to links, slow disks and a relay's upgrade were mostly read, and not run.
 
 ## Leads that nobody has followed
 

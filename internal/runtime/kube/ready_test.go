@@ -50,3 +50,21 @@ func TestKnownBugACrashingPodHoldsUpASetOfSeveral(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownBugARevertDeletesEveryPodThatIsUnreadyWhileOneIsReplaced(t *testing.T) {
+	var set, pod Object
+	err := errors.Join(Decode([]byte(`{"apiVersion": "apps/v1", "kind": "StatefulSet", "metadata": {"uid": "a"},
+		"spec": {"replicas": 3, "updateStrategy": {"rollingUpdate": {"partition": 0}}},
+		"status": {"replicas": 2, "currentRevision": "good", "updateRevision": "good"}}`), &set),
+		Decode([]byte(`{"metadata": {"ownerReferences": [{"uid": "a"}], "labels": {"controller-revision-hash": "failed"}},
+		"status": {"containerStatuses": [{"state": {"running": {}}}]}}`), &pod))
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error {
+		if HoldsUp(set, pod) {
+			return errors.New("a running pod is deleted while another of its set is away")
+		}
+		return nil
+	})
+}
