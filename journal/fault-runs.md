@@ -27,6 +27,8 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | e016d23 | 724078 | All 19 | 8,321 | 1,468 | [P9](bugs/outcome-unknown-with-nothing-lost.md); P36, where the run itself had started a machine twice |
 | 9fad597 | 585304 | The first 13, by the original run | 9,680 | 1,235 | None |
 | 4d697a6 | 806359 | The same | 9,270 | 1,227 | None |
+| 4d697a6 | 975686 | All 19 | 12,078 | 1,825 | None |
+| b359cde | 881602 | The first 13, by the original run | 9,640 | 1,256 | None |
 
 The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 
@@ -63,6 +65,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | a183a37 | 8 faults in 90 minutes. From minute 70 the ground lacked releases that it had saved, 24 by the end: [the collector](bugs/saved-release-collected.md) |
 | ddf2e50, with that mended | 278 releases in 90 minutes, and no fault. Later changes to deletion and timers came after its start |
 | 01b98e3 | 282 releases in 90 minutes, and no fault |
+| e016d23 | 252 releases in 80 minutes, and no fault. Later fixes touch which releases are sent and kept |
 
 ## The cases
 
@@ -73,6 +76,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | b17ba6e | The same 298 | None |
 | e016d23 | The same 298 | `set-id-file-gives-no-other-user`, at a load of about 600, with output that suggests that it could not be set up. It passed alone |
 | 3749940 | The ten on backlogs | None |
+| 4d697a6 | The 298 | `ground-notices-a-lost-generation`, at a load of about 250: a number was given again after two ground disks went back. The case allows 15 s for the report that shows the loss, and why none had come was not traced. To look for a regression it was then run six times each on 8d40d25 and 78901ba, and passed |
 
 ## Drawn seeds
 
