@@ -28,10 +28,12 @@ func loseTwoDisks(t *testing.T) (in *installation, token string) {
 	return in, token
 }
 
+// vouchUntil asks replica 0. Until that listens, the command would turn to one that may run the released program.
 func (in *installation) vouchUntil(said string) {
 	in.t.Helper()
+	first, _, _ := strings.Cut((&station{env: environment(in.out)}).variable("LODESTAR_ADDR"), ",")
 	eventually(in.t, said, func() bool {
-		vouch := start(in.t, environment(in.out), "replicas", "vouch")
+		vouch := start(in.t, environment(in.out), "replicas", "vouch", "--addr", first)
 		<-vouch.Done
 		return strings.Contains(vouch.printed(), said)
 	})

@@ -11,3 +11,5 @@
 **Open,** as the fix's tester showed. A third replica that joins later on 7496711 takes suspended tokens until it has upgraded (`TestKnownBugAReplicaThatJoinsOnTheReleasedProgramTakesSuspendedTokens`). Revoking them through the log, which that program follows, has not been tried. A vouching that is asked of a replica on 7496711 is that program's own, and suspends nothing; to read more into its entry would make replicas differ.
 
 **Test.** `TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing`.
+
+The test met that second case by chance in two runs of `.ci/run`: its command came before the survivor listened, and so went to the replica on 7496711. It now names the survivor's address.
