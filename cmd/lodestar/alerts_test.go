@@ -105,7 +105,7 @@ func TestAWebhookMissesNothingThroughItsOwnOutageAndTheLeadersDeath(t *testing.T
 	s.run("alerts webhook add "+far.URL+"/private-path", 3, "already")
 
 	// The alert begins and ends while the far end takes nothing, and then the leader dies.
-	s.run("deploy --cluster moon -f "+script(t, "exit 1", ""), 0)
+	s.run("deploy --cluster moon -f "+failingScript(t, "exit 1"), 0)
 	s.run("wait hello", 4)
 	eventually(t, "the failing webhook's alert", func() bool { return strings.Contains(s.run("alerts", 0), "502 Bad Gateway") })
 	eventually(t, "the failure's event", func() bool { return !strings.Contains(s.run("alerts webhook list -o json", 0), `"waiting": 1,`) })
@@ -132,7 +132,7 @@ func TestTheLeaderHasEveryMetricThatTheRulesAndTheDashboardName(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
 	s.startMoon()
-	s.run("deploy --cluster moon -f "+script(t, "exit 1", ""), 0)
+	s.run("deploy --cluster moon -f "+failingScript(t, "exit 1"), 0)
 	s.run("wait hello", 4)
 	var metrics string
 	eventually(t, "the failure's metric", func() bool {

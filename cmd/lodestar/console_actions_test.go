@@ -101,7 +101,7 @@ func TestConsoleRollsBackWhatFailedAndWarnsOfReturningToIt(t *testing.T) {
 	s.startMoon()
 	s.run("deploy --cluster moon -f "+script(t, "exec sleep 600", ""), 0)
 	s.run("wait hello", 0)
-	s.run("deploy --cluster moon,mars --wave moon -f "+script(t, "exit 1", ""), 0)
+	s.run("deploy --cluster moon,mars --wave moon -f "+failingScript(t, "exit 1"), 0)
 	s.run("wait hello", 4)
 	b := s.console()
 	b.visit("app?name=hello")
@@ -132,7 +132,9 @@ func TestConsoleShowsARestartThatFails(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
 	s.startMoon()
-	s.run("deploy --cluster moon -f "+script(t, `mkdir "$LODESTAR_DATA/once" || exit 73; exec sleep 600`, ""), 0)
+	// Only the first instance is ever healthy, however long the others take to exit.
+	s.run("deploy --cluster moon -f "+script(t, `mkdir "$LODESTAR_DATA/once" || exit 73; touch "$LODESTAR_DATA/$LODESTAR_INSTANCE"; exec sleep 600`,
+		"  health: {exec: [test, -e, $(LODESTAR_DATA)/$(LODESTAR_INSTANCE)]}\n"), 0)
 	s.run("wait hello", 0)
 	b := s.console()
 	b.visit("app?name=hello")

@@ -77,7 +77,7 @@ func TestConsoleTakesACanaryThroughFailureLogsAndRollback(t *testing.T) {
 	b.sees("a key of 6")
 
 	b.goTo("d", "Deploy")
-	b.chooseApp(script(t, `printf '`+markup+` \033[2J\n'; exit 1`, ""))
+	b.chooseApp(failingScript(t, `printf '`+markup+` \033[2J\n'; exit 1`))
 	b.press("Add a canary")
 	b.press("ring=canary")
 	b.fill("Message", markup)

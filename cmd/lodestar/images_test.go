@@ -55,9 +55,10 @@ func sparseImage(architecture string, layers ...[]byte) imagetest.Image {
 func TestEachClusterGetsItsArchitecturesArtifactUnderOneVersion(t *testing.T) {
 	t.Parallel()
 	s := twoArchitectures(t)
-	app := func(version, ending string) string {
+	app := func(version, ending string, more ...string) string {
 		dir := imagetest.Files{"own/run.sh": []byte("echo own build; " + ending), "other/run.sh": []byte("echo other build")}.Write(t.TempDir())
-		return write(t, filepath.Join(dir, "app.yaml"), fmt.Sprintf("metadata: {name: hello, version: %s}\nspec: {targets: {clusters: [moon, mars]}, artifacts: {%s: own, riscv64: other}, command: [sh, run.sh]}", version, runtime.GOARCH))
+		return write(t, filepath.Join(dir, "app.yaml"), fmt.Sprintf("metadata: {name: hello, version: %s}\nspec: {targets: {clusters: [moon, mars]}, artifacts: {%s: own, riscv64: other}, command: [sh, run.sh], %s}",
+			version, runtime.GOARCH, strings.Join(more, ", ")))
 	}
 	first := "deploy --cluster moon,mars -f " + app("1.10", "exec sleep 600")
 	s.run(first, 2, "moon has not reported its architecture")
@@ -69,7 +70,7 @@ func TestEachClusterGetsItsArchitecturesArtifactUnderOneVersion(t *testing.T) {
 	s.run("logs hello --cluster moon --wait", 0, "own build")
 	s.applies(app("1.10", "exec sleep 600"), "[{hello unchanged 1}]")
 
-	s.run("deploy --cluster moon -f "+app("2.0", "exit 1"), 0)
+	s.run("deploy --cluster moon -f "+app("2.0", "sleep 0.3; exit 1", neverProven), 0)
 	s.run("wait hello --generation 2 --cluster moon", 4)
 	s.run("status hello --cluster moon", 0, "failed", " 1.10")
 	if saved, _ := s.saved("rollback hello --cluster moon"); saved.Version != "1.10" {

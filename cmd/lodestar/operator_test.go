@@ -53,10 +53,23 @@ func (s *station) keepsOffItsDisks(secrets ...string) {
 // script writes an app that runs a shell script, with more lines of spec.
 func script(t *testing.T, text, more string) string {
 	t.Helper()
+	return scriptWith(t, text, "  rollout: {minHealthy: 200s, deadline: 5h}\n"+more)
+}
+
+// neverProven outlasts a test's patience at any speed, so that an instance cannot pass by being slow to exit.
+const neverProven = "rollout: {minHealthy: 100h, deadline: 100h}"
+
+// failingScript writes an app that runs a shell script until it has exited too often.
+func failingScript(t *testing.T, text string) string {
+	t.Helper()
+	return scriptWith(t, text, "  "+neverProven+"\n")
+}
+
+func scriptWith(t *testing.T, text, spec string) string {
+	t.Helper()
 	dir := t.TempDir()
 	write(t, filepath.Join(dir, "files", "run.sh"), text)
-	return write(t, filepath.Join(dir, "app.yaml"),
-		"metadata: {name: hello}\nspec:\n  artifact: files\n  command: [sh, run.sh]\n  rollout: {minHealthy: 200s, deadline: 5h}\n"+more)
+	return write(t, filepath.Join(dir, "app.yaml"), "metadata: {name: hello}\nspec:\n  artifact: files\n  command: [sh, run.sh]\n"+spec)
 }
 
 func TestACanaryFailsAndIsRolledBack(t *testing.T) {
@@ -73,7 +86,7 @@ func TestACanaryFailsAndIsRolledBack(t *testing.T) {
 	s.run("logs hello --cluster moon --wait", 0, "at tycho, with a key of 26")
 	s.keepsOffItsDisks(secret)
 
-	s.run("deploy --cluster moon,mars --wave ring=canary -f "+script(t, `printf 'boom \033[2J\n'; exit 1`, ""), 0, "after wave 1")
+	s.run("deploy --cluster moon,mars --wave ring=canary -f "+failingScript(t, `printf 'boom \033[2J\n'; exit 1`), 0, "after wave 1")
 	s.run("wait hello --generation 2", 4, "halted: it failed on moon")
 	eventually(t, "the failure's log", func() bool { return strings.Contains(s.run("explain hello --cluster moon", 0), `boom \x1b[2J`) })
 	s.run("rollback hello --cluster moon,mars -m \x1b[31mred", 0, "back to generation 1")
