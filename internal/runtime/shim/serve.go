@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/platform/footprint"
 	"lodestar/internal/runtime/applog"
@@ -87,7 +89,7 @@ func openOutput(log string, secrets mask.Mask) (output *os.File, finish func(), 
 	go func() {
 		defer close(copied)
 		masked := secrets.Writer(applog.NewWriter(log))
-		_, _ = io.Copy(masked, struct{ io.Reader }{printed}) // a log's Writer never fails
+		copyOutput(masked, printed)
 		_ = masked.Flush()
 	}()
 	finish = func() {
@@ -98,4 +100,23 @@ func openOutput(log string, secrets mask.Mask) (output *os.File, finish func(), 
 	}
 	// Whichever user the command becomes can open it again, as /dev/stderr.
 	return output, finish, output.Chmod(0o666)
+}
+
+// copyOutput copies to a log, which never fails, until the pipe ends or its deadline passes.
+// What the pipe holds by then is still taken, since it may be the disk or the shim that was slow.
+func copyOutput(log io.Writer, printed *os.File) {
+	if _, err := io.Copy(log, struct{ io.Reader }{printed}); err == nil {
+		return
+	}
+	pipe, err := printed.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = pipe.Control(func(fd uintptr) { // it fails only for a closed file
+		size, _ := unix.FcntlInt(fd, unix.F_GETPIPE_SZ, 0)
+		rest := make([]byte, max(size, 0))
+		if n, _ := unix.Read(int(fd), rest); n > 0 { // the pipe does not block
+			_, _ = log.Write(rest[:n])
+		}
+	})
 }
