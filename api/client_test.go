@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/nettest"
 )
 
 // dial serves one replica for each handler. They share a certificate.
@@ -21,7 +21,8 @@ func dial(t *testing.T, patience time.Duration, handlers ...http.HandlerFunc) *a
 	t.Helper()
 	config := api.ClientConfig{Token: " secret\r\n", Patience: patience}
 	for _, handler := range handlers {
-		server := httptest.NewTLSServer(handler)
+		server := nettest.NewServer(t, handler)
+		server.StartTLS()
 		t.Cleanup(server.Close)
 		config.URLs = append(config.URLs, " "+strings.TrimPrefix(server.URL, "https://")+"/")
 		config.CACert = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
@@ -30,6 +31,7 @@ func dial(t *testing.T, patience time.Duration, handlers ...http.HandlerFunc) *a
 	if err != nil {
 		t.Fatal(err)
 	}
+	client.DialInMemory()
 	t.Cleanup(client.Close)
 	return client
 }
@@ -43,26 +45,28 @@ func refusing(kind api.Kind) http.HandlerFunc {
 }
 
 func TestASubmissionPassesOverFailedReplicasUnderOneID(t *testing.T) {
-	ids := make(chan string, 2)
-	note := func(r *http.Request) {
-		var submission api.Submission
-		body, _ := io.ReadAll(r.Body)
-		_ = json.Unmarshal(body, &submission)
-		ids <- submission.RequestID + " " + r.Header.Get("Authorization")
-	}
-	client := dial(t, time.Minute,
-		func(_ http.ResponseWriter, r *http.Request) { note(r); <-r.Context().Done() },
-		refusing(api.Unavailable),
-		func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"generation": `) },
-		func(w http.ResponseWriter, r *http.Request) { note(r); fmt.Fprint(w, `{"generation": 7}`) },
-	)
-	saved, err := client.Submit(t.Context(), api.Submission{})
-	if err != nil || saved.Generation != 7 {
-		t.Fatal(saved, err)
-	}
-	if first, second := <-ids, <-ids; first != second || !strings.HasSuffix(first, " Bearer secret") || first[0] == ' ' {
-		t.Fatalf("the replicas were sent %q and %q", first, second)
-	}
+	nettest.Test(t, func(t *testing.T) {
+		ids := make(chan string, 2)
+		note := func(r *http.Request) {
+			var submission api.Submission
+			body, _ := io.ReadAll(r.Body)
+			_ = json.Unmarshal(body, &submission)
+			ids <- submission.RequestID + " " + r.Header.Get("Authorization")
+		}
+		client := dial(t, time.Minute,
+			func(_ http.ResponseWriter, r *http.Request) { note(r); <-r.Context().Done() },
+			refusing(api.Unavailable),
+			func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"generation": `) },
+			func(w http.ResponseWriter, r *http.Request) { note(r); fmt.Fprint(w, `{"generation": 7}`) },
+		)
+		saved, err := client.Submit(t.Context(), api.Submission{})
+		if err != nil || saved.Generation != 7 {
+			t.Fatal(saved, err)
+		}
+		if first, second := <-ids, <-ids; first != second || !strings.HasSuffix(first, " Bearer secret") || first[0] == ' ' {
+			t.Fatalf("the replicas were sent %q and %q", first, second)
+		}
+	})
 }
 
 func TestARefusalIsFinalAndHasItsExitCode(t *testing.T) {
@@ -102,28 +106,19 @@ func TestOneStrangerAmongTheAddressesCostsNothing(t *testing.T) {
 }
 
 func TestAnAnswerThatTricklesInOutlastsPatienceAndIsAskedForOnce(t *testing.T) {
-	var asked atomic.Int32
-	slow := func(w http.ResponseWriter, _ *http.Request) {
-		asked.Add(1)
-		for _, letter := range `["a long answer on a slow line"]` {
-			fmt.Fprint(w, string(letter))
-			_ = http.NewResponseController(w).Flush()
-			time.Sleep(100 * time.Millisecond)
+	nettest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		slow := func(w http.ResponseWriter, _ *http.Request) {
+			asked.Add(1)
+			for _, letter := range `["a long answer on a slow line"]` {
+				fmt.Fprint(w, string(letter))
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(100 * time.Millisecond)
+			}
 		}
-	}
-	client := dial(t, 2*time.Second, func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/caller" {
-			fmt.Fprint(w, "{}")
-		} else {
-			slow(w, r)
+		client := dial(t, 2*time.Second, slow, slow)
+		if apps, err := client.Apps(t.Context()); err != nil || len(apps) != 1 || asked.Load() != 1 {
+			t.Fatal(apps, err, asked.Load())
 		}
-	}, slow)
-	// A slow handshake, on a busy machine, would rightly be hedged.
-	if _, err := client.Caller(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	asked.Store(0)
-	if apps, err := client.Apps(t.Context()); err != nil || len(apps) != 1 || asked.Load() != 1 {
-		t.Fatal(apps, err, asked.Load())
-	}
+	})
 }

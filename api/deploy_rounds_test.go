@@ -13,6 +13,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/nettest"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
@@ -33,54 +34,58 @@ func smallDeploy(t *testing.T) (api.Submission, *release.Artifact) {
 }
 
 func TestADeployUploadsToAnotherReplicaWhenOneLosesItsRelease(t *testing.T) {
-	submission, artifact := smallDeploy(t)
-	// Whichever replica is sent the release first can never read it back.
-	var failing atomic.Int32
-	var stored atomic.Bool
-	replica := func(number int32) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) {
-			switch operation := path.Base(r.URL.Path); {
-			case operation == "missing" || operation == "begin":
-				_, _ = w.Write(wire.Encode([]uint32{}))
-			case operation == "commit":
-				if failing.CompareAndSwap(0, number); failing.Load() != number {
-					stored.Store(true)
+	nettest.Test(t, func(t *testing.T) {
+		submission, artifact := smallDeploy(t)
+		// Whichever replica is sent the release first can never read it back.
+		var failing atomic.Int32
+		var stored atomic.Bool
+		replica := func(number int32) http.HandlerFunc {
+			return func(w http.ResponseWriter, r *http.Request) {
+				switch operation := path.Base(r.URL.Path); {
+				case operation == "missing" || operation == "begin":
+					_, _ = w.Write(wire.Encode([]uint32{}))
+				case operation == "commit":
+					if failing.CompareAndSwap(0, number); failing.Load() != number {
+						stored.Store(true)
+					}
+				case operation == "generations" && !stored.Load():
+					refusing(api.Incomplete)(w, r)
+				default:
+					_, _ = io.WriteString(w, "{}")
 				}
-			case operation == "generations" && !stored.Load():
-				refusing(api.Incomplete)(w, r)
-			default:
-				_, _ = io.WriteString(w, "{}")
 			}
 		}
-	}
-	if _, err := dial(t, time.Minute, replica(1), replica(2), replica(3)).Deploy(t.Context(), submission, artifact, nil); err != nil {
-		t.Error(err)
-	}
+		if _, err := dial(t, time.Minute, replica(1), replica(2), replica(3)).Deploy(t.Context(), submission, artifact, nil); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestADryRunThatAnOlderReplicaFinishesIsAnswered(t *testing.T) {
-	submission, artifact := smallDeploy(t)
-	var trials atomic.Int32
-	mixed := func(w http.ResponseWriter, r *http.Request) {
-		var trial api.Trial
-		_ = json.NewDecoder(r.Body).Decode(&trial)
-		switch operation := path.Base(r.URL.Path); {
-		case operation == "missing":
-			_, _ = w.Write(wire.Encode([]uint32{}))
-		case operation == "added":
-			_, _ = w.Write(wire.Encode(100 * len(r.URL.Query().Get("base"))))
-		case operation != "trials":
-		case trials.Add(1) == 1:
-			_ = json.NewEncoder(w).Encode(api.Saved{Bases: []string{"far-off", "near"}})
-		case trial.Added != nil: // as 7496711 words it
-			w.WriteHeader(http.StatusBadRequest)
-			_ = json.NewEncoder(w).Encode(api.Errorf(api.Invalid, "validation failed; body.added: unexpected property"))
-		default:
-			_ = json.NewEncoder(w).Encode(api.Saved{Clusters: []api.Target{{Forecast: api.Forecast{Bytes: trial.Missing}}}})
+	nettest.Test(t, func(t *testing.T) {
+		submission, artifact := smallDeploy(t)
+		var trials atomic.Int32
+		mixed := func(w http.ResponseWriter, r *http.Request) {
+			var trial api.Trial
+			_ = json.NewDecoder(r.Body).Decode(&trial)
+			switch operation := path.Base(r.URL.Path); {
+			case operation == "missing":
+				_, _ = w.Write(wire.Encode([]uint32{}))
+			case operation == "added":
+				_, _ = w.Write(wire.Encode(100 * len(r.URL.Query().Get("base"))))
+			case operation != "trials":
+			case trials.Add(1) == 1:
+				_ = json.NewEncoder(w).Encode(api.Saved{Bases: []string{"far-off", "near"}})
+			case trial.Added != nil: // as 7496711 words it
+				w.WriteHeader(http.StatusBadRequest)
+				_ = json.NewEncoder(w).Encode(api.Errorf(api.Invalid, "validation failed; body.added: unexpected property"))
+			default:
+				_ = json.NewEncoder(w).Encode(api.Saved{Clusters: []api.Target{{Forecast: api.Forecast{Bytes: trial.Missing}}}})
+			}
 		}
-	}
-	saved, err := dial(t, time.Minute, mixed).TryDeployEach(t.Context(), submission, api.Artifacts{"": artifact})
-	if err != nil || saved.Clusters[0].Forecast.Bytes != 400 {
-		t.Errorf("got %+v, %v", saved, err)
-	}
+		saved, err := dial(t, time.Minute, mixed).TryDeployEach(t.Context(), submission, api.Artifacts{"": artifact})
+		if err != nil || saved.Clusters[0].Forecast.Bytes != 400 {
+			t.Errorf("got %+v, %v", saved, err)
+		}
+	})
 }

@@ -34,7 +34,10 @@ func Ask(ctx context.Context, controllers []string, secure *tls.Config, command 
 		TLSClientConfig: secure, DisableKeepAlives: true,
 		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
 	}
-	client := &http.Client{Transport: transport, Timeout: 2 * patience}
+	return askThrough(ctx, &http.Client{Transport: transport, Timeout: 2 * patience}, controllers, command)
+}
+
+func askThrough(ctx context.Context, client *http.Client, controllers []string, command Command) (Status, error) {
 	// Commands are repeated through an election, and a revert must not then hit the next generation.
 	if command.Verb == Revert {
 		status, err := askLeader(ctx, client, controllers, Command{Verb: Look})

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -115,12 +116,26 @@ func TestADownloadThatIsCutIsMadeAgain(t *testing.T) {
 	}
 }
 
+// refusing is an address at which nothing listens. It stays bound, so that no other test can be given it.
+func refusing(t *testing.T) string {
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { syscall.Close(fd) })
+	unbound := syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	bound, err := syscall.Getsockname(fd)
+	if err := errors.Join(unbound, err); err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
+}
+
 func TestEachFailureIsNamed(t *testing.T) {
-	closed, untrusted := httptest.NewServer(registry), httptest.NewTLSServer(registry)
-	closed.Close()
+	untrusted := httptest.NewTLSServer(registry)
 	defer untrusted.Close()
 	for want, address := range map[string]string{
-		"cannot reach the registry": closed.Listener.Addr().String(),
+		"cannot reach the registry": refusing(t),
 		"SSL_CERT_FILE":             untrusted.Listener.Addr().String(),
 		"mismatched digest": serve(t, spoiling(func(w http.ResponseWriter, _ *http.Request, body []byte) {
 			body[0]++

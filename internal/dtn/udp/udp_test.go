@@ -95,7 +95,7 @@ func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
 	defer running.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	couriers := make([]*courier, len(nodes))
+	couriers, start := make([]*courier, len(nodes)), now()
 	for i := len(nodes) - 1; i >= 0; i-- {
 		lp := realloop.New(realloop.Config{Now: now, Speed: n.speed, Log: slog.Default()})
 		c := &courier{received: make(chan []byte, 4*len(bundles))}
@@ -125,7 +125,6 @@ func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
 		running.Go(func() { lp.Run(ctx) })
 	}
 
-	start := now()
 	expect(ctx, t, couriers[1], bundles)
 	took := now().Sub(start)
 	// The follower asks for no repair, so if its own socket overflows it may lack some.

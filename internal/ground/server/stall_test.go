@@ -15,39 +15,43 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"lodestar/api"
+	"lodestar/internal/platform/nettest"
 )
 
 func TestAStalledBodyIsDroppedAndASlowAnswerIsNot(t *testing.T) {
-	const limit = 500 * time.Millisecond
-	for _, http2 := range []bool{false, true} {
-		ended := make(chan error, 1)
-		server := httptest.NewUnstartedServer(dropStalled(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			_, err := io.Copy(io.Discard, r.Body)
-			if err == nil {
-				time.Sleep(2 * limit)
-				err = r.Context().Err()
-			}
-			ended <- err
-		}), limit))
-		server.EnableHTTP2 = http2
-		server.StartTLS()
-		for _, stalls := range []bool{true, false} {
-			body, sender := io.Pipe()
-			go func() {
-				if response, err := server.Client().Post(server.URL, "", body); err == nil {
-					_ = response.Body.Close()
+	nettest.Test(t, func(t *testing.T) {
+		const limit = 500 * time.Millisecond
+		for _, http2 := range []bool{false, true} {
+			ended := make(chan error, 1)
+			server := nettest.NewServer(t, dropStalled(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				_, err := io.Copy(io.Discard, r.Body)
+				if err == nil {
+					time.Sleep(2 * limit)
+					err = r.Context().Err()
 				}
-			}()
-			if _, _ = sender.Write([]byte("some")); !stalls {
+				ended <- err
+			}), limit))
+			server.EnableHTTP2 = http2
+			server.StartTLS()
+			client := nettest.ClientOf(server)
+			for _, stalls := range []bool{true, false} {
+				body, sender := io.Pipe()
+				go func() {
+					if response, err := client.Post(server.URL, "", body); err == nil {
+						_ = response.Body.Close()
+					}
+				}()
+				if _, _ = sender.Write([]byte("some")); !stalls {
+					_ = sender.Close()
+				}
+				if err := <-ended; (err != nil) != stalls {
+					t.Errorf("HTTP/2 %v, stalled %v: %v", http2, stalls, err)
+				}
 				_ = sender.Close()
 			}
-			if err := <-ended; (err != nil) != stalls {
-				t.Errorf("HTTP/2 %v, stalled %v: %v", http2, stalls, err)
-			}
-			_ = sender.Close()
+			server.Close()
 		}
-		server.Close()
-	}
+	})
 }
 
 // deadlines counts those that are set on a response.

@@ -18,6 +18,7 @@ import (
 	"lodestar/internal/platform/disk/files/filestest"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/realloop"
+	"lodestar/internal/platform/nettest"
 )
 
 func newSimulatedPair(t *testing.T) *pair {
@@ -71,9 +72,9 @@ func newRealPair(t *testing.T) *pair {
 	var configs [2][lan.Replicas]ondisk.Config
 	for k := range servers {
 		for i := range lan.Replicas {
-			servers[k][i] = httptest.NewUnstartedServer(nil)
+			servers[k][i] = nettest.NewServer(t, nil)
 			configs[k][i] = ondisk.Config{
-				Dir: t.TempDir(), Loop: l, Self: lan.Replica(i), Client: &http.Client{Transport: &http.Transport{}},
+				Dir: t.TempDir(), Loop: l, Self: lan.Replica(i), Client: &http.Client{Transport: nettest.Patient(t)},
 				URL: func(peer lan.Peer) string { return "http://" + servers[k][peer.Index].Listener.Addr().String() },
 			}
 		}
@@ -114,7 +115,7 @@ func newRealPair(t *testing.T) *pair {
 	}
 	p.upload = func(replica, version int) {
 		server := servers[0][replica]
-		p.must(upload.Client{HTTP: server.Client(), URL: server.URL}.Send(t.Context(), artifacts[version].Manifest, artifacts[version], nil))
+		p.must(upload.Client{HTTP: nettest.ClientOf(server), URL: server.URL}.Send(t.Context(), artifacts[version].Manifest, artifacts[version], nil))
 	}
 	p.cutOff = func(replica int) { servers[0][replica].Close() }
 	// A patch reads only the chunks that it replaces.

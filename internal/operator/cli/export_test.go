@@ -51,8 +51,9 @@ func wholeMedia(t *testing.T) []byte {
 }
 
 func TestAnExportThatIsCutShortIsCalledOff(t *testing.T) {
+	t.Parallel()
 	whole := wholeMedia(t)
-	journeys, file, err := exportFrom(t, 5*time.Second, func(w http.ResponseWriter, _ int) { _, _ = w.Write(whole[:len(whole)-1]) })
+	journeys, file, err := exportFrom(t, 15*time.Second, func(w http.ResponseWriter, _ int) { _, _ = w.Write(whole[:len(whole)-1]) })
 	if err == nil || file != nil || !slices.Equal(slices.Compact(journeys), []string{"3600", "0"}) {
 		t.Fatalf("the export ended with %v, and was not called off: %v", err, journeys)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,6 +61,9 @@ func (r *rig) open() {
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
+		// Another test's fork would hold the script open for writing, and it could not be run.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
 		private := filepath.Join(dir, "private")
 		return errors.Join(os.WriteFile(filepath.Join(dir, "run"), []byte("#!/bin/sh\neval \"$1\"\n"), 0o755),
 			os.WriteFile(private, []byte("mine\n"), 0o600), os.Chown(private, uid, gid), os.Chmod(filepath.Join(dir, "run"), 0o755))

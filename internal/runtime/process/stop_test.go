@@ -56,16 +56,30 @@ func TestEveryProcessHasTheSignalAndItsGrace(t *testing.T) {
 }
 
 func TestTheSpecChoosesTheSignalAndTheGrace(t *testing.T) {
+	t.Parallel()
+	// Only a grace above the usual one can be told from it on a machine that stalls.
+	const long, short = spec.DefaultGrace + 5*time.Second, time.Second
 	r := newRig(t)
 	stubborn := script("a", `trap "echo interrupted" INT; echo $$; while :; do sleep 0.05; done`)
-	stubborn.Spec.Stop = spec.Stop{Signal: "SIGINT", Grace: spec.Duration(2 * time.Second)}
+	stubborn.Spec.Stop = spec.Stop{Signal: "SIGINT", Grace: spec.Duration(long)}
 	r.Start(stubborn)
 	r.pids()
 	began := time.Now()
 	r.Stop("a")
 	exit, took := r.awaitExit("a"), time.Since(began)
-	if strings.Count(r.output(), "interrupted") != 1 || exit.Problem != "signal: killed" || took < 2*time.Second || took >= spec.DefaultGrace {
+	if strings.Count(r.output(), "interrupted") != 1 || exit.Problem != "signal: killed" || took < long {
 		t.Errorf("after %v: %+v, %q", took, exit, r.output())
+	}
+
+	hasty := script("b", `trap "" TERM; echo deaf; exec sleep 600`)
+	hasty.Spec.Stop.Grace = spec.Duration(short)
+	r.Start(hasty)
+	r.awaitHealth("b", true)
+	r.loop.Await(func() bool { return r.output() == "deaf\n" })
+	given := r.live[hasty.ID].request.Grace
+	r.Stop("b")
+	if exit := r.awaitExit("b"); exit.Problem != "signal: killed" || given != short {
+		t.Errorf("with a grace of %v: %+v", given, exit)
 	}
 }
 

@@ -50,7 +50,13 @@ func guard(ctx context.Context, path string, judge *Judge, logs io.Writer) (outp
 	return printed.kept, verdict
 }
 
-func listen(heard *os.File, judge *Judge) error {
+// pipe is what a candidate speaks into.
+type pipe interface {
+	io.Reader
+	SetReadDeadline(time.Time) error
+}
+
+func listen(heard pipe, judge *Judge) error {
 	began := time.Now()
 	for lines := bufio.NewReader(heard); ; {
 		if err := heard.SetReadDeadline(began.Add(judge.Limit())); err != nil {

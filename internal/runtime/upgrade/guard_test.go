@@ -1,12 +1,16 @@
 package upgrade
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -37,7 +41,6 @@ func TestOnlyACandidateThatSaysSoIsProven(t *testing.T) {
 		{"#!/bin/sh\necho ready >&3; echo last words; exit 7", long, "ended (exit status 7): last words"},
 		{"#!/bin/sh\nexec sleep 100", short, "was not ready within 300ms"},
 		{"#!/bin/sh\necho ready >&3; exec sleep 100", short, "within 300ms"},
-		{"#!/bin/sh\necho ready >&3; echo needed >&3; sleep 3; echo ready >&3; echo proven >&3", 2 * time.Second, ""},
 		{"#!/bin/sh\necho withdrawn >&3; exec sleep 100", long, errWithdrawn.Error()},
 		{"for another architecture", long, "cannot start"},
 	} {
@@ -45,6 +48,25 @@ func TestOnlyACandidateThatSaysSoIsProven(t *testing.T) {
 		if (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error()+": "+string(output), c.want)) {
 			t.Errorf("%q: got %v with %q, want %q", c.text, err, output, c.want)
 		}
+	}
+}
+
+func TestACandidateThatIsNeededOutlastsItsDeadline(t *testing.T) {
+	for first, proven := range map[string]bool{"ready\nneeded\n": true, "ready\n": false} {
+		synctest.Test(t, func(t *testing.T) {
+			heard, mouth := net.Pipe()
+			var candidate sync.WaitGroup
+			defer candidate.Wait()
+			defer heard.Close()
+			candidate.Go(func() {
+				fmt.Fprint(mouth, first)
+				time.Sleep(3 * time.Second)
+				fmt.Fprint(mouth, "ready\nproven\n")
+			})
+			if err := listen(heard, newJudge(trial{Deadline: 2 * time.Second})); (err == nil) != proven {
+				t.Errorf("after %q: %v", first, err)
+			}
+		})
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/files/filestest"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/nettest"
 )
 
 func TestAgentsPassALargeReleaseOnToEachOther(t *testing.T) {
@@ -51,35 +52,37 @@ func TestAnAgentWhoseElderIsGoneAsksTheControllers(t *testing.T) {
 
 func TestOnlyTheNextInLinePassesOverAFrozenMachine(t *testing.T) {
 	t.Parallel()
-	const machines = 16
-	site, s := newSite(t, machines), newSample(t, noise(1, swarmFrom))
-	for _, controller := range site[:lan.Replicas] {
-		controller.plant(t, s)
-	}
-	for machine := range machines {
-		site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine)
-	}
-	// The first chain is machines 0, 3, 6 and so on. Its first two freeze, so the
-	// rest hear nothing for longer than it takes to give one up.
-	site[lan.Replicas].frozen.Store(true)
-	site[lan.Replicas+3].plant(t, s)
-	site[lan.Replicas+3].freezesOnSending.Store(true)
-	var fetches sync.WaitGroup
-	for machine := 6; machine < machines; machine += 3 {
-		agent := site[lan.Replicas+machine]
-		fetches.Go(func() {
-			if err := agent.get(s.ID()); err != nil {
-				t.Error(err)
-			}
-		})
-		eventually(t, "it is fetching", func() bool { return agent.fetches.current(s.ID()) != nil })
-	}
-	fetches.Wait()
-	for _, i := range []int{0, lan.Replicas + 6, lan.Replicas + 9, lan.Replicas + 12} {
-		if copies := site[i].sent.Load() / s.Size(); copies != 1 {
-			t.Errorf("member %d sent %d copies", i, copies)
+	nettest.Test(t, func(t *testing.T) {
+		const machines = 16
+		site, s := newSiteThatMayFreeze(t, machines), newSample(t, noise(1, swarmFrom))
+		for _, controller := range site[:lan.Replicas] {
+			controller.plant(t, s)
 		}
-	}
+		for machine := range machines {
+			site[int(s.ID()[0])%lan.Replicas].swarms.join(s.ID(), machine)
+		}
+		// The first chain is machines 0, 3, 6 and so on. Its first two freeze, so the
+		// rest hear nothing for longer than it takes to give one up.
+		site[lan.Replicas].frozen.Store(true)
+		site[lan.Replicas+3].plant(t, s)
+		site[lan.Replicas+3].freezesOnSending.Store(true)
+		var fetches sync.WaitGroup
+		for machine := 6; machine < machines; machine += 3 {
+			agent := site[lan.Replicas+machine]
+			fetches.Go(func() {
+				if err := agent.get(s.ID()); err != nil {
+					t.Error(err)
+				}
+			})
+			eventually(t, "it is fetching", func() bool { return agent.fetches.current(s.ID()) != nil })
+		}
+		fetches.Wait()
+		for _, i := range []int{0, lan.Replicas + 6, lan.Replicas + 9, lan.Replicas + 12} {
+			if copies := site[i].sent.Load() / s.Size(); copies != 1 {
+				t.Errorf("member %d sent %d copies", i, copies)
+			}
+		}
+	})
 }
 
 func TestWipedControllersRecoverFromAgents(t *testing.T) {

@@ -11,24 +11,26 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/files/filestest"
+	"lodestar/internal/platform/nettest"
 	"lodestar/internal/protocol/message"
 )
 
 func TestSecureNeedsTwoReplicasAndWaitsForNoThird(t *testing.T) {
-	ground, s := newSite(t, 0), newSample(t, noise(1, 500_000))
-	if err := ground[0].secure(s.ID()); !errors.Is(err, depot.ErrAbsent) {
-		t.Fatalf("before the upload: %v", err)
-	}
-	ground[1].upload(t, s)
-	ground[2].frozen.Store(true)
-	start := time.Now()
-	ok(t, ground[0].secure(s.ID()))
-	if took := time.Since(start); took >= probeTimeout || !ground[0].whole(s) || !ground[1].whole(s) {
-		t.Fatalf("took %v, or left fewer than two copies", took)
-	}
+	nettest.Test(t, func(t *testing.T) {
+		ground, s := newSiteThatMayFreeze(t, 0), newSample(t, noise(1, 500_000))
+		if err := ground[0].secure(s.ID()); !errors.Is(err, depot.ErrAbsent) {
+			t.Fatalf("before the upload: %v", err)
+		}
+		ground[1].plant(t, s)
+		ground[2].frozen.Store(true)
+		start := time.Now()
+		ok(t, ground[0].secure(s.ID()))
+		if took := time.Since(start); took >= probeTimeout || !ground[0].whole(s) || !ground[1].whole(s) {
+			t.Fatalf("took %v, or left fewer than two copies", took)
+		}
+	})
 
-	alone := newSample(t, noise(2, 1000))
-	ground = newSite(t, 0)
+	ground, alone := newSite(t, 0), newSample(t, noise(2, 1000))
 	ground[0].upload(t, alone)
 	ground[1].server.Close()
 	var err error

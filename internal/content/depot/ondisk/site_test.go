@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/content/upload"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/realloop"
+	"lodestar/internal/platform/nettest"
 	"lodestar/internal/protocol/message"
 )
 
@@ -27,9 +28,12 @@ func ok(t testing.TB, err error) {
 	}
 }
 
+// patience bounds every wait. Only a failure nears it.
+const patience = 3 * time.Minute
+
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -63,7 +67,17 @@ func (w countingWriter) Write(p []byte) (int, error) {
 func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // newSite returns three replicas and then the machines. With none, it is the ground.
+// No member gives another up for being slow.
 func newSite(t testing.TB, machines int) []*member {
+	return newSiteOn(t, nettest.Patient(t), machines)
+}
+
+// newSiteThatMayFreeze has the real timeouts, so it needs the clock of nettest.Test.
+func newSiteThatMayFreeze(t testing.TB, machines int) []*member {
+	return newSiteOn(t, &http.Transport{DialContext: nettest.Dial}, machines)
+}
+
+func newSiteOn(t testing.TB, transport http.RoundTripper, machines int) []*member {
 	l := realloop.New(realloop.Config{Now: time.Now, Speed: 1, Log: slog.New(slog.DiscardHandler)})
 	go l.Run(t.Context())
 	members, urls := make([]*member, lan.Replicas+machines), map[lan.Peer]string{}
@@ -74,17 +88,17 @@ func newSite(t testing.TB, machines int) []*member {
 		return lan.Machine(i - lan.Replicas)
 	}
 	for i := range members {
-		members[i] = &member{server: httptest.NewUnstartedServer(nil)}
+		members[i] = &member{server: nettest.NewServer(t, nil)}
 		urls[peerAt(i)] = "http://" + members[i].server.Listener.Addr().String()
 	}
 	for i, m := range members {
-		config := Config{Dir: t.TempDir(), Loop: l, Self: peerAt(i), Machines: machines, Client: &http.Client{Transport: &http.Transport{}}, URL: func(p lan.Peer) string { return urls[p] }}
+		config := Config{Dir: t.TempDir(), Loop: l, Self: peerAt(i), Machines: machines, Client: &http.Client{Transport: transport}, URL: func(p lan.Peer) string { return urls[p] }}
 		routes := http.NewServeMux()
 		var err error
 		if machines == 0 {
 			m.ground, err = OpenGround(config)
 			ok(t, err)
-			m.Depot = m.ground.Depot
+			m.Depot, m.ground.disk.Patience = m.ground.Depot, patience
 			routes.Handle("/content/", m.ground.Handler())
 			routes.Handle("/", m.ground.Uploads())
 		} else {
@@ -137,7 +151,7 @@ func newSample(t testing.TB, files ...[]byte) *sample {
 func (m *member) upload(t testing.TB, samples ...*sample) {
 	t.Helper()
 	for _, s := range samples {
-		ok(t, upload.Client{HTTP: m.server.Client(), URL: m.server.URL}.Send(t.Context(), s.Manifest, s, nil))
+		ok(t, upload.Client{HTTP: nettest.ClientOf(m.server), URL: m.server.URL}.Send(t.Context(), s.Manifest, s, nil))
 	}
 }
 

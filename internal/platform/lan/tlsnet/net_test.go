@@ -14,11 +14,12 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/nettest"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/spec"
 )
 
-// site runs several nodes on one loop, over loopback.
+// site runs several nodes on one loop.
 type site struct {
 	copies    []string
 	t         *testing.T
@@ -36,11 +37,7 @@ func issuer(node contact.Node) *keys.Issuer {
 func newSite(t *testing.T, replicas int) *site {
 	s := &site{t: t, loop: looptest.New(t, 1), issuer: issuer(1)}
 	for range replicas {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = listener.Close() })
+		listener := nettest.Listen(t)
 		s.listeners, s.addresses = append(s.listeners, listener), append(s.addresses, listener.Addr().String())
 	}
 	return s
@@ -98,7 +95,7 @@ func (s *site) startWith(self lan.Peer, identity keys.Identity) *node {
 	config := Config{Self: self, Replicas: s.addresses, TLS: secure, Identify: keys.PeerOf}
 	config.OnCopy = func(peer lan.Peer, host string) { s.copies = append(s.copies, peer.String()+" at "+host) }
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := nettest.Dial(ctx, network, address)
 		return muffled{conn, &s.silent}, err
 	}
 	if !self.Machine {
@@ -110,107 +107,129 @@ func (s *site) startWith(self lan.Peer, identity keys.Identity) *node {
 	return n
 }
 
+// call shakes hands with the first replica, and says nothing more.
+func (s *site) call(as lan.Peer) *tls.Conn {
+	secure, err := s.issuer.Issue(as).MutualTLS()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	raw, err := nettest.Dial(s.t.Context(), "tcp", s.addresses[0])
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	conn := tls.Client(raw, secure)
+	if err := conn.Handshake(); err != nil {
+		s.t.Fatal(err)
+	}
+	return conn
+}
+
 func TestMessagesArriveInOrder(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 3)
-	nodes := []*node{s.start(lan.Replica(0)), s.start(lan.Replica(1)), s.start(lan.Replica(2)), s.start(lan.Machine(7))}
-	for _, n := range nodes {
-		s.loop.Await(func() bool { return len(n.up) == 3 })
-	}
-	sent := [][]byte{{}, bytes.Repeat([]byte{1}, lan.MaxMessage)}
-	for i := range 5000 {
-		sent = append(sent, fmt.Append(nil, i))
-	}
-	for _, message := range sent {
-		nodes[1].Send(lan.Machine(7), lan.Agents, []byte("nobody listens"))
-		nodes[1].Send(lan.Machine(7), lan.Raft, message)
-	}
-	s.loop.Await(func() bool { return len(nodes[3].received) >= len(sent) })
-	for i, got := range nodes[3].received {
-		if !bytes.Equal(got, sent[i]) {
-			t.Fatalf("message %d is %.20q", i, got)
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		nodes := []*node{s.start(lan.Replica(0)), s.start(lan.Replica(1)), s.start(lan.Replica(2)), s.start(lan.Machine(7))}
+		for _, n := range nodes {
+			s.loop.Await(func() bool { return len(n.up) == 3 })
 		}
-	}
-	late := &node{t: t, up: map[lan.Peer]bool{}}
-	nodes[3].Handle(lan.Controllers, late)
-	s.loop.Await(func() bool { return len(late.up) == 3 })
+		sent := [][]byte{{}, bytes.Repeat([]byte{1}, lan.MaxMessage)}
+		for i := range 5000 {
+			sent = append(sent, fmt.Append(nil, i))
+		}
+		for _, message := range sent {
+			nodes[1].Send(lan.Machine(7), lan.Agents, []byte("nobody listens"))
+			nodes[1].Send(lan.Machine(7), lan.Raft, message)
+		}
+		s.loop.Await(func() bool { return len(nodes[3].received) >= len(sent) })
+		for i, got := range nodes[3].received {
+			if !bytes.Equal(got, sent[i]) {
+				t.Fatalf("message %d is %.20q", i, got)
+			}
+		}
+		late := &node{t: t, up: map[lan.Peer]bool{}}
+		nodes[3].Handle(lan.Controllers, late)
+		s.loop.Await(func() bool { return len(late.up) == 3 })
+	})
 }
 
 func TestANewerPeerIsToldTheVersionAndHungUpOn(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1)
-	s.start(lan.Replica(0))
-	secure, err := s.issuer.Issue(lan.Machine(0)).MutualTLS()
-	if err != nil {
-		t.Fatal(err)
-	}
-	conn, err := (&tls.Dialer{Config: secure}).DialContext(t.Context(), "tcp", s.addresses[0])
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if _, err := conn.Write([]byte{version + 1}); err != nil {
-		t.Fatal(err)
-	}
-	// An accepted session would be sent a keepalive.
-	if got, _ := io.ReadAll(conn); !bytes.Equal(got, []byte{version}) {
-		t.Errorf("a newer peer was sent %v", got)
-	}
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 1)
+		s.start(lan.Replica(0))
+		conn := s.call(lan.Machine(0))
+		defer conn.Close()
+		if _, err := conn.Write([]byte{version + 1}); err != nil {
+			t.Fatal(err)
+		}
+		// An accepted session would be sent a keepalive.
+		if got, _ := io.ReadAll(conn); !bytes.Equal(got, []byte{version}) {
+			t.Errorf("a newer peer was sent %v", got)
+		}
+	})
 }
 
 func TestRestartGivesDownAndUp(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1)
-	controller := s.start(lan.Replica(0))
-	for starts := range 3 {
-		agent := s.start(lan.Machine(0))
-		s.loop.Await(func() bool { return len(agent.up) == 1 && len(controller.up) == 1 && controller.downs == starts })
-		agent.stop()
-	}
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 1)
+		controller := s.start(lan.Replica(0))
+		for starts := range 3 {
+			agent := s.start(lan.Machine(0))
+			s.loop.Await(func() bool { return len(agent.up) == 1 && len(controller.up) == 1 && controller.downs == starts })
+			agent.stop()
+		}
+	})
 }
 
 func TestSilenceEndsASessionAndIdlenessDoesNot(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 2)
-	s.start(lan.Replica(0))
-	n := s.start(lan.Replica(1))
-	s.loop.Await(func() bool { return len(n.up) == 1 })
-	if s.loop.Idle(2 * replicaSilence); n.downs != 0 {
-		t.Fatal("an idle session ended")
-	}
-	s.silent.Store(true)
-	began := time.Now()
-	s.loop.Await(func() bool { return n.downs == 1 })
-	t.Logf("down after %v", time.Since(began))
-	s.silent.Store(false)
-	s.loop.Await(func() bool { return len(n.up) == 1 })
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 2)
+		s.start(lan.Replica(0))
+		n := s.start(lan.Replica(1))
+		s.loop.Await(func() bool { return len(n.up) == 1 })
+		if s.loop.Idle(2 * replicaSilence); n.downs != 0 {
+			t.Fatal("an idle session ended")
+		}
+		s.silent.Store(true)
+		began := time.Now()
+		s.loop.Await(func() bool { return n.downs == 1 })
+		t.Logf("down after %v", time.Since(began))
+		s.silent.Store(false)
+		s.loop.Await(func() bool { return len(n.up) == 1 })
+	})
 }
 
 func TestPeerThatFallsBehindLosesItsSession(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1)
-	controller := s.start(lan.Replica(0))
-	s.start(lan.Machine(0))
-	s.loop.Await(func() bool { return len(controller.up) == 1 })
-	message := make([]byte, lan.MaxMessage)
-	for range 3 * maxQueued / lan.MaxMessage {
-		controller.Send(lan.Machine(0), lan.Raft, message)
-	}
-	s.loop.Await(func() bool { return controller.downs == 1 && len(controller.up) == 1 })
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 1)
+		controller := s.start(lan.Replica(0))
+		s.start(lan.Machine(0))
+		s.loop.Await(func() bool { return len(controller.up) == 1 })
+		message := make([]byte, lan.MaxMessage)
+		for range 3 * maxQueued / lan.MaxMessage {
+			controller.Send(lan.Machine(0), lan.Raft, message)
+		}
+		s.loop.Await(func() bool { return controller.downs == 1 && len(controller.up) == 1 })
+	})
 }
 
 func TestWrongCertificatesGetNoSession(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 2)
-	controller := s.start(lan.Replica(0))
-	foreign := s.startWith(lan.Machine(0), issuer(2).Issue(lan.Machine(0)))
-	misplaced := s.startWith(lan.Replica(1), s.issuer.Issue(lan.Replica(2)))
-	s.start(lan.Machine(1))
-	s.loop.Await(func() bool { return controller.up[lan.Machine(1)] })
-	s.loop.Idle(300 * time.Millisecond)
-	if len(controller.up) != 1 || len(foreign.up) != 0 || misplaced.up[lan.Replica(0)] {
-		t.Fatalf("sessions: %v, %v and %v", controller.up, foreign.up, misplaced.up)
-	}
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 2)
+		controller := s.start(lan.Replica(0))
+		foreign := s.startWith(lan.Machine(0), issuer(2).Issue(lan.Machine(0)))
+		misplaced := s.startWith(lan.Replica(1), s.issuer.Issue(lan.Replica(2)))
+		s.start(lan.Machine(1))
+		s.loop.Await(func() bool { return controller.up[lan.Machine(1)] })
+		s.loop.Idle(300 * time.Millisecond)
+		if len(controller.up) != 1 || len(foreign.up) != 0 || misplaced.up[lan.Replica(0)] {
+			t.Fatalf("sessions: %v, %v and %v", controller.up, foreign.up, misplaced.up)
+		}
+	})
 }
 
 func FuzzReadFrame(f *testing.F) {
@@ -225,32 +244,36 @@ func FuzzReadFrame(f *testing.F) {
 
 func TestACopyOfAReplicaIsKeptOutUntilTheFirstEnds(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 2)
-	first, other := s.start(lan.Replica(0)), s.start(lan.Replica(1))
-	s.loop.Await(func() bool { return len(first.up) == 1 && len(other.up) == 1 })
-	s.listeners[0] = nil
-	second := s.start(lan.Replica(0))
-	s.loop.Await(func() bool {
-		s.loop.Idle(10 * time.Millisecond)
-		return other.seatOf(lan.Replica(0)).complained.Load() || other.downs > 0
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 2)
+		first, other := s.start(lan.Replica(0)), s.start(lan.Replica(1))
+		s.loop.Await(func() bool { return len(first.up) == 1 && len(other.up) == 1 })
+		s.listeners[0] = nil
+		second := s.start(lan.Replica(0))
+		s.loop.Await(func() bool {
+			s.loop.Idle(10 * time.Millisecond)
+			return other.seatOf(lan.Replica(0)).complained.Load() || other.downs > 0
+		})
+		if other.downs != 0 || len(second.up) != 0 {
+			t.Fatalf("the copy has %v, and the first lost %d sessions", second.up, other.downs)
+		}
+		first.stop()
+		s.loop.Await(func() bool { return len(second.up) == 1 })
 	})
-	if other.downs != 0 || len(second.up) != 0 {
-		t.Fatalf("the copy has %v, and the first lost %d sessions", second.up, other.downs)
-	}
-	first.stop()
-	s.loop.Await(func() bool { return len(second.up) == 1 })
 }
 
 func TestACopyOfAMachineIsKeptOutAndNamed(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1)
-	controller, first := s.start(lan.Replica(0)), s.start(lan.Machine(4))
-	s.loop.Await(func() bool { return len(first.up) == 1 && len(controller.up) == 1 })
-	second := s.start(lan.Machine(4))
-	s.loop.Await(func() bool { return len(s.copies) > 0 || controller.downs > 0 })
-	if controller.downs != 0 || len(second.up) != 0 || s.copies[0] != "machine/4 at 127.0.0.1" {
-		t.Fatalf("the copy has %v, the first lost %d sessions, and %v are named", second.up, controller.downs, s.copies)
-	}
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 1)
+		controller, first := s.start(lan.Replica(0)), s.start(lan.Machine(4))
+		s.loop.Await(func() bool { return len(first.up) == 1 && len(controller.up) == 1 })
+		second := s.start(lan.Machine(4))
+		s.loop.Await(func() bool { return len(s.copies) > 0 || controller.downs > 0 })
+		if controller.downs != 0 || len(second.up) != 0 || s.copies[0] != "machine/4 at 127.0.0.1" {
+			t.Fatalf("the copy has %v, the first lost %d sessions, and %v are named", second.up, controller.downs, s.copies)
+		}
+	})
 }
 
 func TestASlowLookupAndADeadAddressLeaveTimeToDial(t *testing.T) {
@@ -275,28 +298,23 @@ func TestASlowLookupAndADeadAddressLeaveTimeToDial(t *testing.T) {
 
 func TestADialThatWasGivenUpIsNotTakenForASecondComputer(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1)
-	controller := s.start(lan.Replica(0))
-	s.start(lan.Machine(0))
-	s.loop.Await(func() bool { return controller.up[lan.Machine(0)] })
-	secure, err := s.issuer.Issue(lan.Machine(0)).MutualTLS()
-	if err != nil {
-		t.Fatal(err)
-	}
-	conn, err := (&tls.Dialer{Config: secure}).DialContext(t.Context(), "tcp", s.addresses[0])
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if err := conn.(*tls.Conn).CloseWrite(); err != nil { //nolint:forcetypeassert // as tls.Dialer promises
-		t.Fatal(err)
-	}
-	if answer, _ := io.ReadAll(conn); len(answer) > 0 { // it ends when the controller has decided
-		t.Fatalf("it was let in, and told %q", answer)
-	}
-	drained := false
-	s.loop.Post(func() { drained = true })
-	if s.loop.Await(func() bool { return drained }); len(s.copies) > 0 {
-		t.Errorf("named as copies: %v", s.copies)
-	}
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, 1)
+		controller := s.start(lan.Replica(0))
+		s.start(lan.Machine(0))
+		s.loop.Await(func() bool { return controller.up[lan.Machine(0)] })
+		conn := s.call(lan.Machine(0))
+		defer conn.Close()
+		if err := conn.CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+		if answer, _ := io.ReadAll(conn); len(answer) > 0 { // it ends when the controller has decided
+			t.Fatalf("it was let in, and told %q", answer)
+		}
+		drained := false
+		s.loop.Post(func() { drained = true })
+		if s.loop.Await(func() bool { return drained }); len(s.copies) > 0 {
+			t.Errorf("named as copies: %v", s.copies)
+		}
+	})
 }

@@ -108,6 +108,12 @@ users: [{name: test, user: {token: %s}}]
 	store, peers := "http://"+c.Host+":2379", "http://"+c.Host+":2380"
 	serve(etcd, "--data-dir="+filepath.Join(c.dir, "etcd"), "--unsafe-no-fsync", "--listen-client-urls="+store, "--advertise-client-urls="+store,
 		"--listen-peer-urls="+peers, "--initial-advertise-peer-urls="+peers, "--initial-cluster=default="+peers)
+	// The API server ends if its store is slow to start.
+	direct := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	c.Await("etcd", func() bool {
+		response, err := direct.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, store+"/health", nil)))
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
 	serve(apiserver, "--etcd-servers="+store, "--bind-address="+c.Host, "--advertise-address="+c.Host, "--cert-dir="+c.dir,
 		"--token-auth-file="+c.write("tokens", c.token+",test,test,system:masters\n"), "--authorization-mode=RBAC", "--endpoint-reconciler-type=none",
 		"--service-account-issuer=test", "--service-account-key-file="+key, "--service-account-signing-key-file="+key,
