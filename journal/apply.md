@@ -58,9 +58,10 @@ The danger is a directory that merely lacks the other apps: another team's, a su
 | All that was ever applied | Two repositories share a ground |
 | The directory's path | A pipeline checks out in a new place each time; or two check out at `/workspace` |
 | A name that the user must give | The plain command does nothing useful |
-| **That of the files already applied under the same relative paths** | A copy holds only a few of them |
+| That of the files already applied under the same relative paths | A copy holds only some of them |
+| **The path, unless a name is given; elsewhere, a refusal that asks for the name** | Two repositories with a file in common check out in one place, and give no name |
 
-The last needs no setting. Its failure is covered by refusing, from a new place, to remove more apps than stay. Where it errs otherwise, it prunes too little.
+The fourth was built first, and testers broke each rule on files that it was given: a commit that deletes a file looks just like a directory that never had it. Where the last errs otherwise, it prunes too little.
 An app whose recorded file still exists is never pruned, so no rule for skipping other programs' YAML can remove anything.
 
 A claim is its own command, apart from the generation, because adopting an app, moving its file or changing its selector may change no cluster.

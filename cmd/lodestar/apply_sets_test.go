@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/platform/knownbug"
 )
 
 const onMoon, onMars = "{clusters: [moon]}", "{clusters: [mars]}"
@@ -171,7 +169,7 @@ func TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither(t *testing.T) {
 	s.run(checkOut("shop", onMoon)+" --set prod", 0, "0 removed")
 }
 
-func TestKnownBugADirectoryWithOnlyCopiesOfMostOfAnothersFilesPrunesTheRest(t *testing.T) {
+func TestADirectoryWithOnlyCopiesOfAnothersFilesPrunesNothing(t *testing.T) {
 	t.Parallel()
 	s, prod, staging := newStation(t), t.TempDir(), t.TempDir()
 	for _, dir := range []string{prod, staging} {
@@ -180,11 +178,32 @@ func TestKnownBugADirectoryWithOnlyCopiesOfMostOfAnothersFilesPrunesTheRest(t *t
 	}
 	writeApplied(t, prod, "shop", onMars, "")
 	s.run("apply --prune -f "+prod, 0, "3 saved")
-	printed := s.run("apply --prune -f "+staging, 0)
-	knownbug.Shows(t, func() error {
-		if !strings.Contains(printed, "0 removed") {
-			return errors.New(printed)
+	s.run("apply --prune -f "+staging, 3, "shop on mars", "add --set")
+	s.run("apply -f "+staging, 0, "0 removed")
+	s.run("apply --prune -f "+staging, 3, "shop on mars", "add --set")
+
+	writeApplied(t, prod, "a", "{clusters: [moon, mars]}", "")
+	writeApplied(t, staging, "shop", onMars, "")
+	s.run("apply --prune -f "+prod, 0, "1 saved")
+	for _, path := range []string{staging, filepath.Join(staging, "a.yaml")} {
+		s.run("apply --prune -f "+path, 3, "a on mars", "add --set")
+	}
+	s.run("apply --prune --set staging -f "+staging, 0, "0 removed")
+	s.wants("a@mars a@moon b@moon shop@mars")
+}
+
+func TestWhatACopyOfADirectoryAddsIsNotPrunedByTheOriginal(t *testing.T) {
+	t.Parallel()
+	for app, want := range map[string]string{"trial": "a@moon b@moon trial@mars trial@moon", "b": "a@moon b@mars b@moon"} {
+		s, prod, staging := newStation(t), t.TempDir(), t.TempDir()
+		for _, dir := range []string{prod, staging} {
+			writeApplied(t, dir, "a", onMoon, "")
+			writeApplied(t, dir, "b", onMoon, "")
 		}
-		return nil
-	})
+		writeApplied(t, staging, app, "{clusters: [moon, mars]}", "")
+		s.run("apply --prune --set prod -f "+prod, 0, "2 saved")
+		s.run("apply --prune -f "+staging, 0, "1 saved, 0 removed")
+		s.run("apply --prune --set prod -f "+prod, 0, "0 removed")
+		s.wants(want)
+	}
 }

@@ -147,7 +147,7 @@ func TestPruneRemovesOnlyWhatItsDirectoryDropped(t *testing.T) {
 	s.applies(dir+" --prune", unchanged)
 	scratch := t.TempDir()
 	writeApplied(t, scratch, "b", moon, "")
-	s.run("apply --prune -f "+scratch, 3, "only 1 of the 4 apps")
+	s.run("apply --prune -f "+scratch, 3, "add --set")
 
 	// A pipeline checks the same repository out somewhere else.
 	moved := filepath.Join(t.TempDir(), "checkout")
@@ -156,6 +156,9 @@ func TestPruneRemovesOnlyWhatItsDirectoryDropped(t *testing.T) {
 	}
 	writeApplied(t, moved, "a", moon, "")
 	s.run("apply -f "+moved, 0, "No file puts b on moon", "No file puts a on mars", "0 removed")
+	set := must(s.client().Claims(t.Context()))[0].Set
+	s.run("apply --prune -f "+moved, 3, fmt.Sprintf("add --set %q", set))
+	moved += " --set " + set
 	s.run("apply --prune --dry-run -f "+moved, 0, "2 removed", "keeping its data")
 	s.applies(moved+" --prune", "[{c unchanged 1} {d unchanged 1} {a removed 2} {b removed 2}]")
 	s.applies(moved+" --prune", "[{a unchanged 1} {c unchanged 1} {d unchanged 1}]")

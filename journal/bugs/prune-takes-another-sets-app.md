@@ -18,4 +18,6 @@
 
 The fix's tester found that one file in common still joined two directories. A directory in a new place now joins a set only with over half of its files, and never if the set has one of its files on other clusters alone (`TestFilesInCommonDoNotMakeOneSetOfTwoDirectories`).
 
-That fix's tester showed that no rule on files alone is right both ways. Two files in common still joined two directories, and a fresh checkout that moved one app was silently taken for a new one. Where the files leave that doubt, `--prune` is now refused until `--set` settles it (`TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither`). Without `--prune` such a directory begins a set of its own, and says so, since the next tester showed that joining only put the harm off. A directory that holds only copies of most of another's files still cannot be told from a commit that deletes the rest.
+That fix's tester showed that no rule on files alone is right both ways. Two files in common still joined two directories, and a fresh checkout that moved one app was silently taken for a new one. Where the files leave that doubt, `--prune` is now refused until `--set` settles it (`TestPruneAsksWhichSetANewDirectoryIsWhereItCouldBeEither`). Without `--prune` such a directory begins a set of its own, and says so, since the next tester showed that joining only put the harm off.
+
+A directory that holds only copies of most of another's files cannot be told from a commit that deletes the rest, and it pruned them. So nothing is now pruned from a new place without `--set`: the command is refused, and names the set (`TestADirectoryWithOnlyCopiesOfAnothersFilesPrunesNothing`). Reading for that fix showed the reverse too: a copy with a further app or cluster joined the set, and the original then pruned the addition. Such a copy now begins its own set (`TestWhatACopyOfADirectoryAddsIsNotPrunedByTheOriginal`). The cost is that a pipeline which checks out afresh must give `--set` to remove anything, and without it unpacks its archives again whenever it adds an app.

@@ -15,26 +15,26 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/spec"
 )
 
 // Set is the apps that are applied together. Only they can be pruned.
 type Set struct {
 	Name string
 	dir  Directory
-	// inferred is set if the directory lies elsewhere than the one that began the set.
-	inferred bool
-	// Resembles names a set that a new one might be mistaken for: it came from the same place, or
-	// has files of the same names. split is set if some of those are also for the same clusters.
+	// Resembles names a set that a new one might be mistaken for: it came from the same place, or has files of the same names.
 	Resembles string
-	split     bool
+	// doubted is something that a directory in a new place lacks, of a set with which it shares files.
+	// Nothing tells a checkout that has dropped it from another directory that never had it.
+	doubted api.Claim
 	// claims are the set's own, by app.
 	claims   map[string]api.Claim
 	clusters []api.Cluster
 }
 
-// Set finds a directory's, unless it is named. A directory belongs to the set that most
-// of its files were applied in, under the same names and each to some of the same clusters, so
-// a pipeline may check it out anywhere. Any other begins a set of its own, named after its place.
+// Set finds a directory's, unless it is named. It is the one that some of its files were applied
+// in, from the same place. In a new place, a directory joins only a set to which it adds nothing,
+// since that set's own directory would prune the addition. Any other begins a set, named after its place.
 func (d Directory) Set(name string, claims []api.Claim, clusters []api.Cluster) Set {
 	set := Set{Name: name, dir: d, claims: map[string]api.Claim{}, clusters: clusters}
 	if name == "" {
@@ -56,34 +56,37 @@ func (s *Set) find(claims []api.Claim) {
 	for _, file := range s.dir.Files {
 		byApp[file.Metadata.Name] = file
 	}
-	files, apart, more, taken := map[string]int{}, map[string]bool{}, map[string]bool{}, false
+	files, copies, apart, lacks, taken := map[string]int{}, map[string]int{}, map[string]bool{}, map[string]api.Claim{}, false
 	for _, claim := range claims {
 		file, described := byApp[claim.App]
 		// One file does not show where its directory begins.
 		named := claim.File == file.Name || !s.dir.Whole && path.Base(claim.File) == file.Name
 		if described && (named && here(claim.Set) || (named || !s.dir.Whole) && s.meets(file, claim)) {
-			files[claim.Set]++
+			if files[claim.Set]++; s.within(file, claim) {
+				copies[claim.Set]++
+			}
 		} else if described && named && len(claim.Clusters) > 0 {
 			apart[claim.Set] = true // it is another directory's file for the same app
 		}
-		more[claim.Set] = more[claim.Set] || !described && s.dir.Whole && len(claim.Clusters) > 0
 		taken = taken || claim.Set == place && (described || s.dir.Whole)
-	}
-	known := slices.ContainsFunc(slices.Collect(maps.Keys(files)), here)
-	alike := slices.Concat(slices.Sorted(maps.Keys(files)), slices.Sorted(maps.Keys(apart)))
-	split := len(files) > 0
-	maps.DeleteFunc(files, func(set string, count int) bool {
-		eachHasItsOwn := more[set] && count < len(s.dir.Files)
-		return !here(set) && (known || apart[set] || eachHasItsOwn || 2*count <= len(s.dir.Files))
-	})
-	s.Name = place
-	for _, other := range slices.Sorted(maps.Keys(files)) {
-		if files[other] > files[s.Name] {
-			s.Name, s.inferred = other, !here(other)
+		if claim.Clusters = without(claim.Clusters, s.picked(file)); len(claim.Clusters) > 0 && (described || s.dir.Whole) && claim.App != spec.SelfApp {
+			lacks[claim.Set] = claim
 		}
 	}
-	if len(files) == 0 && len(alike) > 0 {
-		s.Resembles, s.split = alike[0], split
+	sharing := slices.Sorted(maps.Keys(files))
+	known := slices.ContainsFunc(sharing, here)
+	if at := slices.IndexFunc(sharing, func(set string) bool { return lacks[set].App != "" }); at >= 0 && !known {
+		s.doubted = lacks[sharing[at]]
+	}
+	maps.DeleteFunc(files, func(set string, _ int) bool { return !here(set) && (known || copies[set] < len(s.dir.Files)) })
+	s.Name = place
+	for _, other := range sharing {
+		if files[other] > files[s.Name] {
+			s.Name = other
+		}
+	}
+	if alike := slices.Concat(sharing, slices.Sorted(maps.Keys(apart))); len(files) == 0 && len(alike) > 0 {
+		s.Resembles = alike[0]
 	}
 	// Pipelines check many repositories out in one place.
 	if first := s.dir.Files[0]; len(files) == 0 && taken {
@@ -94,6 +97,11 @@ func (s *Set) find(claims []api.Claim) {
 // meets reports whether a file and a claim are about some of the same clusters.
 func (s Set) meets(file File, claim api.Claim) bool {
 	return sameTargets(api.Targets(file.Spec.Targets), claim.Targets) || len(without(claim.Clusters, s.picked(file))) < len(claim.Clusters)
+}
+
+// within reports whether a file is about no other clusters than a claim.
+func (s Set) within(file File, claim api.Claim) bool {
+	return sameTargets(api.Targets(file.Spec.Targets), claim.Targets) || len(without(s.picked(file), claim.Clusters)) == 0
 }
 
 // picked are the clusters that a file targets, as far as the caller sees.
@@ -153,11 +161,9 @@ func (s Set) Gone() []api.Claim {
 
 // CheckPrune refuses to take an app for gone while there is reason to doubt it.
 func (s Set) CheckPrune() error {
-	read, stay, leave := map[string]bool{}, 0, 0
+	read := map[string]bool{}
 	for _, file := range s.dir.Files {
-		if read[file.Name] = true; s.claims[file.Metadata.Name].Set == s.Name {
-			stay++
-		}
+		read[file.Name] = true
 	}
 	for _, claim := range s.Gone() {
 		if len(claim.Clusters) == 0 {
@@ -167,15 +173,10 @@ func (s Set) CheckPrune() error {
 		if _, err := os.Lstat(file); !read[claim.File] && !errors.Is(err, fs.ErrNotExist) {
 			return exit.BadInput.Errorf("%s, which described the app %s, is still there, and was not read as an app file; mend it, or delete it", file, claim.App)
 		}
-		leave++
 	}
-	if s.inferred && leave > stay {
-		return exit.Refused.Errorf("%s has only %d of the %d apps that were applied as %s, so it may be the wrong directory; to prune the others all the same, add --set %[4]q",
-			s.dir.Path, stay, stay+leave, s.Name)
-	}
-	if s.split {
-		return exit.Refused.Errorf("%s has some of the files that were applied as %s, and others of its own; if it is that directory, add --set %[2]q, and if not, --set with a new name",
-			s.dir.Path, s.Resembles)
+	if lacked := s.doubted; lacked.App != "" {
+		return exit.Refused.Errorf("%s has files that were applied elsewhere as %s, which also put %s on %s; if it is that directory, add --set %[2]q, and if not, --set with a new name",
+			s.dir.Path, lacked.Set, lacked.App, strings.Join(lacked.Clusters, ","))
 	}
 	return nil
 }

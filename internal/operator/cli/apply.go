@@ -46,8 +46,8 @@ func newApply(term *terminal) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply -f PATH",
 		Short: "Deploy what differs from an app file, or a directory of them",
-		Example: `  lodestar apply -f fleet/ --prune --dry-run
-  lodestar apply -f fleet/ --prune -m "$(git log -1 --oneline)"`,
+		Example: `  lodestar apply -f fleet/ --set fleet --prune --dry-run
+  lodestar apply -f fleet/ --set fleet --prune -m "$(git log -1 --oneline)"`,
 		GroupID: groupApps,
 		Args:    cobra.NoArgs,
 	}
@@ -59,7 +59,7 @@ func newApply(term *terminal) *cobra.Command {
 	// Shows what a commit would deploy. Off because the command is there to save; use it when a change is
 	// reviewed. Its gain was not measured; see journal/apply.md.
 	flags.BoolVar(&a.dryRun, "dry-run", false, "show the differences and their forecast, and save nothing")
-	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default found from the files)")
+	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default the host and path)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
 	priorityFlag(command, &a.priority)
 	requireFlags(command, "file")
