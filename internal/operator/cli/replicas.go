@@ -25,19 +25,27 @@ func newReplicas(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		replicas, err := client.Replicas(cmd.Context())
+		if err != nil {
+			return err
+		}
 		if slices.ContainsFunc(tokens, func(token api.Token) bool { return token.Suspended }) {
 			fmt.Fprintln(term.err, "The other tokens are suspended, since a revocation may have been lost. Check `lodestar token list`, and run `lodestar token resume`.")
+		} else if slices.ContainsFunc(replicas, api.Replica.Older) {
+			fmt.Fprintln(term.err, "No token is suspended, and an older program suspends none. If two disks were lost, so may a revocation be: check `lodestar token list`, and revoke again.")
 		}
-		return showReplicas(cmd, term, client)
+		return showReplicas(term, replicas)
 	}))
-	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error { return showReplicas(cmd, term, client) })
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		replicas, err := client.Replicas(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return showReplicas(term, replicas)
+	})
 }
 
-func showReplicas(cmd *cobra.Command, term *terminal, client *api.Client) error {
-	replicas, err := client.Replicas(cmd.Context())
-	if err != nil {
-		return err
-	}
+func showReplicas(term *terminal, replicas []api.Replica) error {
 	return term.print(replicas, func(w io.Writer) {
 		out := newTable(w, "URL", "INDEX", "PHASE", "HEALTHY", "VERSION", "LEDGER", "DISK FREE", "NOTE")
 		for _, replica := range replicas {
