@@ -1,14 +1,13 @@
 package main
 
 import (
-	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"lodestar/api"
 	"lodestar/internal/content/release"
-	"lodestar/internal/platform/knownbug"
 )
 
 // loseTwoDisks leaves replica 0 of an unraised ground running this program, with a second admin's token.
@@ -28,12 +27,10 @@ func loseTwoDisks(t *testing.T) (in *installation, token string) {
 	return in, token
 }
 
-// vouchUntil asks replica 0. Until that listens, the command would turn to one that may run the released program.
 func (in *installation) vouchUntil(said string) {
 	in.t.Helper()
-	first, _, _ := strings.Cut((&station{env: environment(in.out)}).variable("LODESTAR_ADDR"), ",")
 	eventually(in.t, said, func() bool {
-		vouch := start(in.t, environment(in.out), "replicas", "vouch", "--addr", first)
+		vouch := start(in.t, environment(in.out), "replicas", "vouch")
 		<-vouch.Done
 		return strings.Contains(vouch.printed(), said)
 	})
@@ -52,7 +49,7 @@ func TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing(t *test
 	in.vouchUntil("tokens are suspended")
 }
 
-func TestKnownBugAReplicaThatJoinsOnTheReleasedProgramTakesSuspendedTokens(t *testing.T) {
+func TestAReplicaThatJoinsOnTheReleasedProgramRefusesSuspendedTokens(t *testing.T) {
 	t.Parallel()
 	in, token := loseTwoDisks(t)
 	in.start("ground/1")
@@ -66,10 +63,34 @@ func TestKnownBugAReplicaThatJoinsOnTheReleasedProgramTakesSuspendedTokens(t *te
 		_, err = client.Caller(t.Context())
 		return api.KindOf(err) != api.Unavailable
 	})
-	knownbug.Shows(t, func() error {
-		if err == nil {
-			return errors.New("it takes a token that the other two have suspended")
-		}
-		return nil
+	if api.KindOf(err) != api.Unauthenticated {
+		t.Errorf("a token that the other two have suspended got %v", err)
+	}
+}
+
+func TestAnEmptiedReplicaOnTheReleasedProgramIsNotAskedToVouch(t *testing.T) {
+	t.Parallel()
+	in, _ := loseTwoDisks(t)
+	in.program = releasedProgram(t)
+	in.start("ground/1")
+	s := &station{t: t, env: environment(in.out)}
+	eventually(t, "the two to meet", func() bool {
+		replicas, _ := s.client().Replicas(t.Context())
+		return len(replicas) == 3 && slices.Equal(replicas[1].WaitingFor, []int{2})
 	})
+	// A survivor that is starting meets its peers before it answers operators.
+	s.run("replicas vouch --addr "+strings.Join(strings.Split(s.variable("LODESTAR_ADDR"), ",")[1:], ","), 3, "would suspend no token")
+}
+
+func TestAGroundOnTheReleasedProgramIsVouchedForAndSaysThatNoTokenIsSuspended(t *testing.T) {
+	t.Parallel()
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(three("ground")...)
+	ask[struct{ Token string }](in, "token", "create", "ada", "--role", "admin")
+	for _, replica := range three("ground") {
+		in.running[replica].interrupt().exits(0)
+	}
+	in.start("ground/0")
+	in.start("ground/1")
+	in.vouchUntil("No token is suspended")
 }

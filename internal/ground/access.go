@@ -56,7 +56,7 @@ func (g *Ground) Judge(hash digest.Sum) Verdict {
 		}
 	case known == nil:
 		verdict.Refusal = api.Errorf(api.Unauthenticated, "the token is not known; it may have been revoked")
-	case known.Expires != 0 && known.Expires < now:
+	case known.Expiry() != 0 && known.Expiry() < now:
 		return refuse(known.Name, "the token of %s has expired")
 	case known.Suspended:
 		return refuse(known.Name, "the token of %s is suspended, since the ground was restored; ask an admin for `lodestar token resume`")

@@ -8,8 +8,31 @@
 
 **Cost.** The new package must be on those replicas before such a ground goes on.
 
-**Open,** as the fix's tester showed. A third replica that joins later on 7496711 takes suspended tokens until it has upgraded (`TestKnownBugAReplicaThatJoinsOnTheReleasedProgramTakesSuspendedTokens`). Revoking them through the log, which that program follows, has not been tried. A vouching that is asked of a replica on 7496711 is that program's own, and suspends nothing; to read more into its entry would make replicas differ.
-
 **Test.** `TestOneSurvivorIsNotVouchedForBesideReplicasThatWouldSuspendNothing`.
 
-The test met that second case by chance in two runs of `.ci/run`: its command came before the survivor listened, and so went to the replica on 7496711. It now names the survivor's address.
+## A replica on 7496711 that joined later took the suspended tokens
+
+**Found by** the tester of that fix.
+
+**Fix.** A replica that joins copies the records, and does not apply the vouching. So a suspension is now stored in a form that 7496711 refuses: a token and a session as long expired, and single sign-on with no client id. What `token resume` puts back is kept in remarks of the same record, which that program never writes again.
+
+| Not chosen | Why |
+|---|---|
+| Revoke them through the log | The last admin's token cannot be revoked, and none could be resumed after `levels raise` |
+| Issue each again through the log, as expired | The older replica would drop the true expiry, and differ after a resume |
+
+**Cost.** The older replica says "expired", and not "suspended". Until the ground is raised, a suspended token does not count as the admin's that must remain, so one who vouched with a token that expires must create a lasting one before revoking. An older replica that first comes in reach between the vouching and its commit applies the entry itself and suspends nothing. That was not seen. Its digest now differs, so `replica-differs` names it once it has upgraded.
+
+**Tests.** `TestAReplicaThatJoinsOnTheReleasedProgramRefusesSuspendedTokens`, `TestWhatIsSuspendedIsRefusedWithoutItsRemarksAndResumesAsItWas`.
+
+## A vouching went to the replica on 7496711
+
+**Found by** two runs of `.ci/run`, by chance. The command came before the survivor answered operators, though its peers had met it. An emptied replica on 7496711 took it, suspended nothing, and the command reported success.
+
+**Cause.** The client asked the first replica that waited. A vouching that is asked of 7496711 is that program's own; to read more into its entry would make replicas differ.
+
+**Fix.** The client asks a newer replica if one waits. It asks an older one only if the ground's state is on such a replica, or all three are older, and the command then says that no token is suspended. Otherwise it refuses.
+
+**Cost.** For a ground on 7496711, the addresses must include a replica that has its state. A load balancer in front of mixed replicas can still hand the request to an older one, which passes nothing on.
+
+**Tests.** `TestAVouchingGoesToAnOlderReplicaOnlyIfTheGroundRunsThatProgram`, `TestAnEmptiedReplicaOnTheReleasedProgramIsNotAskedToVouch`, `TestAGroundOnTheReleasedProgramIsVouchedForAndSaysThatNoTokenIsSuspended`.

@@ -53,8 +53,6 @@ type meta struct {
 	Jumped   uint64 `cbor:"4,keyasint,omitempty"`
 	// OneOffs is the ID of the latest one-off.
 	OneOffs uint64 `cbor:"5,keyasint,omitempty"`
-	// SignOnSuspended is as Token.Suspended, for the settings of single sign-on.
-	SignOnSuspended bool `cbor:"46,keyasint,omitempty"`
 	// LevelsDoubted is set from a vouching that may have lost commands, until an admin keeps the levels.
 	LevelsDoubted bool `cbor:"47,keyasint,omitempty"`
 	// Outdone is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
@@ -80,6 +78,8 @@ type Ledger struct {
 	sessions map[digest.Sum]*Session
 	digest   stateDigest
 	guesses  []dearestGuess
+	// signOnSuspended is as Token.Suspended, for the settings of single sign-on.
+	signOnSuspended bool
 }
 
 // New returns an empty ledger. changed is called from inside commands, so it
@@ -123,7 +123,7 @@ func (l *Ledger) Load(state disk.Reader) {
 	for claims := range scan[[]api.Claim](state, claimPrefix, "") {
 		l.claims[claims[0].App] = claims
 	}
-	l.signOn, _ = get[api.SignOn](state, signOnKey)
+	l.loadSignOn()
 	l.sessions = map[digest.Sum]*Session{}
 	for session := range scan[Session](state, sessionPrefix, "") {
 		l.sessions[session.Hash] = &session

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -23,11 +24,32 @@ type Session struct {
 	Closed bool `cbor:"46,keyasint,omitempty"`
 }
 
+// signOnRecord is the settings as they are stored. While they are suspended, the provider's
+// client id is set aside, and without that an older replica verifies no ID token.
+type signOnRecord struct {
+	api.SignOn
+	SuspendedClient string `cbor:"46,keyasint,omitempty"`
+}
+
+func (l *Ledger) loadSignOn() {
+	record, _ := get[signOnRecord](l.state, signOnKey)
+	l.signOn, l.signOnSuspended = record.SignOn, record.SuspendedClient != ""
+	l.signOn.Provider.ClientID = cmp.Or(record.SuspendedClient, record.Provider.ClientID)
+}
+
+func (u *update) saveSignOn(suspended bool) {
+	record := signOnRecord{SignOn: u.signOn}
+	if u.signOnSuspended = suspended; suspended {
+		record.SuspendedClient, record.Provider.ClientID = record.Provider.ClientID, ""
+	}
+	u.put(signOnKey, record)
+}
+
 // SignOn is the settings of single sign-on.
 func (l *Ledger) SignOn() api.SignOn { return l.signOn }
 
 // SignOnSuspended reports whether those settings may be older than an admin's last change.
-func (l *Ledger) SignOnSuspended() bool { return l.meta.SignOnSuspended }
+func (l *Ledger) SignOnSuspended() bool { return l.signOnSuspended }
 
 // Session finds one by its token's hash, or returns nil.
 func (l *Ledger) Session(hash digest.Sum) *Session { return l.sessions[hash] }
@@ -48,12 +70,11 @@ func (u *update) setSignOn() *api.Error {
 		return api.Errorf(api.Conflict, "someone else changed single sign-on meanwhile; repeat the change")
 	}
 	if was, is := u.signOn.Provider, u.Configure.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID {
-		u.closeSessions(func(*Session) bool { return true })
+		u.closeSessions()
 	}
-	u.meta.SignOnSuspended = false
 	u.signOn = *u.Configure
 	u.signOn.Revision++
-	u.put(signOnKey, u.signOn)
+	u.saveSignOn(false)
 	return nil
 }
 
@@ -67,9 +88,13 @@ func (u *update) openSession() Result {
 	}
 	u.endSessions(func(s *Session) bool { return s.Expires < u.Time })
 	session.Expires = u.Time + sessionLife
+	u.saveSession(session)
+	return Result{}
+}
+
+func (u *update) saveSession(session Session) {
 	u.sessions[session.Hash] = &session
 	u.put(sessionPrefix+session.Hash.String(), session)
-	return Result{}
 }
 
 func (u *update) endSessions(over func(*Session) bool) (ended bool) {
@@ -83,11 +108,9 @@ func (u *update) endSessions(over func(*Session) bool) (ended bool) {
 	return ended
 }
 
-func (u *update) closeSessions(chosen func(*Session) bool) {
-	for hash, session := range u.sessions {
-		if chosen(session) {
-			session.Closed = true
-			u.put(sessionPrefix+hash.String(), session)
-		}
+func (u *update) closeSessions() {
+	for _, session := range u.sessions {
+		session.Closed = true
+		u.saveSession(*session)
 	}
 }

@@ -19,8 +19,21 @@ type Token struct {
 	Created int64       `cbor:"4,keyasint,omitempty"`
 	// Expires is in Unix seconds, or zero for never.
 	Expires int64 `cbor:"5,keyasint,omitempty"`
-	// Suspended is set once the ledger may have forgotten its revocation.
-	Suspended bool `cbor:"46,keyasint,omitempty"`
+	// Suspended is set once the ledger may have forgotten its revocation. An older replica reads
+	// no remark, so Expires is then long past, and WouldExpire keeps what it was.
+	Suspended   bool  `cbor:"46,keyasint,omitempty"`
+	WouldExpire int64 `cbor:"47,keyasint,omitempty"`
+}
+
+// longPast is a Unix time that every clock has passed.
+const longPast = -1
+
+// Expiry is Expires as it is while the token is not suspended.
+func (t *Token) Expiry() int64 {
+	if t.Suspended {
+		return t.WouldExpire
+	}
+	return t.Expires
 }
 
 // Caller is who the token stands for.
@@ -65,7 +78,8 @@ func (u *update) revoke() *api.Error {
 	if u.tokens[name] == nil {
 		return api.Errorf(api.NotFound, "there is no token named %s", name)
 	}
-	if !slices.ContainsFunc(u.Tokens(), func(t *Token) bool { return t.Name != name && t.Expires == 0 && t.Caller().CheckAdmin() == nil }) {
+	lasts := func(t *Token) bool { return t.Expires == 0 || u.Raised() && t.Expiry() == 0 }
+	if !slices.ContainsFunc(u.Tokens(), func(t *Token) bool { return t.Name != name && lasts(t) && t.Caller().CheckAdmin() == nil }) {
 		return api.Errorf(api.Conflict, "%s is the last admin's token that never expires; create another first", name)
 	}
 	delete(u.tokens, name)
@@ -73,17 +87,24 @@ func (u *update) revoke() *api.Error {
 	return nil
 }
 
-// suspend stops every token and session but one operator's, and single sign-on.
+// suspend stops every token and session but one operator's, and single sign-on. It stores
+// each in a form that an older replica, which joins later and copies the records, refuses too.
 func (u *update) suspend(spared string) {
 	for _, token := range u.Tokens() {
 		if token.Name != spared {
-			token.Suspended = true
+			token.Suspended, token.Expires, token.WouldExpire = true, longPast, token.Expiry()
 			u.saveToken(*token)
 		}
 	}
-	u.closeSessions(func(s *Session) bool { return s.Name != spared })
-	u.meta.SignOnSuspended = u.signOn.Provider.Issuer != ""
-	u.saveMeta()
+	for _, session := range u.sessions {
+		if session.Name != spared {
+			session.Expires = longPast
+			u.saveSession(*session)
+		}
+	}
+	if u.signOn.Provider.Issuer != "" {
+		u.saveSignOn(true)
+	}
 }
 
 func (u *update) resume() *api.Error {
@@ -93,11 +114,12 @@ func (u *update) resume() *api.Error {
 	}
 	for _, token := range u.Tokens() {
 		if u.Resume.All || slices.Contains(names, token.Name) {
-			token.Suspended = false
+			token.Suspended, token.Expires, token.WouldExpire = false, token.Expiry(), 0
 			u.saveToken(*token)
 		}
 	}
-	u.meta.SignOnSuspended = u.meta.SignOnSuspended && !u.Resume.All
-	u.saveMeta()
+	if u.signOnSuspended && u.Resume.All {
+		u.saveSignOn(false)
+	}
 	return nil
 }

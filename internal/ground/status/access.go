@@ -20,7 +20,7 @@ func (v View) Tokens() ([]api.Token, error) {
 	var tokens []api.Token
 	for _, token := range v.Ledger.Tokens() {
 		tokens = append(tokens, api.Token{
-			Name: token.Name, Grants: token.Grants, Created: api.Unix(token.Created), Expires: optional(api.Unix(token.Expires), token.Expires != 0),
+			Name: token.Name, Grants: token.Grants, Created: api.Unix(token.Created), Expires: optional(api.Unix(token.Expiry()), token.Expiry() != 0),
 			Suspended: token.Suspended,
 		})
 	}

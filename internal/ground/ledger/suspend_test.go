@@ -1,0 +1,49 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/wire"
+)
+
+func TestWhatIsSuspendedIsRefusedWithoutItsRemarksAndResumesAsItWas(t *testing.T) {
+	d := lt.New()
+	expires, viewer := d.Now.Unix()+1000, []api.Grant{{Role: api.Viewer}}
+	settings := api.SignOn{Provider: api.Provider{Issuer: "https://id.example", ClientID: "lodestar"}, Groups: map[string][]api.Grant{"ops": viewer}}
+	token, session := digest.Sum{1}, digest.Sum{2}
+	for _, command := range []ledger.Command{
+		{Issue: &ledger.Token{Name: "eve", Hash: token, Grants: viewer, Expires: expires}},
+		{Issue: &ledger.Token{Name: "bob", Hash: digest.Sum{3}, Grants: viewer}},
+		{Configure: &settings},
+		{Open: &ledger.Session{Hash: session, Name: "sso:eve", Groups: []string{"ops"}, Issuer: settings.Provider.Issuer}},
+	} {
+		command.Caller = &lt.Admin
+		equal(t, "a refusal", d.Do(command).Refusal, nil)
+	}
+	for epoch := range uint64(2) {
+		d.NewEpoch(d.State, 2+epoch, wire.Encode(ledger.Vouching{By: "sso:ada", Suspend: true}))
+		d.Load(d.State)
+	}
+	storedClient := func() string {
+		stored, err := wire.Decode[api.SignOn](d.State["sign-on"])
+		equal(t, "reading the settings", err, nil)
+		return stored.Provider.ClientID
+	}
+	equal(t, "the token has expired", d.Token(token).Expires < 0, true)
+	equal(t, "the session has ended", d.Session(session).Expires < 0, true)
+	equal(t, "the client that an older replica reads", storedClient(), "")
+	equal(t, "sign-on is suspended", d.SignOnSuspended(), true)
+	equal(t, "the client that is shown", d.SignOn().Provider.ClientID, "lodestar")
+	equal(t, "revoking while the last admin is suspended", d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new("bob")}).Refusal, nil)
+
+	d.Do(ledger.Command{Caller: &lt.Admin, Resume: &api.Resumption{All: true}})
+	d.Load(d.State)
+	equal(t, "the token's expiry", d.Token(token).Expires, expires)
+	equal(t, "the admin's expiry", d.Token(digest.Of([]byte("first"))).Expires, 0)
+	equal(t, "the client", storedClient(), "lodestar")
+	equal(t, "sign-on is suspended", d.SignOnSuspended(), false)
+}
