@@ -17,6 +17,6 @@
 
 **That fix's tester broke it.** Ten quick power cuts sent an agent of a raised cluster back to 7496711, which is given no work. The controllers now tell their agents the level, and each keeps a note of it and passes over that program too (`TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage`).
 
-**Left.** Under an installed 7496711, a program that dies before it has read its configuration is counted by nobody: none of this code runs, and the released program cannot be changed (`TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept`). A program whose loop answers is not taken to hang, whatever else has stopped. One that lasts a minute between hangs is restarted each time, and not given up.
+**Left.** Under an installed 7496711, a program that dies before it has read its configuration is counted by nobody: none of this code runs, and the released program cannot be changed (`TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept`). A program whose loop answers is not taken to hang, whatever else has stopped.
 
 **Tests.** `starts_test.go` and `hang_test.go` in `internal/runtime/upgrade`, `TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp`, `TestNoSiteKeepsAProgramThatCannotSend`, `TestAPeerThatIsOnlyHeardHasNotAnswered`.

@@ -13,8 +13,9 @@ const (
 	// doubles it, so that a start which only takes long gets through in the end.
 	firstPatience, mostPatienceDoublings = 10 * time.Minute, 8
 	hangPoll                             = 10 * time.Second
-	// startsPerHang gives a program up at its third hang.
-	startsPerHang = mostStarts/3 + 1
+	// A program is given up at its third hang, unless it has run for forgivenAfter between them.
+	mostHangs, forgivenAfter = 3, 24 * time.Hour
+	startsPerHang            = mostStarts/mostHangs + 1
 )
 
 // AwaitHang returns an error once the node's loop has long run nothing that it was posted, as
@@ -32,6 +33,7 @@ func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func(
 	}
 	patience := firstPatience << min(s.Hangs, mostPatienceDoublings)
 	ran := make(chan struct{}, 1)
+	var running time.Duration
 	for still := time.Duration(0); still < patience; {
 		if still == 0 {
 			post(func() { ran <- struct{}{} })
@@ -43,17 +45,30 @@ func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func(
 		}
 		select {
 		case <-ran:
-			still = 0
+			still, running = 0, running+hangPoll
 		default:
 			still += hangPoll
 		}
 	}
 	// What hangs may hold the lock, so the state is read afresh.
 	if now, err := Open(u.disk, u.log); err == nil && u.judge == nil {
-		now.mu.state.Hangs++
-		now.mu.state.Starts += startsPerHang - 1
+		now.mu.state.countHang(running)
 		now.origin = u.origin
 		now.countStart()
 	}
 	return fmt.Errorf("the node has stood still for %v", patience)
+}
+
+// countHang holds a hang against the current program, which had run for some time before it.
+func (s *state) countHang(running time.Duration) {
+	s.Hangs++
+	s.Starts += startsPerHang - 1
+	if running >= forgivenAfter {
+		s.Relapses = 0
+	}
+	if running >= lasting { // which has cleared the count of its starts
+		if s.Relapses++; s.Relapses >= mostHangs {
+			s.Starts = mostStarts
+		}
+	}
 }

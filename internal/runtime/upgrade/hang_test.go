@@ -12,10 +12,10 @@ func runsAfter(d time.Duration) func(func()) { return func(f func()) { time.Afte
 
 func never(func()) {}
 
-// hangs reports whether a node is found to hang within a day.
+// hangs reports whether a node is found to hang within a week.
 func hangs(t *testing.T, dir Dir, post func(func()), probe func()) (found bool) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), 7*24*time.Hour)
 		defer cancel()
 		found = reopen(t, dir).AwaitHang(ctx, post, probe) != nil
 	})
@@ -29,7 +29,7 @@ func TestAProgramThatHangsAfterItsTrialIsGivenUp(t *testing.T) {
 			t.Fatalf("it was given up after %d hangs", hang)
 		}
 		if !hangs(t, dir, never, func() {}) {
-			t.Fatal("after a day, the program is not stopped")
+			t.Fatal("after a week, the program is not stopped")
 		}
 	}
 	if status := reopen(t, dir).Running(); !status.Release.IsZero() || !status.Failure.bars(upgraded.Release, 3) {
@@ -37,15 +37,36 @@ func TestAProgramThatHangsAfterItsTrialIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestAProgramThatHangsInMidRunIsStopped(t *testing.T) {
-	posts := 0
-	lastsAnHour := func(f func()) {
-		if posts++; posts < int(time.Hour/hangPoll) {
+// lasts is a loop that hangs after a time.
+func lasts(d time.Duration) func(func()) {
+	return func(f func()) {
+		if d -= hangPoll; d > 0 {
 			f()
 		}
 	}
-	if !hangs(t, stored(t, state{Current: upgraded}), lastsAnHour, func() {}) {
+}
+
+func TestAProgramThatHangsInMidRunIsStopped(t *testing.T) {
+	if !hangs(t, stored(t, state{Current: upgraded}), lasts(time.Hour), func() {}) {
 		t.Error("it was not")
+	}
+}
+
+func TestAProgramThatLastsBetweenHangsIsGivenUpUnlessTheyAreADayApart(t *testing.T) {
+	for between, kept := range map[time.Duration]bool{2 * time.Minute: false, 25 * time.Hour: true} {
+		dir := stored(t, state{Current: upgraded, Generation: 3})
+		for hang := range mostHangs {
+			u := reopen(t, dir)
+			if u.Running().Release != upgraded.Release {
+				t.Fatalf("it was given up after %d hangs", hang)
+			}
+			if u.Steady(); !hangs(t, dir, lasts(between), func() {}) {
+				t.Fatal("it is not stopped")
+			}
+		}
+		if status := reopen(t, dir).Running(); (status.Release == upgraded.Release) != kept {
+			t.Errorf("with %v between hangs: %+v", between, status)
+		}
 	}
 }
 

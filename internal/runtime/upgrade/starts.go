@@ -44,7 +44,7 @@ func (u *Upgrader) countStart() {
 		if !s.Current.Release.IsZero() {
 			s.fail(Failure{Release: s.Current.Release, Generation: s.Generation, Problem: problem})
 		}
-		if s.Starts = 1; u.origin.oneWay {
+		if s.Starts, s.Relapses = 1, 0; u.origin.oneWay {
 			u.beginRescue()
 		} else {
 			u.log.Error("the program keeps failing, so the other one runs", "release", s.Current.Release.Short(), "other", s.Spare.Release.Short())

@@ -82,6 +82,8 @@ type state struct {
 	Spare  program `cbor:"7,keyasint,omitzero"`
 	// Hangs counts those of either program since a start lasted.
 	Hangs int `cbor:"8,keyasint,omitempty"`
+	// Relapses counts the hangs in a row that came after Current had lasted, but within a day.
+	Relapses int `cbor:"9,keyasint,omitempty"`
 }
 
 func (s *state) fail(failure Failure) {

@@ -136,7 +136,7 @@ func (u *Upgrader) EndTrial(output []byte, verdict error) {
 	default:
 		u.log.Info("the program has proved itself", "release", t.Program.Release.Short())
 		s.Current, s.Previous, s.Generation, s.Failure = t.Program, s.Current, t.Generation, nil
-		s.Spare, s.Starts = program{}, 0
+		s.Spare, s.Starts, s.Relapses = program{}, 0, 0
 	}
 	if err := u.saveLocked(); err != nil {
 		u.log.Warn("cannot save a trial's verdict", "error", err)

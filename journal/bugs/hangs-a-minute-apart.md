@@ -1,0 +1,11 @@
+# An upgraded program that ran a minute between hangs was kept
+
+**Showed** to the author of the watch for hangs, by reading. Such a node would work for a minute in every eleven, for ever.
+
+**Cause.** A start that lasted a minute cleared the count of hangs.
+
+**Fix.** Hangs that follow such a start are counted apart. The third gives the program up, unless it has run for a day between them.
+
+**Cost.** One more field in the `state` file. Three hangs with an outside cause, each within a day's running, now change the program.
+
+**Test.** `TestAProgramThatLastsBetweenHangsIsGivenUpUnlessTheyAreADayApart`.
