@@ -8,6 +8,8 @@
 
 The fix's tester broke it: data that was moved away for a purge, and put back after it, was deleted by the next deploy. The purge had been noted only where it found a copy. It always is now.
 
-**Cost.** An attribute on each data directory, and one link for each purged app. An app's first start on a machine reads all tags. A file system without such attributes, as NFS 3, is as before. So is a disk that was mounted under a running app, until its agent next starts.
+**Cost.** An attribute on each data directory, and one link for each purged app. An app's first start on a machine reads all tags. A disk that was mounted under a running app is as before, until its agent next starts.
+
+**Left.** So is a file system without such attributes, as NFS 3 (`TestKnownBugDataOnADiskWithoutAttributesLosesItsTagsWithTheSystemDisk`). There the copy could only be a file among the app's, and programs such as `initdb` refuse a directory that has one. Without a copy, old data cannot be told from what an administrator has put there.
 
 **Tests.** `TestDataBringsItsTagsBackToItsOwnClusterOnly`, `TestAStartAsksAgainOnceItFindsDataThatNobodyKnewOf`.

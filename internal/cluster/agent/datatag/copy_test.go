@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/loop/looptest"
 )
 
@@ -75,4 +76,31 @@ func TestDataBringsItsTagsBackToItsOwnClusterOnly(t *testing.T) {
 	tags.Set("db", 0)
 	check(os.Rename(dir+"/safe", data))
 	expect("data that was kept out of a purge's way", tags, 0, 0)
+}
+
+func TestKnownBugDataOnADiskWithoutAttributesLosesItsTagsWithTheSystemDisk(t *testing.T) {
+	dir := t.TempDir()
+	data := filepath.Join(dir, "data", "db")
+	if err := errors.Join(os.MkdirAll(data, 0o700), unix.Mount("plain", data, "ramfs", 0, "")); err != nil {
+		t.Skipf("cannot mount a file system: %v", err)
+	}
+	defer func() { _ = unix.Unmount(data, unix.MNT_DETACH) }()
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tags.Set("db", 3)
+	if err := errors.Join(os.WriteFile(data+"/rows", nil, 0o600), os.Remove(filepath.Join(dir, "since", "db"))); err != nil {
+		t.Fatal(err)
+	}
+	all, err := tags.All()
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error {
+		if all["db"] != 3 {
+			return errors.New("the data counts as none")
+		}
+		return nil
+	})
 }
