@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
 
@@ -123,12 +123,28 @@ func TestTheSecretFromBeforeARemovalIsStillMaskedAfterAReboot(t *testing.T) {
 	equal(t, "what the log shows", string(s.instances(web)[0].Mask().Apply([]byte("first secret"), 0)), "***")
 }
 
-func TestKnownBugASecretOfTwoGenerationsAgoIsNotMaskedAfterAReboot(t *testing.T) {
-	shown := shownAfterAReboot(t, 2)
-	knownbug.Shows(t, func() error {
-		if shown != "***" {
-			return fmt.Errorf("the log shows %q", shown)
-		}
-		return nil
-	})
+func TestASecretOfTwoGenerationsAgoIsMaskedAfterAReboot(t *testing.T) {
+	equal(t, "what the log shows", shownAfterAReboot(t, 2), "***")
+	equal(t, "what the log shows of the oldest set", shownAfterAReboot(t, order.FormerSecrets), "***")
+}
+
+func TestDeploysThatKeepTheirSecretsPushNoFormerOneOut(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(withSecret(1, "v", "first secret", false))
+	for generation := range uint64(2 * order.FormerSecrets) {
+		s.install(withSecret(2+generation, fmt.Sprint("v", generation), "second secret", false))
+	}
+	s.machines[0].powerOff()
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "what the log shows", string(s.instances(web)[0].Mask().Apply([]byte("first secret"), 0)), "***")
+}
+
+func TestAPurgeForgetsTheFormerSecrets(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(withSecret(1, "v", "first secret", false))
+	s.install(withSecret(2, "v", "second secret", false))
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
+	s.expect(3, message.Removed)
+	equal(t, "the sets that are kept", len(s.leader().apps[web].record.Former), 0)
 }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 
@@ -148,23 +147,4 @@ func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.
 	c.publish(s.machine, version)
 	c.addServices(permit.Env, version.Spec)
 	c.send(s.machine, order.ToAgent{Permit: &permit})
-}
-
-// earlierSecrets are those of the last two good versions, and of a removed one, that a start is not given.
-func (c *Controller) earlierSecrets(a *app, given map[string]string) (earlier []string) {
-	specs := []spec.App{{Sealed: a.record.Former}}
-	for _, version := range []*order.Version{a.record.Good, a.record.Prior} {
-		if version != nil {
-			specs = append(specs, version.Spec)
-		}
-	}
-	for _, sealed := range specs {
-		secrets, _ := sealed.Unseal(a.name, c.config.Unseal) // one whose key has gone cannot be masked
-		for _, name := range slices.Sorted(maps.Keys(secrets)) {
-			if secrets[name] != given[name] {
-				earlier = append(earlier, secrets[name])
-			}
-		}
-	}
-	return earlier
 }

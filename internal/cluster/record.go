@@ -123,8 +123,8 @@ type record struct {
 	// Confirmed is the last receipt's that dropped an outcome.
 	Confirmed known.Position `cbor:"34,keyasint,omitzero"`
 
-	// Former are the sealed secrets of the version that was good at the last removal. Its data may still hold them.
-	Former map[string][]byte `cbor:"72,keyasint,omitempty"`
+	// Former are the last few sets of sealed secrets of earlier generations, oldest first. The app's data may still hold them.
+	Former []map[string][]byte `cbor:"72,keyasint,omitempty"`
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
 
@@ -305,15 +305,12 @@ func (r *record) begin(intent message.Intent, now int64) {
 	}
 	switch {
 	case intent.Remove:
-		if r.Good != nil {
-			r.Former = r.Good.Spec.Sealed
-		}
 		r.Phase, r.Version, r.Good, r.Prior, r.Proven, r.PriorProven = removing, nil, nil, nil, 0, 0
 		if len(r.Waiting) == 0 {
 			r.Recent = nil
 		}
 		if intent.Purge {
-			r.Purged, r.Homes, r.Former = intent.Generation, nil, nil
+			r.Purged, r.Homes = intent.Generation, nil
 		}
 	case intent.LastGood && r.Good == nil:
 		r.Phase, r.Version, r.Note = reverting, nil, "no release has been good on this cluster"

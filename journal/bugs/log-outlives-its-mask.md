@@ -16,6 +16,6 @@ Release 7496711 writes logs unmasked. A masked log has the mode 0640, and that r
 
 **The fix's tester broke it** with an app that prints its previous secret: after a restart of the agent, that left in the clear. Each permit now also brings the secrets of the last two good versions, to be masked (`TestTheSecretBeforeIsStillMaskedAfterAReboot`). The next tester found that a removal forgot those, so the record keeps the last good ones, sealed, until a purge (`TestTheSecretFromBeforeARemovalIsStillMaskedAfterAReboot`).
 
-**Cost.** After the upgrade, the logs of hooks, jobs and instances that had ended can be read only on their machines, until their next start. An instance that 7496711 started is still masked as it is read, so a flipped bit can uncover its secret until it restarts. A secret that the app has kept from before the last two good generations is no longer masked once its agent has restarted. Storing hashes of secrets again would bring back what they cost above. The log on the machine no longer shows secrets to its administrator. An unready pod of another version costs one more read of a Secret at each check.
+**Cost.** After the upgrade, the logs of hooks, jobs and instances that had ended can be read only on their machines, until their next start. An instance that 7496711 started is still masked as it is read, so a flipped bit can uncover its secret until it restarts. Older secrets went unmasked after an agent's restart: see [former-secrets.md](former-secrets.md). The log on the machine no longer shows secrets to its administrator. An unready pod of another version costs one more read of a Secret at each check.
 
 **Tests.** `secrets_test.go` in `internal/runtime/process`, `internal/runtime/kubernetes` and `internal/cluster/agent`; `internal/cluster/new_secrets_test.go`; the stream's in `internal/cluster/agent/mask`.

@@ -9,9 +9,6 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// rememberedMasks is how many of an app's earlier sets of secrets are masked in its next log.
-const rememberedMasks = 4
-
 // Mask hides the instance's secrets, and the earlier ones.
 func (i Instance) Mask() mask.Mask {
 	var values []string
@@ -77,7 +74,7 @@ func (r *masked) Start(instance Instance) {
 	known, own := r.masks[instance.App], instance.Mask()
 	others := slices.DeleteFunc(known.recent, func(m mask.Mask) bool { return slices.Equal(m, own) })
 	instance.Earlier = slices.Concat(instance.Earlier, slices.Concat(others...), known.adopted)
-	known.recent = append(others[max(0, len(others)+1-rememberedMasks):], own)
+	known.recent = append(others[max(0, len(others)+1-order.FormerSecrets):], own)
 	r.masks[instance.App] = known
 	r.live[instance.ID] = instance
 	r.Runtime.Start(instance)

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -42,7 +43,7 @@ func TestASurvivorsSecretIsMaskedAfterItsEndAndAtAnyLimit(t *testing.T) {
 		}
 	})
 	p.events(Event{ID: "old", Exited: true, Problem: text})
-	for n := range 2 * rememberedMasks { // none of them starts, so the log stays
+	for n := range 2 * order.FormerSecrets { // none of them starts, so the log stays
 		r.Start(withSecret("new", strings.Repeat("#", 1+n)))
 	}
 	for limit := 1; limit <= len(text); limit++ {

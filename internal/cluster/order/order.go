@@ -204,9 +204,12 @@ type Permit struct {
 	Kept bool `cbor:"31,keyasint,omitempty"`
 	// Rollback says that the generation is one.
 	Rollback bool `cbor:"70,keyasint,omitempty"`
-	// Earlier are the secrets of the app's last good versions, to be masked, since it may have kept one.
+	// Earlier are the app's former secrets, to be masked, since it may have kept one.
 	Earlier []string `cbor:"71,keyasint,omitempty"`
 }
+
+// FormerSecrets is how many of an app's earlier sets of secrets are masked.
+const FormerSecrets = 4
 
 // FromAgent is one message from an agent: all its slots, one that changed, or a log.
 type FromAgent struct {
