@@ -150,19 +150,6 @@ func Owns(workload, pod Object) bool {
 	return slices.ContainsFunc(pod.List("metadata", "ownerReferences"), func(owner Object) bool { return owner.Text("uid") == workload.Text("metadata", "uid") })
 }
 
-// HoldsUp reports whether a StatefulSet waits for ever on an unready pod, which its controller
-// does not replace: one of a revision that was given up, or its only one. Among several,
-// one of the current revision may be unready only because another is being updated.
-func HoldsUp(set, pod Object) bool {
-	revision, rolling := pod.Text("metadata", "labels", "controller-revision-hash"), set.Map("spec", "updateStrategy", "rollingUpdate")
-	// With no rollingUpdate, the controller may make the pod again as it was.
-	alone := set.Number("spec", "replicas") == 1 && set.Number("status", "replicas") == 1 && rolling != nil
-	return set.Ref().Type() == StatefulSet && Owns(set, pod) && !pod.Is("Ready") && !pod.Deleting() &&
-		set.Text("spec", "updateStrategy", "type") != "OnDelete" && rolling.Number("partition") == 0 &&
-		set.Number("status", "observedGeneration") >= set.Number("metadata", "generation") &&
-		revision != set.Text("status", "updateRevision") && (alone || revision != set.Text("status", "currentRevision"))
-}
-
 // Initializing reports whether a pod is held by an init container.
 func Initializing(pod Object) bool { return pod.condition("Initialized").Text("status") == "False" }
 

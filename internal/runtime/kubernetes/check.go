@@ -126,7 +126,7 @@ func (in *instance) examine(ctx context.Context) (troubles []string, first error
 }
 
 // examinePods says what ails the app's pods beside an unready object, and
-// deletes any that holds up its StatefulSet.
+// deletes one that holds up its StatefulSet.
 func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines []string) {
 	if podOf(unready) == nil {
 		return nil
@@ -136,18 +136,17 @@ func (in *instance) examinePods(ctx context.Context, unready kube.Object) (lines
 		return []string{"cannot list its pods: " + err.Error()}
 	}
 	in.initializing = slices.ContainsFunc(pods, kube.Initializing)
+	if unready.Ref().Type() == kube.StatefulSet {
+		if _, err := in.stepFreeing(ctx, unready, in.reverts(unready)); err != nil {
+			lines = append(lines, fmt.Sprintf("freeing %v: %v", unready.Ref(), err))
+		}
+	}
 	for _, pod := range pods {
-		if !kube.HoldsUp(unready, pod) {
-			if len(lines) < mostTroubles {
-				lines = append(lines, in.troubles(ctx, pod)...)
-			}
-			if err := in.redirect(ctx, unready, pod); err != nil {
-				lines = append(lines, fmt.Sprintf("giving %v this machine's images: %v", pod.Ref(), err))
-			}
-		} else if err := in.client.Delete(ctx, pod); err != nil {
-			lines = append(lines, fmt.Sprintf("deleting %v: %v", pod.Ref(), err))
-		} else {
-			in.say("deleted %v, which is of another revision and holds up its set", pod.Ref())
+		if len(lines) < mostTroubles {
+			lines = append(lines, in.troubles(ctx, pod)...)
+		}
+		if err := in.redirect(ctx, unready, pod); err != nil {
+			lines = append(lines, fmt.Sprintf("giving %v this machine's images: %v", pod.Ref(), err))
 		}
 	}
 	return lines[:min(len(lines), mostTroubles)]

@@ -21,16 +21,21 @@ func makesClaim(set kube.Object, claim kube.Ref) kube.Object {
 	return nil
 }
 
+// labelledLike lists the pods or the claims that have the labels which a StatefulSet gives its own.
+func (in *instance) labelledLike(ctx context.Context, set kube.Object, kind string) ([]kube.Object, error) {
+	var selector []string
+	for key := range set.Map("spec", "selector", "matchLabels") {
+		selector = append(selector, key+"="+set.Text("spec", "selector", "matchLabels", key))
+	}
+	return in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kind, Namespace: set.Ref().Namespace}, strings.Join(selector, ","))
+}
+
 // claimsOf lists the claims that have the names and labels which a StatefulSet gives its own.
 func (in *instance) claimsOf(ctx context.Context, set kube.Object) ([]kube.Object, error) {
 	if set.Ref().Type() != kube.StatefulSet || len(set.List("spec", "volumeClaimTemplates")) == 0 {
 		return nil, nil
 	}
-	var selector []string
-	for key := range set.Map("spec", "selector", "matchLabels") {
-		selector = append(selector, key+"="+set.Text("spec", "selector", "matchLabels", key))
-	}
-	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: set.Ref().Namespace}, strings.Join(selector, ","))
+	claims, err := in.labelledLike(ctx, set, kube.Claim)
 	return slices.DeleteFunc(claims, func(claim kube.Object) bool { return makesClaim(set, claim.Ref()) == nil }), err
 }
 
@@ -128,7 +133,7 @@ func (in *instance) stepDetaching(ctx context.Context, set kube.Object) error {
 		}
 	}
 	claims = slices.DeleteFunc(claims, func(claim kube.Object) bool { return !kube.Owns(set, claim) })
-	if set.Number("status", "observedGeneration") < set.Number("metadata", "generation") {
+	if !kube.Seen(set) {
 		return kube.NotYet(errors.New("its controller has not seen that its claims are to stay"))
 	}
 	// The controller does this only for the claims of pods that it reaches.

@@ -106,17 +106,3 @@ func (in *instance) restore(ctx context.Context, v *inventory, live, secret kube
 	}
 	return in.client.Delete(ctx, secret)
 }
-
-// freeSet deletes a broken pod that would keep a restored set from going back, since nothing will follow it.
-func (in *instance) freeSet(ctx context.Context, ref kube.Ref) {
-	limited, cancel := context.WithTimeout(ctx, min(statusWait, in.deadline()/3))
-	defer cancel()
-	_ = in.await(limited, func() error {
-		set, err := in.client.Get(limited, ref)
-		if set.Number("status", "observedGeneration") < set.Number("metadata", "generation") {
-			return kube.NotYet(fmt.Errorf("%v: its controller has not seen it restored", ref))
-		}
-		in.examinePods(ctx, set)
-		return err
-	})
-}

@@ -56,12 +56,14 @@ type instance struct {
 	inUse            bool
 	// initializing is true if the last check found a pod held by an init container.
 	initializing bool
+	// standstills has how each StatefulSet's pods were last seen.
+	standstills map[kube.Ref]standstill
 	// told is what was last logged about waiting.
 	told string
 }
 
 func newInstance(r *Runtime, started agent.Instance, log io.Writer) *instance {
-	return &instance{Instance: started, runtime: r, client: r.client, log: log, images: map[string]bool{}}
+	return &instance{Instance: started, runtime: r, client: r.client, log: log, images: map[string]bool{}, standstills: map[kube.Ref]standstill{}}
 }
 
 func (in *instance) say(format string, args ...any) {
