@@ -102,8 +102,9 @@ func OthersWrote(live Object) bool {
 
 // Restore gives the fields that FieldManager has applied the values that an earlier copy has,
 // and disowns them. It leaves what others have written elsewhere. A list is one field.
+// It does the same for those that were ever applied, unless someone else has set them since.
 // It does nothing if the last apply was for another value of the label.
-func (c *Client) Restore(ctx context.Context, live, earlier Object, label string) error {
+func (c *Client) Restore(ctx context.Context, live, earlier, ever Object, label string) error {
 	ours := appliedWith(live, label)
 	if ours == nil {
 		return nil
@@ -111,7 +112,8 @@ func (c *Client) Restore(ctx context.Context, live, earlier Object, label string
 	if was := earlier.Ref().APIVersion; was != live.Ref().APIVersion {
 		return fmt.Errorf("its copy is of %s, whose fields may differ", was)
 	}
-	patch := undoing(ours, othersFields(live), live, earlier, false)
+	theirs := othersFields(live)
+	patch := undoing(union(ours, returnable(ever, theirs, map[string]any(earlier))), theirs, live, earlier, false)
 	patch.Set(live.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
 	patch.Set(disowned(live, label), "metadata", "managedFields")
 	_, err := c.call(ctx, http.MethodPatch, live.Ref(), "fieldManager="+url.QueryEscape(formerManager(live, label)), mergePatch(patch))
@@ -150,21 +152,16 @@ func undoing(ours Object, theirs []Object, live, earlier Object, inSpec bool) Ob
 		}
 	}
 	for key := range ours {
-		var within []Object
-		for _, set := range theirs {
-			if len(set.Map(key)) > 0 {
-				within = append(within, set.Map(key))
-			}
-		}
+		within := slices.DeleteFunc(inside(theirs, key), func(set Object) bool { return len(set) == 0 })
 		name, isField := strings.CutPrefix(key, "f:")
 		switch inner := ours.Map(key); {
 		case !isField:
-		case len(inner) == 0 && within != nil: // it was applied empty, for others to fill
-		case live.Map(name) == nil:
+		case len(inner) == 0 && len(within) > 0: // it was applied empty, for others to fill
+		case live.Map(name) == nil && earlier.Map(name) == nil:
 			patch[name] = earlier[name]
 		case len(inner) == 0: // all of this map is one field
 			patch[name] = replacing(live[name], earlier[name])
-		case earlier[name] == nil && inSpec && within == nil: // the rest of it are defaults
+		case earlier[name] == nil && inSpec && len(within) == 0: // the rest of it are defaults
 			patch[name] = nil
 		default:
 			patch[name] = map[string]any(undoing(inner, within, live.Map(name), earlier.Map(name), inSpec || name == "spec"))

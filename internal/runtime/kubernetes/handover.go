@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"lodestar/internal/platform/wait"
 	"lodestar/internal/runtime/kube"
@@ -15,7 +16,11 @@ import (
 // a version which fails can give it back as it was. The copy is a Secret beside it,
 // since the object may be one, and Kubernetes deletes it with the object.
 
-const originalKey, mostConflicts = "original", 50
+const (
+	// originalKey has the copy, and appliedKey all the fields that versions before the last have applied.
+	originalKey, appliedKey = "original", "applied"
+	mostConflicts           = 50
+)
 
 // originalOf is an empty Secret with the name and the place of an object's copy.
 func (in *instance) originalOf(ctx context.Context, live kube.Object) (kube.Object, error) {
@@ -23,6 +28,27 @@ func (in *instance) originalOf(ctx context.Context, live kube.Object) (kube.Obje
 	secret.Set(fmt.Sprintf("lodestar.%s.before.%s", in.App, live.Text("metadata", "uid")), "metadata", "name")
 	secret.Set(live.Ref().Namespace, "metadata", "namespace")
 	return secret, in.client.Place(ctx, secret)
+}
+
+// copyOf reads the Secret with an object's copy, which is nil if there is none.
+func (in *instance) copyOf(ctx context.Context, live kube.Object) (kube.Object, error) {
+	secret, err := in.originalOf(ctx, live)
+	if err == nil {
+		secret, err = in.client.Get(ctx, secret.Ref())
+	}
+	if isGone(err) {
+		return nil, nil
+	}
+	return secret, err
+}
+
+// decodeKey reads one key of that Secret.
+func decodeKey(secret kube.Object, key string) (object kube.Object, _ error) {
+	text, err := base64.StdEncoding.DecodeString(secret.Text("data", key))
+	if err == nil && len(text) > 0 {
+		err = kube.Decode(text, &object)
+	}
+	return object, err
 }
 
 // lasting passes on an error that may end, and logs any other, which must not hold the app up for good.
@@ -36,11 +62,14 @@ func (in *instance) lasting(err error, consequence string, live kube.Object) err
 
 // keepOriginals copies those of some objects that the inventory does not list.
 // They were read before it is, so no version of the app has changed them.
+// Of those that were copied before, it notes what has been applied.
 func (in *instance) keepOriginals(ctx context.Context, objects []kube.Object) error {
 	v, err := in.held(ctx)
 	for _, live := range objects {
 		if err == nil && !lists(v.Objects, live.Ref()) && !holdsData(live.Ref()) {
 			err = in.lasting(in.keepOriginal(ctx, live), "cannot be copied, so no revert will restore it", live)
+		} else if err == nil {
+			err = in.lasting(in.noteApplied(ctx, v, live), "may not get back the fields that this version drops", live)
 		}
 	}
 	return err
@@ -58,45 +87,58 @@ func (in *instance) keepOriginal(ctx context.Context, live kube.Object) error {
 	if err != nil {
 		return err
 	}
-	secret.Set(text, "data", originalKey)
+	secret.Set(kube.Object{originalKey: text, appliedKey: ""}, "data")
 	secret.Set([]kube.Object{{"apiVersion": ref.APIVersion, "kind": ref.Kind, "name": ref.Name, "uid": live.Text("metadata", "uid")}}, "metadata", "ownerReferences")
 	_, err = in.client.Apply(ctx, secret)
 	return about(secret, err)
 }
 
+// noteApplied comes before a version is applied to an object, since that may drop fields.
+func (in *instance) noteApplied(ctx context.Context, v *inventory, live kube.Object) error {
+	if !lists(v.HandedOver, live.Ref()) || holdsData(live.Ref()) {
+		return nil
+	}
+	secret, err := in.copyOf(ctx, live)
+	if secret == nil {
+		return err
+	}
+	before, err := decodeKey(secret, appliedKey)
+	ever := kube.EverApplied(before, live, ownerLabel)
+	if err != nil || reflect.DeepEqual(ever, before) {
+		return err
+	}
+	text, err := json.Marshal(ever)
+	if err == nil {
+		_, err = in.client.Patch(ctx, secret, text, "data", appliedKey)
+	}
+	return about(secret, err)
+}
+
 // giveBack undoes what the app has applied to an object that was handed over.
 func (in *instance) giveBack(ctx context.Context, v *inventory, live kube.Object) error {
-	secret, err := in.originalOf(ctx, live)
-	if err == nil {
-		secret, err = in.client.Get(ctx, secret.Ref())
-	}
-	if isGone(err) {
-		return nil
-	} else if err == nil {
+	secret, err := in.copyOf(ctx, live)
+	if secret != nil {
 		err = in.restore(ctx, v, live, secret)
 	}
 	return in.lasting(err, "stays as it was last applied", live)
 }
 
 func (in *instance) restore(ctx context.Context, v *inventory, live, secret kube.Object) error {
-	var original kube.Object
-	text, err := base64.StdEncoding.DecodeString(secret.Text("data", originalKey))
+	original, err := decodeKey(secret, originalKey)
 	if err != nil {
 		return err
 	}
-	if err := kube.Decode(text, &original); err != nil {
+	ever, err := decodeKey(secret, appliedKey)
+	if err != nil {
 		return err
 	}
 	// A newer version may have begun since, and want it.
 	if err := v.unchanged(ctx); err != nil {
 		return err
 	}
-	err = in.client.Restore(ctx, live, original, ownerLabel)
-	// The controller of a workload that is in trouble writes its status often.
-	for tries := 1; errors.Is(err, kube.ErrConflict) && tries < mostConflicts && wait.For(ctx, firstRetry); tries++ {
-		if live, err = in.client.Get(ctx, live.Ref()); err == nil && live.Text("metadata", "uid") == original.Text("metadata", "uid") {
-			err = in.client.Restore(ctx, live, original, ownerLabel)
-		}
+	if err = in.restoreFields(ctx, live, original, ever); errors.Is(err, kube.ErrInvalid) && len(ever) > 0 {
+		in.say("%v does not get back the fields that were dropped, since they no longer fit: %v", live.Ref(), err)
+		err = in.restoreFields(ctx, live, original, nil)
 	}
 	if err != nil {
 		return err
@@ -105,4 +147,15 @@ func (in *instance) restore(ctx context.Context, v *inventory, live, secret kube
 		in.freeSet(ctx, live.Ref())
 	}
 	return in.client.Delete(ctx, secret)
+}
+
+func (in *instance) restoreFields(ctx context.Context, live, original, ever kube.Object) error {
+	err := in.client.Restore(ctx, live, original, ever, ownerLabel)
+	// The controller of a workload that is in trouble writes its status often.
+	for tries := 1; errors.Is(err, kube.ErrConflict) && tries < mostConflicts && wait.For(ctx, firstRetry); tries++ {
+		if live, err = in.client.Get(ctx, live.Ref()); err == nil && live.Text("metadata", "uid") == original.Text("metadata", "uid") {
+			err = in.client.Restore(ctx, live, original, ever, ownerLabel)
+		}
+	}
+	return err
 }

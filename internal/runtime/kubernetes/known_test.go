@@ -27,20 +27,3 @@ func TestKnownBugAPurgeMissesTheClaimsOfASetThatTheReleasedVersionRemoved(t *tes
 		})
 	}})
 }
-
-func TestKnownBugARollbackDoesNotRestoreAFieldThatALaterReleaseDropped(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"dropped": func(m *machine) {
-		m.byHand("configmaps", "given", kube.Object{ownerLabel: m.app}, kube.Object{"data": kube.Object{"a": "theirs"}})
-		m.settle(1, configMap("own"))
-		m.settle(2, object("v1", "ConfigMap", "given", "data: {a: ours}"))
-		m.settle(3, configMap("given"))
-		m.settle(4, configMap("own"))
-		m.are(true, "configmaps/given")
-		knownbug.Shows(m.t, func() error {
-			if m.get("configmaps/given").Text("data", "a") != "theirs" {
-				return errors.New("the key is not back")
-			}
-			return nil
-		})
-	}})
-}

@@ -129,6 +129,7 @@ func (in *instance) restoreAdmission(ctx context.Context, v *inventory, objects 
 		} else if live, _ := in.live(ctx, ref); live != nil {
 			object := objects[at].Clone()
 			object.Set(in.App, "metadata", "labels", ownerLabel)
+			_ = in.noteApplied(ctx, v, live)
 			_, _ = in.put(ctx, object, live)
 		}
 	}

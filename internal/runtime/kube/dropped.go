@@ -1,0 +1,79 @@
+package kube
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// The API server forgets who had a field once an apply has dropped it. So whoever is
+// to restore such fields has to keep a set of all that were ever applied.
+
+// EverApplied adds to such a set what FieldManager has now applied for the present value of a label.
+func EverApplied(before, live Object, label string) Object {
+	return union(before, appliedWith(live, label))
+}
+
+func union(x, y Object) Object {
+	both := Object{}
+	for _, set := range []Object{x, y} {
+		for key := range set {
+			both[key] = map[string]any(union(x.Map(key), y.Map(key)))
+		}
+	}
+	return both
+}
+
+// returnable picks from a set the fields that an earlier copy has, and that nobody else has taken since.
+func returnable(set Object, theirs []Object, earlier any) Object {
+	picked := Object{}
+	for key := range set {
+		was, inner, within := member(earlier, key), set.Map(key), inside(theirs, key)
+		if len(inner) > 0 {
+			if inner = returnable(inner, within, was); len(inner) > 0 {
+				picked[key] = map[string]any(inner)
+			}
+		} else if was != nil && len(within) == 0 {
+			picked[key] = map[string]any{}
+		}
+	}
+	return picked
+}
+
+// inside lists what some sets of managed fields have under a key.
+func inside(sets []Object, key string) (within []Object) {
+	for _, set := range sets {
+		if set.Map(key) != nil {
+			within = append(within, set.Map(key))
+		}
+	}
+	return within
+}
+
+// member is the part of a value that a key of managed fields names, or nil: a field,
+// or an item of a list by its value or by some of its fields.
+func member(value any, key string) any {
+	fields, _ := value.(map[string]any)
+	items, _ := value.([]any)
+	kind, name, _ := strings.Cut(key, ":")
+	if kind == "f" {
+		return fields[name]
+	}
+	var wanted any
+	if Decode([]byte(name), &wanted) != nil {
+		return nil
+	}
+	at := slices.IndexFunc(items, func(item any) bool {
+		keys, isKeyed := wanted.(map[string]any)
+		for field, want := range keys {
+			if !reflect.DeepEqual(member(item, "f:"+field), want) {
+				return false
+			}
+		}
+		return isKeyed || item == wanted
+	})
+	if at < 0 {
+		return nil
+	}
+	return items[at]
+}
