@@ -10,7 +10,7 @@ The tester of the runtimes (find 3) broke the first restore: it overwrote a map 
 
 The tester of the third pass (find 6) rolled back a held install, which has a number of its own and so was taken for a removal. The controller now says when a withdrawal undoes an install: `TestARollbackOfAHeldInstallIsNoRemoval`, and `held` in `TestWhatUndoingAFailureLeaves`.
 
-**Open** (the same tester's find 5). A field that one version applied and a later one dropped is not restored: `TestKnownBugARollbackDoesNotRestoreAFieldThatALaterReleaseDropped`. Restoring every missing field was tried, and undid others' removals. Telling the two apart needs a record of all that each version applied, which was not built.
+The same tester (find 5) showed that [a field that a later version dropped](kubernetes-dropped-field-not-restored.md) was not restored.
 
 **Cost.** One Secret for each such object, for as long as that lasts. A list is one field, so what others added to it meanwhile is undone. Claims, volumes and definitions are not restored, since their changes may be one-way. The permit and the inventory have a field more; a controller on 7496711 does not set it.
 

@@ -1,9 +1,11 @@
-# A revert deletes every unready pod of a StatefulSet at once
+# A revert deleted every unready pod of a StatefulSet at once
 
-**Found by** the last tester, on a real control plane with readiness played. While the first pod shut down, the others were unready for a moment, as in an election, and all were deleted.
+**Found by** the last tester of the fixes, on a real control plane with readiness played. While the first pod shut down, the others were unready for a moment, as in an election, and all were deleted. The same tester suspected that a deploy after `OnDelete` did the same, and a test confirmed it.
 
-**Cause.** `kube.HoldsUp` takes any unready pod of a revision that was given up for one that blocks the set.
+**Cause.** Each pod was judged alone, and any unready one of neither the current nor the wanted revision was taken to block the set. Under `OnDelete` the current revision never advances, so that was true of sound pods too.
 
-**Open.** No fix has been tried. The likely one is to delete none while another of the set's pods is ending or starting. It must still clear a pod that never starts.
+**Fix.** The set is judged with all its pods (`kube.Update`). At most one is deleted at a look, none while another shuts down, and only if it has not changed since it was read. It goes at once if every pod exists, all but the stuck ones are ready, and it cannot run, or is the only unready one in a revert. Otherwise the set must first stand still for 30 s, or a sixth of the deadline. The current revision no longer says which pods were given up. A set that is given back is followed for a third of the deadline, and then its pods that cannot run are deleted, since nothing follows it afterwards.
 
-**Test.** `TestKnownBugARevertDeletesEveryPodThatIsUnreadyWhileOneIsReplaced`.
+**Cost.** A revert takes up to that wait longer for each pod that runs and is unready, or whose replacement needs a quorum. A pod that never finishes shutting down stops all deletions in its set. One more list of pods at each look at an unready set.
+
+**Tests.** `TestWhichPodIsDeletedForAStatefulSet`, `TestEachChangeInASetGivesItsPodsMoreTime`, and `TestWhichPodsOfAStatefulSetAreDeleted`: `election`, `stale`, `given-back`.

@@ -70,7 +70,7 @@ func member(value any, key string) any {
 				return false
 			}
 		}
-		return isKeyed || item == wanted
+		return isKeyed || reflect.DeepEqual(item, wanted)
 	})
 	if at < 0 {
 		return nil

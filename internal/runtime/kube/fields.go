@@ -81,6 +81,20 @@ func subtract(theirs, ours Object) {
 	}
 }
 
+// Managers names all who have set a field.
+func Managers(live Object, path ...string) (names []string) {
+	for _, entry := range live.List("metadata", "managedFields") {
+		set := entry.Map("fieldsV1")
+		for _, name := range path {
+			set = set.Map("f:" + name)
+		}
+		if set != nil {
+			names = append(names, entry.Text("manager"))
+		}
+	}
+	return names
+}
+
 // OthersLabelled reports whether someone else has set a label too. Own ends that.
 func OthersLabelled(live Object, label string) bool {
 	return slices.ContainsFunc(othersFields(live), func(set Object) bool { return set.Get("f:metadata", "f:labels", "f:"+label) != nil })

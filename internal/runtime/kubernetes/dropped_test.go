@@ -52,6 +52,10 @@ func aWorkloadsDroppedFieldsReturn(m *machine) {
 	pod.Set([]any{kube.Object{"name": "cache", "emptyDir": kube.Object{}}}, "spec", "volumes")
 	pod.Set([]any{kube.Object{"key": "theirs", "operator": "Exists"}}, "spec", "tolerations")
 	m.k.Send(http.MethodPatch, m.path(web), kube.Object{"spec": kube.Object{"replicas": 2, "template": pod}})
+	// Kubernetes never ends a rolling update that is scaled and changed to Recreate at once.
+	m.k.Await("their update", func() bool {
+		return kube.Unready(must(m.client.Get(m.t.Context(), m.get(web).Ref()))) == nil
+	})
 	m.byHand("services", "web", kube.Object{ownerLabel: m.app}, kube.Object{"spec": kube.Object{
 		"sessionAffinity": "ClientIP", "selector": kube.Object{"app": "d"}, "ports": []any{kube.Object{"name": "http", "port": 80}},
 	}})
@@ -61,7 +65,7 @@ func aWorkloadsDroppedFieldsReturn(m *machine) {
 	m.settle(2, withPod("nodeSelector: {disk: slow}, volumes: [{name: cache, emptyDir: {}}], tolerations: [{operator: Exists}]", "replicas: 3, strategy: {type: Recreate}"),
 		object("v1", "Service", "web", "spec: {sessionAffinity: ClientIP, selector: {app: e}}"))
 	m.settle(3, workload("Deployment", "d", "one", ""), object("v1", "Service", "web", ""))
-	m.equal("the replicas once they are dropped", m.get(web).Get("spec", "replicas"), "1")
+	m.equal("what is dropped", []any{podOf(m.get(web)).Get("spec", "nodeSelector"), m.get("services/web").Get("spec", "sessionAffinity")}, "[<nil> None]")
 	m.settle(4, configMap("own"))
 	m.equal("after the rollback", state(), before)
 }

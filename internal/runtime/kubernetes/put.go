@@ -54,6 +54,9 @@ func (in *instance) applyAlone(ctx context.Context, object, live kube.Object) (k
 	if err := in.client.Own(ctx, live); err != nil {
 		return nil, err
 	}
+	if err := in.passScale(ctx, object, live); err != nil {
+		return nil, err
+	}
 	return in.client.Apply(ctx, object)
 }
 

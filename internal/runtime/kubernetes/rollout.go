@@ -30,7 +30,9 @@ func (in *instance) rollOut(ctx context.Context) error {
 	patience := kindWait * time.Duration(min(1, len(definitions)))
 	var hooks, environments []kube.Object
 	for _, step := range []func() error{
+		func() error { return in.awaitWrite(ctx, func() error { return in.noteMarks(ctx, namespaces) }) },
 		func() error { return in.applyAll(ctx, namespaces) },
+		func() error { return in.awaitWrite(ctx, func() error { return in.restoreMarks(ctx) }) },
 		func() error { return in.place(ctx, &definitions, 0) },
 		func() error { return in.skipShared(ctx, &definitions) },
 		func() error { return in.claim(ctx, &definitions) },
@@ -266,10 +268,8 @@ func (in *instance) applyAll(ctx context.Context, objects []kube.Object) error {
 func (in *instance) apply(ctx context.Context, object kube.Object) error {
 	ref := object.Ref()
 	if ref.Type() == "Namespace" {
-		// It is made, and never owned: deleting it would delete others' objects. Each
-		// app is its own manager there, or it would take the others' labels away.
 		delete(object.Map("metadata"), "namespace")
-		_, err := in.client.ApplyAs(ctx, kube.FieldManager+"."+in.App, object)
+		_, err := in.client.ApplyAs(ctx, in.namespaceManager(), object)
 		return err
 	}
 	before, err := in.live(ctx, ref)

@@ -2,16 +2,24 @@ package kubernetes
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
 )
 
-// A workload whose manifest has no replicas is scaled by someone else. Made again from
-// that alone it would have one, and a StatefulSet may delete the claims of the others.
+// A workload whose manifest has no replicas is scaled by someone else. Made again from that alone,
+// or applied after a manifest that had them, it would have one, and a StatefulSet may delete the claims of the others.
+
+// scaleManager has such replicas. Under the app's own name, the next apply would drop them.
+const scaleManager = kube.FieldManager + "-scale"
 
 func isScalable(ref kube.Ref) bool {
 	return slices.Contains([]string{"apps/Deployment", "apps/ReplicaSet", kube.StatefulSet}, ref.Type())
+}
+
+func scaledByManifest(live kube.Object) bool {
+	return slices.Contains(kube.Managers(live, "spec", "replicas"), kube.FieldManager)
 }
 
 // keepScale comes before a workload is deleted. The one that is made next may be
@@ -23,8 +31,48 @@ func (v *inventory) keepScale(ctx context.Context, live kube.Object) error {
 	if v.Scales == nil {
 		v.Scales = map[string]int64{}
 	}
-	v.Scales[live.Ref().String()] = live.Number("spec", "replicas")
+	v.Scales[live.Ref().String()] = v.scaleOf(live)
 	return v.save(ctx)
+}
+
+// scaleOf is the replicas that a workload is to have if its manifest gives none.
+func (v *inventory) scaleOf(live kube.Object) int64 {
+	if before, taken := v.Taken[live.Ref().String()]; taken && v.Change.goesBack() && scaledByManifest(live) {
+		return before
+	}
+	return live.Number("spec", "replicas")
+}
+
+// noteTaken comes before a manifest names the replicas of a workload that had some without it.
+func (v *inventory) noteTaken(ctx context.Context, ref kube.Ref, replicas int64) error {
+	if v.Taken == nil {
+		v.Taken = map[string]int64{}
+	}
+	v.Taken[ref.String()] = replicas
+	return v.save(ctx)
+}
+
+// passScale comes before an apply that takes a workload's replicas over, or gives them up.
+func (in *instance) passScale(ctx context.Context, object, live kube.Object) error {
+	ref, names := object.Ref(), object.Get("spec", "replicas") != nil
+	if !isScalable(ref) || names == scaledByManifest(live) {
+		return nil
+	}
+	v, err := in.held(ctx)
+	if err != nil {
+		return err
+	}
+	if names {
+		return v.noteTaken(ctx, ref, live.Number("spec", "replicas"))
+	}
+	// They change together with the rest, so that the pods and the policy of another version have no part in it.
+	scaled := object.Clone()
+	scaled.Set(v.scaleOf(live), "spec", "replicas")
+	if _, err := in.client.Apply(ctx, scaled); err != nil {
+		return err
+	}
+	_, err = in.client.ApplyAs(ctx, scaleManager, scaled)
+	return err
 }
 
 // forgetScales follows a version's becoming ready, and reports whether a revert may still need some.
@@ -34,25 +82,33 @@ func (in *instance) forgetScales(v *inventory) bool {
 	}
 	if !in.onTrial {
 		v.Scales = nil
+		maps.DeleteFunc(v.Taken, func(name string, _ int64) bool {
+			return !slices.ContainsFunc(v.Objects, func(ref kube.Ref) bool { return ref.String() == name })
+		})
 	}
 	return len(v.Scales) > 0
 }
 
 // create makes an object, with the replicas of one that it replaces.
 func (in *instance) create(ctx context.Context, object kube.Object) (kube.Object, error) {
-	if isScalable(object.Ref()) && object.Get("spec", "replicas") == nil {
-		v, err := in.held(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if replicas, kept := v.Scales[object.Ref().String()]; kept {
-			// Under the app's own name, the next apply would drop them.
-			scaled := object.Clone()
-			scaled.Set(replicas, "spec", "replicas")
-			if _, err := in.client.ApplyAs(ctx, kube.FieldManager+"-scale", scaled); err != nil {
-				return nil, err
-			}
-		}
+	if !isScalable(object.Ref()) {
+		return in.client.Apply(ctx, object)
+	}
+	v, err := in.held(ctx)
+	if err != nil {
+		return nil, err
+	}
+	replicas, kept := v.Scales[object.Ref().String()]
+	_, taken := v.Taken[object.Ref().String()]
+	if kept && object.Get("spec", "replicas") == nil {
+		scaled := object.Clone()
+		scaled.Set(replicas, "spec", "replicas")
+		_, err = in.client.ApplyAs(ctx, scaleManager, scaled)
+	} else if kept && !taken {
+		err = v.noteTaken(ctx, object.Ref(), replicas)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return in.client.Apply(ctx, object)
 }

@@ -1,9 +1,12 @@
 package kubernetes
 
 import (
+	"fmt"
 	"net/http"
+	"testing"
 
 	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kube/kubetest"
 )
 
 func aWorkloadKeepsTheReplicasThatOthersGaveIt(m *machine) {
@@ -41,4 +44,53 @@ func aWorkloadKeepsTheReplicasThatOthersGaveIt(m *machine) {
 	m.settle(4, release("2Gi", "e", "")...)
 	m.equal("after the next version", state(), want)
 	m.equal("what that dropped", m.get(deployment).Get("spec", "revisionHistoryLimit"), "10")
+}
+
+func TestAManifestWithNoReplicasNeverScalesToOne(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){"claims": aRevertKeepsTheClaimsOfASetThatOthersScaled, "counts": goingBackRestoresTheReplicasFromBefore})
+}
+
+func (m *machine) scale(name string, replicas int) {
+	m.k.Send(http.MethodPatch, m.path(name)+"/scale", kube.Object{"spec": kube.Object{"replicas": replicas}})
+}
+
+func aRevertKeepsTheClaimsOfASetThatOthersScaled(m *machine) {
+	const set, claim = "apps/statefulsets/web", "persistentvolumeclaims/data-web-1"
+	release := func(argument, more string) string {
+		return workload("StatefulSet", "s", argument, more+"persistentVolumeClaimRetentionPolicy: {whenScaled: Delete}, volumeClaimTemplates: [{metadata: {name: data}, "+claimSpec("1Gi")+"}]")
+	}
+	m.settle(1, release("one", ""))
+	m.scale(set, 2)
+	m.awaitPods(2, isUnderWay)
+	want := "[2 " + m.uid(claim) + " true]"
+	for i, replicas := range []string{"replicas: 2, ", "replicas: 3, "} {
+		m.stalls(kubetest.LastWords, uint64(i+2), release(kubetest.Broken, replicas))
+		m.settle(uint64(i+2), release("one", ""))
+		m.equal("after the revert of "+replicas, []any{m.get(set).Get("spec", "replicas"), m.uid(claim), m.alive(claim)}, want)
+	}
+}
+
+func goingBackRestoresTheReplicasFromBefore(m *machine) {
+	const web = "apps/deployments/web"
+	good, generation := workload("Deployment", "d", "one", ""), uint64(0)
+	run := func(what string, want int, manifests ...string) {
+		m.t.Helper()
+		generation++
+		m.tries(generation, manifests...)
+		m.equal("the replicas after "+what, m.get(web).Get("spec", "replicas"), fmt.Sprint(want))
+	}
+	run("the install", 1, good)
+	run("a release that names them", 2, workload("Deployment", "d", "one", "replicas: 2"))
+	run("its rollback", 1, good)
+	m.scale(web, 2)
+	for what, manifest := range map[string]string{
+		"a change that does not fit": workload("Deployment", "d", "one", "replicas: 0, strategy: {type: Recreate}"),
+		"a replacement":              workload("Deployment", "e", "one", "replicas: 0"),
+	} {
+		run("the same version", 2, good)
+		run(what, 0, manifest)
+		run("the rollback of "+what, 2, good)
+	}
+	run("a release that names them", 3, workload("Deployment", "d", "one", "replicas: 3"))
+	run("a later one that does not", 3, good, configMap("next"))
 }

@@ -1,0 +1,70 @@
+package kubernetes
+
+import (
+	"net/http"
+	"testing"
+
+	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kube/kubetest"
+)
+
+func TestANamespaceGetsItsLabelsBack(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){
+		"barred": aRevertLiftsAFailedPodSecurityLabel, "history": aRollbackUndoesOnlyLaterVersionsLabels, "install": aFailedInstallLeavesNoLabel,
+	})
+}
+
+func (m *machine) namespace(metadata string) string {
+	return object("v1", "Namespace", m.app+", "+metadata, "")
+}
+
+func (m *machine) label(labels kube.Object) {
+	m.k.Send(http.MethodPatch, m.path(""), kube.Object{"metadata": kube.Object{"labels": labels}})
+}
+
+func (m *machine) hasLabels(when, want string) {
+	m.t.Helper()
+	labels := m.get("").Map("metadata", "labels")
+	delete(labels, "kubernetes.io/metadata.name")
+	m.equal("the labels "+when, labels, want)
+}
+
+func aRevertLiftsAFailedPodSecurityLabel(m *machine) {
+	const enforce = "pod-security.kubernetes.io/enforce"
+	m.label(kube.Object{enforce: "baseline"})
+	good := workload("Deployment", "d", "one", "")
+	m.settle(1, good)
+	m.stalls("Deployment barred/web: ", 2, m.namespace("labels: {"+enforce+": restricted, added: a, taken: a, shared: a}, annotations: {note: a}"), workload("Deployment", "d", kubetest.Broken, "strategy: {type: Recreate}"))
+	m.label(kube.Object{"taken": "b"})
+	other := m.other()
+	other.app = "other"
+	other.settle(1, m.namespace("labels: {shared: a}"))
+	m.settle(2, good)
+	m.hasLabels("after the revert", "map["+enforce+":baseline shared:a taken:b]")
+	m.equal("the annotations", m.get("").Get("metadata", "annotations"), "<nil>")
+}
+
+func aRollbackUndoesOnlyLaterVersionsLabels(m *machine) {
+	m.label(kube.Object{"theirs": "a"})
+	first := m.namespace("labels: {first: a, both: a}")
+	m.settle(1, first)
+	m.settle(2, configMap("second"))
+	m.hasLabels("once the manifest has left", "map[both:a first:a theirs:a]")
+	for generation, back := range []string{configMap("second"), first} {
+		m.settle(uint64(3*generation+3), m.namespace("labels: {both: b, theirs: b}"))
+		m.settle(uint64(3*generation+4), m.namespace("labels: {both: c, theirs: c, last: c}"))
+		m.settle(uint64(3*generation+5), back)
+		m.hasLabels("after a rollback", "map[both:a first:a theirs:a]")
+	}
+	m.settle(9, m.namespace("labels: {first: a}"))
+	m.hasLabels("after a deploy that drops one", "map[first:a theirs:a]")
+	m.withdraw(10, false)
+	m.settle(11, configMap("second"))
+	m.hasLabels("after a removal and an install", "map[first:a theirs:a]")
+}
+
+func aFailedInstallLeavesNoLabel(m *machine) {
+	m.stalls(kubetest.LastWords, 2, m.namespace("labels: {a: a}"), workload("Deployment", "d", kubetest.Broken, ""))
+	m.settle(3, configMap("mended"))
+	m.hasLabels("after a deploy that follows a held one", "map[]")
+}

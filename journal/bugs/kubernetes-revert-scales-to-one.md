@@ -1,0 +1,11 @@
+# A revert scaled a workload to one, and its claims were deleted
+
+**Found** by the third tester of the clients (find 2). A set had been scaled to three from outside. A failed release named `replicas`, and its revert left one, and with `whenScaled: Delete` one claim.
+
+**Cause.** The failed apply took the field over, and the next, which lacked it, reset it. A deploy that left the count to an autoscaler did the same.
+
+**Fix.** The inventory notes the count before a manifest first names it. A manifest that gives the field up is applied with a count, which then passes to another manager: the noted one when going back, and the present one otherwise. It changes in one write with the rest, so that a failed release's policy cannot delete a claim on the way.
+
+**Cost.** Leaving `replicas` out no longer scales to one. Two more writes when it is left out, and one when it is first named. After 7496711 has named it, a rollback keeps the present count. Other fields that a failed release takes from someone else are still dropped by its revert, as in Helm.
+
+**Test.** `TestAManifestWithNoReplicasNeverScalesToOne`.
