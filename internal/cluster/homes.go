@@ -70,24 +70,28 @@ func isStateful(version *order.Version) bool { return version != nil && version.
 
 // followInstances moves the homes with an app that is not stateful, which would otherwise
 // return to stale data when it next is. It reports whether it committed.
-func (c *Controller) followInstances(a *app, slots []*slot) bool {
-	r := a.record
-	if len(r.Homes) == 0 || r.Good == nil || isStateful(r.Good) || isStateful(r.target()) || r.behind() || !c.canRecord() {
-		return false
+func (c *Controller) followInstances(a *app) bool {
+	if homes := c.followedHomes(a, a.record); !slices.Equal(homes, a.record.Homes) && c.canRecord() {
+		c.change(a, func(r *record) { r.Homes = homes })
+	}
+	return a.committing
+}
+
+func (c *Controller) followedHomes(a *app, r *record) []int {
+	if len(r.Homes) == 0 || r.Good == nil || isStateful(r.Good) || isStateful(r.target()) || r.behind() {
+		return r.Homes
 	}
 	var started []int
-	for _, s := range slots {
-		if s.Version == r.Good.ID && s.Ran || s.Phase == order.Proven && !isStateful(s.Detail) {
+	for _, s := range c.present(a) {
+		worked := r.Good.Spec.Job && a.known.Worked.Generation >= r.Proven && a.workedOn(s.machine) && !c.controls.retired(s.machine)
+		if worked || s.Version == r.Good.ID && s.Ran || s.Phase == order.Proven && !isStateful(s.Detail) {
 			started = append(started, s.machine)
 		}
 	}
 	if len(started) == 0 {
-		return false
+		return r.Homes
 	}
-	if homes := c.homesAmong(a, started); !slices.Equal(homes, r.Homes) {
-		c.change(a, func(r *record) { r.Homes = homes })
-	}
-	return a.committing
+	return c.homesAmong(a, started)
 }
 
 // homesAmong gives each home that the app has left to another of the machines that run it.
@@ -98,7 +102,7 @@ func (c *Controller) homesAmong(a *app, started []int) []int {
 	for replica, home := range homes {
 		s := cmp.Or(a.slots[home], &slot{})
 		switch _, untouched := s.owner(a.record.Purged); {
-		case c.atHand(home) && s.Version != 0:
+		case c.atHand(home) && s.Version != 0, slices.Contains(started, home):
 		case untouched || s.Version != 0 || home < len(c.machines) && !c.machines[home].heard:
 			kept = append(kept, replica)
 		default:
@@ -166,10 +170,10 @@ func (c *Controller) homesInUse(a *app, version *order.Version) []int {
 	homes, good := slices.Clone(homesOf(a, version)), a.record.Good
 	higher := a.record.Homes[len(homes):]
 	running := slices.DeleteFunc(slices.Clone(higher), func(home int) bool {
-		return good == nil || isStateful(good) || !c.atHand(home) || c.slot(a, home).Version != good.ID
+		return good == nil || isStateful(good) || !c.atHand(home) || c.slot(a, home).Version != good.ID && (!good.Spec.Job || !a.workedOn(home))
 	})
 	for replica, home := range homes {
-		if s := cmp.Or(a.slots[home], &slot{}); len(running) > 0 && home < len(c.machines) && c.machines[home].heard && s.Version == 0 && s.Fetch == 0 {
+		if s := cmp.Or(a.slots[home], &slot{}); len(running) > 0 && home < len(c.machines) && c.machines[home].heard && s.Version == 0 && (s.Fetch == 0 || good.Spec.Job) {
 			homes[replica], running, higher = running[0], running[1:], nil
 		}
 	}

@@ -21,6 +21,10 @@ func scheduled(version *order.Version) bool { return version != nil && version.S
 
 // tendJob takes the place of converge.
 func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
+	// While a service still runs, it shows where the data is.
+	if scheduled(job) && c.settleHomes(a, job) {
+		return
+	}
 	busy := false
 	for _, s := range slots {
 		if busy = busy || s.Busy || s.Version != 0; s.Version != 0 { // the app was a service before
@@ -29,9 +33,6 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	}
 	var ready *slot
 	if scheduled(job) && !busy {
-		if c.settleHomes(a, job) {
-			return
-		}
 		for _, s := range c.choose(a, job, slots).chosen {
 			if c.prefetch(a, s, job); s.Fetched {
 				ready = s
@@ -133,7 +134,9 @@ func (c *Controller) followRun(a *app) bool {
 	s := c.slot(a, claim.Machine)
 	switch state := s.Hook.State; {
 	case s.Hook.ID == claim.ID && state == order.HookSucceeded:
-		c.closeRun(a, message.RunSucceeded, "", nil)
+		if !c.noteWork(a, claim, run.Number) {
+			c.closeRun(a, message.RunSucceeded, "", nil)
+		}
 	case s.Hook.ID == claim.ID && state == order.HookFailed && s.Hook.Failure != nil:
 		c.closeRun(a, message.RunFailed, fmt.Sprintf("on machine %d: %s", s.machine, s.Hook.Failure.Problem), s.Hook.Failure)
 	case s.Hook.ID == claim.ID && state == order.HookDeclined:
@@ -156,6 +159,22 @@ func (c *Controller) followRun(a *app) bool {
 		c.order(a, s, order.Order{Hook: &order.Hook{ID: claim.ID, Generation: claim.Generation, Version: version}})
 	}
 	return true
+}
+
+// noteWork has the keepers record where a job has succeeded, before its claim is closed.
+// With no instances, nothing else shows where its latest data is. It reports whether it is recording.
+func (c *Controller) noteWork(a *app, claim known.Claim, run uint64) bool {
+	last, now := a.known.Worked, known.Worked{Generation: claim.Generation, Run: run, Machine: claim.Machine}
+	if now.Compare(last) > 0 && (now.Generation != last.Generation || now.Machine != last.Machine) {
+		c.recordValue(a, known.App{Worked: now}, func() {})
+	}
+	return a.committing
+}
+
+// workedOn reports whether a machine has the data of the job's last success, and no replica has used that since.
+func (a *app) workedOn(machine int) bool {
+	s, last := a.slots[machine], a.known.Worked
+	return s != nil && last.Generation > a.record.Purged && last.Machine == machine && s.DataSince != 0 && s.Replica == 0
 }
 
 func (c *Controller) closeRun(a *app, state message.RunState, why string, failure *order.Failure) {

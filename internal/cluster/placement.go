@@ -162,13 +162,14 @@ func (c *Controller) runtimeAway(version *order.Version) bool {
 // best lists up to count machines in reach, best first. Instances stay where
 // they are, and new ones go where the app's data is, or to the emptiest machines.
 func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
-	type candidate struct{ machine, unequipped, suitability, empty, fresh, load int }
+	type candidate struct{ machine, unequipped, suitability, empty, elsewhere, fresh, load int }
 	var candidates []candidate
+	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
 	consider := func(index int, s *slot) {
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
-			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(s.DataSince == 0), c.machines[index].load()})
+			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(!afterJob || !a.workedOn(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
 	for _, s := range c.present(a) {
@@ -187,7 +188,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		candidates = slices.DeleteFunc(candidates, func(m candidate) bool { return m.unequipped > 0 })
 	}
 	slices.SortStableFunc(candidates, func(x, y candidate) int {
-		return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.fresh-y.fresh, x.load-y.load)
+		return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.elsewhere-y.elsewhere, x.fresh-y.fresh, x.load-y.load)
 	})
 	var machines []int
 	for _, m := range candidates[:min(count, len(candidates))] {

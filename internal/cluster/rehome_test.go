@@ -189,29 +189,6 @@ func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
 	equal(t, "set aside", len(s.machines[1].aside), 0)
 }
 
-func TestKnownBugAJobThatBecomesStatefulAgainReturnsToStaleData(t *testing.T) {
-	s := newSite(t, 1, 3)
-	run := func(generation uint64, stateful bool) (machine int) {
-		next := job(generation, "0 * * * *")
-		next.Spec.Stateful = stateful
-		s.install(next)
-		s.Run(2 * time.Hour)
-		return s.leader().keeper.App(web).Run.Claim.Machine
-	}
-	home := run(1, true)
-	s.assign(message.Drain, home)
-	moved := run(2, false)
-	equal(t, "it has moved", moved != home, true)
-	s.assign(message.Enlist, home)
-	last := run(3, true)
-	knownbug.Shows(t, func() error {
-		if last != moved {
-			return fmt.Errorf("it runs on machine %d, and its latest data is on %d", last, moved)
-		}
-		return nil
-	})
-}
-
 func TestKnownBugLoweringReplicasWaitsIfNoneThatRemainsHasAHome(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 3))

@@ -40,7 +40,7 @@ func (c *Controller) step(a *app) {
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
-	if c.cancelStrayHooks(a, slots); c.followInstances(a, slots) {
+	if c.cancelStrayHooks(a, slots); c.followInstances(a) {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {

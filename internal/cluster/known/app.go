@@ -32,6 +32,7 @@ type App struct {
 	Homes   Homes  `cbor:"8,keyasint,omitzero"`
 	Floor   Floor  `cbor:"9,keyasint,omitzero"`
 	Run     Run    `cbor:"10,keyasint,omitzero"`
+	Worked  Worked `cbor:"11,keyasint,omitzero"`
 	// Shut is the newest intent that was seen paused without its gate, or that superseded one. No older gate opens.
 	Shut Revision `cbor:"85,keyasint,omitzero"`
 	// Staged lists, in order, the generations above Shut that will supersede an older gate when their time comes.
@@ -121,6 +122,19 @@ type Homes struct {
 	Machines []int  `cbor:"2,keyasint,omitempty"`
 }
 
+// Worked is the machine on which a job last succeeded, and the first run to do so there under that generation.
+type Worked struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	// Run is 0 for a job with no schedule.
+	Run     uint64 `cbor:"2,keyasint,omitempty"`
+	Machine int    `cbor:"3,keyasint"`
+}
+
+// Compare orders them, oldest first.
+func (w Worked) Compare(o Worked) int {
+	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Run, o.Run), cmp.Compare(w.Machine, o.Machine))
+}
+
 // Floor bounds what the cluster may have done and then forgotten.
 type Floor struct {
 	// Generation may have begun, so nothing older starts, and no hook up to it runs.
@@ -181,7 +195,7 @@ func (a App) Merge(b App) App {
 	merged := App{
 		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.compare),
-		Run:   a.Run.Merge(b.Run),
+		Run:   a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
 		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled), Hooks: max(a.Floor.Hooks, b.Floor.Hooks)},
 		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
 	}
@@ -196,7 +210,7 @@ func (a App) Merge(b App) App {
 func (a App) Equal(b App) bool {
 	return a.Begun.compare(b.Begun) == 0 && a.Verdict.compare(b.Verdict) == 0 && a.Settled.compare(b.Settled) == 0 &&
 		a.Homes.compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) && slices.Equal(a.Staged, b.Staged) && slices.Equal(a.Followers, b.Followers) &&
-		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run
+		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run && a.Worked == b.Worked
 }
 
 // Extend adds decisions to a value. Unlike Merge, it lets no tie displace what is known.

@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+var schedules = []spec.Schedule{"0 * * * *", ""}
+
+func statefulJob(generation uint64, schedule spec.Schedule) message.Intent {
+	next := job(generation, schedule)
+	next.Spec.Stateful = true
+	return next
+}
+
+// workOf deploys a job, and gives the machine of its last run.
+func (s *site) workOf(next message.Intent) int {
+	s.t.Helper()
+	s.install(next)
+	if s.Run(2 * time.Hour); next.Spec.Schedule == "" {
+		return s.hooks[len(s.hooks)-1].machine
+	}
+	return s.leader().keeper.App(web).Run.Claim.Machine
+}
+
+func TestAJobThatBecomesStatefulAgainKeepsItsLatestData(t *testing.T) {
+	for name, first := range map[string]func(*site, spec.Schedule){
+		"a stateful job":      func(s *site, schedule spec.Schedule) { s.workOf(statefulJob(1, schedule)) },
+		"a job that was not":  func(s *site, schedule spec.Schedule) { s.workOf(job(1, schedule)) },
+		"one replica":         func(s *site, _ spec.Schedule) { s.install(stateful(1, 1)) },
+		"a home for each one": func(s *site, _ spec.Schedule) { s.install(stateful(1, 3)) },
+	} {
+		for _, schedule := range schedules {
+			for _, lostLog := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, schedule, lostLog), func(t *testing.T) {
+					s := newSite(t, 1, 3)
+					first(s, schedule)
+					s.assign(message.Drain, 0)
+					moved := s.workOf(job(2, schedule))
+					equal(t, "it has moved", moved != 0, true)
+					if s.assign(message.Enlist, 0); lostLog {
+						s.wipeControllers()
+					}
+					equal(t, "its machine", s.workOf(statefulJob(3, schedule)), moved)
+					equal(t, "set aside there", len(s.machines[moved].aside), 0)
+				})
+			}
+		}
+	}
+}
+
+func TestAJobsHomeFollowsItThoughTheNextGenerationWaitsForItsRun(t *testing.T) {
+	for _, schedule := range schedules {
+		s := newSite(t, 1, 3)
+		s.workOf(statefulJob(1, schedule))
+		s.Run(10 * time.Minute)
+		s.assign(message.Drain, 0)
+		s.deploy(job(2, schedule, "HOOK=slow"))
+		moved := s.busyMachine().index
+		s.assign(message.Enlist, 0)
+		s.send(message.Intent{App: web, Generation: 3, Remove: true})
+		s.expect(3, message.Removed)
+		equal(t, "it has moved", moved != 0, true)
+		equal(t, "its machine", s.workOf(statefulJob(4, schedule)), moved)
+	}
+}
+
+func TestAJobThatOnlyFailedElsewhereKeepsItsHome(t *testing.T) {
+	for _, schedule := range schedules {
+		s := newSite(t, 1, 3)
+		home := s.workOf(statefulJob(1, schedule))
+		s.assign(message.Drain, home)
+		s.deploy(job(2, schedule, "HOOK=fail"))
+		s.Run(2 * time.Hour)
+		s.assign(message.Enlist, home)
+		equal(t, "its machine", s.workOf(statefulJob(3, schedule)), home)
+	}
+}
+
+func TestAServiceThatBecomesAStatefulJobStaysWhereItRuns(t *testing.T) {
+	for _, schedule := range schedules {
+		s := newSite(t, 1, 3)
+		s.install(stateless(1, 1))
+		s.moveOff(0)
+		moved := s.host(0).index
+		equal(t, "its machine", s.workOf(statefulJob(2, schedule)), moved)
+	}
+}
