@@ -73,3 +73,24 @@ func TestARunOnASilentMachineIsGivenItsGracePeriodToo(t *testing.T) {
 	s.Run(5 * time.Minute)
 	equal(t, "the runs after that", len(s.runs), 2)
 }
+
+func TestANewScheduleStartsNoRunThoughTheLogLosesItsSettling(t *testing.T) {
+	for name, fault := range map[string]func(*site){
+		"the leader dies": func(s *site) { s.leader().PowerOff() },
+		"the log is lost": (*site).wipeControllers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 5)
+			s.install(job(1, "10 * * * *"))
+			s.Run(30*time.Minute - s.Now())
+			s.deploy(job(2, "20 * * * *"))
+			s.await("the keepers' record", func() bool { return s.machines[0].agent.Known(web).Settled.Generation == 2 })
+			equal(t, "what the log has as settled", s.leader().apps[web].record.Settled, 1)
+			fault(s)
+			s.Run(79*time.Minute - s.Now())
+			equal(t, "the runs before its first time", len(s.runs), 1)
+			s.Run(2 * time.Minute)
+			equal(t, "the runs after that", len(s.runs), 2)
+		})
+	}
+}

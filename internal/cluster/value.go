@@ -39,6 +39,7 @@ func (r *record) extend(value known.App) known.App {
 		news.Verdict = verdict
 	}
 	news.Settled = known.Settled{Generation: r.Settled, State: r.SettledState, Intent: r.SettledIntent, Held: r.Phase == held || verdict.Reverted}
+	news.Settled.Scheduled, news.Settled.ScheduledBy = r.Scheduled, r.ScheduledBy
 	for _, o := range r.Outcomes {
 		if o.Outcome.State != message.Superseded {
 			news.Settled.Outcomes = append(news.Settled.Outcomes, o.Outcome)
@@ -117,6 +118,9 @@ func (r *record) learn(value known.App, now int64) bool {
 		for _, o := range settled.Outcomes {
 			r.conclude(o)
 		}
+	}
+	if settled.ScheduledBy != 0 {
+		r.Scheduled, r.ScheduledBy = settled.Scheduled, settled.ScheduledBy
 	}
 	r.Phase, r.Homes, r.Recorded = phaseOf(value), value.Homes.Machines, true
 	r.Floor = message.Floor{Generation: value.Floor.Generation, Settled: value.Floor.Settled}

@@ -92,6 +92,9 @@ type Settled struct {
 	// would take a generation that ran for superseded.
 	Outcomes []message.Outcome `cbor:"5,keyasint,omitempty"`
 	Sum      digest.Short      `cbor:"6,keyasint,omitempty"`
+	// Scheduled is when a job's schedule last came into force, and ScheduledBy the generation then.
+	Scheduled   int64  `cbor:"7,keyasint,omitempty"`
+	ScheduledBy uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Claim is one attempt at a hook. Only that start of that machine's agent may make it.
