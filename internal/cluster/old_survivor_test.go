@@ -159,28 +159,3 @@ func TestAnOverrideRepeatsNoScheduledRun(t *testing.T) {
 	s.Run(4 * time.Hour)
 	equal(t, "the runs after the next time", len(s.runs), 3)
 }
-
-// Keepers that return with their disks cannot be told from empty ones that have caught up.
-func TestKnownBugAHookIsBarredThoughTheKeepersThatWereGivenUpAreBack(t *testing.T) {
-	s := installed(t, 3)
-	s.powerCut()
-	for _, m := range []*member{s.controllers[0].member, s.controllers[1].member, s.machines[0].member} {
-		m.Start()
-	}
-	s.Run(time.Hour)
-	equal(t, "the refusal", s.overrideAt(0), nil)
-	for _, m := range []*member{s.controllers[2].member, s.machines[1].member, s.machines[2].member} {
-		m.Start()
-	}
-	s.Run(time.Hour)
-	s.deploy(intent(2, "b"))
-	s.answerOverride(message.Floor{Generation: 2, Reported: 1, Settled: 1})
-	s.Run(time.Hour)
-	equal(t, "the generation", s.status().Generation, 2)
-	knownbug.Shows(t, func() error {
-		if s.status().State == message.Failed {
-			return errors.New("a hook that never ran counts as unknown")
-		}
-		return nil
-	})
-}

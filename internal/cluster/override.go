@@ -94,7 +94,7 @@ func (c *Controller) addForgotten(apps map[string]known.App, floors []message.Fl
 
 // resolveDoubt bars the hooks that the ground's answer to an override covers, and lets later ones run.
 func (c *Controller) resolveDoubt(answer message.Epoch, done func()) {
-	doubt, reign := c.keeper.Site().Doubt, c.reign
+	doubt := c.keeper.Site().Doubt
 	if !doubt.Open() || answer.Nonce != doubt.Nonce {
 		done()
 		return
@@ -104,6 +104,29 @@ func (c *Controller) resolveDoubt(answer message.Epoch, done func()) {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
 	}
 	c.addForgotten(apps, answer.Floors)
+	c.endDoubt(doubt, apps, done)
+}
+
+// reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.
+func (r *recovery) reviewDoubt() {
+	c := r.c
+	if r.gathering || !c.established || !c.canRecord() || !c.keeper.Returned() {
+		return
+	}
+	r.gathering = true
+	c.keeper.Gather(func(whole bool) {
+		if whole {
+			c.endDoubt(c.keeper.Site().Doubt, nil, func() { c.reporter.changed(true) })
+		}
+		c.loop.After(c.wall(hiccup), func() {
+			r.gathering = false
+			r.soon()
+		})
+	})
+}
+
+func (c *Controller) endDoubt(doubt known.Doubt, apps map[string]known.App, done func()) {
+	reign := c.reign
 	// Values travel in several messages, so one record could leave a keeper with the answer and without its floors.
 	c.keeper.Record(known.Value{Apps: apps}, func() {
 		doubt.Answered = true

@@ -37,6 +37,8 @@ type recovery struct {
 	// marked is the last position of this controller's own that the keepers recorded.
 	marked       known.Position
 	epochRequest epochRequest
+	// gathering is set while the keepers that have returned are asked, and for a rest after that.
+	gathering bool
 }
 
 func newRecovery(c *Controller) *recovery {
@@ -103,6 +105,7 @@ func (r *recovery) review() {
 		c.become(order.Leaderless, order.Fence{})
 	}
 	r.reviewEpochRequest()
+	r.reviewDoubt()
 	switch {
 	case sound, r.busy, c.broken != nil, !r.passed(r.restUntil):
 	case c.role == order.Leader:

@@ -56,6 +56,8 @@ type Keeper struct {
 	site   known.Site
 	apps   map[string]known.App
 	trust  known.Trust
+	// testimony is for the last doubt that was heard of while it was open.
+	testimony testimony
 
 	// saves counts all that have begun, and synced those that the disk has taken.
 	saves, synced uint64
@@ -83,6 +85,8 @@ type peer struct {
 	voterless bool
 	// hears lists the voters with a disk that it had in reach then.
 	hears []int
+	// testimony is the one that it gave then.
+	testimony testimony
 	// hasSite and has say which values it is known to hold as they are here.
 	hasSite bool
 	has     map[string]bool
@@ -111,6 +115,8 @@ type packet struct {
 	Voterless bool `cbor:"8,keyasint,omitempty"`
 	// Hears lists the voters in the sender's reach whose disks are not empty.
 	Hears []int `cbor:"9,keyasint,omitempty"`
+	// Testimony is given while a doubt is open.
+	Testimony testimony `cbor:"10,keyasint,omitzero"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
@@ -119,6 +125,9 @@ func New(config Config) (k *Keeper, err error) {
 	k = &Keeper{config: config, loop: config.Loop, apps: map[string]known.App{}}
 	if data, ok := config.KV.Get(siteKey); ok {
 		k.site, err = order.Decode[known.Site](data)
+	}
+	if data, ok := config.KV.Get(testimonyKey); ok && err == nil {
+		k.testimony, err = order.Decode[testimony](data)
 	}
 	config.KV.Scan(appPrefix, func(key string, data []byte) bool {
 		if err == nil {
@@ -135,7 +144,7 @@ func New(config Config) (k *Keeper, err error) {
 	k.stall = loop.NewAlarm(k.loop, k.giveUpOnDisk)
 	k.initAsker()
 	self := k.open(config.Self)
-	self.speaks, self.trust = true, k.trust
+	self.speaks, self.trust, self.testimony = true, k.trust, k.testimony
 	// What was read may be only in the page cache, after a process that died before its sync.
 	k.save(&disk.Batch{}, func() {})
 	config.Net.Handle(lan.Keepers, (*handler)(k))
@@ -189,9 +198,10 @@ func (k *Keeper) changed(app string) {
 // merge takes in a value, which from holds unless it is nil.
 func (k *Keeper) merge(value known.Value, from *peer) {
 	var batch disk.Batch
-	forAll := false
+	forAll, testified := false, false
 	if value.Site != nil {
 		if merged := k.site.Merge(*value.Site); !merged.Equal(k.site) {
+			testified = k.testify(merged.Doubt, &batch)
 			forAll, k.site = !merged.SameMembers(k.site) || merged.Controls.Sum != k.site.Controls.Sum, merged
 			batch.Set(siteKey, order.Encode(merged))
 			for _, p := range k.peers {
@@ -221,7 +231,9 @@ func (k *Keeper) merge(value known.Value, from *peer) {
 		return
 	}
 	k.save(&batch, func() {})
-	k.startOver()
+	if k.startOver(); testified {
+		k.announce()
+	}
 	// Every node hears of rosters, voters and controls, so that any one can tell a controller that has lost them.
 	if forAll && !k.config.Self.Machine {
 		for _, p := range k.peers {
@@ -271,7 +283,7 @@ func (k *Keeper) giveUpOnDisk() {
 	}
 }
 
-// announce tells the controllers of a change in this node's trust or disk.
+// announce tells the controllers of a change in this node's trust, disk or testimony.
 func (k *Keeper) announce() {
 	for _, p := range k.peers {
 		if !p.node.Machine {
@@ -284,6 +296,9 @@ func (k *Keeper) announce() {
 func (k *Keeper) send(to *peer, m packet) {
 	if m.Trust, m.Voterless, m.Hears = k.trust, k.Voterless(), k.hears(); m.Answer == 0 {
 		m.Stalled = k.stalled
+	}
+	if k.site.Doubt.Open() {
+		m.Testimony = k.testimony
 	}
 	if to.node == k.config.Self {
 		k.loop.Post(func() { k.receive(to, m) })
@@ -327,8 +342,8 @@ func (k *Keeper) receive(from *peer, m packet) {
 		from.speaks, from.trust = true, m.Trust
 		k.rewired(from)
 	}
-	if from.stalled != m.Stalled {
-		from.stalled = m.Stalled
+	if from.stalled != m.Stalled || from.testimony.Nonce != m.Testimony.Nonce {
+		from.stalled, from.testimony = m.Stalled, m.Testimony
 		k.changed("")
 	}
 	switch {

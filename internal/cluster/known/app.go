@@ -198,7 +198,7 @@ func (a App) Merge(b App) App {
 	merged := App{
 		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.compare),
-		Run:   a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
+		Run: a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
 		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled), Hooks: max(a.Floor.Hooks, b.Floor.Hooks)},
 		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
 	}

@@ -25,13 +25,13 @@ type Site struct {
 }
 
 // Doubt is the last override that may have given up the record of a hook. No hook
-// runs until the ground has said which generations the missing keepers can have had.
+// runs until the ground has said which generations the missing keepers can have had, or they have returned.
 type Doubt struct {
 	// Time is the override's.
 	Time int64 `cbor:"1,keyasint"`
 	// Nonce is drawn at the override, so any answer that repeats it was made later.
 	Nonce uint64 `cbor:"2,keyasint"`
-	// Answered is set once the answer's floors are recorded.
+	// Answered is set once the answer's floors are recorded, or all that those keepers knew.
 	Answered bool `cbor:"3,keyasint,omitempty"`
 }
 
