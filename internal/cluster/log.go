@@ -124,7 +124,7 @@ func (c *Controller) serve(a *app) bool {
 	}
 	// An intent whose release is here begins in the entry that records it.
 	if intent, ok := c.next(a, next); ok && c.ready() {
-		next.advance(intent, c.now())
+		c.advance(a, next, intent)
 	}
 	c.commit(a, next, requests)
 	return true

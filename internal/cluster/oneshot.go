@@ -7,10 +7,12 @@ import (
 )
 
 // advance begins a cluster's next generation, minding the jobs that run once on either side of it.
-func (r *record) advance(intent message.Intent, now int64) {
+func (c *Controller) advance(a *app, r *record, intent message.Intent) {
+	now := c.now()
 	if r.Phase == rolling && r.Version.Spec.Job && !scheduled(r.Version) { // its run has succeeded
 		r.finish(now)
 	}
+	r.Homes = c.followedHomes(a, r)
 	before := *r
 	r.begin(intent, now)
 	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.

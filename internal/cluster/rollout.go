@@ -44,7 +44,7 @@ func (c *Controller) step(a *app) {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {
-		c.change(a, func(r *record) { r.advance(intent, c.now()) })
+		c.change(a, func(r *record) { c.advance(a, r, intent) })
 		return
 	}
 	if r.Phase == unborn || r.behind() || c.recallHomes(a, slots) {
