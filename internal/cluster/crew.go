@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -130,8 +131,8 @@ func (c *Controller) Revert(app string, generation uint64, reason string, done f
 			refusal = fmt.Errorf("no earlier release of %s has been good here", app)
 		case !c.config.Depot.Has(good.Release):
 			refusal = fmt.Errorf("the earlier release of %s is no longer kept here", app)
-		case c.misfitEverywhere(a, good) != "":
-			refusal = fmt.Errorf("the earlier release of %s could not start: %s", app, c.misfitEverywhere(a, good))
+		case c.cannotReturn(a, good) != "":
+			refusal = fmt.Errorf("the earlier release of %s could not start: %s", app, c.cannotReturn(a, good))
 		default:
 			note := "reverted by the crew: " + reason
 			if r.Phase == running {
@@ -144,4 +145,19 @@ func (c *Controller) Revert(app string, generation uint64, reason string, done f
 		}
 		return refusal == nil
 	}, func() { done(refusal) })
+}
+
+// cannotReturn says why a revert to a version would start nothing. It may wait for a machine
+// that is away or drained only if the app does not work meanwhile anyway.
+func (c *Controller) cannotReturn(a *app, good *order.Version) string {
+	if why := c.misfitEverywhere(a, good); why != "" {
+		return why
+	}
+	target, once := a.record.target(), good.Spec.Job && !scheduled(good)
+	works := scheduled(target) && c.placeable(a, target) ||
+		slices.ContainsFunc(c.present(a), func(s *slot) bool { return s.Phase >= order.Healthy || c.unchecked(s) })
+	if works && !once && !c.placeable(a, good) {
+		return "no machine fits it that is in reach and not drained, and what works now would stop; bring its machine back, or enlist it"
+	}
+	return ""
 }

@@ -8,7 +8,6 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/level"
-	"lodestar/internal/protocol/spec"
 )
 
 // A stateful replica runs only at its home, and on its own data. A home is recorded
@@ -45,6 +44,11 @@ func (c *Controller) atHome(a *app, version *order.Version) (machines []int) {
 		runs := s.Version == version.ID && s.Phase != order.Idle
 		if !s.foreign(replica, a.record.Purged) && (runs || c.understands(a, index) && c.misfit(a, version, index) == "") {
 			machines = append(machines, index)
+		}
+	}
+	if len(machines) == 0 {
+		if home, found := c.standIn(a, version); found {
+			return []int{home}
 		}
 	}
 	return machines
@@ -233,10 +237,8 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 // stoppedHome is the last resort: the machine of the highest replica that neither the
 // target nor its revert would run. It is nil while another may only be rebooting.
 func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (found *slot) {
-	for index, m := range c.machines {
-		if !m.present && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
-			return nil
-		}
+	if c.rebooting() {
+		return nil
 	}
 	highest := -1
 	for _, wanted := range []*order.Version{a.record.target(), a.record.Good} {
@@ -250,11 +252,22 @@ func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (f
 		if owner, known := s.owner(a.record.Purged); replica < 0 && known {
 			replica = owner
 		}
-		if replica > highest && s.Version == 0 && (s.vacant() || c.machines[index].level > level.First) {
+		// A stand-in still runs as its rollout settles.
+		if replica > highest && (s.Version == 0 || a.record.Phase == running) && (s.vacant() || c.machines[index].level > level.First) {
 			found, highest = s, replica
 		}
 	}
 	return found
+}
+
+// rebooting reports whether a machine in service has been out of reach for only a short while.
+func (c *Controller) rebooting() bool {
+	for index, m := range c.machines {
+		if !m.present && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
+			return true
+		}
+	}
+	return false
 }
 
 // setAside has a machine move the app's data out of use. The keepers are asked first, since
@@ -289,13 +302,8 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 	if version.Spec.Stateful {
 		return c.misfitHome(a, version)
 	}
-	labelled := false
 	for index, m := range c.machines {
-		labelled = labelled || m.present && !c.controls.retired(index) && spec.Selects(version.Spec.Machines, m.labels)
-	}
-	for index, m := range c.machines {
-		// One that was never heard must not cost the app the machines that can serve it now.
-		if c.controls.retired(index) || !m.told && labelled {
+		if c.controls.retired(index) {
 			continue
 		}
 		misfit := c.misfit(a, version, index)
@@ -305,6 +313,14 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 		why = cmp.Or(why, fmt.Sprintf("no machine fits it, and machine %d %s", index, misfit))
 	}
 	return why
+}
+
+// placeable reports whether any instance of a version could start now.
+func (c *Controller) placeable(a *app, version *order.Version) bool {
+	if version.Spec.Stateful && len(c.atHome(a, version)) > 0 {
+		return true
+	}
+	return (!version.Spec.Stateful || c.homeless(a, version) != "") && len(c.best(a, version, 1, nil)) > 0
 }
 
 func (c *Controller) misfitHome(a *app, version *order.Version) string {

@@ -157,3 +157,41 @@ func TestARetiredMachinesLabelsRefuseNoRevert(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
 }
+
+func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
+	forget := func(s *site) {
+		s.machines[1].powerOff()
+		for _, c := range s.controllers {
+			c.Kill()
+			c.Start()
+		}
+	}
+	for name, leave := range map[string]func(*site){
+		"down":    func(s *site) { s.machines[1].powerOff() },
+		"drained": func(s *site) { s.assign(message.Drain, 1) },
+		"unheard": forget,
+	} {
+		for kind, version := range map[string]func(uint64) message.Intent{
+			"service": func(generation uint64) message.Intent { return stateless(generation, 1) },
+			"job":     func(generation uint64) message.Intent { return job(generation, "0 * * * *") },
+		} {
+			t.Run(name+" "+kind, func(t *testing.T) {
+				s, first, next := newSite(t, 1, 3), version(1), version(2)
+				first.Spec.Machines, next.Spec.Machines = map[string]string{"odd": "true"}, map[string]string{"odd": "false"}
+				next.Keep = append(next.Keep, first.Release.Short())
+				s.install(first)
+				s.install(next)
+				leave(s)
+				s.Run(time.Hour)
+				revert := func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }
+				contains(t, fmt.Sprint(s.crew(revert)), "could not start")
+				equal(t, "the state", s.status().State, message.Running)
+				s.startAll()
+				s.Run(time.Minute)
+				s.assign(message.Enlist, 1)
+				equal(t, "the revert once it is back", s.crew(revert), nil)
+				s.expect(2, message.Failed)
+			})
+		}
+	}
+}

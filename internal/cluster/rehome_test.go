@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -187,19 +186,4 @@ func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
 	s.assign(message.Retire, 0)
 	s.runOnce(time.Hour)
 	equal(t, "set aside", len(s.machines[1].aside), 0)
-}
-
-func TestKnownBugLoweringReplicasWaitsIfNoneThatRemainsHasAHome(t *testing.T) {
-	s := newSite(t, 1, 3)
-	s.install(stateful(1, 3))
-	s.assign(message.Retire, 0)
-	s.deploy(stateful(2, 1))
-	s.Run(24 * time.Hour)
-	equal(t, "the generation", s.status().Generation, 2)
-	knownbug.Shows(t, func() error {
-		if s.status().State == message.RollingOut {
-			return fmt.Errorf("it still waits: %s", s.status().Note)
-		}
-		return nil
-	})
 }

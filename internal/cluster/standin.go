@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/level"
+)
+
+// standIn is the home on which a rollout that lowers replicas is proven, if none that remains can
+// have a machine until it has settled. It is the highest that could be taken then. Its replica
+// keeps its number and its data meanwhile, so a revert finds all that it needs.
+func (c *Controller) standIn(a *app, version *order.Version) (home int, found bool) {
+	r, remaining := a.record, homesOf(a, version)
+	// A job with no schedule would do its only run on that data.
+	if r.Phase != hooking && r.Phase != rolling || version != r.Version || !isStateful(r.Good) || version.Spec.Job && !scheduled(version) {
+		return 0, false
+	}
+	stopping := homesOf(a, r.Good)[min(len(remaining), len(homesOf(a, r.Good))):]
+	if len(stopping) == 0 || slices.ContainsFunc(remaining, func(home int) bool { return !c.mayMove(a, home) }) ||
+		len(c.best(a, version, 1, r.Homes)) > 0 || c.rebooting() || c.stoppedHome(a, version, r.Homes) != nil {
+		return 0, false
+	}
+	for at, home := range slices.Backward(stopping) {
+		if c.originalAtHand(home) && c.eligible(a, version, home) && c.machines[home].level > level.First && !c.slot(a, home).foreign(len(remaining)+at, r.Purged) {
+			return home, true
+		}
+	}
+	return 0, false
+}
