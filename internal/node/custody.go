@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/dtn/udp"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk/blobs"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -37,7 +38,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	if !p.Radio.IsZero() {
 		book.resolve(p.Radio)
 	}
-	links, err := p.openLinks(charter, book)
+	links, err := p.openLinks(charter, book, settings.LAN)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (p *process) keepCharter(charter message.Charter) {
 	}
 }
 
-func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Links, error) {
+func (p *process) openLinks(charter message.Charter, book *addressBook, siblings lan.Net) (link.Links, error) {
 	plan, err := contact.Decode(charter.Plan)
 	if err != nil {
 		return nil, err
@@ -80,7 +81,7 @@ func (p *process) openLinks(charter message.Charter, book *addressBook) (link.Li
 	if len(p.Gateways) == 0 {
 		return links, nil
 	}
-	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host}
+	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host, LAN: siblings}
 	p.onCharter = append(p.onCharter, func(newer message.Charter) { charter = newer })
 	settings.Level = func(peer contact.Node) level.Level { return charter.Level(peer) }
 	settings.Beyond = func(peer contact.Node) bool {

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/level"
 )
@@ -40,6 +41,8 @@ type Config struct {
 	Keys     link.Keys
 	Gateways []Gateway
 	Network  Network
+	// LAN is nil at a site of one node.
+	LAN lan.Net
 	// Level says which formats a peer reads.
 	Level func(peer contact.Node) level.Level
 	// Beyond reports whether a peer is sure to send its inventories this way.
@@ -78,6 +81,9 @@ func New(lp loop.Loop, direct link.Links, config Config) *Links {
 		}
 	}
 	l.SetPlan(config.Plan)
+	if config.LAN != nil {
+		config.LAN.Handle(lan.Gateways, (*siblings)(l))
+	}
 	return l
 }
 

@@ -72,7 +72,10 @@ func (p *peer) credit(l *line, b bundle.Bundle) {
 	if created <= p.lastCreated && p.lastSequence-uint32(b.Sequence) < longestRun {
 		return
 	}
-	p.provedHost = l.host
+	if p.provedHost != l.host {
+		p.provedHost = l.host
+		p.tellSiblings()
+	}
 	if l.newest[p.node] = max(l.newest[p.node], created); created >= p.lastCreated {
 		p.lastCreated, p.lastSequence = created, uint32(b.Sequence)
 	}

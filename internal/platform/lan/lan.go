@@ -44,6 +44,7 @@ const (
 	Keepers
 	Voters
 	Files
+	Gateways
 )
 
 // Handler hears one channel, on the node's loop.
