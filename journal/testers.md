@@ -22,12 +22,10 @@ The two fixes of 8d40d25 have had no tester. Those to links, slow disks and a re
 
 ## Leads that nobody has followed
 
-- A gateway that calls over a minute late makes the leader give way, and the next has no proved address to serve.
 - A data directory's copy of its tags is written off the loop, and may race a purge.
 - A `fetch` that came on carried media stayed unanswered until the link returned.
 - `apply --prune` removed a deploy by hand that was staged to follow a staged removal.
 - A zip that is marked as made on Unix may still have names in a code page.
 - A second restore may drop a rollback's mark that it guessed, or leave the end of the lost generations stale.
-- A drained machine that fits lets through a `site revert` that cannot start.
 - After a removal and emptied controllers, the removed version's secrets are not masked.
 - No test shows that a node starts the watch for its own hang.

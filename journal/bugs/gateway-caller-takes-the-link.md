@@ -17,7 +17,7 @@ brings a recorded one just after a restart. No proof crosses a one-way link. A r
 In those last two cases any caller is served until one is proved, since the other choice is a link that never works. A challenge for each session was considered:
 it costs a round trip, which is often longer than the session.
 
-**Cost.** About 170 bytes for each contact and connection. After a restart, a change of leader or a change of the gateway's address, a site that only listens sends nothing until the peer is next heard.
+**Cost.** About 170 bytes for each contact and connection. After a restart of all its replicas, or a change of the gateway's address, a site that only listens sends nothing until the peer is next heard.
 A stranger who shares the gateway's address, as behind one NAT, is served while the gateway is away.
 
 **Tests.** `gateway/proof_test.go`, `TestLaterCallersDoNotTakeTheLinkFromTheGateway`. `TestProbesEndNoSession` now proves its session first.

@@ -10,6 +10,6 @@ Clearing the homes was rejected. Replicas that had never moved could have swappe
 
 A tester of the fix found two faults in it. A failed deploy that was not stateful moved a removed app's home, so homes now follow only the last good version and proven instances. And an app that ran at a higher replica's home left it when it became stateful with fewer. That home now passes to a lower replica, as the stateful version begins.
 
-**Cost.** One record for each move of an app that was once stateful. A job has no instances, so its home does not follow it. That is open, and was found while making this fix (`TestKnownBugAJobThatBecomesStatefulAgainReturnsToStaleData`).
+**Cost.** One record for each move of an app that was once stateful. A job has no instances, so its home [follows its runs](job-returns-to-stale-data.md).
 
 **Tests.** `cluster/rehome_test.go`.

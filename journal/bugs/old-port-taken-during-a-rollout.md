@@ -6,7 +6,7 @@
 
 **Fix.** Until a rollout has succeeded, its machines keep the last good version's port too, except from an app that already has it there. A later note on a failed generation also gives the first cause.
 
-A tester of the fix found the same loss under `onFailure: hold`, where the crew reverts later. A held failure now keeps the port too, and `site revert` refuses if the earlier release could not start. The next tester found that it refused while the only machine that fitted was down, so one that is away or drained now counts, unless it is known not to fit, which a further tester found missing. One of which this leader knows nothing counts only if no machine in reach has the labels.
+A tester of the fix found the same loss under `onFailure: hold`, where the crew reverts later. A held failure now keeps the port too, and `site revert` refuses if the earlier release could not start. The next tester found that it refused while the only machine that fitted was down, so one that is away or drained now counts, unless it is known not to fit, which a further tester found missing. It counts only [if the app does not work meanwhile](revert-stops-what-serves.md).
 
 **Cost.** The other app gets those machines only after the rollout, or once a held failure has been replaced. If it is stateful and at home there, its generation fails and says why, as it does while the old instance runs. The port is not kept for a rollback or the crew's revert after that.
 

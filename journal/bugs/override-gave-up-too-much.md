@@ -21,7 +21,7 @@ A cluster with no contact still heals, restarts after a power cut, and takes rem
 
 The checker used to excuse a hook's second run after an override that left no keeper with its disk. It no longer does.
 
-**Open.** The doubt stands even if every missing keeper returns with its disk. In drawn seed 90023640 they were back within six minutes, and a job that was saved half an hour later, just before the ground heard, failed as `unknown`. Ending the doubt on their return was considered, and not built. A burnt rack's replacements answer under the same names, and count as sure once they have caught up with the survivors, so each disk would have to prove that it is from before the override. The checker is left strict, and the seed fails. `TestKnownBugAHookIsBarredThoughTheKeepersThatWereGivenUpAreBack` shows it.
+The doubt also [ends if the keepers return](doubt-outlives-the-keepers-return.md).
 
 ## The older start cannot be prevented
 In 70008658 the release before also starts. The survivors are an empty disk, an old one, and a machine that was frozen throughout. Take a second run, in which the link was down from the moment of that old copy, generation 2 never arrived, and the disk is merely restarted. The survivors hold the same bytes in both, and hear nothing from the ground in either. An override that starts generation 1 in the second run, which is its whole purpose, starts it in the first. One that waits for the ground is no override.

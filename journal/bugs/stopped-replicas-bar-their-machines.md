@@ -6,6 +6,6 @@
 
 **Fix.** With no other machine to be had, a replica takes that of the highest one that is stopped, whose data is set aside first. It waits out a reboot of any other machine, and takes nothing that the target or its revert would need.
 
-**Cost.** If `replicas` is raised again, the displaced one starts empty. A rollout that lowers `replicas` frees no machine until it has settled, so one whose remaining replicas all lack a home waits, and says so. Going on would set aside data that its revert needs. That is open, and was found while making this fix (`TestKnownBugLoweringReplicasWaitsIfNoneThatRemainsHasAHome`).
+**Cost.** If `replicas` is raised again, the displaced one starts empty. A rollout that lowers `replicas` frees no machine until it has settled, so it may [need a stand-in](lowering-waits-for-its-own-machines.md).
 
 **Tests.** `cluster/rehome_test.go`.

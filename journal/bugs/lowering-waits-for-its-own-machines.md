@@ -1,0 +1,11 @@
+# A deploy that lowered `replicas` waited for ever
+
+**Found** by reading, while [letting a replica take a stopped one's machine](stopped-replicas-bar-their-machines.md). On three machines, replica 0's was retired, and a deploy went from three replicas to one.
+
+**Cause.** The rollout needed replica 0 to prove the release. That needed the machine of replica 1 or 2, whose data a revert would need until the release was proven.
+
+**Fix.** If no remaining replica can have a machine, the hook runs and the release is proven on the highest replica, under its own number and on its own data. A failure is reverted as usual. After a success, replica 0 takes that machine, and its data is set aside. Setting it aside first was rejected, since a revert would then have to bring it back.
+
+**Cost.** The data that is set aside has been used by the new release. A job with no schedule still waits for a machine, and status says so, since its only run would be on another replica's data.
+
+**Tests.** `cluster/standin_test.go`.
