@@ -71,7 +71,7 @@ func (c *Controller) step(a *app) {
 	case r.Phase == rolling && c.failBroken(a, slots):
 	case r.Phase.inProgress() && r.Phase != reverting && c.controls.holds(a.name) && !c.rolledOut(a, slots):
 		c.heal(a, slots)
-	case (r.Phase == hooking || r.Phase == rolling) && (c.failUnreadable(a) || c.failMisfit(a) || c.failForgotten(a)):
+	case (r.Phase == hooking || r.Phase == rolling) && (c.failUnreadable(a) || c.failMisfit(a) || c.failHomeless(a) || c.failForgotten(a)):
 	case r.Phase == hooking:
 		c.heal(a, slots)
 		if r.Hook == nil && !a.committing {

@@ -12,8 +12,7 @@ import (
 // keeps its number and its data meanwhile, so a revert finds all that it needs.
 func (c *Controller) standIn(a *app, version *order.Version) (home int, found bool) {
 	r, remaining := a.record, homesOf(a, version)
-	// A job with no schedule would do its only run on that data.
-	if r.Phase != hooking && r.Phase != rolling || version != r.Version || !isStateful(r.Good) || version.Spec.Job && !scheduled(version) {
+	if r.Phase != hooking && r.Phase != rolling || version != r.Version || !isStateful(r.Good) {
 		return 0, false
 	}
 	stopping := homesOf(a, r.Good)[min(len(remaining), len(homesOf(a, r.Good))):]
@@ -27,4 +26,18 @@ func (c *Controller) standIn(a *app, version *order.Version) (home int, found bo
 		}
 	}
 	return 0, false
+}
+
+// failHomeless fails a job that would otherwise do its only run on a stand-in's data.
+func (c *Controller) failHomeless(a *app) bool {
+	r := a.record
+	if r.Phase != hooking || r.Hook != nil || !r.Version.Spec.Job || !r.Version.Spec.Stateful {
+		return false
+	}
+	if _, found := c.standIn(a, r.Version); found {
+		c.change(a, func(r *record) {
+			r.fail("replica 0 has no machine, and the others hold data that a revert would need; add a machine, or lower replicas first", c.now())
+		})
+	}
+	return a.committing
 }

@@ -66,3 +66,15 @@ func TestNoReplicaStandsInForOneThatMayYetRun(t *testing.T) {
 	s.expect(2, message.Running)
 	equal(t, "the replicas after a spare machine's reboot", s.replicas(), "3=0 ")
 }
+
+func TestAJobWithNoScheduleFailsSoonerThanRunOnAStandIn(t *testing.T) {
+	s, one, two := withoutReplicaZero(t)
+	s.deploy(statefulJob(2, ""))
+	s.expect(2, message.Failed)
+	contains(t, s.outcomes[2].Note, "lower replicas")
+	s.runOnce(time.Hour)
+	equal(t, "the hooks and the data", fmt.Sprint(len(s.hooks), " ", s.data()), fmt.Sprintf("1 1: %s; 2: %s; ", one, two))
+	s.install(stateful(3, 1))
+	s.install(statefulJob(4, ""))
+	equal(t, "the job's machine, and what it found", fmt.Sprint(s.hooks[2].machine, s.hooks[2].found == two), "2 false")
+}

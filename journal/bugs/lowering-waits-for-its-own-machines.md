@@ -6,6 +6,6 @@
 
 **Fix.** If no remaining replica can have a machine, the hook runs and the release is proven on the highest replica, under its own number and on its own data. A failure is reverted as usual. After a success, replica 0 takes that machine, and its data is set aside. Setting it aside first was rejected, since a revert would then have to bring it back.
 
-**Cost.** The data that is set aside has been used by the new release. A job with no schedule still waits for a machine, and status says so, since its only run would be on another replica's data.
+**Cost.** The data that is set aside has been used by the new release. A job with no schedule fails instead, and says what to do, since its only run would be on another replica's data.
 
 **Tests.** `cluster/standin_test.go`.
