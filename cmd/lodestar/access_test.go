@@ -73,7 +73,7 @@ func TestAnEmptyReplicaTakesNoTokenThatAnotherKnowsToBeRevoked(t *testing.T) {
 		replicas, _ := client.Replicas(t.Context())
 		return len(replicas) == 3 && slices.Equal(replicas[1].WaitingFor, []int{2})
 	})
-	s.run("replicas vouch --addr "+s.url(1), 3, "revoked")
+	s.refusesToVouch("revoked", "--addr", s.url(1))
 	successor.vouchSoon()
 }
 
@@ -119,7 +119,7 @@ func TestAGroundRestoredElsewhereSendsNothingUntilItIsMoved(t *testing.T) {
 	s.run("deploy --cluster moon -f "+writeApp(t, 1), 0)
 	s.run("wait hello --timeout 2s", 5)
 	for _, line := range []string{"replicas", "status", "alerts"} {
-		s.run(line, 0, "sends nothing")
+		s.shows(line, "sends nothing")
 	}
 	s.run("fleet apply "+s.dir, 3, "--move-ground")
 	s.run("fleet apply --move-ground "+s.dir, 0, "takes the fleet over")

@@ -156,6 +156,7 @@ func TestConsoleAddsAndRemovesAWebhook(t *testing.T) {
 	b := s.console()
 	b.goTo("f", "Fleet")
 	b.press("Add a webhook")
+	b.until(`document.querySelector('dialog code')?.innerText`)
 	far.accept(evaluate[string](b, `document.querySelector('dialog code').innerText`))
 	b.fill("Address", far.URL)
 	b.confirm("Add")
@@ -169,8 +170,7 @@ func TestALedgerThatDiffersRaisesAnAlert(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
 	s.run("deploy --cluster mars -f "+writeApp(t, 1), 0)
-	eventually(t, "the deploy on every replica", func() bool {
-		replicas := must(s.client().Replicas(t.Context()))
+	s.awaitReplicas("the deploy on every replica", func(replicas []api.Replica) bool {
 		return replicas[2].Digest != "" && replicas[2].Digest == replicas[0].Digest && replicas[2].Digest == replicas[1].Digest
 	})
 	s.ground[2].interrupt().exits(0)

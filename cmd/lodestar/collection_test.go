@@ -74,7 +74,7 @@ func TestARollbackAfterCollectionOnFullDisksSendsNoArtifact(t *testing.T) {
 		content, dir := make([]byte, size), t.TempDir()
 		rand.Read(content)
 		write(t, filepath.Join(dir, "files", "content"), string(content))
-		spec := "artifact: files, command: [sh, -c, 'ln -sfn $(sha256sum <content | cut -c-64) $LODESTAR_DATA/sum; exec sleep 600']"
+		spec := "artifact: files, command: [sh, -c, 'ln -sfn $(sha256sum <content | cut -c-64) $LODESTAR_DATA/sum; exec sleep 600'], " + neverLate
 		s.run("deploy --cluster moon -f "+write(t, filepath.Join(dir, "app.yaml"), "metadata: {name: "+app+"}\nspec: {"+spec+"}\n"), 0)
 		s.run("wait "+app, 0, "running")
 		return fmt.Sprintf("%x", sha256.Sum256(content))

@@ -28,7 +28,7 @@ func TestConsoleKeepsTheLinesOfAPastedSecret(t *testing.T) {
 	b.lacks("c2VzYW1l")
 	b.press("Deploy generation 1")
 	b.sees("Running 1")
-	s.run("logs hello --cluster moon --wait", 0, "the key has 4 lines")
+	s.shows("logs hello --cluster moon --wait", "the key has 4 lines")
 }
 
 func TestConsoleChangesASettingWithNoArchive(t *testing.T) {

@@ -19,7 +19,7 @@ func TestAFileIsFetchedFromTheCommandLineAndTheConsole(t *testing.T) {
 	t.Parallel()
 	o, out := operateLab(t, "camera", nil), t.TempDir()
 	const run = `cd "$LODESTAR_DATA"; head -c 150000 /dev/urandom >draft; truncate -s 2G large; ln -s .. up; mv draft photo; exec sleep 600`
-	o.settles(1, 0, "deploy", "-f", o.file(imagetest.Files{"f/run": []byte(run)}, "artifact: f, replicas: 2, command: [sh, run]"))
+	o.settles(1, 0, "deploy", "-f", o.file(imagetest.Files{"f/run": []byte(run)}, "artifact: f, replicas: 2, command: [sh, run], "+neverLate))
 	eventually(t, "the photo", func() bool { return len(o.find("data/camera/photo")) == 2 })
 	photos := o.find("data/camera/photo")
 	must(0, os.Chtimes(photos[0], time.Time{}, time.Now().Add(-time.Hour)))

@@ -3,22 +3,15 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
-	"lodestar/api"
 	"lodestar/internal/node/config"
 )
 
 func TestAReplicaWhosePeersRunSetsAnotherFleetsDataAside(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
-	client := s.client()
-	allHealthy := func() bool {
-		replicas, _ := client.Replicas(t.Context())
-		return len(replicas) == 3 && !slices.ContainsFunc(replicas, func(r api.Replica) bool { return !r.Healthy })
-	}
-	eventually(t, "three healthy replicas", allHealthy)
+	s.awaitReplicas("three healthy replicas", allHealthy)
 	s.ground[2].interrupt().exits(0)
 	node := must(config.Read(s.config("ground/2")))
 	stranger := must(node.Secrets()).Owner
@@ -26,7 +19,7 @@ func TestAReplicaWhosePeersRunSetsAnotherFleetsDataAside(t *testing.T) {
 	must(0, node.ClaimData(stranger))
 
 	s.startGround(2)
-	eventually(t, "the replica to catch up", allHealthy)
+	s.awaitReplicas("the replica to catch up", allHealthy)
 	aside := must(filepath.Glob(filepath.Join(node.Data, "of-another-fleet", "*", "kv")))
 	if len(aside) != 1 || len(must(os.ReadDir(aside[0]))) == 0 {
 		t.Errorf("the other fleet's state is in %v", aside)

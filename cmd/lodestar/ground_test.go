@@ -18,6 +18,7 @@ import (
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -114,9 +115,21 @@ func (s *station) startGround(index int) {
 	s.ground[index].awaitListening(s.node(fmt.Sprint("ground/", index)))
 }
 
-func (s *station) killGround(index int) {
-	family.Signal(syscall.SIGKILL, s.ground[index].PID)
-	<-s.ground[index].Done
+func (s *station) killGround(index int) { s.ground[index].kill() }
+
+// awaitReplicas waits until the three accounts satisfy a condition. A replica has only seconds to give one.
+func (s *station) awaitReplicas(what string, holds func([]api.Replica) bool) (replicas []api.Replica) {
+	s.t.Helper()
+	client := s.client()
+	eventually(s.t, what, func() bool {
+		replicas, _ = client.Replicas(s.t.Context())
+		return len(replicas) == len(s.ground) && holds(replicas)
+	})
+	return replicas
+}
+
+func allHealthy(replicas []api.Replica) bool {
+	return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return !r.Healthy })
 }
 
 // client begins with the first replica.
@@ -148,6 +161,24 @@ func (s *station) run(line string, code int, words ...string) string {
 	return printed
 }
 
+func (s *station) shows(line string, words ...string) {
+	s.t.Helper()
+	shows(s.t, s.env, strings.Fields(line), words...)
+}
+
+// refusesToVouch waits for an answer, for which the command allows only seconds.
+func (s *station) refusesToVouch(why string, flags ...string) {
+	s.t.Helper()
+	var vouch command
+	eventually(s.t, "an answer to the vouching", func() bool {
+		vouch = start(s.t, s.env, append([]string{"replicas", "vouch"}, flags...)...)
+		return vouch.succeeds() || vouch.Status.ExitStatus() != int(exit.Error)
+	})
+	if said := vouch.exits(int(exit.Refused)); !strings.Contains(said, why) {
+		s.t.Fatalf("the refusal has no %q: %s", why, said)
+	}
+}
+
 // with is the station as someone with another environment sees it.
 func (s *station) with(variables ...string) *station {
 	other := *s
@@ -173,12 +204,7 @@ func TestNoSubmissionIsLostDoubledOrSlowWhenTheLeaderFails(t *testing.T) {
 			s := newStation(t)
 			client := s.client()
 			first := tinyDeploy(t, client, "first", "one", "mars")
-			var leader int
-			eventually(t, "three healthy replicas", func() bool {
-				replicas := must(client.Replicas(t.Context()))
-				leader = replicas[0].Leader
-				return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return !r.Healthy })
-			})
+			leader := s.awaitReplicas("three healthy replicas", allHealthy)[0].Leader
 			// The clients begin on the leader, which is the worst case.
 			urls := strings.Split(strings.TrimPrefix(s.env[0], "LODESTAR_ADDR="), ",")
 			client = s.with("LODESTAR_ADDR=" + strings.Join(slices.Concat(urls[leader:], urls[:leader]), ",")).client()
@@ -260,7 +286,7 @@ func TestAGroundRestoredFromAnOldBackupGoesOn(t *testing.T) {
 	s.run("backup "+file, 0, "1 releases")
 	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0, "generation 2")
 	s.run("wait hello", 0)
-	s.run("replicas vouch", 3, "not waiting")
+	s.refusesToVouch("not waiting")
 
 	restore := " --config " + s.config("ground/0")
 	s.run("restore "+file+restore, 1, "another process")
@@ -298,7 +324,7 @@ func TestAGroundRestoredFromAnOldBackupGoesOn(t *testing.T) {
 	s.run("wait hello -o json", 0, "running", saved.Release)
 	s.run("deploy --cluster moon -f "+writeApp(t, 3), 0)
 	s.run("wait hello", 0, "running")
-	eventually(t, "every replica's copy of the releases", func() bool { return !strings.Contains(s.run("replicas", 0), "false") })
+	s.awaitReplicas("every replica's copy of the releases", allHealthy)
 }
 
 func TestSurvivorsWaitUntilSomeoneVouchesForThem(t *testing.T) {
@@ -306,11 +332,11 @@ func TestSurvivorsWaitUntilSomeoneVouchesForThem(t *testing.T) {
 	s := newStation(t)
 	client := s.client()
 	tinyDeploy(t, client, "hello", "one", "mars")
-	eventually(t, "every replica's copy", func() bool { return !strings.Contains(s.run("replicas", 0), "false") })
+	s.awaitReplicas("every replica's copy", allHealthy)
 	s.killGround(2)
 	s.killGround(1)
 	s.startGround(1)
-	eventually(t, "the wait", func() bool { return strings.Contains(s.run("replicas", 0), "waits for [2]") })
+	s.shows("replicas", "waits for [2]")
 	eventually(t, "a vouching", func() bool { return client.Vouch(t.Context()) == nil })
 	s.run("audit", 0, "vouch")
 	tinyDeploy(t, client, "hello", "two", "mars")

@@ -55,20 +55,20 @@ func sparseImage(architecture string, layers ...[]byte) imagetest.Image {
 func TestEachClusterGetsItsArchitecturesArtifactUnderOneVersion(t *testing.T) {
 	t.Parallel()
 	s := twoArchitectures(t)
-	app := func(version, ending string, more ...string) string {
+	app := func(version, ending, rollout string) string {
 		dir := imagetest.Files{"own/run.sh": []byte("echo own build; " + ending), "other/run.sh": []byte("echo other build")}.Write(t.TempDir())
 		return write(t, filepath.Join(dir, "app.yaml"), fmt.Sprintf("metadata: {name: hello, version: %s}\nspec: {targets: {clusters: [moon, mars]}, artifacts: {%s: own, riscv64: other}, command: [sh, run.sh], %s}",
-			version, runtime.GOARCH, strings.Join(more, ", ")))
+			version, runtime.GOARCH, rollout))
 	}
-	first := "deploy --cluster moon,mars -f " + app("1.10", "exec sleep 600")
+	first := "deploy --cluster moon,mars -f " + app("1.10", "exec sleep 600", neverLate)
 	s.run(first, 2, "moon has not reported its architecture")
 	s.awaitArchitecture()
 	if saved, _ := s.saved(first); saved.Version != "1.10" || saved.Release != "" || saved.Clusters[0].Release == saved.Clusters[1].Release {
 		t.Fatalf("%+v", saved)
 	}
 	s.run("wait hello --generation 1 --cluster moon", 0)
-	s.run("logs hello --cluster moon --wait", 0, "own build")
-	s.applies(app("1.10", "exec sleep 600"), "[{hello unchanged 1}]")
+	s.shows("logs hello --cluster moon --wait", "own build")
+	s.applies(app("1.10", "exec sleep 600", neverLate), "[{hello unchanged 1}]")
 
 	s.run("deploy --cluster moon -f "+app("2.0", "sleep 0.3; exit 1", neverProven), 0)
 	s.run("wait hello --generation 2 --cluster moon", 4)
@@ -77,7 +77,7 @@ func TestEachClusterGetsItsArchitecturesArtifactUnderOneVersion(t *testing.T) {
 		t.Errorf("%+v", saved)
 	}
 	s.run("history hello", 0, " 2.0 ", " 1.10 ")
-	if saved, _ := s.saved("deploy --release 1 -f " + app("3.0", "exit 1")); saved.Version != "1.10" || saved.Clusters[0].Release == saved.Clusters[1].Release {
+	if saved, _ := s.saved("deploy --release 1 -f " + app("3.0", "exit 1", neverLate)); saved.Version != "1.10" || saved.Clusters[0].Release == saved.Clusters[1].Release {
 		t.Errorf("with generation 1's releases: %+v", saved)
 	}
 }
@@ -101,7 +101,7 @@ func TestAnImageFromARegistryRunsAndIsInflatedWhereTheQuotaAllows(t *testing.T) 
 		t.Errorf("repeated, it gives %+v", again)
 	}
 	s.run("wait hello --generation 1 --cluster moon", 0)
-	s.run("logs hello --cluster moon --wait", 0, "built for "+runtime.GOARCH)
+	s.shows("logs hello --cluster moon --wait", "built for "+runtime.GOARCH)
 	if said := s.run(strings.Replace(deploy("1"), "deploy --cluster moon,mars", "apply", 1), 0, "1 unchanged"); strings.Contains(said, "Pulling") {
 		t.Errorf("an unchanged image was pulled:\n%s", said)
 	}

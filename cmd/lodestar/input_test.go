@@ -139,8 +139,7 @@ func TestNoRequestStopsAReplicaOrALaterRead(t *testing.T) {
 	for _, line := range []string{"audit --limit 0", "status", "history hello", "explain hello", "requests", "token list", "clusters", "contacts", "queue", "alerts"} {
 		s.run(line, 0)
 	}
-	eventually(t, "three healthy replicas that agree", func() bool {
-		replicas := must(client.Replicas(t.Context()))
+	s.awaitReplicas("three healthy replicas that agree", func(replicas []api.Replica) bool {
 		return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return !r.Healthy || r.Digest != replicas[0].Digest })
 	})
 }

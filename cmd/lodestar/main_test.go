@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -119,6 +120,30 @@ func (c command) exits(status int) string {
 	return c.printed()
 }
 
+// succeeds waits for the command to end, in whatever way.
+func (c command) succeeds() bool {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprint("the end of ", c.args), c.Gone)
+	return c.Status == 0
+}
+
+// shows runs a command that only asks, until it succeeds and prints some words. It is for what
+// may lag behind the last thing awaited, and for commands that give a slow node only seconds.
+func shows(t *testing.T, env, args []string, words ...string) {
+	t.Helper()
+	eventually(t, fmt.Sprintf("%v to print %q", args, words), func() bool {
+		c := start(t, env, args...)
+		return c.succeeds() && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(c.printed(), word) })
+	})
+}
+
+func (c command) kill() {
+	if !c.Gone() { // or its number may be another's
+		family.Signal(syscall.SIGKILL, c.PID)
+	}
+	<-c.Done
+}
+
 func (c command) interrupt() command {
 	if !c.Gone() { // or its number may be another's
 		family.Signal(syscall.SIGINT, c.PID)
@@ -148,8 +173,17 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// loopback is an address that no other test is likely to have.
-func loopback() string { return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)) }
+var (
+	firstNetwork = rand.Uint32N(1 << 16)
+	networks     atomic.Uint32
+)
+
+// loopback is an address whose /24 no other test of this run has. Drawn at random,
+// two of a run's thousand addresses would now and then be one.
+func loopback() string {
+	network := (firstNetwork + networks.Add(1)) % (254 * 256)
+	return fmt.Sprintf("127.%d.%d.%d", 1+network/256, network%256, 1+rand.N(254))
+}
 
 // environment reads the variables that an env file exports.
 func environment(dir string) []string {
@@ -163,7 +197,7 @@ func writeApp(t *testing.T, version int) string {
 	dir := t.TempDir()
 	write(t, filepath.Join(dir, "files", "run.sh"), fmt.Sprintf("echo $$ >\"$LODESTAR_DATA/pid.%d\"\nexec sleep 600\n", version))
 	return write(t, filepath.Join(dir, "app.yaml"),
-		"metadata: {name: hello}\nspec: {artifact: files, command: [sh, run.sh], replicas: all, rollout: {minHealthy: 200ms}}\n")
+		"metadata: {name: hello}\nspec: {artifact: files, command: [sh, run.sh], replicas: all, rollout: {minHealthy: 200ms, deadline: 100h}}\n")
 }
 
 // instancesOf lists the process ids that a version's instances noted under dir.

@@ -18,8 +18,22 @@ var (
 	labCommand  = regexp.MustCompile(`(?m)^lodestar (lab up .*) --dir lab (.*)\n`)
 	// varies is what differs from run to run: times, hashes, ages, guessed sizes, the choice of a machine,
 	// and how many machines a busy computer has in reach.
-	varies = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:]+Z|\b[0-9a-f]{12}\b|\b\d\w* ago|~[\d.]+ k?B|machine \d|\b\d(/| of )\d\b`)
+	varies = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:]+Z|\b[0-9a-f]{12}\b|\b\d\w* ago|~[\d.]+ k?B|\b\d+ B\b|machine \d|\b\d(/| of )\d\b`)
 )
+
+// unhurried gives a page's app as long to start as the default deadline would on a true clock.
+// The lab's leaves it ten seconds.
+func unhurried(file string) string {
+	if strings.Contains(file, "rollout:") {
+		return file
+	}
+	return strings.Replace(file, "\nspec:\n", "\nspec:\n  rollout: {deadline: 25h}\n", 1)
+}
+
+// awaited has what a reader would be too slow to miss, by the line that must not come before it.
+var awaited = map[string]string{
+	"lodestar explain clock\n": "lodestar explain clock | grep 'Log from'",
+}
 
 // step is an sh block of the manual, and the text block that follows it.
 type step struct{ commands, shown string }
@@ -57,7 +71,7 @@ func readPage(t *testing.T, dir, page string) (steps []step) {
 		case kind == "text":
 			steps[len(steps)-1].shown = text
 		case namedFile.MatchString(text):
-			write(t, filepath.Join(dir, namedFile.FindStringSubmatch(text)[1]), text)
+			write(t, filepath.Join(dir, namedFile.FindStringSubmatch(text)[1]), unhurried(text))
 		}
 	}
 	return steps
@@ -74,6 +88,9 @@ func follow(t *testing.T, dir string, env []string, steps []step) {
 			code := "0"
 			if stated := exitsWith.FindStringSubmatch(line); stated != nil {
 				code = stated[1]
+			}
+			if condition := awaited[line]; condition != "" {
+				script += "until " + condition + "; do sleep 0.1; done\n"
 			}
 			script += fmt.Sprintf("{ %s} >>%s 2>&1\ncode=$?; [ $code = %s ] || { cat %[2]s - <<'END'\n%[1]sEND\necho exited with $code; exit 1; }\n", line, output(i), code)
 		}

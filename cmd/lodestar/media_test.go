@@ -12,7 +12,7 @@ import (
 func carriedApp(t *testing.T, version int) string {
 	dir := t.TempDir()
 	write(t, filepath.Join(dir, "files", "version"), fmt.Sprint(version))
-	return write(t, filepath.Join(dir, "app.yaml"), "metadata: {name: hello}\nspec: {artifact: files, command: [sleep, '600'], rollout: {minHealthy: 200ms}}\n")
+	return write(t, filepath.Join(dir, "app.yaml"), "metadata: {name: hello}\nspec: {artifact: files, command: [sleep, '600'], rollout: {minHealthy: 200ms, deadline: 100h}}\n")
 }
 
 func stationWithNoLink(t *testing.T) *station {

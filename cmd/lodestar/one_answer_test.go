@@ -57,7 +57,7 @@ func TestOneReplicaThatIsShortOfDiskRefusesNoDeploy(t *testing.T) {
 	spacer := write(t, filepath.Join(data, "spacer"), string(make([]byte, 10<<20)))
 	fill()
 	must(0, os.Remove(spacer))
-	s.run("replicas", 0, "short of disk")
+	s.shows("replicas", "short of disk")
 	deploy := api.Submission{Action: api.Deploy, App: "web", Targets: api.Targets{Clusters: []string{"moon"}}, Release: digest.Sum{1}, Spec: spec.DefaultApp()}
 	deploy.Spec.Command = []string{"true"}
 	// This client begins with the replica that is short.

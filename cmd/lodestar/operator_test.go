@@ -56,8 +56,14 @@ func script(t *testing.T, text, more string) string {
 	return scriptWith(t, text, "  rollout: {minHealthy: 200s, deadline: 5h}\n"+more)
 }
 
-// neverProven outlasts a test's patience at any speed, so that an instance cannot pass by being slow to exit.
-const neverProven = "rollout: {minHealthy: 100h, deadline: 100h}"
+// These limits outlast a test's patience at any speed. On a fast clock, the default deadline
+// is ten real seconds, and the default minHealthy a tenth of one.
+const (
+	// neverLate keeps an instance from failing by being slow to start.
+	neverLate = "rollout: {deadline: 100h}"
+	// neverProven keeps it from passing by being slow to exit, too.
+	neverProven = "rollout: {minHealthy: 100h, deadline: 100h}"
+)
 
 // failingScript writes an app that runs a shell script until it has exited too often.
 func failingScript(t *testing.T, text string) string {
@@ -83,12 +89,12 @@ func TestACanaryFailsAndIsRolledBack(t *testing.T) {
 	s.with("MY_KEY="+secret).run("deploy --cluster moon,mars -f "+good, 0, "generation 1")
 	s.run("wait hello --cluster moon", 0, "running")
 	s.run("wait hello --timeout 100ms", 5)
-	s.run("logs hello --cluster moon --wait", 0, "at tycho, with a key of 26")
+	s.shows("logs hello --cluster moon --wait", "at tycho, with a key of 26")
 	s.keepsOffItsDisks(secret)
 
 	s.run("deploy --cluster moon,mars --wave ring=canary -f "+failingScript(t, `printf 'boom \033[2J\n'; exit 1`), 0, "after wave 1")
 	s.run("wait hello --generation 2", 4, "halted: it failed on moon")
-	eventually(t, "the failure's log", func() bool { return strings.Contains(s.run("explain hello --cluster moon", 0), `boom \x1b[2J`) })
+	s.shows("explain hello --cluster moon", `boom \x1b[2J`)
 	s.run("rollback hello --cluster moon,mars -m \x1b[31mred", 0, "back to generation 1")
 	s.run("wait hello --cluster moon", 0, "running")
 	s.run("history hello", 0, "failed on moon", `\x1b[31mred`)
@@ -139,7 +145,7 @@ func TestRefusals(t *testing.T) {
 	bo.run("login", 0, "Logged in as bo")
 	remembered := s.with("LODESTAR_ADDR=", "LODESTAR_TOKEN=", "LODESTAR_CACERT=")
 	remembered.run("status", 0, "hello")
-	remembered.run("__complete status h", 0, "hello")
+	remembered.shows("__complete status h", "hello")
 	s.run("token revoke bo", 0)
 	remembered.run("status", 3, "revoked")
 }

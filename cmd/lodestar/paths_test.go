@@ -122,15 +122,17 @@ func TestCommandsWorkThroughADefaultNginx(t *testing.T) {
 	s.run("backup "+filepath.Join(t.TempDir(), "backup"), 0)
 
 	direct.killGround(1)
-	replicas := must(s.client().Replicas(t.Context()))
-	if len(replicas) != 3 || replicas[0].Index != 0 || replicas[1].Error == "" || replicas[2].Index != 2 {
-		t.Errorf("%+v", replicas)
-	}
+	s.awaitReplicas("the two that are left, each in its place", func(replicas []api.Replica) bool {
+		if replicas[1].Error == "" {
+			t.Fatalf("the dead replica was answered for: %+v", replicas)
+		}
+		return replicas[0].Index == 0 && replicas[2].Index == 2
+	})
 	for range 3 {
 		s.run("deploy --cluster mars -f "+bulkyApp(t, 100_000), 0)
 	}
-	s.run("alerts", 0, "ground/1", string(api.ReplicaDown))
-	s.run("version", 0, "Client:", "Ground:")
+	s.shows("alerts", "ground/1", string(api.ReplicaDown))
+	s.shows("version", "Client:", "Ground:")
 }
 
 func TestADeployCrossesASlowUplink(t *testing.T) {

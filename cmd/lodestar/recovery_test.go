@@ -62,15 +62,13 @@ func (o *outpost) awaitSite(what string, holds func(crew.Status) bool) {
 
 // destroy kills a node for good.
 func (o *outpost) destroy(target string) {
-	family.Signal(syscall.SIGKILL, o.running[target].PID)
-	<-o.running[target].Done
+	o.running[target].kill()
 	o.nodes = slices.DeleteFunc(o.nodes, func(node string) bool { return node == target })
 }
 
 func (o *outpost) cutPower(version int) {
 	for _, target := range o.nodes {
-		family.Signal(syscall.SIGKILL, o.running[target].PID)
-		<-o.running[target].Done
+		o.running[target].kill()
 	}
 	family.Signal(syscall.SIGKILL, livingInstancesOf(o.computers, version)...)
 	eventually(o.t, "the instance's end", func() bool { return len(livingInstancesOf(o.computers, version)) == 0 })
@@ -158,7 +156,7 @@ func TestMediaAloneLetHooksRunAgainAfterAnOverride(t *testing.T) {
 	// The first file may leave before the leader has posted its question, and the second before the ground's answer.
 	eventually(t, "the answer", func() bool {
 		media := t.TempDir()
-		o.operate("export", "ground", filepath.Join(media, "down"), "--config", config)
+		shows(t, nil, []string{"export", "ground", filepath.Join(media, "down"), "--config", config})
 		o.operate("import", filepath.Join(media, "down"))
 		o.operate("export", "venus", filepath.Join(media, "up"))
 		o.operate("import", filepath.Join(media, "up"), "--config", config)

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"lodestar/internal/platform/exit"
@@ -22,7 +21,7 @@ func TestDeployAndExplainNameTheDearestFiles(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
 	s.run("deploy --cluster moon -f "+sealedApp(t, 100_000), 0, "cost the most", `"model.enc"`, "plain bytes")
-	eventually(t, "the patch's own account", func() bool { return strings.Contains(s.run("explain sealed", 0), "it went as plain bytes") })
+	s.shows("explain sealed", "it went as plain bytes")
 }
 
 func TestTheLastOfTheGroundsDiskIsForUrgentDeploys(t *testing.T) {
@@ -42,11 +41,9 @@ func TestTheLastOfTheGroundsDiskIsForUrgentDeploys(t *testing.T) {
 		fills[index]()
 		must(0, os.Remove(spacer))
 	}
-	s.run("replicas", 0, "short of disk")
+	s.shows("replicas", "short of disk")
 	s.run("deploy --cluster moon -f "+sealedApp(t, 1000), int(exit.Error), "short of disk")
 	s.run("rollback sealed --cluster moon", 0)
 	s.run("deploy --cluster moon --priority urgent -f "+sealedApp(t, 100_000), 0)
-	if short := s.metric("lodestar_disk_short", three("ground")...); short != 3 {
-		t.Errorf("%v replicas say that they are short", short)
-	}
+	eventually(t, "three replicas to say that they are short", func() bool { return s.metric("lodestar_disk_short", three("ground")...) == 3 })
 }

@@ -64,11 +64,13 @@ func (o operator) says(status int, want string, args ...string) {
 // logs waits until the app's log has a text. An agent that has just restarted may not be in reach yet.
 func (o operator) logs(want string) {
 	o.t.Helper()
-	eventually(o.t, want, func() bool {
-		c := start(o.t, environment(o.dir), "logs", o.app, "--cluster", "mars", "--wait")
-		<-c.Done
-		return c.Status == 0 && strings.Contains(c.printed(), want)
-	})
+	shows(o.t, environment(o.dir), []string{"logs", o.app, "--cluster", "mars", "--wait"}, want)
+}
+
+// lastWords waits for a failure's log, which travels apart from its report.
+func (o operator) lastWords(want string) {
+	o.t.Helper()
+	shows(o.t, environment(o.dir), []string{"explain", o.app}, want)
 }
 
 // settles runs a command that makes a generation, and waits for its outcome.
@@ -156,7 +158,7 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 	o.settles(2, 0, "deploy", "-f", version("2", serve, true))
 	answers("2")
 	o.settles(3, 4, "deploy", "-f", version("3", "echo out of luck; exit 7", false))
-	o.says(0, "out of luck", "explain", "web")
+	o.lastWords("out of luck")
 	answers("2")
 	o.settles(4, 0, "rollback", "web", "--to", "1")
 	answers("1")
@@ -245,7 +247,7 @@ func TestAKubernetesAppsWholeLife(t *testing.T) {
 	second := runs("2")
 	// The deadline, which is 36 seconds at the lab's speed, must leave its pod time to fail.
 	o.settles(3, 4, "deploy", "-f", version(kubetest.Broken, "1h"))
-	o.says(0, kubetest.LastWords, "explain", "shop")
+	o.lastWords(kubetest.LastWords)
 	if runs("2") != second {
 		t.Error("the good pods did not live through the failure")
 	}

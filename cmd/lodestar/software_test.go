@@ -53,7 +53,8 @@ func TestNginxRunsAsADaemonFromAFileInItsSpec(t *testing.T) {
 	answers("one")
 	port := o.portOf("web")
 	o.settles(4, 0, "remove", "web")
-	if got := fetch("http://127.0.0.1:" + port); got != "" {
+	// Another test's app may have the port by now.
+	if got := fetch("http://127.0.0.1:" + port + "/gone"); strings.Contains(got, "sesame /gone") {
 		t.Errorf("it still answers %q", got)
 	}
 }
@@ -89,6 +90,6 @@ func TestPostgreSQLKeepsItsRowsAndStopsCleanlyUnderAClient(t *testing.T) {
 	if client.Wait() == nil {
 		t.Error("the client was not sent away")
 	}
-	o.says(0, "database system was shut down at", "logs", "db", "--cluster", "mars", "--wait")
+	o.logs("database system was shut down at")
 	o.settles(3, 0, "remove", "db", "--purge")
 }
