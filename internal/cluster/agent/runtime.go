@@ -33,6 +33,9 @@ type Event struct {
 	// Healthy is the newest verdict. An instance is unhealthy until an event
 	// says otherwise. One without a check is healthy once it has started.
 	Healthy bool
+	// Ending is true in an event that says only that the command has ended by itself.
+	// The processes that it left have their grace, so Exited may be long in coming.
+	Ending bool
 	// Exited is true in an instance's last event, once all its processes are gone.
 	Exited bool
 	// Problem says why it is unhealthy or has exited. It is empty for an exit

@@ -98,6 +98,8 @@ type instance struct {
 	phase    order.Phase
 	port     int
 	stopping bool
+	// ending is set once its command has ended, after which nothing proves it.
+	ending bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
 	// unchecked is as in order.Slot.

@@ -57,6 +57,12 @@ func (s *slot) hear(event Event) {
 		}
 		return
 	}
+	if event.Ending {
+		if s.instance.ending = true; current {
+			stop(&s.trial.proof)
+		}
+		return
+	}
 	s.instance.port, s.instance.unchecked = event.Port, false
 	if !event.Healthy {
 		s.instance.phase = order.Unhealthy
@@ -82,7 +88,7 @@ func (s *slot) judge() {
 			s.agent.awake(&t.deadline, s.agent.limit(rollout.Deadline), s.missDeadline)
 		}
 	case order.Healthy:
-		if t.proof == nil {
+		if t.proof == nil && !s.instance.ending {
 			s.agent.awake(&t.proof, time.Duration(rollout.MinHealthy), s.prove)
 		}
 	case order.Idle, order.Proven:

@@ -169,6 +169,10 @@ func (in *instance) attend() (exited bool) {
 	} else {
 		context.AfterFunc(alive, in.shim.Close)
 		in.outcome = in.shim.Run(in.request, func(pid int) {
+			if pid == 0 {
+				r.emit(agent.Event{ID: in.Instance.ID, Ending: true})
+				return
+			}
 			in.PID, in.Birth = pid, birth(pid)
 			r.Warn("cannot record an instance's process", in.save())
 			running()

@@ -91,6 +91,7 @@ type User struct {
 // News is one message from a shim.
 type News struct {
 	// Main is the command's first process, or one that has taken its place.
+	// It is 0 once the command has ended unasked, while what it left is being stopped.
 	Main int
 	// Outcome is in the last, which follows the end of all the command's processes.
 	Outcome *Outcome

@@ -124,6 +124,9 @@ func (t *tree) exited(problem string) {
 		t.started(t.mains[0])
 		return
 	}
+	if t.killAt.IsZero() {
+		t.started(0)
+	}
 	t.outcome.Problem, t.mains = problem, nil
 	t.stop()
 }
