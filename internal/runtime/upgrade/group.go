@@ -58,19 +58,18 @@ func (g *Group) allow(index int, want Want) bool {
 	return true
 }
 
-// needs reports whether one replica is half of all that is left of the group.
-// If it restarted, the group would wait for the third.
+// needs reports whether one replica may be half of all that is left of the group. If it
+// restarted, the group would wait for the third. Two that are holding an election are not ready either.
 func (g *Group) needs(index int) bool {
-	ready := 0
 	for other := range lan.Replicas {
 		if other == index {
 			continue
 		}
-		if status, err := g.ask(other); err == nil && status.Ready {
-			ready++
+		if status, err := g.ask(other); err != nil || !status.Ready {
+			return true
 		}
 	}
-	return ready == 1
+	return false
 }
 
 // awaited says what the controllers have yet to do before they all run a

@@ -165,7 +165,7 @@ func (u *Upgrader) Follow(index int, group *Group, wanted func() (Want, bool)) {
 func (u *Upgrader) takeTurn(index int, group *Group, want Want) {
 	mayStop := func() bool { return group == nil || group.allow(index, want) }
 	if u.judge != nil {
-		mayStop = func() bool { return group == nil || !u.Ready() || !group.needs(index) }
+		mayStop = func() bool { return group == nil || !group.needs(index) }
 	}
 	if mayStop() {
 		u.sweep(want.Release)

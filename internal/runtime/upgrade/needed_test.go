@@ -1,0 +1,45 @@
+package upgrade
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAnElectionDoesNotEndTheTrialOfOneOfTwoSurvivors(t *testing.T) {
+	for _, ending := range []string{saidProven, saidWithdrawn} {
+		var said strings.Builder
+		ready := [3]bool{true, true, false}
+		dead := true
+		group := &Group{Ask: func(index int) (Status, error) {
+			if index == 2 && dead {
+				return Status{}, errors.New("is out of reach")
+			}
+			return Status{Ready: ready[index]}, nil
+		}}
+		b := newBench(t, func(b *bench) {
+			b.Ready, b.Stop = func() bool { return ready[0] }, func(error) {}
+			b.mu.state.Trial = &trial{Program: program{Release: wanted.Release}}
+			if err := b.Stand(&said); err != nil {
+				t.Fatal(err)
+			}
+			if ending == saidProven {
+				b.Prove(0, group, func() bool { return true })
+			} else {
+				b.Follow(0, group, func() (Want, bool) { return Want{Generation: 2}, true })
+			}
+		})
+		b.host.Start()
+		// The other is the first to lose its leader.
+		for _, ready = range [][3]bool{{true, true}, {true, false}, {false, false}, {true, true}} {
+			if b.world.Run(5 * time.Minute); strings.Contains(said.String(), ending) {
+				t.Fatalf("it said %s with only %v ready", ending, ready)
+			}
+		}
+		ready[2], dead = true, false
+		if b.world.Run(5 * time.Minute); !strings.Contains(said.String(), ending) {
+			t.Errorf("with all three back, it has not said %s", ending)
+		}
+	}
+}

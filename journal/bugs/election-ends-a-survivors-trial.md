@@ -1,0 +1,11 @@
+# An election ended a survivor's trial, and stopped the ground
+
+**Found** by running `TestATrialDoesNotEndWhileTheGroundCouldNotBearARestart` while its processes were stopped at random for up to 3 s. Replica 2 was dead and replica 0 was on trial. Replica 1 lost its leader for a moment, and replica 0 restarted. The ground then waited for the dead replica, or for a vouching.
+
+**Cause.** A candidate counted as needed only if exactly one other replica was ready. With none, or if it was not ready itself when its upgrade was withdrawn, the group was taken to be down already. But an election looks the same.
+
+**Fix.** A candidate ends its own trial only while both others are ready.
+
+**Test.** `TestAnElectionDoesNotEndTheTrialOfOneOfTwoSurvivors`.
+
+**Cost.** In a group that really is down, a withdrawn trial lasts until the group is back or the trial's deadline passes.
