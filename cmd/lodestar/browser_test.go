@@ -87,11 +87,14 @@ func evaluate[T any](b browser, expression string) T {
 	return value
 }
 
+// askAgain does as the console advises when a save has met an election.
+const askAgain = `void [...document.querySelectorAll('button')].find(button => button.innerText === 'Ask again')?.click()`
+
 // until waits for an expression to be true, across reloads too.
 func (b browser) until(expression string) {
 	b.t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !b.t.Failed(); time.Sleep(50 * time.Millisecond) {
-		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); holds {
+		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean(("+expression+") || "+askAgain+")")); holds {
 			return
 		}
 	}

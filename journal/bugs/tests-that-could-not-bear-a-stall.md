@@ -1,6 +1,6 @@
 # Tests of real processes that could not bear a stall
 
-These were found by reading `cmd/lodestar` for what a stall of seconds in any one process would do. None was seen to fail.
+These were found by reading `cmd/lodestar` for what a stall of seconds in any one process would do. Only the last was seen, with processes stopped at random for up to 3 s.
 
 | Cause | Fix |
 |---|---|
@@ -11,5 +11,6 @@ These were found by reading `cmd/lodestar` for what a stall of seconds in any on
 | A node that had ended was killed again by its number, which another process may have by then | Only a living one is signalled |
 | A removed app's port had to be silent, though another test's app may take it | That app must not be the one that answers |
 | The manual's forecast had to be an estimate, though a patch may be ready by then | A size in plain bytes matches too |
+| A save in the console that meets an election ends with "Ask again", and the test waited for ever | The test's operator presses that button |
 
 **Cost.** None to the product.
