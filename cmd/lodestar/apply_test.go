@@ -186,7 +186,7 @@ func TestASettingOnTheRunningReleasePassesBulkBytes(t *testing.T) {
 	write(t, filepath.Join(bulk, "..", "files", "noise"), string(noise))
 	s.run("deploy --cluster moon --priority bulk -f "+bulk, 0, "generation 2")
 
-	fix := write(t, filepath.Join(t.TempDir(), "fix.yaml"), "metadata: {name: hello}\nspec: {command: [sh, run.sh], env: {MODE: new}}\n")
+	fix := write(t, filepath.Join(t.TempDir(), "fix.yaml"), "metadata: {name: hello}\nspec: {command: [sh, run.sh], env: {MODE: new}, "+neverLate+"}\n")
 	s.run("deploy --cluster moon -f "+fix, 2, "--release")
 	s.run("deploy --cluster moon --release latest -f "+fix, 2, "running")
 	s.run("deploy --cluster moon --release 7 -f "+fix, 2, "no generation 7")
@@ -195,7 +195,7 @@ func TestASettingOnTheRunningReleasePassesBulkBytes(t *testing.T) {
 		s.run("deploy --cluster moon --release running --priority urgent --request-id fix -f "+fix, 0, "generation 3", "env.MODE", " 0 B ")
 	}
 	s.run("wait hello", 0, "running")
-	s.run("logs hello --cluster moon --wait", 0, "first, with new")
+	s.shows("logs hello --cluster moon --wait", "first, with new")
 	history := must(s.client().History(t.Context(), "hello", api.Page{}))
 	if took := history[0].Clusters[0].Time.Sub(history[0].Time); took > time.Hour {
 		t.Errorf("the setting took %v", took)
