@@ -14,6 +14,7 @@ import (
 func liveBytes() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // what earlier tests left in a sync.Pool outlives one
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
 }
