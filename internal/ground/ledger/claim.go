@@ -93,11 +93,24 @@ func (u *update) putClaim(claim api.Claim) {
 	u.saveClaims(claim.App, claims)
 }
 
-// trimClaims gives up the clusters from which an app has been removed, so that whoever brings it back there has it.
-func (u *update) trimClaims(app string) {
+// followsRemoval reports whether the newest step is a deploy that is staged to come after a removal.
+func (p *Pair) followsRemoval() bool {
+	if len(p.Steps) < 2 {
+		return false
+	}
+	newest, before := p.Newest(), p.Steps[len(p.Steps)-2]
+	return newest.Action == api.Deploy && before.Removes() && !before.HeldBack() && !newest.Withdraws(before)
+}
+
+// trimClaims gives up the clusters from which an app has been removed, so that whoever brings it back there
+// has it. That goes for one who has just staged its return too, with the generation saved.
+func (u *update) trimClaims(app string, saved uint64) {
 	claims, trimmed := slices.Clone(u.claims[app]), false
 	for i, claim := range claims {
-		claims[i].Clusters = u.WantedOn(app, claim.Clusters, u.Time)
+		claims[i].Clusters = slices.DeleteFunc(u.WantedOn(app, claim.Clusters, u.Time), func(cluster string) bool {
+			pair := u.Pair(cluster, app)
+			return pair.Newest().Generation == saved && pair.followsRemoval()
+		})
 		trimmed = trimmed || len(claims[i].Clusters) < len(claim.Clusters)
 	}
 	if trimmed {

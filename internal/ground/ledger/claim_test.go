@@ -10,13 +10,18 @@ import (
 
 func TestAClaimLastsUntilARemovalComesIntoEffect(t *testing.T) {
 	for script, want := range map[string]int{
-		"remove":                       0,
-		"remove, deploy 2":             0,
-		"remove at 5":                  1,
-		"remove at 5, rollback, a day": 1,
-		"remove at 5, pause, a day":    1,
-		"remove at 5, a day":           0,
-		"remove at 5, a day, deploy 2": 0,
+		"remove":                            0,
+		"remove, deploy 2":                  0,
+		"remove at 5":                       1,
+		"remove at 5, rollback, a day":      1,
+		"remove at 5, pause, a day":         1,
+		"remove at 5, a day":                0,
+		"remove at 5, a day, deploy 2":      0,
+		"remove at 5, deploy 2 at 4":        1,
+		"remove at 5, rollback at 6":        1,
+		"remove at 5, pause, deploy 2 at 6": 1,
+		"remove at 5, deploy 2 at 6":        0,
+		"remove at 5, deploy 2 at 6, a day": 0,
 	} {
 		d := lt.New()
 		play(t, d, "deploy 1, runs")

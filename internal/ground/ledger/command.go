@@ -98,9 +98,10 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		if submission.Abandon {
 			detail += ", waiving required generations"
 		}
-		u.trimClaims(submission.App) // a staged removal may have come due
-		defer u.trimClaims(submission.App)
-		return u.submit(), api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
+		u.trimClaims(submission.App, 0) // a staged removal may have come due
+		result := u.submit()
+		u.trimClaims(submission.App, result.Number)
+		return result, api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
 	case u.Steer != nil:
 		entry := api.AuditEntry{Action: string(u.Steer.Verb), App: u.Steer.App, Clusters: u.Steer.Targets.Clusters}
 		if u.Steer.Priority != nil {
