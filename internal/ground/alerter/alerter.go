@@ -37,7 +37,7 @@ type Alerter struct {
 // finding is one look at the fleet.
 type finding struct {
 	alerts   []api.Alert
-	noted    map[string]bool
+	noted    map[string]api.Alert
 	webhooks []ledger.Webhook
 }
 
@@ -72,10 +72,10 @@ func (a Alerter) look() finding {
 	if !leading {
 		return finding{}
 	}
-	found := finding{noted: map[string]bool{}, webhooks: view.Ledger.Webhooks()}
+	found := finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
 	found.alerts, _ = view.Alerts()
 	for alert := range view.Ledger.NotedAlerts() {
-		found.noted[alert.Key()] = true
+		found.noted[alert.Key()] = alert
 	}
 	return found
 }
@@ -93,7 +93,8 @@ func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.
 	holding := map[string]bool{}
 	for _, alert := range f.alerts {
 		key := alert.Key()
-		if holding[key] = true; f.noted[key] {
+		holding[key] = true
+		if earlier, noted := f.noted[key]; noted && !ledger.Renews(alert, earlier) {
 			continue
 		}
 		if sighted[key].IsZero() {
@@ -104,7 +105,7 @@ func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.
 		}
 	}
 	for key := range sighted {
-		if !holding[key] || f.noted[key] {
+		if _, noted := f.noted[key]; noted || !holding[key] {
 			delete(sighted, key)
 		}
 	}

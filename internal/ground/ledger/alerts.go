@@ -83,6 +83,12 @@ func (l *Ledger) NotedAlert(key string) (api.Alert, bool) {
 	return get[api.Alert](l.state, alertPrefix+key)
 }
 
+// Renews reports whether an alert of silence is of a newer report than the one noted, which came overdue already.
+func Renews(alert, noted api.Alert) bool {
+	silence := alert.Kind == api.ClusterOverdue || alert.Kind == api.RelaySilent
+	return silence && alert.Reported != nil && (noted.Reported == nil || alert.Reported.Unix() > noted.Reported.Unix())
+}
+
 // NotedAlerts yields them all.
 func (l *Ledger) NotedAlerts() iter.Seq[api.Alert] { return scan[api.Alert](l.state, alertPrefix, "") }
 
@@ -120,9 +126,12 @@ func (u *update) noteAlerts() {
 		}
 	}
 	for _, alert := range u.Alerting.Begun {
-		if _, noted := u.tx.Get(alertPrefix + alert.Key()); !noted {
+		if earlier, noted := get[api.Alert](u.tx, alertPrefix+alert.Key()); !noted {
 			u.put(alertPrefix+alert.Key(), alert)
 			events = append(events, Event{Alert: alert})
+		} else if Renews(alert, earlier) {
+			earlier.Reported = alert.Reported
+			u.put(alertPrefix+alert.Key(), earlier)
 		}
 	}
 	for _, hook := range u.Webhooks() {

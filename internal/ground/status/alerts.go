@@ -127,14 +127,17 @@ func (v View) contactAlerts(site *ledger.Site) (alerts []api.Alert) {
 		alerts = append(alerts, alert)
 	}
 	alert.Kind, alert.Message = api.ClusterOverdue, "it has never reported, although the plan has given it the chance"
-	last := v.Started()
+	var overdue bool
 	if _, moment := site.Latest(); moment != nil {
-		last = taken(*moment)
-		alert.Reported, alert.Message = &last, "its report is overdue"
+		alert.Reported, alert.Message = new(taken(*moment)), "its report is overdue"
+		alert.Since, overdue = v.overdueFrom(site.Name, taken(*moment)), v.isOverdue(site.Name, *moment)
+	} else {
+		// A ground that restarts must not take a cluster that it never heard for a new one.
+		_, noted := v.Noted(alert.Key())
+		alert.Since = v.overdueFrom(site.Name, v.Started())
+		overdue = noted || v.now.After(alert.Since)
 	}
-	// A ground that restarts must not take a cluster that it never heard for a new one.
-	_, noted := v.Noted(alert.Key())
-	if alert.Since = v.overdueFrom(site.Name, last); !v.now.After(alert.Since) && (!noted || alert.Reported != nil) {
+	if !overdue {
 		return alerts
 	}
 	if silent := v.cutOffBy(site.Name); len(silent) > 0 {

@@ -212,6 +212,36 @@ func TestASilentRelayIsNamedAndNothingIsPromisedThroughIt(t *testing.T) {
 	}
 }
 
+func TestSilenceOutlastsAPlanThatLeavesOutTheMissedWindows(t *testing.T) {
+	r := newRelayed(t)
+	r.Submit(lt.Deploy(1, "c"))
+	r.Report("c", 1, message.Running, 1)
+	silent := []string{"relay-silent/hub", "cluster-overdue/a < hub", "cluster-overdue/b < hub", "cluster-overdue/c"}
+	note := func() {
+		alerts := r.want(silent...)
+		r.Do(ledger.Command{Alerting: &ledger.Alerting{Begun: alerts}})
+		for _, alert := range alerts {
+			r.noted[alert.Key()] = alert.Since
+		}
+	}
+	r.Fixture.Now = r.began.Add(5 * time.Hour)
+	note()
+	r.Report("c", 1, message.Running, 1)
+	r.Fixture.Now = r.began.Add(10 * time.Hour)
+	note() // c's alert goes on, of a newer report
+
+	r.open(20*time.Hour, 100*24*time.Hour)
+	if r.want(silent...); !r.row("c").Observed.Overdue {
+		t.Error("its row is no longer overdue")
+	}
+	r.hearAll()
+	r.Report("c", 1, message.Running, 1)
+	r.Fixture.Now = r.began.Add(15 * time.Hour)
+	if r.want(); r.row("c").Observed.Overdue {
+		t.Error("a newer report is overdue")
+	}
+}
+
 func TestAPlanThatRunsOut(t *testing.T) {
 	r := newRelayed(t)
 	r.open(0, 20*24*time.Hour)

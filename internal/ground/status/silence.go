@@ -31,6 +31,16 @@ func (v View) overdueFrom(site string, last time.Time) time.Time {
 	return next
 }
 
+// alertedOf reports whether an alert is on record for the silence since a report. It holds
+// until a newer one comes, since the next plan may leave out the windows that were missed.
+func (v View) alertedOf(kind api.AlertKind, site string, last time.Time) (since time.Time, alerted bool) {
+	if !v.now.After(last.Add(reportEvery)) {
+		return since, false
+	}
+	alert, _ := v.Ledger.NotedAlert(api.Alert{Kind: kind, Subject: site}.Key())
+	return alert.Since.UTC(), alert.Reported != nil && last.Unix() <= alert.Reported.Unix()
+}
+
 type reportOf struct {
 	cluster string
 	moment  ledger.Moment
@@ -39,7 +49,8 @@ type reportOf struct {
 func (v View) isOverdue(cluster string, moment ledger.Moment) bool {
 	overdue, known := v.memo.overdue[reportOf{cluster, moment}]
 	if !known {
-		overdue = v.now.After(v.overdueFrom(cluster, taken(moment)))
+		_, overdue = v.alertedOf(api.ClusterOverdue, cluster, taken(moment))
+		overdue = overdue || v.now.After(v.overdueFrom(cluster, taken(moment)))
 		v.memo.overdue[reportOf{cluster, moment}] = overdue
 	}
 	return overdue
@@ -64,6 +75,9 @@ func (v View) silentRelays() map[contact.Node]time.Time {
 				continue
 			}
 			last = v.Started()
+		} else if since, alerted := v.alertedOf(api.RelaySilent, relay.Name, last); alerted {
+			v.memo.silent[relay.Node] = since
+			continue
 		}
 		if since := v.overdueFrom(relay.Name, v.overdueFrom(relay.Name, last)); v.now.After(since) {
 			v.memo.silent[relay.Node] = since
