@@ -14,7 +14,7 @@ import (
 // follows is an intent's After, or a later required generation that the ground has lost.
 func (r *record) follows(intent message.Intent) uint64 {
 	after := intent.After
-	if intent.Blank.Until == 0 {
+	if len(intent.Blank) == 0 {
 		return after
 	}
 	if r.Required && r.Phase.inProgress() && intent.Blank.Binds(r.Generation) {
@@ -46,7 +46,7 @@ func withdrawsLost(intent, removal message.Intent) bool {
 	if !removal.Remove || !intent.Blank.Has(removal.Generation) || removal.Generation >= intent.Generation {
 		return false
 	}
-	early := intent.Blank.Ended < removal.NotBefore
+	early := intent.Blank.Of(removal.Generation).Ended < removal.NotBefore
 	if removal.Purge {
 		return early || removal.Paused
 	}

@@ -11,7 +11,7 @@ import (
 const restoredAt = 1001
 
 func (s *site) afterRestore(next message.Intent) message.Intent {
-	next.Blank = message.Blank{After: 1, Until: restoredAt - 1, Ended: s.in(0)}
+	next.Blank = message.Blank{{After: 1, Until: restoredAt - 1, Ended: s.in(0)}}
 	return next
 }
 
@@ -44,7 +44,7 @@ func TestALostRemovalIsWithdrawnAsAKnownOneIs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 3)
 			lost, next := purge(2), s.afterRestore(intent(restoredAt, "c"))
-			lost.Purge, lost.NotBefore, next.NotBefore, next.Blank.Ended = c.purge, s.in(time.Hour), s.in(c.nextIn), s.in(c.savedIn)
+			lost.Purge, lost.NotBefore, next.NotBefore, next.Blank[0].Ended = c.purge, s.in(time.Hour), s.in(c.nextIn), s.in(c.savedIn)
 			if c.arrivesLate {
 				s.send(next)
 			}
@@ -68,7 +68,7 @@ func TestALostRequiredGenerationIsSkippedOnlyIfItIsWaived(t *testing.T) {
 		s.expectWaiting(restoredAt, message.ForDecision) // the ground cannot send its release
 		s.build(required.Release)
 		s.expectWaiting(restoredAt, message.ForRequired)
-		next.Generation, next.Blank.Waived = restoredAt+1, waived
+		next.Generation, next.Blank[0].Waived = restoredAt+1, waived
 		s.send(next)
 		s.Run(3 * time.Hour)
 		s.expect(restoredAt+1, message.Running)

@@ -8,7 +8,7 @@ import (
 // After a loss, a cluster may have generations that the ledger lacks. The cluster is told
 // which numbers those can have, and the ground chooses no release past one that it has heard of.
 
-// blank is the stretch that the ledger may have lost before a pair's next step, unless the cluster is past it.
+// blank is what the ledger may have lost before a pair's next step, less what the cluster is past.
 func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank) {
 	if !l.Raised() || l.meta.Jumped == 0 {
 		return blank
@@ -17,16 +17,17 @@ func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank
 	if len(pair.Steps) > 0 {
 		last = pair.Newest()
 	}
-	if pair.Shown == nil || pair.Shown.Status.Generation <= last.Blank.Until {
-		blank = last.Blank
+	for _, stretch := range last.Blank {
+		if pair.Shown == nil || pair.Shown.Status.Generation <= stretch.Until {
+			blank = append(blank, stretch)
+		}
 	}
 	if last.Generation <= l.meta.Jumped {
-		if blank.Until == 0 || blank.Waived {
-			blank = message.Blank{After: last.Generation, Ended: saved}
-		}
-		blank.Until = l.meta.Jumped
+		blank = append(blank, message.Stretch{After: last.Generation, Until: l.meta.Jumped, Ended: saved})
 	}
-	blank.Waived = blank.Waived || waive && blank.Until != 0
+	for i := range blank {
+		blank[i].Waived = blank[i].Waived || waive
+	}
 	return blank
 }
 
@@ -65,17 +66,14 @@ func (l *Ledger) Latest(name string) (latest uint64) {
 }
 
 // guess is the Intent.Guess of a return to a step that the ledger has chosen.
-func (l *Ledger) guess(pair *Pair, target Step) uint64 {
-	switch since := target.Generation > l.meta.Jumped; {
-	case !l.Raised(), since && target.ran():
+func (l *Ledger) guess(target Step) uint64 {
+	switch {
+	case !l.Raised():
 		return 0
-	case since:
+	case target.Guess != 0 && !target.ran():
 		return target.Guess
-	}
-	for step := range l.past(pair) {
-		if step.Generation <= l.meta.Jumped {
-			return step.Generation
-		}
+	case target.Generation <= l.meta.Jumped:
+		return target.Generation
 	}
 	return 0
 }

@@ -18,12 +18,12 @@ func TestIntentsNameWhatARestoreMayHaveLostUntilTheClusterIsPastIt(t *testing.T)
 		"vouch, deploy 2, vouch, deploy 3":         {true, true},
 		"vouch, deploy 2 abandon, deploy 3":        {true, false},
 		"vouch, deploy 2, runs, deploy 3":          {false, false},
-		"vouch, deploy 2 abandon, vouch, deploy 3": {false, false},
+		"vouch, deploy 2 abandon, vouch, deploy 3": {true, false},
 	} {
 		d := lt.New()
 		began := d.Now.Unix()
 		play(t, d, "deploy 1, runs, "+script)
-		if blank := newest(d, "a").Blank; blank.Has(1) || blank.Has(2) != want.has || blank.Binds(2) != want.binds || want.has && blank.Ended != began {
+		if blank := newest(d, "a").Blank; blank.Has(1) || blank.Has(2) != want.has || blank.Binds(2) != want.binds || want.has && blank.Of(2).Ended != began {
 			t.Errorf("%s: %+v", script, blank)
 		}
 	}
@@ -111,7 +111,7 @@ func TestANewClusterInheritsNothingFromARetiredOneOfItsName(t *testing.T) {
 func TestARollbackAcrossALossIsCheckedByTheClusterOrItsReport(t *testing.T) {
 	for script, want := range map[string]uint64{
 		"rollback":                          0,
-		"vouch, rollback":                   2,
+		"vouch, rollback":                   1,
 		"vouch, rollback to 1":              0,
 		"vouch, deploy 3, runs, rollback":   2,
 		"vouch, deploy 3, deploy 4, cancel": 0,
@@ -150,4 +150,31 @@ func TestAReturnToAGuessIsAGuess(t *testing.T) {
 	status := message.AppStatus{App: lt.App, Generation: newest(d, "a").Generation, State: message.Running, Forgotten: 3}
 	d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{status}})
 	equal(t, "once the guess is known to be wrong", choice(d, d.Submit(order(d, "rollback"))), "refused")
+}
+
+func TestASecondRestoreKeepsARollbacksMark(t *testing.T) {
+	for _, script := range []string{"vouch, deploy 4, vouch, rollback", "vouch, rollback, vouch, deploy 5, cancel", "vouch, rollback, deploy 5, vouch, rollback"} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, deploy 2, runs, "+script)
+		// The cluster turns it down if it has had a lost generation above the mark.
+		if guess := newest(d, "a").Guess; guess == 0 || guess >= 3 {
+			t.Errorf("%s: a mark of %d lets it pass generation 3, which the first restore lost", script, guess)
+		}
+	}
+}
+
+func TestEachRestoreHasItsOwnStretchOfLostGenerations(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, vouch, deploy 2")
+	first, between := d.Now.Unix(), newest(d, "a").Generation
+	play(t, d, "a day, vouch, deploy 3")
+	blank := newest(d, "a").Blank
+	equal(t, "a remembered generation counts as lost", blank.Has(between), false)
+	equal(t, "the end of the first", blank.Of(2).Ended, first)
+	equal(t, "the end of the second", blank.Of(between+1).Ended, d.Now.Unix())
+
+	d.Report("a", between, message.Running)
+	play(t, d, "deploy 4")
+	equal(t, "the first, once the cluster is past it", newest(d, "a").Blank.Has(2), false)
+	equal(t, "the second", newest(d, "a").Blank.Binds(between+1), true)
 }

@@ -54,7 +54,7 @@ type Step struct {
 	// Needs is set if its spec waits for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
 	// Blank and Guess are its intent's.
-	Blank message.Blank `cbor:"60,keyasint,omitzero"`
+	Blank message.Blank `cbor:"60,keyasint,omitempty"`
 	Guess uint64        `cbor:"63,keyasint,omitempty"`
 	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`

@@ -69,7 +69,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	}
 	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size}
 	if submission.To == 0 {
-		step.Guess = l.guess(pair, target)
+		step.Guess = l.guess(target)
 	}
 	return step, nil
 }

@@ -1,9 +1,11 @@
 package message
 
-// Blank is a stretch of generations that the ground may have given a cluster and then
-// lost, as in a restore. What a later intent says of earlier ones cannot speak for these.
-type Blank struct {
-	// It holds the generations above After, up to Until.
+// Blank is the generations that the ground may have given a cluster and then lost, as in a restore.
+// What a later intent says of earlier ones cannot speak for these. It has a stretch for each loss, oldest first.
+type Blank []Stretch
+
+// Stretch holds the generations above After, up to Until.
+type Stretch struct {
 	After uint64 `cbor:"1,keyasint,omitempty"`
 	Until uint64 `cbor:"2,keyasint"`
 	// Ended is when the first generation after it was saved, in Unix seconds.
@@ -12,8 +14,18 @@ type Blank struct {
 	Waived bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Has reports whether a generation is in the stretch.
-func (b Blank) Has(generation uint64) bool { return b.After < generation && generation <= b.Until }
+// Of is the stretch that holds a generation, or zero.
+func (b Blank) Of(generation uint64) Stretch {
+	for _, stretch := range b {
+		if stretch.After < generation && generation <= stretch.Until {
+			return stretch
+		}
+	}
+	return Stretch{}
+}
+
+// Has reports whether a generation may be lost.
+func (b Blank) Has(generation uint64) bool { return b.Of(generation).Until != 0 }
 
 // Binds reports whether a generation, if it is required, must settle first.
-func (b Blank) Binds(generation uint64) bool { return b.Has(generation) && !b.Waived }
+func (b Blank) Binds(generation uint64) bool { return b.Has(generation) && !b.Of(generation).Waived }

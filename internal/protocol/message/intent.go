@@ -38,7 +38,7 @@ type Intent struct {
 	LastPurge uint64 `cbor:"30,keyasint,omitempty"`
 	// PurgeRevision is that purge's revision, as far as the ground remembers.
 	PurgeRevision uint32 `cbor:"60,keyasint,omitempty"`
-	Blank         Blank  `cbor:"61,keyasint,omitzero"`
+	Blank         Blank  `cbor:"61,keyasint,omitempty"`
 	// Purged is the last that the ground has seen done. A cluster may forget that,
 	// while a machine that was away still has the data.
 	Purged uint64 `cbor:"31,keyasint,omitempty"`
@@ -47,8 +47,8 @@ type Intent struct {
 	Origin uint64 `cbor:"32,keyasint,omitempty"`
 	// Undoes is the cluster's generation before a rollback that may return to a job.
 	Undoes uint64 `cbor:"50,keyasint,omitempty"`
-	// Guess is set on a rollback whose release the ground chose across a Blank. It is the last generation
-	// that the ground remembers from before. If the cluster had a later one there, the choice is wrong.
+	// Guess is set on a rollback whose release the ground chose across a Blank. It is the generation
+	// that was chosen. If the cluster had a later one that the ground has lost, the choice is wrong.
 	Guess uint64 `cbor:"63,keyasint,omitempty"`
 	// Veiled takes the place of Generation on the way, if a program of the first level must pass the intent over.
 	Veiled uint64 `cbor:"62,keyasint,omitempty"`
