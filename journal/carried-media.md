@@ -16,3 +16,6 @@ The first version asked one controller for its notices, on the belief that all t
 then waited four minutes for a report. The leader signs a notice only when a contact can take it, so out of contact,
 which is when media matter, the followers have nothing. The ground had the same fault with charters and epochs. An export
 now asks all three replicas, and keeps the newest notice of each slot.
+
+## A fetch on media
+A tester saw one stay unanswered until the link returned. With the relay frozen, two fetches were carried out and the notices carried back. The one for a missing file had its answer. The other was answered within 20 s of the relay's return. Nothing is lost or wrong: a file's parts are not among the notices that an export takes, and go only over links. The manual now says so.

@@ -78,6 +78,8 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | 3749940 | The ten on backlogs | None |
 | 4d697a6 | The 298 | `ground-notices-a-lost-generation`, at a load of about 250: a number was given again after two ground disks went back. The case allows 15 s for the report that shows the loss, and why none had come was not traced. To look for a regression it was then run six times each on 8d40d25 and 78901ba, and passed |
 
+That case loses two of the ground's disks at once, which is more than the promises assume. The three then look just as if only the empty one had been lost, so nothing but a report can show it. With the case's pause of 15 s taken out, the number was given again in both of two runs, one with the relay frozen until the deploy. Each time a report then came, `audit` showed `ledger-went-back`, `history` called the deploy failed, and `wait` exited with 4. A deploy waits for the ground's leader, so a start that takes the whole pause is enough. With one disk lost it cannot happen: a number is given by a committed command, which two disks hold, and a replica that starts reads both the others. Where it cannot, the vouching makes the numbers jump.
+
 ## Drawn seeds
 
 | Commit | Seeds | Failed |

@@ -9,3 +9,5 @@
 **Cost.** Pruning supersedes a staged removal. If that was a purge, the data is kept.
 
 **Test.** `TestAClaimLastsUntilARemovalComesIntoEffect`.
+
+**A bug of that fix,** which a tester suspected, and a test of the ledger then showed. With a deploy staged by hand to follow the removal, the newest generation was no removal, so the claim never ended, and `--prune` removed that deploy. The claim now ends when such a deploy is saved, as it does with a removal that is due. If the deploy is then taken back, the app is in no set until its file is applied again. The same test has these cases.

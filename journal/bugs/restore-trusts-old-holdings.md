@@ -15,3 +15,5 @@ with the ones that it has. It now takes them to share everything. If they share 
 the lost releases still count as nothing: nobody at the ground knows of them. The same holds for a cluster at 7496711.
 
 **Tests.** `ledger/restored_test.go`, `TestBytesCountsEachChunkOnceUntilItIsCollected`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.
+
+**Why that stays.** In each of its cases, the ground has the same records for a cluster where the deploy fits and for one where it does not. Before the first report, and from 7496711, it has no size of what was lost. After a report it has the size, but which chunks the next release shares with the lost one only the cluster knows. Any rule must then refuse what fits, accept what does not, or wait for a round trip. Refusing was tried, as above, and stopped every deploy just when a fleet was being mended.

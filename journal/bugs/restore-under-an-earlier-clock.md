@@ -15,3 +15,13 @@
 
 **Tests.** `TestAGroundWhoseClockWentBackPassesTheVouchingThatItLost`, and on real processes `TestAGroundRestoredUnderAnEarlierClockTakesTheFleetOver`.
 `TestKnownBugARestoreUnderAnEarlierClockNumbersTooLowUntilAReport` shows what is left.
+
+**Why that stays.** The restored ground has the backup, its clock and nothing else. It is in the same state whether or not a later vouching was lost, and the lost one may have had any time. So whatever number it gives, a lost ground may have given a higher one.
+
+| Considered, and not built | Why |
+|---|---|
+| Save nothing until each target has reported | Every restore would then wait on a round trip, which may take days, even for a rollback |
+| Take the latest of several clocks | Any one of them that is ahead would then cause this at the next restore |
+| Save the deploy again under a higher number, once the report has come | Only the clocks say whether it was saved after the cluster's generation. A ground that was replaced, and is later returned to, has the same records, and would put its old release over a newer one |
+
+So a person must decide. `wait` fails and says to deploy again, and `apply` finds the app different.

@@ -6,7 +6,7 @@
 
 **First attempt.** Refusing a rollback until the first report failed drawn seed 61063071, rightly: nothing had been lost there, and the rollback was refused all the same.
 
-**Fix.** The cluster remembers and reports the newest generation that it has had among the numbers that an intent names as possibly lost. The ground then refuses as before. A rollback that it chose earlier names the last generation that it remembers. If the cluster had a later one, it fails that rollback, says why, and keeps its good release. `--if-generation` compares with the newest generation that the ledger or a report has.
+**Fix.** The cluster remembers and reports the newest generation that it has had among the numbers that an intent names as possibly lost. The ground then refuses as before. A rollback that it chose earlier names the generation that it chose. If the cluster had a later one that is lost, it fails that rollback, says why, and keeps its good release. `--if-generation` compares with the newest generation that the ledger or a report has.
 
 A later tester of the ground showed that a second cancellation or rollback returned to the first one's choice, and lost its mark. It now inherits it (`TestAReturnToAGuessIsAGuess`).
 
