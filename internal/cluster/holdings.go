@@ -292,6 +292,9 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 				wanted[version.Release] = true
 			}
 		}
+		if r.Phase == removing {
+			keep(r.Leaving.Short())
+		}
 		for _, short := range r.Keep {
 			keep(short)
 		}

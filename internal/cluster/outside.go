@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
@@ -21,6 +22,11 @@ func runsOutside(version *order.Version) bool {
 
 // noteOutside comes before a generation takes the record's place.
 func (r *record) noteOutside(generation uint64) {
+	if runsOutside(r.Good) {
+		r.Leaving = r.Good.Release
+	} else if r.Phase != removing {
+		r.Leaving = digest.Sum{}
+	}
 	if runsOutside(r.Version) || runsOutside(r.Good) {
 		r.Outside = generation
 	} else if r.Phase == removed && r.Purged == r.Generation {
@@ -80,7 +86,7 @@ func (c *Controller) withdraw(a *app, target *order.Version) *slot {
 	for index := range c.machines {
 		if able(index) {
 			s := c.slot(a, index)
-			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation}
+			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving}
 			if o.WithdrawUndoes = target == nil && r.Phase != removing && r.Phase != removed; !o.Stop {
 				o.Run = target
 			}

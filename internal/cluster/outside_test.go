@@ -19,6 +19,8 @@ type outside struct {
 	undoes      []bool
 	// confirmed are the generations of the instances that have been.
 	confirmed []uint64
+	// held counts the releases that the machine had at the end of each withdrawal.
+	held []int
 }
 
 type fakeWithdrawer struct{ *fakeRuntime }
@@ -32,7 +34,10 @@ func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data, undoes bool,
 	if !o.down {
 		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(generation, data))
 	}
-	r.Process().Post(func() { done(err) })
+	r.Process().Post(func() {
+		o.held = append(o.held, len(r.whole))
+		done(err)
+	})
 }
 
 func (r fakeWithdrawer) Confirm(id string) {
@@ -209,4 +214,66 @@ func TestAChangeOfRuntimeTakesItDownOnceItHasWorked(t *testing.T) {
 	s.install(intent(3, "c"))
 	s.Run(time.Minute)
 	equal(t, "the withdrawals", fmt.Sprint(slices.Compact(s.outside.withdrawals)), "[3 false]")
+}
+
+func TestTheMachineThatCarriesOutARemovalHasItsHooksImages(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		s := newSite(t, 1, 4)
+		s.install(manifests(1, "a"))
+		if away {
+			s.machines[1].powerOff()
+		}
+		s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+		s.expect(2, message.Removed)
+		equal(t, fmt.Sprint("the releases at the first withdrawal, with its machine away: ", away), s.outside.held[0], 1)
+		s.Run(time.Hour)
+		equal(t, "the releases that are left", len(s.machines[3].whole)+len(s.leader().whole), 0)
+	}
+}
+
+func TestARemovalGoesOnWithoutAReleaseThatCannotBeFetched(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.machines[1].powerOff()
+	s.machines[3].full = true
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+}
+
+func TestTheDeadlineStandsStillWhileAnInstanceCannotBeChecked(t *testing.T) {
+	for _, recovers := range []bool{true, false} {
+		s := newSite(t, 1, 2)
+		s.install(manifests(1, "a"))
+		next := manifests(2, "b", "APP=sick")
+		next.Spec.Rollout.Deadline = spec.Duration(10 * time.Minute)
+		s.deploy(next)
+		s.Run(8 * time.Minute)
+		m, id := s.machines[1], s.instances(web)[0].ID
+		m.events(agent.Event{ID: id, Problem: "the API is down", Refused: true})
+		s.Run(time.Hour)
+		equal(t, "the state in the outage", s.status().State, message.RollingOut)
+		contains(t, s.status().Note, "the API is down")
+		m.events(agent.Event{ID: id, Problem: "a pod is not ready"})
+		s.Run(time.Minute)
+		equal(t, "the state a minute after it", s.status().State, message.RollingOut)
+		if recovers {
+			m.events(agent.Event{ID: id, Healthy: true})
+		}
+		s.Run(4 * time.Minute)
+		equal(t, "the state past the deadline", s.status().State, map[bool]message.State{true: message.Running, false: message.Failed}[recovers])
+	}
+}
+
+func TestAMachineThatCanAskNobodyAppliesNothingAgain(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(manifests(1, "a"))
+	s.controllers[0].PowerOff()
+	s.controllers[1].PowerOff()
+	s.controllers[2].PowerOff()
+	s.Run(time.Minute)
+	s.machines[1].exit(s.instances(web)[0].ID, 0, "a workload is gone")
+	s.Run(time.Hour)
+	equal(t, "the instances", len(s.instances(web)), 0)
+	s.startAll()
+	s.await("its start", func() bool { return s.running() == "a" })
 }

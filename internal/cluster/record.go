@@ -125,6 +125,8 @@ type record struct {
 
 	// Former are the last few sets of sealed secrets of earlier generations, oldest first. The app's data may still hold them.
 	Former []map[string][]byte `cbor:"72,keyasint,omitempty"`
+	// Leaving is the release that was last good in Kubernetes. A removal keeps it for its hooks' images.
+	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
 

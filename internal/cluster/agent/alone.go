@@ -24,9 +24,13 @@ type unasked struct {
 func (a *Agent) unbroken() bool { return a.heardLeader && a.config.Freezes() == a.freezes }
 
 // mayStartAlone reports whether a start would only continue what was running, on a
-// machine that can ask nobody and knows of nothing newer.
+// machine that can ask nobody and knows of nothing newer. What runs outside goes on
+// by itself, and a start would undo whatever another machine has done there since.
 func (s *slot) mayStartAlone() bool {
 	a := s.agent
+	if _, outside := as[Withdrawer](a.runtime(s.Version.Spec.Runtime)); outside {
+		return false
+	}
 	value := a.keeper.App(s.app).Merge(s.heardOf)
 	may := value.May()
 	passed := max(value.Begun.Generation, value.Floor.Generation) >= s.Generation && !may.Allows(s.Version.ID)

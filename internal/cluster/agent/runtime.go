@@ -44,7 +44,8 @@ type Event struct {
 	// Lost marks an exit whose status nobody saw.
 	Lost bool
 	// Refused marks the exit of an instance that never started, through a fault
-	// of the machine such as a full disk. It is not held against the release.
+	// of the machine such as a full disk, or a check that could not be made. It is
+	// not held against the release.
 	Refused bool
 	// Port is where the instance listens, if anywhere.
 	Port int

@@ -210,6 +210,9 @@ func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	if s.instance != nil {
 		releases = append(releases, s.instance.version.Release)
 	}
+	if s.Withdrawal != nil {
+		releases = append(releases, s.Withdrawal.Releases...)
+	}
 	if s.fetch != nil {
 		releases = append(releases, s.fetch.release)
 	}

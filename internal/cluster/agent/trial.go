@@ -25,11 +25,15 @@ const (
 type trial struct {
 	deadline, proof loop.Timer
 	overdue         bool
-	crashes         int
+	// blind is set while the instance cannot be checked, and the deadline stands still.
+	// It had run for spent before it was last set going, at resumed.
+	blind          bool
+	spent, resumed time.Duration
+	crashes        int
 	// proved is true if any instance of the version has been proven here.
 	proved  bool
 	problem string
-	// refusal is why the machine could not make the last start.
+	// refusal is why the machine could not make the last start, or check.
 	refusal string
 	// round changes with each proof, which voids a tail that is being read.
 	round   int
@@ -40,6 +44,14 @@ type trial struct {
 func (t *trial) end() {
 	stop(&t.deadline)
 	stop(&t.proof)
+	t.blind, t.spent = false, 0
+}
+
+// note takes a check's result. A version that has been proven is started again at its deadline, whatever ails it.
+func (t *trial) note(event Event) {
+	if t.problem, t.blind, t.refusal = event.Problem, event.Refused && !t.proved, ""; t.blind {
+		t.refusal = event.Problem
+	}
 }
 
 func (s *slot) hear(event Event) {
@@ -70,22 +82,29 @@ func (s *slot) hear(event Event) {
 		s.instance.phase = order.Healthy
 	}
 	if current {
-		s.trial.problem = event.Problem
+		s.trial.note(event)
 		s.judge()
 	}
 }
 
 // judge sets the timers that the current instance's health calls for.
 func (s *slot) judge() {
-	t, rollout := &s.trial, s.Version.Spec.Rollout
+	t, rollout, now := &s.trial, s.Version.Spec.Rollout, s.agent.loop.Elapsed()
 	switch s.instance.phase {
 	case order.Unhealthy:
-		stop(&t.proof)
+		if stop(&t.proof); t.blind {
+			if t.deadline != nil {
+				t.spent += now - t.resumed
+			}
+			stop(&t.deadline)
+			return
+		}
 		if t.overdue {
 			s.fail(fmt.Sprintf("not healthy within %v: %s", rollout.Deadline, cmp.Or(t.problem, "no answer to its health check")))
 		}
 		if t.deadline == nil {
-			s.agent.awake(&t.deadline, s.agent.limit(rollout.Deadline), s.missDeadline)
+			t.resumed = now
+			s.agent.awake(&t.deadline, max(0, s.agent.limit(rollout.Deadline)-t.spent), s.missDeadline)
 		}
 	case order.Healthy:
 		if t.proof == nil && !s.instance.ending {
@@ -112,7 +131,7 @@ func (s *slot) judgeAfresh() {
 	was := s.trial
 	stop(&was.deadline)
 	stop(&s.rest)
-	s.trial = trial{proof: was.proof, proved: was.proved, problem: was.problem, refusal: was.refusal, round: was.round + 1}
+	s.trial = trial{proof: was.proof, proved: was.proved, problem: was.problem, refusal: was.refusal, blind: was.blind, round: was.round + 1}
 	if !s.current() {
 		return
 	}
@@ -129,7 +148,7 @@ func (s *slot) missDeadline() {
 		s.stopInstance()
 		return
 	}
-	s.trial.overdue = true
+	s.trial.overdue, s.trial.spent = true, 0
 	if !s.current() {
 		return
 	}

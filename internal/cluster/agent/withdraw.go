@@ -1,7 +1,10 @@
 package agent
 
 import (
+	"slices"
+
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -35,6 +38,40 @@ type withdrawal struct {
 	// Then is the generation of another that follows, and leaves the data.
 	Then   uint64 `cbor:"3,keyasint,omitempty"`
 	Undoes bool   `cbor:"4,keyasint,omitempty"`
+	// Releases may have the images of its hooks, so they stay until it ends. The first is fetched, if it can be.
+	Releases []digest.Sum `cbor:"110,keyasint,omitempty"`
+	files    *preparation
+}
+
+// withdraw replaces the slot's withdrawal. It comes before the order changes the slot's versions.
+func (s *slot) withdraw(w withdrawal, named digest.Sum) {
+	if !named.IsZero() {
+		w.Releases = append(w.Releases, named)
+	}
+	for _, version := range []*order.Version{s.Good, s.Version} {
+		if s.Version != nil && version != nil && version.Spec.Runtime == s.Outside {
+			w.Releases = append(w.Releases, version.Release)
+		}
+	}
+	if old := s.Withdrawal; old != nil {
+		old.files.cancel()
+		w.Releases = append(w.Releases, slices.DeleteFunc(old.Releases, func(id digest.Sum) bool { return slices.Contains(w.Releases, id) })...)
+	}
+	s.Withdrawal = &w
+}
+
+// hasFiles waits for a withdrawal's release. One that cannot be had holds up no removal.
+func (s *slot) hasFiles(w *withdrawal, runtime Runtime) bool {
+	if len(w.Releases) == 0 {
+		return true
+	}
+	if w.files == nil {
+		w.files = s.prepare(w.Releases[0], runtime)
+	}
+	if w.files.stuck != "" {
+		w.files.cancel()
+	}
+	return w.files.ready || w.files.cancelled
 }
 
 // noteWithdrawal sees whether an order ends the app's life in such a runtime. A
@@ -46,19 +83,23 @@ func (s *slot) noteWithdrawal(o order.Order) {
 		if w := s.Withdrawal; w != nil && w.Data && !o.WithdrawData { // a purge comes first
 			w.Then = o.Generation
 		} else {
-			s.Withdrawal = &withdrawal{Generation: o.Generation, Data: o.WithdrawData, Undoes: o.WithdrawUndoes}
+			s.withdraw(withdrawal{Generation: o.Generation, Data: o.WithdrawData, Undoes: o.WithdrawUndoes}, o.WithdrawRelease)
 		}
 	case s.Outside == "":
 	case o.Purge:
-		s.Withdrawal = &withdrawal{Generation: o.PurgedBy, Data: true}
+		s.withdraw(withdrawal{Generation: o.PurgedBy, Data: true}, digest.Sum{})
 	case o.Settled != nil && (o.Run == nil || o.Run.Spec.Runtime != s.Outside) && s.Withdrawal == nil:
-		s.Withdrawal = &withdrawal{Generation: o.Generation, Undoes: o.Run == nil && o.Settled.State == message.Failed}
+		s.withdraw(withdrawal{Generation: o.Generation, Undoes: o.Run == nil && o.Settled.State == message.Failed}, digest.Sum{})
 	}
 }
 
 func (s *slot) stepWithdrawal() {
 	w := s.Withdrawal
 	if w == nil || s.withdrawing || s.instance != nil && s.instance.version.Spec.Runtime == s.Outside {
+		return
+	}
+	runtime, able := as[Withdrawer](s.agent.runtime(s.Outside))
+	if able && !s.hasFiles(w, runtime) {
 		return
 	}
 	finish := func() {
@@ -83,7 +124,7 @@ func (s *slot) stepWithdrawal() {
 		finish()
 	}
 	s.withdrawing = true
-	if runtime, ok := as[Withdrawer](s.agent.runtime(s.Outside)); ok {
+	if able {
 		runtime.Withdraw(s.app, w.Generation, w.Data, w.Undoes, done)
 	} else { // the machine is no longer set up for it
 		done(nil)

@@ -4,6 +4,7 @@ package health
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -21,13 +22,18 @@ const (
 	mostMisses = 3
 )
 
+// Blind is the error of a check that could not be made, and so says nothing of the release.
+type Blind struct{ Cause error }
+
+func (b Blind) Error() string { return b.Cause.Error() }
+
 // Watch reports changes of health until ctx ends. Checks start quick and
 // slow down with age, so a start is noticed within an eighth of the time that it took.
 // With a nil check, the instance is healthy at once.
 func Watch(ctx context.Context, instance agent.Instance, speed float64, check func(context.Context) error, emit func(agent.Event)) {
 	var last agent.Event
 	report := func(err error) {
-		event := agent.Event{ID: instance.ID, Healthy: err == nil}
+		event := agent.Event{ID: instance.ID, Healthy: err == nil, Refused: errors.As(err, new(Blind))}
 		if err != nil {
 			event.Problem = strings.ToValidUTF8(err.Error(), "?")
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestar/internal/runtime/health"
 	"lodestar/internal/runtime/kube"
 )
 
@@ -82,6 +83,9 @@ func (in *instance) check(ctx, limited context.Context) error {
 		in.tell(ctx, "every object is ready")
 	} else {
 		in.tell(ctx, strings.Join(append([]string{err.Error()}, troubles...), "\n"))
+	}
+	if errors.Is(err, kube.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
+		return health.Blind{Cause: err}
 	}
 	return err
 }

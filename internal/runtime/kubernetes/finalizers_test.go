@@ -23,3 +23,14 @@ func TestEachDeletedObjectHasItsOwnTimeToFinalize(t *testing.T) {
 		}
 	})
 }
+
+func TestAnObjectOfADefinedKindGoesBeforeItsOperatorWhateverItsGroup(t *testing.T) {
+	for version, custom := range map[string]bool{
+		"a.example/v1": true, "gateway.networking.k8s.io/v1": true, "snapshot.storage.k8s.io/v1": true, "autoscaling.k8s.io/v1": true,
+		"v1": false, "autoscaling/v2": false, "networking.k8s.io/v1": false, "rbac.authorization.k8s.io/v1": false, "storage.k8s.io/v1": false,
+	} {
+		if got := layerOf(kube.Ref{APIVersion: version, Kind: "Thing"}) == operated; got != custom {
+			t.Errorf("whether a kind of %s has an operator: %v", version, got)
+		}
+	}
+}

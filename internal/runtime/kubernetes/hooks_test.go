@@ -20,6 +20,7 @@ func hook(name, events, annotations string) string {
 func TestHooksAndJobs(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"life": hooksRunAtTheirEventsOnce, "failing": aFailedHookStopsAnUpgradeButNoRevert, "expiring": aJobThatExpiresRunsOnce, "repeated": aRepeatedVariableIsTheLastOne,
+		"elsewhere": aDeleteHookPullsFromTheMachineThatRemovesTheApp,
 	})
 }
 
@@ -88,4 +89,15 @@ func aRepeatedVariableIsTheLastOne(m *machine) {
 	m.settle(1, object("v1", "Pod", "web", "spec: {containers: [{name: a, image: web, imagePullPolicy: Never, env: [{name: A, value: a}, {name: A, value: b}]}]}"))
 	container := m.get("pods/web").List("spec", "containers")[0]
 	m.equal("the container", []any{container["env"], container["imagePullPolicy"]}, "[[map[name:A value:b]] IfNotPresent]")
+}
+
+func aDeleteHookPullsFromTheMachineThatRemovesTheApp(m *machine) {
+	chart := []string{configMap("settings"), hook("backup", "pre-delete", "")}
+	m.settle(1, chart...)
+	m.Retain(nil)
+	other := newMachine(m.t, m.k, m.kubeconfig)
+	other.app = m.app
+	other.Lay(m.app, other.release(chart...))
+	other.withdraw(2, true)
+	m.equal("what ran", m.k.Ran(m.app), "[backup]")
 }

@@ -27,9 +27,16 @@ func isAdmission(ref kube.Ref) bool {
 	return strings.HasPrefix(ref.Type(), "admissionregistration.k8s.io/")
 }
 
+// builtIn are the groups under k8s.io that the API server itself serves. Others, as the Gateway API's, come from definitions.
+var builtIn = []string{
+	"admissionregistration", "apiextensions", "apiregistration", "authentication", "authorization", "certificates", "coordination", "discovery", "events",
+	"flowcontrol.apiserver", "internal.apiserver", "networking", "node", "rbac.authorization", "resource", "scheduling", "storage", "storagemigration",
+}
+
 func isCustom(ref kube.Ref) bool {
 	group, _, _ := strings.Cut(ref.APIVersion, "/")
-	return strings.Contains(group, ".") && !strings.HasSuffix(group, ".k8s.io")
+	name, official := strings.CutSuffix(group, ".k8s.io")
+	return strings.Contains(group, ".") && (!official || !slices.Contains(builtIn, name))
 }
 
 // holdsData reports whether deleting an object would delete what no release can bring back.

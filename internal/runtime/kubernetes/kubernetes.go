@@ -77,9 +77,7 @@ func New(ctx context.Context, config Config) (_ *Runtime, err error) {
 	server := &http.Server{Handler: image.Registry(r.images), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { server.Close() })
 	go func() {
-		for id := range r.Installed {
-			_, _ = r.open(id) // its next start says what is wrong with it
-		}
+		r.openInstalled()
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			r.Warn("cannot serve images", err)
 		}
@@ -97,6 +95,18 @@ func (r *Runtime) listen() (net.Listener, error) {
 		r.Warn("cannot read the registry's certificate", err)
 		return &pair, err
 	}})
+}
+
+// openInstalled serves the images of each installed release.
+func (r *Runtime) openInstalled() {
+	for id := range r.Installed {
+		r.mu.Lock()
+		_, served := r.mu.served[id]
+		r.mu.Unlock()
+		if !served {
+			_, _ = r.open(id) // its next start says what is wrong with it
+		}
+	}
 }
 
 // open reads an installed release, and serves its images from then on.

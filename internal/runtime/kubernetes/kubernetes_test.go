@@ -56,12 +56,17 @@ func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
 	return m
 }
 
-func (m *machine) start(generation uint64, manifests ...string) string {
+// release writes one, and returns its directory.
+func (m *machine) release(manifests ...string) string {
 	built := it.Image{Name: "web", Layers: [][]byte{it.Layer()}}
 	files := it.Files{"all.yaml": []byte(strings.Join(manifests, "\n---\n")), "web.tar": it.Layout(built).Tar()}
+	return files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String()))
+}
+
+func (m *machine) start(generation uint64, manifests ...string) string {
 	started := agent.Instance{App: m.app, Generation: generation, Env: m.env, Rollback: generation == m.rollback, Restart: m.restart}
 	started.Spec.Env, started.Spec.Sealed = m.env, m.sealed
-	return m.Rig.Start(started, files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String())))
+	return m.Rig.Start(started, m.release(manifests...))
 }
 
 // settle runs a version until it is healthy. It is the last good one, so its trial spares nothing.

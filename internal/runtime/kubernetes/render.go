@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/image"
 	"lodestar/internal/protocol/wire"
 	"lodestar/internal/runtime/kube"
 )
@@ -40,7 +41,7 @@ func (in *instance) render() ([]kube.Object, error) {
 		kube.EachImage(object, func(holder kube.Object) {
 			found, findErr := opened.Find(holder.Text("image"), runtime.GOARCH)
 			if err = cmp.Or(err, findErr); found != nil {
-				pinned := fmt.Sprintf("%s@%s", in.App, found.Digests[0])
+				pinned := in.pin(found)
 				holder["image"], in.images[pinned] = fmt.Sprintf("%v/%s", in.runtime.config.Registry, pinned), true
 				if holder["imagePullPolicy"] == "Never" { // no node has it under that name
 					holder["imagePullPolicy"] = "IfNotPresent"
@@ -53,6 +54,9 @@ func (in *instance) render() ([]kube.Object, error) {
 	}
 	return objects, err
 }
+
+// pin is how an image of the release is named after the registry's address.
+func (in *instance) pin(own *image.Image) string { return fmt.Sprintf("%s@%s", in.App, own.Digests[0]) }
 
 // version tells apart what Helm would call revisions. A restart is no new one.
 func (in *instance) version() string {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/image"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/kube"
 )
@@ -74,6 +75,18 @@ func (in *instance) loadDeleteHooks(ctx context.Context, v *inventory) error {
 	return nil
 }
 
+// serveImages points a stored hook at this machine for the images that it has. The one that stored it may be down.
+func (in *instance) serveImages(hook kube.Object) {
+	r := in.runtime
+	r.openInstalled()
+	kube.EachImage(hook, func(holder kube.Object) {
+		_, pinned, _ := strings.Cut(holder.Text("image"), "/")
+		if slices.ContainsFunc(r.images(), func(served *image.Image) bool { return in.pin(served) == pinned }) {
+			holder["image"], in.images[pinned] = fmt.Sprintf("%v/%s", r.config.Registry, pinned), true
+		}
+	})
+}
+
 // withdraw is Helm's uninstall. It can be repeated after a failure at any point.
 func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) error {
 	ctx, in := r.ctx, newInstance(r, agent.Instance{App: app, Generation: generation}, io.Discard)
@@ -101,6 +114,7 @@ func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) err
 	}
 	for _, hook := range in.deleteHooks {
 		in.owned = append(in.owned, hook.Ref())
+		in.serveImages(hook)
 	}
 	prune := func(due func(kube.Object) bool) (err error) {
 		if v, err = in.held(ctx); err != nil {

@@ -63,14 +63,21 @@ func (r *Rig) Read(id digest.Sum, use func(filetree.Tree) error) error {
 	return use(files)
 }
 
+// Lay lays out the release in a directory, and returns its ID.
+func (r *Rig) Lay(app, release string) digest.Sum {
+	r.t.Helper()
+	id := digest.Of([]byte(release))
+	r.releases.Store(id, release)
+	r.Do(func(done func(error)) { r.runtime.Prepare(app, id, done) })
+	return id
+}
+
 // Start starts an instance of the release in a directory, and returns its ID.
 func (r *Rig) Start(instance agent.Instance, release string) string {
 	r.t.Helper()
-	instance.Release = digest.Of([]byte(release))
+	instance.Release = r.Lay(instance.App, release)
 	instance.ID = fmt.Sprintf("%s-%016x", instance.App, r.Loop.Rand().Uint64())
 	instance.Spec.Rollout = spec.DefaultApp().Rollout
-	r.releases.Store(instance.Release, release)
-	r.Do(func(done func(error)) { r.runtime.Prepare(instance.App, instance.Release, done) })
 	r.Last[instance.ID] = agent.Event{}
 	r.runtime.Start(instance)
 	return instance.ID
