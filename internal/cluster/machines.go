@@ -194,10 +194,18 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
 		c.reporter.changed(false)
 	}
+	c.notePort(s, status.Detail)
 	if s.Slot = status; s.Detail != nil {
 		s.watched = s.Detail.Spec.Runtime == spec.Kubernetes
 	}
 	c.touch(a)
+}
+
+// notePort wakes the apps if a slot's next version gives up a fixed port, which one may be waiting for.
+func (c *Controller) notePort(s *slot, next *order.Version) {
+	if s.Detail != nil && s.Detail.Spec.Port != 0 && (next == nil || next.Spec.Port != s.Detail.Spec.Port) {
+		c.wake.Within(0)
+	}
 }
 
 // spellOut finds a version that a machine took up without an order from here.
@@ -255,6 +263,7 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		s.Generation, s.OrderedBy = o.Generation, o.Generation
 		if o.Stop || o.Run.ID != s.Version {
 			c.touchUsers(a)
+			c.notePort(s, o.Run)
 			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
 		}
 	}

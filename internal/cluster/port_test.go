@@ -195,3 +195,33 @@ func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInstanceWaitsForOneThatIsStoppingOnItsPort(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.install(onPort(stateless(1, 1), 80))
+	m, old := s.machines[0], s.instances(web)[0]
+	m.unkillable = true
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.deploy(proxyOn(80))
+	s.Run(time.Minute)
+	equal(t, "proxies beside the old instance", len(s.instances("proxy")), 0)
+	m.exit(old.ID, 0, "signal: terminated")
+	s.Run(5 * time.Second)
+	equal(t, "proxies after it", len(s.instances("proxy")), 1)
+}
+
+func TestARolloutThatWaitsForAPortStartsOnceItIsFree(t *testing.T) {
+	for name, next := range map[string]message.Intent{"removed": {App: web, Generation: 2, Remove: true}, "moved": onPort(stateless(2, 1), 81)} {
+		s := newSite(t, 1, 1)
+		s.install(onPort(stateless(1, 1), 80))
+		s.deploy(proxyOn(80))
+		s.Run(time.Hour)
+		if next.Remove {
+			s.send(next)
+		} else {
+			s.deploy(next)
+		}
+		s.Run(5 * time.Minute)
+		equal(t, "proxies once the other app has "+name, len(s.instances("proxy")), 1)
+	}
+}

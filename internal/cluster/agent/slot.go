@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	"lodestar/internal/cluster/agent/mask"
@@ -306,10 +307,31 @@ func (s *slot) stepInstance() {
 	case !s.launch.files.ready:
 	case s.instance != nil:
 		s.stopInstance()
+	case s.awaitsPort():
 	case s.mayStartAlone():
 		s.startAlone()
 	default:
 		s.request(s.launch)
+	}
+}
+
+// awaitsPort reports whether another app's instance, which is to go, still has the version's fixed port.
+func (s *slot) awaitsPort() bool {
+	port := s.Version.Spec.Port
+	return port != 0 && slices.ContainsFunc(s.agent.sorted(), func(other *slot) bool {
+		return other.instance != nil && !other.current() && other.instance.version.Spec.Port == port
+	})
+}
+
+// freePort wakes the launches that may have waited for an instance's fixed port.
+func (a *Agent) freePort(port int) {
+	if port == 0 {
+		return
+	}
+	for _, s := range a.sorted() {
+		if s.launch != nil && s.Version.Spec.Port == port {
+			s.changed()
+		}
 	}
 }
 

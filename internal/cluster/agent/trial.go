@@ -58,6 +58,7 @@ func (s *slot) hear(event Event) {
 	s.changed()
 	current := s.current()
 	if event.Exited {
+		s.agent.freePort(s.instance.version.Spec.Port)
 		s.instance = nil
 		s.launch.outdate()
 		if current && event.Refused {
