@@ -54,9 +54,13 @@ func TestAReplicaThatJoinsOnTheReleasedProgramRefusesSuspendedTokens(t *testing.
 	in, token := loseTwoDisks(t)
 	in.start("ground/1")
 	in.vouchUntil("tokens are suspended")
+	s := &station{t: t, env: environment(in.out)}
+	eventually(t, "both to apply the vouching", func() bool {
+		replicas, _ := s.client().Replicas(t.Context())
+		return len(replicas) == 3 && replicas[0].Epoch > 1 && replicas[1].Epoch > 1
+	})
 	in.program = releasedProgram(t)
 	in.install("ground/2")
-	s := &station{t: t, env: environment(in.out)}
 	client := s.with("LODESTAR_ADDR=" + strings.Split(s.variable("LODESTAR_ADDR"), ",")[2]).with("LODESTAR_TOKEN=" + token).client()
 	var err error
 	eventually(t, "its verdict", func() bool {

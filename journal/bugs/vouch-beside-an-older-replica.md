@@ -21,7 +21,9 @@
 | Revoke them through the log | The last admin's token cannot be revoked, and none could be resumed after `levels raise` |
 | Issue each again through the log, as expired | The older replica would drop the true expiry, and differ after a resume |
 
-**Cost.** The older replica says "expired", and not "suspended". Until the ground is raised, a suspended token does not count as the admin's that must remain, so one who vouched with a token that expires must create a lasting one before revoking. An older replica that first comes in reach between the vouching and its commit applies the entry itself and suspends nothing. That was not seen. Its digest now differs, so `replica-differs` names it once it has upgraded.
+**Cost.** The older replica says "expired", and not "suspended". Until the ground is raised, a suspended token does not count as the admin's that must remain, so one who vouched with a token that expires must create a lasting one before revoking.
+
+An older replica that first comes in reach between the vouching and its commit gets the entry, and not its effect. So a vouching that suspends is written in a form which that program cannot read, and it stops there until it has this version or an empty disk (`TestAnOlderReplicaCanApplyOnlyAVouchingThatSuspendsNothing`).
 
 **Tests.** `TestAReplicaThatJoinsOnTheReleasedProgramRefusesSuspendedTokens`, `TestWhatIsSuspendedIsRefusedWithoutItsRemarksAndResumesAsItWas`.
 

@@ -47,3 +47,14 @@ func TestWhatIsSuspendedIsRefusedWithoutItsRemarksAndResumesAsItWas(t *testing.T
 	equal(t, "the client", storedClient(), "lodestar")
 	equal(t, "sign-on is suspended", d.SignOnSuspended(), false)
 }
+
+func TestAnOlderReplicaCanApplyOnlyAVouchingThatSuspendsNothing(t *testing.T) {
+	type released struct {
+		By   string `cbor:"1,keyasint"`
+		Time int64  `cbor:"2,keyasint"`
+	}
+	for _, suspend := range []bool{false, true} {
+		_, err := wire.Decode[released](wire.Encode(ledger.Vouching{By: "ada", Time: 1, Suspend: suspend}))
+		equal(t, "whether it stops", err != nil, suspend)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Vouching is the note of a new epoch of the ground.
@@ -12,6 +13,23 @@ type Vouching struct {
 	Time int64  `cbor:"2,keyasint"`
 	// Suspend is set if revocations, or any other commands, may have been lost.
 	Suspend bool `cbor:"46,keyasint,omitempty"`
+}
+
+// MarshalCBOR puts a note that suspends in a list, which an older replica cannot read.
+// It stops there, where it would otherwise go on taking the tokens.
+func (v Vouching) MarshalCBOR() ([]byte, error) {
+	type plain Vouching
+	if v.Suspend {
+		return wire.Encode([]plain{plain(v)}), nil
+	}
+	return wire.Encode(plain(v)), nil
+}
+
+func readVouching(note []byte) Vouching {
+	if list, err := wire.DecodeOwn[[]Vouching](note); err == nil && len(list) == 1 {
+		return list[0]
+	}
+	return read[Vouching](note)
 }
 
 // EpochAt is the least epoch, and so the least floor for numbers, of a vouching at a
@@ -25,7 +43,7 @@ func EpochAt(now int64) uint64 {
 // NewEpoch implements replica.Machine. Generations and reports may be missing,
 // so counters jump past any that a cluster may have seen, and status is unknown.
 func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
-	vouching := read[Vouching](note)
+	vouching := readVouching(note)
 	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
 	u.digest = stateDigest{}
 	if vouching.Suspend {
