@@ -28,6 +28,8 @@ type Replica struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Deaf is set if it does not hear a link that another replica does.
 	Deaf bool `json:"deaf,omitempty"`
+	// Keyless is set if it lacks the version of the ground's key that is in use.
+	Keyless bool `json:"keyless,omitempty"`
 	// DiskFree and DiskSize are in bytes. Short is set when little is free beyond
 	// what is held back for urgent deploys.
 	DiskFree int64 `json:"diskFree"`

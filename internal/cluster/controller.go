@@ -54,8 +54,6 @@ type Config struct {
 	PatchFormat uint8
 	// Version is that of this program.
 	Version string
-	// Keys counts the signing keys that this controller holds.
-	Keys uint32
 	// Unseal opens a secret that was sealed to this cluster.
 	Unseal func(label string, sealed []byte) ([]byte, error)
 }

@@ -16,6 +16,8 @@ type MemberConfig struct {
 	Net  lan.Net
 	// Number is this controller's, of Count. Those from 3 up begin as standbys.
 	Number, Count int
+	// Keys counts the signing keys that this controller holds.
+	Keys uint32
 	// Restart starts the process again, which takes or leaves a place among the voters.
 	Restart func()
 	// OnSite, if set, is told the site's value at the start, and when that may have changed.
@@ -40,7 +42,7 @@ type Member struct {
 func Join(config MemberConfig) (m *Member, err error) {
 	m = &Member{config: config}
 	m.keeper, err = keeper.New(keeper.Config{
-		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Changed: m.changed,
+		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Keys: config.Keys, Changed: m.changed,
 		TrustLog: func() bool { return m.controller != nil && m.controller.trustsLog() },
 	})
 	if err != nil {

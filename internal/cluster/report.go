@@ -32,6 +32,8 @@ type reporter struct {
 	logs, answers []uint64
 	// problems are the cluster's as last seen, and troubles all that the last report had.
 	problems, troubles []string
+	// keys is the count that it last looked at.
+	keys uint32
 	// overrideHeard is the time of the last override that the ground has confirmed.
 	overrideHeard int64
 }
@@ -63,13 +65,13 @@ func (r *reporter) changed(urgent bool) {
 	}
 }
 
-// review schedules a report if the cluster's problems have changed.
+// review schedules a report if the cluster's problems or keys have changed.
 func (r *reporter) review() {
 	if r.c.role == order.Follower {
 		return
 	}
-	if problems := r.c.problems(); !slices.Equal(problems, r.problems) {
-		r.problems = problems
+	if problems, keys := r.c.problems(), r.c.fewestKeys(); !slices.Equal(problems, r.problems) || keys != r.keys {
+		r.problems, r.keys = problems, keys
 		r.changed(false)
 	}
 }
@@ -157,7 +159,7 @@ func (c *Controller) report() message.Report {
 	report := message.Report{
 		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: c.size,
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
-		Keys: c.config.Keys, Keepers: c.keepers(), Problems: c.problems(), Level: level.Top,
+		Keys: c.fewestKeys(), Keepers: c.keepers(), Problems: c.problems(), Level: level.Top,
 	}
 	if c.heard > replica.FirstEpoch && c.config.Stored != nil {
 		report.Stored = c.config.Stored()

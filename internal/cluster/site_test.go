@@ -61,6 +61,8 @@ type controllerHost struct {
 	*Controller
 	node    *fakeNode
 	founded bool
+	// spareKeys is how many it has beyond the one in use, from its next start.
+	spareKeys uint32
 }
 
 func newSite(t *testing.T, seed uint64, machines int) *site { return newSiteWith(t, seed, machines, 0) }
@@ -105,7 +107,7 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 		s.After(0, c.Kill)
 		s.After(time.Second, c.Start)
 	}
-	joined, err := Join(MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Restart: restart})
+	joined, err := Join(MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Keys: 1 + c.spareKeys, Restart: restart})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -117,6 +119,7 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 	if c.Controller, err = start(config, c.node, func(func()) arrivals { return c.node }); err != nil {
 		s.t.Fatal(err)
 	}
+	c.group.NoteKeys(1+c.spareKeys, 0)
 }
 
 func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {

@@ -79,6 +79,21 @@ func (m *membership) promote() {
 	}
 }
 
+// fewestKeys counts the signing keys that are held by every controller that may come to lead.
+func (c *Controller) fewestKeys() uint32 {
+	fewest := c.config.Member.config.Keys
+	for place := range lan.Replicas {
+		held, _ := c.group.KeysOf(place)
+		fewest = min(fewest, held)
+	}
+	for _, number := range c.standbys() {
+		if node, answers := c.keeper.Node(lan.Replica(number)); answers {
+			fewest = min(fewest, node.Keys)
+		}
+	}
+	return fewest
+}
+
 // describeControllers says which are out of reach, by their own numbers.
 func (c *Controller) describeControllers(report *message.Report) {
 	current := c.keeper.Site().Voters

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -35,7 +37,7 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api.Amendment, error)) {
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		now, facts, rival, unconfirmed := g.config.Node.Now(), g.facts(), g.rival(), g.unconfirmed()
-		doubted := g.doubted()
+		doubted, checkReplicas := g.doubted(), g.keyCheck()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			members, err := wire.Decode[[]message.Member](input.Members)
 			switch {
@@ -48,6 +50,9 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 					"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.config.Index)
 			}
 			draft, err := amend.Fleet(fleet, charter, input, members, facts, now)
+			if own := draft.Charter.Ground(); err == nil && own.Keys.Version > charter.Ground().Keys.Version && !slices.Contains(input.RevokeKey, own.Name) {
+				err = checkReplicas(own.Keys.Version)
+			}
 			if err == nil && rival != "" {
 				draft.Changes = append(draft.Changes, "this ground takes the fleet over")
 				draft.Warnings = append(draft.Warnings, "the ground that was backed up must never run again")
@@ -60,6 +65,26 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 			return draft, err
 		}
 	})
+}
+
+// keyCheck returns a check, for use off the loop, that every replica holds a version of the ground's key.
+func (g *Ground) keyCheck() func(version uint32) error {
+	var held [lan.Replicas]uint32
+	var heard [lan.Replicas]bool
+	for index := range lan.Replicas {
+		held[index], heard[index] = g.group.KeysOf(index)
+	}
+	return func(version uint32) error {
+		const orRevoke = ", or give --revoke-key " + spec.GroundName + " if the old key is stolen"
+		for index := range lan.Replicas {
+			if !heard[index] { // it may only be restarting with the key
+				return api.Errorf(api.Unavailable, "ground replica %d is out of reach, and may lack key version %d; start it"+orRevoke, index, version)
+			} else if held[index] <= version {
+				return api.Errorf(api.Conflict, "ground replica %d lacks key version %d; install what init wrote on all three replicas and restart them first"+orRevoke, index, version)
+			}
+		}
+		return nil
+	}
 }
 
 // doubted names the clusters whose levels the ledger cannot be sure of.

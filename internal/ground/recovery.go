@@ -13,7 +13,7 @@ import (
 )
 
 // Health is this replica's account of itself. It is healthy once it runs, has
-// a leader, has room to write, hears its links, and holds every release.
+// a leader, has room to write, hears its links, and holds its key and every release.
 func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
@@ -24,8 +24,9 @@ func (g *Ground) Health() api.Replica {
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	health.Spare, health.Short = g.spare()
 	health.Spare = max(health.Spare, 0)
-	health.Deaf = g.group.TroubleOf(g.config.Index) == replica.Deaf
-	health.Healthy = g.Serving() && !health.Deaf && !state.Stalled && !health.Short && health.Lacking == 0
+	trouble := g.group.TroubleOf(g.config.Index)
+	health.Deaf, health.Keyless = trouble == replica.Deaf, trouble == replica.Keyless
+	health.Healthy = g.Serving() && !health.Deaf && !health.Keyless && !state.Stalled && !health.Short && health.Lacking == 0
 	return health
 }
 

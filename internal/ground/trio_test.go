@@ -42,6 +42,8 @@ type member struct {
 	full   bool
 	// used is the part of its disk that is taken.
 	used int64
+	// keyVersion is the newest that it has from its next start.
+	keyVersion uint32
 }
 
 const diskSize = 1 << 40
@@ -100,8 +102,10 @@ func newTrioAt(t *testing.T, started int, at level.Level) *trio {
 			}
 			m.secure = func(_ digest.Sum, done func(error)) { p.Post(func() { done(nil) }) }
 			m.links.Links = radio.Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})
-			ring := keys.NewRing(authority.Private(fleet.Ground), charter)
-			node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: ring, Loop: p, KV: p.KV(), Links: &m.links})
+			installed := fleet.Ground
+			installed.KeyVersion = m.keyVersion
+			ring := keys.NewRing(authority.Private(installed), charter)
+			node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: ring, Loop: p, KV: p.KV(), Links: &m.links, LAN: p.Net()})
 			if m.ground, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m, Files: p.Blobs(), Node: node, Keys: ring, Fleet: fleet, Addresses: s.addresses}); err != nil {
 				t.Fatal(err)
 			}

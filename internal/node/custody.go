@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/gateway"
@@ -51,7 +53,12 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, watchedTrust{p.ring, p}, p.loop
 	settings.Links = links
 	node := custody.New(settings)
-	p.probes = append(p.probes, func(r *reading) { r.addLinks(node, links, p.secrets.Site.Node, p.loop.Elapsed()) })
+	p.probes = append(p.probes, func(r *reading) {
+		r.addLinks(node, links, p.secrets.Site.Node, p.loop.Elapsed())
+		if self, _ := node.Charter().Member(p.secrets.Site.Node); self.Keys.Version >= p.ring.Versions() {
+			r.backlog = fmt.Sprintf("this node lacks version %d of its site's key", self.Keys.Version)
+		}
+	})
 	return node, nil
 }
 

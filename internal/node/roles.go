@@ -146,7 +146,7 @@ func (p *process) startController(ctx context.Context) error {
 		return err
 	}
 	member, err := cluster.Join(cluster.MemberConfig{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas),
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Keys: uint32(len(p.secrets.Site.Signing)),
 		Restart: func() { p.fail(upgrade.ErrRestart) }, OnSite: func(site known.Site) { p.setVoters(site.Voters) },
 	})
 	if err != nil {
@@ -168,7 +168,6 @@ func (p *process) startController(ctx context.Context) error {
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
-		Keys: uint32(len(p.secrets.Site.Signing)),
 	})
 	if err != nil {
 		return err

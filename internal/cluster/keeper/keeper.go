@@ -41,6 +41,8 @@ type Config struct {
 	KV   disk.KV
 	Net  lan.Net
 	Self lan.Peer
+	// Keys counts the site's signing keys on a controller, for the others to report.
+	Keys uint32
 	// Changed, if set, is told soon of each app whose value has grown, and with ""
 	// of any change to the site's value, or in who can answer.
 	Changed func(app string)
@@ -81,6 +83,7 @@ type peer struct {
 	speaks  bool
 	trust   known.Trust
 	stalled bool
+	keys    uint32
 	// voterless is set if it had no voter in reach when it last spoke.
 	voterless bool
 	// hears lists the voters with a disk that it had in reach then.
@@ -117,6 +120,7 @@ type packet struct {
 	Hears []int `cbor:"9,keyasint,omitempty"`
 	// Testimony is given while a doubt is open.
 	Testimony testimony `cbor:"10,keyasint,omitzero"`
+	Keys      uint32    `cbor:"11,keyasint,omitempty"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
@@ -294,7 +298,7 @@ func (k *Keeper) announce() {
 
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
-	if m.Trust, m.Voterless, m.Hears = k.trust, k.Voterless(), k.hears(); m.Answer == 0 {
+	if m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys; m.Answer == 0 {
 		m.Stalled = k.stalled
 	}
 	if k.site.Doubt.Open() {
@@ -337,7 +341,7 @@ func (k *Keeper) sendAll(to *peer, m packet) {
 
 func (k *Keeper) receive(from *peer, m packet) {
 	k.merge(m.Value, from)
-	from.voterless, from.hears = m.Voterless, m.Hears
+	from.voterless, from.hears, from.keys = m.Voterless, m.Hears, m.Keys
 	if !from.speaks || from.trust != m.Trust {
 		from.speaks, from.trust = true, m.Trust
 		k.rewired(from)

@@ -12,12 +12,14 @@ type Node struct {
 	Trust known.Trust
 	// Stalled is true if its disk took no record when it was last asked.
 	Stalled bool
+	// Keys is its Config.Keys.
+	Keys uint32
 }
 
 // Node is false for one that is out of reach, or runs a program with no keeper.
 func (k *Keeper) Node(node lan.Peer) (Node, bool) {
 	if p := k.peer(node); p != nil && p.speaks {
-		return Node{Trust: p.trust, Stalled: p.stalled}, true
+		return Node{Trust: p.trust, Stalled: p.stalled, Keys: p.keys}, true
 	}
 	return Node{}, false
 }

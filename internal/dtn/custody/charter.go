@@ -64,6 +64,9 @@ func (n *Node) adopt(charter message.Charter) {
 		}
 	}
 	n.flood.Rechartered(was.Keys.Version != n.fleet.Self.Keys.Version)
+	if n.noteKeys != nil {
+		n.noteKeys()
+	}
 }
 
 // retire forgets a site that has left the fleet.

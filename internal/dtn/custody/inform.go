@@ -7,11 +7,15 @@ type Group interface {
 	NoteHeard(neighbour uint64)
 	NoteIgnored(neighbour uint64, ignored bool)
 	NoteStored(err error)
+	NoteKeys(held, inUse uint32)
 }
 
-// Inform tells a group from now on whom this replica hears, who does not hear it, and when it cannot store a piece.
+// Inform tells a group from now on whom this replica hears, who does not hear it, when it cannot store a piece,
+// and which keys it has.
 func (n *Node) Inform(group Group) {
 	n.receipts.refused = group.NoteStored
+	n.noteKeys = func() { group.NoteKeys(n.config.Trust.Versions(), n.fleet.Self.Keys.Version) }
+	n.noteKeys()
 	n.links.Start(informer{linkUser{n}, group})
 }
 

@@ -16,6 +16,7 @@ type informed struct {
 }
 
 func (i *informed) NoteHeard(neighbour uint64) { i.heard = neighbour }
+func (*informed) NoteKeys(_, _ uint32)         {}
 func (i *informed) NoteStored(err error)       { i.stored = err }
 
 func (i *informed) NoteIgnored(neighbour uint64, ignored bool) {

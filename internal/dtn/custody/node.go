@@ -69,6 +69,8 @@ type Node struct {
 	config Config
 	loop   loop.Loop
 	links  link.Links
+	// noteKeys is nil unless there is a group to tell.
+	noteKeys func()
 
 	fleet    *fleet.Fleet
 	flood    *flood.Flood

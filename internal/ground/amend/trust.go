@@ -38,7 +38,7 @@ func (d *Draft) checkKey(member message.Member, input api.NewFleet, facts Facts)
 	case held == 0, slices.Contains(input.RevokeKey, member.Name):
 		d.warn("every node of %s must have its new keys file by now, or what it signs is refused", member.Name)
 	default:
-		return api.Errorf(api.Conflict, "at its last report %s lacked key version %d, and would be cut off; install its new keys files first, "+
+		return api.Errorf(api.Conflict, "at its last report a node of %s lacked key version %d or was down, and would be cut off; install its new keys files first, "+
 			"or give --revoke-key %[1]s if the old key is stolen", member.Name, member.Keys.Version)
 	}
 	return nil

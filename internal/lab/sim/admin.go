@@ -48,6 +48,7 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		}
 	}
 	input := api.NewFleet{Fleet: fleet, Members: wire.Encode(r.authority.Members(fleet)), RequestID: fmt.Sprint("rotation-", len(rotations))}
+	input.RevokeKey = []string{spec.GroundName} // a replica that is down has the key too
 	saved := false
 	var attempt func()
 	attempt = func() {

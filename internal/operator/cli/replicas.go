@@ -85,6 +85,8 @@ func replicaNote(replica api.Replica) string {
 		return "its disk takes no writes"
 	case replica.Leader < 0:
 		return "knows no leader"
+	case replica.Keyless:
+		return "it lacks the ground's key; install its new keys file, and restart it"
 	case replica.Deaf:
 		return "it does not hear a link that the others do"
 	case replica.Notice != "":

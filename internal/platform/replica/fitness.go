@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -44,12 +45,18 @@ type fitness struct {
 	// Ignored counts the neighbours that did not hear it when it led. That may be the link's
 	// fault and not its own, so it only breaks ties, and gives each replica a turn.
 	Ignored int `cbor:"5,keyasint,omitempty"`
+	// Keys counts the versions of the site's key that it holds, and Keyless is set if the one in use is not among them.
+	Keys    uint32 `cbor:"6,keyasint,omitempty"`
+	Keyless bool   `cbor:"7,keyasint,omitempty"`
 }
 
 // cutOff reports whether a replica reaches under half as many machines as another does.
 func (f fitness) cutOff(most int) bool { return 2*f.Machines < most }
 
 func (f fitness) handicap(most int) int {
+	if f.Keyless { // no link serves it at all
+		return math.MaxInt32
+	}
 	handicap := f.Deaf
 	for _, ails := range []bool{f.Failing, f.cutOff(most)} {
 		if ails {
@@ -63,6 +70,8 @@ func (f fitness) handicap(most int) int {
 type ability struct {
 	failingUntil time.Duration
 	machines     int
+	// keys is 0 until it is told.
+	keys, keyInUse uint32
 	// These are by neighbour.
 	heard, told, deafUntil, ignoredUntil, ignoredFor map[uint64]time.Duration
 	lastLed                                          time.Duration
@@ -161,7 +170,10 @@ func (g *Group) forgetTroubles() {
 }
 
 func (g *Group) fitness() fitness {
-	return fitness{Known: true, Failing: g.failingUntil != 0, Deaf: len(g.deafUntil), Machines: g.machines, Ignored: len(g.ignoredUntil)}
+	return fitness{
+		Known: true, Failing: g.failingUntil != 0, Deaf: len(g.deafUntil), Machines: g.machines, Ignored: len(g.ignoredUntil),
+		Keys: g.keys, Keyless: g.keys != 0 && g.keys <= g.keyInUse,
+	}
 }
 
 func (g *Group) mostMachines() int {
@@ -203,7 +215,7 @@ func (g *Group) giveWay() {
 		return
 	}
 	due, own := g.gaveWay+g.rest, g.fitness()
-	if !own.Failing && own.Deaf == 0 && own.Ignored == 0 {
+	if !own.Failing && !own.Keyless && own.Deaf == 0 && own.Ignored == 0 {
 		due = max(due, g.outdoneSince+g.wall(reachSettles))
 	}
 	if now < due {
@@ -214,7 +226,7 @@ func (g *Group) giveWay() {
 		g.rest = 0
 	}
 	g.gaveWay, g.rest = now, min(max(2*g.rest, g.wall(firstRest)), g.wall(longestRest))
-	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "deafTo", own.Deaf, "ignoredBy", own.Ignored, "machines", own.Machines)
+	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "lacksKey", own.Keyless, "deafTo", own.Deaf, "ignoredBy", own.Ignored, "machines", own.Machines)
 	node := g.node
 	node.TransferLeader(raftID(successor.index))
 	// With no ticks Raft never gives a transfer up, unless it is told to pass the lead to itself.

@@ -13,6 +13,7 @@ const (
 	DiskFailing
 	Deaf
 	CutOffFromMachines
+	Keyless
 )
 
 // Votes reports whether the replica still counts towards a majority.
@@ -22,6 +23,7 @@ func (t Trouble) String() string {
 	return [...]string{
 		"", "it is out of the other replicas' reach", "it has not rejoined the other replicas", "its disk takes no writes",
 		"it could not store a release; its disk may be full", "it does not hear a link that the others do", "it reaches few of the machines that the others do",
+		"it lacks the site's key; install its new keys file, and restart it",
 	}[t]
 }
 
@@ -40,6 +42,8 @@ func (g *Group) TroubleOf(index int) Trouble {
 	switch {
 	case stalled:
 		return DiskStalled
+	case fit.Keyless:
+		return Keyless
 	case fit.Deaf > 0:
 		return Deaf
 	case fit.Failing:

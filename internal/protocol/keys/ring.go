@@ -58,6 +58,9 @@ func (r *Ring) Holds(public message.PublicKeys) bool {
 	return int(public.Version) < len(r.private.Signing) && signingPublic(r.private.Signing[public.Version]) == public.Signing
 }
 
+// Versions counts the signing keys that this node holds.
+func (r *Ring) Versions() uint32 { return uint32(len(r.private.Signing)) }
+
 // Sign signs with the key that the adopted charter names.
 func (r *Ring) Sign(data []byte) []byte { return ed25519.Sign(r.known.Load().signer, data) }
 

@@ -106,6 +106,8 @@ type Trust interface {
 	VerifyCharter(charter Charter, data, signature []byte) bool
 	// Adopt takes up the keys in a verified charter.
 	Adopt(charter Charter)
+	// Versions counts the versions of its own key that this node holds.
+	Versions() uint32
 }
 
 const noticeFormat = 1
