@@ -27,5 +27,4 @@ The two fixes of 8d40d25 have had no tester. Those to links, slow disks and a re
 - `apply --prune` removed a deploy by hand that was staged to follow a staged removal.
 - A zip that is marked as made on Unix may still have names in a code page.
 - A second restore may drop a rollback's mark that it guessed, or leave the end of the lost generations stale.
-- After a removal and emptied controllers, the removed version's secrets are not masked.
 - No test shows that a node starts the watch for its own hang.

@@ -14,13 +14,10 @@ func (c *Controller) open(a *app, sealed map[string][]byte) spec.Secrets {
 	return secrets
 }
 
-// formerSecrets is the next record's Former. Sets are told apart by their values, since each deploy seals them afresh.
+// formerSecrets is the Former of a record whose generation has just begun. Sets are told apart by their values, since each deploy seals them afresh.
 func (c *Controller) formerSecrets(a *app, next *record) []map[string][]byte {
 	if next.Purged > a.record.Purged {
 		return nil
-	}
-	if next.Generation == a.record.Generation {
-		return a.record.Former
 	}
 	former := slices.Clone(a.record.Former)
 	forget := func(secrets spec.Secrets) {

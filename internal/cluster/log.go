@@ -151,7 +151,6 @@ func (c *Controller) commit(a *app, next *record, requests []request) {
 
 func (c *Controller) propose(a *app, next *record, requests []request) {
 	next.Revision++
-	next.Former = c.formerSecrets(a, next)
 	a.committing = true
 	reign := c.reign
 	c.group.Propose(appsTag, order.Encode(next.packed(a.record)), func(result any, err error) {

@@ -148,3 +148,18 @@ func TestAPurgeForgetsTheFormerSecrets(t *testing.T) {
 	s.expect(3, message.Removed)
 	equal(t, "the sets that are kept", len(s.leader().apps[web].record.Former), 0)
 }
+
+func TestFormerSecretsOutlastTheControllersDisks(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(withSecret(1, "v", "first secret", false))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.wipeControllers()
+	for _, m := range s.machines {
+		m.powerOff()
+		m.Host.Start()
+		s.Run(time.Minute)
+	}
+	s.install(withSecret(3, "v", "second secret", false))
+	equal(t, "what the log shows", string(s.instances(web)[0].Mask().Apply([]byte("first secret"), 0)), "***")
+}

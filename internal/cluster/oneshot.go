@@ -15,6 +15,7 @@ func (c *Controller) advance(a *app, r *record, intent message.Intent) {
 	r.Homes = c.followedHomes(a, r)
 	before := *r
 	r.begin(intent, now)
+	r.Former = c.formerSecrets(a, r)
 	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.
 	if r.Phase != hooking || !r.Version.Spec.Job || intent.Undoes <= before.Generation || intent.Origin > before.Generation {
 		return

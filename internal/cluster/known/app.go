@@ -63,6 +63,8 @@ type Begun struct {
 	Remove   bool           `cbor:"6,keyasint,omitempty"`
 	// Sum is set by Extend, and breaks ties.
 	Sum digest.Short `cbor:"7,keyasint,omitempty"`
+	// Former are the last few sets of sealed secrets of earlier generations, for logs to mask.
+	Former []map[string][]byte `cbor:"8,keyasint,omitempty"`
 }
 
 // Verdict is the newest generation that has worked, failed or begun to remove the
