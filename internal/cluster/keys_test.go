@@ -13,7 +13,7 @@ func TestAClusterReportsOnlyTheKeysThatEveryControllerHolds(t *testing.T) {
 			c.spareKeys = 1
 			c.Kill()
 			c.Start()
-			s.Run(time.Hour)
+			s.Run(20 * time.Second)
 		}
 		for number, c := range s.controllers {
 			if number != last {

@@ -70,9 +70,13 @@ func (r *reporter) review() {
 	if r.c.role == order.Follower {
 		return
 	}
-	if problems, keys := r.c.problems(), r.c.fewestKeys(); !slices.Equal(problems, r.problems) || keys != r.keys {
-		r.problems, r.keys = problems, keys
+	if problems := r.c.problems(); !slices.Equal(problems, r.problems) {
+		r.problems = problems
 		r.changed(false)
+	}
+	if keys := r.c.fewestKeys(); keys != r.keys {
+		r.changed(keys > r.keys) // an operator waits for word of a new one
+		r.keys = keys
 	}
 }
 

@@ -81,14 +81,14 @@ func (m *membership) promote() {
 
 // fewestKeys counts the signing keys that are held by every controller that may come to lead.
 func (c *Controller) fewestKeys() uint32 {
-	fewest := c.config.Member.config.Keys
-	for place := range lan.Replicas {
-		held, _ := c.group.KeysOf(place)
-		fewest = min(fewest, held)
-	}
-	for _, number := range c.standbys() {
-		if node, answers := c.keeper.Node(lan.Replica(number)); answers {
+	own := c.config.Member.config
+	fewest := own.Keys
+	for number := range own.Count {
+		if node, answers := c.keeper.Node(lan.Replica(number)); answers && number != own.Number {
 			fewest = min(fewest, node.Keys)
+		} else if place := c.keeper.Site().Voters.Place(number); !answers && place >= 0 { // it is down, or has no keeper
+			held, _ := c.group.KeysOf(place)
+			fewest = min(fewest, held)
 		}
 	}
 	return fewest
