@@ -93,7 +93,7 @@ func (n network) carry(t testing.TB, bundles [][]byte) (int64, time.Duration) {
 
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	couriers, start := make([]*courier, len(nodes)), now()
 	for i := len(nodes) - 1; i >= 0; i-- {

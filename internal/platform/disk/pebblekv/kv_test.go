@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/disk/ballast"
 	"lodestar/internal/platform/disk/disktest"
+	"lodestar/internal/platform/disk/files/filestest"
 	"lodestar/internal/platform/loop/looptest"
 )
 
@@ -27,7 +28,13 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, speed float64) fixture {
-	return fixture{t, looptest.New(t, speed), t.TempDir(), make(chan error, 1)}
+	// Damage is marked in the background, even after Close, and t.TempDir fails a test for a file that comes late.
+	dir, err := os.MkdirTemp("", "pebblekv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return fixture{t, looptest.New(t, speed), dir, make(chan error, 1)}
 }
 
 func (f fixture) must(err error) {
@@ -128,9 +135,7 @@ func TestDamageAtRest(t *testing.T) {
 			kv := f.open()
 			if kv.scrub(nil) != nil {
 				emptied[filepath.Ext(name)]++ // as the next test shows
-				continue
-			}
-			if n := count(kv); n == 0 {
+			} else if n := count(kv); n == 0 {
 				emptied[filepath.Ext(name)]++
 			} else if n != 305 {
 				t.Errorf("damage at %v of %s left %d keys", place, name, n)
@@ -191,7 +196,7 @@ func TestDamageWhileOpen(t *testing.T) {
 			f.loop.Await(func() bool { return len(f.damaged) > 0 })
 
 			restarted := newFixture(t, 1)
-			f.must(os.CopyFS(restarted.dir, os.DirFS(f.dir)))
+			restarted.dir = filestest.Crash(t, f.dir)
 			kv = restarted.open()
 			if n := count(kv); n != 0 {
 				t.Errorf("%d keys after the restart", n)
