@@ -156,7 +156,9 @@ func (b browser) choose(name, path string) {
 func (b browser) signIn(token string) {
 	b.t.Helper()
 	b.fill("Your token", strings.TrimSpace(token)+kb.Enter)
-	b.sees("● Live")
+	// One who signs in during an election is told so, and presses the button again.
+	b.until(`document.body.innerText.includes('● Live') ||
+		/^(the )?ground /.test(document.querySelector('.signin .problem')?.innerText) && document.querySelector('.signin .primary').click()`)
 }
 
 // goTo uses a page's shortcut, from outside any field.

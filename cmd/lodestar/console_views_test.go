@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,8 +47,18 @@ func TestConsoleListsAndCountsEveryTroubleWithCausesFirst(t *testing.T) {
 	b.sees("1 stuck", "label")
 	family.Signal(syscall.SIGKILL, machine.PID)
 	b.sees("1 machine down", "moon/machine/1")
+	// What the moon last says will stand, so it must not be that a node has stalled.
+	client := s.client()
+	eventually(t, "a report of those two troubles alone", func() bool {
+		family.Signal(syscall.SIGSTOP, relay.PID)
+		troubles := slices.DeleteFunc(must(client.Alerts(t.Context())), func(a api.Alert) bool { return a.Cluster != "moon" || a.Kind == api.ClusterOverdue })
+		if len(troubles) != 2 {
+			family.Signal(syscall.SIGCONT, relay.PID)
+		}
+		return len(troubles) == 2
+	})
 	s.killGround(2)
-	family.Signal(syscall.SIGKILL, relay.PID)
+	relay.kill()
 	b.sees("Need attention 6 1 replica down, 1 relay silent, 2 overdue, 1 machine down, 1 stuck", "perhaps because of hub")
 	b.until(`/Replica down.*ground\/2.*Relay silent.*hub.*Overdue.*Machine down.*Stuck.*hello/s.test(document.querySelector('.card table').innerText)`)
 	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0, "Relay hub is silent")

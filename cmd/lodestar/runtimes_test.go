@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -133,14 +134,27 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 			archive["0/layer.tar"] = imagetest.Zstd(shell)
 		}
 		return o.file(imagetest.Files{"web.tar": archive.Tar(), "key": []byte("sesame")}, `runtime: container, artifact: web.tar, health: {http: /}, rollout: {deadline: 5h},
-  secrets: {KEY: {file: key}}, resources: {memory: 64MiB, cpu: 0.5}, hooks: {beforeRollout: [sh, -c, 'cat /version >>$LODESTAR_DATA/hooks']}`)
+  secrets: {KEY: {file: key}}, resources: {memory: 64MiB, cpu: 0.5}, hooks: {beforeRollout: [sh, -c, 'echo $LODESTAR_GENERATION=$(cat /version) >>$LODESTAR_DATA/hooks']}`)
 	}
-	read := func(name string) string {
-		return strings.TrimSpace(string(must(os.ReadFile(o.find("data/web/" + name)[0]))))
+	// read looks on every machine, since one that stalls in a rollout loses the app to another.
+	read := func(name string) (words []string) {
+		for _, path := range o.find("data/web/" + name) {
+			words = append(words, strings.Fields(string(must(os.ReadFile(path))))...)
+		}
+		slices.Sort(words)
+		return words
+	}
+	served := func() (pages string) {
+		for _, port := range read("port") {
+			if page := fetch("http://127.0.0.1:" + port); strings.Contains(page, " web-") { // or another test's app has the port by now
+				pages += page
+			}
+		}
+		return pages
 	}
 	answers := func(want string) string {
 		t.Helper()
-		got := fetch("http://127.0.0.1:" + read("port"))
+		got := served()
 		if !strings.HasPrefix(got, want+" 65534 hi sesame web-") {
 			t.Fatalf("version %s should answer, not %q", want, got)
 		}
@@ -163,7 +177,7 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 	o.settles(4, 0, "rollback", "web", "--to", "1")
 	answers("1")
 	o.settles(5, 0, "remove", "web")
-	if left := append(o.find("container/bundles/*"), o.find("container/runc/*")...); len(left) > 0 || fetch("http://127.0.0.1:"+read("port")) != "" || read("hooks") != "1231" {
+	if left := append(o.find("container/bundles/*"), o.find("container/runc/*")...); len(left) > 0 || served() != "" || fmt.Sprint(read("hooks")) != "[1=1 2=2 3=3 4=1]" {
 		t.Errorf("%v is left, and the hooks wrote %q", left, read("hooks"))
 	}
 	o.settles(6, 0, "remove", "web", "--purge")
