@@ -7,3 +7,5 @@
 **Fix.** `.ci/run` plays `smoke` with its contacts repeated twice more. The run still ends as soon as everything is delivered. It also plays the scenario as it is in the simulator, which holds it to its four hours without chance.
 
 **Cost.** None to the product.
+
+**Left.** An agent that is stopped for over 3.9 s in a rollout counts as lost, and the last good release rightly starts elsewhere. The checker knows only the scenario's own faults, and calls that a broken promise. It did so in a run with stops of up to 4.5 s.
