@@ -18,7 +18,7 @@ import (
 type Cargo struct {
 	// Notices are its intents and its unanswered one-offs, signed.
 	Notices [][]byte
-	// Releases are those that they need.
+	// Releases are those that they need, and those that it has lost.
 	Releases []digest.Sum
 	// Seal seals the key of the media to the cluster. It is nil if they go in the clear.
 	Seal func(label string, secret []byte) ([]byte, error)
@@ -66,16 +66,13 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 
 func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet := g.ledger.Fleet()
-	needed, unsent := pair.Needed(), pair.Unsent()
+	needed, unsent, releases := pair.Needed(), pair.Unsent(), g.ledger.Lost(pair)
 	for _, step := range pair.Steps {
 		if !step.Among(needed) && !step.Among(unsent) {
 			continue
 		}
 		if _, ok := pair.Holding(step.Release); ok && step.Among(needed) && pair.Open(step) && !pair.Retains(step) {
-			cargo.Releases = append(cargo.Releases, step.Release)
-			if to := fleet.Node(pair.Cluster); fleet.Encrypts(pair.Cluster, pair.App) {
-				cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
-			}
+			releases = append(releases, step.Release)
 		}
 		if pair.Begun(step) {
 			continue
@@ -90,6 +87,10 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 			key += "/veiled=" + strconv.FormatBool(g.ledger.Veils(pair))
 		}
 		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Sent(pair, step)})
+	}
+	cargo.Releases = append(cargo.Releases, releases...)
+	if to := fleet.Node(pair.Cluster); len(releases) > 0 && fleet.Encrypts(pair.Cluster, pair.App) {
+		cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
 	}
 }
 

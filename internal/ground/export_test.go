@@ -101,3 +101,38 @@ func TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportHasWhatTheClusterHasLostOfASettledGeneration(t *testing.T) {
+	one, two, unknown := lt.Release(1), lt.Release(2), lt.Release(9)
+	for name, c := range map[string]struct {
+		state   message.State
+		current digest.Sum
+		held    []digest.Short
+		damaged digest.Sum
+		want    []digest.Sum
+	}{
+		"nothing":                   {message.Running, two, []digest.Short{two.Short()}, digest.Sum{}, nil},
+		"what runs is gone":         {message.Running, two, nil, digest.Sum{}, []digest.Sum{two}},
+		"what runs is damaged":      {message.Running, two, nil, two, []digest.Sum{two}},
+		"the rollback's is damaged": {message.Running, two, []digest.Short{two.Short()}, one, []digest.Sum{one}},
+		"the last good one is gone": {message.Failed, one, nil, one, []digest.Sum{one}},
+		"the failed one is deleted": {message.Failed, one, []digest.Short{one.Short()}, digest.Sum{}, nil},
+		"the ground has lost it":    {message.Running, unknown, nil, unknown, nil},
+	} {
+		s := newTrio(t, 3)
+		g := s.leader().ground
+		s.save(lt.Deploy(1, "a"))
+		s.save(lt.Deploy(2, "a"))
+		report := message.Report{Epoch: 1, Index: 1, Held: c.held, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: c.state, Release: c.current.Short()}}}
+		if !c.damaged.IsZero() {
+			report.Damage = []message.Damage{{Release: c.damaged}}
+		}
+		g.propose(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}}, func(uint64, error) {})
+		s.Run(time.Minute)
+		var cargo Cargo
+		g.addCargo(&cargo, g.ledger.Pair("a", lt.App))
+		if !slices.Equal(cargo.Releases, c.want) || (cargo.Seal != nil) != (c.want != nil && g.ledger.Fleet().Encrypts("a", lt.App)) {
+			t.Errorf("%s: it has %v, sealed: %v", name, cargo.Releases, cargo.Seal != nil)
+		}
+	}
+}

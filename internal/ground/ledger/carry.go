@@ -66,6 +66,19 @@ func (p *Pair) Retains(step Step) bool {
 	})
 }
 
+// Lost lists the releases that a cluster has had, reports that it needs again, and the ground still keeps.
+func (l *Ledger) Lost(pair *Pair) []digest.Sum {
+	if pair.removed() {
+		return nil
+	}
+	report, current := pair.site.Report, pair.Reported().Release
+	return slices.DeleteFunc(l.apps[pair.App].Releases(), func(release digest.Sum) bool {
+		_, holding := pair.Holding(release)
+		damaged := slices.ContainsFunc(report.Damage, func(d message.Damage) bool { return d.Release == release })
+		return slices.Contains(report.Held, release.Short()) || release.Short() != current && (!holding || !damaged)
+	})
+}
+
 // Arrivals says when a message that leaves at some time should arrive.
 type Arrivals interface {
 	Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool)
