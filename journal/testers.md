@@ -23,8 +23,5 @@ The two fixes of 8d40d25 have had no tester. Those to links, slow disks and a re
 ## Leads that nobody has followed
 
 - A data directory's copy of its tags is written off the loop, and may race a purge.
-- A `fetch` that came on carried media stayed unanswered until the link returned.
-- `apply --prune` removed a deploy by hand that was staged to follow a staged removal.
 - A zip that is marked as made on Unix may still have names in a code page.
-- A second restore may drop a rollback's mark that it guessed, or leave the end of the lost generations stale.
 - No test shows that a node starts the watch for its own hang.

@@ -138,10 +138,14 @@ func (c *Controller) stopStrays(a *app, slots []*slot) {
 	}
 }
 
-// settleHomes gives a home to each replica that has none. It reports whether it committed.
+// settleHomes gives a home to each replica that has none. It reports whether it committed, or must wait.
 func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 	if !version.Spec.Stateful {
 		return false
+	}
+	if c.awaitsOwnMachine(a, version) {
+		c.permitRestarts(a, c.present(a))
+		return true
 	}
 	homes := c.homesInUse(a, version)
 	for replica := range int(version.Spec.Replicas) {
@@ -166,6 +170,24 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 		c.change(a, func(r *record) { r.Homes = homes })
 	}
 	return a.committing
+}
+
+// awaitsOwnMachine reports whether an app that is becoming stateful may have its data on
+// a machine that is only restarting. A home elsewhere would be for good.
+func (c *Controller) awaitsOwnMachine(a *app, version *order.Version) bool {
+	r, homes := a.record, homesOf(a, version)
+	if isStateful(r.Good) || !r.Phase.inProgress() {
+		return false
+	}
+	for index, m := range c.machines {
+		s := a.slots[index]
+		mayHold := s != nil && s.Version != 0 || a.workedOn(index) || !m.heard && r.Good != nil
+		needed := !slices.Contains(homes, index) && (len(homes) < int(version.Spec.Replicas) || slices.Contains(r.Homes, index))
+		if !m.present && mayHold && needed && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
+			return true
+		}
+	}
+	return false
 }
 
 // homesInUse is a copy of the homes for a version. If the app is becoming stateful, and runs

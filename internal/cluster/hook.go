@@ -33,14 +33,28 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 		c.prefetch(a, s, r.Version)
 	}
 	// The hook goes where the app's data is, if any chosen machine has some.
-	withData := slices.ContainsFunc(chosen, func(s *slot) bool { return s.DataSince != 0 })
+	withData := slices.ContainsFunc(chosen, (*slot).hasData)
+	if c.homeWithDataAway(a, chosen) {
+		return
+	}
 	for _, s := range chosen {
-		if s.Fetched && !s.Hook.State.Open() && (s.DataSince != 0) == withData {
+		if s.Fetched && !s.Hook.State.Open() && s.hasData() == withData {
 			hook := &openHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation, Generation: r.Generation}
 			c.change(a, func(r *record) { r.Hook = hook })
 			return
 		}
 	}
+}
+
+func (s *slot) hasData() bool { return s.DataSince != 0 && s.Replica != order.SetAside }
+
+// homeWithDataAway reports whether a stateful app may have data only at homes that cannot take its hook now.
+func (c *Controller) homeWithDataAway(a *app, chosen []*slot) bool {
+	version := a.record.Version
+	return version.Spec.Stateful && !slices.ContainsFunc(chosen, (*slot).hasData) && slices.ContainsFunc(homesOf(a, version), func(home int) bool {
+		s := a.slots[home]
+		return home < len(c.machines) && !c.controls.retired(home) && (!c.machines[home].heard || s != nil && s.hasData())
+	})
 }
 
 // followHook sees an open hook to its end. It reports whether it committed.

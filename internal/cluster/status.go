@@ -113,7 +113,8 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 		return "no machine in reach has the spec's labels and port free, and its runtime, and is not drained"
 	case target.Spec.Stateful && len(c.atHome(a, target)) == 0 && len(c.best(a, target, 1, r.Homes)) == 0:
 		return cmp.Or(stuck(slots), c.homeless(a, target), c.homeAway(a, target))
-	case target.Spec.Stateful && len(c.atHome(a, target)) == 0:
+	case target.Spec.Stateful && len(c.atHome(a, target)) == 0,
+		target.Spec.Stateful && r.Phase == hooking && r.Hook == nil && c.homeWithDataAway(a, c.choose(a, target, slots).chosen):
 		return cmp.Or(stuck(slots), c.homeAway(a, target))
 	}
 	return cmp.Or(c.felling(a, target, slots), stuck(slots))
