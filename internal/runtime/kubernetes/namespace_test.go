@@ -34,7 +34,9 @@ func aRevertLiftsAFailedPodSecurityLabel(m *machine) {
 	m.label(kube.Object{enforce: "baseline"})
 	good := workload("Deployment", "d", "one", "")
 	m.settle(1, good)
-	m.stalls("Deployment barred/web: ", 2, m.namespace("labels: {"+enforce+": restricted, added: a, taken: a, shared: a}, annotations: {note: a}"), workload("Deployment", "d", kubetest.Broken, "strategy: {type: Recreate}"))
+	id := m.start(2, m.namespace("labels: {"+enforce+": restricted, added: a, taken: a, shared: a}, annotations: {note: a}"), workload("Deployment", "d", kubetest.Broken, "strategy: {type: Recreate}"))
+	m.awaitPods(0, func(pod kube.Object) bool { return pod.Is("Ready") })
+	m.Rig.Stop(id)
 	m.label(kube.Object{"taken": "b"})
 	other := m.other()
 	other.app = "other"
