@@ -20,6 +20,12 @@ func runsOutside(version *order.Version) bool {
 	return version != nil && version.Spec.Runtime == spec.Kubernetes
 }
 
+// undoesOutside reports whether a start of the last good version would turn a generation's own back.
+// They have the same objects, so one cannot stand in for a lost instance of the other.
+func undoesOutside(good, own *order.Version) bool {
+	return runsOutside(good) && runsOutside(own) && good.ID != own.ID
+}
+
 // noteOutside comes before a generation takes the record's place.
 func (r *record) noteOutside(generation uint64) {
 	if runsOutside(r.Good) {

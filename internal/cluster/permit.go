@@ -40,6 +40,8 @@ func (c *Controller) permitStart(a *app, s *slot) {
 		switch {
 		case asked == idOf(may.Own):
 			return may.Own, false
+		case undoesOutside(may.Good, may.Own):
+			return nil, false
 		case asked == idOf(may.Good):
 			return may.Good, false
 		case may.Good == nil && a.name == spec.SelfApp: // its agent runs anyway, and waits for its turn

@@ -166,7 +166,7 @@ func (c *Controller) heal(a *app, slots []*slot) {
 	if c.permitRestarts(a, slots); good == nil || good.Spec.Job || a.record.Version.Spec.Rollout.OnFailure == spec.Hold || !c.passed(a.progressed, c.grace()) {
 		return
 	}
-	if c.settleHomes(a, good) {
+	if undoesOutside(good, a.record.Version) || c.settleHomes(a, good) {
 		return
 	}
 	p := c.choose(a, good, slots)
@@ -320,7 +320,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 	if proving && !c.passed(a.progressed, c.grace()) {
 		return
 	}
-	anew := target.Spec.Rollout.OnFailure != spec.Hold
+	anew := target.Spec.Rollout.OnFailure != spec.Hold && !undoesOutside(good, target)
 	missing := missingOf(good, slots)
 	for _, s := range chosen {
 		switch {

@@ -72,9 +72,10 @@ func (c *Controller) turns(version *order.Version) int {
 }
 
 // suspected reports whether a version may be what brought those machines down. One alone
-// may be chance, and so may more: the generation waits, and does not fail.
+// may be chance, and so may more: the generation waits, and does not fail. What runs
+// outside does so whichever machine follows it.
 func (c *Controller) suspected(a *app, version *order.Version) bool {
-	return a.record.Phase == rolling && !a.record.Passed && len(c.lost(a)) >= max(2, c.turns(version))
+	return a.record.Phase == rolling && !a.record.Passed && !runsOutside(version) && len(c.lost(a)) >= max(2, c.turns(version))
 }
 
 // retry lets a suspected version start only where it has been before, while the last

@@ -47,6 +47,7 @@ func (m *machine) equal(what string, got any, want string) {
 // stalls runs a version until it is unhealthy for a reason.
 func (m *machine) stalls(reason string, generation uint64, manifests ...string) {
 	m.t.Helper()
+	must(0, os.RemoveAll(m.LogPath(m.app, false))) // the last instance may have given the same reason
 	id := m.start(generation, manifests...)
 	m.Loop.Await(func() bool { return strings.Contains(m.Log(m.app), reason) || m.Last[id].Healthy || m.Last[id].Exited })
 	if last := m.Last[id]; last.Healthy || last.Exited {

@@ -68,6 +68,10 @@ func (f *followed) unready(live kube.Object) error {
 // held to a check's time, which a large namespace would pass at every try.
 func (in *instance) check(ctx, limited context.Context) error {
 	troubles, err := in.examine(limited)
+	// What was read may be another version's.
+	if fenced := in.mayFollow(limited); fenced != nil && (err == nil || errors.Is(fenced, errOvertaken)) {
+		troubles, err = nil, fenced
+	}
 	switch {
 	case err != nil:
 	case in.settled.IsZero():

@@ -22,8 +22,6 @@ const (
 	leastDeadline = 10 * time.Second
 )
 
-var errOvertaken = errors.New("another machine has taken the app over")
-
 // instance applies one version of an app, and follows it.
 type instance struct {
 	agent.Instance
@@ -58,6 +56,10 @@ type instance struct {
 	initializing bool
 	// standstills has how each StatefulSet's pods were last seen.
 	standstills map[kube.Ref]standstill
+	// wrote is set from an apply until it is next seen to hold the app. followsSince is when it
+	// found that it no longer did, while the version was still its own.
+	wrote        bool
+	followsSince time.Time
 	// told is what was last logged about waiting.
 	told string
 }
@@ -85,13 +87,14 @@ func (in *instance) deadline() time.Duration {
 	return max(time.Duration(float64(in.Spec.Rollout.Deadline)/in.runtime.config.Loop.Speed()), leastDeadline)
 }
 
-// run returns nil once ctx ends, or why the objects could not be applied.
+// run returns nil once ctx ends, or why the objects could not be applied, or are no longer its own.
 func (in *instance) run(ctx context.Context) error {
 	r := in.runtime
 	ctx, cancel := context.WithCancel(ctx)
 	var bounding sync.WaitGroup
 	defer bounding.Wait()
 	defer cancel()
+	defer in.ownUp(ctx)
 	bounding.Go(func() {
 		applog.Bound(ctx, r.LogPath(in.App, false), func(err error) { r.Warn("cannot bound a log", err) })
 	})
@@ -99,8 +102,16 @@ func (in *instance) run(ctx context.Context) error {
 		in.say("%v", err)
 		return err
 	}
-	health.Watch(ctx, in.Instance, r.config.Loop.Speed(), func(limited context.Context) error { return in.check(ctx, limited) }, r.emit)
-	return nil
+	var overtaken error
+	health.Watch(ctx, in.Instance, r.config.Loop.Speed(), func(limited context.Context) error {
+		err := in.check(ctx, limited)
+		if errors.Is(err, errOvertaken) {
+			overtaken = errOvertaken
+			cancel()
+		}
+		return err
+	}, r.emit)
+	return overtaken
 }
 
 // await repeats a step while it is kube.ErrNotYet. The agent hears why, and keeps the deadline.
@@ -117,16 +128,6 @@ func (in *instance) await(ctx context.Context, step func() error) error {
 			return err
 		}
 	}
-}
-
-// held loads the inventory. It fails for an instance that was cut off while
-// another began, which would otherwise undo newer work.
-func (in *instance) held(ctx context.Context) (*inventory, error) {
-	v, err := loadInventory(ctx, in.client, in.App)
-	if err == nil && (v.Holder != in.ID || v.Generation > in.Generation) {
-		return nil, errOvertaken
-	}
-	return v, err
 }
 
 // record changes the inventory.

@@ -165,9 +165,8 @@ func olderWorkUndoesNothing(m *machine) {
 	m.has(true, configMaps+"old") // nothing is pruned before the new version works
 
 	m.k.Send(http.MethodPatch, "/api/v1/namespaces/default/pods/slow/status", kube.Object{"status": kube.Object{"conditions": []any{kube.Object{"type": "Ready", "status": "True"}}}})
-	m.Healthy(cutOff)
+	m.isOvertaken(cutOff)
 	other.Healthy(newer)
-	m.Rig.Stop(cutOff)
 	m.fails("generation 2 has been applied", 1, configMap("old"))
 	m.withdraw(1, true)
 	m.has(true, configMaps+"new")

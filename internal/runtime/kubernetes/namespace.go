@@ -42,6 +42,11 @@ func (v *inventory) leaves(m mark) bool {
 	return m.Version != v.Change.Version && !slices.Contains(kept, m.Version)
 }
 
+// keepGoodMarks comes before a removal, which undoes only those of a version that was never ready.
+func (v *inventory) keepGoodMarks() {
+	v.Marks = slices.DeleteFunc(v.Marks, func(m mark) bool { return slices.Contains(v.Good, m.Version) })
+}
+
 // noteMarks comes before Namespaces are applied.
 func (in *instance) noteMarks(ctx context.Context, namespaces []kube.Object) error {
 	for _, namespace := range namespaces {

@@ -58,7 +58,7 @@ func aRollbackUndoesOnlyLaterVersionsLabels(m *machine) {
 		m.settle(uint64(3*generation+5), back)
 		m.hasLabels("after a rollback", "map[both:a first:a theirs:a]")
 	}
-	m.settle(9, m.namespace("labels: {first: a}"))
+	m.settle(9, m.namespace("labels: {first: a}"), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi"))) // which keeps the inventory
 	m.hasLabels("after a deploy that drops one", "map[first:a theirs:a]")
 	m.withdraw(10, false)
 	m.settle(11, configMap("second"))
@@ -66,6 +66,9 @@ func aRollbackUndoesOnlyLaterVersionsLabels(m *machine) {
 }
 
 func aFailedInstallLeavesNoLabel(m *machine) {
+	m.tries(1, m.namespace("labels: {a: a}"))
+	m.withdraw(1, false)
+	m.hasLabels("once it is undone", "map[]")
 	m.stalls(kubetest.LastWords, 2, m.namespace("labels: {a: a}"), workload("Deployment", "d", kubetest.Broken, ""))
 	m.settle(3, configMap("mended"))
 	m.hasLabels("after a deploy that follows a held one", "map[]")

@@ -286,7 +286,7 @@ func (in *instance) apply(ctx context.Context, object kube.Object) error {
 		put = in.putPod
 	}
 	live, err := put(ctx, object.Clone(), before)
-	if err != nil {
+	if in.wrote = true; err != nil {
 		return err
 	}
 	in.say("applied %v", ref)

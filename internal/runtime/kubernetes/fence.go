@@ -1,0 +1,73 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// One instance at a time holds an app. Another may still be alive, on a machine that was frozen or cut off.
+
+var errOvertaken = errors.New("another machine has taken the app over")
+
+const (
+	// overwritten holds an app whose objects an instance may have written after it was overtaken.
+	overwritten = "overwritten"
+	ownUpWait   = 10 * time.Second
+)
+
+func (in *instance) holds(v *inventory) bool {
+	return v.Holder == in.ID && v.Generation <= in.Generation
+}
+
+// held loads the inventory. It fails for an instance that was cut off while
+// another began, which would otherwise undo newer work.
+func (in *instance) held(ctx context.Context) (*inventory, error) {
+	v, err := loadInventory(ctx, in.client, in.App)
+	if err == nil && !in.holds(v) {
+		return nil, errOvertaken
+	}
+	return v, err
+}
+
+// mayFollow fails once the objects are no longer the instance's version. It then ends, and the next
+// asks the controllers. While another machine holds the same version, they will stop one of the two.
+// If this one stays as the last good one, it has to apply again, since its pods pull from the other.
+func (in *instance) mayFollow(ctx context.Context) error {
+	v, err := loadInventory(ctx, in.client, in.App)
+	switch {
+	case err != nil:
+		return err
+	case in.holds(v) || v.Format == 0: // to start again with no inventory would be to install again
+		in.wrote = false
+		return nil
+	case v.Holder == overwritten || v.Change.Version != in.version():
+		return errOvertaken
+	case in.followsSince.IsZero():
+		in.wrote, in.followsSince = false, time.Now()
+	case in.confirmed() && time.Since(in.followsSince) > in.deadline():
+		return errOvertaken
+	}
+	return nil
+}
+
+// ownUp ends an instance. If it was held up while it applied, it may have written over
+// another version, whose instance must then apply that again.
+func (in *instance) ownUp(ctx context.Context) {
+	if !in.wrote {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ownUpWait)
+	defer cancel()
+	err := in.await(ctx, func() error {
+		v, err := loadInventory(ctx, in.client, in.App)
+		if err != nil || v.Holder == "" || v.Change.Version == in.version() {
+			return err
+		}
+		v.Holder = overwritten
+		return v.save(ctx)
+	})
+	if err != nil {
+		in.say("cannot see whether another machine has taken the app over: %v", err)
+	}
+}
