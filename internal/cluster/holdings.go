@@ -292,6 +292,9 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 				wanted[version.Release] = true
 			}
 		}
+		if r.Prior != nil { // for the crew's revert
+			keep(r.Prior.Release.Short())
+		}
 		if r.Phase == removing {
 			keep(r.Leaving.Short())
 		}

@@ -34,6 +34,8 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	}
 	if p.ring != nil {
 		p.upgrader.Level, p.upgrader.Answered = p.ring.Level, func() bool { return p.read().answered }
+	} else {
+		p.upgrader.Level = p.keptLevel
 	}
 	var group *upgrade.Group
 	place := p.place()
