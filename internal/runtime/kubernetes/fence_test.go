@@ -9,6 +9,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/kube"
 )
 
 func TestAnInstanceThatWasOvertaken(t *testing.T) {
@@ -57,7 +58,7 @@ func takesItsOwnVersionBackOnceItIsTheLastGoodOne(m *machine) {
 	}
 }
 
-// freezing is a log that holds its instance up after each line.
+// freezing is a log that holds its instance up at a line.
 type freezing func(line string)
 
 func (f freezing) Write(line []byte) (int, error) {
@@ -66,16 +67,26 @@ func (f freezing) Write(line []byte) (int, error) {
 }
 
 func hasWhatItOverwroteAppliedAgain(m *machine) {
-	m.settle(1, versioned("old")...)
+	// A claim that cannot shrink is logged just before it is written.
+	m.byHand("persistentvolumeclaims", "data", kube.Object{ownerLabel: m.app}, claimFields())
+	release := func(version string) []string {
+		claim := object("v1", "PersistentVolumeClaim", "data, annotations: {v: "+version+"}", "spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Mi}}}")
+		return append([]string{claim}, versioned(version)...)
+	}
+	state := func() []any {
+		return []any{m.get("persistentvolumeclaims/data").Get("metadata", "annotations", "v"), m.get("configmaps/a").Get("data", "v")}
+	}
+	m.settle(1, release("old")...)
 	other, newer := m.other(), ""
 	err := m.driven(1, freezing(func(line string) {
-		if strings.Contains(line, "applied ConfigMap frozen/a") {
-			newer = other.start(2, versioned("new")...)
+		if strings.Contains(line, "cannot shrink") {
+			newer = other.start(2, release("new")...)
 			other.Healthy(newer)
 		}
 	})).run(m.t.Context())
-	m.equal("how it ends, and what it leaves", []any{err, m.get("configmaps/b")["data"]}, "["+errOvertaken.Error()+" map[v:old]]")
+	m.equal("whether it ends as overtaken", errors.Is(err, errOvertaken), "true")
+	m.equal("the object under way, and the next", state(), "[old new]")
 	other.isOvertaken(newer)
-	other.settle(2, versioned("new")...)
-	m.equal("after the next start", m.get("configmaps/b")["data"], "map[v:new]")
+	other.settle(2, release("new")...)
+	m.equal("after the next start", state(), "[new new]")
 }

@@ -242,13 +242,7 @@ func (in *instance) live(ctx context.Context, ref kube.Ref) (kube.Object, error)
 // applyAll applies objects in order. Those that cannot be yet are tried again, and
 // hold up those of a higher rank, except in a rollback.
 func (in *instance) applyAll(ctx context.Context, objects []kube.Object) error {
-	if len(objects) == 0 {
-		return nil
-	}
 	return in.awaitWrite(ctx, func() error {
-		if _, err := in.held(ctx); err != nil {
-			return err
-		}
 		var left []kube.Object
 		var waiting error
 		for _, object := range objects {
@@ -266,6 +260,9 @@ func (in *instance) applyAll(ctx context.Context, objects []kube.Object) error {
 }
 
 func (in *instance) apply(ctx context.Context, object kube.Object) error {
+	if _, err := in.held(ctx); err != nil { // the machine may have been frozen since the last object
+		return err
+	}
 	ref := object.Ref()
 	if ref.Type() == "Namespace" {
 		delete(object.Map("metadata"), "namespace")
