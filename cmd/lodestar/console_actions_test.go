@@ -12,6 +12,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/lab/family"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestConsoleKeepsTheLinesOfAPastedSecret(t *testing.T) {
@@ -229,6 +230,30 @@ func TestConsoleEndsASaveThatHangs(t *testing.T) {
 	})
 	if pauses := strings.Count(s.run("audit", 0), "pause"); pauses != 1 {
 		t.Errorf("the audit log has %d pauses", pauses)
+	}
+}
+
+// loseOneAnswer lets the page's next request for a path reach the ground, and answers it as a replica does in an election.
+const loseOneAnswer = `((real, path) => window.fetch = async (url, options) => {
+	const response = await real(url, options);
+	if (url !== path) return response;
+	window.fetch = real;
+	return Response.json({kind: 'unavailable', message: 'the replica group lost track of the request'}, {status: 503});
+})(fetch, %q), true`
+
+func TestConsoleSignsInAndSavesOnceThroughAnElection(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	tinyDeploy(t, s.client(), "hello", "one", "mars")
+	b := s.browse(tooltest.Path(t, "chromium"))
+	evaluate[bool](b, fmt.Sprintf(loseOneAnswer, "v1/caller"))
+	b.signIn(s.variable("LODESTAR_TOKEN"))
+	b.visit("app?name=hello")
+	evaluate[bool](b, fmt.Sprintf(loseOneAnswer, "v1/generations"))
+	b.press("Cancel deploy")
+	b.confirm("Cancel the deploy")
+	if history := must(s.client().History(t.Context(), "hello", api.Page{})); len(history) != 2 {
+		t.Errorf("the history is %+v", history)
 	}
 }
 

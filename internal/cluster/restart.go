@@ -37,7 +37,7 @@ func (c *Controller) restartOutcome(a *app, slots []*slot) (problem string, know
 	}
 	switch {
 	case len(chosen) == 0:
-		return "no machine in reach can run the app", true
+		return "no machine in reach can run the app", c.absencesCertain()
 	case !slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version != target.ID || s.Phase != order.Proven }):
 		if machines := c.unrestarted(a, target, slots); len(machines) > 0 {
 			return truncate(fmt.Sprintf("machines %v are out of reach, and may still have an instance that was not restarted", machines), longestNote), c.awaited(a, target, slots) == 0

@@ -35,3 +35,26 @@ func TestANewLeaderTooNamesTheInstanceThatARestartMissed(t *testing.T) {
 	s.Run(time.Minute)
 	contains(t, s.ask(message.Request{ID: 1, Action: message.Restart, App: web}).Problem, "[2] are out of reach")
 }
+
+func TestARestartOutlastsAHiccupOfEveryMachine(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		s := installed(t, 3)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
+		s.await("the first restart", func() bool { return len(s.starts) > 3 })
+		for _, m := range s.machines {
+			m.Kill()
+		}
+		s.Run(hiccup / 2)
+		for _, m := range s.machines {
+			if returns {
+				m.Host.Start()
+			}
+		}
+		s.await("an answer", func() bool { return s.answers[1].ID != 0 })
+		if returns {
+			equal(t, "the problem", s.answers[1].Problem, "")
+		} else {
+			contains(t, s.answers[1].Problem, "no machine in reach")
+		}
+	}
+}

@@ -31,6 +31,19 @@ export const withQuery = (path, query) =>
 
 export const pause = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));
 
+const electionPatience = 10_000, electionPoll = 250;
+
+// throughElection repeats an action, which must be safe to repeat, for as long as the ground may take to change its leader.
+export async function throughElection(action) {
+  for (const began = performance.now(); ; await pause(electionPoll)) {
+    try {
+      return await action();
+    } catch (error) {
+      if (error.kind !== 'unavailable' || performance.now() - began > electionPatience) throw error;
+    }
+  }
+}
+
 // receive yields an answer's text as it comes. It gives up after a silence and
 // not after a total, so that a slow line loses nothing. opened is given the headers.
 async function* receive(path, {body, bytes, method = body ? 'POST' : 'GET', headers, replica, signal, patience, pace = patience, secret = token.get(), opened}) {

@@ -1,5 +1,6 @@
 // Fields that write into a plain object of values, and the sending of a change.
 
+import {throughElection} from '../api.js';
 import {h, redraw} from '../dom.js';
 import {count, labelsOf} from '../format.js';
 import {reread} from '../live.js';
@@ -57,7 +58,7 @@ export class Change {
     Object.assign(this, {busy: true, error: null, unanswered: null});
     redraw();
     try {
-      return await deliver(request);
+      return await throughElection(() => deliver(request));
     } catch (error) {
       this.error = error;
       if (error.kind !== 'unavailable') return;

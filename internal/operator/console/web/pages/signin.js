@@ -1,4 +1,4 @@
-import {events, get, pause, token} from '../api.js';
+import {events, get, pause, throughElection, token} from '../api.js';
 import {h, redraw} from '../dom.js';
 import {live, signIn, signOut} from '../live.js';
 import {button, problem} from '../parts.js';
@@ -44,7 +44,7 @@ async function persist(action) {
 function submit(event) {
   event.preventDefault();
   const secret = event.target.elements.token.value.trim();
-  attempt(() => /^[!-~]+$/.test(secret) ? signIn(secret) : Promise.reject(new Error('a token has no spaces, and only ASCII characters')));
+  attempt(() => /^[!-~]+$/.test(secret) ? throughElection(() => signIn(secret)) : Promise.reject(new Error('a token has no spaces, and only ASCII characters')));
 }
 
 const hex = bytes => Array.from(new Uint8Array(bytes), byte => byte.toString(16).padStart(2, '0')).join('');
