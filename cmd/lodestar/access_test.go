@@ -73,7 +73,7 @@ func TestAnEmptyReplicaTakesNoTokenThatAnotherKnowsToBeRevoked(t *testing.T) {
 		replicas, _ := client.Replicas(t.Context())
 		return len(replicas) == 3 && slices.Equal(replicas[1].WaitingFor, []int{2})
 	})
-	s.refusesToVouch("revoked", "--addr", s.url(1))
+	s.run("replicas vouch --addr "+s.url(1), 3, "revoked")
 	successor.vouchSoon()
 }
 

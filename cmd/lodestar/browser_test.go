@@ -87,14 +87,11 @@ func evaluate[T any](b browser, expression string) T {
 	return value
 }
 
-// askAgain does as the console advises when a save has met an election.
-const askAgain = `void [...document.querySelectorAll('button')].find(button => button.innerText === 'Ask again')?.click()`
-
 // until waits for an expression to be true, across reloads too.
 func (b browser) until(expression string) {
 	b.t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !b.t.Failed(); time.Sleep(50 * time.Millisecond) {
-		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean(("+expression+") || "+askAgain+")")); holds {
+		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); holds {
 			return
 		}
 	}
@@ -156,9 +153,7 @@ func (b browser) choose(name, path string) {
 func (b browser) signIn(token string) {
 	b.t.Helper()
 	b.fill("Your token", strings.TrimSpace(token)+kb.Enter)
-	// One who signs in during an election is told so, and presses the button again.
-	b.until(`document.body.innerText.includes('● Live') ||
-		/^(the )?ground /.test(document.querySelector('.signin .problem')?.innerText) && document.querySelector('.signin .primary').click()`)
+	b.sees("● Live")
 }
 
 // goTo uses a page's shortcut, from outside any field.

@@ -18,7 +18,6 @@ import (
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
-	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -166,19 +165,6 @@ func (s *station) shows(line string, words ...string) {
 	shows(s.t, s.env, strings.Fields(line), words...)
 }
 
-// refusesToVouch waits for an answer, for which the command allows only seconds.
-func (s *station) refusesToVouch(why string, flags ...string) {
-	s.t.Helper()
-	var vouch command
-	eventually(s.t, "an answer to the vouching", func() bool {
-		vouch = start(s.t, s.env, append([]string{"replicas", "vouch"}, flags...)...)
-		return vouch.succeeds() || vouch.Status.ExitStatus() != int(exit.Error)
-	})
-	if said := vouch.exits(int(exit.Refused)); !strings.Contains(said, why) {
-		s.t.Fatalf("the refusal has no %q: %s", why, said)
-	}
-}
-
 // with is the station as someone with another environment sees it.
 func (s *station) with(variables ...string) *station {
 	other := *s
@@ -286,7 +272,8 @@ func TestAGroundRestoredFromAnOldBackupGoesOn(t *testing.T) {
 	s.run("backup "+file, 0, "1 releases")
 	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0, "generation 2")
 	s.run("wait hello", 0)
-	s.refusesToVouch("not waiting")
+	s.awaitReplicas("three healthy replicas", allHealthy)
+	s.run("replicas vouch", 3, "not waiting")
 
 	restore := " --config " + s.config("ground/0")
 	s.run("restore "+file+restore, 1, "another process")

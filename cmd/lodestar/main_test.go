@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +35,8 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		main()
 	}
+	// Each test starts up to a dozen nodes, which give a silent peer only seconds. A -parallel flag overrides this.
+	must(0, flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 16))))
 	processes = must(family.Found())
 	defer processes.End()
 	m.Run()
@@ -82,11 +86,11 @@ func launch(t *testing.T, program, env []string, args ...string) command {
 // showNodeLogs prints the end of each log of a lab's nodes, which go with the test's directories.
 func (c command) showNodeLogs() {
 	const most = 32 << 10
-	flag := slices.IndexFunc(c.args, func(arg string) bool { return arg == "--dir" || arg == "--out" })
-	if flag < 0 || flag == len(c.args)-1 {
+	at := slices.IndexFunc(c.args, func(arg string) bool { return arg == "--dir" || arg == "--out" })
+	if at < 0 || at == len(c.args)-1 {
 		return
 	}
-	paths, _ := filepath.Glob(filepath.Join(c.args[flag+1], "logs", "*.log")) // no lab's directory is a bad pattern
+	paths, _ := filepath.Glob(filepath.Join(c.args[at+1], "logs", "*.log")) // no lab's directory is a bad pattern
 	for _, path := range paths {
 		text := must(os.ReadFile(path))
 		c.t.Logf("%s:\n%s", filepath.Base(path), text[max(0, len(text)-most):])

@@ -1,11 +1,9 @@
-# The real run of `smoke` had seconds to spare
+# The real run of `smoke` has about a second to spare
 
-**Showed** in two of three runs of `lab run smoke --speed 100` whose processes were stopped at random for up to 3 s: `meteo-3` on `site-02` "was never shown on the ground".
+**Open. Showed** in two of three runs of `lab run smoke --speed 100` whose processes were stopped at random for up to 3 s: `meteo-3` on `site-02` "was never shown on the ground". No run without such stops has failed.
 
-**Cause.** Its 20 MB arrive in the last pass that can also carry the report back within the scenario's four hours. That pass lasts 7 real seconds. In the run that was traced, the app was running half a minute of fleet time after it closed. Nothing was dropped: the plan had ended.
+**Cause.** Its 20 MB fill most of the last pass that can also carry the report back before the plan ends. That pass closes at 11,567 s. The simulator, in which computing takes no time, reports at 11,366 s, so two real seconds are all that there is. A real run on a busy machine reported at 11,487 s. Nothing is dropped: there is no later contact.
 
-**Fix.** `.ci/run` plays `smoke` with its contacts repeated twice more. The run still ends as soon as everything is delivered. It also plays the scenario as it is in the simulator, which holds it to its four hours without chance.
+**Tried.** With the plan's contacts repeated twice more, three of three such runs passed. That lifts the run's time limit, so it was not kept.
 
-**Cost.** None to the product.
-
-**Left.** An agent that is stopped for over 3.9 s in a rollout counts as lost, and the last good release rightly starts elsewhere. The checker knows only the scenario's own faults, and calls that a broken promise. It did so in a run with stops of up to 4.5 s.
+**Also.** An agent that is stopped for over 3.9 s in a rollout counts as lost, and the last good release rightly starts elsewhere. The checker knows only the scenario's own faults, and calls that a broken promise. Two of three runs with stops of up to 4.5 s broke promises, and the one that was traced did so in this way.

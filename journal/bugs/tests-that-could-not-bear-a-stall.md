@@ -1,6 +1,6 @@
 # Tests of real processes that could not bear a stall
 
-These were found by reading `cmd/lodestar` for what a stall of seconds in any one process would do. Only the last four were seen, with processes stopped at random for up to 4.5 s.
+These were found by reading `cmd/lodestar` for what a stall of seconds in any one process would do. Only the last two were seen, with processes stopped at random for up to 4.5 s.
 
 | Cause | Fix |
 |---|---|
@@ -11,11 +11,9 @@ These were found by reading `cmd/lodestar` for what a stall of seconds in any on
 | A node that had ended was killed again by its number, which another process may have by then | Only a living one is signalled |
 | A removed app's port had to be silent, though another test's app may take it | That app must not be the one that answers |
 | The manual's forecast had to be an estimate, though a patch may be ready by then | A size in plain bytes matches too |
-| A save in the console that meets an election ends with "Ask again", and the test waited for ever | The test's operator presses that button |
-| So does signing in | The operator signs in again |
 | The container's test read one machine's data, though an agent that stalls in a rollout loses the app to another | It reads every machine's |
 | The test that counts a silent cluster's troubles could cut it off just as it reported a stalled controller | It cuts the link after a report of the expected troubles alone |
 
-`.ci/run` now runs these tests after the other packages', and half as many at once.
+At most 16 of these tests now run at once.
 
 **Cost.** None to the product.
