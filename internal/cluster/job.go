@@ -25,6 +25,10 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	if scheduled(job) && c.settleHomes(a, job) {
 		return
 	}
+	if scheduled(job) && a.record.Phase == rolling && len(c.choose(a, job, slots).chosen) == 0 {
+		c.heal(a, slots)
+		return
+	}
 	busy := false
 	for _, s := range slots {
 		if busy = busy || s.Busy || s.Version != 0; s.Version != 0 { // the app was a service before
@@ -33,11 +37,7 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 	}
 	var ready *slot
 	if scheduled(job) && !busy {
-		for _, s := range c.choose(a, job, slots).chosen {
-			if c.prefetch(a, s, job); s.Fetched {
-				ready = s
-			}
-		}
+		ready = c.readyFor(a, job, slots)
 	}
 	switch r := a.record; {
 	case busy:
@@ -48,7 +48,23 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 				r.Scheduled, r.ScheduledBy = since, r.Generation
 			}
 		})
-	case ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec):
+	default:
+		c.runIfDue(a, job, ready)
+	}
+}
+
+// readyFor has a job's machine get its release, and is nil until it has.
+func (c *Controller) readyFor(a *app, job *order.Version, slots []*slot) (ready *slot) {
+	for _, s := range c.choose(a, job, slots).chosen {
+		if c.prefetch(a, s, job); s.Fetched {
+			ready = s
+		}
+	}
+	return ready
+}
+
+func (c *Controller) runIfDue(a *app, job *order.Version, ready *slot) {
+	if ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec) {
 		c.claimRun(a, ready)
 	}
 }
@@ -109,6 +125,9 @@ func (c *Controller) claimRun(a *app, s *slot) {
 // else happens to the app meanwhile, so no two runs overlap, nor a run and a purge.
 func (c *Controller) followRun(a *app) bool {
 	run, job := a.known.Run, a.record.target()
+	if phase := a.record.Phase; phase == hooking || phase == rolling {
+		job = a.record.Good
+	}
 	if run.Runs.State != message.RunOpen {
 		return false
 	}

@@ -37,6 +37,8 @@ func (c *Controller) permitStart(a *app, s *slot) {
 				*version = nil
 			}
 		}
+		value := c.keeper.App(a.name)
+		holds := value.Begun.Version != nil && value.Begun.Version.Spec.Rollout.OnFailure == spec.Hold && (!value.Failed() || value.Held())
 		switch {
 		case asked == idOf(may.Own):
 			return may.Own, false
@@ -46,11 +48,11 @@ func (c *Controller) permitStart(a *app, s *slot) {
 			return may.Good, false
 		case may.Good == nil && a.name == spec.SelfApp: // its agent runs anyway, and waits for its turn
 			return nil, false
-		case may.Good == nil:
+		case may.Good == nil && !value.Held(): // a held failure may be its hook's
 			return may.Own, true
-		case may.Own != nil && may.Own.Spec.Rollout.OnFailure == spec.Hold: // no old code is to start anew
+		case holds: // no old code is to start anew
 			// One that a restart has yet to reach is nothing new, and a held failure would leave it down.
-			if restarted := c.keeper.App(a.name).Restarted(detail); restarted != nil && may.Allows(restarted.ID) {
+			if restarted := value.Restarted(detail); restarted != nil && may.Allows(restarted.ID) {
 				return restarted, true
 			}
 			return nil, false

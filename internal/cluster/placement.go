@@ -236,15 +236,11 @@ func noteUnfit(r *record, slots []*slot) {
 // awaited counts the missing replicas that are not replaced yet, because their
 // machines went down only a moment ago. A rollout waits for none.
 func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int {
-	missing, absent := missingOf(version, slots), 0
+	missing := missingOf(version, slots)
 	if missing <= 0 || a.record.Phase.inProgress() {
 		return 0
 	}
-	for index, m := range c.machines {
-		mayHold := !m.heard || a.slots[index] != nil && a.slots[index].Version != 0
-		absent += oneIf(!m.present && mayHold && !c.controls.excused(index) && !c.passed(m.since, c.grace()))
-	}
-	return min(missing, absent)
+	return min(missing, c.instancesAway(a))
 }
 
 // restarting counts the agents that have lately left with an unproven instance of a

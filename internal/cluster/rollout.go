@@ -159,29 +159,6 @@ func (c *Controller) rolledOut(a *app, slots []*slot) bool {
 	return len(p.chosen) > 0 && !p.short && len(p.spare) == 0 && p.proven(r.Version)
 }
 
-// heal keeps the last good version at its count of replicas, while a hook takes long or
-// the crew holds a rollout.
-func (c *Controller) heal(a *app, slots []*slot) {
-	good := a.record.Good
-	if c.permitRestarts(a, slots); good == nil || good.Spec.Job || a.record.Version.Spec.Rollout.OnFailure == spec.Hold || !c.passed(a.progressed, c.grace()) {
-		return
-	}
-	if undoesOutside(good, a.record.Version) || c.settleHomes(a, good) {
-		return
-	}
-	p := c.choose(a, good, slots)
-	for _, s := range p.chosen {
-		if s.Version == 0 {
-			c.order(a, s, order.Order{Run: good})
-		}
-	}
-	if !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
-		for _, s := range p.spare {
-			c.order(a, s, order.Order{Stop: true})
-		}
-	}
-}
-
 // hold leaves each machine with what it has, under the failed generation's number.
 func (c *Controller) hold(a *app, slots []*slot) {
 	for _, s := range slots {
@@ -244,14 +221,14 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	}
 	p := c.choose(a, target, slots)
 	if len(p.chosen) == 0 && r.Phase == rolling {
-		c.permitRestarts(a, slots)
+		c.heal(a, slots)
 		return
 	}
 	if c.noteLosses(a, target) {
 		return
 	}
 	provenSomewhere := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven })
-	suspect := c.suspected(a, target)
+	suspect, trying := c.suspected(a, target), false
 	switch {
 	case suspect && !provenSomewhere:
 		c.retry(a, target, slots)
@@ -269,12 +246,16 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.change(a, func(r *record) { r.Passed = true })
 		return
 	default:
+		trying = true
 		c.try(a, target, p.chosen, slots)
+		c.healLeftBehind(a)
 	}
 	proven := p.proven(target)
 	surplus := surplusOf(r.Good, slots, p.spare)
 	for _, s := range p.spare {
-		if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID {
+		if trying && surplus <= 0 && s.Version == r.Good.ID && c.leftBehind(a, s.machine) {
+			c.permitStart(a, s)
+		} else if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID {
 			surplus -= oneIf(extra && s.Phase >= order.Healthy)
 			c.order(a, s, order.Order{Stop: true})
 		}

@@ -36,7 +36,7 @@ func (a App) May() Starts {
 	case !a.HookOver() && !a.Failed() && len(open) == 1 && open[0].Generation == begun.Generation && !a.Floor.Bars(begun.Generation):
 		may.Hook = open[0].ID
 	}
-	if run := a.Run; run.Runs.State == message.RunOpen && run.Claim.Generation == begun.Generation && a.AtRest() && len(open) == 0 {
+	if run := a.Run; run.Runs.State == message.RunOpen && run.Claim.Generation == begun.Generation && len(open) == 0 {
 		may.Hook = run.Claim.ID
 	}
 	return may

@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// A rollout may wait without limit: for its hook, for the crew, or for a machine that
+// can take it. The last good version goes on meanwhile.
+
+// heal keeps that version at its count of replicas, or on its schedule.
+func (c *Controller) heal(a *app, slots []*slot) {
+	good := a.record.Good
+	if c.permitRestarts(a, slots); scheduled(good) {
+		c.keepSchedule(a, slots)
+		return
+	}
+	if !c.mayHeal(a) || c.settleHomes(a, good) {
+		return
+	}
+	p, away := c.choose(a, good, slots), c.instancesAway(a)
+	missing := missingOf(good, slots) - away
+	for _, s := range p.chosen {
+		// The machine that is away may come back with the replica that this one would replace.
+		if s.Version == 0 && (away == 0 || missing > 0 || good.Spec.Stateful || good.Spec.Replicas == spec.All) {
+			missing--
+			c.order(a, s, order.Order{Run: good})
+		}
+	}
+	if away == 0 && !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
+		for _, s := range p.spare {
+			c.order(a, s, order.Order{Stop: true})
+		}
+	}
+}
+
+// mayHeal reports whether the last good version is to start anew, under a rollout that has stood still.
+func (c *Controller) mayHeal(a *app) bool {
+	r := a.record
+	return r.Good != nil && !r.Good.Spec.Job && r.Version.Spec.Rollout.OnFailure != spec.Hold && !undoesOutside(r.Good, r.Version) && c.passed(a.progressed, c.grace())
+}
+
+// instancesAway counts the machines that may have an instance, and may only be restarting.
+func (c *Controller) instancesAway(a *app) (away int) {
+	for index, m := range c.machines {
+		mayHold := !m.heard || a.slots[index] != nil && a.slots[index].Version != 0
+		away += oneIf(!m.present && mayHold && !c.controls.excused(index) && !c.passed(m.since, c.grace()))
+	}
+	return away
+}
+
+// leftBehind reports whether a machine suits the last good version and not the rollout's.
+func (c *Controller) leftBehind(a *app, machine int) bool {
+	return c.eligible(a, a.record.Good, machine) && !c.eligible(a, a.record.Version, machine)
+}
+
+// healLeftBehind is for an unproven version that moves the app to other machines. The
+// last good one's lost replicas cannot come back on those.
+func (c *Controller) healLeftBehind(a *app) {
+	good, slots := a.record.Good, c.present(a)
+	missing := missingOf(good, slots)
+	for _, s := range slots {
+		missing += oneIf(s.Version == a.record.Version.ID && s.Stuck != "" && s.Phase < order.Healthy)
+	}
+	if missing <= 0 || good.Spec.Stateful || !c.mayHeal(a) {
+		return
+	}
+	missing -= c.instancesAway(a)
+	for _, index := range c.best(a, good, len(c.machines), nil) {
+		if missing > 0 && c.leftBehind(a, index) && c.slot(a, index).Version == 0 {
+			missing--
+			c.order(a, c.slot(a, index), order.Order{Run: good})
+		}
+	}
+}
+
+// keepSchedule runs the last good job while no machine can take the generation that replaces it.
+func (c *Controller) keepSchedule(a *app, slots []*slot) {
+	r := a.record
+	// Under onFailure: hold, it must not meet what a hook or an instance of the new one has written.
+	untouched := r.Version.Spec.Job && (scheduled(r.Version) || r.Phase == hooking)
+	if r.Hook != nil || r.Version.Spec.Rollout.OnFailure == spec.Hold && !untouched || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
+		slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || s.Version != 0 }) || c.settleHomes(a, r.Good) {
+		return
+	}
+	c.runIfDue(a, r.Good, c.readyFor(a, r.Good, slots))
+}

@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func onMachines(next message.Intent, odd string) message.Intent {
+	next.Spec.Machines = map[string]string{"odd": odd}
+	return next
+}
+
+func TestTheLastGoodReleaseIsHealedWhileItsUpgradeIsStuck(t *testing.T) {
+	for name, next := range map[string]message.Intent{
+		"no machine fits":            onMachines(unhooked(stateless(2, 1)), "none"),
+		"none fits a job":            onMachines(job(2, "0 * * * *"), "none"),
+		"the one that fits is stuck": onMachines(unhooked(stateless(2, 1)), "true"),
+	} {
+		for fault, strike := range map[string]func(*site){
+			"its machine dies": func(s *site) { s.machines[0].powerOff() },
+			"it crashes":       func(s *site) { s.crashInstance(s.instances(web)[0]) },
+		} {
+			t.Run(name+", "+fault, func(t *testing.T) {
+				s := newSite(t, 1, 3)
+				s.install(onMachines(stateless(1, 1), "false"))
+				s.machines[1].unprepared = syscall.EIO
+				s.deploy(next)
+				s.Run(time.Hour)
+				s.expectRunning("1")
+				strike(s)
+				s.Run(time.Hour)
+				s.expectRunning("1")
+				equal(t, "the state, and the starts", s.status().State == message.RollingOut && s.startsOf("1") == 2, true)
+				s.machines[1].unprepared = nil
+				s.install(onMachines(stateless(3, 1), "true"))
+				s.expectRunning("3")
+			})
+		}
+	}
+}
+
+func TestTheLastGoodJobRunsWhileNoMachineFitsItsUpgrade(t *testing.T) {
+	for name, next := range map[string]message.Intent{
+		"a schedule": holding(job(2, "*/10 * * * *")), "one run": job(2, ""), "a service": unhooked(stateless(2, 1)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(job(1, "*/10 * * * *"))
+			s.machines[1].powerOff()
+			s.Run(15*time.Minute - s.Now())
+			s.deploy(onMachines(next, "true"))
+			s.Run(time.Hour)
+			equal(t, "the runs", len(s.runs), 7)
+			s.machines[1].Host.Start()
+			s.expect(2, message.Running)
+			s.Run(time.Hour)
+			equal(t, "the runs after the upgrade", len(s.runs), 7+6*oneIf(next.Spec.Schedule != ""))
+		})
+	}
+}
+
+func TestAnAgentsRestartMovesNothingWhileARolloutWaits(t *testing.T) {
+	slow := stateless(2, 1)
+	slow.Spec.Env["HOOK"], slow.Spec.Hooks.Timeout = "slow", spec.Duration(time.Hour)
+	for name, next := range map[string]message.Intent{"a long hook": slow, "no machine fits": onMachines(unhooked(stateless(2, 1)), "none")} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(stateless(1, 1))
+			before := s.data()
+			s.deploy(next)
+			s.Run(10 * time.Minute)
+			s.machines[0].Kill()
+			s.Run(100 * time.Second)
+			s.machines[0].Host.Start()
+			s.Run(time.Hour)
+			equal(t, "its data", s.data(), before)
+			equal(t, "the starts of the first release", s.startsOf("1"), 1)
+		})
+	}
+}

@@ -1,0 +1,14 @@
+# The last good release was not kept up behind a stuck upgrade
+
+**Found by** the tester of the core, on real processes. No machine had an upgrade's labels. When the app's machine died, it stayed down beside idle ones, and a scheduled job missed every run. Tests for the fix showed two more. A service was stopped for a scheduled job that no machine could take. And if the one machine that fitted was stuck, an old instance elsewhere was not restarted after a crash.
+
+**Cause.** Only a rollout that waited for its hook or for the crew healed the last good version, and only if that was a service. Others restored it only on machines that were chosen for the new one.
+
+**Fix.** A rollout with no machine heals too, and the last good job goes on by its schedule, under the new generation's number. While a version is unproven, the last good one is also kept up on machines that only it fits.
+
+**Cost.** A run that has begun delays the upgrade if a machine then turns up. A scheduled job still misses its runs while the machine that was chosen for its upgrade cannot get the release.
+
+## Healing moved an app during an agent's restart
+The same tester restarted an agent for three seconds during a long hook. The app was started on another machine at once, and stopped beside the data that was being migrated. Healing counted its 130 s from the rollout's last progress. It now also waits that long for a machine that may have an instance.
+
+**Tests.** `cluster/heal_test.go`.
