@@ -38,3 +38,61 @@ func TestUnderHoldAReleaseWhoseHookFailedNeverStarts(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the starts of the second release", s.startsOf("2"), 0)
 }
+
+// heldTwice serves release 2, whose failure was held, under generation 3, whose hook has failed.
+func heldTwice(t *testing.T) *site {
+	s := newSite(t, 1, 3)
+	s.install(holding(stateful(1, 1)))
+	s.deploy(holding(stateful(2, 1, "APP=sick")))
+	s.expect(2, message.Failed)
+	s.deploy(holding(stateful(3, 1, "HOOK=fail")))
+	s.expect(3, message.Failed)
+	s.expectRunning("2")
+	return s
+}
+
+func TestUnderHoldAnEarlierHeldReleaseRestartsAsItself(t *testing.T) {
+	crash := func(s *site) { s.crashInstance(s.instances(web)[0]) }
+	for name, strike := range map[string]func(*site){
+		"a crash":     crash,
+		"a power cut": func(s *site) { s.powerCut(); s.startAll() },
+		"a lost log":  func(s *site) { s.wipeControllers(); crash(s) },
+		"a request to restart": func(s *site) {
+			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
+			s.Run(time.Minute)
+			crash(s)
+		},
+		"a third failure": func(s *site) {
+			s.deploy(holding(stateful(4, 1, "HOOK=fail")))
+			s.expect(4, message.Failed)
+			crash(s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := heldTwice(t)
+			before := s.startsOf("2")
+			strike(s)
+			s.Run(time.Hour)
+			s.expectRunning("2")
+			equal(t, "it has started again, and the first has not", s.startsOf("2") > before && s.startsOf("1") == 1, true)
+		})
+	}
+}
+
+func TestAHeldReleaseStartsNoMoreOnceItHasBeenReplaced(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(holding(stateless(1, 1)))
+	sick := holding(stateless(2, 1))
+	sick.Spec.Env["APP"] = "sick"
+	s.deploy(sick)
+	s.expect(2, message.Failed)
+	s.machines[0].powerOff()
+	s.Run(time.Minute)
+	before := s.startsOf("2")
+	s.install(holding(stateless(3, 1)))
+	s.deploy(holding(stateful(4, 1, "HOOK=fail")))
+	s.expect(4, message.Failed)
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "its starts", s.startsOf("2"), before)
+}

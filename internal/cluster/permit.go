@@ -38,7 +38,6 @@ func (c *Controller) permitStart(a *app, s *slot) {
 			}
 		}
 		value := c.keeper.App(a.name)
-		holds := value.Begun.Version != nil && value.Begun.Version.Spec.Rollout.OnFailure == spec.Hold && (!value.Failed() || value.Held())
 		switch {
 		case asked == idOf(may.Own):
 			return may.Own, false
@@ -48,9 +47,11 @@ func (c *Controller) permitStart(a *app, s *slot) {
 			return may.Good, false
 		case may.Good == nil && a.name == spec.SelfApp: // its agent runs anyway, and waits for its turn
 			return nil, false
+		case may.Leaves(detail) && !undoesOutside(detail, may.Own):
+			return detail, false
 		case may.Good == nil && !value.Held(): // a held failure may be its hook's
 			return may.Own, true
-		case holds: // no old code is to start anew
+		case value.Holds(): // no old code is to start anew
 			// One that a restart has yet to reach is nothing new, and a held failure would leave it down.
 			if restarted := value.Restarted(detail); restarted != nil && may.Allows(restarted.ID) {
 				return restarted, true

@@ -51,6 +51,7 @@ const (
 	mostWaiting = 128
 	mostRecent  = 8
 	mostLogs    = 4
+	mostLeft    = 32
 	longestNote = 600
 )
 
@@ -127,6 +128,8 @@ type record struct {
 	Former []map[string][]byte `cbor:"72,keyasint,omitempty"`
 	// Leaving is the release that was last good in Kubernetes. A removal keeps it for its hooks' images.
 	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
+	// Left has the lineage of each version that earlier generations left unproven and unreverted, oldest first.
+	Left []digest.Short `cbor:"77,keyasint,omitempty"`
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
 
@@ -286,6 +289,7 @@ func (r *record) conclude(o message.Outcome) {
 // begin makes a waiting intent the current generation.
 func (r *record) begin(intent message.Intent, now int64) {
 	r.noteOutside(intent.Generation)
+	r.noteLeft()
 	r.Protected = r.Phase.inProgress()
 	if r.Phase == reverting {
 		r.settle(failed, now)
@@ -323,6 +327,19 @@ func (r *record) begin(intent message.Intent, now int64) {
 		r.roll(r.Good)
 	default:
 		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
+	}
+}
+
+// noteLeft comes before a generation takes the record's place.
+func (r *record) noteLeft() {
+	switch {
+	case r.Phase == hooking: // its version has reached no machine
+	case r.Version != nil && (r.Phase == rolling || r.Phase == held):
+		if lineage := known.Lineage(r.Version); !slices.Contains(r.Left, lineage) {
+			r.Left = append(slices.Clone(r.Left[max(0, len(r.Left)+1-mostLeft):]), lineage)
+		}
+	default:
+		r.Left = nil
 	}
 }
 

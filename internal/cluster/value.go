@@ -19,7 +19,7 @@ func (r *record) extend(value known.App) known.App {
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
-		Remove: r.Phase == removing || r.Phase == removed, Former: r.Former,
+		Remove: r.Phase == removing || r.Phase == removed, Former: r.Former, Left: r.Left,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
 	if r.Proven > r.Settled {
@@ -95,7 +95,7 @@ func (r *record) learn(value known.App, now int64) bool {
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
-		r.Protected, r.Passed, r.Lost, r.Note, r.Former = false, false, nil, "", begun.Former
+		r.Protected, r.Passed, r.Lost, r.Note, r.Former, r.Left = false, false, nil, "", begun.Former, begun.Left
 	}
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, byGeneration); waiting && r.Waiting[at].Hash() == r.Intent {

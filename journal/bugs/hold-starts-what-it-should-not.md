@@ -1,4 +1,4 @@
-# `onFailure: hold` started old code, and a release whose hook had failed
+# `onFailure: hold` started the wrong release, or none
 
 **Found by** the tester of the core, on real processes, in plain use.
 
@@ -6,7 +6,8 @@
 |---|---|---|
 | A held release crashed while the next generation's hook ran, and the last good one started in its place, on migrated data | The setting was read from the version that may start, and there is none until the hook is over | It is read from the generation that has begun |
 | With no good release, a release whose hook had failed started in place of a crashing one | A held failure's version may start, and was offered to any machine that asked for another | It starts only where it had been put |
+| After a second held failure, the release that the first had left serving was never restarted | Only the generation's own version and the last good one could start | The keepers list the versions that were held or displaced since the last success, revert or removal. Under hold, each restarts where it already is |
 
-**Cost.** An instance of an earlier held failure that exits stays down until a later generation reaches it.
+**Cost.** Up to 32 short IDs in an app's record and value. A version from before those, or one held under 7496711, is not restarted.
 
 **Tests.** `cluster/held_test.go`.

@@ -33,7 +33,7 @@ func (s *slot) mayStartAlone() bool {
 	}
 	value := a.keeper.App(s.app).Merge(s.heardOf)
 	may := value.May()
-	passed := max(value.Begun.Generation, value.Floor.Generation) >= s.Generation && !may.Allows(s.Version.ID)
+	passed := max(value.Begun.Generation, value.Floor.Generation) >= s.Generation && !may.Allows(s.Version.ID) && !may.Leaves(s.Version)
 	homes := value.Homes.Machines
 	retired := a.keeper.Site().Controls.Duties[a.config.Machine].Action == message.Retire
 	moved := s.Version.Spec.Stateful && (retired || len(homes) > 0 && !slices.Contains(homes, a.config.Machine))

@@ -65,6 +65,8 @@ type Begun struct {
 	Sum digest.Short `cbor:"7,keyasint,omitempty"`
 	// Former are the last few sets of sealed secrets of earlier generations, for logs to mask.
 	Former []map[string][]byte `cbor:"8,keyasint,omitempty"`
+	// Left has the Lineage of each version that earlier generations left unproven and unreverted.
+	Left []digest.Short `cbor:"9,keyasint,omitempty"`
 }
 
 // Verdict is the newest generation that has worked, failed or begun to remove the

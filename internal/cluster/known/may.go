@@ -6,6 +6,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Starts is what may start. All of it runs under Generation's number, and only
@@ -16,6 +17,8 @@ type Starts struct {
 	Hook uint64
 	// Own is the generation's version, and Good the last good one. Either may be nil.
 	Own, Good *order.Version
+	// Left has the Lineage of each further version that may start again where it already is.
+	Left []digest.Short
 }
 
 // May says what may start. It holds for a value that has just been recorded, or
@@ -28,6 +31,9 @@ func (a App) May() Starts {
 	}
 	if a.Verdict.Proven > a.Purge {
 		may.Good = a.Restarted(a.Verdict.Good)
+	}
+	if a.Holds() && (!a.AtRest() || a.Held()) {
+		may.Left = begun.Left
 	}
 	switch {
 	case begun.Version == nil, a.Failed() && !a.Held():
@@ -45,6 +51,21 @@ func (a App) May() Starts {
 // Allows reports whether an instance of a version may start.
 func (s Starts) Allows(version digest.Short) bool {
 	return s.Own != nil && s.Own.ID == version || s.Good != nil && s.Good.ID == version
+}
+
+// Leaves reports whether a machine may start again the version that it has, though that is neither Own nor Good.
+func (s Starts) Leaves(version *order.Version) bool {
+	return len(s.Left) > 0 && version != nil && slices.Contains(s.Left, Lineage(version))
+}
+
+// Lineage is a version's ID, whatever the requests to restart it.
+func Lineage(version *order.Version) digest.Short {
+	return order.NewVersion(version.Release, version.Spec, 0).ID
+}
+
+// Holds reports whether the newest generation has onFailure: hold, and the crew has not reverted it.
+func (a App) Holds() bool {
+	return a.Begun.Version != nil && a.Begun.Version.Spec.Rollout.OnFailure == spec.Hold && (!a.Failed() || a.Held())
 }
 
 // AtRest reports whether the newest generation has settled.
