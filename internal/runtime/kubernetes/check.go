@@ -73,7 +73,9 @@ func (in *instance) check(ctx, limited context.Context) error {
 		troubles, err = nil, fenced
 	}
 	switch {
+	case interrupts(err) || errors.Is(err, context.DeadlineExceeded):
 	case err != nil:
+		in.clearWay(ctx)
 	case in.settled.IsZero():
 		if err = in.settle(ctx); err == nil {
 			in.settled = time.Now()

@@ -37,6 +37,7 @@ func (in *instance) runPostHooks(ctx context.Context, hooks []kube.Object) error
 		if err == nil || time.Since(began) > in.deadline()/2 && (in.change.Event == install || in.initializing) {
 			return nil
 		}
+		in.clearWay(ctx)
 		return kube.NotYet(errors.New(strings.Join(append([]string{err.Error()}, troubles...), "\n")))
 	})
 	if err != nil {

@@ -52,6 +52,8 @@ type instance struct {
 	// something, and is tried again from pruneAt.
 	settled, pruneAt time.Time
 	inUse            bool
+	// clearAt is when a revert that is not ready next prunes all the same.
+	clearAt time.Time
 	// initializing is true if the last check found a pod held by an init container.
 	initializing bool
 	// standstills has how each StatefulSet's pods were last seen.

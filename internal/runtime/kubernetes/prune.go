@@ -26,6 +26,28 @@ func (in *instance) makeWay(ctx context.Context, objects []kube.Object) error {
 	})
 }
 
+// clearWay follows a look at which the version is not ready. If it is the last good one, come back
+// after another, what that left may be the cause: a policy, or a workload that takes its room. That is
+// to go whatever comes of the revert, so it waits for readiness only a third of the deadline.
+func (in *instance) clearWay(ctx context.Context) {
+	if !in.confirmed() || in.change.Ready || !in.settled.IsZero() || in.refused != nil { // after a refusal, owned is not whole
+		return
+	}
+	if in.clearAt.IsZero() {
+		in.clearAt = time.Now().Add(in.deadline() / 3)
+	}
+	if time.Now().Before(in.clearAt) {
+		return
+	}
+	v, err := in.held(ctx)
+	if err == nil {
+		err = in.prune(ctx, v, func(live kube.Object) bool { return !isData(live) && !live.Ref().Same(v.removalRef()) })
+	}
+	if in.clearAt = time.Now().Add(in.deadline() / 12); err != nil {
+		in.say("cannot prune what may block the revert: %v", err)
+	}
+}
+
 // settle follows a version's becoming ready.
 func (in *instance) settle(ctx context.Context) error {
 	v, err := in.held(ctx)
