@@ -76,6 +76,16 @@ func (c *Controller) clearedOutside(a *app) bool {
 	return !a.committing
 }
 
+// outlivedPurge is what a machine says that the generation has had to leave in Kubernetes.
+func (c *Controller) outlivedPurge(a *app) string {
+	for _, s := range c.present(a) {
+		if s.Left != "" && s.Generation == a.record.Generation && a.record.Purged == s.Generation {
+			return truncate(s.Left, longestNote)
+		}
+	}
+	return ""
+}
+
 // withdraw sees that a machine in reach has been told to take the app down in this
 // generation, and returns its slot, or nil if none can. That machine may be running target.
 func (c *Controller) withdraw(a *app, target *order.Version) *slot {

@@ -15,6 +15,7 @@ import (
 // outside is a Kubernetes cluster, which the odd machines reach.
 type outside struct {
 	down        bool
+	left        string
 	withdrawals []string
 	undoes      []bool
 	// confirmed are the generations of the instances that have been.
@@ -28,7 +29,7 @@ type fakeWithdrawer struct{ *fakeRuntime }
 // Watch leaves events to the runtime that it shares its programs with.
 func (fakeWithdrawer) Watch(func(agent.Event)) []agent.Instance { return nil }
 
-func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data, undoes bool, done func(error)) {
+func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data, undoes bool, done func(string, error)) {
 	r.site.outside.undoes = append(r.site.outside.undoes, undoes)
 	err, o := errors.New("the API is down"), &r.site.outside
 	if !o.down {
@@ -36,7 +37,7 @@ func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data, undoes bool,
 	}
 	r.Process().Post(func() {
 		o.held = append(o.held, len(r.whole))
-		done(err)
+		done(o.left, err)
 	})
 }
 
@@ -276,4 +277,19 @@ func TestAMachineThatCanAskNobodyAppliesNothingAgain(t *testing.T) {
 	equal(t, "the instances", len(s.instances(web)), 0)
 	s.startAll()
 	s.await("its start", func() bool { return s.running() == "a" })
+}
+
+func TestAPurgeSaysWhatItMayHaveLeftOutside(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.outside.left = "a claim"
+	remove := func(generation uint64, purge bool, want string) {
+		s.send(message.Intent{App: web, Generation: generation, Remove: true, Purge: purge})
+		s.expect(generation, message.Removed)
+		equal(t, fmt.Sprint("the note of generation ", generation), s.status().Note, want)
+	}
+	s.install(manifests(1, "a"))
+	remove(2, false, "")
+	remove(3, true, "a claim")
+	s.install(intent(4, "b"))
+	remove(5, true, "")
 }

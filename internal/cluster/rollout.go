@@ -201,8 +201,9 @@ func (c *Controller) anyPresent() bool {
 
 func (c *Controller) finish(a *app) {
 	left := unreached{Generation: a.record.Generation, Machines: c.unreached(a)}
+	outlived := c.outlivedPurge(a)
 	c.change(a, func(r *record) {
-		r.Unreached = left
+		r.Unreached, r.Note = left, cmp.Or(r.Note, outlived)
 		r.finish(c.now())
 	})
 }

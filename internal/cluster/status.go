@@ -55,6 +55,9 @@ func (c *Controller) status(a *app) message.AppStatus {
 	if status.Note == "" && (r.Phase == running || r.Phase == removed) {
 		status.Note = c.unheard(a)
 	}
+	if r.Phase == removed {
+		status.Note = cmp.Or(status.Note, r.Note)
+	}
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
 	}

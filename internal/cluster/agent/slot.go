@@ -38,6 +38,8 @@ type stored struct {
 	// Outside is the Withdrawer that has run the app, if one has.
 	Outside    spec.Runtime `cbor:"11,keyasint,omitempty"`
 	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
+	// Left is as in order.Slot.
+	Left string `cbor:"120,keyasint,omitempty"`
 	// OrderedBy is as in order.Slot.
 	OrderedBy uint64 `cbor:"13,keyasint,omitempty"`
 	// PurgedBy is the removal that Purge carries out.
@@ -161,7 +163,7 @@ func (s *slot) publish() {
 func (s *slot) status() order.Slot {
 	status := order.Slot{
 		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil || s.Purge || s.aside != nil,
-		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy,
+		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy, Left: s.Left,
 	}
 	if !s.Purge {
 		status.DataSince, status.Replica = s.DataSince, s.replica
@@ -227,6 +229,9 @@ func (s *slot) obey(o order.Order) {
 	s.ack = o.Seq
 	s.changed()
 	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
+		if o.Generation > s.Generation {
+			s.Left = ""
+		}
 		s.Generation, s.OrderedBy, s.edited = o.Generation, o.Generation, true
 		if o.Purge {
 			s.askPurge(o.PurgedBy)

@@ -16,7 +16,8 @@ type Withdrawer interface {
 	// Withdraw takes down what an app with no instance here left, unless a later
 	// generation has taken it over. What holds data stays, unless data is set.
 	// undoes is set if that is no removal, but the end of an install that never was good.
-	Withdraw(app string, generation uint64, data, undoes bool, done func(error))
+	// left says what data may have outlived a purge.
+	Withdraw(app string, generation uint64, data, undoes bool, done func(left string, err error))
 	// Confirm says, perhaps again, that an instance's version is the last good one,
 	// so that no failure will need what earlier ones left.
 	Confirm(id string)
@@ -106,7 +107,7 @@ func (s *slot) stepWithdrawal() {
 		s.withdrawing = false
 		s.changed()
 	}
-	done := func(err error) {
+	done := func(left string, err error) {
 		if s.withdrawalStuck = ""; err != nil {
 			s.withdrawalStuck = "cannot take the app down: " + err.Error()
 			s.agent.loop.Log().Warn("cannot take an app down", "app", s.app, "error", err)
@@ -118,7 +119,7 @@ func (s *slot) stepWithdrawal() {
 			if s.Withdrawal, s.edited = nil, true; w.Then != 0 {
 				s.Withdrawal = &withdrawal{Generation: w.Then}
 			} else if w.Data {
-				s.Outside = ""
+				s.Outside, s.Left = "", order.Brief(left)
 			}
 		}
 		finish()
@@ -127,6 +128,6 @@ func (s *slot) stepWithdrawal() {
 	if able {
 		runtime.Withdraw(s.app, w.Generation, w.Data, w.Undoes, done)
 	} else { // the machine is no longer set up for it
-		done(nil)
+		done("", nil)
 	}
 }

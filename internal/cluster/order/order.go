@@ -292,6 +292,8 @@ type Slot struct {
 	OrderedBy uint64 `cbor:"20,keyasint,omitempty"`
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
+	// Left says what data may have outlived Generation's purge, outside the machine.
+	Left string `cbor:"120,keyasint,omitempty"`
 	// Replica is one more than the number of the stateful replica that has written the
 	// app's data here, 0 if none is known to have, or SetAside.
 	Replica int `cbor:"40,keyasint,omitempty"`

@@ -18,7 +18,7 @@ func TestKnownBugAPurgeMissesTheClaimsOfASetThatTheReleasedVersionRemoved(t *tes
 		m.k.Send(http.MethodPatch, m.path(claim), kube.Object{"metadata": kube.Object{"labels": kube.Object{ownerLabel: nil}}})
 		m.k.Send(http.MethodDelete, m.path("configmaps/lodestar.released"), kube.Object{})
 		m.are(true, claim)
-		m.withdraw(3, true)
+		m.equal("what the purge says", m.withdraw(3, true), mayBeLeft+"released/data-web-0")
 		knownbug.Shows(m.t, func() error {
 			if m.alive(claim) {
 				return errors.New("the claim outlives the purge")

@@ -193,9 +193,12 @@ func (r *Runtime) Confirm(id string) {
 }
 
 // Withdraw implements agent.Withdrawer.
-func (r *Runtime) Withdraw(app string, generation uint64, data, undoes bool, done func(error)) {
+func (r *Runtime) Withdraw(app string, generation uint64, data, undoes bool, done func(string, error)) {
 	go func() {
-		err := r.withdraw(app, generation, data, undoes)
-		r.config.Loop.Post(func() { done(err) })
+		left, err := "", r.withdraw(app, generation, data, undoes)
+		if err == nil && data {
+			left, err = leftovers(r.ctx, r.client, app)
+		}
+		r.config.Loop.Post(func() { done(left, err) })
 	}()
 }

@@ -104,8 +104,14 @@ func (m *machine) fails(want string, generation uint64, manifests ...string) {
 	}
 }
 
-func (m *machine) withdraw(generation uint64, data bool) {
-	m.Do(func(done func(error)) { m.Withdraw(m.app, generation, data, generation == m.rollback, done) })
+func (m *machine) withdraw(generation uint64, data bool) (left string) {
+	m.Do(func(done func(error)) {
+		m.Withdraw(m.app, generation, data, generation == m.rollback, func(note string, err error) {
+			left = note
+			done(err)
+		})
+	})
+	return left
 }
 
 func (m *machine) has(want bool, paths ...string) {
