@@ -96,3 +96,59 @@ func TestAHeldReleaseStartsNoMoreOnceItHasBeenReplaced(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "its starts", s.startsOf("2"), before)
 }
+
+func TestUnderAHeldFailureAReplicaThatWasReplacedStopsWhenItReturns(t *testing.T) {
+	for name, leave := range map[string]func(*fakeRuntime){"a reboot": (*fakeRuntime).powerOff, "its agent": func(m *fakeRuntime) { m.Kill() }} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 5)
+			s.install(holding(stateless(1, 2)))
+			leave(s.machines[0])
+			s.Run(time.Hour)
+			next := holding(stateless(2, 2))
+			next.Spec.Rollout.MinHealthy, next.Spec.Rollout.Deadline = spec.Duration(time.Hour), spec.Duration(2*time.Hour)
+			s.deploy(next)
+			for range 3 {
+				s.await("the new instance", func() bool { return len(s.instancesOf("2")) == 1 })
+				s.Run(5 * time.Second)
+				s.crashInstance(s.instancesOf("2")[0])
+				s.Run(2 * time.Second)
+			}
+			s.expect(2, message.Failed)
+			s.Run(time.Hour)
+			before := s.startsOf("1")
+			s.machines[0].Host.Start()
+			s.Run(time.Hour)
+			s.expectRunning("1 2")
+			equal(t, "the old release's starts, and what runs there", s.startsOf("1")-before+len(s.machines[0].programs), 0)
+		})
+	}
+}
+
+func TestAHeldFailureLeavesAReturningReplicaThatIsStillNeeded(t *testing.T) {
+	crashing := func(next message.Intent) message.Intent {
+		next.Spec.Env["APP"] = "crash"
+		return holding(unhooked(next))
+	}
+	for name, c := range map[string]struct {
+		first, next message.Intent
+		leave       func(*fakeRuntime)
+	}{
+		"it was never replaced":     {stateless(1, 3), crashing(stateless(2, 3)), (*fakeRuntime).powerOff},
+		"it is a home":              {stateful(1, 2), crashing(stateful(2, 2)), (*fakeRuntime).powerOff},
+		"the upgrade moves the app": {stateless(1, 1), onMachines(crashing(stateless(2, 1)), "true"), (*fakeRuntime).powerOff},
+		"it alone serves":           {stateless(1, 1), crashing(stateless(2, 1)), func(m *fakeRuntime) { m.Kill() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(c.first)
+			c.leave(s.machines[0])
+			s.Run(10 * time.Second)
+			s.deploy(c.next)
+			s.expect(2, message.Failed)
+			s.Run(time.Minute)
+			s.machines[0].Host.Start()
+			s.Run(time.Hour)
+			equal(t, "the first old instance's machine", s.instancesOf("1")[0].machine, 0)
+		})
+	}
+}

@@ -162,7 +162,9 @@ func (c *Controller) rolledOut(a *app, slots []*slot) bool {
 // hold leaves each machine with what it has, under the failed generation's number.
 func (c *Controller) hold(a *app, slots []*slot) {
 	for _, s := range slots {
-		if s.Detail != nil && s.OrderedBy < a.record.Generation {
+		if s.Version != 0 && c.replacedWhileAway(a, s, slots) {
+			c.order(a, s, order.Order{Stop: true})
+		} else if s.Detail != nil && s.OrderedBy < a.record.Generation {
 			c.order(a, s, order.Order{Run: s.Detail})
 		}
 	}

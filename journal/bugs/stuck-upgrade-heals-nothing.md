@@ -1,6 +1,6 @@
 # The last good release was not kept up behind a stuck upgrade
 
-**Found by** the tester of the core, on real processes. No machine had an upgrade's labels. When the app's machine died, it stayed down beside idle ones, and a scheduled job missed every run. Tests for the fix showed two more. A service was stopped for a scheduled job that no machine could take. And if the one machine that fitted was stuck, an old instance elsewhere was not restarted after a crash.
+**Found by** the tester of the core, on real processes. No machine had an upgrade's labels. When the app's machine died, it stayed down beside idle ones, and a scheduled job missed every run. Tests for the fix showed two more. A service was stopped for a scheduled job that no machine could take. And if the one machine that fitted was stuck, an old instance elsewhere was not restarted after a crash, which the tester then also found during an ordinary trial on other machines.
 
 **Cause.** Only a rollout that waited for its hook or for the crew healed the last good version, and only if that was a service. Others restored it only on machines that were chosen for the new one.
 
