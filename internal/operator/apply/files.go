@@ -36,6 +36,8 @@ type Directory struct {
 	Foreign []string
 	// Shipped are the app files that lie in another app's artifact.
 	Shipped []string
+	// Linked are the links to directories, outside any artifact, which are not entered.
+	Linked []string
 }
 
 // Read takes one app file, or all that are under a directory. It fails if any has a mistake.
@@ -48,7 +50,7 @@ func Read(path string) (Directory, error) {
 		file, err := readFile(path, filepath.Base(path))
 		return Directory{Path: filepath.Dir(path), Files: []File{file}}, err
 	}
-	names, err := yamlUnder(path)
+	names, links, err := yamlUnder(path)
 	if err != nil {
 		return Directory{}, exit.BadInput.Errorf("reading %s: %w", path, err)
 	}
@@ -68,6 +70,7 @@ func Read(path string) (Directory, error) {
 	}
 	dir.Files = slices.DeleteFunc(dir.Files, func(file File) bool { return slices.Contains(dir.Shipped, file.Path) })
 	mistakes, used := dir.duplicates(), dir.used()
+	dir.Linked = slices.DeleteFunc(links, func(link string) bool { return isWithin(link, shipped) || isWithin(link, used) })
 	for _, name := range names {
 		if unread[name] == nil || isWithin(filepath.Join(path, name), shipped) {
 			continue
@@ -113,8 +116,8 @@ func readFile(path, name string) (File, error) {
 	return File{AppFile: file, Path: path, Name: name}, err
 }
 
-// yamlUnder passes over hidden names, such as .git, and over Helm charts.
-func yamlUnder(dir string) (names []string, err error) {
+// yamlUnder passes over hidden names, such as .git, and over Helm charts. links are those to directories.
+func yamlUnder(dir string) (names, links []string, err error) {
 	root := dir + string(filepath.Separator) // so that a link to a directory is entered
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || path == root {
@@ -129,10 +132,14 @@ func yamlUnder(dir string) (names []string, err error) {
 			name, err := filepath.Rel(dir, path)
 			names = append(names, filepath.ToSlash(name))
 			return err
+		} else if !hidden && entry.Type() == fs.ModeSymlink {
+			if target, err := os.Stat(path); err == nil && target.IsDir() {
+				links = append(links, path)
+			}
 		}
 		return nil
 	})
-	return names, err
+	return names, links, err
 }
 
 // kind is what a file that is no valid app file looks like.

@@ -51,7 +51,16 @@ func (d Directory) Set(name string, claims []api.Claim, clusters []api.Cluster) 
 func (s *Set) find(claims []api.Claim) {
 	host, _ := os.Hostname()
 	place := host + ":" + absolute(s.dir.Path)
-	here := func(set string) bool { return set == place || strings.HasPrefix(set, place+"#") }
+	isFrom := func(set, place string) bool { return set == place || strings.HasPrefix(set, place+"#") }
+	// One file is also at home in a directory above its own, which applied it from this very path.
+	above := map[string]bool{}
+	for _, claim := range claims {
+		if file := s.dir.Files[0]; !s.dir.Whole && claim.App == file.Metadata.Name {
+			root, under := strings.CutSuffix(path.Join(place, file.Name), "/"+claim.File)
+			above[claim.Set] = under && isFrom(claim.Set, root)
+		}
+	}
+	here := func(set string) bool { return isFrom(set, place) || above[set] }
 	byApp := map[string]File{}
 	for _, file := range s.dir.Files {
 		byApp[file.Metadata.Name] = file

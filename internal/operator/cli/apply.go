@@ -80,6 +80,9 @@ func (a *applier) run(ctx context.Context) error {
 	for _, path := range dir.Shipped {
 		fmt.Fprintf(a.term.err, "Passing over %s, which lies in another app's artifact.\n", plain(path))
 	}
+	for _, path := range dir.Linked {
+		fmt.Fprintf(a.term.err, "Passing over %s, a link to a directory; link its files, or apply it by itself.\n", plain(path))
+	}
 	claims, err := a.client.Claims(ctx)
 	if err != nil {
 		return err
