@@ -58,3 +58,16 @@ func TestAnOlderReplicaCanApplyOnlyAVouchingThatSuspendsNothing(t *testing.T) {
 		equal(t, "whether it stops", err != nil, suspend)
 	}
 }
+
+func TestTheOnlyAdminWhoCanResumeTheOthersIsNotRevoked(t *testing.T) {
+	d := lt.New()
+	do := func(command ledger.Command) ledger.Result {
+		command.Caller = &lt.Admin
+		return d.Do(command)
+	}
+	do(ledger.Command{Issue: &ledger.Token{Name: "ada", Hash: digest.Sum{1}, Grants: lt.Admin.Grants}})
+	d.NewEpoch(d.State, 2, wire.Encode(ledger.Vouching{By: ledger.FirstAdmin, Suspend: true}))
+	refused(t, do(ledger.Command{Revoke: new(ledger.FirstAdmin)}), api.Conflict, "resume")
+	do(ledger.Command{Resume: &api.Resumption{All: true}})
+	equal(t, "revoking it afterwards", do(ledger.Command{Revoke: new(ledger.FirstAdmin)}).Refusal, nil)
+}
