@@ -160,6 +160,8 @@ type app struct {
 	scheduledAfter uint64
 	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
 	burstEnds time.Duration
+	// awaited is when a start first waited for it, since an instance last became healthy.
+	awaited time.Duration
 }
 
 // New starts a controller, with its replica group and its intake. Call it on

@@ -173,6 +173,7 @@ type program struct {
 	healthy bool
 	// found is the writer of the data that it started on.
 	found string
+	began time.Duration
 }
 
 // fakeRuntime outlives its agents, as a machine's processes do.
@@ -203,7 +204,9 @@ func (r *fakeRuntime) Retain([]digest.Sum) {}
 func (r *fakeRuntime) Watch(events func(agent.Event)) (survivors []agent.Instance) {
 	r.events = events
 	for _, id := range slices.Sorted(maps.Keys(r.programs)) {
-		survivors = append(survivors, r.programs[id].Instance)
+		survivor := r.programs[id].Instance
+		survivor.Age = r.site.Now() - r.programs[id].began
+		survivors = append(survivors, survivor)
 		if r.programs[id].healthy {
 			r.Process().After(r.firstCheck, func() {
 				if r.programs[id] != nil {
@@ -226,7 +229,7 @@ func (r *fakeRuntime) Prepare(_ string, _ digest.Sum, done func(error)) {
 }
 
 func (r *fakeRuntime) Start(instance agent.Instance) {
-	p := &program{Instance: instance, machine: r.index}
+	p := &program{Instance: instance, machine: r.index, began: r.site.Now()}
 	r.programs[p.ID], r.data[p.App] = p, true
 	r.useData(p)
 	r.site.started(p)

@@ -34,7 +34,7 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 	}
 	// The hook goes where the app's data is, if any chosen machine has some.
 	withData := slices.ContainsFunc(chosen, (*slot).hasData)
-	if c.homeWithDataAway(a, chosen) {
+	if c.homeWithDataAway(a, chosen) || c.awaitsServices(a, r.Version) {
 		return
 	}
 	for _, s := range chosen {

@@ -188,6 +188,9 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		s.shunnedUntil = 0
 	}
 	if (status.Phase >= order.Healthy) != (s.Phase >= order.Healthy) {
+		if status.Phase >= order.Healthy {
+			a.awaited = 0
+		}
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}

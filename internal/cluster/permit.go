@@ -31,6 +31,9 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 
 func (c *Controller) permitStart(a *app, s *slot) {
 	asked, detail := s.Version, s.Detail
+	if s.Ask != 0 && s.Ask != s.permitted && c.awaitsServices(a, detail) {
+		return
+	}
 	c.permit(a, s, s.Ask, &s.permitted, func(may known.Starts) (version *order.Version, instead bool) {
 		for _, version := range []**order.Version{&may.Own, &may.Good} {
 			if *version != nil && (*version).Spec.Job { // it has no instances

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
@@ -68,7 +69,7 @@ func (c *Controller) touchUsers(used *app) {
 
 // publish brings a machine's lists of the addresses that a version uses up to date.
 func (c *Controller) publish(index int, version *order.Version) {
-	if version == nil {
+	if version == nil || !c.machinesHeard { // a list would lack the machines that have yet to answer
 		return
 	}
 	m := &c.machines[index]
@@ -101,11 +102,37 @@ func (c *Controller) addServices(env map[string]string, user spec.App) {
 func (c *Controller) needsUp(user spec.App) bool {
 	for name := range user.Needs {
 		version := c.standing(name)
-		if version == nil || !version.Spec.Job && !slices.ContainsFunc(c.present(c.apps[name]), func(s *slot) bool { return s.Phase >= order.Healthy }) {
+		if version == nil || !version.Spec.Job && !c.serves(c.apps[name]) {
 			return false
 		}
 	}
 	return true
+}
+
+// awaitsServices reports whether a start is to wait for the addresses that it is given. It waits for a needed
+// app as long as that may take to become healthy, and then not again until it has been: two may need each other.
+func (c *Controller) awaitsServices(a *app, version *order.Version) (waits bool) {
+	if version == nil || len(version.Spec.Uses()) == 0 || version.Spec.Runtime == spec.Kubernetes {
+		return false
+	}
+	if !c.machinesHeard {
+		return true
+	}
+	for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
+		needed, other := c.standing(name), c.apps[name]
+		if needed == nil || other == a || needed.Spec.Job || needed.Spec.Runtime == spec.Kubernetes || needed.Spec.Needs[a.name] != 0 || c.serves(other) {
+			continue
+		}
+		if other.awaited == 0 {
+			other.awaited = c.loop.Elapsed()
+		}
+		waits = !c.passed(other.awaited, time.Duration(needed.Spec.Rollout.Deadline)) || waits
+	}
+	return waits
+}
+
+func (c *Controller) serves(a *app) bool {
+	return slices.ContainsFunc(c.present(a), func(s *slot) bool { return s.Phase >= order.Healthy })
 }
 
 // needGone names an app that a spec needs and that is no longer here. One that is merely down says so itself.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"time"
 
 	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/cluster/order"
@@ -79,25 +80,28 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	if h.Rollback {
 		started.Env["LODESTAR_ROLLBACK"] = "1"
 	}
-	s.followHook(started.ID)
+	s.followHook(started.ID, 0)
 	s.agent.loop.Log().Info("running a hook", "app", s.app, "generation", h.Generation)
 	h.runtime.Start(started)
 }
 
+// lastWord is how long, in wall time, a hook that is adopted past its timeout has to show that it had ended.
+const lastWord = 5 * time.Second
+
 // adoptHook waits for a hook that an earlier agent started. If the disk has
 // forgotten its ID, the controller still waits for it to end.
-func (s *slot) adoptHook(runtime Runtime, id string, version *order.Version) {
+func (s *slot) adoptHook(runtime Runtime, survivor Instance, version *order.Version) {
 	if !s.Hook.State.Open() {
 		s.Hook = order.HookStatus{}
 	}
 	s.hook = &hook{Hook: order.Hook{Version: *version}, runtime: runtime}
-	s.followHook(id)
+	s.followHook(survivor.ID, s.agent.wall(survivor.Age))
 }
 
-func (s *slot) followHook(id string) {
+func (s *slot) followHook(id string, age time.Duration) {
 	h, limit := s.hook, s.hook.Version.Spec.Hooks.Timeout
 	s.Hook.State, s.edited, h.id = order.HookRunning, true, id
-	s.agent.awake(&h.timeout, s.agent.limit(limit), func() {
+	s.agent.awake(&h.timeout, max(s.agent.wall(lastWord), s.agent.limit(limit)-age), func() {
 		h.timedOut = true
 		h.runtime.Stop(id)
 	})

@@ -424,7 +424,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	s.Runtime, s.edited = survivor.Spec.Runtime, true
 	switch {
 	case survivor.Hook:
-		s.adoptHook(runtime, survivor.ID, version)
+		s.adoptHook(runtime, survivor, version)
 		s.raiseForHook(survivor.Generation, version)
 	case s.instance != nil:
 		runtime.Stop(survivor.ID)

@@ -30,6 +30,8 @@ type trial struct {
 	blind          bool
 	spent, resumed time.Duration
 	crashes        int
+	// lapsed is true if it has been healthy, and lost that before its proof.
+	lapsed bool
 	// proved is true if any instance of the version has been proven here.
 	proved  bool
 	problem string
@@ -77,6 +79,9 @@ func (s *slot) hear(event Event) {
 		return
 	}
 	s.instance.port, s.instance.unchecked = event.Port, false
+	if current && !event.Healthy && !s.trial.proved && s.instance.phase == order.Healthy {
+		s.trial.lapsed = true
+	}
 	if !event.Healthy {
 		s.instance.phase = order.Unhealthy
 	} else if s.instance.phase == order.Unhealthy {
@@ -100,7 +105,9 @@ func (s *slot) judge() {
 			stop(&t.deadline)
 			return
 		}
-		if t.overdue {
+		if t.overdue && t.lapsed {
+			s.fail(fmt.Sprintf("not healthy within %v, since it did not stay healthy for %v: %s", rollout.Deadline, rollout.MinHealthy, t.problem))
+		} else if t.overdue {
 			s.fail(fmt.Sprintf("not healthy within %v: %s", rollout.Deadline, cmp.Or(t.problem, "no answer to its health check")))
 		}
 		if t.deadline == nil {

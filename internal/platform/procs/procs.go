@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Process is one as it was when it was read.
@@ -118,4 +121,12 @@ func (t Table) Trees(matches func(Process) bool) (found Table) {
 		found = append(found, children[found[i].PID]...)
 	}
 	return found
+}
+
+// Age is how long ago the process started.
+func (p Process) Age() time.Duration {
+	const tick = 10 * time.Millisecond // on every architecture that Linux now has
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // it fails only for an unknown clock
+	return max(0, time.Duration(now.Nano())-time.Duration(p.Start)*tick)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -153,5 +154,18 @@ func TestAnInstanceWithADamagedRecordIsEnded(t *testing.T) {
 			t.Errorf("%v survive, and it printed %q", r.survivors, r.output())
 		}
 		r.checkGone(pids...)
+	}
+}
+
+func TestASurvivorKnowsItsAge(t *testing.T) {
+	const least = 100 * time.Millisecond
+	r, began := newRig(t), time.Now()
+	r.Start(script("a", "exec sleep 600"))
+	r.awaitHealth("a", true)
+	r.Close()
+	time.Sleep(least)
+	r.open()
+	if age := r.survivors[0].Age; age < least || age > time.Since(began)+time.Second {
+		t.Errorf("it is %v old, after %v", age, time.Since(began))
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/procs"
 )
 
 // Config is what the runtime is made of.
@@ -96,6 +97,9 @@ func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 	r.events = events
 	var survivors []agent.Instance
 	for _, survivor := range r.survivors {
+		if shim, ok := procs.Find(survivor.Shim); ok && birth(survivor.Shim) == survivor.ShimBirth {
+			survivor.Instance.Age = shim.Age()
+		}
 		survivors = append(survivors, survivor.Instance)
 		r.AdoptLog(survivor.Instance.App, survivor.Instance.Hook)
 		r.supervise(survivor)
