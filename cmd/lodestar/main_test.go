@@ -124,20 +124,12 @@ func (c command) exits(status int) string {
 	return c.printed()
 }
 
-// succeeds waits for the command to end, in whatever way.
-func (c command) succeeds() bool {
-	c.t.Helper()
-	eventually(c.t, fmt.Sprint("the end of ", c.args), c.Gone)
-	return c.Status == 0
-}
-
-// shows runs a command that only asks, until it succeeds and prints some words. It is for what
-// may lag behind the last thing awaited, and for commands that give a slow node only seconds.
+// shows waits for a command that only asks to print some words. It must succeed each time.
 func shows(t *testing.T, env, args []string, words ...string) {
 	t.Helper()
 	eventually(t, fmt.Sprintf("%v to print %q", args, words), func() bool {
-		c := start(t, env, args...)
-		return c.succeeds() && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(c.printed(), word) })
+		printed := start(t, env, args...).exits(0)
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(printed, word) })
 	})
 }
 

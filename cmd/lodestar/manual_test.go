@@ -18,7 +18,7 @@ var (
 	labCommand  = regexp.MustCompile(`(?m)^lodestar (lab up .*) --dir lab (.*)\n`)
 	// varies is what differs from run to run: times, hashes, ages, guessed sizes, the choice of a machine,
 	// and how many machines a busy computer has in reach.
-	varies = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:]+Z|\b[0-9a-f]{12}\b|\b\d\w* ago|~[\d.]+ k?B|\b\d+ B\b|machine \d|\b\d(/| of )\d\b`)
+	varies = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:]+Z|\b[0-9a-f]{12}\b|\b\d\w* ago|~[\d.]+ k?B|machine \d|\b\d(/| of )\d\b`)
 )
 
 // unhurried gives a page's app as long to start as the default deadline would on a true clock.

@@ -156,7 +156,7 @@ func TestMediaAloneLetHooksRunAgainAfterAnOverride(t *testing.T) {
 	// The first file may leave before the leader has posted its question, and the second before the ground's answer.
 	eventually(t, "the answer", func() bool {
 		media := t.TempDir()
-		shows(t, nil, []string{"export", "ground", filepath.Join(media, "down"), "--config", config})
+		o.operate("export", "ground", filepath.Join(media, "down"), "--config", config)
 		o.operate("import", filepath.Join(media, "down"))
 		o.operate("export", "venus", filepath.Join(media, "up"))
 		o.operate("import", filepath.Join(media, "up"), "--config", config)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,12 +16,7 @@ func (in *installation) ledgersAgree() {
 	in.t.Helper()
 	var replicas []api.Replica
 	eventually(in.t, "three replicas at one entry", func() bool {
-		asked := launch(in.t, []string{in.program}, environment(in.out), "replicas", "-o", "json")
-		if !asked.succeeds() { // none gave its account in time
-			return false
-		}
-		replicas = nil
-		must(0, json.Unmarshal([]byte(asked.printed()), &replicas))
+		replicas = ask[[]api.Replica](in, "replicas")
 		return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return r.Digest == "" || r.Applied != replicas[0].Applied })
 	})
 	if slices.ContainsFunc(replicas, func(r api.Replica) bool { return r.Digest != replicas[0].Digest }) {

@@ -65,7 +65,11 @@ func (o operator) says(status int, want string, args ...string) {
 // logs waits until the app's log has a text. An agent that has just restarted may not be in reach yet.
 func (o operator) logs(want string) {
 	o.t.Helper()
-	shows(o.t, environment(o.dir), []string{"logs", o.app, "--cluster", "mars", "--wait"}, want)
+	eventually(o.t, want, func() bool {
+		c := start(o.t, environment(o.dir), "logs", o.app, "--cluster", "mars", "--wait")
+		<-c.Done
+		return c.Status == 0 && strings.Contains(c.printed(), want)
+	})
 }
 
 // lastWords waits for a failure's log, which travels apart from its report.
@@ -139,7 +143,10 @@ echo $PORT >$LODESTAR_DATA/port; echo serving; trap exit TERM; httpd -f -p 127.0
 	// read looks on every machine, since one that stalls in a rollout loses the app to another.
 	read := func(name string) (words []string) {
 		for _, path := range o.find("data/web/" + name) {
-			words = append(words, strings.Fields(string(must(os.ReadFile(path))))...)
+			own := strings.Fields(string(must(os.ReadFile(path))))
+			if words = append(words, own...); !slices.IsSorted(own) {
+				t.Errorf("%s is out of order: %v", path, own)
+			}
 		}
 		slices.Sort(words)
 		return words

@@ -90,6 +90,6 @@ func TestPostgreSQLKeepsItsRowsAndStopsCleanlyUnderAClient(t *testing.T) {
 	if client.Wait() == nil {
 		t.Error("the client was not sent away")
 	}
-	o.logs("database system was shut down at")
+	o.says(0, "database system was shut down at", "logs", "db", "--cluster", "mars", "--wait")
 	o.settles(3, 0, "remove", "db", "--purge")
 }
