@@ -86,7 +86,10 @@ func (s *Solo) Advance(now int64, has func(digest.Sum) bool) {
 			continue
 		}
 		outcomes := s.Status.Outcomes
-		if was := s.Status; was.State.Settled() {
+		if was := s.Status; was.Generation != 0 {
+			if !was.State.Settled() {
+				was.State = message.Superseded
+			}
 			outcomes = append(slices.Clone(outcomes[max(0, len(outcomes)+1-soloOutcomes):]), message.Outcome{Generation: was.Generation, State: was.State, Time: now, Note: was.Note, Intent: was.Intent})
 		}
 		r.begin(intent, now)

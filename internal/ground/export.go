@@ -20,6 +20,8 @@ type Cargo struct {
 	Notices [][]byte
 	// Releases are those that they need, and those that it has lost.
 	Releases []digest.Sum
+	// Lost are those of them that no notice needs. The ground may have lost them too.
+	Lost []digest.Sum
 	// Seal seals the key of the media to the cluster. It is nil if they go in the clear.
 	Seal func(label string, secret []byte) ([]byte, error)
 }
@@ -66,7 +68,8 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 
 func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet := g.ledger.Fleet()
-	needed, unsent, releases := pair.Needed(), pair.Unsent(), g.ledger.Lost(pair)
+	needed, unsent, lost := pair.Needed(), pair.Unsent(), g.ledger.Lost(pair)
+	var releases []digest.Sum
 	for _, step := range pair.Steps {
 		if !step.Among(needed) && !step.Among(unsent) {
 			continue
@@ -88,8 +91,9 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 		}
 		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Sent(pair, step)})
 	}
-	cargo.Releases = append(cargo.Releases, releases...)
-	if to := fleet.Node(pair.Cluster); len(releases) > 0 && fleet.Encrypts(pair.Cluster, pair.App) {
+	lost = slices.DeleteFunc(lost, func(id digest.Sum) bool { return slices.Contains(releases, id) })
+	cargo.Releases, cargo.Lost = slices.Concat(cargo.Releases, releases, lost), append(cargo.Lost, lost...)
+	if to := fleet.Node(pair.Cluster); len(releases)+len(lost) > 0 && fleet.Encrypts(pair.Cluster, pair.App) {
 		cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
 	}
 }

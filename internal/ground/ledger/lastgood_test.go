@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood(t *testing.T) {
@@ -78,4 +79,21 @@ func TestTheCrewsRevertOfAHeldFailureReachesItsOutcome(t *testing.T) {
 	hear("", message.Outcome{Generation: 1, State: message.Failed, Note: "it crashed"})
 	equal(t, "after a passing note", hear("machine 0 is slow"), "it crashed")
 	equal(t, "after the revert", hear("", message.Outcome{Generation: 1, State: message.Failed, Note: "reverted"}), "reverted")
+}
+
+func TestACancellationDoesNotUndoAHeldFailure(t *testing.T) {
+	for _, onFailure := range []spec.OnFailure{spec.Hold, spec.Revert} {
+		d, broken := lt.New(), lt.Deploy(2, "a")
+		d.Submit(lt.Deploy(1, "a"))
+		d.Report("a", 1, message.Running, 1)
+		broken.Spec.Rollout.OnFailure = onFailure
+		d.Submit(broken)
+		d.Report("a", 2, message.Failed, 2, 1)
+		d.Submit(lt.Deploy(3, "a"))
+		if result := d.Submit(lt.Act(api.Cancel, "a")); onFailure == spec.Hold {
+			refused(t, result, api.Conflict, "--to 2")
+		} else {
+			saved(t, result, 4)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // past yields a pair's steps, newest first, those not yet stored included.
@@ -53,6 +54,9 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		}
 	case submission.Action == api.Cancel && !l.cancellable(pair):
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
+	case submission.Action == api.Cancel && l.Raised() && l.holdsFailure(pair):
+		return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would start the release before it; roll back with --to %[2]d to keep it, or to an earlier one",
+			pair.Cluster, pair.Reported().Generation, pair.App)
 	case submission.Action == api.Cancel, unopened:
 		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok || l.Raised() && l.forgotten(pair) || l.checkTarget(pair, target) != nil {
 			return l.blindCancellation(pair, now)
@@ -72,6 +76,17 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		step.Guess = l.guess(target)
 	}
 	return step, nil
+}
+
+// holdsFailure reports whether the cluster has left a failed release in place, as its spec asked,
+// and no other generation waits between that and the newest.
+func (l *Ledger) holdsFailure(pair *Pair) bool {
+	step, ok := l.StepBefore(pair.Cluster, pair.App, pair.Newest().Generation)
+	if !ok || step.Generation != pair.Reported().Generation || step.Outcome.State != message.Failed || step.stoppedInHook() {
+		return false
+	}
+	origin, ok := l.Generation(pair.App, step.Origin)
+	return ok && origin.SpecOn(pair.Cluster).Rollout.OnFailure == spec.Hold
 }
 
 // cancellable reports whether the newest step is a deploy that no report has shown

@@ -124,3 +124,33 @@ func TestAFileHasTheRequestsThatItsCallerCouldMake(t *testing.T) {
 		}
 	}
 }
+
+func TestALostReleaseThatTheGroundCannotReadHoldsUpNoFile(t *testing.T) {
+	r := newRig(t)
+	lost := r.deploy(message.Routine)
+	r.hear(message.Report{Apps: []message.AppStatus{{App: r.app, Generation: 1, State: message.Running, Release: lost.Short()}}})
+	next := r.upload(1)
+	r.submit(next)
+	for _, readable := range []bool{true, false} {
+		var written []digest.Sum
+		s := New(Config{Loop: r.loop(), Ground: r.ground, Media: Media{
+			Gather: func(context.Context, string) (media.Label, error) { return media.Label{}, nil },
+			Load: func(_ context.Context, _ io.Writer, label media.Label) error {
+				if written = nil; !readable && slices.Contains(label.Releases, lost) {
+					return errors.New("it is damaged")
+				}
+				written = label.Releases
+				return nil
+			},
+		}})
+		ctx := context.WithValue(t.Context(), credentialKey{}, credential{caller: admin})
+		response, err := s.export(ctx, &export{Cluster: moon.Name})
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body(humago.NewContext(nil, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/exports", nil), httptest.NewRecorder()))
+		if !slices.Contains(written, next.Release) || slices.Contains(written, lost) != readable {
+			t.Errorf("the file has %v, and whether the lost one can be read is %v", written, readable)
+		}
+	}
+}

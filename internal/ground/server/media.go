@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
 	"lodestar/internal/ground"
 	"lodestar/internal/protocol/message"
@@ -61,6 +62,13 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 	// The cargo has the intents that this caller may see.
 	label.Notices = slices.DeleteFunc(label.Notices, func(signed []byte) bool { return !mayCarry(caller, in.Cluster, signed) })
 	label.Notices, label.Releases = append(label.Notices, cargo.Notices...), cargo.Releases
+	// A release that is lost at both ends must not keep its replacement from the cluster.
+	for _, lost := range cargo.Lost {
+		if err := s.config.Media.Load(ctx, io.Discard, media.Label{Releases: []digest.Sum{lost}}); err != nil {
+			s.config.Loop.Log().Warn("an export leaves out a release that the cluster has lost", "cluster", in.Cluster, "release", lost.Short(), "error", err)
+			label.Releases = slices.DeleteFunc(label.Releases, func(id digest.Sum) bool { return id == lost })
+		}
+	}
 	if cargo.Seal != nil {
 		if err := label.Encrypt(cargo.Seal); err != nil {
 			callOff()

@@ -1,0 +1,9 @@
+# `queue cancel` started the old release on migrated data
+
+**Showed** to the second tester of the core. A release migrated, failed and was held. Its fix was staged, and then cancelled.
+
+**Cause.** A cancellation returns to what a rollback would, which passes over failed releases.
+
+**Fix.** A raised ground refuses it there, and names `rollback --to`. An unraised one must decide as 7496711 does.
+
+**Test.** `TestACancellationDoesNotUndoAHeldFailure`.
