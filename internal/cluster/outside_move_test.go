@@ -61,3 +61,17 @@ func TestAMachineThatReturnsTurnsNoRolloutBackOutside(t *testing.T) {
 		equal(t, fmt.Sprint("what runs after ", onFailure), s.running(), want)
 	}
 }
+
+func TestAnInstanceKnowsWhetherItIsARevert(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.deploy(manifests(2, "b", "APP=crash"))
+	s.expect(2, message.Failed)
+	s.install(intent(3, "c"))
+	equal(t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 3, "slow", done) }), nil)
+	s.expect(3, message.Failed)
+	s.expectRunning("a")
+	for _, p := range s.starts {
+		equal(t, fmt.Sprint("whether it reverts generation ", p.Generation), p.Reverts, p.Generation > 1 && p.Release == releaseOf("a"))
+	}
+}

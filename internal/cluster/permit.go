@@ -94,6 +94,7 @@ func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choos
 			c.send(s.machine, order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})
 		default:
 			permit := order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
+			permit.Reverts = value.Failed() && version.ID == idOf(may.Good)
 			c.grant(a, s, permit, version, value.Homes.Machines)
 		}
 	})

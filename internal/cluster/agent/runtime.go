@@ -25,6 +25,8 @@ type Instance struct {
 	Restart uint64 `cbor:"8,keyasint,omitempty"`
 	// Rollback is set if the permit said that the generation is one.
 	Rollback bool `cbor:"-"`
+	// Reverts is as in order.Permit.
+	Reverts bool `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
 	Age time.Duration `cbor:"-"`
 	// Earlier hides the secrets that the app has had of late, which it may have kept.

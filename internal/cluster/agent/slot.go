@@ -67,11 +67,11 @@ type slot struct {
 	// never stored, because of the secrets. Nor is earlier, which masks that permit's older ones.
 	granted map[string]string
 	earlier mask.Mask
-	// rollback is the last permit's word on its generation.
-	rollback bool
-	trial    trial
-	fetch    *preparation
-	hook     *hook
+	// rollback and reverts are the last permit's word on its generation.
+	rollback, reverts bool
+	trial             trial
+	fetch             *preparation
+	hook              *hook
 	// heardOf is what other machines knew of the app, when no controller was in reach.
 	heardOf known.App
 	// hooks holds how each one ended, so that none is attempted twice.
@@ -364,7 +364,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
 	case v == granted:
-		s.granted, s.rollback, s.OrderedBy = permit.Env, permit.Rollback, max(permit.Generation, s.OrderedBy)
+		s.granted, s.rollback, s.reverts, s.OrderedBy = permit.Env, permit.Rollback, permit.Reverts, max(permit.Generation, s.OrderedBy)
 		s.earlier = mask.Of(permit.Earlier...)
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
@@ -378,7 +378,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
 	started.Earlier = s.earlier
-	started.Rollback = s.rollback
+	started.Rollback, started.Reverts = s.rollback, s.reverts
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime

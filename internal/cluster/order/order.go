@@ -206,6 +206,8 @@ type Permit struct {
 	Kept bool `cbor:"31,keyasint,omitempty"`
 	// Rollback says that the generation is one.
 	Rollback bool `cbor:"70,keyasint,omitempty"`
+	// Reverts says that the generation has failed, and the version is the last good one.
+	Reverts bool `cbor:"120,keyasint,omitempty"`
 	// Earlier are the app's former secrets, to be masked, since it may have kept one.
 	Earlier []string `cbor:"71,keyasint,omitempty"`
 }

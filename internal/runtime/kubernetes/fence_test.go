@@ -15,6 +15,7 @@ import (
 func TestAnInstanceThatWasOvertaken(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"other": provesNoOtherVersion, "same": takesItsOwnVersionBackOnceItIsTheLastGoodOne, "frozen": hasWhatItOverwroteAppliedAgain,
+		"reverted": aLateWithdrawalSparesARevert,
 	})
 }
 
@@ -89,4 +90,17 @@ func hasWhatItOverwroteAppliedAgain(m *machine) {
 	other.isOvertaken(newer)
 	other.settle(2, release("new")...)
 	m.equal("after the next start", state(), "[new new]")
+}
+
+func aLateWithdrawalSparesARevert(m *machine) {
+	m.settle(1, versioned("one")...)
+	m.settle(2, versioned("one")...) // a start while generation 2 rolls out in another runtime
+	m.withdraw(2, false)
+	m.are(false, "configmaps/a")
+	m.revert = 2
+	m.settle(2, versioned("one")...)
+	m.other().withdraw(2, false)
+	m.are(true, "configmaps/a")
+	m.withdraw(3, false)
+	m.are(false, "configmaps/a")
 }

@@ -28,7 +28,7 @@ func (in *instance) stoodStill(set kube.Ref, state string) bool {
 
 // reverts reports whether a set is leaving a revision that has failed, or that it never finished, for one that was good.
 func (in *instance) reverts(set kube.Object) bool {
-	return in.proven && (kube.Returns(set) || !in.change.Ready && in.settled.IsZero() && in.confirmed())
+	return in.proven && (kube.Returns(set) || !in.change.Ready && in.settled.IsZero() && in.isLastGood())
 }
 
 // stepFreeing deletes at most one pod that holds up a StatefulSet. It returns all that were found to.

@@ -27,6 +27,9 @@ type inventory struct {
 	Generation uint64     `json:"generation"`
 	Holder     string     `json:"holder"`
 	Objects    []kube.Ref `json:"objects"`
+	// Reverted is the last generation that has ended with a revert to these objects. The
+	// withdrawal of one that had taken the app to another runtime may still be under way.
+	Reverted uint64 `json:"reverted,omitempty"`
 	// HandedOver are the objects that the app did not make. A rollback gives them back,
 	// where it would prune others. Adopted are those that nothing may delete yet, since
 	// the version that they were handed to may still fail.

@@ -26,11 +26,14 @@ func (in *instance) makeWay(ctx context.Context, objects []kube.Object) error {
 	})
 }
 
+// isLastGood also holds for a revert on a machine that has yet to hear how any generation settled.
+func (in *instance) isLastGood() bool { return in.Reverts || in.confirmed() }
+
 // clearWay follows a look at which the version is not ready. If it is the last good one, come back
 // after another, what that left may be the cause: a policy, or a workload that takes its room. That is
 // to go whatever comes of the revert, so it waits for readiness only a third of the deadline.
 func (in *instance) clearWay(ctx context.Context) {
-	if !in.confirmed() || in.change.Ready || !in.settled.IsZero() || in.refused != nil { // after a refusal, owned is not whole
+	if !in.isLastGood() || in.change.Ready || !in.settled.IsZero() || in.refused != nil { // after a refusal, owned is not whole
 		return
 	}
 	if in.clearAt.IsZero() {

@@ -110,6 +110,9 @@ func (in *instance) begin(ctx context.Context, objects []kube.Object) error {
 		return errors.New(v.Change.Failure)
 	}
 	v.Change.Back = v.Change.Back || in.Rollback
+	if in.Reverts {
+		v.Reverted = in.Generation
+	}
 	in.change, in.proven = v.Change, slices.Contains(v.Good, in.version())
 	if in.change.Event == rollback {
 		in.restoreAdmission(ctx, v, objects)

@@ -91,7 +91,7 @@ func (in *instance) serveImages(hook kube.Object) {
 func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) error {
 	ctx, in := r.ctx, newInstance(r, agent.Instance{App: app, Generation: generation}, io.Discard)
 	v, err := loadInventory(ctx, in.client, app)
-	if err != nil || v.Format == 0 || v.Generation > generation {
+	if err != nil || v.Format == 0 || v.Generation > generation || v.Reverted >= generation {
 		return err
 	}
 	if log, err := os.OpenFile(r.LogPath(app, false), os.O_WRONLY|os.O_APPEND, 0); err == nil {
