@@ -189,7 +189,9 @@ type fakeRuntime struct {
 	undeletable bool
 	unkillable  bool
 	copied      bool
-	services    map[string]string
+	// older makes its next agent pass for one of release 7496711, until it starts an upgrade.
+	older    bool
+	services map[string]string
 	// firstCheck is how long a new agent takes to find a survivor healthy.
 	firstCheck time.Duration
 	// writer names the start that first wrote web's data, and aside those whose data was set aside.
@@ -232,6 +234,7 @@ func (r *fakeRuntime) Start(instance agent.Instance) {
 	p := &program{Instance: instance, machine: r.index, began: r.site.Now()}
 	r.programs[p.ID], r.data[p.App] = p, true
 	r.useData(p)
+	r.takeUpgrade(p)
 	r.site.started(p)
 	switch behaviour := instance.Env["APP"]; {
 	case p.Hook && p.Env["HOOK"] == "fail":

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
 )
 
 // Release 7496711 has no keepers. These rules serve a site until it has left that.
@@ -25,4 +27,16 @@ func (c *Controller) trustsLog() bool {
 		present, old = present+oneIf(m.present), old+oneIf(m.present && m.level == level.First)
 	}
 	return len(c.keeper.Site().Rosters) == 0 || c.hasOldController() || present > 0 && old == present && c.level == level.First
+}
+
+// ping asks for nothing of a log, since an agent of that release answers this whoever asks.
+func (c *Controller) ping(machine int, nonce uint64) {
+	c.send(machine, order.ToAgent{Read: &order.Read{Request: nonce, App: spec.SelfApp}})
+}
+
+// leftKeeping reports whether a keeper has gone back to that release, while some machine has not.
+// Its disk counts as lost until it is dropped. At a higher level it has been wiped, and soon upgrades.
+func (c *Controller) leftKeeping(peer lan.Peer) bool {
+	machine := func(other lan.Peer) bool { return other.Machine }
+	return c.keeper.Older(peer) && c.level == level.First && slices.ContainsFunc(c.keeper.InReach(), machine)
 }

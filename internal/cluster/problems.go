@@ -27,6 +27,8 @@ func (c *Controller) problems() (problems []string) {
 	var silent, empty []string
 	for _, peer := range slices.Compact(rosterOf(all).Members()) {
 		switch node, ok := c.keeper.Node(peer); {
+		case c.keeper.Older(peer):
+			empty = append(empty, nameOf(peer)+" (on release 7496711)")
 		case !ok:
 			silent = append(silent, nameOf(peer))
 		case node.Stalled:

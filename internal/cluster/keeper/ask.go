@@ -139,7 +139,7 @@ func (k *Keeper) startOver() {
 // rewired follows a session's start or end, or a change in a peer's trust.
 func (k *Keeper) rewired(p *peer) {
 	k.changed("")
-	if a := k.asking; a != nil && (k.wanted(p) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
+	if a := k.asking; a != nil && ((k.wanted(p) || k.olderKeeper(p)) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
 		k.startOver()
 	}
 	k.wake()
@@ -175,7 +175,7 @@ func (k *Keeper) begin() {
 	}
 	k.waiting, k.queued = append(k.waiting, k.queued...), nil
 	everyone := slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.everyone })
-	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && (!everyone || !p.speaks) })}
+	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && !k.olderKeeper(p) && (!everyone || !p.speaks) })}
 	k.pass(k.asking.asked)
 }
 
@@ -186,13 +186,17 @@ func (k *Keeper) pass(peers []*peer) {
 	k.slow.Stop()
 	k.slow.Within(loop.Wall(k.loop, askPatience))
 	for _, p := range peers {
-		k.sendAll(p, packet{Ask: a.nonce})
+		if p.older {
+			k.config.Ping(p.node.Index, a.nonce)
+		} else {
+			k.sendAll(p, packet{Ask: a.nonce})
+		}
 	}
 }
 
-func (k *Keeper) hear(from *peer, m packet) {
-	if a := k.asking; a != nil && m.Answer == a.nonce {
-		a.answers[from.node] = known.Answer{Trust: m.Trust, Stored: !m.Stalled}
+func (k *Keeper) hear(from *peer, nonce uint64, answer known.Answer) {
+	if a := k.asking; a != nil && nonce == a.nonce {
+		a.answers[from.node] = answer
 		a.pending = slices.DeleteFunc(a.pending, func(p *peer) bool { return p == from })
 		k.wake()
 	}
@@ -217,7 +221,8 @@ func (k *Keeper) judge(answer func(lan.Peer) (known.Answer, bool)) goal {
 func (a *asking) answer(node lan.Peer) (known.Answer, bool) {
 	answer, ok := a.answers[node]
 	answer.Stored = answer.Stored && (a.first == nil || a.first[node].Stored)
-	return answer, ok
+	// An older machine takes the place of no keeper that may yet answer.
+	return answer, ok && (!answer.Older || a.quiet())
 }
 
 func (k *Keeper) waitsFor(g goal) bool {
@@ -258,7 +263,7 @@ func (k *Keeper) advance(a *asking) {
 // assure sends what a look found to those that were not sure.
 func (k *Keeper) assure(a *asking) {
 	for _, p := range a.asked {
-		if p.trust != known.Sure && !p.assured {
+		if p.speaks && p.trust != known.Sure && !p.assured {
 			p.assured = true
 			k.sendAll(p, packet{Assure: true})
 		}

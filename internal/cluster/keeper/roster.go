@@ -81,11 +81,17 @@ func (k *Keeper) Forgotten() bool {
 
 // Quorums reports whether those in reach are enough to look, and to record.
 func (k *Keeper) Quorums() (read, write bool) {
-	reached := k.judge(func(peer lan.Peer) (known.Answer, bool) {
-		node, ok := k.Node(peer)
-		return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
-	})
+	reached := k.judge(k.Expected)
 	return reached >= looked, reached == recorded
+}
+
+// Expected is the answer that a node would give now, if any.
+func (k *Keeper) Expected(peer lan.Peer) (known.Answer, bool) {
+	if k.Older(peer) {
+		return known.Answer{Older: true, Wiped: k.peer(peer).wiped}, true
+	}
+	node, ok := k.Node(peer)
+	return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
 }
 
 // Invite makes some nodes catch up, so that a roster can name them and need not wait.
@@ -136,14 +142,16 @@ type Declaration struct {
 
 // Fences reports whether the sessions as old as a Moment could make a Declaration.
 func (k *Keeper) Fences(since uint64, also ...known.Roster) bool {
-	return k.fences(k.site.Merge(known.Site{Rosters: also}).Rosters, since, func(p *peer) bool { return p.speaks && !p.stalled })
+	return k.fences(k.site.Merge(known.Site{Rosters: also}).Rosters, since, k.Expected)
 }
 
-func (k *Keeper) fences(rosters []known.Roster, since uint64, stores func(*peer) bool) bool {
+func (k *Keeper) fences(rosters []known.Roster, since uint64, answer func(lan.Peer) (known.Answer, bool)) bool {
 	return !slices.ContainsFunc(rosters, func(roster known.Roster) bool {
 		return !roster.Count(func(node lan.Peer) (known.Answer, bool) {
-			p := k.peer(node)
-			return known.Answer{Stored: true}, p != nil && p.session <= since && stores(p)
+			if p := k.peer(node); p == nil || p.session > since {
+				return known.Answer{}, false
+			}
+			return answer(node)
 		}).Stored()
 	})
 }
@@ -158,13 +166,12 @@ func (k *Keeper) Declare(d Declaration, done func(made bool)) {
 
 // conclude ends the declarations, once all in reach have answered.
 func (k *Keeper) conclude(a *asking) {
-	stored := func(p *peer) bool { return a.answers[p.node].Stored }
 	for _, w := range k.waiting {
 		d := w.declaration
-		if d == nil || d.Roster.Compare(k.site.Newest()) != 0 || !k.fences([]known.Roster{d.Roster}, k.sessions, stored) {
+		if d == nil || d.Roster.Compare(k.site.Newest()) != 0 || !k.fences([]known.Roster{d.Roster}, k.sessions, a.answer) {
 			continue
 		}
-		if d.made = d.Since == 0 || k.fences(k.site.Rosters[:len(k.site.Rosters)-1], d.Since, stored); d.made {
+		if d.made = d.Since == 0 || k.fences(k.site.Rosters[:len(k.site.Rosters)-1], d.Since, a.answer); d.made {
 			d.Roster.Done = true
 			k.merge(rosterValue(d.Roster), nil)
 			k.assure(a)
