@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lodestar/api"
@@ -86,6 +87,21 @@ func TestTheClientGivesUpOnAGroundThatStaysAway(t *testing.T) {
 	if api.KindOf(err) != api.Unavailable || !strings.Contains(err.Error(), "did not answer within") {
 		t.Fatal(err)
 	}
+}
+
+func TestGivingUpNamesEachReplicasReason(t *testing.T) {
+	saying := func(reason string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(api.Errorf(api.Unavailable, "%s", reason))
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		_, err := dial(t, time.Minute, saying("a key is missing"), saying("it is starting"), saying("a key is missing")).Claims(t.Context())
+		if err == nil || strings.Count(err.Error(), "a key is missing") != 1 || !strings.Contains(err.Error(), "it is starting") {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestATokenIsNeverSentInTheClear(t *testing.T) {

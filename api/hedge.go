@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +66,8 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 	silence, patience := time.NewTicker(hedgeAfter), time.NewTimer(c.patience)
 	defer silence.Stop()
 	defer patience.Stop()
-	for why, late := "no replica answered", false; ; {
+	whys := make([]string, len(c.routes))
+	for late := false; ; {
 		select {
 		case o := <-outcomes:
 			_, stray := errors.AsType[strayError](o.err)
@@ -74,7 +78,7 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 				c.preferred.Store(int32(o.route))
 				return o.value, o.err
 			}
-			why = o.err.Error()
+			whys[o.route] = o.err.Error()
 			heard.Store(nil)
 			if widen(); !stray && !late {
 				start(o.route, retryAfter)
@@ -85,7 +89,8 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 			}
 		case <-patience.C:
 			if late = true; !arriving() {
-				return none, Errorf(Unavailable, "the ground did not answer within %s: %s", c.patience, why)
+				why := strings.Join(slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(whys, func(why string) bool { return why == "" })))), "; ")
+				return none, Errorf(Unavailable, "the ground did not answer within %s: %s", c.patience, cmp.Or(why, "no replica answered"))
 			}
 			patience.Reset(hedgeAfter)
 		case <-ctx.Done():

@@ -134,7 +134,7 @@ func (c *Controller) Revert(app string, generation uint64, reason string, done f
 		case c.cannotReturn(a, good) != "":
 			refusal = fmt.Errorf("the earlier release of %s could not start: %s", app, c.cannotReturn(a, good))
 		default:
-			note := "reverted by the crew: " + reason
+			note := message.ByTheCrew + reason
 			if r.Phase == running {
 				r.Good, r.Prior, r.Proven = good, nil, r.PriorProven
 			}

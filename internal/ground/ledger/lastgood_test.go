@@ -82,18 +82,37 @@ func TestTheCrewsRevertOfAHeldFailureReachesItsOutcome(t *testing.T) {
 }
 
 func TestACancellationDoesNotUndoAHeldFailure(t *testing.T) {
-	for _, onFailure := range []spec.OnFailure{spec.Hold, spec.Revert} {
-		d, broken := lt.New(), lt.Deploy(2, "a")
-		d.Submit(lt.Deploy(1, "a"))
-		d.Report("a", 1, message.Running, 1)
-		broken.Spec.Rollout.OnFailure = onFailure
-		d.Submit(broken)
-		d.Report("a", 2, message.Failed, 2, 1)
-		d.Submit(lt.Deploy(3, "a"))
-		if result := d.Submit(lt.Act(api.Cancel, "a")); onFailure == spec.Hold {
-			refused(t, result, api.Conflict, "--to 2")
-		} else {
-			saved(t, result, 4)
-		}
+	for name, c := range map[string]struct {
+		onFailure spec.OnFailure
+		note      string
+		fixes     int
+		refused   bool
+	}{
+		"held":                       {spec.Hold, "", 1, true},
+		"held, with two fixes":       {spec.Hold, "", 2, true},
+		"reverted":                   {spec.Revert, "", 1, false},
+		"stopped by its hook":        {spec.Hold, message.TheHook + " failed", 1, false},
+		"held, and reverted by hand": {spec.Hold, message.ByTheCrew + "slow", 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, broken := lt.New(), lt.Deploy(2, "a")
+			d.Submit(lt.Deploy(1, "a"))
+			d.Report("a", 1, message.Running, 1)
+			broken.Spec.Rollout.OnFailure = c.onFailure
+			d.Submit(broken)
+			d.Hear("a", message.Report{Apps: []message.AppStatus{{
+				App: lt.App, Generation: 2, State: message.Failed, Outcomes: []message.Outcome{{Generation: 2, State: message.Failed, Note: c.note}},
+			}}})
+			for n := range c.fixes {
+				fix := lt.Deploy(3+n, "a")
+				fix.NotBefore = d.Now.AddDate(0, 0, 1)
+				d.Submit(fix)
+			}
+			if result := d.Submit(lt.Act(api.Cancel, "a")); c.refused {
+				refused(t, result, api.Conflict, "--to 2")
+			} else {
+				saved(t, result, 4)
+			}
+		})
 	}
 }

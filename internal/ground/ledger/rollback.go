@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -54,11 +55,13 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		}
 	case submission.Action == api.Cancel && !l.cancellable(pair):
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
-	case submission.Action == api.Cancel && l.Raised() && l.holdsFailure(pair):
-		return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would start the release before it; roll back with --to %[2]d to keep it, or to an earlier one",
-			pair.Cluster, pair.Reported().Generation, pair.App)
 	case submission.Action == api.Cancel, unopened:
-		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok || l.Raised() && l.forgotten(pair) || l.checkTarget(pair, target) != nil {
+		target, ok = l.rollbackTarget(pair, now, submission.Abandon)
+		if held := l.heldSince(pair, target.Generation); held != 0 && submission.Action == api.Cancel && l.Raised() {
+			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",
+				pair.Cluster, held, pair.App)
+		}
+		if !ok || l.Raised() && l.forgotten(pair) || l.checkTarget(pair, target) != nil {
 			return l.blindCancellation(pair, now)
 		}
 	default:
@@ -78,15 +81,24 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	return step, nil
 }
 
-// holdsFailure reports whether the cluster has left a failed release in place, as its spec asked,
-// and no other generation waits between that and the newest.
-func (l *Ledger) holdsFailure(pair *Pair) bool {
-	step, ok := l.StepBefore(pair.Cluster, pair.App, pair.Newest().Generation)
-	if !ok || step.Generation != pair.Reported().Generation || step.Outcome.State != message.Failed || step.stoppedInHook() {
-		return false
+// heldSince is a failed generation above another that the cluster has left in place, as its spec asked, or 0.
+func (l *Ledger) heldSince(pair *Pair, generation uint64) uint64 {
+	for step := range l.past(pair) {
+		switch note := step.Outcome.Note; {
+		case step.Generation <= generation, step.ran(), step.Outcome.State == message.Removed:
+			return 0
+		case step.Outcome.State != message.Failed:
+		case strings.HasPrefix(note, message.ByTheCrew), step.Generation == pair.Reported().Generation && strings.Contains(pair.Reported().Note, message.ByTheCrew):
+			return 0
+		default:
+			if origin, ok := l.Generation(pair.App, step.Origin); !ok || origin.SpecOn(pair.Cluster).Rollout.OnFailure != spec.Hold {
+				return 0
+			} else if !strings.HasPrefix(note, message.TheHook) { // or it replaced no instance
+				return step.Generation
+			}
+		}
 	}
-	origin, ok := l.Generation(pair.App, step.Origin)
-	return ok && origin.SpecOn(pair.Cluster).Rollout.OnFailure == spec.Hold
+	return 0
 }
 
 // cancellable reports whether the newest step is a deploy that no report has shown

@@ -281,3 +281,6 @@ type Receipt struct {
 
 // TheHook begins the note of a generation that failed in its hook, before any instance was replaced.
 const TheHook = "the hook"
+
+// ByTheCrew begins the note of a generation that the crew has reverted.
+const ByTheCrew = "reverted by the crew: "
