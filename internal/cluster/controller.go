@@ -158,6 +158,8 @@ type app struct {
 	// scheduledAt is when this leader first looked at a job's schedule, since the removal scheduledAfter.
 	scheduledAt    time.Time
 	scheduledAfter uint64
+	// scheduledCorrection is the correction at its last look.
+	scheduledCorrection int64
 	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
 	burstEnds time.Duration
 	// awaited is when a start first waited for it, since an instance last became healthy.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -151,12 +152,21 @@ func (command controlsCommand) amend(holds map[string]string, duties map[int]kno
 	if command.Duty != nil {
 		next, last := *command.Duty, duties[command.Duty.Machine]
 		if next.Request == 0 || next.Request > last.Request {
+			if command.Recorded && next.Request != 0 && next.Action == message.Drain {
+				next.Overtaken = cmp.Or(last.Overtaken, last.Request+1)
+			}
 			next.Request = max(next.Request, last.Request)
 			// A retired machine is drained already, and the drain may have been sent first. Release 7496711 undid it.
 			if command.Recorded && next.Action == message.Drain && last.Action == message.Retire {
 				next.Action = message.Retire
 			}
 			duties[next.Machine], changed = next, next != last
+		} else if last.Overtaken != 0 && next.Request >= last.Overtaken && next.Action != message.Drain {
+			// The result is as if they had come in order.
+			if last.Action, last.Overtaken = message.Drain, next.Request+1; next.Action == message.Retire {
+				last.Action = message.Retire
+			}
+			duties[next.Machine], changed = last, true
 		}
 	}
 	if h := command.Hold; h != nil {

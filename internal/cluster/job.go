@@ -45,7 +45,7 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 		since := c.inForceSince(a, job)
 		c.change(a, func(r *record) {
 			if r.finish(c.now()); scheduled(job) {
-				r.Scheduled, r.ScheduledBy = since, r.Generation
+				r.Scheduled, r.ScheduledBy, r.Correction = since, r.Generation, c.correction()
 			}
 		})
 	default:
@@ -72,7 +72,7 @@ func (c *Controller) runIfDue(a *app, job *order.Version, ready *slot) {
 // inForceSince is when the schedule of a job that is about to settle came into force.
 func (c *Controller) inForceSince(a *app, job *order.Version) int64 {
 	switch r, runs := a.record, runsOf(a); {
-	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule:
+	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule || c.jumpedSince(r.Correction):
 	case r.ScheduledBy == r.Generation && r.Version.Spec.Schedule != job.Spec.Schedule: // the crew has reverted another
 	case r.Good != nil && r.ScheduledBy >= r.Proven && r.ScheduledBy > max(r.Removed, r.Purged):
 		return min(r.Scheduled, c.now())
@@ -80,6 +80,17 @@ func (c *Controller) inForceSince(a *app, job *order.Version) int64 {
 		return min(runs.Last, c.now())
 	}
 	return c.now()
+}
+
+// correction is how many seconds the cluster's time is ahead of this controller's own clock.
+// Each leader finds that out anew, so the time can jump by the clock's whole error.
+func (c *Controller) correction() int64 {
+	return int64(c.node.Now().Sub(c.loop.Now()).Round(time.Minute).Seconds())
+}
+
+// jumpedSince reports whether the cluster's time has jumped forward since it had some correction.
+func (c *Controller) jumpedSince(correction int64) bool {
+	return c.correction()-correction > int64(clockDoubt.Seconds())
 }
 
 // runsOf leaves out those from before the app was last removed.
@@ -94,9 +105,10 @@ func runsOf(a *app) message.Runs {
 // was in force. However many were missed, one run makes up for them.
 func (c *Controller) due(a *app, job *order.Version) bool {
 	now, runs := c.node.Now(), runsOf(a)
-	if removed := max(a.record.Removed, a.record.Purged); a.scheduledAt.IsZero() || a.scheduledAt.After(now) || a.scheduledAfter != removed {
+	if removed := max(a.record.Removed, a.record.Purged); a.scheduledAt.IsZero() || a.scheduledAt.After(now) || a.scheduledAfter != removed || c.jumpedSince(a.scheduledCorrection) {
 		a.scheduledAt, a.scheduledAfter = now, removed
 	}
+	a.scheduledCorrection = c.correction()
 	since := time.Unix(runs.Last, 0)
 	if runs.Count == 0 || since.After(now.Add(clockDoubt)) {
 		since = a.scheduledAt
@@ -104,6 +116,10 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 	// The first time may have passed under another leader, or none.
 	if from := time.Unix(a.record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.record.ScheduledBy == a.record.Generation) {
 		since = from
+	}
+	// The times that a jump has passed over were not missed.
+	if c.jumpedSince(a.record.Correction) && a.scheduledAt.After(since) {
+		since = a.scheduledAt
 	}
 	// The keepers that the crew gave up may have seen to any time before that.
 	if givenUp := time.Unix(c.keeper.Site().Doubt.Time, 0); givenUp.After(since) && !givenUp.After(now.Add(clockDoubt)) {
@@ -204,6 +220,9 @@ func (c *Controller) closeRun(a *app, state message.RunState, why string, failur
 	run.Runs.Failing = why != "" || run.Runs.Failing && state != message.RunSucceeded
 	c.recordValue(a, known.App{Run: run}, func() {
 		// The log also orders reports, so this entry makes the next one news.
-		c.change(a, func(r *record) { c.keepLog(r, run.Claim.Machine, failure) })
+		c.change(a, func(r *record) {
+			r.Correction = c.correction()
+			c.keepLog(r, run.Claim.Machine, failure)
+		})
 	})
 }

@@ -94,3 +94,37 @@ func TestANewScheduleStartsNoRunThoughTheLogLosesItsSettling(t *testing.T) {
 		})
 	}
 }
+
+// corrected is a node that has had its own clock refuted.
+type corrected struct {
+	uplink
+	by time.Duration
+}
+
+func (c corrected) Now() time.Time { return c.uplink.Now().Add(c.by) }
+
+func TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun(t *testing.T) {
+	for _, wrong := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+		s := newSite(t, 1, 3)
+		for _, c := range s.controllers {
+			c.Skew(wrong)
+		}
+		refute := func() {
+			c := s.leader().Controller
+			c.node = corrected{c.node, -wrong}
+			s.Run(2 * time.Hour)
+		}
+		refute()
+		s.install(job(1, "0 12 * * *"))
+		for day := range 2 { // before its first run, and after
+			leader := s.leader()
+			leader.Kill()
+			leader.Start()
+			s.Run(2 * time.Hour)
+			refute()
+			equal(t, "the runs after a change of leader", len(s.runs), day)
+			s.Run(time.Duration(24*day+13)*time.Hour - s.Now())
+			equal(t, "the runs after its time", len(s.runs), day+1)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -164,12 +165,11 @@ func (c *Controller) runtimeAway(version *order.Version) bool {
 func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
 	type candidate struct{ machine, unequipped, suitability, empty, elsewhere, fresh, load int }
 	var candidates []candidate
-	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
 	consider := func(index int, s *slot) {
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
-			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(!afterJob || !a.workedOn(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
+			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(!a.lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
 	for _, s := range c.present(a) {
@@ -195,6 +195,38 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		machines = append(machines, m.machine)
 	}
 	return machines
+}
+
+// formerHosts has the machines, in order, that a generation with no instances took the app from.
+type formerHosts struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Machines   []int  `cbor:"2,keyasint,omitempty"`
+}
+
+// noteVacated follows the start of a generation.
+func (a *app) noteVacated(r *record) {
+	var machines []int
+	for _, index := range slices.Sorted(maps.Keys(a.slots)) {
+		if s := a.slots[index]; s.Version != 0 && (s.Ran || s.Phase != order.Idle) {
+			machines = append(machines, index)
+		}
+	}
+	switch {
+	case r.Purged == r.Generation, len(machines) > 0 && r.Version != nil && !r.Version.Spec.Job:
+		r.Vacated = formerHosts{}
+	case len(machines) > 0:
+		r.Vacated = formerHosts{Generation: r.Generation, Machines: machines}
+	}
+}
+
+// lastUsed reports whether a machine has the latest data of an app that has no instances to show that.
+func (a *app) lastUsed(machine int) bool {
+	r := a.record
+	if a.known.Worked.Generation >= r.Vacated.Generation {
+		return (r.Good == nil || r.Good.Spec.Job) && a.workedOn(machine)
+	}
+	_, found := slices.BinarySearch(r.Vacated.Machines, machine)
+	return found && a.slots[machine] != nil && a.slots[machine].hasData()
 }
 
 func oneIf(yes bool) int {

@@ -136,6 +136,9 @@ type record struct {
 	// Unreached is for later leaders, who know nothing of a machine that they have not heard.
 	Unreached unreached `cbor:"60,keyasint,omitzero"`
 
+	// Vacated is where the instances were when a removal or a job took their place.
+	Vacated formerHosts `cbor:"79,keyasint,omitzero"`
+
 	// Origins has the deploy that each rollback among Generation, Proven and PriorProven returned to.
 	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
 
@@ -150,6 +153,8 @@ type record struct {
 	// Scheduled is when a job's schedule last came into force, in Unix seconds, and ScheduledBy the generation then.
 	Scheduled   int64  `cbor:"75,keyasint,omitempty"`
 	ScheduledBy uint64 `cbor:"76,keyasint,omitempty"`
+	// Correction is the leader's, in seconds, when the schedule last settled or ran.
+	Correction int64 `cbor:"78,keyasint,omitempty"`
 
 	// Forgotten is the newest generation that came here and that the ground may have lost.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`

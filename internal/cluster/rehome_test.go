@@ -187,3 +187,38 @@ func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
 	s.runOnce(time.Hour)
 	equal(t, "set aside", len(s.machines[1].aside), 0)
 }
+
+func TestAnAppThatHadNoInstancesReturnsToItsLatestData(t *testing.T) {
+	for name, next := range map[string]message.Intent{"as it was": stateless(3, 1), "stateful": stateful(3, 1), "a job": job(3, "0 * * * *")} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(stateless(1, 1))
+			s.moveOff(0)
+			before := s.data()
+			if next.Spec.Job {
+				moved := s.host(0).index
+				equal(t, "its machine", s.workOf(next), moved)
+				return
+			}
+			s.send(message.Intent{App: web, Generation: 2, Remove: true})
+			s.expect(2, message.Removed)
+			s.install(next)
+			equal(t, "its data", s.data(), before)
+		})
+	}
+}
+
+func TestAStatefulReleaseIsNotOfferedAwayFromItsHomes(t *testing.T) {
+	s := newSite(t, 1, 6)
+	s.install(stateful(1, 2))
+	s.machines[0].powerOff()
+	s.machines[1].powerOff()
+	s.Run(time.Hour)
+	next := unhooked(stateless(2, 2))
+	next.Spec.Env["APP"], next.Spec.Rollout.Deadline = "sick", spec.Duration(time.Hour)
+	s.deploy(next)
+	s.Run(time.Minute)
+	before := s.leader().seq
+	s.Run(10 * time.Second)
+	equal(t, "the orders while it waits", s.leader().seq-before, 0)
+}

@@ -312,7 +312,7 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 			most--
 		case s.Version == good.ID:
 			c.permitStart(a, s)
-		case anew && s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.eligible(a, good, s.machine):
+		case anew && s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.mayPlace(a, good, s.machine):
 			missing -= oneIf(s.Version == 0)
 			c.order(a, s, order.Order{Run: good})
 		}

@@ -122,6 +122,8 @@ type Duty struct {
 	// Request orders the ground's words, which may arrive in any order. It is
 	// 0 in the crew's, which always count.
 	Request uint64 `cbor:"3,keyasint,omitempty"`
+	// Overtaken, unless 0, is the first request that may still count though it is older. Only drains came after it.
+	Overtaken uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Revise returns the controls that follow these, and owns the maps. Each epoch has
