@@ -98,3 +98,33 @@ func TestANewLeaderPublishesNoAddressesBeforeItHasHeardTheMachines(t *testing.T)
 		}
 	}
 }
+
+func TestAnUpgradeStopsNothingWhileItWouldWaitForWhatItNeeds(t *testing.T) {
+	s, user, heal := needingASickService(t)
+	heal()
+	user.Spec.Hooks.BeforeRollout = nil
+	s.install(user)
+	s.machines[0].events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it is busy"})
+	user.Generation, user.Release = 2, releaseOf("b")
+	s.deploy(user)
+	s.Run(time.Minute)
+	s.expectRunning("a")
+	contains(t, s.leader().status(s.leader().apps[web]).Note, "waits for db")
+	heal()
+	s.expect(2, message.Running)
+}
+
+func TestAHookWaitsForWhatItNeedsAlsoOnceItIsClaimed(t *testing.T) {
+	s, user, heal := needingASickService(t)
+	heal()
+	s.deploy(user)
+	for s.leader().apps[web] == nil || s.leader().apps[web].record.Hook == nil {
+		s.Run(time.Millisecond)
+	}
+	s.machines[0].events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it is busy"})
+	s.Run(time.Minute)
+	equal(t, "the programs while it has no address", len(s.machines[0].programs), 1)
+	equal(t, "the phase", s.leader().apps[web].record.Phase, hooking)
+	heal()
+	s.expect(1, message.Running)
+}

@@ -31,9 +31,6 @@ func (c *Controller) permitRestarts(a *app, slots []*slot) {
 
 func (c *Controller) permitStart(a *app, s *slot) {
 	asked, detail := s.Version, s.Detail
-	if s.Ask != 0 && s.Ask != s.permitted && c.awaitsServices(a, detail) {
-		return
-	}
 	c.permit(a, s, s.Ask, &s.permitted, func(may known.Starts) (version *order.Version, instead bool) {
 		for _, version := range []**order.Version{&may.Own, &may.Good} {
 			if *version != nil && (*version).Spec.Job { // it has no instances
@@ -137,6 +134,10 @@ func (c *Controller) consult(a *app, done func(known.App, error)) {
 }
 
 func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.Version, homes []int) {
+	if c.awaitsServices(a, version) {
+		s.refused = true
+		return
+	}
 	var err error
 	if permit.Env, err = version.Spec.Unseal(a.name, c.config.Unseal); err != nil {
 		c.loop.Log().Error("cannot permit a start", "app", a.name, "error", err)

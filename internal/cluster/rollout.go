@@ -358,7 +358,7 @@ func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slo
 		slices.SortStableFunc(serving, func(x, y *slot) int { return oneIf(x.Version == good.ID) - oneIf(y.Version == good.ID) })
 	}
 	for _, s := range serving {
-		if s.Fetched && spareable > 0 && most > 0 {
+		if s.Fetched && spareable > 0 && most > 0 && !c.awaitsServices(a, target) {
 			c.order(a, s, order.Order{Run: target})
 			spareable, most = spareable-1, most-1
 		}

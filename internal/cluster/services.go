@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"net"
 	"slices"
@@ -118,17 +119,41 @@ func (c *Controller) awaitsServices(a *app, version *order.Version) (waits bool)
 	if !c.machinesHeard {
 		return true
 	}
-	for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
-		needed, other := c.standing(name), c.apps[name]
-		if needed == nil || other == a || needed.Spec.Job || needed.Spec.Runtime == spec.Kubernetes || needed.Spec.Needs[a.name] != 0 || c.serves(other) {
-			continue
-		}
+	for other, patience := range c.unserved(a, version) {
 		if other.awaited == 0 {
 			other.awaited = c.loop.Elapsed()
 		}
-		waits = !c.passed(other.awaited, time.Duration(needed.Spec.Rollout.Deadline)) || waits
+		waits = !c.passed(other.awaited, patience) || waits
 	}
 	return waits
+}
+
+// unserved yields each service that a version needs and that has no healthy instance, with its deadline.
+func (c *Controller) unserved(a *app, version *order.Version) iter.Seq2[*app, time.Duration] {
+	return func(yield func(*app, time.Duration) bool) {
+		if version == nil || version.Spec.Runtime == spec.Kubernetes {
+			return
+		}
+		for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
+			needed, other := c.standing(name), c.apps[name]
+			if needed == nil || other == a || needed.Spec.Job || needed.Spec.Runtime == spec.Kubernetes || needed.Spec.Needs[a.name] != 0 || c.serves(other) {
+				continue
+			}
+			if !yield(other, time.Duration(needed.Spec.Rollout.Deadline)) {
+				return
+			}
+		}
+	}
+}
+
+// awaitedService says which one a start is waiting for, if any.
+func (c *Controller) awaitedService(a *app, version *order.Version) string {
+	for other, patience := range c.unserved(a, version) {
+		if other.awaited != 0 && c.loop.Elapsed() < other.awaited+patience {
+			return "it waits for " + other.name + ", which it needs, to be healthy"
+		}
+	}
+	return ""
 }
 
 func (c *Controller) serves(a *app) bool {

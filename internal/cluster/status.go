@@ -42,12 +42,12 @@ func (c *Controller) status(a *app) message.AppStatus {
 	}
 	if r.Phase.inProgress() {
 		blocker := c.blocker(a, slots)
-		status.Note, status.Stuck = cmp.Or(blocker, r.Note), blocker != ""
+		status.Note, status.Stuck = cmp.Or(blocker, r.Note, c.awaitedService(a, target)), blocker != ""
 	} else if scheduled(target) && status.Runs.State != message.RunOpen {
 		status.Note = cmp.Or(c.needGone(target.Spec), c.blocker(a, slots))
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
-		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target))
+		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target))
 		if r.Phase == failed && status.Note != "" {
 			status.Note = r.withCause(status.Note)
 		}
