@@ -94,3 +94,18 @@ func TestAHookTakesNoDataThatWasSetAsideForTheApps(t *testing.T) {
 	s.expect(2, message.Running)
 	equal(t, "the hooks, and whether the last found data", fmt.Sprint(len(s.hooks), s.hooks[1].found != ""), "2 true")
 }
+
+func TestAJobStaysWithItsDataAfterAnAgentsRestartBetweenRuns(t *testing.T) {
+	for _, becomesStateful := range []bool{false, true} {
+		s := newSite(t, 1, 3)
+		next := job(1, "0 * * * *")
+		home := s.workOf(next)
+		s.Run(10 * time.Minute)
+		s.machines[home].Kill()
+		s.Run(time.Minute)
+		s.machines[home].Host.Start()
+		s.Run(time.Minute)
+		next.Generation, next.Spec.Stateful = 2, becomesStateful
+		equal(t, "its machine", s.workOf(next), home)
+	}
+}

@@ -79,8 +79,8 @@ func (c *Controller) healLeftBehind(a *app) {
 // keepSchedule runs the last good job while no machine can take the generation that replaces it.
 func (c *Controller) keepSchedule(a *app, slots []*slot) {
 	r := a.record
-	// Under onFailure: hold, it must not meet what a hook or an instance of the new one has written.
-	untouched := r.Version.Spec.Job && (scheduled(r.Version) || r.Phase == hooking)
+	// Under onFailure: hold, it must not meet what a hook or an instance of any later one has written.
+	untouched := len(r.Left) == 0 && r.Version.Spec.Job && (scheduled(r.Version) || r.Phase == hooking)
 	if r.Hook != nil || r.Version.Spec.Rollout.OnFailure == spec.Hold && !untouched || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
 		slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || s.Version != 0 }) || c.settleHomes(a, r.Good) {
 		return

@@ -82,3 +82,25 @@ func TestAnAgentsRestartMovesNothingWhileARolloutWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestUnderHoldAStuckUpgradeResumesNoJobThatAFailureStopped(t *testing.T) {
+	for name, c := range map[string]struct {
+		second message.Intent
+		runs   int
+	}{
+		"a job that failed":    {job(2, "", "HOOK=fail"), 0},
+		"a hook that failed":   {stateful(2, 1, "HOOK=fail"), 0},
+		"a job that never ran": {onMachines(job(2, "*/10 * * * *"), "none"), 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(holding(job(1, "*/10 * * * *")))
+			s.deploy(holding(c.second))
+			s.Run(25*time.Minute - s.Now())
+			before := len(s.runs)
+			s.deploy(holding(onMachines(job(3, "*/10 * * * *"), "none")))
+			s.Run(time.Hour)
+			equal(t, "the generation, and the runs under it", [2]int{int(s.status().Generation), len(s.runs) - before}, [2]int{3, c.runs})
+		})
+	}
+}

@@ -165,15 +165,25 @@ func (c *Controller) runtimeAway(version *order.Version) bool {
 func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
 	type candidate struct{ machine, unequipped, suitability, empty, elsewhere, fresh, load int }
 	var candidates []candidate
+	slots := c.present(a)
+	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
+	// With no instance anywhere, the latest data counts for more than a fetch that began while it was away.
+	suitability := func(s *slot) int {
+		rank := c.suitability(s, version)
+		if idle && rank != shunned && s.DataSince != 0 && a.lastUsed(s.machine) {
+			return placedThere
+		}
+		return rank
+	}
 	consider := func(index int, s *slot) {
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
-			candidates = append(candidates, candidate{index, unequipped, c.suitability(s, version), oneIf(s.Version == 0), oneIf(!a.lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
+			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!a.lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
-	for _, s := range c.present(a) {
-		if c.suitability(s, version) < nothingThere {
+	for _, s := range slots {
+		if suitability(s) < nothingThere {
 			consider(s.machine, s)
 		}
 	}

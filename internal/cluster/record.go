@@ -338,7 +338,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 // noteLeft comes before a generation takes the record's place.
 func (r *record) noteLeft() {
 	switch {
-	case r.Phase == hooking: // its version has reached no machine
+	case r.Phase == hooking, r.Phase == rolling && scheduled(r.Version): // its version has reached no machine
 	case r.Version != nil && (r.Phase == rolling || r.Phase == held):
 		if lineage := known.Lineage(r.Version); !slices.Contains(r.Left, lineage) {
 			r.Left = append(slices.Clone(r.Left[max(0, len(r.Left)+1-mostLeft):]), lineage)

@@ -6,6 +6,8 @@
 
 **Fix.** The keepers record the machine on which a job last succeeded, before its claim is closed. While the job is not stateful, its home follows that, and placement prefers it to other machines with data. Homes also follow in the entry that begins the next generation, which may have been waiting for the run. A failed run moves nothing, as a failed deploy of a service does not.
 
+A tester of the fix found that a fetch outranked that machine. One begins elsewhere whenever its agent restarts, so the job still left its data. With no instance anywhere, the latest data now ranks first (`TestAJobStaysWithItsDataAfterAnAgentsRestartBetweenRuns`).
+
 **Cost.** One more record with the keepers for each generation of a job, and for each move. One field in the app's value.
 
 **Tests.** `cluster/job_home_test.go`.

@@ -6,6 +6,8 @@
 
 **Fix.** A rollout with no machine heals too, and the last good job goes on by its schedule, under the new generation's number. While a version is unproven, the last good one is also kept up on machines that only it fits.
 
+A tester found that this fix let an old job run again under `onFailure: hold`, on data that an earlier held failure had migrated. Under hold it now runs only if no later version can have written.
+
 **Cost.** A run that has begun delays the upgrade if a machine then turns up. A scheduled job still misses its runs while the machine that was chosen for its upgrade cannot get the release.
 
 ## Healing moved an app during an agent's restart
