@@ -6,8 +6,8 @@
 
 **Fix.** The shim tells the agent at once that the command has ended, and after that nothing proves the instance. The same release now fails with `exited 3 times`.
 
-**Left.** An agent that restarts within that grace, or earlier in the trial, has no pipe to the shim, and still hears only of the last process's end.
+**The fix's tester broke it** with a restart of the agent, which then has no pipe to the shim. The shim now also leaves an empty file, and an agent looks for that ten times in each `minHealthy` of an instance that it has adopted (`TestACommandsEndIsToldToTheNextAgentToo`). Status still counts such an instance as healthy until its grace has passed.
 
 **Tests.** `TestAnInstanceWhoseCommandHasEndedIsNotProven`, `TestACommandsEndIsToldWhileItsHelperOutlastsTheStopSignal`.
 
-**Cost.** One more message from a shim for each exit. No stored format changes.
+**Cost.** One more message from a shim for each exit. One empty file for each, and that look for as long as an adopted instance lives.

@@ -165,6 +165,7 @@ func (in *instance) attend() (exited bool) {
 		})
 	}
 	if in.adopted {
+		helpers.Go(func() { in.watchEnding(alive) })
 		running()
 	} else {
 		context.AfterFunc(alive, in.shim.Close)
@@ -183,6 +184,18 @@ func (in *instance) attend() (exited bool) {
 		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 		return ready > 0
 	}) == nil
+}
+
+// watchEnding tells of an adopted command's end, often enough that it cannot be proven meanwhile.
+func (in *instance) watchEnding(alive context.Context) {
+	const quickest, slowest = 100 * time.Millisecond, 10 * time.Second
+	gap := min(max(time.Duration(float64(in.Instance.Spec.Rollout.MinHealthy)/in.runtime.config.Loop.Speed()/10), quickest), slowest)
+	for !shim.IsEnding(in.outcomePath()) {
+		if !wait.For(alive, gap) {
+			return
+		}
+	}
+	in.runtime.emit(agent.Event{ID: in.Instance.ID, Ending: true})
 }
 
 // passOnStop waits for a call of Stop.

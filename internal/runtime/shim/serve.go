@@ -40,7 +40,11 @@ func serve() {
 	}
 	// The agent may be gone, or the disk full. Either way is enough, and without both the outcome is unknown.
 	agent := gob.NewEncoder(os.Stdout)
-	last := News{Outcome: run(request, stops, func(pid int) { _ = agent.Encode(News{Main: pid}) })}
+	last := News{Outcome: run(request, stops, func(pid int) {
+		if _ = agent.Encode(News{Main: pid}); pid == 0 && request.Kind != Check && request.Outcome != "" {
+			_ = os.WriteFile(request.Outcome+endingSuffix, nil, 0o600)
+		}
+	})}
 	if file, err := os.OpenFile(request.Outcome, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		_ = errors.Join(gob.NewEncoder(file).Encode(last), file.Close())
 	}

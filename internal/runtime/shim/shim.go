@@ -123,6 +123,15 @@ func ReadOutcome(path string) *Outcome {
 	return news.Outcome
 }
 
+// endingSuffix names an empty file beside the outcome's, for an agent that has no pipe to the shim.
+const endingSuffix = ".ending"
+
+// IsEnding reports whether the command with that outcome file has ended by itself, whatever it has left running.
+func IsEnding(outcome string) bool {
+	_, err := os.Lstat(outcome + endingSuffix)
+	return err == nil
+}
+
 // Command makes a shim, which shows the label in its arguments.
 func Command(label string) *exec.Cmd {
 	return &exec.Cmd{
