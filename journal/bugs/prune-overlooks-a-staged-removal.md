@@ -10,4 +10,6 @@
 
 **Test.** `TestAClaimLastsUntilARemovalComesIntoEffect`.
 
-**A bug of that fix,** which a tester suspected, and a test of the ledger then showed. With a deploy staged by hand to follow the removal, the newest generation was no removal, so the claim never ended, and `--prune` removed that deploy. The claim now ends when such a deploy is saved, as it does with a removal that is due. If the deploy is then taken back, the app is in no set until its file is applied again. The same test has these cases.
+**A bug of that fix,** which a tester suspected, and a test of the ledger then showed. With a deploy staged by hand to follow the removal, the newest generation was no removal, so the claim never ended, and `--prune` removed that deploy. The claim was then ended when such a deploy was saved.
+
+**A bug of that one,** found by the tester of the ground's fixes. A rollback withdrew both the removal and the deploy, and the app ran on in no set. The claim now records the removal that a deploy follows, and the rule is one: it loses the cluster unless that removal is held back. That costs a field in the claim's record. The same test has these cases, with `TestWhatAnApplyDoesToAClaimWhileAReturnIsStaged`.

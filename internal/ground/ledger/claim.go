@@ -3,20 +3,28 @@ package ledger
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
 	"lodestar/api"
-	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/message"
 )
 
 const claimPrefix = "claim/" // APP
 
-// Claims yields what apply has made, in order of app. Their Clusters are as stored.
+// claim is a set's hold on an app. It loses a cluster by a removal there that is not held back.
+type claim struct {
+	api.Claim
+	// Until has, by cluster, a removal that a deploy has followed. It may yet be paused or withdrawn.
+	Until map[string]uint64 `cbor:"20,keyasint,omitempty"`
+}
+
+// Claims yields what apply has made, in order of app.
 func (l *Ledger) Claims() iter.Seq[api.Claim] {
 	return func(yield func(api.Claim) bool) {
-		for _, claims := range sorted.Values(l.claims) {
-			for _, claim := range claims {
+		for _, app := range slices.Sorted(maps.Keys(l.claims)) {
+			for _, claim := range l.ClaimsTo(app) {
 				if !yield(claim) {
 					return
 				}
@@ -25,8 +33,39 @@ func (l *Ledger) Claims() iter.Seq[api.Claim] {
 	}
 }
 
-// ClaimsTo are an app's, one for each set that has it.
-func (l *Ledger) ClaimsTo(app string) []api.Claim { return l.claims[app] }
+// ClaimsTo are an app's, one for each set that has it. WantedOn narrows their Clusters to those of a moment.
+func (l *Ledger) ClaimsTo(app string) (claims []api.Claim) {
+	for _, c := range l.claims[app] {
+		c.Clusters = slices.DeleteFunc(slices.Clone(c.Clusters), func(cluster string) bool {
+			ends, _ := l.ends(c, cluster)
+			return ends
+		})
+		claims = append(claims, c.Claim)
+	}
+	return claims
+}
+
+// ends reports whether a claim loses a cluster by its Until, and whether that can no longer change.
+func (l *Ledger) ends(c claim, cluster string) (ends, final bool) {
+	if c.Until[cluster] == 0 {
+		return false, true
+	}
+	removal, known := l.Step(cluster, c.App, c.Until[cluster])
+	return !removal.HeldBack() || removal.Outcome.State == message.Removed, !known || removal.Settled()
+}
+
+// trimmed is a claim without what it has lost for good, so that whoever brings the app back there has it.
+func (u *update) trimmed(c claim) claim {
+	left := claim{Claim: c.Claim, Until: map[string]uint64{}}
+	left.Clusters = slices.DeleteFunc(u.WantedOn(c.App, c.Clusters, u.Time), func(cluster string) bool {
+		ends, final := u.ends(c, cluster)
+		if !final {
+			left.Until[cluster] = c.Until[cluster]
+		}
+		return ends && final
+	})
+	return left
+}
 
 // WantedOn picks the clusters where the app's newest generation is no removal, or one that still waits for its time or a word.
 func (l *Ledger) WantedOn(app string, clusters []string, now int64) []string {
@@ -42,10 +81,10 @@ func (p *Pair) removedBy(now int64) bool {
 }
 
 func (u *update) claim() (Result, api.AuditEntry) {
-	claims := slices.Clone(u.Command.Claims.Claims)
+	var claims []claim
 	var names []string
-	for _, claim := range claims {
-		names = append(names, claim.App)
+	for _, asked := range u.Command.Claims.Claims {
+		claims, names = append(claims, claim{Claim: asked}), append(names, asked.App)
 	}
 	entry := api.AuditEntry{Action: "apply", Detail: api.Excerpt(fmt.Sprintf("the files of %s", strings.Join(names, ", ")))}
 	if len(names) == 1 {
@@ -63,10 +102,12 @@ func (u *update) claim() (Result, api.AuditEntry) {
 		clusters := targeted
 		for _, old := range u.claims[claim.App] {
 			if old.Set == claim.Set {
-				clusters = slices.Concat(targeted, old.Clusters)
+				clusters, claim.Until = slices.Concat(targeted, old.Clusters), maps.Clone(old.Until)
 			}
 		}
-		claim.Clusters = u.WantedOn(claim.App, slices.Compact(slices.Sorted(slices.Values(clusters))), u.Time)
+		maps.DeleteFunc(claim.Until, func(cluster string, _ uint64) bool { return slices.Contains(targeted, cluster) })
+		claim.Clusters = slices.Compact(slices.Sorted(slices.Values(clusters)))
+		*claim = u.trimmed(*claim)
 		// The empty name refuses one who may deploy the app nowhere.
 		if refusal := u.Caller.Check(api.Deployer, claim.App, slices.Concat(targeted, claim.Clusters, []string{""})); refusal != nil {
 			return Result{Refusal: refusal}, entry
@@ -79,46 +120,47 @@ func (u *update) claim() (Result, api.AuditEntry) {
 }
 
 // putClaim takes a claim's clusters from the other sets, whose claims end if that leaves them none.
-func (u *update) putClaim(claim api.Claim) {
-	var claims []api.Claim
-	for _, other := range u.claims[claim.App] {
-		other.Clusters = slices.DeleteFunc(u.WantedOn(other.App, other.Clusters, u.Time), func(cluster string) bool { return slices.Contains(claim.Clusters, cluster) })
-		if other.Set != claim.Set && len(other.Clusters) > 0 {
+func (u *update) putClaim(c claim) {
+	var claims []claim
+	for _, other := range u.claims[c.App] {
+		other.Clusters = slices.DeleteFunc(slices.Clone(other.Clusters), func(cluster string) bool { return slices.Contains(c.Clusters, cluster) })
+		if other = u.trimmed(other); other.Set != c.Set && len(other.Clusters) > 0 {
 			claims = append(claims, other)
 		}
 	}
-	if !claim.Targets.IsZero() || len(claim.Clusters) > 0 {
-		claims = append(claims, claim)
+	if !c.Targets.IsZero() || len(c.Clusters) > 0 {
+		claims = append(claims, c)
 	}
-	u.saveClaims(claim.App, claims)
+	u.saveClaims(c.App, claims)
 }
 
-// followsRemoval reports whether the newest step is a deploy that is staged to come after a removal.
-func (p *Pair) followsRemoval() bool {
-	if len(p.Steps) < 2 {
-		return false
+// removalBefore is the removal that a generation follows, if that is the newest and a deploy. It is zero otherwise.
+func (p *Pair) removalBefore(generation uint64) uint64 {
+	if newest, last := p.Newest(), len(p.Steps)-1; newest.Generation == generation && newest.Action == api.Deploy && last > 0 && p.Steps[last-1].Removes() {
+		return p.Steps[last-1].Generation
 	}
-	newest, before := p.Newest(), p.Steps[len(p.Steps)-2]
-	return newest.Action == api.Deploy && before.Removes() && !before.HeldBack() && !newest.Withdraws(before)
+	return 0
 }
 
-// trimClaims gives up the clusters from which an app has been removed, so that whoever brings it back there
-// has it. That goes for one who has just staged its return too, with the generation saved.
+// trimClaims brings an app's claims up to date, with the generation that was just saved, if any.
 func (u *update) trimClaims(app string, saved uint64) {
-	claims, trimmed := slices.Clone(u.claims[app]), false
-	for i, claim := range claims {
-		claims[i].Clusters = slices.DeleteFunc(u.WantedOn(app, claim.Clusters, u.Time), func(cluster string) bool {
-			pair := u.Pair(cluster, app)
-			return pair.Newest().Generation == saved && pair.followsRemoval()
-		})
-		trimmed = trimmed || len(claims[i].Clusters) < len(claim.Clusters)
+	claims, changed := slices.Clone(u.claims[app]), false
+	for i, old := range claims {
+		c := u.trimmed(old)
+		for _, cluster := range c.Clusters {
+			ends, _ := u.ends(c, cluster)
+			if removal := u.Pair(cluster, app).removalBefore(saved); removal != 0 && !ends {
+				c.Until[cluster] = removal
+			}
+		}
+		claims[i], changed = c, changed || len(c.Clusters) < len(old.Clusters) || !maps.Equal(c.Until, old.Until)
 	}
-	if trimmed {
+	if changed {
 		u.saveClaims(app, claims)
 	}
 }
 
-func (u *update) saveClaims(app string, claims []api.Claim) {
+func (u *update) saveClaims(app string, claims []claim) {
 	if len(claims) == 0 {
 		delete(u.claims, app)
 		u.tx.Delete(claimPrefix + app)

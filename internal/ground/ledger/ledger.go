@@ -73,7 +73,7 @@ type Ledger struct {
 	apps     map[string]*App
 	sites    map[string]*Site
 	tokens   map[string]*Token
-	claims   map[string][]api.Claim
+	claims   map[string][]claim
 	signOn   api.SignOn
 	sessions map[digest.Sum]*Session
 	digest   stateDigest
@@ -119,8 +119,8 @@ func (l *Ledger) Load(state disk.Reader) {
 	for token := range scan[Token](state, tokenPrefix, "") {
 		l.tokens[token.Name] = &token
 	}
-	l.claims = map[string][]api.Claim{}
-	for claims := range scan[[]api.Claim](state, claimPrefix, "") {
+	l.claims = map[string][]claim{}
+	for claims := range scan[[]claim](state, claimPrefix, "") {
 		l.claims[claims[0].App] = claims
 	}
 	l.loadSignOn()
