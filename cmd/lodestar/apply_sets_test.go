@@ -207,3 +207,19 @@ func TestWhatACopyOfADirectoryAddsIsNotPrunedByTheOriginal(t *testing.T) {
 		s.wants(want)
 	}
 }
+
+func TestOneFileLeavesItsSetOnlyForOneThatIsNamed(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "db", onMoon, "")
+	writeApplied(t, dir, "web", onMoon, "")
+	s.run("apply --set fleet -f "+dir, 0, "2 saved")
+	web := writeApplied(t, dir, "web", "{clusters: [moon, mars]}", "")
+	s.run("apply -f "+web, 3, `add --set "fleet"`)
+	s.wants("db@moon web@moon")
+	s.run("apply --set other -f "+web, 0, "1 saved", `web on moon leaves the set "fleet"`)
+	s.run("apply --set fleet -f "+web, 0, `leaves the set "other"`)
+	must(0, os.Remove(web))
+	s.run("apply --prune --set fleet -f "+dir, 0, "1 removed")
+	s.wants("db@moon")
+}

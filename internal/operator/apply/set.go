@@ -27,6 +27,10 @@ type Set struct {
 	// doubted is something that a directory in a new place lacks, of a set with which it shares files.
 	// Nothing tells a checkout that has dropped it from another directory that never had it.
 	doubted api.Claim
+	// Taken is another set's claim, with those of its clusters that pass to this one. It has no App if there is none.
+	Taken api.Claim
+	// guessed is set unless the set was named.
+	guessed bool
 	// claims are the set's own, by app.
 	claims   map[string]api.Claim
 	clusters []api.Cluster
@@ -36,16 +40,36 @@ type Set struct {
 // in, from the same place. In a new place, a directory joins only a set to which it adds nothing,
 // since that set's own directory would prune the addition. Any other begins a set, named after its place.
 func (d Directory) Set(name string, claims []api.Claim, clusters []api.Cluster) Set {
-	set := Set{Name: name, dir: d, claims: map[string]api.Claim{}, clusters: clusters}
-	if name == "" {
+	set := Set{Name: name, guessed: name == "", dir: d, claims: map[string]api.Claim{}, clusters: clusters}
+	if set.guessed {
 		set.find(claims)
 	}
+	byApp := d.byApp()
 	for _, claim := range claims {
 		if claim.Set == set.Name {
 			set.claims[claim.App] = claim
+		} else if claim.Clusters = without(claim.Clusters, without(claim.Clusters, set.picked(byApp[claim.App]))); len(claim.Clusters) > 0 {
+			set.Taken = claim
 		}
 	}
 	return set
+}
+
+// CheckTaken refuses to move an app between sets on the evidence of one file, which may well be its old set's.
+func (s Set) CheckTaken() error {
+	if taken := s.Taken; taken.App != "" && s.guessed && !s.dir.Whole && s.claims[taken.App].App == "" {
+		return exit.Refused.Errorf("%s was applied to %s as part of %s; if %s is that set's file, add --set %[3]q, and if not, --set with a new name",
+			taken.App, strings.Join(taken.Clusters, ","), taken.Set, s.dir.Files[0].Path)
+	}
+	return nil
+}
+
+func (d Directory) byApp() map[string]File {
+	byApp := map[string]File{}
+	for _, file := range d.Files {
+		byApp[file.Metadata.Name] = file
+	}
+	return byApp
 }
 
 func (s *Set) find(claims []api.Claim) {
@@ -61,10 +85,7 @@ func (s *Set) find(claims []api.Claim) {
 		}
 	}
 	here := func(set string) bool { return isFrom(set, place) || above[set] }
-	byApp := map[string]File{}
-	for _, file := range s.dir.Files {
-		byApp[file.Metadata.Name] = file
-	}
+	byApp := s.dir.byApp()
 	files, copies, apart, lacks, taken := map[string]int{}, map[string]int{}, map[string]bool{}, map[string]api.Claim{}, false
 	for _, claim := range claims {
 		file, described := byApp[claim.App]

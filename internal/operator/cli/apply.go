@@ -95,6 +95,12 @@ func (a *applier) run(ctx context.Context) error {
 	if err := set.CheckPrune(); a.prune && err != nil {
 		return err
 	}
+	if err := set.CheckTaken(); err != nil {
+		return err
+	}
+	if taken := set.Taken; taken.App != "" && set.Resembles == "" {
+		fmt.Fprintf(a.term.err, "%s on %s leaves the set %q, which no longer prunes it.\n", taken.App, strings.Join(taken.Clusters, ","), taken.Set)
+	}
 	if set.Resembles != "" {
 		fmt.Fprintf(a.term.err, "These files begin a set of their own. If they are those of an earlier one, add --set %q, or what that has dropped is never pruned.\n", set.Resembles)
 	}
