@@ -4,6 +4,6 @@
 
 **Cause.** The guard on the last admin counted those that were suspended.
 
-**Fix.** A raised ground also refuses to revoke the only admin's token that is not.
+**Fix.** A raised ground also refuses to revoke an admin's working token unless another is neither suspended nor ever expires. At first any that was not suspended would do, even an expired one, which the tester of the agent's fixes found.
 
 **Test.** `TestTheOnlyAdminWhoCanResumeTheOthersIsNotRevoked`.

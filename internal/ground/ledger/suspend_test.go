@@ -68,6 +68,8 @@ func TestTheOnlyAdminWhoCanResumeTheOthersIsNotRevoked(t *testing.T) {
 	do(ledger.Command{Issue: &ledger.Token{Name: "ada", Hash: digest.Sum{1}, Grants: lt.Admin.Grants}})
 	d.NewEpoch(d.State, 2, wire.Encode(ledger.Vouching{By: ledger.FirstAdmin, Suspend: true}))
 	refused(t, do(ledger.Command{Revoke: new(ledger.FirstAdmin)}), api.Conflict, "resume")
+	do(ledger.Command{Issue: &ledger.Token{Name: "temp", Hash: digest.Sum{2}, Grants: lt.Admin.Grants, Expires: d.Now.Unix() + 3}})
+	refused(t, do(ledger.Command{Revoke: new(ledger.FirstAdmin)}), api.Conflict, "resume")
 	do(ledger.Command{Resume: &api.Resumption{All: true}})
 	equal(t, "revoking it afterwards", do(ledger.Command{Revoke: new(ledger.FirstAdmin)}).Refusal, nil)
 }
