@@ -9,3 +9,5 @@
 **Cost.** One more field in the `state` file. Three hangs with an outside cause, each within a day's running, now change the program.
 
 **Test.** `TestAProgramThatLastsBetweenHangsIsGivenUpUnlessTheyAreADayApart`.
+
+**A bug of that fix,** found by a reviewer's reading. The day counted only within the process that then hung, so three hangs months apart, each soon after a restart, gave up a good program. Running now adds up over starts, in one more field. It costs a write every ten minutes for a day after a hang, and a restart forgets up to ten minutes. `TestRunningBetweenHangsAddsUpOverRestarts`.

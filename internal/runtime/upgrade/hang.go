@@ -16,6 +16,8 @@ const (
 	// A program is given up at its third hang, unless it has run for forgivenAfter between them.
 	mostHangs, forgivenAfter = 3, 24 * time.Hour
 	startsPerHang            = mostStarts/mostHangs + 1
+	// noteRunEvery is the most running that a restart keeps from counting towards forgivenAfter.
+	noteRunEvery = 10 * time.Minute
 )
 
 // AwaitHang returns an error once the node's loop has long run nothing that it was posted, as
@@ -33,7 +35,7 @@ func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func(
 	}
 	patience := firstPatience << min(s.Hangs, mostPatienceDoublings)
 	ran := make(chan struct{}, 1)
-	var running time.Duration
+	var running, noted time.Duration
 	for still := time.Duration(0); still < patience; {
 		if still == 0 {
 			post(func() { ran <- struct{}{} })
@@ -46,12 +48,16 @@ func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func(
 		select {
 		case <-ran:
 			still, running = 0, running+hangPoll
+			if running-noted >= noteRunEvery && u.noteRun(running-noted) {
+				noted = running
+			}
 		default:
 			still += hangPoll
 		}
 	}
 	// What hangs may hold the lock, so the state is read afresh.
 	if now, err := Open(u.disk, u.log); err == nil && u.judge == nil {
+		now.mu.state.Ran += running - noted
 		now.mu.state.countHang(running)
 		now.origin = u.origin
 		now.countStart()
@@ -59,13 +65,28 @@ func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func(
 	return fmt.Errorf("the node has stood still for %v", patience)
 }
 
+// noteRun stores some more running, for as long as earlier hangs are held against the program.
+// It is false if the state is busy: what hangs may hold the lock.
+func (u *Upgrader) noteRun(running time.Duration) bool {
+	if !u.mu.TryLock() {
+		return false
+	}
+	defer u.mu.Unlock()
+	if s := &u.mu.state; s.Trial == nil && s.Relapses > 0 && s.Ran < forgivenAfter {
+		s.Ran += running
+		u.noteStartsLocked()
+	}
+	return true
+}
+
 // countHang holds a hang against the current program, which had run for some time before it.
 func (s *state) countHang(running time.Duration) {
 	s.Hangs++
 	s.Starts += startsPerHang - 1
-	if running >= forgivenAfter {
+	if s.Ran >= forgivenAfter {
 		s.Relapses = 0
 	}
+	s.Ran = 0
 	if running >= lasting { // which has cleared the count of its starts
 		if s.Relapses++; s.Relapses >= mostHangs {
 			s.Starts = mostStarts

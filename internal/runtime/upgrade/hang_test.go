@@ -70,6 +70,30 @@ func TestAProgramThatLastsBetweenHangsIsGivenUpUnlessTheyAreADayApart(t *testing
 	}
 }
 
+func TestRunningBetweenHangsAddsUpOverRestarts(t *testing.T) {
+	for restarts, kept := range map[int]bool{2: false, 3: true} {
+		dir := stored(t, state{Current: upgraded, Generation: 3})
+		for range mostHangs {
+			for range restarts {
+				synctest.Test(t, func(t *testing.T) {
+					ctx, cancel := context.WithTimeout(t.Context(), 9*time.Hour)
+					defer cancel()
+					u := reopen(t, dir)
+					if u.Steady(); u.AwaitHang(ctx, func(f func()) { f() }, func() {}) != nil {
+						t.Error("it was stopped")
+					}
+				})
+			}
+			if !hangs(t, dir, lasts(2*time.Minute), func() {}) {
+				t.Fatal("it is not stopped")
+			}
+		}
+		if status := reopen(t, dir).Running(); (status.Release == upgraded.Release) != kept {
+			t.Errorf("with %d runs of nine hours between hangs: %+v", restarts, status)
+		}
+	}
+}
+
 func TestAProgramThatOnlyTakesLongRunsInTheEnd(t *testing.T) {
 	dir, slow := stored(t, state{Current: upgraded}), runsAfter(3*time.Hour)
 	for starts := 0; ; starts++ {

@@ -84,6 +84,8 @@ type state struct {
 	Hangs int `cbor:"8,keyasint,omitempty"`
 	// Relapses counts the hangs in a row that came after Current had lasted, but within a day.
 	Relapses int `cbor:"9,keyasint,omitempty"`
+	// Ran is the wall time for which Current has run since the last of them, over all its starts.
+	Ran time.Duration `cbor:"10,keyasint,omitempty"`
 }
 
 func (s *state) fail(failure Failure) {
