@@ -72,6 +72,19 @@ func (g *Group) needs(index int) bool {
 	return false
 }
 
+// misses reports whether one replica cannot reach another, for which it would wait after a restart.
+func (g *Group) misses(index int) bool {
+	for other := range lan.Replicas {
+		if other == index {
+			continue
+		}
+		if _, err := g.ask(other); err != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // awaited says what the controllers have yet to do before they all run a
 // program, or why they never will. One that is out of reach may be excused.
 func (g *Group) awaited(want Want, excused int) (failure *Failure, waiting error) {

@@ -43,3 +43,41 @@ func TestAnElectionDoesNotEndTheTrialOfOneOfTwoSurvivors(t *testing.T) {
 		}
 	}
 }
+
+func TestACandidateWithNoLeaderIsNeededOnlyWhileAMemberIsMissing(t *testing.T) {
+	for _, c := range []struct {
+		name                      string
+		wasReady, missing, needed bool
+		after                     time.Duration
+	}{
+		{"the other survivor is frozen", true, true, true, time.Hour},
+		{"all three answer", true, false, false, time.Hour},
+		{"it was never ready", false, true, false, time.Hour},
+		{"it may be its own network that is broken", true, true, false, rescueWithin},
+	} {
+		var said strings.Builder
+		ready := c.wasReady
+		group := &Group{Ask: func(int) (Status, error) {
+			if c.missing {
+				return Status{}, errors.New("is out of reach")
+			}
+			return Status{}, nil
+		}}
+		b := newBench(t, func(b *bench) {
+			b.Ready = func() bool { return ready }
+			b.mu.state.Trial = &trial{Program: program{Release: wanted.Release}}
+			if err := b.Stand(&said); err != nil {
+				t.Fatal(err)
+			}
+			b.Prove(0, group, func() bool { return true })
+		})
+		b.host.Start()
+		b.world.Run(time.Minute)
+		ready = false
+		b.world.Run(c.after + time.Minute)
+		said.Reset()
+		if b.world.Run(reprieve); strings.Contains(said.String(), saidNeeded) != c.needed {
+			t.Errorf("if %s, it says %.20q", c.name, said.String())
+		}
+	}
+}

@@ -164,16 +164,23 @@ func (u *Upgrader) Prove(index int, group *Group, inTouch func() bool) {
 	t := *u.mu.state.Trial
 	goingBack := t.Program.Release.IsZero() || t.Program.Release == u.mu.state.Previous.Release
 	var ready, proven bool
-	var since time.Duration
+	var since, excusedUntil time.Duration
 	var look func()
 	look = func() {
 		now := u.Loop.Elapsed()
 		u.Loop.Go(func() {
+			was := ready
+			if ready = u.Ready(); ready {
+				excusedUntil = u.wall(now) + rescueWithin
+			}
 			switch {
-			case !u.Ready():
-				ready = false
 			case !ready:
-				ready, since = true, now
+				// The other survivor may be frozen. But so it looks, too, if this program has broken its own network.
+				if u.wall(now) < excusedUntil && group != nil && group.misses(index) {
+					fmt.Fprintln(u.judge, saidNeeded)
+				}
+			case !was:
+				since = now
 				fmt.Fprintln(u.judge, saidReady)
 			case group != nil && group.needs(index):
 				fmt.Fprintln(u.judge, saidNeeded)
