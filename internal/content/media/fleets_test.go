@@ -33,3 +33,26 @@ func TestOnlyTheOwnFleetsMediaAreAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestACharterDoesNotVouchForIntentsUnderAReplacedKey(t *testing.T) {
+	authority, cluster := keys.SeededAuthority(1), spec.Site{Name: "mars", Node: 7}
+	under := func(version uint32) (message.Charter, *keys.Ring) {
+		fleet := spec.Fleet{Ground: spec.Site{Node: 1, KeyVersion: version}, Clusters: []spec.Cluster{{Site: cluster}}}
+		charter := authority.Charter(fleet, nil)
+		return charter, keys.NewRing(authority.Private(fleet.Ground), charter)
+	}
+	for versions := range uint32(8) {
+		known, chartered, signed := versions&1, versions>>1&1, versions>>2
+		installed, _ := under(known)
+		charter, charterRing := under(chartered)
+		_, ring := under(signed)
+		notices := [][]byte{
+			message.Sign(message.Notice{Slot: message.Slot{Kind: message.KindCharter, From: 1}, Body: wire.Encode(charter)}, charterRing),
+			message.Sign(message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: 1, To: 7, Key: "nav"}}, ring),
+		}
+		err := For(authority.Private(cluster), installed)(&Reader{Label: Label{To: 7, Notices: notices}})
+		if (err == nil) != (signed == max(known, chartered)) {
+			t.Errorf("with key %d known, %d in the file's charter and %d on its intent: %v", known, chartered, signed, err)
+		}
+	}
+}

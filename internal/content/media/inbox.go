@@ -40,21 +40,36 @@ func For(site keys.Private, installed message.Charter) func(*Reader) error {
 		if file.To != site.Node {
 			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
 		}
-		ring := keys.NewRing(site, installed)
-		ours := func(signed []byte) bool {
-			// The ground's key may not be the installed one, and the file then has the charter that says so.
-			if notice, err := message.ParseNotice(signed); err == nil && notice.Slot.Kind == message.KindCharter {
-				charter, err := wire.Decode[message.Charter](notice.Body)
-				return err == nil && site.BelongsTo(charter)
-			}
-			_, err := message.Verify(signed, ring)
-			return err == nil
-		}
-		if len(file.Notices) > 0 && !slices.ContainsFunc(file.Notices, ours) {
+		if len(file.Notices) > 0 && !believed(file.Notices, keys.NewRing(site, installed)) {
 			return fmt.Errorf("%w: it is for %s of another fleet, or was signed with a key that has since been replaced", ErrWrongSite, file.Site)
 		}
 		return file.Decrypt(site.Unseal)
 	}
+}
+
+// believed reports whether a site would take some of the ground's notices, and more than a charter if there is more.
+func believed(notices [][]byte, ring *keys.Ring) bool {
+	var chartered bool
+	var others [][]byte
+	for _, signed := range notices {
+		notice, err := message.ParseNotice(signed)
+		switch {
+		case err != nil || !notice.Slot.Kind.FromGround():
+		case notice.Slot.Kind != message.KindCharter:
+			others = append(others, signed)
+		case verifies(signed, ring): // it may name a newer key than the installed one
+			if charter, err := wire.Decode[message.Charter](notice.Body); err == nil {
+				ring.Adopt(charter)
+				chartered = true
+			}
+		}
+	}
+	return chartered && len(others) == 0 || slices.ContainsFunc(others, func(signed []byte) bool { return verifies(signed, ring) })
+}
+
+func verifies(signed []byte, ring *keys.Ring) bool {
+	_, err := message.Verify(signed, ring)
+	return err == nil
 }
 
 // Deliver checks a file and leaves it in the data directory of one of a site's

@@ -1,0 +1,11 @@
+# `import` took media whose intents were signed with a replaced key
+
+**Found** by a reviewer's reading, and then shown by the test. The command exited 0, and only the node's log said that the intents were refused.
+
+**Cause.** One notice of this fleet was enough, and any charter of the fleet counted, however old its key.
+
+**Fix.** The command verifies the file's charter as the node would, takes up its keys, and then needs one of the ground's other notices to verify, if there are any.
+
+**Cost.** None in formats. A file that mixes notices under both keys is still taken, for the sake of the good ones.
+
+**Test.** `TestACharterDoesNotVouchForIntentsUnderAReplacedKey`.
