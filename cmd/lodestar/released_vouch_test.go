@@ -61,7 +61,13 @@ func TestAReplicaThatJoinsOnTheReleasedProgramRefusesSuspendedTokens(t *testing.
 	})
 	in.program = releasedProgram(t)
 	in.install("ground/2")
-	client := s.with("LODESTAR_ADDR=" + strings.Split(s.variable("LODESTAR_ADDR"), ",")[2]).with("LODESTAR_TOKEN=" + token).client()
+	joined := s.with("LODESTAR_ADDR=" + strings.Split(s.variable("LODESTAR_ADDR"), ",")[2])
+	// A replica with an empty ledger would refuse every token.
+	eventually(t, "it to take the token that vouched", func() bool {
+		_, err := joined.client().Caller(t.Context())
+		return err == nil
+	})
+	client := joined.with("LODESTAR_TOKEN=" + token).client()
 	var err error
 	eventually(t, "its verdict", func() bool {
 		_, err = client.Caller(t.Context())

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -48,7 +49,6 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		}
 	}
 	input := api.NewFleet{Fleet: fleet, Members: wire.Encode(r.authority.Members(fleet)), RequestID: fmt.Sprint("rotation-", len(rotations))}
-	input.RevokeKey = []string{spec.GroundName} // a replica that is down has the key too
 	saved := false
 	var attempt func()
 	attempt = func() {
@@ -62,6 +62,9 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 				r.world.Logger("lab").Info("rotating keys", "sites", rotations[0].Sites, "error", err)
 				if saved = saved || err == nil; err != nil && api.KindOf(err) != api.Unavailable {
 					panic(fmt.Sprintf("a rotation was refused: %v", err))
+				} else if err != nil && input.RevokeKey == nil && strings.Contains(err.Error(), "--revoke-key") {
+					// A replica that is down has the key too, and may never be back.
+					input.RevokeKey, input.RequestID = []string{spec.GroundName}, input.RequestID+"-revoking"
 				}
 			})
 		}
