@@ -101,6 +101,43 @@ func (in *instance) listFollowedClaims(ctx context.Context, v *inventory) error 
 	return nil
 }
 
+// keepOwnedClaims comes before a custom object is deleted, which would take the claims that it owns
+// along. Each becomes its own owner too, since the operator may put back an owner that is taken away.
+func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube.Object) error {
+	if in.purges || !isCustom(live.Ref()) {
+		return nil
+	}
+	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: live.Ref().Namespace}, "")
+	if errors.Is(err, kube.ErrForbidden) {
+		in.say("any claims that %v owns go with it: %v", live.Ref(), err)
+		return nil
+	}
+	for _, claim := range claims {
+		if err == nil && kube.Owns(live, claim) && !claim.Deleting() {
+			err = about(claim, in.keepClaim(ctx, v, claim))
+		}
+	}
+	return err
+}
+
+func (in *instance) keepClaim(ctx context.Context, v *inventory, claim kube.Object) error {
+	ref := claim.Ref()
+	if !kube.Owns(claim, claim) {
+		itself := kube.Object{"apiVersion": ref.APIVersion, "kind": ref.Kind, "name": ref.Name, "uid": claim.Text("metadata", "uid")}
+		if _, err := in.client.Patch(ctx, claim, append(claim.List("metadata", "ownerReferences"), itself), "metadata", "ownerReferences"); err != nil {
+			return err
+		}
+		in.say("left %v for a purge", ref)
+	}
+	if owner(claim) == "" {
+		if err := in.client.Label(ctx, claim, ownerLabel, in.App); err != nil {
+			return err
+		}
+	}
+	v.add(ref)
+	return v.save(ctx)
+}
+
 var whenDeletedPath = []string{"spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"}
 
 // detachClaims sees that deleting a StatefulSet will delete none of its claims.

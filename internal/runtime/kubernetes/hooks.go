@@ -150,6 +150,9 @@ func (in *instance) startHook(ctx context.Context, hook kube.Object, run string)
 		return nil, err
 	}
 	if runsOnce(hook.Ref()) && live != nil && !live.Deleting() {
+		if err := in.awaitEarlierHook(ctx, live); err != nil {
+			return nil, err
+		}
 		return nil, in.makeRoom(ctx, live)
 	}
 	hook.Set(run, "metadata", "annotations", runAnnotation)
@@ -157,6 +160,19 @@ func (in *instance) startHook(ctx context.Context, hook kube.Object, run string)
 		delete(hook.Map("spec"), expiry)
 	}
 	return in.put(ctx, hook, live)
+}
+
+// awaitEarlierHook gives the hook of a displaced rollout a while to end, since it may be in mid-migration.
+// It may also hang, and be what this release mends. A rollback or a removal has no time to spare.
+func (in *instance) awaitEarlierHook(ctx context.Context, live kube.Object) error {
+	if isOver(live) || in.change.Event != install && in.change.Event != upgrade {
+		return nil
+	}
+	begun, err := in.hasBegun(ctx, live)
+	if err == nil && begun && in.waitsFor(live.Ref(), "an earlier rollout's is still at work") {
+		return kube.NotYet(errors.New("waiting for an earlier rollout's to end"))
+	}
+	return err
 }
 
 func runsOnce(ref kube.Ref) bool { return ref.Type() == kube.Job || ref.Type() == "Pod" }

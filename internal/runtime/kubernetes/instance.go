@@ -45,9 +45,12 @@ type instance struct {
 	confirmed func() bool
 	onTrial   bool
 	// heldBack is set once pruning has left an object for that, or for its finalizers. So are all after it,
-	// which may be its operator. finalizing has when it first waited for each object's.
-	heldBack   bool
-	finalizing map[kube.Ref]time.Time
+	// which may be its operator.
+	heldBack bool
+	// purges is set in a removal that deletes the data.
+	purges bool
+	// waiting has when it first waited for each object to end.
+	waiting map[kube.Ref]time.Time
 	// settled is when it first was here. While inUse is set, pruning has had to leave
 	// something, and is tried again from pruneAt.
 	settled, pruneAt time.Time
@@ -130,6 +133,18 @@ func (in *instance) await(ctx context.Context, step func() error) error {
 			return err
 		}
 	}
+}
+
+// waitsFor reports whether an object still has time to end by itself. Each gets a third of the deadline.
+func (in *instance) waitsFor(ref kube.Ref, why string) bool {
+	if in.waiting == nil {
+		in.waiting = map[kube.Ref]time.Time{}
+	}
+	if in.waiting[ref].IsZero() {
+		in.waiting[ref] = time.Now()
+		in.say("waiting for %v: %s", ref, why)
+	}
+	return time.Since(in.waiting[ref]) <= in.deadline()/3
 }
 
 // record changes the inventory.

@@ -156,6 +156,9 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	if err := in.listClaims(ctx, v, live); err != nil {
 		return false, err
 	}
+	if err := in.keepOwnedClaims(ctx, v, live); err != nil {
+		return false, err
+	}
 	if in.ID != "" || v.Change.Back { // it is no removal
 		if err := in.detachClaims(ctx, live); err != nil {
 			return false, err
@@ -187,13 +190,7 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 
 // awaitsFinalizers holds back the rest of the pruning for a while, since that may include a deleted object's operator.
 func (in *instance) awaitsFinalizers(live kube.Object) bool {
-	if in.finalizing == nil {
-		in.finalizing = map[kube.Ref]time.Time{}
-	}
-	if since, waited := in.finalizing[live.Ref()]; !waited {
-		in.finalizing[live.Ref()] = time.Now()
-		in.say("waiting for %v: it is being deleted", live.Ref())
-	} else if time.Since(since) > in.deadline()/3 {
+	if !in.waitsFor(live.Ref(), "it is being deleted") {
 		return false
 	}
 	in.inUse, in.heldBack = true, true

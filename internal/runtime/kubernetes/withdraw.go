@@ -109,7 +109,7 @@ func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) err
 	if failed {
 		v.Adopted = slices.Clone(v.HandedOver)
 	}
-	in.change = v.Change
+	in.change, in.purges = v.Change, data
 	in.Spec.Rollout = spec.DefaultApp().Rollout
 	in.restoreAdmission(ctx, v, nil)
 	if err := errors.Join(v.save(ctx), in.loadDeleteHooks(ctx, v)); err != nil {
