@@ -41,8 +41,8 @@ type inventory struct {
 	Scales map[string]int64 `json:"scales,omitempty"`
 	// Taken has the replicas that workloads had before a manifest named theirs.
 	Taken map[string]int64 `json:"taken,omitempty"`
-	// Marks has what versions have changed on Namespaces, the oldest first.
-	Marks []mark `json:"marks,omitempty"`
+	// Marks has what versions have changed on Namespaces.
+	Marks marks `json:"marks,omitempty"`
 	// Change is how the version that was applied last came to be.
 	Change change `json:"change,omitzero"`
 
@@ -112,7 +112,7 @@ func (v *inventory) succeed() {
 	}
 	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
 	v.Change.Ready = true
-	v.Marks = slices.DeleteFunc(v.Marks, func(m mark) bool { return !slices.Contains(v.Good, m.Version) })
+	v.Marks = v.Marks.ready(v.Change.Version)
 }
 
 func loadInventory(ctx context.Context, client *kube.Client, app string) (*inventory, error) {

@@ -12,47 +12,90 @@ import (
 // A Namespace is made, and never owned: deleting it would delete others' objects. But its
 // labels and annotations decide which pods are admitted, so a version's must not outlast its failure.
 
-// mark is a label or an annotation that a version has changed.
+// marks is a history of changes to them, the oldest first, with the point at which each version was last ready.
+// A restore is a change like any other, since the version that asked for it may fail too.
+type marks []mark
+
+// mark is either a label or an annotation that was changed, or a version that was ready.
 type mark struct {
-	Version   string `json:"version"`
-	Namespace string `json:"namespace"`
-	Field     string `json:"field"`
-	Key       string `json:"key"`
+	Ready     string `json:"ready,omitempty"`
+	Namespace string `json:"namespace,omitempty"`
+	Field     string `json:"field,omitempty"`
+	Key       string `json:"key,omitempty"`
 	// Was is nil if there was none.
-	Was any `json:"was"`
+	Was any `json:"was,omitempty"`
 }
+
+func (m mark) isReady() bool { return m.Ready != "" }
 
 func (m mark) path() []string { return []string{"metadata", m.Field, m.Key} }
 
 func (m mark) same(other mark) bool {
-	return m.Namespace == other.Namespace && m.Field == other.Field && m.Key == other.Key
+	return m.Ready == other.Ready && m.Namespace == other.Namespace && m.Field == other.Field && m.Key == other.Key
+}
+
+// latest is what has changed since any version was ready.
+func (ms marks) latest() marks {
+	for i, m := range slices.Backward(ms) {
+		if m.isReady() {
+			return ms[i+1:]
+		}
+	}
+	return ms
+}
+
+// with adds to the history. Between two versions, only a key's first change matters.
+func (ms marks) with(m mark) marks {
+	if slices.ContainsFunc(ms.latest(), m.same) {
+		return ms
+	}
+	return append(ms, m)
+}
+
+// ready moves a version to the end, and forgets the oldest if there are too many.
+func (ms marks) ready(version string) (next marks) {
+	versions := 0
+	for _, m := range ms {
+		if m.Ready != version {
+			next = next.with(m)
+		}
+		if m.Ready != version && m.isReady() {
+			versions++
+		}
+	}
+	if versions > mostGood {
+		next = next[slices.IndexFunc(next, mark.isReady)+1:]
+	}
+	return append(next, mark{Ready: version})
+}
+
+// undoing lists the values that a version is to get back: those that it was last ready with, or else
+// those from before any version that never was. It leaves out what its own manifests decide.
+func (ms marks) undoing(version string, namespaces []kube.Object) (undo marks) {
+	since, at := ms.latest(), slices.IndexFunc(ms, func(m mark) bool { return m.isReady() && m.Ready == version })
+	if at >= 0 {
+		since = ms[at:]
+	}
+	for _, m := range since {
+		decided := slices.ContainsFunc(namespaces, func(namespace kube.Object) bool {
+			return namespace.Ref().Name == m.Namespace && (at < 0 || namespace.Get(m.path()...) != nil)
+		})
+		if !m.isReady() && !decided {
+			undo = undo.with(m)
+		}
+	}
+	return undo
 }
 
 // namespaceManager is the app's own, or it would take the other apps' labels away.
 func (in *instance) namespaceManager() string { return kube.FieldManager + "." + in.App }
-
-// leaves reports whether a mark is of a version that was never ready, or that the app is going back past.
-func (v *inventory) leaves(m mark) bool {
-	kept := v.Good
-	if at := slices.Index(kept, v.Change.Version); at >= 0 {
-		kept = kept[:at]
-	} else if v.Change.Back {
-		kept = nil
-	}
-	return m.Version != v.Change.Version && !slices.Contains(kept, m.Version)
-}
-
-// keepGoodMarks comes before a removal, which undoes only those of a version that was never ready.
-func (v *inventory) keepGoodMarks() {
-	v.Marks = slices.DeleteFunc(v.Marks, func(m mark) bool { return slices.Contains(v.Good, m.Version) })
-}
 
 // noteMarks comes before Namespaces are applied.
 func (in *instance) noteMarks(ctx context.Context, namespaces []kube.Object) error {
 	for _, namespace := range namespaces {
 		live, err := in.client.Get(ctx, namespace.Ref())
 		if err == nil || errors.Is(err, kube.ErrNotFound) {
-			err = in.record(ctx, func(v *inventory) { v.noteMarks(namespace, live, in.namespaceManager()) })
+			err = in.record(ctx, func(v *inventory) { v.Marks = v.Marks.withChanges(namespace, live, in.namespaceManager()) })
 		}
 		if err := in.lasting(err, "cannot be copied, so no revert will restore it", namespace); err != nil {
 			return err
@@ -61,47 +104,33 @@ func (in *instance) noteMarks(ctx context.Context, namespaces []kube.Object) err
 	return nil
 }
 
-func (v *inventory) noteMarks(namespace, live kube.Object, manager string) {
-	for i, m := range v.Marks { // what this manifest decides is not to be undone after it
-		if m.Namespace == namespace.Ref().Name && v.leaves(m) && (namespace.Get(m.path()...) != nil || !v.Change.goesBack()) {
-			v.Marks[i].Version = v.Change.Version
-		}
-	}
+// withChanges adds what a manager's apply of a Namespace will change.
+func (ms marks) withChanges(namespace, live kube.Object, manager string) marks {
 	for _, field := range []string{"labels", "annotations"} {
 		keys := slices.AppendSeq(slices.Collect(maps.Keys(namespace.Map("metadata", field))), maps.Keys(live.Map("metadata", field)))
 		for _, key := range slices.Sorted(slices.Values(keys)) {
-			m := mark{v.Change.Version, namespace.Ref().Name, field, key, live.Get("metadata", field, key)}
-			wanted := namespace.Get(m.path()...)
-			changes := wanted != m.Was && (wanted != nil || slices.Contains(kube.Managers(live, m.path()...), manager))
-			noted := slices.ContainsFunc(v.Marks, func(other mark) bool { return m.same(other) && (other.Version == m.Version || v.leaves(other)) })
-			if changes && !noted {
-				v.Marks = append(v.Marks, m)
+			m := mark{Namespace: namespace.Ref().Name, Field: field, Key: key, Was: live.Get("metadata", field, key)}
+			if wanted := namespace.Get(m.path()...); wanted != m.Was && (wanted != nil || slices.Contains(kube.Managers(live, m.path()...), manager)) {
+				ms = ms.with(m)
 			}
 		}
 	}
+	return ms
 }
 
-// restoreMarks undoes those that the app leaves, unless someone else has set them since.
-func (in *instance) restoreMarks(ctx context.Context) error {
+// restoreMarks follows the apply of a version's Namespaces. It leaves what someone else has set since.
+func (in *instance) restoreMarks(ctx context.Context, namespaces []kube.Object) error {
 	v, err := in.held(ctx)
 	if err != nil {
 		return err
 	}
-	left := slices.DeleteFunc(slices.Clone(v.Marks), func(m mark) bool { return !v.leaves(m) })
-	for i, m := range left {
-		if slices.ContainsFunc(left[:i], m.same) {
-			continue
-		}
+	for _, m := range v.Marks.undoing(v.Change.Version, namespaces) {
 		namespace := kube.Object{"apiVersion": "v1", "kind": "Namespace", "metadata": map[string]any{"name": m.Namespace}}
 		if err := in.lasting(in.restoreMark(ctx, namespace.Ref(), m), "does not get back its "+m.Key, namespace); err != nil {
 			return err
 		}
 	}
-	if len(left) == 0 {
-		return nil
-	}
-	v.Marks = slices.DeleteFunc(v.Marks, v.leaves)
-	return v.save(ctx)
+	return nil
 }
 
 func (in *instance) restoreMark(ctx context.Context, ref kube.Ref, m mark) error {
@@ -111,6 +140,11 @@ func (in *instance) restoreMark(ctx context.Context, ref kube.Ref, m mark) error
 	}
 	isOthers := func(manager string) bool { return manager != in.namespaceManager() && manager != kube.FieldManager }
 	if err != nil || live.Get(m.path()...) == m.Was || slices.ContainsFunc(kube.Managers(live, m.path()...), isOthers) {
+		return err
+	}
+	change := m
+	change.Was = live.Get(m.path()...)
+	if err := in.record(ctx, func(v *inventory) { v.Marks = v.Marks.with(change) }); err != nil {
 		return err
 	}
 	if _, err = in.client.Patch(ctx, live, m.Was, m.path()...); err == nil {

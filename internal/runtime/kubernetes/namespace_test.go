@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 func TestANamespaceGetsItsLabelsBack(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"barred": aRevertLiftsAFailedPodSecurityLabel, "history": aRollbackUndoesOnlyLaterVersionsLabels, "install": aFailedInstallLeavesNoLabel,
+		"undone": undoingARollbackBringsItsLabelsBack,
 	})
 }
 
@@ -72,4 +74,35 @@ func aFailedInstallLeavesNoLabel(m *machine) {
 	m.stalls(kubetest.LastWords, 2, m.namespace("labels: {a: a}"), workload("Deployment", "d", kubetest.Broken, ""))
 	m.settle(3, configMap("mended"))
 	m.hasLabels("after a deploy that follows a held one", "map[]")
+}
+
+func undoingARollbackBringsItsLabelsBack(m *machine) {
+	m.label(kube.Object{"a": "theirs"})
+	m.settle(1, configMap("first"))
+	m.settle(2, m.namespace("labels: {a: ours}"))
+	m.settle(3, configMap("third"))
+	m.settle(4, configMap("fourth"))
+	for i, step := range []struct{ to, want string }{{"third", "ours"}, {"fourth", "ours"}, {"skipped", "ours"}, {"first", "theirs"}} {
+		m.rollback = uint64(5 + i)
+		m.tries(m.rollback, configMap(step.to))
+		m.hasLabels("after a rollback to the "+step.to, "map[a:"+step.want+"]")
+	}
+	m.revert = m.rollback
+	m.settle(m.revert, configMap("skipped"))
+	m.hasLabels("after the revert of the last", "map[a:ours]")
+}
+
+func TestTheHistoryOfNamespacesIsBounded(t *testing.T) {
+	history := marks{}.ready("first")
+	for _, versions := range []int{2, 1000} {
+		for i := range 1000 {
+			history = history.with(mark{Namespace: "n", Key: "a", Was: i}).ready(fmt.Sprint(i % versions))
+		}
+		if len(history) > 2*(min(versions, mostGood)+1) {
+			t.Errorf("%d versions leave %d marks", versions, len(history))
+		}
+	}
+	if undo := history.undoing("990", nil); len(undo) != 1 || undo[0].Was != 991 {
+		t.Errorf("got %v", undo)
+	}
 }

@@ -34,6 +34,10 @@ func (in *instance) render() ([]kube.Object, error) {
 		if object.Ref().Type() == "Secret" {
 			encodeStringData(object)
 		}
+		// A chart writes that for a value that is not given. Applied, it would scale to one.
+		if isScalable(object.Ref()) && object.Get("spec", "replicas") == nil {
+			delete(object.Map("spec"), "replicas")
+		}
 		// What kubectl get writes would pin an object to one that is long gone.
 		for _, field := range []string{"uid", "resourceVersion", "managedFields"} {
 			delete(object.Map("metadata"), field)

@@ -32,7 +32,7 @@ func (in *instance) rollOut(ctx context.Context) error {
 	for _, step := range []func() error{
 		func() error { return in.awaitWrite(ctx, func() error { return in.noteMarks(ctx, namespaces) }) },
 		func() error { return in.applyAll(ctx, namespaces) },
-		func() error { return in.awaitWrite(ctx, func() error { return in.restoreMarks(ctx) }) },
+		func() error { return in.awaitWrite(ctx, func() error { return in.restoreMarks(ctx, namespaces) }) },
 		func() error { return in.place(ctx, &definitions, 0) },
 		func() error { return in.skipShared(ctx, &definitions) },
 		func() error { return in.claim(ctx, &definitions) },

@@ -93,4 +93,5 @@ func goingBackRestoresTheReplicasFromBefore(m *machine) {
 	}
 	run("a release that names them", 3, workload("Deployment", "d", "one", "replicas: 3"))
 	run("a later one that does not", 3, good, configMap("next"))
+	run("one that leaves them empty", 3, workload("Deployment", "d", "one", "replicas: null"))
 }

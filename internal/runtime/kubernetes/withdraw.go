@@ -100,14 +100,11 @@ func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) err
 	}
 	wasHeld := v.Holder != ""
 	failed := wasHeld && (undoes || v.Generation == generation) // a controller on 7496711 may not say
-	if !failed {
-		v.keepGoodMarks()
-	}
 	if v.pass(generation, ""); wasHeld {
 		v.Change, v.Good, v.Scales = change{Run: fmt.Sprint("removal ", generation), Back: failed}, nil, nil
 	}
 	if failed {
-		v.Adopted = slices.Clone(v.HandedOver)
+		v.Adopted, v.Marks = slices.Clone(v.HandedOver), slices.DeleteFunc(v.Marks, mark.isReady)
 	}
 	in.change, in.purges = v.Change, data
 	in.Spec.Rollout = spec.DefaultApp().Rollout
@@ -130,7 +127,8 @@ func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) err
 		return holdsData(live.Ref()) || len(live.HookEvents()) > 0 || live.Ref().Kind == "Secret" && strings.HasPrefix(live.Ref().Name, v.removalRef().Name)
 	}
 	for _, step := range []func() error{
-		func() error { return in.restoreMarks(ctx) },
+		func() error { return in.restoreMarks(ctx, nil) },
+		func() error { return in.record(ctx, func(v *inventory) { v.Marks = nil }) },
 		func() error { return in.runHooks(ctx, in.deleteHooks, preDelete) },
 		func() error { return in.removeCustom(ctx, prune) },
 		func() error { return prune(func(live kube.Object) bool { return !last(live) }) },
