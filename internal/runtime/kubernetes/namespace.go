@@ -130,7 +130,11 @@ func (in *instance) restoreMarks(ctx context.Context, namespaces []kube.Object) 
 			return err
 		}
 	}
-	return nil
+	if !in.Reverts {
+		return nil
+	}
+	// A deploy that displaces the revert must not bring back those of the version that failed.
+	return in.record(ctx, func(v *inventory) { v.Marks = v.Marks.ready(v.Change.Version) })
 }
 
 func (in *instance) restoreMark(ctx context.Context, ref kube.Ref, m mark) error {

@@ -90,6 +90,15 @@ func undoingARollbackBringsItsLabelsBack(m *machine) {
 	m.revert = m.rollback
 	m.settle(m.revert, configMap("skipped"))
 	m.hasLabels("after the revert of the last", "map[a:ours]")
+
+	pod := object("v1", "Pod", "web-0", "spec: {containers: [{name: web, image: web}]}")
+	m.settle(9, pod)
+	m.tries(10, pod, m.namespace("labels: {a: failed}"))
+	m.play("False", 0)
+	m.revert = 10
+	m.stalls("it is not ready", m.revert, pod)
+	m.tries(11, configMap("next"))
+	m.hasLabels("after a deploy that displaces a revert", "map[a:ours]")
 }
 
 func TestTheHistoryOfNamespacesIsBounded(t *testing.T) {
