@@ -29,8 +29,12 @@ func (c *Controller) heal(a *app, slots []*slot) {
 			c.order(a, s, order.Order{Run: good})
 		}
 	}
-	if away == 0 && !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
-		for _, s := range p.spare {
+	if away > 0 || len(p.chosen) == 0 || slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
+		return
+	}
+	for _, s := range p.spare {
+		// With too few machines, whatever else serves may be all that there is.
+		if !p.short || c.controls.excused(s.machine) {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}

@@ -104,3 +104,31 @@ func TestUnderHoldAStuckUpgradeResumesNoJobThatAFailureStopped(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacedReplicaThatReturnsDuringATrialElsewhereIsNotStarted(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(onMachines(stateless(1, 1), "false"))
+	s.machines[0].powerOff()
+	s.Run(time.Hour)
+	next := onMachines(unhooked(stateless(2, 1)), "true")
+	next.Spec.Env["APP"], next.Spec.Rollout.Deadline = "sick", spec.Duration(2*time.Hour)
+	s.deploy(next)
+	s.Run(10 * time.Minute)
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the old release's starts, and its machine", [2]int{s.startsOf("1"), s.instancesOf("1")[0].machine}, [2]int{2, 2})
+}
+
+func TestHealingStopsNothingThatTheLastGoodReleaseCannotReplace(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(onMachines(stateless(1, 1), "true"))
+	s.machines[1].powerOff()
+	second := holding(onMachines(stateless(2, 1), "false"))
+	second.Spec.Env["APP"] = "sick"
+	s.Run(time.Minute)
+	s.deploy(second)
+	s.expect(2, message.Failed)
+	s.deploy(onMachines(unhooked(stateless(3, 1)), "none"))
+	s.Run(time.Hour)
+	s.expectRunning("2")
+}

@@ -274,8 +274,8 @@ func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (f
 		if owner, known := s.owner(a.record.Purged); replica < 0 && known {
 			replica = owner
 		}
-		// A stand-in still runs as its rollout settles.
-		if replica > highest && (s.Version == 0 || a.record.Phase == running) && (s.vacant() || c.machines[index].level > level.First) {
+		// A stand-in still runs as its rollout settles, and the next may begin at once.
+		if replica > highest && (s.Version == 0 || s.Version == idOf(a.record.Good)) && (s.vacant() || c.machines[index].level > level.First) {
 			found, highest = s, replica
 		}
 	}

@@ -77,7 +77,7 @@ func (c *Controller) followHook(a *app) bool {
 	}
 	s := c.slot(a, hook.Machine)
 	switch {
-	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), 0):
+	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), true):
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
 	case s.Hook.ID == hook.ID && wanted:

@@ -169,7 +169,7 @@ func (c *Controller) followRun(a *app) bool {
 	s := c.slot(a, claim.Machine)
 	switch state := s.Hook.State; {
 	case s.Hook.ID == claim.ID && state == order.HookSucceeded:
-		if !c.noteWork(a, claim, run.Number) {
+		if !c.noteWork(a, claim, false) {
 			c.closeRun(a, message.RunSucceeded, "", nil)
 		}
 	case s.Hook.ID == claim.ID && state == order.HookFailed && s.Hook.Failure != nil:
@@ -198,8 +198,8 @@ func (c *Controller) followRun(a *app) bool {
 
 // noteWork has the keepers record where a job has succeeded, before its claim is closed.
 // With no instances, nothing else shows where its latest data is. It reports whether it is recording.
-func (c *Controller) noteWork(a *app, claim known.Claim, run uint64) bool {
-	last, now := a.known.Worked, known.Worked{Generation: claim.Generation, Run: run, Machine: claim.Machine}
+func (c *Controller) noteWork(a *app, claim known.Claim, once bool) bool {
+	last, now := a.known.Worked, known.Worked{Generation: claim.Generation, Run: a.known.Run.Number, Machine: claim.Machine, Once: once}
 	if now.Compare(last) > 0 && (now.Generation != last.Generation || now.Machine != last.Machine) {
 		c.recordValue(a, known.App{Worked: now}, func() {})
 	}

@@ -90,3 +90,14 @@ func TestAServiceThatBecomesAStatefulJobStaysWhereItRuns(t *testing.T) {
 		equal(t, "its machine", s.workOf(statefulJob(2, schedule)), moved)
 	}
 }
+
+func TestAJobsOneRunCountsAfterThoseOfTheScheduleThatItReplaced(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.machines[1].powerOff()
+	s.workOf(job(1, "*/10 * * * *"))
+	s.deploy(onMachines(job(2, ""), "true"))
+	s.Run(time.Hour)
+	s.machines[1].Host.Start()
+	s.expect(2, message.Running)
+	equal(t, "its machine", s.workOf(statefulJob(3, "")), 1)
+}

@@ -256,7 +256,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	proven := p.proven(target)
 	surplus := surplusOf(r.Good, slots, p.spare)
 	for _, s := range p.spare {
-		if trying && surplus <= 0 && s.Version == r.Good.ID && c.leftBehind(a, s.machine) {
+		if trying && (surplus < 0 || r.Good.Spec.Replicas == spec.All) && s.Version == r.Good.ID && c.leftBehind(a, s.machine) {
 			c.permitStart(a, s)
 		} else if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID {
 			surplus -= oneIf(extra && s.Phase >= order.Healthy)

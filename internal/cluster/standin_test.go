@@ -78,3 +78,13 @@ func TestAJobWithNoScheduleFailsSoonerThanRunOnAStandIn(t *testing.T) {
 	s.install(statefulJob(4, ""))
 	equal(t, "the job's machine, and what it found", fmt.Sprint(s.hooks[2].machine, s.hooks[2].found == two), "2 false")
 }
+
+func TestAGenerationThatFollowsALoweringAtOnceTakesItsStandInsMachine(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(holding(stateful(1, 2)))
+	s.assign(message.Retire, 0)
+	s.deploy(holding(stateful(2, 1)))
+	s.await("a healthy stand-in", func() bool { return len(s.instancesOf("2")) == 1 && s.instancesOf("2")[0].healthy })
+	s.install(holding(stateful(3, 1)))
+	equal(t, "the lowering's outcome, and the replica", fmt.Sprint(s.outcomes[2].State, " ", s.replicas()), "running 1=0 ")
+}

@@ -8,6 +8,8 @@
 
 A tester of the fix found that a fetch outranked that machine. One begins elsewhere whenever its agent restarts, so the job still left its data. With no instance anywhere, the latest data now ranks first (`TestAJobStaysWithItsDataAfterAnAgentsRestartBetweenRuns`).
 
+The same tester found that a job's one run was ordered before the old schedule's runs under its number, and so was not recorded (`TestAJobsOneRunCountsAfterThoseOfTheScheduleThatItReplaced`).
+
 **Cost.** One more record with the keepers for each generation of a job, and for each move. One field in the app's value.
 
 **Tests.** `cluster/job_home_test.go`.

@@ -132,14 +132,15 @@ type Homes struct {
 // Worked is the machine on which a job last succeeded, and the first run to do so there under that generation.
 type Worked struct {
 	Generation uint64 `cbor:"1,keyasint"`
-	// Run is 0 for a job with no schedule.
+	// Run is the number of the latest scheduled run. Once marks a job with no schedule, which came after that.
 	Run     uint64 `cbor:"2,keyasint,omitempty"`
 	Machine int    `cbor:"3,keyasint"`
+	Once    bool   `cbor:"4,keyasint,omitempty"`
 }
 
 // Compare orders them, oldest first.
 func (w Worked) Compare(o Worked) int {
-	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Run, o.Run), cmp.Compare(w.Machine, o.Machine))
+	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Run, o.Run), oneIf(w.Once)-oneIf(o.Once), cmp.Compare(w.Machine, o.Machine))
 }
 
 // Floor bounds what the cluster may have done and then forgotten.
