@@ -25,12 +25,20 @@ func union(x, y Object) Object {
 }
 
 // returnable picks from a set the fields that an earlier copy has, and that nobody else has taken since.
-func returnable(set Object, theirs []Object, earlier any) Object {
+// A list comes back whole, so it must have no item that the copy lacks.
+func returnable(set Object, theirs []Object, live, earlier any) Object {
 	picked := Object{}
+	items, _ := live.([]any)
+	before, _ := earlier.([]any)
+	for _, item := range items {
+		if !slices.ContainsFunc(before, func(was any) bool { return reflect.DeepEqual(item, was) }) {
+			return picked
+		}
+	}
 	for key := range set {
 		was, inner, within := member(earlier, key), set.Map(key), inside(theirs, key)
 		if len(inner) > 0 {
-			if inner = returnable(inner, within, was); len(inner) > 0 {
+			if inner = returnable(inner, within, member(live, key), was); len(inner) > 0 {
 				picked[key] = map[string]any(inner)
 			}
 		} else if was != nil && len(within) == 0 {

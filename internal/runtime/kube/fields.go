@@ -127,7 +127,7 @@ func (c *Client) Restore(ctx context.Context, live, earlier, ever Object, label 
 		return fmt.Errorf("its copy is of %s, whose fields may differ", was)
 	}
 	theirs := othersFields(live)
-	patch := undoing(union(ours, returnable(ever, theirs, map[string]any(earlier))), theirs, live, earlier, false)
+	patch := undoing(union(ours, returnable(ever, theirs, map[string]any(live), map[string]any(earlier))), theirs, live, earlier, false)
 	patch.Set(live.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
 	patch.Set(disowned(live, label), "metadata", "managedFields")
 	_, err := c.call(ctx, http.MethodPatch, live.Ref(), "fieldManager="+url.QueryEscape(formerManager(live, label)), mergePatch(patch))

@@ -68,16 +68,17 @@ func (f *followed) unready(live kube.Object) error {
 // held to a check's time, which a large namespace would pass at every try.
 func (in *instance) check(ctx, limited context.Context) error {
 	troubles, err := in.examine(limited)
+	err = in.unlessOutage(ctx, err)
 	// What was read may be another version's.
-	if fenced := in.mayFollow(limited); fenced != nil && (err == nil || errors.Is(fenced, errOvertaken)) {
+	if fenced := in.mayFollow(ctx); fenced != nil && (err == nil || errors.Is(fenced, errOvertaken)) {
 		troubles, err = nil, fenced
 	}
 	switch {
-	case interrupts(err) || errors.Is(err, context.DeadlineExceeded):
+	case interrupts(err) || isUnanswered(err):
 	case err != nil:
 		in.clearWay(ctx)
 	case in.settled.IsZero():
-		if err = in.settle(ctx); err == nil {
+		if err = in.unlessOutage(ctx, in.settle(ctx)); err == nil {
 			in.settled = time.Now()
 		}
 	case in.inUse && time.Now().After(in.pruneAt):
@@ -90,7 +91,7 @@ func (in *instance) check(ctx, limited context.Context) error {
 	} else {
 		in.tell(ctx, strings.Join(append([]string{err.Error()}, troubles...), "\n"))
 	}
-	if errors.Is(err, kube.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
+	if isUnanswered(err) {
 		return health.Blind{Cause: err}
 	}
 	return err

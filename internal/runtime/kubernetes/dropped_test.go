@@ -12,6 +12,7 @@ import (
 func TestARollbackRestoresAFieldThatALaterReleaseDropped(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"dropped": aDroppedKeyReturns, "since": whatOthersDidAfterADropStays, "workload": aWorkloadsDroppedFieldsReturn, "unfit": aDroppedFieldThatNoLongerFitsStaysAway,
+		"list": aDroppedListThatOthersHaveFilledStays,
 	})
 }
 
@@ -80,4 +81,20 @@ func aDroppedFieldThatNoLongerFitsStaysAway(m *machine) {
 	patch(kube.Object{"strategy": kube.Object{"type": "Recreate", "rollingUpdate": nil}})
 	m.settle(4, configMap("own"))
 	m.equal("after the rollback", []any{m.argument(web), m.get(web).Get("spec", "strategy")}, "[[theirs] map[type:Recreate]]")
+}
+
+func aDroppedListThatOthersHaveFilledStays(m *machine) {
+	const web = "apps/deployments/web"
+	pullWith := func(name string) {
+		pod := kube.Object{"spec": kube.Object{"imagePullSecrets": []any{kube.Object{"name": name}}}}
+		m.k.Send(http.MethodPatch, m.path(web), kube.Object{"spec": kube.Object{"template": pod}})
+	}
+	m.workloadByHand("apps/deployments/", "d")
+	pullWith("old")
+	m.settle(1, configMap("own"))
+	m.settle(2, withPod("imagePullSecrets: [{name: old}]", ""))
+	m.settle(3, workload("Deployment", "d", "one", ""))
+	pullWith("new")
+	m.settle(4, configMap("own"))
+	m.equal("after the rollback", []any{m.argument(web), podOf(m.get(web)).Get("spec", "imagePullSecrets")}, "[[theirs] [map[name:new]]]")
 }

@@ -34,6 +34,8 @@ func (in *instance) held(ctx context.Context) (*inventory, error) {
 // asks the controllers. While another machine holds the same version, they will stop one of the two.
 // If this one stays as the last good one, it has to apply again, since its pods pull from the other.
 func (in *instance) mayFollow(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
 	v, err := loadInventory(ctx, in.client, in.App)
 	switch {
 	case err != nil:

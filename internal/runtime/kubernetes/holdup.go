@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/internal/runtime/kube"
@@ -65,18 +66,29 @@ func (in *instance) deleteStuck(ctx context.Context, pod kube.Object) error {
 	return about(pod, err)
 }
 
-// freeSet sees a restored set past its broken pods. Nothing will follow it afterwards,
-// so when the time is up, all that cannot run are deleted.
+// freeSet sees a restored set past its broken pods, each of which has the deadline. Nothing
+// will follow the set afterwards, so when the time is up, all that cannot run are deleted.
 func (in *instance) freeSet(ctx context.Context, ref kube.Ref) {
-	limited, cancel := context.WithTimeout(ctx, in.deadline()/3)
+	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timeUp := time.AfterFunc(in.deadline(), cancel)
+	defer timeUp.Stop()
 	var stuck []kube.Object
+	freed := map[kube.Ref]bool{}
 	err := in.await(limited, func() error {
 		set, err := in.client.Get(ctx, ref)
 		if err != nil {
 			return err
 		}
-		if stuck, err = in.stepFreeing(ctx, set, true); err == nil && (len(stuck) > 0 || !kube.Seen(set)) {
+		before := stuck
+		stuck, err = in.stepFreeing(ctx, set, true)
+		for _, pod := range before {
+			if !freed[pod.Ref()] && kube.Seen(set) && !slices.ContainsFunc(stuck, func(other kube.Object) bool { return other.Ref() == pod.Ref() }) {
+				freed[pod.Ref()] = true
+				timeUp.Reset(in.deadline())
+			}
+		}
+		if err == nil && (len(stuck) > 0 || !kube.Seen(set)) {
 			return kube.NotYet(fmt.Errorf("%v: it has yet to go back", ref))
 		}
 		return err

@@ -20,7 +20,7 @@ func TestWhichPodsOfAStatefulSetAreDeleted(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"election": aRevertSparesPodsInAnElection, "stale": anUpdateAfterOnDeleteSparesPodsInAnElection,
 		"several": aDeployReachesSeveralCrashingPods, "unready": aDeployReachesAPodThatStaysUnready, "canary": aRevertReachesAPodAboveAPartition,
-		"given-back": aSetThatIsGivenBackLosesEachBrokenPod,
+		"given-back": aSetThatIsGivenBackLosesEachBrokenPod, "many": aSetThatIsGivenBackHasTimeForEachPod,
 	})
 }
 
@@ -121,6 +121,20 @@ func aSetThatIsGivenBackLosesEachBrokenPod(m *machine) {
 	m.playState("False", kube.Object{"terminated": kube.Object{"exitCode": 2}}, 1, 2)
 	m.withdraw(1, false)
 	m.awaitArgument(3, "theirs")
+}
+
+func aSetThatIsGivenBackHasTimeForEachPod(m *machine) {
+	good := workload("StatefulSet", "s", "one", "replicas: 5")
+	m.settle(1, good)
+	m.tries(2, workload("StatefulSet", "s", "two", "replicas: 5, updateStrategy: {rollingUpdate: {partition: 1}}"))
+	m.play("False", 1, 2, 3, 4)
+	m.tries(3, strings.Replace(good, "name: web}", "name: web, annotations: {lodestar/wait: 'false'}}", 1))
+	// As in a withdrawal. Three of the pods must stand still for 10 s each.
+	v, in := must(loadInventory(m.t.Context(), m.client, m.app)), m.driven(3, io.Discard)
+	v.Holder, in.ID, in.Spec.Rollout.Deadline = "", "", spec.Duration(time.Minute)
+	must(0, v.save(m.t.Context()))
+	in.freeSet(m.t.Context(), m.get("apps/statefulsets/web").Ref())
+	m.awaitArgument(5, "one")
 }
 
 func TestEachChangeInASetGivesItsPodsMoreTime(t *testing.T) {

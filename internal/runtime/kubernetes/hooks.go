@@ -31,7 +31,7 @@ func (in *instance) runPostHooks(ctx context.Context, hooks []kube.Object) error
 	}
 	err := in.await(ctx, func() error {
 		troubles, err := in.examine(ctx)
-		if interrupts(err) {
+		if err = in.unlessOutage(ctx, err); interrupts(err) {
 			return err
 		}
 		if err == nil || time.Since(began) > in.deadline()/2 && (in.change.Event == install || in.initializing) {

@@ -74,7 +74,7 @@ func (in *instance) tolerate(err error) error {
 func (in *instance) awaitWrite(ctx context.Context, write func() error) error {
 	began := time.Now()
 	return in.await(ctx, func() error {
-		err := write()
+		err := in.unlessOutage(ctx, write())
 		if errors.Is(err, kube.ErrNotYet) && in.change.Event == rollback && time.Since(began) > in.deadline()/3 {
 			return errors.New(err.Error())
 		}
@@ -189,9 +189,11 @@ func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 	exists, found := map[kube.Ref]bool{}, []kube.Object(nil)
 	err := in.sift(objects, func(object kube.Object) error {
 		object.Set(in.App, "metadata", "labels", ownerLabel)
-		return in.await(ctx, func() error {
-			live, err := in.live(ctx, object.Ref())
-			if exists[object.Ref()] = live != nil && !live.Deleting(); exists[object.Ref()] {
+		return in.awaitWrite(ctx, func() error {
+			live, later, err := in.lookAhead(ctx, object.Ref())
+			if later {
+				exists[object.Ref()] = true
+			} else if exists[object.Ref()] = live != nil && !live.Deleting(); exists[object.Ref()] {
 				found = append(found, live)
 			}
 			return err
@@ -226,6 +228,30 @@ func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 	})
 }
 
+// lookAhead is live, but leaves for its own turn a custom object of the inventory that cannot be read
+// yet. What serves its kind may be broken, and among the workloads that are about to be applied.
+func (in *instance) lookAhead(ctx context.Context, ref kube.Ref) (live kube.Object, later bool, err error) {
+	if !isCustom(ref) {
+		live, err = in.live(ctx, ref)
+		return live, false, err
+	}
+	v, err := in.held(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	limited, listed := ctx, lists(v.Objects, ref)
+	if listed {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, readWait)
+		defer cancel()
+	}
+	live, err = in.live(limited, ref)
+	if err = in.unlessOutage(ctx, err); listed && errors.Is(err, kube.ErrNotYet) {
+		return nil, true, nil
+	}
+	return live, false, err
+}
+
 // live reads one of the app's objects, which is nil if it is absent.
 func (in *instance) live(ctx context.Context, ref kube.Ref) (kube.Object, error) {
 	live, err := in.client.Get(ctx, ref)
@@ -251,7 +277,7 @@ func (in *instance) applyAll(ctx context.Context, objects []kube.Object) error {
 		for _, object := range objects {
 			if waiting != nil && in.change.Event != rollback && rank(object) > rank(left[0]) {
 				left = append(left, object)
-			} else if err := about(object, in.apply(ctx, object)); errors.Is(err, kube.ErrNotYet) {
+			} else if err := about(object, in.unlessOutage(ctx, in.apply(ctx, object))); errors.Is(err, kube.ErrNotYet) {
 				left, waiting = append(left, object), cmp.Or(waiting, err)
 			} else if err := in.tolerate(err); err != nil {
 				return err

@@ -36,15 +36,24 @@ func (v *inventory) keepScale(ctx context.Context, live kube.Object) error {
 }
 
 // scaleOf is the replicas that a workload is to have if its manifest gives none.
+// A manifest's zero is not passed on: no autoscaler would raise it, and no pod would prove the version.
 func (v *inventory) scaleOf(live kube.Object) int64 {
-	if before, taken := v.Taken[live.Ref().String()]; taken && v.Change.goesBack() && scaledByManifest(live) {
-		return before
+	now := live.Number("spec", "replicas")
+	if !scaledByManifest(live) {
+		return now
 	}
-	return live.Number("spec", "replicas")
+	if before, taken := v.Taken[live.Ref().String()]; taken && (v.Change.goesBack() || now == 0) {
+		now = before
+	}
+	return max(now, 1)
 }
 
 // noteTaken comes before a manifest names the replicas of a workload that had some without it.
+// The first note stands, even if someone scales the workload between two such manifests.
 func (v *inventory) noteTaken(ctx context.Context, ref kube.Ref, replicas int64) error {
+	if _, taken := v.Taken[ref.String()]; taken {
+		return nil
+	}
 	if v.Taken == nil {
 		v.Taken = map[string]int64{}
 	}
@@ -52,18 +61,29 @@ func (v *inventory) noteTaken(ctx context.Context, ref kube.Ref, replicas int64)
 	return v.save(ctx)
 }
 
+// forgetTaken comes once a workload's replicas are someone else's again.
+func (v *inventory) forgetTaken(ctx context.Context, ref kube.Ref) error {
+	if _, taken := v.Taken[ref.String()]; !taken {
+		return nil
+	}
+	delete(v.Taken, ref.String())
+	return v.save(ctx)
+}
+
 // passScale comes before an apply that takes a workload's replicas over, or gives them up.
 func (in *instance) passScale(ctx context.Context, object, live kube.Object) error {
 	ref, names := object.Ref(), object.Get("spec", "replicas") != nil
-	if !isScalable(ref) || names == scaledByManifest(live) {
+	if !isScalable(ref) || names && scaledByManifest(live) {
 		return nil
 	}
 	v, err := in.held(ctx)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if names {
+	case names:
 		return v.noteTaken(ctx, ref, live.Number("spec", "replicas"))
+	case !scaledByManifest(live):
+		return v.forgetTaken(ctx, ref)
 	}
 	// They change together with the rest, so that the pods and the policy of another version have no part in it.
 	scaled := object.Clone()
@@ -71,8 +91,10 @@ func (in *instance) passScale(ctx context.Context, object, live kube.Object) err
 	if _, err := in.client.Apply(ctx, scaled); err != nil {
 		return err
 	}
-	_, err = in.client.ApplyAs(ctx, scaleManager, scaled)
-	return err
+	if _, err := in.client.ApplyAs(ctx, scaleManager, scaled); err != nil {
+		return err
+	}
+	return v.forgetTaken(ctx, ref)
 }
 
 // forgetScales follows a version's becoming ready, and reports whether a revert may still need some.
@@ -99,12 +121,13 @@ func (in *instance) create(ctx context.Context, object kube.Object) (kube.Object
 		return nil, err
 	}
 	replicas, kept := v.Scales[object.Ref().String()]
-	_, taken := v.Taken[object.Ref().String()]
 	if kept && object.Get("spec", "replicas") == nil {
 		scaled := object.Clone()
 		scaled.Set(replicas, "spec", "replicas")
-		_, err = in.client.ApplyAs(ctx, scaleManager, scaled)
-	} else if kept && !taken {
+		if _, err = in.client.ApplyAs(ctx, scaleManager, scaled); err == nil {
+			err = v.forgetTaken(ctx, object.Ref())
+		}
+	} else if kept {
 		err = v.noteTaken(ctx, object.Ref(), replicas)
 	}
 	if err != nil {

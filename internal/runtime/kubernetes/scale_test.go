@@ -94,4 +94,10 @@ func goingBackRestoresTheReplicasFromBefore(m *machine) {
 	run("a release that names them", 3, workload("Deployment", "d", "one", "replicas: 3"))
 	run("a later one that does not", 3, good, configMap("next"))
 	run("one that leaves them empty", 3, workload("Deployment", "d", "one", "replicas: null"))
+	run("a release that names them again", 1, workload("Deployment", "d", "one", "replicas: 1"))
+	m.scale(web, 0)
+	run("another, once it was stopped by hand", 2, workload("Deployment", "d", "two", "replicas: 2"))
+	run("the rollback of both", 3, good)
+	run("a release that parks it", 0, workload("Deployment", "d", "one", "replicas: 0"))
+	run("a later one that names none", 3, good, configMap("last"))
 }
