@@ -11,7 +11,8 @@ import (
 // instance whose place another has taken. Those that were there have the failure's number.
 func (c *Controller) replacedWhileAway(a *app, s *slot, slots []*slot) bool {
 	r, replicas := a.record, 0
-	if s.Version == r.Version.ID || s.OrderedBy >= r.Generation || r.Good == nil {
+	asItFails := c.loop.Elapsed()-a.progressed <= c.wall(hiccup)
+	if r.Good == nil || s.Version == r.Version.ID && s.Version != r.Good.ID || s.OrderedBy >= r.Generation || asItFails {
 		return false
 	}
 	for _, version := range []*order.Version{r.Good, r.Version} {
@@ -20,15 +21,13 @@ func (c *Controller) replacedWhileAway(a *app, s *slot, slots []*slot) bool {
 		}
 		replicas = max(replicas, int(version.Spec.Replicas))
 	}
-	// The failed version stands in for no instance that it could not have replaced in place.
-	apart := !c.eligible(a, r.Version, s.machine)
-	if apart {
-		replicas = int(r.Good.Spec.Replicas)
-	}
-	// One that runs gives way only to healthy ones, and not as the failure is first held.
-	runs := s.Phase != order.Idle
+	// A broken instance takes the place only of one that has stopped, on a machine that was given up.
+	since := c.machines[s.machine].since
+	givenUp := s.Phase == order.Idle && since != 0 && c.loop.Elapsed()-since > c.grace()
 	for _, other := range slots {
-		replicas -= oneIf(other != s && other.Version != 0 && (!apart || other.Version != r.Version.ID) && (!runs || other.Phase >= order.Healthy))
+		// A version that moves the app to other machines has replaced nothing here.
+		inPlace := other.Version == s.Version || other.Detail != nil && c.eligible(a, other.Detail, s.machine)
+		replicas -= oneIf(other != s && inPlace && (other.Phase == order.Proven || givenUp))
 	}
-	return replicas <= 0 && (!runs || c.loop.Elapsed()-a.progressed > c.wall(hiccup))
+	return replicas <= 0
 }

@@ -114,7 +114,7 @@ func TestUnderAHeldFailureAReplicaThatWasReplacedStopsWhenItReturns(t *testing.T
 				s.Run(2 * time.Second)
 			}
 			s.expect(2, message.Failed)
-			s.Run(time.Hour)
+			s.Run(2 * time.Hour) // the failed one is then proven
 			before := s.startsOf("1")
 			s.machines[0].Host.Start()
 			s.Run(time.Hour)
@@ -151,4 +151,81 @@ func TestAHeldFailureLeavesAReturningReplicaThatIsStillNeeded(t *testing.T) {
 			equal(t, "the first old instance's machine", s.instancesOf("1")[0].machine, 0)
 		})
 	}
+}
+
+func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) {
+	for name, history := range map[string]func(*site){
+		"it looks healthy between crashes": func(s *site) {
+			s.machines[0].Kill()
+			s.Run(10 * time.Second)
+			next := holding(unhooked(stateless(2, 1)))
+			next.Spec.Rollout.MinHealthy, next.Spec.Rollout.Deadline = spec.Duration(time.Hour), spec.Duration(2*time.Hour)
+			s.deploy(next)
+			for range 3 {
+				s.await("the new instance", func() bool { return len(s.instancesOf("2")) == 1 })
+				s.Run(5 * time.Second)
+				s.crashInstance(s.instancesOf("2")[0])
+				s.Run(2 * time.Second)
+			}
+			s.Run(10 * time.Minute)
+		},
+		"an earlier one was moving the app": func(s *site) {
+			next := onMachines(holding(unhooked(stateless(3, 1))), "true")
+			next.Spec.Env["APP"] = "crash"
+			s.deploy(next)
+			s.expect(3, message.Failed)
+			s.machines[0].powerOff()
+			s.Run(10 * time.Second)
+			next = holding(stateless(4, 1))
+			next.Spec.Env["HOOK"] = "fail"
+			s.deploy(next)
+			s.Run(10 * time.Minute)
+		},
+		"the good one only rebooted": func(s *site) {
+			s.machines[0].powerOff()
+			s.Run(10 * time.Second)
+			next := holding(unhooked(stateless(2, 1)))
+			next.Spec.Env["APP"] = "crash"
+			s.deploy(next)
+			s.Run(90 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(holding(stateless(1, 1)))
+			history(s)
+			equal(t, "the state", s.status().State, message.Failed)
+			s.machines[0].Host.Start()
+			s.Run(10 * time.Minute)
+			equal(t, "the good instances", len(s.instancesOf("1")), 1)
+		})
+	}
+}
+
+func TestAReplacedReplicaStopsThoughTheHeldFailureHasItsRelease(t *testing.T) {
+	s := newSite(t, 1, 3)
+	first := holding(unhooked(intent(1, "a", "HOOK=fail")))
+	first.Spec.Replicas = 1
+	s.install(first)
+	s.machines[0].powerOff()
+	s.Run(time.Hour)
+	next := holding(intent(2, "a", "HOOK=fail"))
+	next.Spec.Replicas = 1
+	s.deploy(next)
+	s.expect(2, message.Failed)
+	s.Run(time.Minute)
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	s.expectRunning("a")
+}
+
+func TestAHeldFailureKeepsItsCauseBesideAnEarlierReleasesCrash(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(holding(stateful(1, 1)))
+	s.deploy(holding(stateful(2, 1, "APP=crash")))
+	s.expect(2, message.Failed)
+	s.deploy(holding(stateful(3, 1, "HOOK=fail")))
+	s.expect(3, message.Failed)
+	s.Run(2 * time.Hour)
+	contains(t, s.status().Note, "the hook on machine 0: exit status 3")
 }

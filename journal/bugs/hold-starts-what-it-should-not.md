@@ -7,7 +7,11 @@
 | A held release crashed while the next generation's hook ran, and the last good one started in its place, on migrated data | The setting was read from the version that may start, and there is none until the hook is over | It is read from the generation that has begun |
 | With no good release, a release whose hook had failed started in place of a crashing one | A held failure's version may start, and was offered to any machine that asked for another | It starts only where it had been put |
 | After a second held failure, the release that the first had left serving was never restarted | Only the generation's own version and the last good one could start | The keepers list the versions that were held or displaced since the last success, revert or removal. Under hold, each restarts where it already is |
-| A machine whose replica had long been replaced came back to a held failure, and started the old release as an extra one | Every machine was left with what it had | One that returns is stopped if the others fill `replicas`. If it still runs, they must be healthy. A home is never stopped, nor an instance that the failed version would have moved |
+| A machine whose replica had long been replaced came back to a held failure, and started the old release as an extra one | Every machine was left with what it had | One that returns is stopped if the others fill `replicas`. They must be proven, unless it has stopped and was away for longer than a reboot. A home is never stopped, nor an instance that the others' version would have moved |
+
+A tester of that last fix found that it stopped the only good instance for a broken one, after an agent's restart or a reboot. The rule is now the narrower one above. Where the leader cannot tell how long a machine was away, the extra instance runs on.
+
+Another found that an earlier held release's crash hid why the next generation had failed. Status now gives both.
 
 **Cost.** Up to 32 short IDs in an app's record and value. A version from before those, or one held under 7496711, is not restarted.
 
