@@ -48,7 +48,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
 		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target))
-		if r.Phase == failed && status.Note != "" {
+		if status.Note != "" && (r.Phase == failed || r.Phase == held && failing(slots, r.Version) == nil) {
 			status.Note = r.withCause(status.Note)
 		}
 	}
