@@ -11,7 +11,8 @@ import (
 // instance whose place another has taken. Those that were there have the failure's number.
 func (c *Controller) replacedWhileAway(a *app, s *slot, slots []*slot) bool {
 	r, replicas := a.record, 0
-	asItFails := c.loop.Elapsed()-a.progressed <= c.wall(hiccup)
+	// One that runs as the failure is first held has not been away.
+	asItFails := s.Phase != order.Idle && c.loop.Elapsed()-a.progressed <= c.wall(hiccup)
 	if r.Good == nil || s.Version == r.Version.ID && s.Version != r.Good.ID || s.OrderedBy >= r.Generation || asItFails {
 		return false
 	}

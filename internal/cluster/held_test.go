@@ -213,7 +213,6 @@ func TestAReplacedReplicaStopsThoughTheHeldFailureHasItsRelease(t *testing.T) {
 	next.Spec.Replicas = 1
 	s.deploy(next)
 	s.expect(2, message.Failed)
-	s.Run(time.Minute)
 	s.machines[0].Host.Start()
 	s.Run(time.Hour)
 	s.expectRunning("a")
