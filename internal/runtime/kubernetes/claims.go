@@ -113,11 +113,42 @@ func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube
 		return nil
 	}
 	for _, claim := range claims {
-		if err == nil && kube.Owns(live, claim) && !claim.Deleting() {
-			err = about(claim, in.keepClaim(ctx, v, claim))
+		if err != nil || claim.Deleting() {
+			continue
 		}
+		var goes, stays bool
+		if goes, stays, err = in.fate(ctx, claim, live, mostOwners); goes && !stays && err == nil {
+			err = in.keepClaim(ctx, v, claim)
+		}
+		err = about(claim, err)
 	}
 	return err
+}
+
+// fate follows an object's owners upward. It reports whether any line ends at one that is
+// about to be deleted, and whether any ends at another that stays. A pod's claim is scratch space.
+func (in *instance) fate(ctx context.Context, object, doomed kube.Object, depth int) (goes, stays bool, _ error) {
+	for _, above := range ownersOf(object) {
+		if above.uid == doomed.Text("metadata", "uid") {
+			goes = true
+			continue
+		}
+		live, err := in.client.Get(ctx, above.Ref)
+		switch {
+		case isGone(err) || err == nil && (live.Deleting() || live.Text("metadata", "uid") != above.uid):
+		case errors.Is(err, kube.ErrForbidden) || err == nil && (depth == 0 || above.Type() == "Pod" || len(ownersOf(live)) == 0):
+			stays = true
+		case err != nil:
+			return false, false, err
+		default:
+			itGoes, itStays, err := in.fate(ctx, live, doomed, depth-1)
+			if err != nil {
+				return false, false, err
+			}
+			goes, stays = goes || itGoes, stays || itStays
+		}
+	}
+	return goes, stays, nil
 }
 
 func (in *instance) keepClaim(ctx context.Context, v *inventory, claim kube.Object) error {

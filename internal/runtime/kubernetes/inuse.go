@@ -72,6 +72,13 @@ type users struct {
 
 // of finds one that needs an object.
 func (u *users) of(ctx context.Context, live kube.Object) (user kube.Ref, found bool, err error) {
+	if live.Ref().Type() == kube.Claim {
+		for _, above := range ownersOf(live) {
+			if found, err = u.stays(ctx, above.Ref, above.uid, mostOwners); found || err != nil {
+				return above.Ref, found, err
+			}
+		}
+	}
 	switch claim := live.Map("spec", "claimRef"); {
 	case layerOf(live.Ref()) == belowPods:
 		return u.workloadOf(ctx, live.Ref())
@@ -161,15 +168,31 @@ func (u *users) stays(ctx context.Context, ref kube.Ref, uid string, depth int) 
 	case err != nil || live.Deleting() || live.Text("metadata", "uid") != uid:
 		return false, err
 	}
-	owners := live.List("metadata", "ownerReferences")
-	if len(owners) == 0 || depth == 0 {
+	owners := ownersOf(live)
+	if len(owners) == 0 || depth == 0 || kube.Owns(live, live) {
 		return true, nil
 	}
 	for _, above := range owners {
-		named := kube.Ref{APIVersion: above.Text("apiVersion"), Kind: above.Text("kind"), Namespace: ref.Namespace, Name: above.Text("name")}
-		if stays, err := u.stays(ctx, named, above.Text("uid"), depth-1); stays || err != nil {
+		if stays, err := u.stays(ctx, above.Ref, above.uid, depth-1); stays || err != nil {
 			return stays, err
 		}
 	}
 	return false, nil
+}
+
+// ownerRef names one of an object's owners.
+type ownerRef struct {
+	kube.Ref
+	uid string
+}
+
+// ownersOf lists an object's owners, other than itself.
+func ownersOf(object kube.Object) (owners []ownerRef) {
+	for _, above := range object.List("metadata", "ownerReferences") {
+		ref := kube.Ref{APIVersion: above.Text("apiVersion"), Kind: above.Text("kind"), Namespace: object.Ref().Namespace, Name: above.Text("name")}
+		if above.Text("uid") != object.Text("metadata", "uid") {
+			owners = append(owners, ownerRef{ref, above.Text("uid")})
+		}
+	}
+	return owners
 }

@@ -14,18 +14,38 @@ func TestWorkAndDataThatAnotherObjectStandsFor(t *testing.T) {
 }
 
 func aCustomObjectsClaimStaysUntilAPurge(m *machine) {
-	const group, claim = "owning.example", "persistentvolumeclaims/data"
+	const group, claims = "owning.example", "persistentvolumeclaims/"
 	m.settle(1, definition(group, served("v1", "storage: true")), object(group+"/v1", "Widget", "db", ""))
 	widget := m.get(group + "/widgets/db")
-	m.byHand("persistentvolumeclaims", "data", nil, claimFields())
-	owners := []any{kube.Object{"apiVersion": group + "/v1", "kind": "Widget", "name": "db", "uid": widget.Text("metadata", "uid"), "controller": true}}
-	m.k.Send(http.MethodPatch, m.path(claim), kube.Object{"metadata": kube.Object{"ownerReferences": owners}})
-	m.equal("whether it is owned", kube.Owns(widget, m.get(claim)), "true")
+	own := func(name string, owners ...kube.Object) {
+		refs := m.get(name).List("metadata", "ownerReferences")
+		for _, above := range owners {
+			refs = append(refs, kube.Object{"apiVersion": above["apiVersion"], "kind": above["kind"], "name": above.Ref().Name, "uid": above.Text("metadata", "uid")})
+		}
+		m.k.Await("the owners of "+name, func() bool {
+			return m.k.Send(http.MethodPatch, m.path(name), kube.Object{"metadata": kube.Object{"ownerReferences": refs}}) != nil
+		})
+	}
+	for _, name := range []string{"between", "theirs"} {
+		m.byHand("configmaps", name, nil, kube.Object{})
+	}
+	between, theirs := m.get("configmaps/between"), m.get("configmaps/theirs")
+	own("configmaps/between", widget)
+	all := map[string][]kube.Object{"direct": {widget}, "nested": {between}, "shared": {widget, theirs}, "adopted": {widget}}
+	for name, owners := range all {
+		m.byHand(claims, name, nil, claimFields())
+		own(claims+name, owners...)
+	}
 	m.withdraw(2, false)
-	m.k.Await("the garbage collector", func() bool { return !kube.Owns(widget, m.get(claim)) })
-	m.are(true, claim)
+	for name := range all {
+		m.k.Await("the garbage collector", func() bool { return !kube.Owns(widget, m.get(claims+name)) && !kube.Owns(between, m.get(claims+name)) })
+		m.are(true, claims+name)
+	}
+	m.equal("the label of the shared one", owner(m.get(claims+"shared")), "")
+	own(claims+"adopted", theirs)
 	m.withdraw(3, true)
-	m.k.Await("the purge of the claim", func() bool { return m.get(claim) == nil })
+	m.are(false, claims+"direct", claims+"nested")
+	m.are(true, claims+"shared", claims+"adopted")
 }
 
 func aNewerHookLetsARunningOneEnd(m *machine) {
