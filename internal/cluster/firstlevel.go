@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
@@ -34,9 +33,14 @@ func (c *Controller) ping(machine int, nonce uint64) {
 	c.send(machine, order.ToAgent{Read: &order.Read{Request: nonce, App: spec.SelfApp}})
 }
 
-// leftKeeping reports whether a keeper has gone back to that release, while some machine has not.
-// Its disk counts as lost until it is dropped. At a higher level it has been wiped, and soon upgrades.
-func (c *Controller) leftKeeping(peer lan.Peer) bool {
-	machine := func(other lan.Peer) bool { return other.Machine }
-	return c.keeper.Older(peer) && c.level == level.First && slices.ContainsFunc(c.keeper.InReach(), machine)
+// canBegin is canRecord for one app. Where only agents on that release are missed, the log
+// stands in for the keepers of Lodestar's own app, whose upgrade brings them back.
+func (c *Controller) canBegin(a *app) bool {
+	return c.canRecord() || a.mayPresume() && c.keeper.CanPresume()
+}
+
+// mayPresume is false for an app of that name on another runtime, which could run a hook.
+func (a *app) mayPresume() bool {
+	own := func(version *order.Version) bool { return version == nil || version.Spec.Runtime == spec.Self }
+	return a.name == spec.SelfApp && own(a.record.Version) && own(a.record.Good)
 }

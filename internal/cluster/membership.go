@@ -58,7 +58,7 @@ func (m *membership) lasting(roster known.Roster) (members []lan.Peer) {
 		if !before || m.works(peer) {
 			since = now
 		}
-		if left := since + replaceAfter - now; left > 0 && !m.retired(peer) && !m.c.leftKeeping(peer) {
+		if left := since + replaceAfter - now; left > 0 && !m.retired(peer) {
 			members = append(members, peer)
 			if !m.works(peer) {
 				m.alarm.Within(left)

@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -56,29 +59,155 @@ func (s *site) allUpgraded() bool {
 	return !slices.ContainsFunc(s.machines, func(m *fakeRuntime) bool { return m.older })
 }
 
-func TestAClusterGoesOnWhenMostOfItsAgentsReturnToTheReleasedProgram(t *testing.T) {
-	for machines := 3; machines <= 6; machines++ {
-		for _, powerCut := range []bool{false, true} {
-			t.Run(fmt.Sprint(machines, powerCut), func(t *testing.T) {
+// returnToTheReleasedProgram restarts the agents, which keep their disks, on that program. One may stay as it is.
+func (s *site) returnToTheReleasedProgram(but *fakeRuntime) {
+	for _, m := range s.machines {
+		if m != but {
+			m.Kill()
+			m.older = true
+			m.Host.Start()
+		}
+	}
+	s.Run(time.Minute)
+}
+
+// outsider is a machine that is no keeper, or else the first.
+func (s *site) outsider() *fakeRuntime {
+	site := s.leader().keeper.Site()
+	return s.machines[max(0, slices.IndexFunc(s.machines, func(m *fakeRuntime) bool { return !site.Keeps(lan.Machine(m.index)) }))]
+}
+
+func TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram(t *testing.T) {
+	for machines := 3; machines <= 9; machines++ {
+		for _, fault := range []string{"none", "power cut", "controller down"} {
+			t.Run(fmt.Sprint(machines, fault), func(t *testing.T) {
 				s := installed(t, machines)
-				if powerCut {
+				s.returnToTheReleasedProgram(s.outsider())
+				switch fault {
+				case "power cut":
 					s.powerCut()
+					s.startAll()
+				case "controller down":
+					s.leader().Kill()
 				}
-				for _, m := range s.machines[1:] {
-					m.Kill()
-					m.older = true
-				}
-				s.startAll()
 				s.Run(time.Minute)
-				equal(t, "the machines that keep", fmt.Sprint(s.leader().keeper.Site().Newest().Machines), "[0]")
-				s.install(intent(2, "b"))
+				next := intent(2, "b")
+				s.send(next)
+				s.Run(time.Hour)
 				s.upgrade(1)
-				s.Run(time.Minute)
-				equal(t, "the keepers once upgraded", len(s.leader().keeper.Site().Newest().Machines), machines)
+				s.build(next.Release)
+				s.expect(2, message.Running)
+				equal(t, "whether all have upgraded", s.allUpgraded(), true)
 				equal(t, "the hooks", len(s.hooks), 2)
 			})
 		}
 	}
+}
+
+// onFirstMachine is a second generation that no other machine learns of by running it.
+func onFirstMachine() message.Intent {
+	next := intent(2, "b")
+	next.Spec.Replicas = 1
+	return next
+}
+
+// leaveToOldCopies cuts the power. All but the first machine return, upgraded, with two empty controllers.
+func (s *site) leaveToOldCopies() {
+	s.Run(time.Hour)
+	s.powerCut()
+	for _, m := range s.machines[1:] {
+		m.older = false
+		m.Host.Start()
+	}
+	for _, c := range s.controllers[:2] {
+		c.Disk().Wipe()
+		c.Start()
+	}
+}
+
+func installedOnFirstMachine(t *testing.T) *site {
+	s := newSite(t, 1, 6)
+	first := intent(1, "a")
+	first.Spec.Replicas = 1
+	s.install(first)
+	equal(t, "the app's machine", s.host(0).index, 0)
+	return s
+}
+
+func TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies(t *testing.T) {
+	s := installedOnFirstMachine(t)
+	s.returnToTheReleasedProgram(s.machines[0])
+	s.deploy(onFirstMachine())
+	s.leaveToOldCopies()
+	s.Run(5 * time.Minute)
+	s.install(onFirstMachine())
+	equal(t, "the hooks of two generations", len(s.hooks), 2)
+}
+
+func TestKnownBugKeepersCanForgetAHookThatRanWhileEveryAgentWasOnTheReleasedProgram(t *testing.T) {
+	s := installedOnFirstMachine(t)
+	s.returnToTheReleasedProgram(nil)
+	s.install(onFirstMachine())
+	s.leaveToOldCopies()
+	knownbug.Shows(t, func() error {
+		forgot := func(c *controllerHost) bool { return c.established && c.keeper.App(web).Begun.Generation < 2 }
+		if s.RunUntil(time.Hour, func() bool { return slices.ContainsFunc(s.controllers[:2], forgot) }) {
+			return errors.New("the keepers go on, and know nothing of generation 2")
+		}
+		return nil
+	})
+}
+
+func TestKnownBugADeployWaitsForTheAgentsThatReturnedToTheReleasedProgram(t *testing.T) {
+	s := installed(t, 4)
+	s.returnToTheReleasedProgram(s.machines[0])
+	s.deploy(intent(2, "b"))
+	s.Run(time.Hour)
+	knownbug.Shows(t, func() error {
+		if status := s.status(); status.Generation < 2 {
+			contains(t, status.Note, "to be upgraded from release 7496711: machine 1, machine 2, machine 3")
+			return errors.New(status.Note)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugAgentsThatLeaveTheReleasedProgramWaitForAllThreeControllers(t *testing.T) {
+	s := installed(t, 3)
+	s.returnToTheReleasedProgram(nil)
+	s.Run(time.Hour)
+	s.follower().Kill()
+	s.install(intent(2, "b"))
+	for _, m := range s.machines {
+		m.Kill()
+		m.older = false
+		m.Host.Start()
+	}
+	s.Run(time.Minute)
+	s.deploy(intent(3, "c"))
+	s.Run(time.Hour)
+	knownbug.Shows(t, func() error {
+		if status := s.status(); status.Generation < 3 {
+			contains(t, status.Note, "too few keepers")
+			return errors.New(status.Note)
+		}
+		return nil
+	})
+}
+
+func TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue(t *testing.T) {
+	s := installed(t, 6)
+	s.returnToTheReleasedProgram(s.machines[0])
+	leader := s.leader()
+	removal := known.App{Begun: known.Begun{Generation: 2, Remove: true}, Purge: 2}
+	leader.keeper.Record(known.Value{Apps: map[string]known.App{web: removal}}, func() { t.Error("four of nine have recorded it") })
+	s.Run(time.Minute)
+	before := s.running()
+	leader.Kill()
+	s.report = message.Report{}
+	s.Run(time.Hour)
+	equal(t, "the generation that is shown", s.status().Generation, 1)
+	equal(t, "what runs", s.running(), before)
 }
 
 // wipedOntoTheReleasedProgram is a raised cluster with a hold. While it was off, every

@@ -24,11 +24,11 @@ func (c *Controller) problems() (problems []string) {
 	for _, roster := range c.keeper.Site().Rosters {
 		all = append(all, roster.Members()...)
 	}
-	var silent, empty []string
+	var silent, empty, older []string
 	for _, peer := range slices.Compact(rosterOf(all).Members()) {
 		switch node, ok := c.keeper.Node(peer); {
 		case c.keeper.Older(peer):
-			empty = append(empty, nameOf(peer)+" (on release 7496711)")
+			older = append(older, nameOf(peer))
 		case !ok:
 			silent = append(silent, nameOf(peer))
 		case node.Stalled:
@@ -57,6 +57,9 @@ func (c *Controller) problems() (problems []string) {
 	}
 	if len(empty) > 0 {
 		wait += "; with an empty disk: " + strings.Join(empty, ", ")
+	}
+	if len(older) > 0 {
+		wait += "; to be upgraded from release 7496711: " + strings.Join(older, ", ")
 	}
 	return append([]string{wait}, problems...)
 }

@@ -140,12 +140,13 @@ func (c *Controller) votersKeep() bool {
 }
 
 // ask has the keepers record some news, while nothing else is tried.
-func (r *recovery) ask(news known.Site, done func()) {
+// It may presume, since without a leader no agent would be upgraded.
+func (r *recovery) ask(news known.Site, done func(presumed bool)) {
 	r.busy = true
-	r.c.keeper.Record(known.Value{Site: &news}, func() {
+	r.c.keeper.RecordOrPresume(true, known.Value{Site: &news}, func(presumed bool) {
 		r.busy = false
 		r.soon()
-		done()
+		done(presumed)
 	})
 }
 
@@ -153,7 +154,7 @@ func (r *recovery) ask(news known.Site, done func()) {
 func (r *recovery) establish() {
 	c, reign := r.c, r.c.reign
 	leads := func() bool { return reign == c.reign }
-	r.ask(known.Site{}, func() {
+	r.ask(known.Site{}, func(bool) {
 		switch {
 		case !leads():
 		case r.wentBack():
@@ -166,10 +167,10 @@ func (r *recovery) establish() {
 			})
 		default:
 			r.marked = c.position()
-			r.ask(c.controls.seed(r.marked), func() {
+			r.ask(c.controls.seed(r.marked), func(presumed bool) {
 				if leads() && !r.wentBack() {
 					r.endEpochRequest()
-					c.takeOffice()
+					c.takeOffice(presumed)
 				}
 			})
 		}
@@ -180,12 +181,12 @@ func (r *recovery) establish() {
 // with the keepers, or is sent again by the ground.
 func (r *recovery) reform(needed func() bool) {
 	c := r.c
-	r.ask(known.Site{}, func() {
+	r.ask(known.Site{}, func(bool) {
 		if !needed() {
 			return
 		}
 		epoch := max(c.keeper.Site().Log.Epoch, c.group.Status().HighestEpoch, replica.FirstEpoch) + 1
-		r.ask(known.Site{Log: known.Position{Epoch: epoch}}, func() {
+		r.ask(known.Site{Log: known.Position{Epoch: epoch}}, func(bool) {
 			r.restUntil = c.loop.Elapsed() + c.wall(reformRetry)
 			if err := c.group.Reform(c.keeper.Site().Log.Epoch, order.Encode(message.Epoch{})); err != nil {
 				c.loop.Log().Warn("cannot begin a new epoch", "error", err)

@@ -58,7 +58,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 	if r.Phase == removed {
 		status.Note = cmp.Or(status.Note, r.Note)
 	}
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canBegin(a) {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
 	}
 	for at, intent := range r.Waiting {

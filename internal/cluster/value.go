@@ -174,7 +174,7 @@ func (c *Controller) agree(a *app) bool {
 	if !r.Recorded && r.Generation > 0 && r.Generation >= value.Begun.Generation {
 		ahead = r.withHomes(ahead)
 	}
-	if !ahead.Equal(a.known) {
+	if a.presumed || !ahead.Equal(a.known) {
 		c.recordValue(a, ahead, func() {})
 		return true
 	}
@@ -190,9 +190,9 @@ func (c *Controller) agree(a *app) bool {
 func (c *Controller) recordValue(a *app, value known.App, done func()) {
 	reign := c.reign
 	a.committing = true
-	c.keeper.Record(known.Value{Apps: map[string]known.App{a.name: value}}, func() {
+	c.keeper.RecordOrPresume(a.mayPresume(), known.Value{Apps: map[string]known.App{a.name: value}}, func(bool) {
 		if reign == c.reign {
-			a.committing, a.known, a.agreed = false, c.keeper.App(a.name), nil
+			a.committing, a.known, a.agreed, a.presumed = false, c.keeper.App(a.name), nil, false
 			c.touch(a)
 			done()
 		}

@@ -35,6 +35,8 @@ type waiter struct {
 	everyone bool
 	// patient waits for each answer that may yet come, and not only for a quorum.
 	patient bool
+	// presumes lets it end without the older machines, and presumed says that it has.
+	presumes, presumed bool
 }
 
 func (w *waiter) isPatient() bool { return w.patient }
@@ -139,7 +141,7 @@ func (k *Keeper) startOver() {
 // rewired follows a session's start or end, or a change in a peer's trust.
 func (k *Keeper) rewired(p *peer) {
 	k.changed("")
-	if a := k.asking; a != nil && ((k.wanted(p) || k.olderKeeper(p)) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
+	if a := k.asking; a != nil && ((k.wanted(p) || k.wipedKeeper(p)) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
 		k.startOver()
 	}
 	k.wake()
@@ -175,7 +177,7 @@ func (k *Keeper) begin() {
 	}
 	k.waiting, k.queued = append(k.waiting, k.queued...), nil
 	everyone := slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.everyone })
-	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && !k.olderKeeper(p) && (!everyone || !p.speaks) })}
+	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && !k.wipedKeeper(p) && (!everyone || !p.speaks) })}
 	k.pass(k.asking.asked)
 }
 
@@ -257,6 +259,8 @@ func (k *Keeper) advance(a *asking) {
 		k.finish(func(w *waiter) bool { return w.goal == nothing })
 	case a.quiet() && len(k.waiting) > 0 && k.config.TrustLog != nil && k.config.TrustLog():
 		k.finish(func(*waiter) bool { return true })
+	case a.quiet() && slices.ContainsFunc(k.waiting, (*waiter).mayPresume) && k.missesOnlyOlder(a.answer):
+		k.presume()
 	}
 }
 

@@ -1,11 +1,19 @@
 package keeper
 
-import "lodestar/internal/platform/lan"
+import (
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/lan"
+)
 
 // A machine that a roster names may come back on release 7496711, which has no keeper.
-// If it counted as silent, a few of them would stop the very upgrade that mends them.
-// It holds nothing and says so, as a keeper would whose disk is wiped after each answer.
+// If it only counted as silent, a few of them would stop the very upgrade that mends them.
+//
+// One that was wiped holds nothing, as a keeper would whose disk is wiped after each answer.
 // So it counts as empty, in each pass in which it shows that it still runs that program.
+//
+// One that kept its disk is silent. It hears of nothing, not even of being dropped, and returns
+// with a copy that the others may take for a quorum. It counts only for those who choose to
+// presume on it, and what they get is no record.
 
 // NoteOlder says that a node's present session is with a program that has no keeper, and
 // whether it can have come to run that only by losing its disk.
@@ -29,4 +37,41 @@ func (k *Keeper) Echoed(node lan.Peer, nonce uint64) {
 	}
 }
 
-func (k *Keeper) olderKeeper(p *peer) bool { return p.older && k.site.Keeps(p.node) }
+func (k *Keeper) wipedKeeper(p *peer) bool { return p.wiped && k.site.Keeps(p.node) }
+
+// LookOrPresume is Look, but if allowed it also ends where only older machines are missed.
+func (k *Keeper) LookOrPresume(allowed bool, done func(presumed bool)) {
+	k.waitOrPresume(&waiter{goal: looked, presumes: allowed}, done)
+}
+
+// RecordOrPresume is to Record what LookOrPresume is to Look.
+func (k *Keeper) RecordOrPresume(allowed bool, news known.Value, done func(presumed bool)) {
+	k.waitOrPresume(&waiter{goal: recorded, news: news, presumes: allowed}, done)
+}
+
+func (k *Keeper) waitOrPresume(w *waiter, done func(presumed bool)) {
+	w.done = func() { done(w.presumed) }
+	k.wait(w)
+}
+
+// CanPresume reports whether those in reach could record, but for the older machines.
+func (k *Keeper) CanPresume() bool { return k.missesOnlyOlder(k.Expected) }
+
+func (k *Keeper) missesOnlyOlder(answer func(lan.Peer) (known.Answer, bool)) bool {
+	return k.judge(answer) != recorded && k.judge(func(node lan.Peer) (known.Answer, bool) {
+		if p := k.peer(node); p != nil && p.older && !p.wiped {
+			return known.Answer{Trust: known.Unsure, Older: true}, true
+		}
+		return answer(node)
+	}) == recorded
+}
+
+func (w *waiter) mayPresume() bool { return w.presumes }
+
+// presume ends the wait of those who allowed it.
+func (k *Keeper) presume() {
+	for _, w := range k.waiting {
+		w.presumed = w.presumes
+	}
+	k.finish((*waiter).mayPresume)
+}

@@ -87,8 +87,8 @@ func (k *Keeper) Quorums() (read, write bool) {
 
 // Expected is the answer that a node would give now, if any.
 func (k *Keeper) Expected(peer lan.Peer) (known.Answer, bool) {
-	if k.Older(peer) {
-		return known.Answer{Older: true, Wiped: k.peer(peer).wiped}, true
+	if p := k.peer(peer); p != nil && p.wiped {
+		return known.Answer{Older: true}, true
 	}
 	node, ok := k.Node(peer)
 	return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok

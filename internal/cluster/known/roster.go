@@ -76,17 +76,16 @@ type Answer struct {
 	Trust Trust
 	// Stored is false if its disk has yet to take what it was told.
 	Stored bool
-	// Older is set for a machine whose program has no keeper, which is Empty and stores
-	// nothing. Wiped is set too if it cannot have kept a disk from before.
-	Older, Wiped bool
+	// Older is set for a machine whose program has no keeper, and so stores nothing.
+	Older bool
 }
 
 // Tally counts one roster's answers.
 type Tally struct {
 	roster                        Roster
 	silent, unsure, empty, stored int
-	// wiped are among the older ones, and controllers among those that stored.
-	older, wiped, controllers int
+	// controllers are among those that stored.
+	older, controllers int
 }
 
 // Count asks for each keeper's answer, if it gave one.
@@ -99,7 +98,6 @@ func (r Roster) Count(answer func(lan.Peer) (Answer, bool)) Tally {
 		t.empty += oneIf(ok && a.Trust == Empty)
 		t.stored += oneIf(ok && a.Stored)
 		t.older += oneIf(ok && a.Older)
-		t.wiped += oneIf(ok && a.Wiped)
 		t.controllers += oneIf(ok && a.Stored && !member.Machine)
 	}
 	return t
@@ -112,12 +110,11 @@ func (t Tally) Looked() bool {
 }
 
 // Stored is the write quorum. An older machine counts as one that has stored and then
-// lost its disk. Unless wiped, it will return as an old copy, and only so many are borne.
-// It cannot tell two askers of each other, so most of the controllers must have stored.
+// lost its disk. It cannot tell two askers of each other, so most of the controllers must have stored.
 func (t Tally) Stored() bool {
 	stored := t.stored
 	if 2*t.controllers > len(t.roster.Controllers) {
-		stored += max(t.wiped, min(t.older, t.roster.Losses()))
+		stored += t.older
 	}
 	return stored >= t.roster.WriteQuorum()
 }

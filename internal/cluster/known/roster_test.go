@@ -80,15 +80,3 @@ func TestRostersThatCountDoNotDependOnTheOrderOfMerging(t *testing.T) {
 		}
 	})
 }
-
-func TestNoMoreOlderMachinesCountAsStoringThanMayReturnWithOldDisks(t *testing.T) {
-	roster := known.Roster{Controllers: []int{0, 1, 2}, Machines: []int{0, 1, 2, 3, 4, 5}}
-	for _, wiped := range []bool{false, true} {
-		tally := roster.Count(func(node lan.Peer) (known.Answer, bool) {
-			return known.Answer{Stored: !node.Machine, Older: node.Machine, Wiped: node.Machine && wiped}, node != lan.Replica(0)
-		})
-		if tally.Stored() != wiped {
-			t.Errorf("wiped: %v, stored: %v", wiped, tally.Stored())
-		}
-	}
-}
