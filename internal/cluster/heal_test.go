@@ -132,3 +132,15 @@ func TestHealingStopsNothingThatTheLastGoodReleaseCannotReplace(t *testing.T) {
 	s.Run(time.Hour)
 	s.expectRunning("2")
 }
+
+func TestNoMachineIsGivenTheLastGoodReleaseWithoutItsLabels(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(onMachines(stateless(1, 1), "false"))
+	second := holding(onMachines(stateless(2, 1), "true"))
+	second.Spec.Env["APP"] = "crash"
+	s.deploy(second)
+	s.expect(2, message.Failed)
+	s.deploy(onMachines(unhooked(stateless(3, 1)), "none"))
+	s.Run(time.Hour)
+	equal(t, "its starts", s.startsOf("1"), 1)
+}

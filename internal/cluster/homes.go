@@ -46,7 +46,7 @@ func (c *Controller) atHome(a *app, version *order.Version) (machines []int) {
 			machines = append(machines, index)
 		}
 	}
-	if len(machines) == 0 {
+	if len(machines) == 0 && len(version.Spec.Hooks.BeforeRollout) == 0 {
 		if home, found := c.standIn(a, version); found {
 			return []int{home}
 		}

@@ -28,15 +28,16 @@ func (c *Controller) standIn(a *app, version *order.Version) (home int, found bo
 	return 0, false
 }
 
-// failHomeless fails a job that would otherwise do its only run on a stand-in's data.
+// failHomeless fails a generation that would need a stand-in, and has a hook or is a job's one run.
+// That would prepare data which is then set aside.
 func (c *Controller) failHomeless(a *app) bool {
 	r := a.record
-	if r.Phase != hooking || r.Hook != nil || !r.Version.Spec.Job || !r.Version.Spec.Stateful {
+	if len(r.Version.Spec.Hooks.BeforeRollout) == 0 || r.Hook != nil || r.Version.Spec.Job && r.Phase != hooking || !r.Version.Spec.Stateful {
 		return false
 	}
 	if _, found := c.standIn(a, r.Version); found {
 		c.change(a, func(r *record) {
-			r.fail("replica 0 has no machine, and the others hold data that a revert would need; add a machine, or lower replicas first", c.now())
+			r.fail("replica 0 has no machine, and the others hold data that a revert would need; add a machine, or first lower replicas in a deploy with no hook", c.now())
 		})
 	}
 	return a.committing

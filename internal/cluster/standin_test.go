@@ -21,11 +21,11 @@ func TestLoweringReplicasGoesOnThoughNoneThatRemainsHasAHome(t *testing.T) {
 	same.Generation = 2
 	for _, next := range []message.Intent{stateful(2, 1), same} {
 		s, one, two := withoutReplicaZero(t)
-		s.deploy(next)
+		s.deploy(unhooked(next))
 		s.runOnce(time.Hour)
 		s.expect(2, message.Running)
 		equal(t, "the replica, and what it found", s.replicas()+s.instances(web)[0].found, "2=0 ")
-		equal(t, "the healthy, and the hooks", fmt.Sprint(s.status().Healthy, len(s.hooks)), "1 2")
+		equal(t, "the healthy, and the hooks", fmt.Sprint(s.status().Healthy, len(s.hooks)), "1 1")
 		equal(t, "kept and set aside", fmt.Sprint(s.machines[1].writer, s.machines[2].aside), fmt.Sprint(one, []string{two}))
 		for _, p := range append(s.starts, s.hooks...) {
 			equal(t, "the new generation used replica 1's data", p.Generation == 2 && p.machine == 1, false)
@@ -34,21 +34,19 @@ func TestLoweringReplicasGoesOnThoughNoneThatRemainsHasAHome(t *testing.T) {
 }
 
 func TestALoweringThatFailsOnAStandInSetsNothingAside(t *testing.T) {
-	for _, fault := range []string{"APP=crash", "HOOK=fail"} {
-		s, one, two := withoutReplicaZero(t)
-		s.deploy(stateful(2, 1, fault))
-		s.expect(2, message.Failed)
-		s.runOnce(time.Hour)
-		s.expectRunning("1 1")
-		equal(t, "the data", s.data(), fmt.Sprintf("1: %s; 2: %s; ", one, two))
-	}
+	s, one, two := withoutReplicaZero(t)
+	s.deploy(unhooked(stateful(2, 1, "APP=crash")))
+	s.expect(2, message.Failed)
+	s.runOnce(time.Hour)
+	s.expectRunning("1 1")
+	equal(t, "the data", s.data(), fmt.Sprintf("1: %s; 2: %s; ", one, two))
 }
 
 func TestNoReplicaStandsInForOneThatMayYetRun(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 3))
 	s.machines[0].powerOff()
-	s.deploy(stateful(2, 1))
+	s.deploy(unhooked(stateful(2, 1)))
 	s.Run(time.Hour)
 	s.expectRunning("1 1")
 	s.machines[0].Host.Start()
@@ -59,7 +57,7 @@ func TestNoReplicaStandsInForOneThatMayYetRun(t *testing.T) {
 	s.install(stateful(1, 3))
 	s.machines[3].powerOff()
 	s.assign(message.Retire, 0)
-	s.deploy(stateful(2, 1))
+	s.deploy(unhooked(stateful(2, 1)))
 	s.Run(time.Minute)
 	s.expectRunning("1 1")
 	s.machines[3].Host.Start()
@@ -67,23 +65,26 @@ func TestNoReplicaStandsInForOneThatMayYetRun(t *testing.T) {
 	equal(t, "the replicas after a spare machine's reboot", s.replicas(), "3=0 ")
 }
 
-func TestAJobWithNoScheduleFailsSoonerThanRunOnAStandIn(t *testing.T) {
-	s, one, two := withoutReplicaZero(t)
-	s.deploy(statefulJob(2, ""))
-	s.expect(2, message.Failed)
-	contains(t, s.outcomes[2].Note, "lower replicas")
-	s.runOnce(time.Hour)
-	equal(t, "the hooks and the data", fmt.Sprint(len(s.hooks), " ", s.data()), fmt.Sprintf("1 1: %s; 2: %s; ", one, two))
-	s.install(stateful(3, 1))
-	s.install(statefulJob(4, ""))
-	equal(t, "the job's machine, and what it found", fmt.Sprint(s.hooks[2].machine, s.hooks[2].found == two), "2 false")
+func TestAHookOrAJobFailsSoonerThanRunOnAStandIn(t *testing.T) {
+	for _, next := range []message.Intent{statefulJob(2, ""), stateful(2, 1)} {
+		s, one, two := withoutReplicaZero(t)
+		s.deploy(next)
+		s.expect(2, message.Failed)
+		contains(t, s.outcomes[2].Note, "lower replicas")
+		s.runOnce(time.Hour)
+		equal(t, "the hooks and the data", fmt.Sprint(len(s.hooks), " ", s.data()), fmt.Sprintf("1 1: %s; 2: %s; ", one, two))
+		s.install(unhooked(stateful(3, 1)))
+		next.Generation = 4
+		s.install(next)
+		equal(t, "the hook's machine, and whether it found replica 2's data", fmt.Sprint(s.hooks[1].machine, s.hooks[1].found == two), "2 false")
+	}
 }
 
 func TestAGenerationThatFollowsALoweringAtOnceTakesItsStandInsMachine(t *testing.T) {
 	s := newSite(t, 1, 2)
 	s.install(holding(stateful(1, 2)))
 	s.assign(message.Retire, 0)
-	s.deploy(holding(stateful(2, 1)))
+	s.deploy(holding(unhooked(stateful(2, 1))))
 	s.await("a healthy stand-in", func() bool { return len(s.instancesOf("2")) == 1 && s.instancesOf("2")[0].healthy })
 	s.install(holding(stateful(3, 1)))
 	equal(t, "the lowering's outcome, and the replica", fmt.Sprint(s.outcomes[2].State, " ", s.replicas()), "running 1=0 ")

@@ -10,6 +10,8 @@ A tester found that this fix let an old job run again under `onFailure: hold`, o
 
 That tester found two more that it brought in. A replica that had long been replaced was started when it returned during a trial, and the live one stopped, so one is now kept only while too few are healthy. And healing stopped what served although the last good release had no machine, so with too few it now stops only what is drained.
 
+An older fault that it found: a machine that asked to restart an earlier release was given the last good one, even without its labels. It must now fit (`TestNoMachineIsGivenTheLastGoodReleaseWithoutItsLabels`).
+
 **Cost.** A run that has begun delays the upgrade if a machine then turns up. A scheduled job still misses its runs while the machine that was chosen for its upgrade cannot get the release.
 
 ## Healing moved an app during an agent's restart
