@@ -38,6 +38,12 @@ func (c *Controller) permitStart(a *app, s *slot) {
 			}
 		}
 		value := c.keeper.App(a.name)
+		offer := func(version *order.Version) (*order.Version, bool) {
+			if version != nil && c.misfit(a, version, s.machine) != "" {
+				return nil, false
+			}
+			return version, true
+		}
 		switch {
 		case asked == idOf(may.Own):
 			return may.Own, false
@@ -50,7 +56,7 @@ func (c *Controller) permitStart(a *app, s *slot) {
 		case may.Leaves(detail) && !undoesOutside(detail, may.Own):
 			return detail, false
 		case may.Good == nil && !value.Held(): // a held failure may be its hook's
-			return may.Own, true
+			return offer(may.Own)
 		case value.Holds(): // no old code is to start anew
 			// One that a restart has yet to reach is nothing new, and a held failure would leave it down.
 			if restarted := value.Restarted(detail); restarted != nil && may.Allows(restarted.ID) {
@@ -58,7 +64,7 @@ func (c *Controller) permitStart(a *app, s *slot) {
 			}
 			return nil, false
 		}
-		return may.Good, true
+		return offer(may.Good)
 	})
 }
 

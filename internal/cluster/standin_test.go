@@ -70,7 +70,7 @@ func TestAHookOrAJobFailsSoonerThanRunOnAStandIn(t *testing.T) {
 		s, one, two := withoutReplicaZero(t)
 		s.deploy(next)
 		s.expect(2, message.Failed)
-		contains(t, s.outcomes[2].Note, "lower replicas")
+		contains(t, s.outcomes[2].Note, "first lower replicas")
 		s.runOnce(time.Hour)
 		equal(t, "the hooks and the data", fmt.Sprint(len(s.hooks), " ", s.data()), fmt.Sprintf("1 1: %s; 2: %s; ", one, two))
 		s.install(unhooked(stateful(3, 1)))
