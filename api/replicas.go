@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"lodestar/internal/platform/lan"
@@ -53,24 +52,16 @@ type Replica struct {
 	Error string `json:"error,omitempty"`
 }
 
-// replicaPatience is how long a question to one particular replica waits.
-const replicaPatience = 3 * time.Second
-
 // Replicas asks each replica about itself. It works while the ground has no majority.
 func (c *Client) Replicas(ctx context.Context) ([]Replica, error) {
-	ctx, cancel := context.WithTimeout(ctx, replicaPatience)
-	defer cancel()
-	replicas, errs := make([]Replica, len(c.routes)), make([]error, len(c.routes))
-	var asking sync.WaitGroup
-	for i, to := range c.routes {
-		asking.Go(func() {
-			if replicas[i], errs[i] = exchange[Replica](ctx, c, to, http.MethodGet, "/v1/replica", nil); errs[i] != nil {
-				replicas[i] = Replica{Index: -1, Leader: -1, Phase: "unreachable", Error: errs[i].Error()}
-			}
-			replicas[i].URL = to.url
-		})
-	}
-	asking.Wait()
+	replicas := make([]Replica, len(c.routes))
+	errs := wait.ForEach(ctx, len(c.routes), func(ctx context.Context, i int) (err error) {
+		if replicas[i], err = exchange[Replica](ctx, c, c.routes[i], http.MethodGet, "/v1/replica", nil); err != nil {
+			replicas[i] = Replica{Index: -1, Leader: -1, Phase: "unreachable", Error: err.Error()}
+		}
+		replicas[i].URL = c.routes[i].url
+		return err
+	})
 	if !slices.Contains(errs, nil) {
 		return nil, errs[0]
 	}

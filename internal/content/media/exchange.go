@@ -11,12 +11,11 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/wait"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -98,20 +97,15 @@ func (e Exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(wire.Encode(label))
 }
 
-const gatherTimeout = 3 * time.Second
-
 // Gather addresses a file to a site, with the newest notices that wait for it
 // on any of the replicas at urls. It asks them all, since the leader signs a
 // notice only when it can leave, and the others do not have it before.
 func Gather(ctx context.Context, client *http.Client, urls []string, site string) (Label, error) {
-	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
-	defer cancel()
-	labels, failures := make([]Label, len(urls)), make([]error, len(urls))
-	var asking sync.WaitGroup
-	for i, base := range urls {
-		asking.Go(func() { labels[i], failures[i] = ask(ctx, client, base+NoticesPath+url.PathEscape(site)) })
-	}
-	asking.Wait()
+	labels := make([]Label, len(urls))
+	failures := wait.ForEach(ctx, len(urls), func(ctx context.Context, i int) (err error) {
+		labels[i], err = ask(ctx, client, urls[i]+NoticesPath+url.PathEscape(site))
+		return err
+	})
 	answered := slices.Index(failures, nil)
 	if answered < 0 {
 		return Label{}, errors.Join(errors.New("no replica answered"), errors.Join(failures...))
