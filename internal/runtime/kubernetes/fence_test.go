@@ -51,9 +51,16 @@ func takesItsOwnVersionBackOnceItIsTheLastGoodOne(m *machine) {
 	for _, confirmed := range []bool{false, true} {
 		in := m.driven(1, io.Discard)
 		in.confirmed = func() bool { return confirmed }
-		first := in.mayFollow(m.t.Context())
+		verdict := func() (err error) {
+			m.k.Await("a verdict", func() bool { // a read that runs out of time is none
+				err = in.mayFollow(m.t.Context())
+				return !isUnanswered(err)
+			})
+			return err
+		}
+		first := verdict()
 		in.followsSince = in.followsSince.Add(-in.deadline() - time.Second)
-		if later := in.mayFollow(m.t.Context()); first != nil || errors.Is(later, errOvertaken) != confirmed {
+		if later := verdict(); first != nil || errors.Is(later, errOvertaken) != confirmed {
 			m.t.Errorf("confirmed is %v: got %v at first, and %v after the deadline", confirmed, first, later)
 		}
 	}
