@@ -266,6 +266,7 @@ func TestConsoleSingleSignOn(t *testing.T) {
 	b.press("Sign on at")
 	b.sees("in no group")
 	s.run("sso grant flight --role viewer", 0)
+	evaluate[bool](b, fmt.Sprintf(loseOneAnswer, "v1/caller"))
 	b.press("Sign on at")
 	b.sees("sso:ada@example.com", "● Live")
 }

@@ -32,6 +32,7 @@ var (
 
 // rig is a simulated ground, seen from its leader. Its one cluster has no contact for a week.
 type rig struct {
+	hosts [lan.Replicas]*world.Host
 	t     *testing.T
 	world *world.World
 	app   string
@@ -64,7 +65,7 @@ func newRig(t *testing.T) *rig {
 	var members [lan.Replicas]member
 	for index := range members {
 		peer := lan.Peer{Index: index}
-		site.AddNamed(fmt.Sprint("ground-", index), peer, func(p *world.Process) {
+		r.hosts[index] = site.AddNamed(fmt.Sprint("ground-", index), peer, func(p *world.Process) {
 			replica.Init(p.KV())
 			m, ring := member{process: p, depot: depots.Open(p, peer)}, keys.NewRing(authority.Private(fleet.Ground), charter)
 			m.node = custody.New(custody.Config{
@@ -75,7 +76,8 @@ func newRig(t *testing.T) *rig {
 			if members[index] = m; err != nil {
 				t.Fatal(err)
 			}
-		}).Start()
+		})
+		r.hosts[index].Start()
 	}
 	r.world.Run(time.Minute)
 	r.member = members[members[0].ground.Replica().Leader]

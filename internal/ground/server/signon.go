@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/wait"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	// Anyone may begin a device flow, and each polls the provider, so they are bounded.
 	mostDeviceFlows   = 300
 	longestDeviceFlow = 10 * time.Minute
+
+	electionPatience, electionPoll = 10 * time.Second, 250 * time.Millisecond
 )
 
 func (s *Server) addSignOn() {
@@ -81,7 +84,11 @@ func (s *Server) openDeviceSession(ctx context.Context, hash string, prompt func
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestDeviceFlow)
 	defer cancel()
-	settings, err := s.signOn(ctx)
+	var settings api.SignOn
+	err := throughElection(ctx, func() (err error) {
+		settings, err = s.signOn(ctx)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -93,7 +100,16 @@ func (s *Server) openDeviceSession(ctx context.Context, hash string, prompt func
 	if err != nil {
 		return err
 	}
-	return s.openSession(ctx, api.NewSession{IDToken: idToken, Hash: hash})
+	return throughElection(ctx, func() error { return s.openSession(ctx, api.NewSession{IDToken: idToken, Hash: hash}) })
+}
+
+// throughElection repeats a step of a device flow while the ground is unavailable. Its caller could only begin again, with a new code.
+func throughElection(ctx context.Context, step func() error) error {
+	for began := time.Now(); ; {
+		if err := step(); api.KindOf(err) != api.Unavailable || time.Since(began) > electionPatience || !wait.For(ctx, electionPoll) {
+			return err
+		}
+	}
 }
 
 func (s *Server) signOn(ctx context.Context) (api.SignOn, error) {

@@ -55,7 +55,7 @@ async function signOn() {
   const hash = hex(await crypto.subtle.digest('SHA-256', new TextEncoder().encode(secret)));
   for await (const step of events('sessions/device', {body: {hash}})) {
     if (step.error) throw new Error(step.error);
-    if (step.done) return signIn(secret);
+    if (step.done) return throughElection(() => signIn(secret));
     Object.assign(form, {device: step, error: null});
     redraw();
   }
