@@ -6,6 +6,6 @@
 
 **Fix.** A raised ground refuses it there, and names `rollback --to`. An unraised one must decide as 7496711 does.
 
-**The fix's tester broke it** both ways. It refused where a hook had failed or the crew had reverted, so that nothing was held. It missed a held failure behind two staged fixes. It now looks at every step since the one that it would return to.
+**The fix's tester broke it** both ways. It refused where a hook had failed or the crew had reverted, so that nothing was held. It missed a held failure behind two staged fixes. It now looks at every step since the one that it would return to. The next tester found that a failed hook does hold something back if the release before is a scheduled job, so that is refused again.
 
 **Test.** `TestACancellationDoesNotUndoAHeldFailure`.

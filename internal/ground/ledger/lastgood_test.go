@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"strings"
 	"testing"
 
 	"lodestar/api"
@@ -90,13 +91,17 @@ func TestACancellationDoesNotUndoAHeldFailure(t *testing.T) {
 	}{
 		"held":                       {spec.Hold, "", 1, true},
 		"held, with two fixes":       {spec.Hold, "", 2, true},
+		"a job, stopped by a hook":   {spec.Hold, message.TheHook + " failed", 1, true},
 		"reverted":                   {spec.Revert, "", 1, false},
 		"stopped by its hook":        {spec.Hold, message.TheHook + " failed", 1, false},
 		"held, and reverted by hand": {spec.Hold, message.ByTheCrew + "slow", 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d, broken := lt.New(), lt.Deploy(2, "a")
-			d.Submit(lt.Deploy(1, "a"))
+			d, first, broken := lt.New(), lt.Deploy(1, "a"), lt.Deploy(2, "a")
+			if strings.HasPrefix(name, "a job") {
+				first.Spec.Job, first.Spec.Schedule = true, "0 * * * *"
+			}
+			saved(t, d.Submit(first), 1)
 			d.Report("a", 1, message.Running, 1)
 			broken.Spec.Rollout.OnFailure = c.onFailure
 			d.Submit(broken)

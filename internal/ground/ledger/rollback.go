@@ -57,7 +57,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
 	case submission.Action == api.Cancel, unopened:
 		target, ok = l.rollbackTarget(pair, now, submission.Abandon)
-		if held := l.heldSince(pair, target.Generation); held != 0 && submission.Action == api.Cancel && l.Raised() {
+		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel && l.Raised() {
 			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",
 				pair.Cluster, held, pair.App)
 		}
@@ -81,11 +81,13 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	return step, nil
 }
 
-// heldSince is a failed generation above another that the cluster has left in place, as its spec asked, or 0.
-func (l *Ledger) heldSince(pair *Pair, generation uint64) uint64 {
+// heldSince is a failed generation after a step that the cluster has left in place, as its spec asked, or 0.
+func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
+	before, known := l.Generation(pair.App, target.Origin)
+	job := known && before.SpecOn(pair.Cluster).Job
 	for step := range l.past(pair) {
 		switch note := step.Outcome.Note; {
-		case step.Generation <= generation, step.ran(), step.Outcome.State == message.Removed:
+		case step.Generation <= target.Generation, step.ran(), step.Outcome.State == message.Removed:
 			return 0
 		case step.Outcome.State != message.Failed:
 		case strings.HasPrefix(note, message.ByTheCrew), step.Generation == pair.Reported().Generation && strings.Contains(pair.Reported().Note, message.ByTheCrew):
@@ -93,7 +95,7 @@ func (l *Ledger) heldSince(pair *Pair, generation uint64) uint64 {
 		default:
 			if origin, ok := l.Generation(pair.App, step.Origin); !ok || origin.SpecOn(pair.Cluster).Rollout.OnFailure != spec.Hold {
 				return 0
-			} else if !strings.HasPrefix(note, message.TheHook) { // or it replaced no instance
+			} else if job || !strings.HasPrefix(note, message.TheHook) { // a failed hook replaces no instance, but stops a schedule
 				return step.Generation
 			}
 		}
