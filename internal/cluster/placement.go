@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -167,10 +166,13 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	var candidates []candidate
 	slots := c.present(a)
 	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
+	// Once a hook has a machine, only the fetch there ties a service that has no homes to it.
+	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0 || a.record.Phase == hooking && a.record.Hook == nil
+	lastUsed := func(machine int) bool { return free && a.lastUsed(machine) }
 	// With no instance anywhere, the latest data counts for more than a fetch that began while it was away.
 	suitability := func(s *slot) int {
 		rank := c.suitability(s, version)
-		if idle && rank != shunned && s.DataSince != 0 && a.lastUsed(s.machine) {
+		if idle && rank != shunned && s.DataSince != 0 && lastUsed(s.machine) {
 			return placedThere
 		}
 		return rank
@@ -179,7 +181,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
-			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!a.lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
+			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
 		}
 	}
 	for _, s := range slots {
@@ -214,11 +216,12 @@ type formerHosts struct {
 }
 
 // noteVacated follows the start of a generation.
-func (a *app) noteVacated(r *record) {
+func (c *Controller) noteVacated(a *app, r *record) {
 	var machines []int
-	for _, index := range slices.Sorted(maps.Keys(a.slots)) {
-		if s := a.slots[index]; s.Version != 0 && (s.Ran || s.Phase != order.Idle) {
-			machines = append(machines, index)
+	wasJob := a.record.Good != nil && a.record.Good.Spec.Job
+	for _, s := range c.present(a) { // one that is away may have been replaced long ago
+		if !wasJob && s.Version != 0 && (s.Ran || s.Phase != order.Idle) {
+			machines = append(machines, s.machine)
 		}
 	}
 	switch {

@@ -222,3 +222,41 @@ func TestAStatefulReleaseIsNotOfferedAwayFromItsHomes(t *testing.T) {
 	s.Run(10 * time.Second)
 	equal(t, "the orders while it waits", s.leader().seq-before, 0)
 }
+
+func TestARedeployStartsWhereItsHookRanThoughItsFormerMachineReturns(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateless(1, 1))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.machines[0].Kill()
+	s.Run(10 * time.Second)
+	next := stateless(3, 1)
+	next.Spec.Env["HOOK"], next.Spec.Hooks.Timeout = "slow", spec.Duration(time.Hour)
+	s.After(5*time.Minute, s.machines[0].Host.Start)
+	s.install(next)
+	equal(t, "the instance's machine", s.host(0).index, s.hooks[1].machine)
+}
+
+func TestADeadMachineIsNotWhereAnAppLastRan(t *testing.T) {
+	moved := func() *site {
+		s := newSite(t, 1, 3)
+		s.install(stateless(1, 1))
+		s.machines[0].powerOff()
+		s.Run(time.Hour)
+		return s
+	}
+	s := moved()
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	s.machines[0].Host.Start()
+	s.Run(time.Minute)
+	s.install(stateless(3, 1))
+	equal(t, "the redeploy's machine", s.host(0).index, 1)
+
+	s = moved()
+	s.workOf(job(2, "0 * * * *"))
+	s.install(job(3, "0 * * * *"))
+	s.machines[0].Host.Start()
+	s.Run(2 * time.Hour)
+	equal(t, "the job's machine", s.leader().keeper.App(web).Run.Claim.Machine, 1)
+}
