@@ -6,6 +6,6 @@
 
 **Fix.** It is checked before each object, so only the one under way can be late. An instance that ends with a write since its last check looks at the inventory. If another version is there, it takes the holder away, so that the rightful instance ends and applies again. A `resourceVersion` on each apply would not have been enough: it stays the same when the newer apply changes nothing, and a creation has none.
 
-**Cost.** A read of the inventory for each object. The late object is wrong until the rightful instance's next check and start. It stays so until the next deploy or restart if the woken machine dies between that write and its next, or if the newer release does not have the object.
+**Cost.** A read of the inventory for each object: the tester of this fix measured once that 999 objects take 21 to 25 s, against 11 to 13 s before. The late object is wrong until the rightful instance's next check and start. It stays so until the next deploy or restart if the woken machine dies between that write and its next, or if the newer release does not have the object.
 
 **Test.** `TestAnInstanceThatWasOvertaken`: `frozen`.

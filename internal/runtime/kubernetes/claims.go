@@ -103,8 +103,9 @@ func (in *instance) listFollowedClaims(ctx context.Context, v *inventory) error 
 
 // keepOwnedClaims comes before a custom object is deleted, which would take the claims that it owns
 // along. Each becomes its own owner too, since the operator may put back an owner that is taken away.
+// A purge then deletes them like any others, and so spares one that is kept or in use.
 func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube.Object) error {
-	if in.purges || !isCustom(live.Ref()) {
+	if !isCustom(live.Ref()) {
 		return nil
 	}
 	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: live.Ref().Namespace}, "")
@@ -119,6 +120,9 @@ func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube
 		var goes, stays bool
 		if goes, stays, err = in.fate(ctx, claim, live, mostOwners); goes && !stays && err == nil {
 			err = in.keepClaim(ctx, v, claim)
+		}
+		if in.purges && errors.Is(err, kube.ErrForbidden) && !claim.Kept() {
+			err = nil
 		}
 		err = about(claim, err)
 	}
@@ -158,7 +162,7 @@ func (in *instance) keepClaim(ctx context.Context, v *inventory, claim kube.Obje
 		if _, err := in.client.Patch(ctx, claim, append(claim.List("metadata", "ownerReferences"), itself), "metadata", "ownerReferences"); err != nil {
 			return err
 		}
-		in.say("left %v for a purge", ref)
+		in.say("%v no longer goes with its owner", ref)
 	}
 	if owner(claim) == "" {
 		if err := in.client.Label(ctx, claim, ownerLabel, in.App); err != nil {

@@ -10,7 +10,9 @@ import (
 )
 
 func TestWorkAndDataThatAnotherObjectStandsFor(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"owned": aCustomObjectsClaimStaysUntilAPurge, "migrating": aNewerHookLetsARunningOneEnd})
+	inNamespaces(t, map[string]func(*machine){
+		"owned": aCustomObjectsClaimStaysUntilAPurge, "kept": aPurgeSparesAnOwnedClaimThatIsToBeKept, "migrating": aNewerHookLetsARunningOneEnd,
+	})
 }
 
 func aCustomObjectsClaimStaysUntilAPurge(m *machine) {
@@ -61,4 +63,18 @@ func aNewerHookLetsARunningOneEnd(m *machine) {
 	m.k.Send(http.MethodPatch, m.path("pods/"+pod)+"/status", kube.Object{"status": kube.Object{"phase": "Succeeded"}})
 	m.Healthy(id)
 	m.equal("the pods that ran", len(m.k.Ran(m.app)), "2")
+}
+
+func aPurgeSparesAnOwnedClaimThatIsToBeKept(m *machine) {
+	const group, claims = "keeping.example", "persistentvolumeclaims/"
+	m.settle(1, definition(group, served("v1", "storage: true")), object(group+"/v1", "Widget", "db", ""))
+	owners := []any{kube.Object{"apiVersion": group + "/v1", "kind": "Widget", "name": "db", "uid": m.uid(group + "/widgets/db")}}
+	for name, annotations := range map[string]kube.Object{"kept": {"helm.sh/resource-policy": "keep"}, "plain": nil} {
+		m.byHand(claims, name, nil, claimFields())
+		m.k.Send(http.MethodPatch, m.path(claims+name), kube.Object{"metadata": kube.Object{"annotations": annotations, "ownerReferences": owners}})
+	}
+	m.withdraw(2, true)
+	kept := m.get(claims + "kept")
+	m.equal("whether the garbage collector must leave it", kept != nil && !kept.Deleting() && kube.Owns(kept, kept), "true")
+	m.are(false, claims+"plain")
 }
