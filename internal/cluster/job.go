@@ -117,16 +117,19 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 	if from := time.Unix(a.record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.record.ScheduledBy == a.record.Generation) {
 		since = from
 	}
-	// The times that a jump has passed over were not missed.
-	if c.jumpedSince(a.record.Correction) && a.scheduledAt.After(since) {
-		since = a.scheduledAt
-	}
 	// The keepers that the crew gave up may have seen to any time before that.
 	if givenUp := time.Unix(c.keeper.Site().Doubt.Time, 0); givenUp.After(since) && !givenUp.After(now.Add(clockDoubt)) {
 		since = givenUp
 	}
-	next := job.Spec.Schedule.Next(since)
-	return runs.State == message.RunDeclined || !next.IsZero() && c.reached(next.Unix())
+	passed := func(since time.Time, late int64) bool {
+		next := job.Spec.Schedule.Next(since)
+		return !next.IsZero() && c.reached(next.Unix()+late)
+	}
+	// A time that a jump may have passed over counts only once it would have come without the jump.
+	if c.jumpedSince(a.record.Correction) && a.scheduledAt.After(since) {
+		return runs.State == message.RunDeclined || passed(a.scheduledAt, 0) || passed(since, c.correction()-a.record.Correction)
+	}
+	return runs.State == message.RunDeclined || passed(since, 0)
 }
 
 func (c *Controller) claimRun(a *app, s *slot) {

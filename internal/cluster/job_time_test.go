@@ -128,3 +128,23 @@ func TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedRunIsMadeUpForAfterAFastClockHasBeenSetRight(t *testing.T) {
+	s := newSite(t, 1, 3)
+	for _, c := range s.controllers {
+		c.Skew(3 * time.Hour)
+	}
+	c := s.leader().Controller
+	c.node = corrected{c.node, -3 * time.Hour}
+	s.install(job(1, "0 12 * * *"))
+	s.powerCut()
+	for _, c := range s.controllers {
+		c.Skew(0)
+	}
+	s.Run(13*time.Hour - s.Now())
+	s.startAll()
+	s.Run(2*time.Hour + time.Minute)
+	equal(t, "the runs once the time has passed by either correction", len(s.runs), 1)
+	s.Run(20 * time.Hour)
+	equal(t, "the runs before its next time", len(s.runs), 1)
+}

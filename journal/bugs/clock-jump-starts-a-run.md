@@ -4,8 +4,8 @@
 
 **Cause.** Each leader learns the correction anew, so the cluster's time jumps by the whole error, and back. The job took a jump forward for missed times.
 
-**Fix.** The app's record has the leader's correction when the schedule last settled or ran. If the correction has since risen by over an hour, the schedule counts only from the jump.
+**Fix.** The app's record has the leader's correction when the schedule last settled or ran. If the correction has since risen by over an hour, a time from before the jump counts only once it would have come without it. At first it did not count at all, and a tester found that a clock which had been set right then ended all making up until the next run.
 
-**Cost.** A time that was really missed just before such a jump is not made up for. Until the ground has answered a new leader, runs follow its wrong clock.
+**Cost.** Until the next run, one that was really missed may be made up for late, by at most the jump. Until the ground has answered a new leader, runs follow its wrong clock.
 
-**Test.** `TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun`.
+**Tests.** `TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun`, `TestAMissedRunIsMadeUpForAfterAFastClockHasBeenSetRight`.
