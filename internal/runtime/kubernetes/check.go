@@ -67,12 +67,7 @@ func (f *followed) unready(live kube.Object) error {
 // versions pruned, since their pods need them until they are gone. That is not
 // held to a check's time, which a large namespace would pass at every try.
 func (in *instance) check(ctx, limited context.Context) error {
-	troubles, err := in.examine(limited)
-	err = in.unlessOutage(ctx, err)
-	// What was read may be another version's.
-	if fenced := in.mayFollow(ctx); fenced != nil && (err == nil || errors.Is(fenced, errOvertaken)) {
-		troubles, err = nil, fenced
-	}
+	troubles, err := in.look(ctx, limited)
 	switch {
 	case interrupts(err) || isUnanswered(err):
 	case err != nil:

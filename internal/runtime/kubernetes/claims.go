@@ -130,7 +130,7 @@ func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube
 }
 
 // fate follows an object's owners upward. It reports whether any line ends at one that is
-// about to be deleted, and whether any ends at another that stays. A pod's claim is scratch space.
+// about to be deleted, and whether any surely ends at someone else's. A pod's claim is scratch space.
 func (in *instance) fate(ctx context.Context, object, doomed kube.Object, depth int) (goes, stays bool, _ error) {
 	for _, above := range ownersOf(object) {
 		if above.uid == doomed.Text("metadata", "uid") {
@@ -140,10 +140,12 @@ func (in *instance) fate(ctx context.Context, object, doomed kube.Object, depth 
 		live, err := in.client.Get(ctx, above.Ref)
 		switch {
 		case isGone(err) || err == nil && (live.Deleting() || live.Text("metadata", "uid") != above.uid):
-		case errors.Is(err, kube.ErrForbidden) || err == nil && (depth == 0 || above.Type() == "Pod" || len(ownersOf(live)) == 0):
-			stays = true
+		case errors.Is(err, kube.ErrForbidden):
 		case err != nil:
 			return false, false, err
+		case depth == 0 || above.Type() == "Pod":
+		case len(ownersOf(live)) == 0:
+			stays = stays || owner(live) != in.App
 		default:
 			itGoes, itStays, err := in.fate(ctx, live, doomed, depth-1)
 			if err != nil {

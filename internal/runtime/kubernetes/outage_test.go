@@ -19,6 +19,7 @@ func aCheckThatRunsOutOfTimeIsNoOutage(m *machine) {
 	m.settle(1, workload("Deployment", "d", "one", ""))
 	in := m.driven(1, io.Discard)
 	in.followed = []*followed{{Ref: m.get("apps/deployments/web").Ref()}}
+	m.equal("whether a prompt refusal is an outage", errors.Is(in.unlessOutage(m.t.Context(), kube.ErrUnavailable), kube.ErrUnavailable), "true")
 	spent, cancel := context.WithTimeout(m.t.Context(), 0)
 	defer cancel()
 	m.k.Await("a check that counts against the release", func() bool {

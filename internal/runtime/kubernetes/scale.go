@@ -129,6 +129,8 @@ func (in *instance) create(ctx context.Context, object kube.Object) (kube.Object
 		}
 	} else if kept {
 		err = v.noteTaken(ctx, object.Ref(), replicas)
+	} else if object.Get("spec", "replicas") == nil {
+		err = v.forgetTaken(ctx, object.Ref())
 	}
 	if err != nil {
 		return nil, err

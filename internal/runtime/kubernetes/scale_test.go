@@ -47,7 +47,9 @@ func aWorkloadKeepsTheReplicasThatOthersGaveIt(m *machine) {
 }
 
 func TestAManifestWithNoReplicasNeverScalesToOne(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"claims": aRevertKeepsTheClaimsOfASetThatOthersScaled, "counts": goingBackRestoresTheReplicasFromBefore})
+	inNamespaces(t, map[string]func(*machine){
+		"claims": aRevertKeepsTheClaimsOfASetThatOthersScaled, "counts": goingBackRestoresTheReplicasFromBefore, "anew": aWorkloadThatIsMadeAnewHasNoEarlierCount,
+	})
 }
 
 func (m *machine) scale(name string, replicas int) {
@@ -100,4 +102,21 @@ func goingBackRestoresTheReplicasFromBefore(m *machine) {
 	run("the rollback of both", 3, good)
 	run("a release that parks it", 0, workload("Deployment", "d", "one", "replicas: 0"))
 	run("a later one that names none", 3, good, configMap("last"))
+}
+
+func aWorkloadThatIsMadeAnewHasNoEarlierCount(m *machine) {
+	const web = "apps/deployments/web"
+	claim := object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")) // which keeps the inventory
+	good, named := workload("Deployment", "d", "one", ""), workload("Deployment", "d", "one", "replicas: 2")
+	m.settle(1, good, claim)
+	for i, end := range []func(){func() { m.withdraw(3, false) }, func() { m.k.Send(http.MethodDelete, m.path(web), kube.Object{}) }} {
+		generation := uint64(4*i + 2)
+		m.settle(generation, named, claim)
+		end()
+		m.settle(generation+2, good, claim)
+		m.scale(web, 3+i)
+		m.tries(generation+3, named, claim)
+		m.settle(generation+3, good, claim)
+		m.equal("the replicas after the revert", m.get(web).Get("spec", "replicas"), fmt.Sprint(3+i))
+	}
 }

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -17,7 +18,7 @@ func TestWorkAndDataThatAnotherObjectStandsFor(t *testing.T) {
 
 func aCustomObjectsClaimStaysUntilAPurge(m *machine) {
 	const group, claims = "owning.example", "persistentvolumeclaims/"
-	m.settle(1, definition(group, served("v1", "storage: true")), object(group+"/v1", "Widget", "db", ""))
+	m.settle(1, definition(group, served("v1", "storage: true")), object(group+"/v1", "Widget", "db", ""), configMap("own"))
 	widget := m.get(group + "/widgets/db")
 	own := func(name string, owners ...kube.Object) {
 		refs := m.get(name).List("metadata", "ownerReferences")
@@ -34,6 +35,9 @@ func aCustomObjectsClaimStaysUntilAPurge(m *machine) {
 	between, theirs := m.get("configmaps/between"), m.get("configmaps/theirs")
 	own("configmaps/between", widget)
 	all := map[string][]kube.Object{"direct": {widget}, "nested": {between}, "shared": {widget, theirs}, "adopted": {widget}}
+	m.byHand("pods", "db", nil, kube.Object{"spec": kube.Object{"containers": []any{kube.Object{"name": "a", "image": "a"}}}})
+	own("pods/db", widget)
+	all["with-its-pod"], all["with-the-apps"] = []kube.Object{widget, m.get("pods/db")}, []kube.Object{widget, m.get("configmaps/own")}
 	for name, owners := range all {
 		m.byHand(claims, name, nil, claimFields())
 		own(claims+name, owners...)
@@ -42,6 +46,7 @@ func aCustomObjectsClaimStaysUntilAPurge(m *machine) {
 	for name := range all {
 		m.k.Await("the garbage collector", func() bool { return !kube.Owns(widget, m.get(claims+name)) && !kube.Owns(between, m.get(claims+name)) })
 		m.are(true, claims+name)
+		m.equal("whether "+name+" is its own owner", kube.Owns(m.get(claims+name), m.get(claims+name)), fmt.Sprint(name != "shared"))
 	}
 	m.equal("the label of the shared one", owner(m.get(claims+"shared")), "")
 	own(claims+"adopted", theirs)

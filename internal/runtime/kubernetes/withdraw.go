@@ -101,7 +101,7 @@ func (r *Runtime) withdraw(app string, generation uint64, data, undoes bool) err
 	wasHeld := v.Holder != ""
 	failed := wasHeld && (undoes || v.Generation == generation) // a controller on 7496711 may not say
 	if v.pass(generation, ""); wasHeld {
-		v.Change, v.Good, v.Scales = change{Run: fmt.Sprint("removal ", generation), Back: failed}, nil, nil
+		v.Change, v.Good, v.Scales, v.Taken = change{Run: fmt.Sprint("removal ", generation), Back: failed}, nil, nil, nil
 	}
 	if failed {
 		v.Adopted, v.Marks = slices.Clone(v.HandedOver), slices.DeleteFunc(v.Marks, mark.isReady)
