@@ -164,7 +164,7 @@ type app struct {
 	scheduledCorrection int64
 	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
 	burstEnds time.Duration
-	// awaited is when a start first waited for it, since an instance last became healthy.
+	// awaited is when a start first waited for it, since an instance was last proven.
 	awaited time.Duration
 }
 

@@ -193,10 +193,10 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	} else if status.Fetched && !s.Fetched {
 		s.shunnedUntil = 0
 	}
+	if status.Phase == order.Proven && s.Phase != order.Proven {
+		a.awaited = 0
+	}
 	if (status.Phase >= order.Healthy) != (s.Phase >= order.Healthy) {
-		if status.Phase >= order.Healthy {
-			a.awaited = 0
-		}
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}

@@ -128,3 +128,16 @@ func TestAHookWaitsForWhatItNeedsAlsoOnceItIsClaimed(t *testing.T) {
 	heal()
 	s.expect(1, message.Running)
 }
+
+func TestAServiceThatIsHealthyOnlyForMomentsDoesNotProlongTheWait(t *testing.T) {
+	s, user, heal := needingASickService(t)
+	user.Spec.Hooks.BeforeRollout = nil
+	s.deploy(user)
+	s.Run(time.Minute)
+	m, began := s.machines[0], s.leader().apps["db"].awaited
+	heal()
+	s.await("its health", func() bool { return s.leader().serves(s.leader().apps["db"]) })
+	m.events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it has gone again"})
+	s.Run(time.Minute)
+	equal(t, "whether the wait counts from its beginning", began != 0 && s.leader().apps["db"].awaited == began, true)
+}

@@ -111,7 +111,7 @@ func (c *Controller) needsUp(user spec.App) bool {
 }
 
 // awaitsServices reports whether a start is to wait for the addresses that it is given. It waits for a needed
-// app as long as that may take to become healthy, and then not again until it has been: two may need each other.
+// app as long as that may take to become healthy, and then not again until it has been proven: two may need each other.
 func (c *Controller) awaitsServices(a *app, version *order.Version) (waits bool) {
 	if version == nil || len(version.Spec.Uses()) == 0 || version.Spec.Runtime == spec.Kubernetes {
 		return false

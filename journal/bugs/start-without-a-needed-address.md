@@ -10,6 +10,8 @@
 
 **The fix's tester broke it** twice. An upgrade stopped a serving instance and only then waited, with no reason shown. A hook that was claimed just before its database stopped still had no address. The wait is now part of each permit, no serving instance is replaced during it, and status names it (`TestAnUpgradeStopsNothingWhileItWouldWaitForWhatItNeeds`, `TestAHookWaitsForWhatItNeedsAlsoOnceItIsClaimed`).
 
+The next tester found that a needed app which exits at each start began the wait again each time. Only a proof does now (`TestAServiceThatIsHealthyOnlyForMomentsDoesNotProlongTheWait`).
+
 **Cost.** While a needed app is down, the first start of an app that needs it comes up to that deadline later, and once more after each change of leader. After that it starts without the variable, since staying down may be worse.
 
 **Tests.** `TestAStartWaitsForTheAddressOfWhatItNeeds`, `TestAStartWaitsNoLongerThanWhatItNeedsMayTake`, `TestANewLeaderPublishesNoAddressesBeforeItHasHeardTheMachines`.

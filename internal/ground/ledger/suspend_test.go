@@ -73,3 +73,14 @@ func TestTheOnlyAdminWhoCanResumeTheOthersIsNotRevoked(t *testing.T) {
 	do(ledger.Command{Resume: &api.Resumption{All: true}})
 	equal(t, "revoking it afterwards", do(ledger.Command{Revoke: new(ledger.FirstAdmin)}).Refusal, nil)
 }
+
+func TestAnAdminsTokenThatExpiresIsRevokedWhileAnotherWorks(t *testing.T) {
+	d := lt.New()
+	for n, name := range []string{"ada", "bob"} {
+		d.Do(ledger.Command{Caller: &lt.Admin, Issue: &ledger.Token{Name: name, Hash: digest.Sum{byte(n + 1)}, Grants: lt.Admin.Grants, Expires: d.Now.Unix() + 1000}})
+	}
+	d.NewEpoch(d.State, 2, wire.Encode(ledger.Vouching{By: "ada", Suspend: true}))
+	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new("ada")}), api.Conflict, "resume")
+	d.Do(ledger.Command{Caller: &lt.Admin, Issue: &ledger.Token{Name: "cy", Hash: digest.Sum{3}, Grants: lt.Admin.Grants, Expires: d.Now.Unix() + 1000}})
+	equal(t, "revoking the second", d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new("cy")}).Refusal, nil)
+}

@@ -82,10 +82,11 @@ func (u *update) revoke() *api.Error {
 	if !slices.ContainsFunc(u.Tokens(), func(t *Token) bool { return t.Name != name && lasts(t) && t.Caller().CheckAdmin() == nil }) {
 		return api.Errorf(api.Conflict, "%s is the last admin's token that never expires; create another first", name)
 	}
+	revoked := u.tokens[name]
 	resumes := func(t *Token) bool {
-		return t.Name != name && !t.Suspended && t.Expires == 0 && t.Caller().CheckAdmin() == nil
+		return t.Name != name && !t.Suspended && (t.Expires == 0 || revoked.Expires != 0 && t.Expires > u.Time) && t.Caller().CheckAdmin() == nil
 	}
-	if revoked := u.tokens[name]; u.Raised() && !revoked.Suspended && revoked.Caller().CheckAdmin() == nil && !slices.ContainsFunc(u.Tokens(), resumes) {
+	if u.Raised() && !revoked.Suspended && revoked.Caller().CheckAdmin() == nil && !slices.ContainsFunc(u.Tokens(), resumes) {
 		return api.Errorf(api.Conflict, "besides %s, every admin's token is suspended or expires; resume one that never expires first", name)
 	}
 	delete(u.tokens, name)
