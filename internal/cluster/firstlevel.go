@@ -28,11 +28,6 @@ func (c *Controller) trustsLog() bool {
 	return len(c.keeper.Site().Rosters) == 0 || c.hasOldController() || present > 0 && old == present && c.level == level.First
 }
 
-// ping asks for nothing of a log, since an agent of that release answers this whoever asks.
-func (c *Controller) ping(machine int, nonce uint64) {
-	c.send(machine, order.ToAgent{Read: &order.Read{Request: nonce, App: spec.SelfApp}})
-}
-
 // canBegin is canRecord for one app. Where only agents on that release are missed, the log
 // stands in for the keepers of Lodestar's own app, whose upgrade brings them back.
 func (c *Controller) canBegin(a *app) bool {

@@ -116,9 +116,6 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	}
 	c.recovery.hearOf(known.Position{Epoch: news.Epoch, Term: news.Term})
 	m := &c.machines[peer.Index]
-	if news.Tail != nil {
-		c.keeper.Echoed(peer, news.Tail.Request)
-	}
 	if first := m.answer; first != nil {
 		first.Slots, first.More = append(first.Slots, news.Slots...), news.More
 		news, m.answer = *first, nil
@@ -131,7 +128,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		m.present, m.heard, m.incarnation, m.level, m.told = true, true, news.Incarnation, news.Level, true
 		m.architecture, m.copied = news.Architecture, news.Copied
 		if m.level == level.First {
-			c.keeper.NoteOlder(peer, c.level > level.First)
+			c.keeper.NoteOlder(peer)
 		}
 		for _, s := range m.slots {
 			delete(c.apps[s.App].slots, peer.Index)

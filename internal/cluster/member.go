@@ -44,7 +44,6 @@ func Join(config MemberConfig) (m *Member, err error) {
 	m.keeper, err = keeper.New(keeper.Config{
 		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Keys: config.Keys, Changed: m.changed,
 		TrustLog: func() bool { return m.controller != nil && m.controller.trustsLog() },
-		Ping:     func(machine int, nonce uint64) { m.controller.ping(machine, nonce) },
 	})
 	if err != nil {
 		return nil, err

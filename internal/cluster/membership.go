@@ -98,7 +98,9 @@ func (m *membership) review() {
 	guests := slices.DeleteFunc(next.Members(), site.Keeps)
 	c.keeper.Invite(guests)
 	unsure := slices.ContainsFunc(guests, func(peer lan.Peer) bool { node, _ := c.keeper.Node(peer); return node.Trust != known.Sure })
-	if m.changing = c.canRecord() && !unsure && m.viable(next) && (!current.Done || !slices.Equal(next.Members(), current.Members())); m.changing {
+	// The log may not stand in here: keepers that never heard of the change could return as a quorum.
+	_, write := c.keeper.Quorums()
+	if m.changing = (write || len(site.Rosters) == 0) && !unsure && m.viable(next) && (!current.Done || !slices.Equal(next.Members(), current.Members())); m.changing {
 		if slices.ContainsFunc(current.Members(), m.retired) {
 			m.changeIfAnswered(current, next)
 		} else {

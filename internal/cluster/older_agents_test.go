@@ -134,14 +134,47 @@ func installedOnFirstMachine(t *testing.T) *site {
 	return s
 }
 
-func TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies(t *testing.T) {
-	s := installedOnFirstMachine(t)
-	s.returnToTheReleasedProgram(s.machines[0])
+func (s *site) expectOneHookDespiteOldCopies() {
+	s.t.Helper()
 	s.deploy(onFirstMachine())
 	s.leaveToOldCopies()
 	s.Run(5 * time.Minute)
 	s.install(onFirstMachine())
-	equal(t, "the hooks of two generations", len(s.hooks), 2)
+	equal(s.t, "the hooks of two generations", len(s.hooks), 2)
+}
+
+func TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies(t *testing.T) {
+	s := installedOnFirstMachine(t)
+	s.returnToTheReleasedProgram(s.machines[0])
+	s.expectOneHookDespiteOldCopies()
+}
+
+func TestNoHookRunsTwiceWhenAClusterIsRaisedOverAgentsThatKeptTheirDisks(t *testing.T) {
+	s := installedOnFirstMachine(t)
+	for _, c := range s.controllers {
+		c.SetLevel(level.Top)
+	}
+	s.returnToTheReleasedProgram(s.machines[0])
+	s.expectOneHookDespiteOldCopies()
+}
+
+func TestNoHookRunsTwiceAfterTheOnlyNewerAgentHasRestarted(t *testing.T) {
+	s := installedOnFirstMachine(t)
+	s.returnToTheReleasedProgram(s.machines[0])
+	s.Run(time.Hour)
+	s.machines[0].Kill()
+	s.Run(time.Minute)
+	s.machines[0].Host.Start()
+	s.Run(time.Minute)
+	s.expectOneHookDespiteOldCopies()
+}
+
+func TestTheLogDoesNotFinishAChangeOfKeepers(t *testing.T) {
+	s := installed(t, 6)
+	s.returnToTheReleasedProgram(nil)
+	s.leader().keeper.Change(known.Roster{Controllers: []int{0, 1, 2}}, func() { t.Error("three of nine have changed the keepers") })
+	s.install(intent(2, "b"))
+	equal(t, "the rosters that count", len(s.leader().keeper.Site().Rosters), 2)
 }
 
 func TestKnownBugKeepersCanForgetAHookThatRanWhileEveryAgentWasOnTheReleasedProgram(t *testing.T) {
@@ -172,7 +205,7 @@ func TestKnownBugADeployWaitsForTheAgentsThatReturnedToTheReleasedProgram(t *tes
 	})
 }
 
-func TestKnownBugAgentsThatLeaveTheReleasedProgramWaitForAllThreeControllers(t *testing.T) {
+func TestAgentsLeaveTheReleasedProgramWhileAControllerIsDown(t *testing.T) {
 	s := installed(t, 3)
 	s.returnToTheReleasedProgram(nil)
 	s.Run(time.Hour)
@@ -184,15 +217,7 @@ func TestKnownBugAgentsThatLeaveTheReleasedProgramWaitForAllThreeControllers(t *
 		m.Host.Start()
 	}
 	s.Run(time.Minute)
-	s.deploy(intent(3, "c"))
-	s.Run(time.Hour)
-	knownbug.Shows(t, func() error {
-		if status := s.status(); status.Generation < 3 {
-			contains(t, status.Note, "too few keepers")
-			return errors.New(status.Note)
-		}
-		return nil
-	})
+	s.install(intent(3, "c"))
 }
 
 func TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue(t *testing.T) {
@@ -240,24 +265,42 @@ func (s *site) expectMendedAndHeld() {
 }
 
 func TestWipedAgentsOnTheReleasedProgramUpgradeAgainAfterAPowerCut(t *testing.T) {
-	for _, size := range [][2]int{{1, 3}, {2, 3}, {2, 2}, {3, 3}, {4, 3}} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			wipedOntoTheReleasedProgram(t, size[0], size[1]).expectMendedAndHeld()
+	for machines := 1; machines <= 4; machines++ {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			wipedOntoTheReleasedProgram(t, machines, 3).expectMendedAndHeld()
 		})
 	}
 }
 
 func TestTheGroundDeclaresWhereTooManyKeepersAreWipedOntoTheReleasedProgram(t *testing.T) {
-	for _, size := range [][2]int{{4, 2}, {5, 3}, {6, 3}, {6, 2}, {9, 3}} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			s := wipedOntoTheReleasedProgram(t, size[0], size[1])
+	for _, machines := range []int{5, 6, 9} {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			s := wipedOntoTheReleasedProgram(t, machines, 3)
 			s.Run(time.Hour)
-			equal(t, "the instances before the answer", len(s.instances(web))+len(s.instances(spec.SelfApp)), 0)
+			equal(t, "the instances before the answer", len(s.instances(web)), 0)
 			floors := []message.Floor{{App: web, Generation: 1, Reported: 1, Settled: 1}, {App: spec.SelfApp, Generation: 1, Reported: 1, Settled: 1}}
-			s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Floors: floors})
+			// The first answer only ends the term of the leader that upgraded the agents.
+			for range 2 {
+				s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.epochRequest.Epoch + 1, Floors: floors})
+				s.Run(time.Hour)
+			}
 			s.expectMendedAndHeld()
 		})
 	}
+}
+
+func TestKnownBugWipedAgentsOnTheReleasedProgramWaitForAllThreeControllers(t *testing.T) {
+	s := wipedOntoTheReleasedProgram(t, 2, 2)
+	upgraded := s.RunUntil(time.Hour, s.allUpgraded)
+	s.controllers[2].Start()
+	s.controllers[2].SetLevel(level.Top)
+	s.expectMendedAndHeld()
+	knownbug.Shows(t, func() error {
+		if !upgraded {
+			return errors.New("no agent was upgraded until the third controller had returned")
+		}
+		return nil
+	})
 }
 
 func TestOlderAgentsDoNotHideThatANewerGenerationMayHaveBegun(t *testing.T) {

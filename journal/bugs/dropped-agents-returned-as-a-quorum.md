@@ -10,6 +10,6 @@
 
 **Cost.** No format or message is new. After such a removal the other apps run on, but begin nothing, and may not restart, until enough machines are upgraded or get the new package. Meanwhile the generation of `lodestar` itself is only as safe as the log.
 
-**Still open**, and older than both fixes: while *every* agent in reach runs 7496711 the log stands in for all apps, and the same faults can then lose a record. Refusing that too would stop every cluster that goes back with only its controllers on the new package. In that state the roster also shrinks to the three controllers, so if one is down when an agent gets the new package, nothing begins until it returns or the crew overrides. Trusting the log whenever a roster has no machine would end that wait, but would also trust two old disks with such a roster. The same tester showed both on the program from before either fix.
+**Still open**, and older than both fixes: while *every* agent in reach runs 7496711 the log stands in for all apps, and the same faults can then lose a record. Refusing that too would stop every cluster that goes back with only its controllers on the new package. In that state the roster also shrank, which [is mended](the-log-stood-in-for-a-change-of-keepers.md). The same tester showed both on the program from before either fix.
 
-**Tests.** In `older_agents_test.go`: `TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies`, `TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram` (from seven machines up) and `TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue` failed before. Three known-bug tests there show the cost and what is open. The exhaustive model and the simulated fleets have no old agents.
+**Tests.** In `older_agents_test.go`: `TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies`, `TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram` (from seven machines up) and `TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue` failed before. Known-bug tests there show the cost and what is open. The exhaustive model and the simulated fleets have no old agents.

@@ -37,9 +37,13 @@ type waiter struct {
 	patient bool
 	// presumes lets it end without the older machines, and presumed says that it has.
 	presumes, presumed bool
+	// strict is never ended by Config.TrustLog.
+	strict bool
 }
 
 func (w *waiter) isPatient() bool { return w.patient }
+
+func (w *waiter) mayTrustLog() bool { return !w.strict }
 
 // asker runs one asking at a time, for all the waiters that came before it began.
 type asker struct {
@@ -141,7 +145,7 @@ func (k *Keeper) startOver() {
 // rewired follows a session's start or end, or a change in a peer's trust.
 func (k *Keeper) rewired(p *peer) {
 	k.changed("")
-	if a := k.asking; a != nil && ((k.wanted(p) || k.wipedKeeper(p)) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
+	if a := k.asking; a != nil && (k.wanted(p) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
 		k.startOver()
 	}
 	k.wake()
@@ -177,7 +181,7 @@ func (k *Keeper) begin() {
 	}
 	k.waiting, k.queued = append(k.waiting, k.queued...), nil
 	everyone := slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.everyone })
-	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && !k.wipedKeeper(p) && (!everyone || !p.speaks) })}
+	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && (!everyone || !p.speaks) })}
 	k.pass(k.asking.asked)
 }
 
@@ -188,17 +192,13 @@ func (k *Keeper) pass(peers []*peer) {
 	k.slow.Stop()
 	k.slow.Within(loop.Wall(k.loop, askPatience))
 	for _, p := range peers {
-		if p.older {
-			k.config.Ping(p.node.Index, a.nonce)
-		} else {
-			k.sendAll(p, packet{Ask: a.nonce})
-		}
+		k.sendAll(p, packet{Ask: a.nonce})
 	}
 }
 
-func (k *Keeper) hear(from *peer, nonce uint64, answer known.Answer) {
-	if a := k.asking; a != nil && nonce == a.nonce {
-		a.answers[from.node] = answer
+func (k *Keeper) hear(from *peer, m packet) {
+	if a := k.asking; a != nil && m.Answer == a.nonce {
+		a.answers[from.node] = known.Answer{Trust: m.Trust, Stored: !m.Stalled}
 		a.pending = slices.DeleteFunc(a.pending, func(p *peer) bool { return p == from })
 		k.wake()
 	}
@@ -223,8 +223,7 @@ func (k *Keeper) judge(answer func(lan.Peer) (known.Answer, bool)) goal {
 func (a *asking) answer(node lan.Peer) (known.Answer, bool) {
 	answer, ok := a.answers[node]
 	answer.Stored = answer.Stored && (a.first == nil || a.first[node].Stored)
-	// An older machine takes the place of no keeper that may yet answer.
-	return answer, ok && (!answer.Older || a.quiet())
+	return answer, ok
 }
 
 func (k *Keeper) waitsFor(g goal) bool {
@@ -257,8 +256,8 @@ func (k *Keeper) advance(a *asking) {
 		k.startOver()
 	case a.quiet() && k.waitsFor(nothing):
 		k.finish(func(w *waiter) bool { return w.goal == nothing })
-	case a.quiet() && len(k.waiting) > 0 && k.config.TrustLog != nil && k.config.TrustLog():
-		k.finish(func(*waiter) bool { return true })
+	case a.quiet() && slices.ContainsFunc(k.waiting, (*waiter).mayTrustLog) && k.config.TrustLog != nil && k.config.TrustLog():
+		k.finish((*waiter).mayTrustLog)
 	case a.quiet() && slices.ContainsFunc(k.waiting, (*waiter).mayPresume) && k.missesOnlyOlder(a.answer):
 		k.presume()
 	}
@@ -267,7 +266,7 @@ func (k *Keeper) advance(a *asking) {
 // assure sends what a look found to those that were not sure.
 func (k *Keeper) assure(a *asking) {
 	for _, p := range a.asked {
-		if p.speaks && p.trust != known.Sure && !p.assured {
+		if p.trust != known.Sure && !p.assured {
 			p.assured = true
 			k.sendAll(p, packet{Assure: true})
 		}

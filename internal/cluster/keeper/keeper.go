@@ -49,8 +49,6 @@ type Config struct {
 	// TrustLog, if set, says whether an asking may end with those who answered,
 	// because the controllers' log must stand in for the keepers.
 	TrustLog func() bool
-	// Ping asks an older machine to repeat a nonce, for Echoed. Only NoteOlder makes it needed.
-	Ping func(machine int, nonce uint64)
 }
 
 // Keeper is one node's copy.
@@ -83,11 +81,11 @@ type peer struct {
 	session uint64
 	// speaks is false until it has been heard. An older program never is.
 	speaks bool
-	// older and wiped are as NoteOlder has said.
-	older, wiped bool
-	trust        known.Trust
-	stalled      bool
-	keys         uint32
+	// older is set by NoteOlder.
+	older   bool
+	trust   known.Trust
+	stalled bool
+	keys    uint32
 	// voterless is set if it had no voter in reach when it last spoke.
 	voterless bool
 	// hears lists the voters with a disk that it had in reach then.
@@ -361,7 +359,7 @@ func (k *Keeper) receive(from *peer, m packet) {
 	case m.Ask != 0:
 		k.answer(from, m.Ask)
 	case m.Answer != 0:
-		k.hear(from, m.Answer, known.Answer{Trust: m.Trust, Stored: !m.Stalled})
+		k.hear(from, m)
 	case m.Assure && k.trust != known.Sure:
 		var batch disk.Batch
 		batch.Set(wholeKey, []byte{1})

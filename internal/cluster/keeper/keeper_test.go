@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/known"
-	"lodestar/internal/cluster/order"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
 )
@@ -24,8 +23,6 @@ type node struct {
 	disks  []world.Snapshot
 	// lost is set from the loss of its disk until it is sure again.
 	lost bool
-	// older makes its next program one with no keeper.
-	older bool
 }
 
 // site records numbered facts, each as a claim. It fails if any look or record
@@ -51,17 +48,10 @@ func newSite(t *testing.T, seed uint64, machines int) *site {
 			n.peer = lan.Machine(i - lan.Replicas)
 		}
 		n.Host = network.Add(n.peer, func(p *world.Process) {
-			if n.older {
-				n.keeper = new(Keeper)
-				p.Net().Handle(lan.Agents, olderProgram{p.Net()})
-				return
-			}
 			var err error
-			ping := func(machine int, nonce uint64) { p.Net().Send(lan.Machine(machine), lan.Agents, order.Encode(nonce)) }
-			if n.keeper, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Self: n.peer, Ping: ping}); err != nil {
+			if n.keeper, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Self: n.peer}); err != nil {
 				t.Fatal(err)
 			}
-			p.Net().Handle(lan.Agents, olderListener{n.keeper})
 		})
 		n.Start()
 		s.nodes = append(s.nodes, n)
@@ -188,9 +178,9 @@ func TestNothingRecordedIsMissedWhenItsHoldersFail(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, seed, 1+int(seed%6))
 			for range 5 {
-				drawn := s.random.Perm(len(s.nodes))
+				order := s.random.Perm(len(s.nodes))
 				quorum := s.nodes[0].keeper.Site().Newest().WriteQuorum()
-				holders, others := drawn[:quorum], drawn[quorum:]
+				holders, others := order[:quorum], order[quorum:]
 				old := []world.Snapshot{s.nodes[holders[0]].Disk().Snapshot(), s.nodes[holders[1]].Disk().Snapshot()}
 				s.askAmong(others, func(k *Keeper) { s.record(k, func() {}) })
 				for i, disk := range old {

@@ -8,18 +8,14 @@ import (
 // A machine that a roster names may come back on release 7496711, which has no keeper.
 // If it only counted as silent, a few of them would stop the very upgrade that mends them.
 //
-// One that was wiped holds nothing, as a keeper would whose disk is wiped after each answer.
-// So it counts as empty, in each pass in which it shows that it still runs that program.
-//
-// One that kept its disk is silent. It hears of nothing, not even of being dropped, and returns
-// with a copy that the others may take for a quorum. It counts only for those who choose to
-// presume on it, and what they get is no record.
+// Nothing shows whether it kept its disk, at any level. If it did, it hears of nothing, not even
+// of being dropped, and returns with a copy that the others may take for a quorum. So it is
+// silent, except for those who choose to presume on it, and what they get is no record.
 
-// NoteOlder says that a node's present session is with a program that has no keeper, and
-// whether it can have come to run that only by losing its disk.
-func (k *Keeper) NoteOlder(node lan.Peer, wiped bool) {
-	if p := k.peer(node); p != nil && !p.speaks && (!p.older || p.wiped != wiped) {
-		p.older, p.wiped = true, wiped
+// NoteOlder says that a node's present session is with a program that has no keeper.
+func (k *Keeper) NoteOlder(node lan.Peer) {
+	if p := k.peer(node); p != nil && !p.speaks && !p.older {
+		p.older = true
 		k.rewired(p)
 	}
 }
@@ -29,15 +25,6 @@ func (k *Keeper) Older(node lan.Peer) bool {
 	p := k.peer(node)
 	return p != nil && p.older
 }
-
-// Echoed takes a node's answer to Config.Ping.
-func (k *Keeper) Echoed(node lan.Peer, nonce uint64) {
-	if answer, _ := k.Expected(node); answer.Older {
-		k.hear(k.peer(node), nonce, answer)
-	}
-}
-
-func (k *Keeper) wipedKeeper(p *peer) bool { return p.wiped && k.site.Keeps(p.node) }
 
 // LookOrPresume is Look, but if allowed it also ends where only older machines are missed.
 func (k *Keeper) LookOrPresume(allowed bool, done func(presumed bool)) {
@@ -55,11 +42,11 @@ func (k *Keeper) waitOrPresume(w *waiter, done func(presumed bool)) {
 }
 
 // CanPresume reports whether those in reach could record, but for the older machines.
-func (k *Keeper) CanPresume() bool { return k.missesOnlyOlder(k.Expected) }
+func (k *Keeper) CanPresume() bool { return k.missesOnlyOlder(k.expected) }
 
 func (k *Keeper) missesOnlyOlder(answer func(lan.Peer) (known.Answer, bool)) bool {
 	return k.judge(answer) != recorded && k.judge(func(node lan.Peer) (known.Answer, bool) {
-		if p := k.peer(node); p != nil && p.older && !p.wiped {
+		if k.Older(node) {
 			return known.Answer{Trust: known.Unsure, Older: true}, true
 		}
 		return answer(node)

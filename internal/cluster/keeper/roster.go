@@ -81,15 +81,12 @@ func (k *Keeper) Forgotten() bool {
 
 // Quorums reports whether those in reach are enough to look, and to record.
 func (k *Keeper) Quorums() (read, write bool) {
-	reached := k.judge(k.Expected)
+	reached := k.judge(k.expected)
 	return reached >= looked, reached == recorded
 }
 
-// Expected is the answer that a node would give now, if any.
-func (k *Keeper) Expected(peer lan.Peer) (known.Answer, bool) {
-	if p := k.peer(peer); p != nil && p.wiped {
-		return known.Answer{Older: true}, true
-	}
+// expected is the answer that a node would give now, if any.
+func (k *Keeper) expected(peer lan.Peer) (known.Answer, bool) {
 	node, ok := k.Node(peer)
 	return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
 }
@@ -117,9 +114,12 @@ func rosterValue(roster known.Roster) known.Value {
 // its quorums in both, so nothing that was recorded under the old one is missed.
 func (k *Keeper) Change(roster known.Roster, done func()) {
 	roster = k.propose(roster)
-	k.Record(rosterValue(roster), func() {
+	record := func(done func()) {
+		k.wait(&waiter{goal: recorded, news: rosterValue(roster), strict: true, done: done})
+	}
+	record(func() {
 		roster.Done = true
-		k.Record(rosterValue(roster), done)
+		record(done)
 	})
 }
 
@@ -142,7 +142,7 @@ type Declaration struct {
 
 // Fences reports whether the sessions as old as a Moment could make a Declaration.
 func (k *Keeper) Fences(since uint64, also ...known.Roster) bool {
-	return k.fences(k.site.Merge(known.Site{Rosters: also}).Rosters, since, k.Expected)
+	return k.fences(k.site.Merge(known.Site{Rosters: also}).Rosters, since, k.expected)
 }
 
 func (k *Keeper) fences(rosters []known.Roster, since uint64, answer func(lan.Peer) (known.Answer, bool)) bool {
