@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The baseline](first-delivery.md)
 - [Custody that acts on state](custody-by-state.md)
 - [What to send when](scheduling.md)
+- [The finer rules of delivery](delivery-rules.md)
 - [Yielding a contact that a job cannot use to finish](yielding.md)
 - [Searching over the order of booking](searching-the-order.md)
 - [Pieces of which there is no word](unanswered-pieces.md)
