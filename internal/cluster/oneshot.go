@@ -16,7 +16,6 @@ func (c *Controller) advance(a *app, r *record, intent message.Intent) {
 	before := *r
 	r.begin(intent, now)
 	r.Former = c.formerSecrets(a, r)
-	c.noteVacated(a, r)
 	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.
 	if r.Phase != hooking || !r.Version.Spec.Job || intent.Undoes <= before.Generation || intent.Origin > before.Generation {
 		return

@@ -166,13 +166,14 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	var candidates []candidate
 	slots := c.present(a)
 	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
-	// Once a hook has a machine, only the fetch there ties a service that has no homes to it.
-	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0 || a.record.Phase == hooking && a.record.Hook == nil
-	lastUsed := func(machine int) bool { return free && a.lastUsed(machine) }
-	// With no instance anywhere, the latest data counts for more than a fetch that began while it was away.
+	// Only a fetch ties a service that has no homes to its hook's machine, so nothing may outrank that.
+	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0
+	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
+	lastUsed := func(machine int) bool { return free && afterJob && a.workedOn(machine) }
+	// With no instance anywhere, a job's latest data counts for more than a fetch that began while it was away.
 	suitability := func(s *slot) int {
 		rank := c.suitability(s, version)
-		if idle && rank != shunned && s.DataSince != 0 && lastUsed(s.machine) {
+		if idle && rank != shunned && lastUsed(s.machine) {
 			return placedThere
 		}
 		return rank
@@ -207,39 +208,6 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		machines = append(machines, m.machine)
 	}
 	return machines
-}
-
-// formerHosts has the machines, in order, that a generation with no instances took the app from.
-type formerHosts struct {
-	Generation uint64 `cbor:"1,keyasint"`
-	Machines   []int  `cbor:"2,keyasint,omitempty"`
-}
-
-// noteVacated follows the start of a generation.
-func (c *Controller) noteVacated(a *app, r *record) {
-	var machines []int
-	wasJob := a.record.Good != nil && a.record.Good.Spec.Job
-	for _, s := range c.present(a) { // one that is away may have been replaced long ago
-		if !wasJob && s.Version != 0 && (s.Ran || s.Phase != order.Idle) {
-			machines = append(machines, s.machine)
-		}
-	}
-	switch {
-	case r.Purged == r.Generation, len(machines) > 0 && r.Version != nil && !r.Version.Spec.Job:
-		r.Vacated = formerHosts{}
-	case len(machines) > 0:
-		r.Vacated = formerHosts{Generation: r.Generation, Machines: machines}
-	}
-}
-
-// lastUsed reports whether a machine has the latest data of an app that has no instances to show that.
-func (a *app) lastUsed(machine int) bool {
-	r := a.record
-	if a.known.Worked.Generation >= r.Vacated.Generation {
-		return (r.Good == nil || r.Good.Spec.Job) && a.workedOn(machine)
-	}
-	_, found := slices.BinarySearch(r.Vacated.Machines, machine)
-	return found && a.slots[machine] != nil && a.slots[machine].hasData()
 }
 
 func oneIf(yes bool) int {

@@ -136,9 +136,6 @@ type record struct {
 	// Unreached is for later leaders, who know nothing of a machine that they have not heard.
 	Unreached unreached `cbor:"60,keyasint,omitzero"`
 
-	// Vacated is where the instances were when a removal or a job took their place.
-	Vacated formerHosts `cbor:"79,keyasint,omitzero"`
-
 	// Origins has the deploy that each rollback among Generation, Proven and PriorProven returned to.
 	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
 

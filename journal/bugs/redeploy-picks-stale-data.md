@@ -1,13 +1,16 @@
-# After a removal, an app could return to stale data
+# After a removal, an app can return to stale data
 
-**Found by** the tester of the core, as a lead, and then shown by a test. An app that was not stateful had moved, was removed, and was deployed again. It started on the machine that it had left first. So did a scheduled job that took a service's place.
+**Found by** the tester of the core, as a lead, and then shown by a test. An app that was not stateful had moved, was removed, and was deployed again. It started on the machine that it had left first. So did a scheduled job, not stateful, that took a service's place.
 
-**Cause.** With no instances, all machines with data ranked alike.
+**Cause.** With no instances, all machines with data rank alike.
 
-**Fix.** The app's record has the machines that a removal or a job took it from, and placement prefers them.
+**Open.** A fix was landed, and undone. The record listed the machines that a removal or a job had taken the app from, and placement preferred them. A tester found four faults in that, two of them in the mends of the first two:
 
-A tester found two faults that this brought, and it was narrowed for each. The preference drew an instance away from the machine on which its hook had just run, so it now ends once the hook has a machine. And a dead machine's last word counted as an instance, so only machines in reach are listed.
+- The preference drew an instance away from the machine on which its hook had just run.
+- A dead machine's last word counted as an instance.
+- Once the preference ended with the hook's claim, the instance could go to another machine that had fetched too.
+- A removal during an agent's restart kept an earlier removal's list.
 
-**Cost.** A list of machines in the record. It is forgotten if the controllers' log is lost. Only a stateful app's homes outlast that.
+A migration that is parted from its instance is worse than the bug. A sound fix must first record the hook's machine, to which only a fetch ties the instance now.
 
-**Tests.** `TestAnAppThatHadNoInstancesReturnsToItsLatestData`, `TestARedeployStartsWhereItsHookRanThoughItsFormerMachineReturns`, `TestADeadMachineIsNotWhereAnAppLastRan`.
+**Tests.** `TestKnownBugARedeployAfterARemovalMayPickStaleData` shows it. `TestARedeployStartsWhereItsHookRanThoughItsFormerMachineReturns` and `TestADeadMachineIsNotWhereAJobLastRan` guard a later attempt.
