@@ -137,12 +137,11 @@ func (in *instance) fate(ctx context.Context, object, doomed kube.Object, depth 
 			goes = true
 			continue
 		}
-		live, err := in.client.Get(ctx, above.Ref)
+		live, err := in.readOwner(ctx, above.Ref)
 		switch {
-		case isGone(err) || err == nil && (live.Deleting() || live.Text("metadata", "uid") != above.uid):
-		case errors.Is(err, kube.ErrForbidden):
 		case err != nil:
 			return false, false, err
+		case live == nil || live.Deleting() || live.Text("metadata", "uid") != above.uid:
 		case depth == 0 || above.Type() == "Pod":
 		case len(ownersOf(live)) == 0:
 			stays = stays || owner(live) != in.App
@@ -155,6 +154,25 @@ func (in *instance) fate(ctx context.Context, object, doomed kube.Object, depth 
 		}
 	}
 	return goes, stays, nil
+}
+
+// readOwner is nil for one that is gone, or cannot be read. It may be a stranger's, whose
+// webhook is down, so each kind is waited for only a while.
+func (in *instance) readOwner(ctx context.Context, ref kube.Ref) (live kube.Object, err error) {
+	err = in.await(ctx, func() error {
+		limited, cancel := context.WithTimeout(ctx, readWait)
+		defer cancel()
+		live, err = in.client.Get(limited, ref)
+		switch err = in.unlessOutage(ctx, err); {
+		case err == nil || isGone(err) || errors.Is(err, kube.ErrForbidden):
+			return nil
+		case !errors.Is(err, kube.ErrNotYet) || in.waitsFor(kube.Ref{APIVersion: ref.APIVersion, Kind: ref.Kind, Name: "objects"}, "one owns a claim, and cannot be read"):
+			return err
+		}
+		in.say("going on without knowing who owns %v: %v", ref, err)
+		return nil
+	})
+	return live, err
 }
 
 func (in *instance) keepClaim(ctx context.Context, v *inventory, claim kube.Object) error {
