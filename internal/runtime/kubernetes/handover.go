@@ -144,7 +144,9 @@ func (in *instance) restore(ctx context.Context, v *inventory, live, secret kube
 		return err
 	}
 	if live.Ref().Type() == kube.StatefulSet {
-		in.freeSet(ctx, live.Ref())
+		if in.freeSet(ctx, live.Ref()); in.makingWay {
+			return errUnfreed
+		}
 	}
 	return in.client.Delete(ctx, secret)
 }

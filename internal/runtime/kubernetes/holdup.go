@@ -66,8 +66,12 @@ func (in *instance) deleteStuck(ctx context.Context, pod kube.Object) error {
 	return about(pod, err)
 }
 
+// errUnfreed keeps a restored set in the inventory, for the pruning that follows the apply.
+var errUnfreed = kube.NotYet(errors.New("its pods have yet to go back"))
+
 // freeSet sees a restored set past its broken pods, each of which has the deadline. Nothing
 // will follow the set afterwards, so when the time is up, all that cannot run are deleted.
+// While the instance makes way, it takes only the first step.
 func (in *instance) freeSet(ctx context.Context, ref kube.Ref) {
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -88,7 +92,7 @@ func (in *instance) freeSet(ctx context.Context, ref kube.Ref) {
 				timeUp.Reset(in.deadline())
 			}
 		}
-		if err == nil && (len(stuck) > 0 || !kube.Seen(set)) {
+		if err == nil && (len(stuck) > 0 && !in.makingWay || !kube.Seen(set)) {
 			return kube.NotYet(fmt.Errorf("%v: it has yet to go back", ref))
 		}
 		return err

@@ -21,6 +21,7 @@ func TestWhichPodsOfAStatefulSetAreDeleted(t *testing.T) {
 		"election": aRevertSparesPodsInAnElection, "stale": anUpdateAfterOnDeleteSparesPodsInAnElection,
 		"several": aDeployReachesSeveralCrashingPods, "unready": aDeployReachesAPodThatStaysUnready, "canary": aRevertReachesAPodAboveAPartition,
 		"given-back": aSetThatIsGivenBackLosesEachBrokenPod, "many": aSetThatIsGivenBackHasTimeForEachPod,
+		"first": aRevertIsAppliedBeforeASetHasGoneBack,
 	})
 }
 
@@ -120,6 +121,25 @@ func aSetThatIsGivenBackLosesEachBrokenPod(m *machine) {
 	m.tries(1, setOfThree("one", "updateStrategy: {rollingUpdate: {partition: 1}}"))
 	m.playState("False", kube.Object{"terminated": kube.Object{"exitCode": 2}}, 1, 2)
 	m.withdraw(1, false)
+	m.awaitArgument(3, "theirs")
+}
+
+func aRevertIsAppliedBeforeASetHasGoneBack(m *machine) {
+	finalizers := func(list ...any) {
+		m.k.Send(http.MethodPatch, m.path("pods/web-2"), kube.Object{"metadata": kube.Object{"finalizers": list}})
+	}
+	m.workloadByHand("apps/statefulsets/", "s")
+	m.k.Send(http.MethodPatch, m.path("apps/statefulsets/web"), kube.Object{"spec": kube.Object{"replicas": 3}})
+	m.awaitArgument(3, "theirs")
+	m.settle(1, versioned("good")...)
+	m.tries(2, append(versioned("failed"), setOfThree("one", "updateStrategy: {rollingUpdate: {partition: 1}}"))...)
+	m.playState("False", kube.Object{"terminated": kube.Object{"exitCode": 2}}, 1)
+	finalizers("a.example/slow")
+	m.k.Send(http.MethodDelete, m.path("pods/web-2"), kube.Object{})
+	id := m.start(2, versioned("good")...)
+	m.k.Await("the good version", func() bool { return m.get("configmaps/b").Text("data", "v") == "good" })
+	finalizers()
+	m.Healthy(id)
 	m.awaitArgument(3, "theirs")
 }
 

@@ -47,6 +47,8 @@ type instance struct {
 	// heldBack is set once pruning has left an object for that, or for its finalizers. So are all after it,
 	// which may be its operator.
 	heldBack bool
+	// makingWay is set while pruning comes before the apply, which must not wait for a set that is given back.
+	makingWay bool
 	// purges is set in a removal that deletes the data.
 	purges bool
 	// waiting has when it first waited for each object to end.

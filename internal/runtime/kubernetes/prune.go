@@ -21,6 +21,8 @@ func (in *instance) makeWay(ctx context.Context, objects []kube.Object) error {
 	for _, object := range objects {
 		needed = append(needed, exclusives(object)...)
 	}
+	in.makingWay = true
+	defer func() { in.makingWay = false }()
 	return in.prune(ctx, v, func(live kube.Object) bool {
 		return governs(live.Ref()) || slices.ContainsFunc(exclusives(live), func(name string) bool { return slices.Contains(needed, name) })
 	})
@@ -122,7 +124,9 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	case owner(live) != in.App:
 		return true, nil
 	case lists(v.Adopted, ref) || v.Change.goesBack() && v.wasHandedOver(live) && due(live):
-		if err := in.giveBack(ctx, v, live); err != nil {
+		if err := in.giveBack(ctx, v, live); errors.Is(err, errUnfreed) {
+			return false, nil
+		} else if err != nil {
 			return false, err
 		}
 		in.say("left %v, which was there before it was handed over", ref)

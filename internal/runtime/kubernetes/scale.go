@@ -42,7 +42,9 @@ func (v *inventory) scaleOf(live kube.Object) int64 {
 	if !scaledByManifest(live) {
 		return now
 	}
-	if before, taken := v.Taken[live.Ref().String()]; taken && (v.Change.goesBack() || now == 0) {
+	if before, taken := v.Taken[live.Ref().String()]; taken && v.Change.goesBack() {
+		return before
+	} else if now == 0 {
 		now = before
 	}
 	return max(now, 1)

@@ -102,6 +102,9 @@ func goingBackRestoresTheReplicasFromBefore(m *machine) {
 	run("the rollback of both", 3, good)
 	run("a release that parks it", 0, workload("Deployment", "d", "one", "replicas: 0"))
 	run("a later one that names none", 3, good, configMap("last"))
+	m.scale(web, 0)
+	run("a release that starts it", 2, workload("Deployment", "d", "three", "replicas: 2"))
+	run("its rollback to one that was stopped by hand", 0, good)
 }
 
 func aWorkloadThatIsMadeAnewHasNoEarlierCount(m *machine) {
