@@ -29,6 +29,10 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | 4d697a6 | 806359 | The same | 9,270 | 1,227 | None |
 | 4d697a6 | 975686 | All 19 | 12,078 | 1,825 | None |
 | b359cde | 881602 | The first 13, by the original run | 9,640 | 1,256 | None |
+| 36b6d56 | 664459 | The same | 9,693 | 1,258 | None |
+| 36b6d56 | 382858 | All 19 | 9,258 | 1,555 | None |
+| ee6315f | 40466 | The first 13, by the original run | 9,344 | 1,255 | None |
+| 34ee671 | 151249 | All 19 | 13,587 | 1,886 | None |
 
 The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 
@@ -66,6 +70,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | ddf2e50, with that mended | 278 releases in 90 minutes, and no fault. Later changes to deletion and timers came after its start |
 | 01b98e3 | 282 releases in 90 minutes, and no fault |
 | e016d23 | 252 releases in 80 minutes, and no fault. Later fixes touch which releases are sent and kept |
+| 36b6d56 | 253 releases in 80 minutes, and no fault |
 
 ## The cases
 
@@ -77,6 +82,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | e016d23 | The same 298 | `set-id-file-gives-no-other-user`, at a load of about 600, with output that suggests that it could not be set up. It passed alone |
 | 3749940 | The ten on backlogs | None |
 | 4d697a6 | The 298 | `ground-notices-a-lost-generation`, at a load of about 250: a number was given again after two ground disks went back. The case allows 15 s for the report that shows the loss, and why none had come was not traced. To look for a regression it was then run six times each on 8d40d25 and 78901ba, and passed |
+| 422ef61 | The 298 | None |
 
 That case loses two of the ground's disks at once, which is more than the promises assume. The three then look just as if only the empty one had been lost, so nothing but a report can show it. With the case's pause of 15 s taken out, the number was given again in both of two runs, one with the relay frozen until the deploy. Each time a report then came, `audit` showed `ledger-went-back`, `history` called the deploy failed, and `wait` exited with 4. A deploy waits for the ground's leader, so a start that takes the whole pause is enough. With one disk lost it cannot happen: a number is given by a committed command, which two disks hold, and a replica that starts reads both the others. Where it cannot, the vouching makes the numbers jump.
 
@@ -90,7 +96,8 @@ That case loses two of the ground's disks at once, which is more than the promis
 | 4ed3f36 | 1,000 from 8,400,001 | None |
 | e1471eb | 1,000 from 1,600,001, and 1,000 from 600,001 | None |
 | 050a4cf | 1,000 from 85,000,001 | None |
-| From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md) and still fail |
+| From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md) and of which the second now passes |
+| From 36b6d56 to edd9720 and just after | 23,000 from 92,000,001, in the same way | None |
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
 

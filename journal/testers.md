@@ -14,14 +14,38 @@ Each tester was a model that had written none of the code, and was given the man
 | The next, on clusters | 3c28994 | 9 | 3 |
 | The next, on the ground | 3c28994 | 4 | 2 |
 | The next | 9fad597 | 6 | 4 |
-| The last three | 4d697a6 | 3 | 2 |
+| The next three | 4d697a6 | 3 | 2 |
+| The core, a second time | 36b6d56 | 17 | |
+| Clients and connectors, a second time | 36b6d56 | 14 | 1 |
+| The operator's tools, a second time | 36b6d56 | 7 | 1 |
+| The ground's fixes | a4a3b69 | 7 | 4 |
+| The controller's fixes | 422ef61 | 11 | 7 |
+| The fixes to Kubernetes | 422ef61 | 10 | 6 |
+| The agent's and other fixes | 422ef61 | 6 | 3 |
+| The fix for agents on 7496711 | 7b9aa3c | 4 | 1 |
+| The mends of those, but for the next two rows | 34ee671 | 8 | 8 |
+| The mends to Kubernetes | After 3c55009 | 6 | 6 |
+| The mend for agents on 7496711 | After f191fd8 | 3 | 1 |
 
-A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, in `apply --prune`, and after a restore.
+A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, and beside agents on 7496711. Of the 55 finds by those who tested the fixes after 36b6d56, a fix had brought in 36.
 
-The two fixes of 8d40d25 have had no tester. Those to links, slow disks and a relay's upgrade were mostly read, and not run.
+The fixes to `import`, to the count of hangs and to a trial with no leader were read by a tester, and not run. So was 0b9df64.
 
 ## Leads that nobody has followed
 
 - A data directory's copy of its tags is written off the loop, and may race a purge.
 - A zip that is marked as made on Unix may still have names in a code page.
 - No test shows that a node starts the watch for its own hang.
+- On an idle link, a wrong clock was not refuted until a deploy came.
+- In a second upgrade from 7496711, twelve agents seemed to upgrade at once, despite `maxUnavailable: 1`.
+- `levels raise` is accepted in the seconds in which a cluster's controllers have gone back and its agents have not. The cluster then waits.
+- An agent that restarts just after `remove lodestar` goes back a minute later, while status already says `removed`.
+- `wait --generation N` may exit 0 for an upgrade that was superseded and then rolled back.
+- A claimed hook that waits for a needed app may start under a hold that the crew has set meanwhile.
+- With no good release, a replaced replica that returns to a held failure may never be stopped.
+- A ConfigMap that is a `pre-upgrade` hook keeps a failed release's content after the revert.
+- A CronJob's Job that is made while the watching machine is down may keep that machine's address for its image.
+- A directory with hard links gave another release than its copy, once.
+- A lossy gateway that delivers at speed 100 had not done so after 330 s at real speed.
+- After a vouching with no `fleet apply`, a ground that moves with its disks may be taken for a drill.
+- An agent whose disk hangs while its session stays up may hold up a rollout.
