@@ -96,7 +96,7 @@ That case loses two of the ground's disks at once, which is more than the promis
 | 4ed3f36 | 1,000 from 8,400,001 | None |
 | e1471eb | 1,000 from 1,600,001, and 1,000 from 600,001 | None |
 | 050a4cf | 1,000 from 85,000,001 | None |
-| From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md) and of which the second now passes |
+| From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md); the second now passes |
 | From 36b6d56 to edd9720 and just after | 23,000 from 92,000,001, in the same way | None |
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
