@@ -33,6 +33,7 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | 36b6d56 | 382858 | All 19 | 9,258 | 1,555 | None |
 | ee6315f | 40466 | The first 13, by the original run | 9,344 | 1,255 | None |
 | 34ee671 | 151249 | All 19 | 13,587 | 1,886 | None |
+| e723ccd | 799016 | The first 13, by the original run | 10,072 | 1,221 | None |
 
 The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 
@@ -71,6 +72,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | 01b98e3 | 282 releases in 90 minutes, and no fault |
 | e016d23 | 252 releases in 80 minutes, and no fault. Later fixes touch which releases are sent and kept |
 | 36b6d56 | 253 releases in 80 minutes, and no fault |
+| 422ef61 | 246 releases in 77 minutes, and no fault |
 
 ## The cases
 

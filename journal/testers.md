@@ -26,7 +26,7 @@ Each tester was a model that had written none of the code, and was given the man
 | The mends of those, but for the next two rows | 34ee671 | 8 | 8 |
 | The mends to Kubernetes | After 3c55009 | 6 | 6 |
 | The mend for agents on 7496711 | After f191fd8 | 3 | 1 |
-| The last mends | 91b59d8 | 2, and a gap in the tests | |
+| The last mends | 91b59d8 | 3, and a gap in the tests | 1 |
 
 A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, and beside agents on 7496711. Of the 55 finds in the eight rows before the last, a fix had brought in 36.
 

@@ -13,3 +13,5 @@
 **Still open**, and older than both fixes: while *every* agent in reach runs 7496711 the log stands in for all apps, and the same faults can then lose a record. Refusing that too would stop every cluster that goes back with only its controllers on the new package. In that state the roster also shrank, which [is mended](the-log-stood-in-for-a-change-of-keepers.md). The same tester showed both on the program from before either fix.
 
 **Tests.** In `older_agents_test.go`: `TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies`, `TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram` (from seven machines up) and `TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue` failed before. Known-bug tests there show the cost and what is open. The exhaustive model and the simulated fleets have no old agents.
+
+The tester of the last mends showed that the wait for a third controller needs no restart: of two machines, one that is wiped while a controller is down stops every deploy. The known-bug test has two wiped, and a restart.
