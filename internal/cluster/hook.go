@@ -80,6 +80,7 @@ func (c *Controller) followHook(a *app) bool {
 	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), true):
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
+	case s.Hook.ID == hook.ID && c.deferForHold(a, s):
 	case s.Hook.ID == hook.ID && wanted:
 		c.permitHook(a, s, r.Version)
 	case s.Hook.State.Open():
@@ -95,6 +96,23 @@ func (c *Controller) followHook(a *app) bool {
 		c.order(a, s, order.Order{Hook: &ordered})
 	}
 	return a.committing
+}
+
+// deferForHold calls off a hook or a run that has yet to start when the crew's hold comes, and
+// reports whether it is one. Once declined, it is claimed again after the hold.
+func (c *Controller) deferForHold(a *app, s *slot) bool {
+	deferred := s.Hook.State == order.HookPending && c.controls.holds(a.name)
+	if deferred && s.acknowledged() {
+		c.order(a, s, order.Order{CancelHook: true})
+	}
+	return deferred
+}
+
+// shunDecliner sends the next claim elsewhere, unless a hold has called the last one off. The app's data may be here.
+func (c *Controller) shunDecliner(a *app, s *slot) {
+	if !c.controls.holds(a.name) {
+		s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
+	}
 }
 
 // cancelStrayHooks calls off the hooks that wait for a permit which will not come.
@@ -130,7 +148,7 @@ func (c *Controller) closeHook(a *app, status order.HookStatus) {
 			r.loseHook(fmt.Sprintf("machine %d lost track of it", machine), c.now())
 		default: // declined, so it can go to another machine
 			if s := a.slots[machine]; s != nil {
-				s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
+				c.shunDecliner(a, s)
 			}
 		}
 	})

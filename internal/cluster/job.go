@@ -178,13 +178,9 @@ func (c *Controller) followRun(a *app) bool {
 	case s.Hook.ID == claim.ID && state == order.HookFailed && s.Hook.Failure != nil:
 		c.closeRun(a, message.RunFailed, fmt.Sprintf("on machine %d: %s", s.machine, s.Hook.Failure.Problem), s.Hook.Failure)
 	case s.Hook.ID == claim.ID && state == order.HookDeclined:
-		s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
+		c.shunDecliner(a, s)
 		c.closeRun(a, message.RunDeclined, "", nil)
-	case s.Hook.ID == claim.ID && state == order.HookPending && c.controls.holds(a.name):
-		// Its machine was slow to ask. Once declined, the run is claimed again after the hold.
-		if s.acknowledged() {
-			c.order(a, s, order.Order{CancelHook: true})
-		}
+	case s.Hook.ID == claim.ID && c.deferForHold(a, s):
 	case s.Hook.ID == claim.ID && state.Open() && wanted:
 		c.permitHook(a, s, job)
 	case state.Open():
