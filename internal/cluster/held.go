@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/internal/cluster/order"
@@ -8,15 +9,28 @@ import (
 )
 
 // replacedWhileAway reports whether a machine has come back to a held failure with an
-// instance whose place another has taken. Those that were there have the failure's number.
+// instance whose place another has taken.
 func (c *Controller) replacedWhileAway(a *app, s *slot, slots []*slot) bool {
-	r, replicas := a.record, 0
+	r := a.record
 	// One that runs as the failure is first held has not been away.
-	asItFails := s.Phase != order.Idle && c.loop.Elapsed()-a.progressed <= c.wall(hiccup)
-	if r.Good == nil || s.Version == r.Version.ID && s.Version != r.Good.ID || s.OrderedBy >= r.Generation || asItFails {
+	if s.Detail == nil || s.Phase != order.Idle && c.loop.Elapsed()-a.progressed <= c.wall(hiccup) {
 		return false
 	}
-	for _, version := range []*order.Version{r.Good, r.Version} {
+	others := slices.DeleteFunc(slices.Clone(slots), func(other *slot) bool { return other == s || other.Detail == nil })
+	versions := []*order.Version{r.Version, cmp.Or(r.Good, s.Detail)}
+	own := s.Version == r.Version.ID && s.Version != idOf(r.Good)
+	if own { // only the failed version can have taken its place, beside any that it was replacing
+		if !slices.ContainsFunc(others, func(other *slot) bool { return other.Version == s.Version }) {
+			return false
+		}
+		for _, other := range others {
+			versions = append(versions, other.Detail)
+		}
+	} else if s.OrderedBy >= r.Generation { // those that were there have the failure's number
+		return false
+	}
+	replicas := 0
+	for _, version := range versions {
 		if version.Spec.Replicas == spec.All || version.Spec.Stateful && slices.Contains(homesOf(a, version), s.machine) {
 			return false
 		}
@@ -25,10 +39,10 @@ func (c *Controller) replacedWhileAway(a *app, s *slot, slots []*slot) bool {
 	// A broken instance takes the place only of one that has stopped, on a machine that was given up.
 	since := c.machines[s.machine].since
 	givenUp := s.Phase == order.Idle && since != 0 && c.loop.Elapsed()-since > c.grace()
-	for _, other := range slots {
+	for _, other := range others {
 		// A version that moves the app to other machines has replaced nothing here.
-		inPlace := other.Version == s.Version || other.Detail != nil && c.eligible(a, other.Detail, s.machine)
-		replicas -= oneIf(other != s && inPlace && (other.Phase == order.Proven || givenUp))
+		inPlace := other.Version == s.Version || c.eligible(a, other.Detail, s.machine) && (!own || c.eligible(a, r.Version, other.machine))
+		replicas -= oneIf(inPlace && (other.Phase == order.Proven || givenUp))
 	}
 	return replicas <= 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -227,4 +228,87 @@ func TestAHeldFailureKeepsItsCauseBesideAnEarlierReleasesCrash(t *testing.T) {
 	s.expect(3, message.Failed)
 	s.Run(2 * time.Hour)
 	contains(t, s.status().Note, "the hook on machine 0: exit status 3")
+}
+
+func TestAReplacedReplicaStopsUnderAHeldFailureThoughNoReleaseHasBeenGood(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.deploy(holding(sickly(1, 1)))
+	s.expect(1, message.Failed)
+	s.machines[0].powerOff()
+	s.Run(time.Hour)
+	s.deploy(holding(sickly(2, 1)))
+	s.expect(2, message.Failed)
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	s.expectRunning("2")
+	equal(t, "the first release's starts", s.startsOf("1"), 1)
+}
+
+func sickly(generation uint64, replicas spec.Replicas) message.Intent {
+	next := unhooked(stateless(generation, replicas))
+	next.Spec.Env["APP"] = "sick"
+	return next
+}
+
+func TestAReplicaOfTheFailedReleaseThatWasReplacedStopsWhenItReturns(t *testing.T) {
+	for want, history := range map[string]func(*site){
+		"2 2": func(*site) {},
+		"1 2": func(s *site) { s.install(stateless(1, 2)) },
+	} {
+		t.Run(want, func(t *testing.T) {
+			s := newSite(t, 1, 4)
+			history(s)
+			next := holding(sickly(2, 2))
+			next.Spec.Rollout.Deadline = spec.Duration(time.Hour)
+			s.deploy(next)
+			s.Run(time.Minute)
+			m := s.machines[s.instancesOf("2")[0].machine]
+			m.powerOff()
+			s.expect(2, message.Failed)
+			s.expectRunning(want)
+			m.Host.Start()
+			s.Run(time.Hour)
+			s.expectRunning(want)
+			equal(t, "the programs on the machine that returned", len(m.programs), 0)
+		})
+	}
+}
+
+func TestAHeldFailureKeepsItsOwnInstancesThroughAReboot(t *testing.T) {
+	for name, history := range map[string]func(*site){
+		"a first install": func(*site) {},
+		"an upgrade":      func(s *site) { s.install(stateless(1, 2)) },
+		"fewer replicas":  func(s *site) { s.install(stateless(1, 4)) },
+		"fewer replicas than an earlier failure left": func(s *site) {
+			s.deploy(holding(sickly(1, 4)))
+			s.expect(1, message.Failed)
+			for _, p := range s.instances(web) {
+				p.healthy = true
+				s.machines[p.machine].emit(agent.Event{ID: p.ID, Healthy: true})
+			}
+			s.Run(time.Minute)
+		},
+		"a move off drained machines": func(s *site) {
+			s.install(stateless(1, 2))
+			s.assign(message.Drain, 0)
+			s.assign(message.Drain, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 4)
+			history(s)
+			next := holding(sickly(2, 2))
+			next.Spec.Rollout.MaxUnavailable = 2
+			s.deploy(next)
+			s.expect(2, message.Failed)
+			before := s.running()
+			equal(t, "the failed instances", len(s.instancesOf("2")), 2)
+			m := s.machines[s.instancesOf("2")[0].machine]
+			m.powerOff()
+			s.Run(time.Hour)
+			m.Host.Start()
+			s.Run(time.Hour)
+			s.expectRunning(before)
+		})
+	}
 }

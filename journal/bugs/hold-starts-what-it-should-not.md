@@ -11,6 +11,8 @@
 
 A tester of that last fix found that it stopped the only good instance for a broken one, after an agent's restart or a reboot. The rule is now the narrower one above. Where the leader cannot tell how long a machine was away, the extra instance runs on.
 
+A tester's lead, which tests then showed, was that it stopped nothing where no release had been good. Nor did it stop a replica of the failed release itself, if that had been replaced during the rollout. The same rule now covers both. The failed release's instance stops only if another of that release is there, and those that it was moving away from do not count.
+
 Another found that an earlier held release's crash hid why the next generation had failed. Status now gives both.
 
 **Cost.** Up to 32 short IDs in an app's record and value. A version from before those, or one held under 7496711, is not restarted.
