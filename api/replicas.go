@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -65,8 +66,12 @@ func (c *Client) Replicas(ctx context.Context) ([]Replica, error) {
 	if !slices.Contains(errs, nil) {
 		return nil, errs[0]
 	}
-	// A replica that passes no request on has answered for all three.
-	replicas = slices.CompactFunc(replicas, func(a, b Replica) bool { return a.Index >= 0 && a.Index == b.Index })
+	// A replica that passes no request on may have answered for others.
+	answered := map[int]bool{}
+	replicas = slices.DeleteFunc(replicas, func(r Replica) (again bool) {
+		again, answered[r.Index] = answered[r.Index], r.Index >= 0
+		return again
+	})
 	markDifferences(replicas)
 	return replicas, nil
 }
@@ -84,7 +89,15 @@ func (c *Client) Vouch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := exchange[struct{}](ctx, c, asked.route(), http.MethodPost, "/v1/vouch", nil); err != nil {
+	// A load balancer may give the request to an older replica, which would not pass it on. That takes only POST.
+	method := http.MethodPut
+	if asked.Older() {
+		method = http.MethodPost
+	}
+	_, err = exchange[struct{}](ctx, c, asked.route(), method, "/v1/vouch", nil)
+	if _, stray := errors.AsType[strayError](err); stray {
+		return Errorf(Conflict, "the request did not reach replica %d (%v); if another runs an older program, install this version there, or give the replicas' own addresses", asked.Index, err)
+	} else if err != nil {
 		return err
 	}
 	_, err = c.Caller(ctx)

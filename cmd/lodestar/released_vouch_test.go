@@ -1,7 +1,15 @@
 package main
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -90,6 +98,32 @@ func TestAnEmptiedReplicaOnTheReleasedProgramIsNotAskedToVouch(t *testing.T) {
 	})
 	// A survivor that is starting meets its peers before it answers operators.
 	s.run("replicas vouch --addr "+strings.Join(strings.Split(s.variable("LODESTAR_ADDR"), ",")[1:], ","), 3, "would suspend no token")
+}
+
+func TestABalancerCannotHandAVouchingToTheReleasedProgram(t *testing.T) {
+	t.Parallel()
+	in, _ := loseTwoDisks(t)
+	in.program = releasedProgram(t)
+	in.start("ground/1")
+	s := &station{t: t, env: environment(in.out)}
+	eventually(t, "the two to meet", func() bool {
+		replicas, _ := s.client().Replicas(t.Context())
+		return len(replicas) == 3 && replicas[0].Phase == "waiting" && slices.Equal(replicas[1].WaitingFor, []int{2})
+	})
+	addresses, authority := strings.Split(s.variable("LODESTAR_ADDR"), ","), x509.NewCertPool()
+	authority.AppendCertsFromPEM(must(os.ReadFile(s.variable("LODESTAR_CACERT"))))
+	balancer := httptest.NewTLSServer(&httputil.ReverseProxy{
+		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority}, DisableKeepAlives: true},
+		Rewrite: func(r *httputil.ProxyRequest) {
+			if r.SetURL(must(url.Parse(addresses[0]))); r.In.URL.Path == "/v1/vouch" {
+				r.SetURL(must(url.Parse(addresses[1])))
+			}
+		},
+	})
+	defer balancer.Close()
+	certificate := filepath.Join(t.TempDir(), "balancer.pem")
+	write(t, certificate, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: balancer.Certificate().Raw})))
+	s.with("LODESTAR_ADDR="+balancer.URL).with("LODESTAR_CACERT="+certificate).run("replicas vouch", 3, "did not reach replica 0")
 }
 
 func TestAGroundOnTheReleasedProgramIsVouchedForAndSaysThatNoTokenIsSuspended(t *testing.T) {

@@ -35,6 +35,18 @@ An older replica that first comes in reach between the vouching and its commit g
 
 **Fix.** The client asks a newer replica if one waits. It asks an older one only if the ground's state is on such a replica, or all three are older, and the command then says that no token is suspended. Otherwise it refuses.
 
-**Cost.** For a ground on 7496711, the addresses must include a replica that has its state. A load balancer in front of mixed replicas can still hand the request to an older one, which passes nothing on.
+**Cost.** For a ground on 7496711, the addresses must include a replica that has its state.
 
 **Tests.** `TestAVouchingGoesToAnOlderReplicaOnlyIfTheGroundRunsThatProgram`, `TestAnEmptiedReplicaOnTheReleasedProgramIsNotAskedToVouch`, `TestAGroundOnTheReleasedProgramIsVouchedForAndSaysThatNoTokenIsSuspended`.
+
+## A load balancer handed a vouching to the replica on 7496711
+
+**Found by** the author of the fix above, by reading, and then seen on real processes.
+
+**Cause.** The client names the replica that it wants, but 7496711 passes nothing on, and took the request itself. Also, an older replica that answered for the first and the third counted twice, so two emptied ones passed for a whole ground on that program.
+
+**Fix.** The client asks a newer replica with `PUT`, which 7496711 refuses, and counts each replica once.
+
+**Cost.** Behind a balancer the command may be refused until the older replicas have this version, or it is given the replicas' own addresses. A `POST` that another program sends to 7496711 is still that program's own vouching.
+
+**Tests.** `TestABalancerHandsNoVouchingToAnEmptiedOlderReplica`, `TestAnOlderReplicaThatAnswersTwiceCountsOnce`, `TestABalancerCannotHandAVouchingToTheReleasedProgram`.

@@ -169,23 +169,28 @@ func (s *Server) ServeVerdict(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// addVouch serves one operation by two methods. An older replica knows only POST, so a load
+// balancer cannot have one of those take a PUT, and suspend no token.
 func (s *Server) addVouch() {
-	operation := huma.Operation{OperationID: "vouch", Method: http.MethodPost, Path: "/v1/vouch", Summary: "Let a waiting ground go on from the best log in reach"}
-	huma.Register(s.api, operation, func(ctx context.Context, _ *nothing) (*body[nothing], error) {
-		given := ctx.Value(credentialKey{}).(credential)
-		verdict, statuses, err := s.bestVerdict(ctx, given.token)
-		if err != nil {
-			return nil, err
+	const path = "/v1/vouch"
+	huma.Register(s.api, huma.Operation{OperationID: "vouch", Method: http.MethodPost, Path: path, Summary: "Let a waiting ground go on from the best log in reach"}, s.vouch)
+	huma.Register(s.api, huma.Operation{OperationID: "vouch", Method: http.MethodPut, Path: path, Hidden: true}, s.vouch)
+}
+
+func (s *Server) vouch(ctx context.Context, _ *nothing) (*body[nothing], error) {
+	given := ctx.Value(credentialKey{}).(credential)
+	verdict, statuses, err := s.bestVerdict(ctx, given.token)
+	if err != nil {
+		return nil, err
+	}
+	if verdict.Refusal != nil && !strings.HasPrefix(given.token, keys.PassPrefix) {
+		return nil, verdict.Refusal
+	}
+	return onLoop(ctx, s, func(done func(*body[nothing], error)) {
+		if err := s.checkPeers(verdict, statuses); err != nil {
+			done(nil, err)
+			return
 		}
-		if verdict.Refusal != nil && !strings.HasPrefix(given.token, keys.PassPrefix) {
-			return nil, verdict.Refusal
-		}
-		return onLoop(ctx, s, func(done func(*body[nothing], error)) {
-			if err := s.checkPeers(verdict, statuses); err != nil {
-				done(nil, err)
-				return
-			}
-			done(&body[nothing]{}, s.ground.Vouch(given.caller))
-		})
+		done(&body[nothing]{}, s.ground.Vouch(given.caller))
 	})
 }
