@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // undoing is the rollback to a job that cancels the generation before its own.
@@ -26,6 +27,19 @@ func TestCancellingAJobThatNeverBeganRunsNoEarlierOneAgain(t *testing.T) {
 	s.expect(6, message.Failed)
 	contains(t, s.outcomes[6].Note, "generation 4")
 	equal(t, "the runs", len(s.hooks), 2)
+}
+
+func TestACancellationBehindAHeldHookRunsNoEarlierJobAgain(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.deploy(job(1, ""))
+	s.expect(1, message.Running)
+	service := intent(2, "service", "HOOK=fail")
+	service.Spec.Hooks.BeforeRollout, service.Spec.Rollout.OnFailure = []string{"migrate"}, spec.Hold
+	s.deploy(service)
+	s.expect(2, message.Failed)
+	s.deploy(undoing(4, job(1, "")))
+	s.expect(4, message.Running)
+	equal(t, "the job's run and the hook", len(s.hooks), 2)
 }
 
 func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {

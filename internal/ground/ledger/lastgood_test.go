@@ -92,14 +92,16 @@ func TestACancellationDoesNotUndoAHeldFailure(t *testing.T) {
 		"held":                       {spec.Hold, "", 1, true},
 		"held, with two fixes":       {spec.Hold, "", 2, true},
 		"a job, stopped by a hook":   {spec.Hold, message.TheHook + " failed", 1, true},
+		"a job that ran once":        {spec.Hold, message.TheHook + " failed", 1, false},
+		"a job that ran once, held":  {spec.Hold, "", 1, true},
 		"reverted":                   {spec.Revert, "", 1, false},
 		"stopped by its hook":        {spec.Hold, message.TheHook + " failed", 1, false},
 		"held, and reverted by hand": {spec.Hold, message.ByTheCrew + "slow", 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, first, broken := lt.New(), lt.Deploy(1, "a"), lt.Deploy(2, "a")
-			if strings.HasPrefix(name, "a job") {
-				first.Spec.Job, first.Spec.Schedule = true, "0 * * * *"
+			if first.Spec.Job = strings.HasPrefix(name, "a job"); first.Spec.Job && !strings.Contains(name, "once") {
+				first.Spec.Schedule = "0 * * * *"
 			}
 			saved(t, d.Submit(first), 1)
 			d.Report("a", 1, message.Running, 1)

@@ -84,7 +84,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 // heldSince is a failed generation after a step that the cluster has left in place, as its spec asked, or 0.
 func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
 	before, known := l.Generation(pair.App, target.Origin)
-	job := known && before.SpecOn(pair.Cluster).Job
+	scheduled := known && before.SpecOn(pair.Cluster).Schedule != ""
 	for step := range l.past(pair) {
 		switch note := step.Outcome.Note; {
 		case step.Generation <= target.Generation, step.ran(), step.Outcome.State == message.Removed:
@@ -95,7 +95,7 @@ func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
 		default:
 			if origin, ok := l.Generation(pair.App, step.Origin); !ok || origin.SpecOn(pair.Cluster).Rollout.OnFailure != spec.Hold {
 				return 0
-			} else if job || !strings.HasPrefix(note, message.TheHook) { // a failed hook replaces no instance, but stops a schedule
+			} else if scheduled || !strings.HasPrefix(note, message.TheHook) { // a failed hook replaces no instance, but stops a schedule
 				return step.Generation
 			}
 		}
