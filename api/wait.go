@@ -9,8 +9,8 @@ import (
 
 // Wait returns once every target shows a generation, or a newer one, settled.
 // Zero stands for the app's newest, and no target for all of that generation's.
-// If it failed anywhere, or its wave is halted, the error is of kind Failed. The rows are the latest
-// seen, whatever the error.
+// If it failed anywhere, was taken back before it succeeded, or its wave is halted, the error is of kind
+// Failed. The rows are the latest seen, whatever the error.
 func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]Status, error) {
 	wanted, err := c.generation(ctx, query.App, generation)
 	if err != nil {
@@ -50,7 +50,53 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	if err != nil {
 		return rows, err
 	}
-	return rows, failures(query.App, wanted, rows)
+	if err := failures(query.App, wanted, rows); err != nil {
+		return rows, err
+	}
+	return rows, c.takenBack(ctx, query.App, wanted, rows)
+}
+
+// takenBack fails a deploy that a cluster passed over for a rollback, a cancellation or a
+// removal, unless it or a later deploy may have run there since.
+func (c *Client) takenBack(ctx context.Context, app string, wanted Generation, rows []Status) error {
+	// undone has each cluster that passed it over, with the generation that took it back, once that is found.
+	undone, from := map[string]uint64{}, wanted.Generation
+	for _, row := range rows {
+		if own, _ := wanted.on(row.Cluster); wanted.Action == Deploy && own.State == StateSuperseded && row.shows(wanted.Generation) {
+			undone[row.Cluster], from = 0, max(from, row.Observed.Generation)
+		}
+	}
+	for from > wanted.Generation && len(undone) > 0 {
+		page, err := c.History(ctx, app, Page{From: from})
+		if err != nil {
+			return err
+		}
+		from = 0
+		for _, later := range page {
+			if from = later.Generation - 1; later.Generation > wanted.Generation {
+				later.noteUndoing(wanted.Generation, undone)
+			}
+		}
+	}
+	for _, row := range rows {
+		if by := undone[row.Cluster]; by != 0 {
+			return Errorf(Failed, "generation %d of %s had not succeeded on %s when generation %d took it back", wanted.Generation, app, row.Cluster, by)
+		}
+	}
+	return nil
+}
+
+func (g Generation) noteUndoing(deploy uint64, undone map[string]uint64) {
+	for _, outcome := range g.Clusters {
+		_, open := undone[outcome.Name]
+		switch ran := outcome.State == StateRunning || outcome.State == StateRemoved || outcome.State == StateUnknown; {
+		case !open || !ran:
+		case g.Action == Deploy || outcome.Restores >= deploy:
+			delete(undone, outcome.Name)
+		default:
+			undone[outcome.Name] = g.Generation
+		}
+	}
 }
 
 func replaceRows(rows, newer []Status) {
