@@ -101,7 +101,7 @@ type instance struct {
 	phase    order.Phase
 	port     int
 	stopping bool
-	// ending is set once its command has ended, after which nothing proves it.
+	// ending is set once its command has ended, after which nothing proves it and it is reported as gone.
 	ending bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
@@ -171,7 +171,7 @@ func (s *slot) status() order.Slot {
 	if s.Version != nil {
 		status.Version = s.Version.ID
 	}
-	if s.current() {
+	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
 		if s.trial.proved && status.Phase == order.Unhealthy {
 			status.Sick = s.trial.problem

@@ -51,3 +51,20 @@ func TestACommandsEndIsToldToTheNextAgentToo(t *testing.T) {
 	}()
 	r.awaitExit("a")
 }
+
+func TestACommandsEndIsToldIfItsShimIsSignalled(t *testing.T) {
+	for _, signal := range []unix.Signal{unix.SIGTERM, unix.SIGKILL} {
+		r := newRig(t)
+		app := script("a", `trap "" TERM; sleep 600 & trap - TERM; echo $!; exec sleep 600`)
+		app.Spec.Stop.Grace = spec.Duration(time.Hour)
+		r.Start(app)
+		helper := r.pids()[0]
+		r.awaitHealth("a", true)
+		func() {
+			defer func() { _ = unix.Kill(helper, unix.SIGKILL) }()
+			must(0, unix.Kill(must(readRecord(r.Own("instances", app.ID), app.ID)).Shim, signal))
+			r.loop.Await(func() bool { return r.last[app.ID].Ending })
+		}()
+		r.awaitExit("a")
+	}
+}

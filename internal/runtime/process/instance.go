@@ -226,6 +226,7 @@ func (in *instance) reap() {
 		in.outcome = shim.ReadOutcome(in.outcomePath())
 	}
 	if in.outcome == nil || in.Shim == 0 {
+		in.runtime.emit(agent.Event{ID: in.Instance.ID, Ending: true})
 		in.endStrays(in.Instance.Spec.Stop.Period())
 	}
 }

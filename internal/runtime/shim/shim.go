@@ -91,7 +91,7 @@ type User struct {
 // News is one message from a shim.
 type News struct {
 	// Main is the command's first process, or one that has taken its place.
-	// It is 0 once the command has ended unasked, while what it left is being stopped.
+	// It is 0 once the command has ended, while what it left is being stopped.
 	Main int
 	// Outcome is in the last, which follows the end of all the command's processes.
 	Outcome *Outcome
@@ -126,7 +126,7 @@ func ReadOutcome(path string) *Outcome {
 // endingSuffix names an empty file beside the outcome's, for an agent that has no pipe to the shim.
 const endingSuffix = ".ending"
 
-// IsEnding reports whether the command with that outcome file has ended by itself, whatever it has left running.
+// IsEnding reports whether the command with that outcome file has ended, whatever it has left running.
 func IsEnding(outcome string) bool {
 	_, err := os.Lstat(outcome + endingSuffix)
 	return err == nil

@@ -124,7 +124,7 @@ func (t *tree) exited(problem string) {
 		t.started(t.mains[0])
 		return
 	}
-	if t.killAt.IsZero() {
+	if t.killAt.IsZero() || hasChildren() { // the agent may not know of the stop
 		t.started(0)
 	}
 	t.outcome.Problem, t.mains = problem, nil

@@ -50,6 +50,8 @@ func (d *Dir) renewCopy(app string) {
 		defer lock.(*sync.Mutex).Unlock()
 		if _, err := os.Lstat(filepath.Join(d.tags, app)); err == nil {
 			d.writeCopy(app)
+		} else if d.wasPurged(app) { // an earlier renewal may have been writing just then
+			d.removeCopy(app)
 		}
 	}, func() {})
 }
@@ -85,6 +87,15 @@ func (d *Dir) dataIsApart() bool {
 // puts back a backup, or data that they had moved out of its way.
 func (d *Dir) dropCopy(app string) {
 	d.warn(renameio.Symlink(Encode(0), filepath.Join(d.tags, app+purgedSuffix)))
+	d.removeCopy(app)
+}
+
+func (d *Dir) wasPurged(app string) bool {
+	_, err := os.Lstat(filepath.Join(d.tags, app+purgedSuffix))
+	return err == nil
+}
+
+func (d *Dir) removeCopy(app string) {
 	data := filepath.Join(d.data, app)
 	if err := unix.Removexattr(data, attribute); !cannotHaveCopy(err) {
 		d.warn(err)
@@ -96,7 +107,7 @@ func (d *Dir) dropCopy(app string) {
 func (d *Dir) restore(app string) error {
 	data := filepath.Join(d.data, app)
 	text, unread := readCopy(data)
-	if _, err := os.Lstat(filepath.Join(d.tags, app+purgedSuffix)); err == nil || cannotHaveCopy(unread) || isEmpty(data) {
+	if d.wasPurged(app) || cannotHaveCopy(unread) || isEmpty(data) {
 		return nil
 	}
 	heading, err := d.heading(data)

@@ -104,3 +104,35 @@ func TestKnownBugDataOnADiskWithoutAttributesLosesItsTagsWithTheSystemDisk(t *te
 		return nil
 	})
 }
+
+// deferred keeps its blocking work for the test to do.
+type deferred struct {
+	looptest.Loop
+	work *[]func()
+}
+
+func (d deferred) Go(work, _ func()) { *d.work = append(*d.work, work) }
+
+func TestACopyThatIsWrittenAsAPurgeEndsIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	data := filepath.Join(dir, "data", "db") // it outlasts the purge, as a mount point does
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
+	if err := errors.Join(err, os.MkdirAll(data, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	tags.Set("db", 3)
+	late, err := readCopy(data)
+	var work []func()
+	tags.loop = deferred{looptest.New(t, 1), &work}
+	tags.Set("db", 0)
+	// A renewal had read the links before that, and only now writes.
+	if err := errors.Join(err, unix.Setxattr(data, attribute, []byte(late), 0)); err != nil {
+		t.Fatal(err)
+	}
+	for at := 0; at < len(work); at++ {
+		work[at]()
+	}
+	if text, err := readCopy(data); !errors.Is(err, unix.ENODATA) {
+		t.Errorf("whatever is put there next has the tags %q: %v", text, err)
+	}
+}
