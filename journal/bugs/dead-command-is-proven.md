@@ -6,7 +6,7 @@
 
 **Fix.** The shim tells the agent at once that the command has ended, and after that nothing proves the instance. The same release now fails with `exited 3 times`.
 
-**The fix's tester broke it** with a restart of the agent, which then has no pipe to the shim. The shim now also leaves an empty file, and an agent looks for that ten times in each `minHealthy` of an instance that it has adopted (`TestACommandsEndIsToldToTheNextAgentToo`). Status still counts such an instance as healthy until its grace has passed.
+**The fix's tester broke it** with a restart of the agent, which then has no pipe to the shim. The shim now also leaves an empty file, and an agent looks for that ten times in each `minHealthy` of an instance that it has adopted (`TestACommandsEndIsToldToTheNextAgentToo`). [Status had its own bug](dead-command-counts-as-healthy.md).
 
 **Tests.** `TestAnInstanceWhoseCommandHasEndedIsNotProven`, `TestACommandsEndIsToldWhileItsHelperOutlastsTheStopSignal`.
 
