@@ -129,8 +129,8 @@ func TestACopyThatIsWrittenAsAPurgeEndsIsRemoved(t *testing.T) {
 	if err := errors.Join(err, unix.Setxattr(data, attribute, []byte(late), 0)); err != nil {
 		t.Fatal(err)
 	}
-	for at := 0; at < len(work); at++ {
-		work[at]()
+	for _, do := range work {
+		do()
 	}
 	if text, err := readCopy(data); !errors.Is(err, unix.ENODATA) {
 		t.Errorf("whatever is put there next has the tags %q: %v", text, err)
