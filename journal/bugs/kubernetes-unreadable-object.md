@@ -6,6 +6,6 @@
 
 **Fix.** A request that runs out of time is an outage only if the inventory cannot be read either, in 5 s of its own. At first a prompt refusal was judged so too, and the next tester (find 3) failed a sound release with a server that refused a third of all requests. The same tester showed that a hang took 15 s to notice, so the inventory is now read beside a slow check. A custom object of the inventory that cannot be read is left for its turn, which comes after the workloads. A rollback waits for any other for a third of the deadline.
 
-**Cost.** A hang of only some requests counts against the deadline, as do the first 6 s of any. A kind that the app itself serves, and that answers 503, is taken for an outage. One more read of the inventory for each custom object.
+**Cost.** A hang of only some requests counts against the deadline, as do the first 6 s of any. One more read of the inventory for each custom object.
 
 **Test.** `TestAnObjectThatCannotBeRead`.

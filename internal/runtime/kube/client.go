@@ -56,6 +56,11 @@ func (c *Client) Namespace() (string, error) {
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body any) (Object, error) {
+	answer, err := c.send(ctx, method, path, body)
+	return answer, c.unlessAggregated(ctx, path, err)
+}
+
+func (c *Client) send(ctx context.Context, method, path string, body any) (Object, error) {
 	conn, err := c.connect()
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
@@ -103,7 +108,11 @@ func (c *connection) exchange(request *http.Request) (answer Object, err error) 
 	case code == http.StatusNotFound && answer.Text("details", "name") == "":
 		return nil, fmt.Errorf("%w: %w for %s", ErrUnavailable, errNoPath, request.URL.Path)
 	case code >= http.StatusMultipleChoices:
-		return nil, refusal{code, cmp.Or(answer.Text("message"), response.Status), answer.List("details", "causes")}
+		return nil, refusal{
+			code: code, message: cmp.Or(answer.Text("message"), response.Status), causes: answer.List("details", "causes"),
+			throughServer:  response.Header.Get("Audit-Id") != "",
+			fromAggregator: aggregatorsWords.MatchString(cmp.Or(answer.Text("message"), string(data))),
+		}
 	case answer.Text("kind") == "":
 		return nil, fmt.Errorf("%w: the answer for %s is not an API server's", ErrUnavailable, request.URL.Path)
 	}
@@ -116,7 +125,12 @@ func (c *Client) Place(ctx context.Context, object Object) error {
 	if err != nil {
 		return err
 	}
-	if !r.namespaced {
+	return c.PlaceAs(object, r.namespaced)
+}
+
+// PlaceAs is Place for a kind whose scope is known.
+func (c *Client) PlaceAs(object Object, namespaced bool) error {
+	if !namespaced {
 		delete(object.Map("metadata"), "namespace")
 		return nil
 	}

@@ -32,6 +32,8 @@ type refusal struct {
 	code    int
 	message string
 	causes  []Object
+	// throughServer is set if an API server saw the request, and fromAggregator if it could not pass it on.
+	throughServer, fromAggregator bool
 }
 
 var specPart = regexp.MustCompile(`^spec\.(\w+)`)

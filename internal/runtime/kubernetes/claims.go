@@ -117,9 +117,13 @@ func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube
 		if err != nil || claim.Deleting() {
 			continue
 		}
-		var goes, stays bool
-		if goes, stays, err = in.fate(ctx, claim, live, mostOwners); goes && !stays && err == nil {
+		var f fate
+		switch err = in.followOwners(ctx, claim, live, mostOwners, &f); {
+		case err != nil || f.stays:
+		case f.goes:
 			err = in.keepClaim(ctx, v, claim)
+		case f.unknown: // it may as well be someone else's, so no purge is to delete it
+			err = in.pinClaim(ctx, claim)
 		}
 		if in.purges && errors.Is(err, kube.ErrForbidden) && !claim.Kept() {
 			err = nil
@@ -129,67 +133,86 @@ func (in *instance) keepOwnedClaims(ctx context.Context, v *inventory, live kube
 	return err
 }
 
-// fate follows an object's owners upward. It reports whether any line ends at one that is
-// about to be deleted, and whether any surely ends at someone else's. A pod's claim is scratch space.
-func (in *instance) fate(ctx context.Context, object, doomed kube.Object, depth int) (goes, stays bool, _ error) {
+// fate has where the lines of an object's owners end: whether any at one that is about
+// to be deleted, any surely at someone else's, and any at one that cannot be read.
+type fate struct{ goes, stays, unknown bool }
+
+// followOwners adds to a fate, going upward. A pod's claim is scratch space.
+func (in *instance) followOwners(ctx context.Context, object, doomed kube.Object, depth int, f *fate) error {
 	for _, above := range ownersOf(object) {
 		if above.uid == doomed.Text("metadata", "uid") {
-			goes = true
+			f.goes = true
 			continue
 		}
-		live, err := in.readOwner(ctx, above.Ref)
+		if depth == 0 || above.Type() == "Pod" {
+			continue
+		}
+		live, unknown, err := in.readOwner(ctx, above.Ref)
 		switch {
 		case err != nil:
-			return false, false, err
+			return err
+		case unknown:
+			f.unknown = true
 		case live == nil || live.Deleting() || live.Text("metadata", "uid") != above.uid:
-		case depth == 0 || above.Type() == "Pod":
 		case len(ownersOf(live)) == 0:
-			stays = stays || owner(live) != in.App
+			f.stays = f.stays || owner(live) != in.App
 		default:
-			itGoes, itStays, err := in.fate(ctx, live, doomed, depth-1)
-			if err != nil {
-				return false, false, err
+			if err := in.followOwners(ctx, live, doomed, depth-1, f); err != nil {
+				return err
 			}
-			goes, stays = goes || itGoes, stays || itStays
 		}
 	}
-	return goes, stays, nil
+	return nil
 }
 
-// readOwner is nil for one that is gone, or cannot be read. It may be a stranger's, whose
-// webhook is down, so each kind is waited for only a while.
-func (in *instance) readOwner(ctx context.Context, ref kube.Ref) (live kube.Object, err error) {
+// readOwner is nil for one that is gone, or that the account may not read. It may be a stranger's,
+// whose webhook or API is down, so each kind is waited for only a while, and is then unknown.
+func (in *instance) readOwner(ctx context.Context, ref kube.Ref) (live kube.Object, unknown bool, err error) {
+	kind := kube.Ref{APIVersion: ref.APIVersion, Kind: ref.Kind, Name: "objects"}
 	err = in.await(ctx, func() error {
 		limited, cancel := context.WithTimeout(ctx, readWait)
 		defer cancel()
 		live, err = in.client.Get(limited, ref)
 		switch err = in.unlessOutage(ctx, err); {
-		case err == nil || isGone(err) || errors.Is(err, kube.ErrForbidden):
+		case err == nil:
+			delete(in.waiting, kind) // its next failure has the whole time
 			return nil
-		case !errors.Is(err, kube.ErrNotYet) || in.waitsFor(kube.Ref{APIVersion: ref.APIVersion, Kind: ref.Kind, Name: "objects"}, "one owns a claim, and cannot be read"):
+		case isGone(err) || errors.Is(err, kube.ErrForbidden):
+			return nil
+		case !errors.Is(err, kube.ErrNotYet) || in.waitsFor(kind, "one owns a claim, and cannot be read"):
 			return err
 		}
 		in.say("going on without knowing who owns %v: %v", ref, err)
+		unknown = true
 		return nil
 	})
-	return live, err
+	return live, unknown, err
+}
+
+// pinClaim makes a claim its own owner too, so that the garbage collector leaves it.
+func (in *instance) pinClaim(ctx context.Context, claim kube.Object) error {
+	if kube.Owns(claim, claim) {
+		return nil
+	}
+	ref := claim.Ref()
+	itself := kube.Object{"apiVersion": ref.APIVersion, "kind": ref.Kind, "name": ref.Name, "uid": claim.Text("metadata", "uid")}
+	_, err := in.client.Patch(ctx, claim, append(claim.List("metadata", "ownerReferences"), itself), "metadata", "ownerReferences")
+	if err == nil {
+		in.say("%v no longer goes with its owner", ref)
+	}
+	return err
 }
 
 func (in *instance) keepClaim(ctx context.Context, v *inventory, claim kube.Object) error {
-	ref := claim.Ref()
-	if !kube.Owns(claim, claim) {
-		itself := kube.Object{"apiVersion": ref.APIVersion, "kind": ref.Kind, "name": ref.Name, "uid": claim.Text("metadata", "uid")}
-		if _, err := in.client.Patch(ctx, claim, append(claim.List("metadata", "ownerReferences"), itself), "metadata", "ownerReferences"); err != nil {
-			return err
-		}
-		in.say("%v no longer goes with its owner", ref)
+	if err := in.pinClaim(ctx, claim); err != nil {
+		return err
 	}
 	if owner(claim) == "" {
 		if err := in.client.Label(ctx, claim, ownerLabel, in.App); err != nil {
 			return err
 		}
 	}
-	v.add(ref)
+	v.add(claim.Ref())
 	return v.save(ctx)
 }
 

@@ -54,7 +54,8 @@ func leftClaims(ctx context.Context, client *kube.Client, app string) (names []s
 			}
 			unowned = !used
 		}
-		if claim.Deleting() || !unowned && owner(claim) != app {
+		pinned := owner(claim) == "" && kube.Owns(claim, claim) // nobody could tell whose its owner was
+		if claim.Deleting() || !unowned && !pinned && owner(claim) != app {
 			continue
 		}
 		if len(names) == mostNamed {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"time"
 
 	"lodestar/internal/runtime/health"
 	"lodestar/internal/runtime/kube"
@@ -49,13 +48,9 @@ func aRevertReachesTheOperatorOfAnUnreadableObject(m *machine) {
 	m.k.Await("the webhook", func() bool { return m.k.Get(widget) == nil })
 	// As the owner of a claim, it is waited for until its time is up.
 	in, ref := m.driven(2, io.Discard), kube.Ref{APIVersion: group + "/v2", Kind: "Widget", Namespace: m.app, Name: "w"}
-	in.ID, in.log = "", freezing(func(string) {
-		for kind := range in.waiting {
-			in.waiting[kind] = time.Now().Add(-in.deadline())
-		}
-	})
-	live, err := in.readOwner(m.t.Context(), ref)
-	m.equal("what is read of it, and how many kinds were waited for", []any{live == nil, err, len(in.waiting)}, "[true <nil> 1]")
+	in.ID, in.log = "", freezing(func(string) { in.spendWaits() })
+	live, unknown, err := in.readOwner(m.t.Context(), ref)
+	m.equal("what is read of it, and how many kinds were waited for", []any{live == nil, unknown, err, len(in.waiting)}, "[true true <nil> 1]")
 
 	id := m.start(2, release("one")...)
 	m.awaitArgument(1, "one")

@@ -119,6 +119,8 @@ func (in *instance) letGo(ctx context.Context, v *inventory, ref kube.Ref, due f
 	switch {
 	case isGone(err):
 		return true, nil
+	case in.makingWay && isCustom(ref) && errors.Is(err, kube.ErrNotYet): // the apply may mend what serves it
+		return false, nil
 	case err != nil:
 		return false, err
 	case owner(live) != in.App:

@@ -72,9 +72,13 @@ func (in *instance) tolerate(err error) error {
 
 // awaitWrite is await, but a rollback moves on in time to reach the workload.
 func (in *instance) awaitWrite(ctx context.Context, write func() error) error {
-	began := time.Now()
+	return in.awaitSince(ctx, time.Now(), write)
+}
+
+// awaitSince is awaitWrite for steps that share the time.
+func (in *instance) awaitSince(ctx context.Context, began time.Time, step func() error) error {
 	return in.await(ctx, func() error {
-		err := in.unlessOutage(ctx, write())
+		err := in.unlessOutage(ctx, step())
 		if errors.Is(err, kube.ErrNotYet) && in.change.Event == rollback && time.Since(began) > in.deadline()/3 {
 			return errors.New(err.Error())
 		}
@@ -157,13 +161,32 @@ func (in *instance) sift(objects *[]kube.Object, check func(kube.Object) error) 
 func (in *instance) place(ctx context.Context, objects *[]kube.Object, patience time.Duration) error {
 	began := time.Now()
 	return in.sift(objects, func(object kube.Object) error {
-		err := in.client.Place(ctx, object)
-		// For a moment, the server lists a new kind's version and does not serve it.
-		for (errors.Is(err, kube.ErrUnknownKind) || errors.Is(err, kube.ErrUnavailable)) && time.Since(began) < patience && wait.For(ctx, kindPoll) {
-			err = in.client.Place(ctx, object)
-		}
-		return err
+		return in.awaitSince(ctx, began, func() error {
+			err := in.client.Place(ctx, object)
+			// For a moment, the server lists a new kind's version and does not serve it.
+			for (errors.Is(err, kube.ErrUnknownKind) || errors.Is(err, kube.ErrUnavailable)) && time.Since(began) < patience && wait.For(ctx, kindPoll) {
+				err = in.client.Place(ctx, object)
+			}
+			if err = in.unlessOutage(ctx, err); errors.Is(err, kube.ErrNotYet) {
+				return in.placeAsListed(ctx, object, err)
+			}
+			return err
+		})
 	})
+}
+
+// placeAsListed goes by the inventory for a kind that is not served just now, since the
+// workloads that are about to be applied may mend that. It fails as before if none is listed.
+func (in *instance) placeAsListed(ctx context.Context, object kube.Object, unserved error) error {
+	v, err := in.held(ctx)
+	if err != nil {
+		return err
+	}
+	at := slices.IndexFunc(v.Objects, func(ref kube.Ref) bool { return ref.Type() == object.Ref().Type() })
+	if at < 0 {
+		return unserved
+	}
+	return in.client.PlaceAs(object, v.Objects[at].Namespace != "")
 }
 
 // skipShared leaves out the definitions that someone else has installed, as Helm
@@ -186,10 +209,10 @@ func (in *instance) skipShared(ctx context.Context, definitions *[]kube.Object) 
 // claim checks that every object is the app's to change, and lists them in the inventory.
 func (in *instance) claim(ctx context.Context, objects *[]kube.Object) error {
 	slices.SortStableFunc(*objects, func(x, y kube.Object) int { return rank(x) - rank(y) })
-	exists, found := map[kube.Ref]bool{}, []kube.Object(nil)
+	exists, found, began := map[kube.Ref]bool{}, []kube.Object(nil), time.Now()
 	err := in.sift(objects, func(object kube.Object) error {
 		object.Set(in.App, "metadata", "labels", ownerLabel)
-		return in.awaitWrite(ctx, func() error {
+		return in.awaitSince(ctx, began, func() error {
 			live, later, err := in.lookAhead(ctx, object.Ref())
 			if later {
 				exists[object.Ref()] = true
