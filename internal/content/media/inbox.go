@@ -41,7 +41,7 @@ func For(site keys.Private, installed message.Charter) func(*Reader) error {
 			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
 		}
 		if len(file.Notices) > 0 && !believed(file.Notices, keys.NewRing(site, installed)) {
-			return fmt.Errorf("%w: it is for %s of another fleet, or was signed with a key that has since been replaced", ErrWrongSite, file.Site)
+			return fmt.Errorf("%w: it is for %s of another fleet, or was signed with a key that has since been replaced; export it again", ErrWrongSite, file.Site)
 		}
 		return file.Decrypt(site.Unseal)
 	}

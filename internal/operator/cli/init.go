@@ -83,10 +83,7 @@ func runInit(term *terminal, file, out string) error {
 
 // readFirstPlan reads the plan that nodes start with.
 func readFirstPlan(term *terminal, fleetFile string, fleet spec.Fleet) (*contact.Plan, error) {
-	path := cmp.Or(fleet.Contacts, "contacts.ionrc")
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(filepath.Dir(fleetFile), path)
-	}
+	path := spec.Beside(fleetFile, cmp.Or(fleet.Contacts, "contacts.ionrc"))
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && fleet.Contacts == "" {
 		fmt.Fprintf(term.err, "There is no %s, so the fleet starts with no contacts.\n", path)

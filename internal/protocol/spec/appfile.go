@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -74,10 +73,10 @@ func (f AppFile) NamesRelease() bool {
 func (f AppFile) sources(path string) []string {
 	paths := slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts))
 	for _, file := range f.Spec.Files {
-		paths = append(paths, beside(path, file.Source))
+		paths = append(paths, Beside(path, file.Source))
 	}
 	for _, secret := range f.Spec.Secrets {
-		paths = append(paths, beside(path, secret.File))
+		paths = append(paths, Beside(path, secret.File))
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 }
@@ -129,15 +128,7 @@ func artifactBeside(file, artifact string) string {
 	if strings.HasPrefix(artifact, RegistryPrefix) {
 		return artifact
 	}
-	return beside(file, artifact)
-}
-
-// beside resolves a path that is written in a file.
-func beside(file, path string) string {
-	if path == "" || filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(filepath.Dir(file), path)
+	return Beside(file, artifact)
 }
 
 // CheckVersion refuses a file of another version.

@@ -24,7 +24,7 @@ type File struct {
 func readFiles(appFile string, files map[string]File) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		if source := files[name].Source; source != "" {
-			text, err := readText(beside(appFile, source))
+			text, err := readText(Beside(appFile, source))
 			if err != nil {
 				return yamlfile.Field("spec.files."+name, "%v", err)
 			}

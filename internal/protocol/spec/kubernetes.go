@@ -32,7 +32,8 @@ func (k KubernetesAccess) Check() error {
 }
 
 // Beside resolves the paths against the file that they are written in.
+// Like a node's data directory, they go by the text of that file's path.
 func (k KubernetesAccess) Beside(file string) KubernetesAccess {
-	k.Kubeconfig, k.Certificate, k.Key = beside(file, k.Kubeconfig), beside(file, k.Certificate), beside(file, k.Key)
+	k.Kubeconfig, k.Certificate, k.Key = joined(file, k.Kubeconfig), joined(file, k.Certificate), joined(file, k.Key)
 	return k
 }

@@ -51,7 +51,7 @@ func (s SecretSource) read(appFile string) (string, error) {
 	} else if s.Env != "" {
 		return "", fmt.Errorf("%s is not set", s.Env)
 	}
-	file, err := os.Open(beside(appFile, s.File))
+	file, err := os.Open(Beside(appFile, s.File))
 	if err != nil {
 		return "", err
 	}
