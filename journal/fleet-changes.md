@@ -34,7 +34,7 @@ with relative times is refused until it is given one.
 
 ## A drill
 The ledger notes where its replicas listened. Comparing that at every start could silence a ground that had merely moved, so it
-is compared only between a vouching and the next `fleet apply`. One shared address means the same ground.
+is compared only between a vouching that was made elsewhere and the next `fleet apply`. One shared address means the same ground.
 
 ## Two changes at once
 A change is drafted off the loop against the fleet as it was read, and the ledger refuses it if another came first. The loser used to be told to repeat it, with a new

@@ -63,7 +63,7 @@ func (g *Ground) Vouch(caller api.Caller) error {
 		return api.Errorf(api.Conflict, "the replicas in reach are empty; start one that has the ground's state, or restore a backup")
 	}
 	epoch := max(state.HighestEpoch+1, ledger.EpochAt(now))
-	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: g.MayLackCommands()}
+	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: g.MayLackCommands(), Addresses: g.config.Addresses}
 	if err := g.group.Reform(epoch, wire.Encode(vouching)); err != nil {
 		return api.Errorf(api.Conflict, "%v: start a second replica, with an empty data directory if need be", err)
 	}

@@ -36,24 +36,14 @@ func (g *Ground) unconfirmed() bool {
 // elsewhere reports whether the ledger was restored on other computers. The
 // ground that it came from may be running, and two would steer one fleet.
 func (g *Ground) elsewhere() bool {
-	if !g.unconfirmed() || len(g.config.Addresses) == 0 {
-		return false
-	}
-	home := g.home()
-	return len(home) > 0 && !slices.ContainsFunc(home, func(address string) bool { return slices.Contains(g.config.Addresses, address) })
+	fleet := g.ledger.Fleet()
+	return g.maybeDrill() && len(g.config.Addresses) > 0 && len(fleet.Addresses()) > 0 && !fleet.IsHome(g.config.Addresses)
 }
 
-// home is where the ledger has the ground, or empty.
-func (g *Ground) home() []string {
-	fleet := g.ledger.Fleet()
-	if len(fleet.Home) > 0 {
-		return fleet.Home
-	}
-	return fleet.Charter.Ground().Addresses
-}
+func (g *Ground) maybeDrill() bool { return g.unconfirmed() && !g.ledger.VouchedAtHome() }
 
 func (g *Ground) moved() bool {
-	return len(g.config.Addresses) > 0 && !g.unconfirmed() && !slices.Equal(g.home(), g.config.Addresses)
+	return len(g.config.Addresses) > 0 && !g.maybeDrill() && !slices.Equal(g.ledger.Fleet().Addresses(), g.config.Addresses)
 }
 
 // noteMove records the addresses of a ground that has moved with its disks. No admin need apply

@@ -9,3 +9,15 @@
 **Cost.** One audit entry, by `ground`, for each move.
 
 **Tests.** `restored_test.go` in `ground`.
+
+## A ground that moved after a vouching was taken for a drill
+
+**Found by** a tester, as a lead from reading. A vouching needs no `fleet apply` after it. If such a ground later moved with its disks, it sent nothing until `fleet apply --move-ground`.
+
+**Cause.** The addresses were compared at each start until the fleet was next applied, though the vouching had been made at home.
+
+**Fix.** A vouching names the replicas' addresses, and the ledger notes whether they were the ground's own. If so, it follows a move as usual.
+
+**Cost.** One remark in the vouching and one in the ledger. A replica on 7496711 drops them, and a ledger that it last wrote behaves as before.
+
+**Test.** `TestAGroundThatWasVouchedForAtHomeCanMoveWithItsDisks`.

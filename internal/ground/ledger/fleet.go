@@ -57,6 +57,19 @@ func (f Fleet) indexed() *Fleet {
 	return &f
 }
 
+// Addresses is where the ledger has the ground, or empty.
+func (f *Fleet) Addresses() []string {
+	if len(f.Home) > 0 {
+		return f.Home
+	}
+	return f.Charter.Ground().Addresses
+}
+
+// IsHome reports whether one of some addresses is the ground's.
+func (f *Fleet) IsHome(addresses []string) bool {
+	return slices.ContainsFunc(f.Addresses(), func(address string) bool { return slices.Contains(addresses, address) })
+}
+
 // Fleet is nil until the ledger has been founded.
 func (l *Ledger) Fleet() *Fleet { return l.fleet }
 

@@ -55,6 +55,8 @@ type meta struct {
 	OneOffs uint64 `cbor:"5,keyasint,omitempty"`
 	// LevelsDoubted is set from a vouching that may have lost commands, until an admin keeps the levels.
 	LevelsDoubted bool `cbor:"47,keyasint,omitempty"`
+	// AtHome is the epoch of the last vouching that was made at the ground's own addresses.
+	AtHome uint64 `cbor:"48,keyasint,omitempty"`
 	// Outdone is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
 	Outdone uint64 `cbor:"70,keyasint,omitempty"`
 }

@@ -13,6 +13,8 @@ type Vouching struct {
 	Time int64  `cbor:"2,keyasint"`
 	// Suspend is set if revocations, or any other commands, may have been lost.
 	Suspend bool `cbor:"46,keyasint,omitempty"`
+	// Addresses are where the replicas listen.
+	Addresses []string `cbor:"47,keyasint,omitempty"`
 }
 
 // MarshalCBOR puts a note that suspends in a list, which an older replica cannot read.
@@ -52,8 +54,14 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	}
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.beginEpoch(max(epoch, u.meta.Reformed+1))
+	if u.fleet != nil && u.fleet.IsHome(vouching.Addresses) {
+		u.meta.AtHome = u.meta.Reformed
+	}
 	u.audit(api.AuditEntry{By: vouching.By, Action: "vouch"})
 }
+
+// VouchedAtHome reports whether the last vouching is known to have been no drill.
+func (l *Ledger) VouchedAtHome() bool { return l.meta.AtHome == l.meta.Reformed }
 
 func (u *update) beginEpoch(epoch uint64) {
 	u.meta.Reformed, u.meta.Jumped = epoch, max(u.highestNumber()+generationJump, epoch)
