@@ -122,4 +122,11 @@ func aWorkloadThatIsMadeAnewHasNoEarlierCount(m *machine) {
 		m.settle(generation+3, good, claim)
 		m.equal("the replicas after the revert", m.get(web).Get("spec", "replicas"), fmt.Sprint(3+i))
 	}
+	// An install that names them does not say that the note is stale. Only the removal does.
+	m.settle(10, named, claim)
+	m.withdraw(11, false)
+	m.settle(12, named, claim)
+	m.rollback = 13
+	m.settle(13, good, claim)
+	m.equal("the replicas after a rollback past the removal", m.get(web).Get("spec", "replicas"), "2")
 }

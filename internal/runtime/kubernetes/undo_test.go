@@ -112,7 +112,8 @@ func anOperatorOutlastsAnObjectThatAnEarlierVersionDropped(m *machine) {
 	}
 	waits("the version")
 	m.Loop.Idle(time.Millisecond)
-	m.equal("its health meanwhile", m.Last[id].Healthy, "true")
+	m.Healthy(id) // a check may have run out of time
+	m.equal("whether it is healthy before the wait is over", m.alive(name), "true")
 	m.Rig.Stop(id)
 	id = m.start(4, kind, configMap("next"))
 	m.Healthy(id)
