@@ -204,19 +204,24 @@ func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) 
 }
 
 func TestAReplacedReplicaStopsThoughTheHeldFailureHasItsRelease(t *testing.T) {
-	s := newSite(t, 1, 3)
-	first := holding(unhooked(intent(1, "a", "HOOK=fail")))
-	first.Spec.Replicas = 1
-	s.install(first)
-	s.machines[0].powerOff()
-	s.Run(time.Hour)
-	next := holding(intent(2, "a", "HOOK=fail"))
-	next.Spec.Replicas = 1
-	s.deploy(next)
-	s.expect(2, message.Failed)
-	s.machines[0].Host.Start()
-	s.Run(time.Hour)
-	s.expectRunning("a")
+	for name, after := range map[string]time.Duration{"it returns at once": 0, "it returns later": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			first := holding(unhooked(intent(1, "a", "HOOK=fail")))
+			first.Spec.Replicas = 1
+			s.install(first)
+			s.machines[0].powerOff()
+			s.Run(time.Hour)
+			next := holding(intent(2, "a", "HOOK=fail"))
+			next.Spec.Replicas = 1
+			s.deploy(next)
+			s.expect(2, message.Failed)
+			s.Run(after)
+			s.machines[0].Host.Start()
+			s.Run(time.Hour)
+			s.expectRunning("a")
+		})
+	}
 }
 
 func TestAHeldFailureKeepsItsCauseBesideAnEarlierReleasesCrash(t *testing.T) {
