@@ -11,3 +11,5 @@
 **Tests.** `TestOneFileOfASubdirectoryStaysInItsDirectorysSet`, `TestALinkedSubdirectoryIsNamed`.
 
 **What that left,** found by the tester of the agent's fixes. One file that gained a cluster still left a set that was named, or whose directory it was reached in through a link. Nothing tells such a file from another directory's, so no further guess was added: one file that would take its app from another set is refused without `--set`. A directory, or a named set, still takes it, as moving a file needs, and says so. `TestOneFileLeavesItsSetOnlyForOneThatIsNamed`.
+
+**Checked** by a second reader. That test fails without the refusal, and without the notice.

@@ -18,3 +18,5 @@ Another found that an earlier held release's crash hid why the next generation h
 **Cost.** Up to 32 short IDs in an app's record and value. A version from before those, or one held under 7496711, is not restarted.
 
 **Tests.** `cluster/held_test.go`.
+
+**Checked** by a second reader. The test of a failure with the same release had been changed from a return after a minute to one at once, and a rule that served only the second passed. It now has both.

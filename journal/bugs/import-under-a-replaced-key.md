@@ -9,3 +9,5 @@
 **Cost.** None in formats. A file that mixes notices under both keys is still taken, for the sake of the good ones.
 
 **Test.** `TestACharterDoesNotVouchForIntentsUnderAReplacedKey`.
+
+**Run** on real processes, by a second reader. The command exits 2, where 422ef61 exited 0. That has a cost: the file's releases were good, and with the intents from a link 422ef61 ran the deploy within 20 s. It now waits out the journey, or for another export; after one with `--journey 0` it ran within 40 s.

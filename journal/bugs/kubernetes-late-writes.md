@@ -9,3 +9,5 @@
 **Cost.** A read of the inventory for each object: the tester of this fix measured once that 999 objects take 21 to 25 s, against 11 to 13 s before. The late object is wrong until the rightful instance's next check and start. It stays so until the next deploy or restart if the woken machine dies between that write and its next, or if the newer release does not have the object.
 
 **Test.** `TestAnInstanceThatWasOvertaken`: `frozen`.
+
+**Checked** by a second reader. It fails without the read before each object, and without taking the holder away.

@@ -9,3 +9,5 @@
 **Cost.** One more read in each check. An app with nothing to wait for is now unhealthy while the API is out of reach.
 
 **Tests.** `TestAnInstanceThatWasOvertaken`: `other`, `same`. `fenced` in `TestAgainstARealControlPlane` expected such an instance to become healthy, and now expects it to end.
+
+**Checked** by a second reader. `other` fails if a check ignores the inventory, and `same` if the last good version never ends.

@@ -13,3 +13,5 @@ The tester of the second pass (finds 1 and 3) showed that this pruned an operato
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `on-trial`. `TestWhatUndoingAFailureLeaves`: `operator`, `addresses`, `two-steps`. `TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns`.
 
 The last tester found that one clock served all of a version's objects, so one that was deleted late got no wait. Each now has its own (`TestEachDeletedObjectHasItsOwnTimeToFinalize`).
+
+**`two-steps` could fail at random,** as a second reader showed by making one check run out of time. It looked at health once, before the next check had ended. It now waits for health, and then needs the operator to be there still.

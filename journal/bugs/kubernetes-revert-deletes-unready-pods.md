@@ -9,3 +9,5 @@
 **Cost.** A revert takes up to that wait longer for each pod that runs and is unready, or whose replacement needs a quorum. A pod that never finishes shutting down stops all deletions in its set. One more list of pods at each look at an unready set.
 
 **Tests.** `TestWhichPodIsDeletedForAStatefulSet`, `TestEachChangeInASetGivesItsPodsMoreTime`, and `TestWhichPodsOfAStatefulSetAreDeleted`: `election`, `stale`, `given-back`, `many`, `first`.
+
+**Checked** by a second reader. `first` fails if the set is waited for before the apply, and if it is forgotten after the first step.

@@ -11,3 +11,5 @@ The tester of this fix (find 1) showed that `replicas: null`, which a chart writ
 **Cost.** Leaving `replicas` out no longer scales to one. Two more writes when it is left out, and one when it is first named. After 7496711 has named it, a rollback keeps the present count. Other fields that a failed release takes from someone else are still dropped by its revert, as in Helm.
 
 **Test.** `TestAManifestWithNoReplicasNeverScalesToOne`.
+
+**Checked** by a second reader, who took each late fix out. `counts` fails without the noted zero, and `anew` if a workload that is made anew keeps its note. It passed with a removal that kept the note, so it now also installs a manifest that names the replicas, and then fails.

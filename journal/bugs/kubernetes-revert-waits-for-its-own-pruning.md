@@ -9,3 +9,5 @@
 **Cost.** Such a revert takes that third longer. One that is merely slow loses the failed release's own objects before it is ready. A new release that leaves the object out is still blocked by it after a held failure, until a rollback.
 
 **Test.** `TestARevertThatIsNotReadyPrunesAllTheSame`.
+
+**Checked** by a second reader. `checked` fails without the pruning in a check, and `hooked` without that before a hook.

@@ -9,3 +9,5 @@
 **Tests.** `TestADeviceFlowOutlastsAnElectionButNoOutage`, and `TestConsoleSingleSignOn` now loses one answer.
 
 **Cost.** A lasting outage shows 10 s later.
+
+**Run** on three real replicas and a mock provider, by a second reader. With two replicas frozen for 5 s, as the flow begins or as the provider answers, it signs on after 6 s; 422ef61 fails both times. With only the leader frozen, both sign on. No browser took part.

@@ -9,3 +9,5 @@
 **Cost.** No format or message is new. While too many keepers run 7496711 the roster stays as it is, so one that dies meanwhile is not replaced until enough have upgraded.
 
 **Tests.** `TestNoHookRunsTwiceAfterTheOnlyNewerAgentHasRestarted` and `TestAgentsLeaveTheReleasedProgramWhileAControllerIsDown` failed before. `TestTheLogDoesNotFinishAChangeOfKeepers` is for a change that has begun.
+
+**Checked** by a second reader. That last test fails if the log may end a change's record.
