@@ -74,6 +74,7 @@ type uplink interface {
 	Handle(kind message.Kind, receive func(notice message.Notice, done func()))
 	OnContact(f func())
 	Now() time.Time
+	TimeIsSeconded() bool
 }
 
 // arrivals is the part of the intake that a controller uses.

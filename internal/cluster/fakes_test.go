@@ -74,6 +74,7 @@ func (n *fakeNode) Withdraw(_ message.Kind, _ contact.Node, key string) { delete
 func (n *fakeNode) Deactivate()                                         { n.active = false }
 func (n *fakeNode) OnContact(func())                                    {}
 func (n *fakeNode) Now() time.Time                                      { return n.process.Now() }
+func (n *fakeNode) TimeIsSeconded() bool                                { return false }
 func (n *fakeNode) Needed() []digest.Sum                                { return nil }
 func (n *fakeNode) Progress(string, digest.Sum) (arrived, total int64)  { return 1, 4 }
 

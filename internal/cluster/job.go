@@ -45,7 +45,8 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 		since := c.inForceSince(a, job)
 		c.change(a, func(r *record) {
 			if r.finish(c.now()); scheduled(job) {
-				r.Scheduled, r.ScheduledBy, r.Correction = since, r.Generation, c.correction()
+				r.Scheduled, r.ScheduledBy = since, r.Generation
+				c.noteClock(r)
 			}
 		})
 	default:
@@ -72,7 +73,7 @@ func (c *Controller) runIfDue(a *app, job *order.Version, ready *slot) {
 // inForceSince is when the schedule of a job that is about to settle came into force.
 func (c *Controller) inForceSince(a *app, job *order.Version) int64 {
 	switch r, runs := a.record, runsOf(a); {
-	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule || c.jumpedSince(r.Correction):
+	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule || c.mayHaveJumped(r):
 	case r.ScheduledBy == r.Generation && r.Version.Spec.Schedule != job.Spec.Schedule: // the crew has reverted another
 	case r.Good != nil && r.ScheduledBy >= r.Proven && r.ScheduledBy > max(r.Removed, r.Purged):
 		return min(r.Scheduled, c.now())
@@ -91,6 +92,16 @@ func (c *Controller) correction() int64 {
 // jumpedSince reports whether the cluster's time has jumped forward since it had some correction.
 func (c *Controller) jumpedSince(correction int64) bool {
 	return c.correction()-correction > int64(clockDoubt.Seconds())
+}
+
+func (c *Controller) noteClock(r *record) {
+	r.Correction, r.Seconded = c.correction(), c.node.TimeIsSeconded()
+}
+
+// mayHaveJumped is jumpedSince for the record's correction. Where others agreed
+// with the time both then and now, only the leader's own clock has changed.
+func (c *Controller) mayHaveJumped(r *record) bool {
+	return c.jumpedSince(r.Correction) && (!r.Seconded || !c.node.TimeIsSeconded())
 }
 
 // runsOf leaves out those from before the app was last removed.
@@ -126,7 +137,7 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 		return !next.IsZero() && c.reached(next.Unix()+late)
 	}
 	// A time that a jump may have passed over counts only once it would have come without the jump.
-	if c.jumpedSince(a.record.Correction) && a.scheduledAt.After(since) {
+	if c.mayHaveJumped(a.record) && a.scheduledAt.After(since) {
 		return runs.State == message.RunDeclined || passed(a.scheduledAt, 0) || passed(since, c.correction()-a.record.Correction)
 	}
 	return runs.State == message.RunDeclined || passed(since, 0)
@@ -220,7 +231,7 @@ func (c *Controller) closeRun(a *app, state message.RunState, why string, failur
 	c.recordValue(a, known.App{Run: run}, func() {
 		// The log also orders reports, so this entry makes the next one news.
 		c.change(a, func(r *record) {
-			r.Correction = c.correction()
+			c.noteClock(r)
 			c.keepLog(r, run.Claim.Machine, failure)
 		})
 	})

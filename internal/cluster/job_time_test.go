@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -95,13 +97,14 @@ func TestANewScheduleStartsNoRunThoughTheLogLosesItsSettling(t *testing.T) {
 	}
 }
 
-// corrected is a node that has had its own clock refuted.
+// corrected is a node that has learned the time from others.
 type corrected struct {
 	uplink
 	by time.Duration
 }
 
-func (c corrected) Now() time.Time { return c.uplink.Now().Add(c.by) }
+func (c corrected) Now() time.Time     { return c.uplink.Now().Add(c.by) }
+func (corrected) TimeIsSeconded() bool { return true }
 
 func TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun(t *testing.T) {
 	for _, wrong := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
@@ -147,4 +150,54 @@ func TestAMissedRunIsMadeUpForAfterAFastClockHasBeenSetRight(t *testing.T) {
 	equal(t, "the runs once the time has passed by either correction", len(s.runs), 1)
 	s.Run(20 * time.Hour)
 	equal(t, "the runs before its next time", len(s.runs), 1)
+}
+
+// missARun has a daily job miss its time in a power cut, over which the clocks' error changes.
+func missARun(t *testing.T, before, after time.Duration) *site {
+	s := newSite(t, 1, 3)
+	for _, c := range s.controllers {
+		c.Skew(before)
+	}
+	c := s.leader().Controller
+	c.node = corrected{c.node, -before}
+	s.install(job(1, "0 12 * * *"))
+	s.powerCut()
+	for _, c := range s.controllers {
+		c.Skew(after)
+	}
+	s.Run(13*time.Hour - s.Now())
+	s.startAll()
+	s.Run(time.Minute)
+	return s
+}
+
+func TestAMissedRunIsMadeUpForOnceOthersAgreeOnTheTime(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, wrong := range map[string]struct{ before, after time.Duration }{
+		"a fast clock is set right": {before: 30 * day},
+		"a right clock is reset":    {after: -50 * 365 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := missARun(t, wrong.before, wrong.after)
+			c := s.leader().Controller
+			c.node = corrected{c.node, -wrong.after}
+			s.Run(time.Hour)
+			equal(t, "the runs an hour later", len(s.runs), 1)
+			s.Run(35*time.Hour - s.Now())
+			equal(t, "the runs before its next time", len(s.runs), 1)
+			s.Run(2 * time.Hour)
+			equal(t, "the runs after that", len(s.runs), 2)
+		})
+	}
+}
+
+func TestKnownBugOutOfContactAClockThatWasSetRightDelaysAMissedRun(t *testing.T) {
+	s := missARun(t, 30*24*time.Hour, 0)
+	s.Run(10 * time.Hour)
+	knownbug.Shows(t, func() error {
+		if len(s.runs) == 0 {
+			return errors.New("the missed run is not made up for")
+		}
+		return nil
+	})
 }

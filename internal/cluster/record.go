@@ -152,6 +152,8 @@ type record struct {
 	ScheduledBy uint64 `cbor:"76,keyasint,omitempty"`
 	// Correction is the leader's, in seconds, when the schedule last settled or ran.
 	Correction int64 `cbor:"78,keyasint,omitempty"`
+	// Seconded is set if another node's clock agreed with the cluster's time then.
+	Seconded bool `cbor:"79,keyasint,omitempty"`
 
 	// Forgotten is the newest generation that came here and that the ground may have lost.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`

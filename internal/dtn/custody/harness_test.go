@@ -220,6 +220,7 @@ func (r *radio) Cancel(contact.Node, uint64)                {}
 func (r *radio) Now() time.Time                             { return r.process.Now() }
 func (r *radio) TrustedNow() time.Time                      { return r.Now() }
 func (r *radio) Disputed() bool                             { return r.disputed }
+func (r *radio) Seconded() bool                             { return false }
 func (r *radio) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
 func (r *radio) Heard(contact.Node) time.Time               { return time.Time{} }
 func (r *radio) Goodput(contact.Node) float64               { return 1 }

@@ -173,3 +173,6 @@ func (n *Node) OnContact(f func()) { n.onContact = append(n.onContact, f) }
 
 // Now is fleet time. It expires tokens and fires schedules, so no relay can move it.
 func (n *Node) Now() time.Time { return n.links.TrustedNow() }
+
+// TimeIsSeconded reports whether another node's clock has agreed with Now.
+func (n *Node) TimeIsSeconded() bool { return n.links.Seconded() }

@@ -155,6 +155,12 @@ func (c *clock) disputed() bool {
 	return !c.agree(c.now(), c.trusted()) && !slices.ContainsFunc(c.others, seconds)
 }
 
+// seconded reports whether another node has shown the time that this one trusts.
+func (c *clock) seconded() bool {
+	origin := c.trusted().Add(-c.layer.loop.Elapsed())
+	return slices.ContainsFunc(c.others, func(w *witness) bool { return !w.disowned && c.agree(w.origin, origin) })
+}
+
 // settle takes what the ground's clock showed at some moment between asked and now. A relay
 // can only lengthen that stretch, so it cannot have a right clock refuted.
 func (c *clock) settle(asked time.Duration, shown time.Time) {

@@ -229,3 +229,22 @@ func TestAGroundWhoseClockAloneIsWrongRefutesNoCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATimeThatAnotherNodeHasShownIsSeconded(t *testing.T) {
+	for skew, want := range map[time.Duration]bool{0: true, contact.Dawn.Sub(world.Epoch): true, 2 * time.Hour: false} {
+		r, stations := chain(t)
+		s := stations[2]
+		s.host.Kill()
+		s.host.Skew(skew)
+		s.host.Start()
+		if r.Run(time.Minute); s.links.Seconded() {
+			t.Errorf("a clock that is %v out is seconded before any contact", skew)
+		}
+		if r.Run(24 * time.Hour); s.links.Seconded() != want {
+			t.Errorf("with a clock that is %v out, seconded is %v", skew, !want)
+		}
+		if s.links.Settle(r.Now()-time.Minute, at(r.Now())); !s.links.Seconded() {
+			t.Errorf("a clock that was %v out is not seconded after the ground's answer", skew)
+		}
+	}
+}

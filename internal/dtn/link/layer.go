@@ -175,6 +175,9 @@ func (l *Layer) TrustedNow() time.Time { return l.clock.trusted() }
 // Disputed implements Links.
 func (l *Layer) Disputed() bool { return l.clock.disputed() }
 
+// Seconded implements Links.
+func (l *Layer) Seconded() bool { return l.clock.seconded() }
+
 // Settle implements Links.
 func (l *Layer) Settle(asked time.Duration, heard time.Time) { l.clock.settle(asked, heard) }
 

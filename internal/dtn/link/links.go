@@ -88,6 +88,8 @@ type Links interface {
 	TrustedNow() time.Time
 	// Disputed reports whether the two differ, and the ground could tell which is right.
 	Disputed() bool
+	// Seconded reports whether another node's clock has agreed with TrustedNow.
+	Seconded() bool
 	// Settle takes the time, signed by the ground, at which it had heard what this
 	// process sent when its steady clock showed asked.
 	Settle(asked time.Duration, heard time.Time)
