@@ -30,7 +30,7 @@ Each tester was a model that had written none of the code, and was given the man
 
 A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, and beside agents on 7496711. Of the 55 finds in the eight rows before the last, a fix had brought in 36.
 
-The fixes to `import`, to the count of hangs and to a trial with no leader were read by a tester, and not run. So was 0b9df64.
+The fixes to `import`, to the count of hangs and to a trial with no leader were at first only read, as were 0b9df64 and 618f6e5. All five have since been run on real processes, and their bugs' files have the results.
 
 ## Leads that nobody has followed
 

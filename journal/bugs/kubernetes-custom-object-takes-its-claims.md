@@ -11,3 +11,5 @@ The tester of this fix showed that a claim which the object only shared with ano
 **Cost.** A list of claims, and a read of their owners, for each such deletion; a kind of owner that cannot be read holds it up for a third of the deadline, and [its claims are then kept](kubernetes-unknown-owner.md). That wait had no end at first, and the same tester (find 4) blocked a revert and a removal with a stranger's broken webhook. Scratch claims of such objects stay until a purge too, and the next install finds the old data. A kubeconfig that may list claims and not patch them cannot delete such an object without a purge. A claim still goes if the operator deletes it, if it is owned by way of a pod, or if the kubeconfig may not list it or read the objects between.
 
 **Test.** `TestWorkAndDataThatAnotherObjectStandsFor`: `owned`, `kept`. `TestAnObjectThatCannotBeRead`: `converted`.
+
+**Checked** by a second reader. `owned` fails if a pod, or one of the app's objects, counts as an owner that stays. `converted` never ends without the bound on the wait. It passed when the owners were read past that bound, which `stranger` in `TestAnAggregatedAPIThatIsDown` now catches.

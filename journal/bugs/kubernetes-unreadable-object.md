@@ -9,3 +9,5 @@
 **Cost.** A hang of only some requests counts against the deadline, as do the first 6 s of any. One more read of the inventory for each custom object.
 
 **Test.** `TestAnObjectThatCannotBeRead`.
+
+**Checked** by a second reader. `slow` fails if a prompt refusal is held against the release. Nothing failed without the read beside a slow check; `TestAServerThatHangsIsWaitedForOnce` now does.

@@ -23,3 +23,5 @@ Holding pieces back at the ground until shortly before the far contact was consi
 **Cost.** Cache that a neighbour displaces crosses the trunk twice. After a restart, a crowded relay may park a sound cluster whose job is over a day old, until its next contact. A relay at 7496711 parks nothing.
 
 **Tests.** `custody/parked_test.go`, `custody/parked_again_test.go`.
+
+**Run** on real processes, by a second reader: six silent clusters, contacts of an hour in every six, and a restart of the relay after two days. The neighbour's release ran in half an hour. With the day counted from custody, it had not run after 48 hours. On links that are always up, both programs took under four hours. One run each.
