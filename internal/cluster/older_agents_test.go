@@ -303,6 +303,32 @@ func TestKnownBugWipedAgentsOnTheReleasedProgramWaitForAllThreeControllers(t *te
 	})
 }
 
+func TestWipedAgentsOnTheReleasedProgramUpgradeAgainWhileAControllerIsDown(t *testing.T) {
+	for machines := 2; machines <= 4; machines++ {
+		for wiped := 1; wiped <= 2; wiped++ {
+			for name, victim := range map[string]func(*site) *controllerHost{"the leader": (*site).leader, "a follower": (*site).follower} {
+				t.Run(fmt.Sprint(wiped, " of ", machines, ", and ", name), func(t *testing.T) {
+					s := installed(t, machines)
+					s.upgrade(1)
+					for _, c := range s.controllers {
+						c.SetLevel(level.Top)
+					}
+					victim(s).Kill()
+					for _, m := range s.machines[:wiped] {
+						m.powerOff()
+						m.wipe()
+						m.older = true
+						m.Host.Start()
+					}
+					s.install(intent(2, "b"))
+					equal(t, "whether all have upgraded", s.allUpgraded(), true)
+					equal(t, "the hooks", len(s.hooks), 2)
+				})
+			}
+		}
+	}
+}
+
 func TestOlderAgentsDoNotHideThatANewerGenerationMayHaveBegun(t *testing.T) {
 	s := installed(t, 2)
 	first, second := s.controllers[0].Disk().Snapshot(), s.controllers[1].Disk().Snapshot()

@@ -14,4 +14,4 @@
 
 **Tests.** In `older_agents_test.go`: `TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies`, `TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram` (from seven machines up) and `TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue` failed before. Known-bug tests there show the cost and what is open. The exhaustive model and the simulated fleets have no old agents.
 
-The tester of the last mends showed that the wait for a third controller needs no restart: of two machines, one that is wiped while a controller is down stops every deploy. The known-bug test has two wiped, and a restart.
+The tester of the last mends reported that the wait for a third controller needs no restart: of two machines, one that is wiped while a controller is down stops every deploy. That wait ends by itself. An agent on 7496711 excuses one silent controller after a minute of wall time, and the script, on a fast clock, gave up after 16 seconds. Given 100, it passes with the released program, the controller still down. `TestWipedAgentsOnTheReleasedProgramUpgradeAgainWhileAControllerIsDown` covers the controllers' part. The known bug needs the other two controllers to restart.
