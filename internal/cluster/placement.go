@@ -160,16 +160,21 @@ func (c *Controller) runtimeAway(version *order.Version) bool {
 }
 
 // best lists up to count machines in reach, best first. Instances stay where
-// they are, and new ones go where the app's data is, or to the emptiest machines.
+// they are, and new ones go where the app's latest data is, or to the emptiest machines.
 func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
-	type candidate struct{ machine, unequipped, suitability, empty, elsewhere, fresh, load int }
+	type candidate struct {
+		machine, unequipped, suitability, empty, elsewhere, fresh, load int
+		used                                                            order.Use
+	}
 	var candidates []candidate
 	slots := c.present(a)
 	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
 	// Only a fetch ties a service that has no homes to its hook's machine, so nothing may outrank that.
 	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0
 	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
-	lastUsed := func(machine int) bool { return free && afterJob && a.workedOn(machine) }
+	lastUsed := func(machine int) bool {
+		return free && afterJob && a.workedOn(machine) && !a.leftForService(machine, slots)
+	}
 	// With no instance anywhere, a job's latest data counts for more than a fetch that began while it was away.
 	suitability := func(s *slot) int {
 		rank := c.suitability(s, version)
@@ -182,7 +187,11 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
-			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load()})
+			var used order.Use
+			if !version.Spec.Stateful || len(a.record.Homes) == 0 { // a further home has its data set aside
+				used = a.lastUse(s)
+			}
+			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load(), used})
 		}
 	}
 	for _, s := range slots {
@@ -201,13 +210,35 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		candidates = slices.DeleteFunc(candidates, func(m candidate) bool { return m.unequipped > 0 })
 	}
 	slices.SortStableFunc(candidates, func(x, y candidate) int {
-		return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.elsewhere-y.elsewhere, x.fresh-y.fresh, x.load-y.load)
+		return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.elsewhere-y.elsewhere, x.fresh-y.fresh, y.used.Compare(x.used), x.load-y.load)
 	})
 	var machines []int
 	for _, m := range candidates[:min(count, len(candidates))] {
 		machines = append(machines, m.machine)
 	}
 	return machines
+}
+
+// lastUse is when an instance, a job or this rollout's hook last worked on an empty slot's data.
+// It only breaks ties, so it draws no instance away from the machine that has fetched for its hook.
+func (a *app) lastUse(s *slot) order.Use {
+	switch r, worked := a.record, a.known.Worked; {
+	case s.Version != 0 || !s.hasData():
+		return order.Use{}
+	// Only a hook gives a slot a number under which nothing was ordered.
+	case r.Phase == rolling && s.Generation == r.Generation && s.OrderedBy < s.Generation && s.Hook.State != order.HookDeclined:
+		return order.Use{Generation: r.Generation, End: order.FoundRunning}
+	case worked.Machine == s.machine && worked.Generation > s.Used.Generation:
+		return order.Use{Generation: worked.Generation}
+	}
+	return s.Used
+}
+
+// leftForService reports whether a service has taken the place of the job that last worked on a machine, and has ended elsewhere.
+func (a *app) leftForService(machine int, slots []*slot) bool {
+	own := a.lastUse(a.slots[machine])
+	return (a.record.Good == nil || a.known.Worked.Generation < a.record.Proven) &&
+		slices.ContainsFunc(slots, func(s *slot) bool { return a.lastUse(s).Compare(own) > 0 })
 }
 
 func oneIf(yes bool) int {

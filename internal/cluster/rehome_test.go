@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -187,22 +186,6 @@ func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
 	s.assign(message.Retire, 0)
 	s.runOnce(time.Hour)
 	equal(t, "set aside", len(s.machines[1].aside), 0)
-}
-
-func TestKnownBugARedeployAfterARemovalMayPickStaleData(t *testing.T) {
-	s := newSite(t, 1, 3)
-	s.install(stateless(1, 1))
-	s.moveOff(0)
-	before := s.data()
-	s.send(message.Intent{App: web, Generation: 2, Remove: true})
-	s.expect(2, message.Removed)
-	s.install(stateless(3, 1))
-	knownbug.Shows(t, func() error {
-		if s.data() != before {
-			return fmt.Errorf("it runs on %q, and its latest data is %q", s.data(), before)
-		}
-		return nil
-	})
 }
 
 func TestAStatefulReleaseIsNotOfferedAwayFromItsHomes(t *testing.T) {

@@ -50,6 +50,8 @@ type stored struct {
 	Proved digest.Short `cbor:"51,keyasint,omitempty"`
 	// KeepsTags is false in what release 7496711 has stored, which changes data and leaves its tags.
 	KeepsTags bool `cbor:"52,keyasint,omitempty"`
+	// Used is as in order.Slot.
+	Used order.Use `cbor:"60,keyasint,omitzero"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -166,7 +168,7 @@ func (s *slot) status() order.Slot {
 		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy, Left: s.Left,
 	}
 	if !s.Purge {
-		status.DataSince, status.Replica = s.DataSince, s.replica
+		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
 	}
 	if s.Version != nil {
 		status.Version = s.Version.ID
@@ -232,6 +234,7 @@ func (s *slot) obey(o order.Order) {
 		if o.Generation > s.Generation {
 			s.Left = ""
 		}
+		s.noteUse(o.Generation, o.Run)
 		s.Generation, s.OrderedBy, s.edited = o.Generation, o.Generation, true
 		if o.Purge {
 			s.askPurge(o.PurgedBy)
@@ -361,6 +364,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	}
 	switch {
 	case v == granted && permit.Instead != nil:
+		s.noteUse(permit.Generation, permit.Instead)
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
 	case v == granted:

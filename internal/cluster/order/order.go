@@ -305,6 +305,30 @@ type Slot struct {
 	Unchecked bool `cbor:"41,keyasint,omitempty"`
 	// Grace is the longer stop.grace of the instance and the hook that are there, in wall time. It is 0 for the default.
 	Grace spec.Duration `cbor:"52,keyasint,omitempty"`
+	// Used is when the last version that was proven here left the app's data.
+	Used Use `cbor:"60,keyasint,omitzero"`
+}
+
+// Use is the last generation that wanted a version on a machine, and how that ended.
+type Use struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	End        End    `cbor:"2,keyasint,omitempty"`
+}
+
+// End is how a version left a machine.
+type End uint8
+
+// The ends, earliest first. Their numbers are stored. Its own generation moves a
+// version off, and a later one finds it stopped or running.
+const (
+	MovedOff End = iota
+	FoundStopped
+	FoundRunning
+)
+
+// Compare orders uses, oldest first.
+func (u Use) Compare(o Use) int {
+	return cmp.Or(cmp.Compare(u.Generation, o.Generation), cmp.Compare(u.End, o.End))
 }
 
 // Displaced reports whether a later generation's hook has run over a version
