@@ -20,6 +20,8 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrInvalid is for an object, or a change to one, that breaks its kind's rules.
 	ErrInvalid = errors.New("invalid")
+	// ErrUnfit is that, unless the rule is a policy's or a webhook's, which nothing may get round.
+	ErrUnfit = errors.New("unfit")
 	// ErrNotYet marks a refusal that may end by itself, or be the release's fault.
 	ErrNotYet = errors.New("not yet")
 
@@ -55,6 +57,7 @@ var (
 	outages = []int{http.StatusUnauthorized, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
 	// A misspelt field is answered with 500, as is a webhook that is down. Only the words differ.
 	malformed = regexp.MustCompile(`failed to (create typed|convert)`)
+	denied    = regexp.MustCompile(`ValidatingAdmissionPolicy .* denied request|admission webhook .* denied the request`)
 	// These pass when another object has come or gone.
 	passing = regexp.MustCompile(`already allocated|looking up service account|is (being terminated|terminating)|exceeded quota|status unknown for quota`)
 )
@@ -78,6 +81,8 @@ func (r refusal) Is(target error) bool {
 		return r.code == http.StatusConflict
 	case ErrInvalid:
 		return r.code == http.StatusUnprocessableEntity && !passing.MatchString(r.message)
+	case ErrUnfit:
+		return r.Is(ErrInvalid) && !denied.MatchString(r.message)
 	case ErrNotYet:
 		return r.code == http.StatusConflict || passing.MatchString(r.message) ||
 			r.code == http.StatusInternalServerError && !malformed.MatchString(r.message)

@@ -59,6 +59,7 @@ func TestManifestsAreReadHoweverTheyWereSaved(t *testing.T) {
 	}
 	for name, text := range map[string]string{
 		"mark": "\ufeff" + twoMaps, "CRLF": strings.ReplaceAll(twoMaps, "\n", "\r\n"), "CR": strings.ReplaceAll(twoMaps, "\n", "\r"),
+		"a named list":     strings.Replace(twoMaps, "kind: List", "kind: List\nmetadata: {name: rules}", 1),
 		"no last line end": strings.TrimSpace(twoMaps), "UTF-16": must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(twoMaps)),
 	} {
 		files := it.Files{"d/A.YML": []byte(text), "d/._A.YML": {0}, ".git/x.json": {0}, "README.md": {0}}

@@ -50,7 +50,7 @@ func appendObject(objects []Object, object Object) (_ []Object, err error) {
 	switch {
 	case len(object) == 0: // only comments, or {}
 		return objects, nil
-	case strings.HasSuffix(ref.Kind, "List") && ref.Name == "":
+	case strings.HasSuffix(ref.Kind, "List") && (ref.Name == "" || ref.APIVersion == "v1"): // a custom kind's name may end so
 		for _, item := range object.List("items") {
 			if objects, err = appendObject(objects, item); err != nil {
 				return nil, err

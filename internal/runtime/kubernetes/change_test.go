@@ -97,7 +97,7 @@ func TestChangesThatAPlainApplyCannotMake(t *testing.T) {
 		"both-ways": everyChangeCanBeMadeAndUndone, "handed": handedOverObjectsFollowTheRelease, "renamed": aRenamedServiceKeepsItsPort,
 		"one-way": aRevertPassesOneWayChanges, "blocked": aRevertRestoresTheWorkloadPastARefusal, "sets": aStatefulSetKeepsItsPodsAndClaims,
 		"wrong": nothingIsReplacedByAWrongManifest, "webhook": aWebhookDelaysAndCannotBlockItsRevert, "purge": aPurgeSparesWhatIsNotItsOwn,
-		"shared": twoAppsMayBringOneDefinition, "silent": aPromisedStatusIsWaitedFor,
+		"shared": twoAppsMayBringOneDefinition, "silent": aPromisedStatusIsWaitedFor, "policy": whatAPolicyRefusesIsNotReplaced,
 	})
 }
 
@@ -216,6 +216,23 @@ func nothingIsReplacedByAWrongManifest(m *machine) {
 	m.fails("immutable", 3, service("80"), strings.Replace(claim, "Once", "Many", 1))
 	m.equal("the Service", m.uid("services/web"), uid)
 	m.equal("the claim is being deleted", m.get("persistentvolumeclaims/data").Deleting(), "false")
+}
+
+func whatAPolicyRefusesIsNotReplaced(m *machine) {
+	const admission, name = "admissionregistration.k8s.io/v1", "configmaps/web"
+	crew := m.other()
+	crew.app = "crew"
+	crew.settle(1, object(admission, "ValidatingAdmissionPolicy", "frozen", `spec: {validations: [{expression: 'object.data == oldObject.data'}],
+  matchConstraints: {resourceRules: [{apiGroups: [''], apiVersions: [v1], operations: [UPDATE], resources: [configmaps]}], objectSelector: {matchLabels: {lodestar/app: policy}}}}`),
+		object(admission, "ValidatingAdmissionPolicyBinding", "frozen", "spec: {policyName: frozen, validationActions: [Deny]}"))
+	m.settle(1, object("v1", "ConfigMap", "web", "data: {a: one}"))
+	m.k.Await("the policy", func() bool {
+		return m.k.Send(http.MethodPatch, m.path(name)+"?dryRun=All", kube.Object{"data": kube.Object{"a": "two"}}) == nil
+	})
+	uid, id := m.uid(name), m.start(2, object("v1", "ConfigMap", "web", "data: {a: two}"))
+	m.Loop.Await(func() bool { return m.Last[id].Healthy || m.Last[id].Exited })
+	m.equal("whether it was denied", strings.Contains(m.Last[id].Problem, "denied request"), "true")
+	m.equal("the object", m.uid(name), uid)
 }
 
 func aWebhookDelaysAndCannotBlockItsRevert(m *machine) {

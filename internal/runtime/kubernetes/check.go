@@ -114,6 +114,9 @@ func (in *instance) examine(ctx context.Context) (troubles []string, first error
 				continue
 			}
 		}
+		if live[i] != nil && neverRolls(f.Type()) {
+			problems[i] = in.stepRolling(ctx, live[i])
+		}
 		if f.unawaited && isGone(problems[i]) {
 			continue
 		}

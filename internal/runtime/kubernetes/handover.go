@@ -148,6 +148,12 @@ func (in *instance) restore(ctx context.Context, v *inventory, live, secret kube
 			return errUnfreed
 		}
 	}
+	if neverRolls(live.Ref().Type()) {
+		if in.makingWay {
+			return errUnfreed
+		}
+		in.rollBack(ctx, live.Ref())
+	}
 	return in.client.Delete(ctx, secret)
 }
 

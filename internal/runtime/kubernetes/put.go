@@ -31,7 +31,7 @@ func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Obj
 		return in.client.Apply(ctx, object)
 	}
 	applied, refusal := in.applyAlone(ctx, object, live)
-	if !errors.Is(refusal, kube.ErrInvalid) || !replaceable(ref) {
+	if !errors.Is(refusal, kube.ErrUnfit) || !replaceable(ref) {
 		return applied, refusal
 	}
 	// Nothing is given up for a manifest that is wrong in itself.
@@ -39,7 +39,7 @@ func (in *instance) put(ctx context.Context, object, live kube.Object) (kube.Obj
 		return nil, err
 	}
 	if !runsOnce(ref) {
-		if applied, refusal = in.applyAfresh(ctx, object, refusal); !errors.Is(refusal, kube.ErrInvalid) {
+		if applied, refusal = in.applyAfresh(ctx, object, refusal); !errors.Is(refusal, kube.ErrUnfit) {
 			return applied, refusal
 		}
 	}

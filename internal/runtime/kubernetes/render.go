@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"runtime"
@@ -102,7 +103,7 @@ func podOf(object kube.Object) kube.Object {
 	switch object.Ref().Type() {
 	case "Pod":
 		return object
-	case "apps/Deployment", "apps/ReplicaSet", "apps/DaemonSet", kube.StatefulSet, kube.Job:
+	case "apps/Deployment", "apps/ReplicaSet", "ReplicationController", "apps/DaemonSet", kube.StatefulSet, kube.Job:
 		return object.Map("spec", "template")
 	case "batch/CronJob":
 		return object.Map("spec", "jobTemplate", "spec", "template")
@@ -114,7 +115,7 @@ func podOf(object kube.Object) kube.Object {
 // change to a template restarts its pods.
 func (in *instance) adapt(kind string, pod kube.Object) {
 	pod.Set(in.App, "metadata", "labels", ownerLabel)
-	if in.Restart != 0 && strings.HasPrefix(kind, "apps/") {
+	if in.Restart != 0 && (strings.HasPrefix(kind, "apps/") || neverRolls(kind)) {
 		pod.Set(strconv.FormatUint(in.Restart, 10), "metadata", "annotations", restartAnnotation)
 	}
 	for _, container := range containers(pod) {
@@ -126,6 +127,10 @@ func (in *instance) adapt(kind string, pod kube.Object) {
 			sources, _ := container["envFrom"].([]any)
 			container["envFrom"] = append(sources, map[string]any{"secretRef": map[string]any{"name": name}})
 		}
+	}
+	if neverRolls(kind) {
+		text, _ := json.Marshal(pod) // it came from JSON
+		pod.Set(digest.Of(text).String()[:16], "metadata", "annotations", templateAnnotation)
 	}
 }
 

@@ -126,7 +126,7 @@ users: [{name: test, user: {token: %s}}]
 		return c.Send(http.MethodGet, "/readyz", nil) != nil && c.Get("/api/v1/namespaces/default") != nil
 	})
 	serve(manager, "--kubeconfig="+c.Kubeconfig, "--secure-port=0", "--leader-elect=false",
-		"--controllers=deployment,replicaset,statefulset,daemonset,job,ttl-after-finished,garbagecollector,pvc-protection")
+		"--controllers=deployment,replicaset,replicationcontroller,statefulset,daemonset,job,ttl-after-finished,garbagecollector,pvc-protection")
 	running.Go(c.playKubelet)
 	return c
 }

@@ -1,0 +1,56 @@
+package kubernetes
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lodestar/internal/runtime/kube/kubetest"
+)
+
+func TestASetThatNoControllerRolls(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){
+		"replicaset": func(m *machine) {
+			aBareSetsPodsFollowItsTemplate(m, func(argument string) string { return workload("ReplicaSet", "r", argument, "replicas: 2") })
+		},
+		"controller": func(m *machine) {
+			aBareSetsPodsFollowItsTemplate(m, func(argument string) string {
+				return object("v1", "ReplicationController", "web", "spec: {replicas: 2, template: {metadata: {labels: {app: r}}, spec: {containers: [{name: web, image: web, args: ["+argument+"]}]}}}")
+			})
+		},
+		"given": aBareSetIsGivenBackWithItsOwnPods,
+	})
+}
+
+// arguments are those of all the namespace's pods, in order.
+func (m *machine) arguments() (all []string) {
+	for _, pod := range m.get("pods").List("items") {
+		all = append(all, fmt.Sprint(containers(pod)[0]["args"]))
+	}
+	return slices.Sorted(slices.Values(all))
+}
+
+func aBareSetsPodsFollowItsTemplate(m *machine, set func(argument string) string) {
+	m.settle(1, set("one"))
+	m.stalls(kubetest.LastWords, 2, set(kubetest.Broken))
+	m.equal("the pods of a broken release", m.arguments(), "[[broken] [one]]")
+	m.settle(2, set("one"))
+	m.equal("after its revert", m.arguments(), "[[one] [one]]")
+	m.settle(3, set("two"))
+	m.equal("after an upgrade", m.arguments(), "[[two] [two]]")
+	before := len(m.k.Ran(m.app))
+	m.settle(3, set("two"))
+	m.equal("the pods that an agent's restart makes", len(m.k.Ran(m.app))-before, "0")
+	m.restart = 1
+	m.settle(3, set("two"))
+	for _, pod := range m.get("pods").List("items") {
+		m.equal("a pod's restart", pod.Text("metadata", "annotations", restartAnnotation), "1")
+	}
+}
+
+func aBareSetIsGivenBackWithItsOwnPods(m *machine) {
+	m.workloadByHand("apps/replicasets/", "r")
+	m.stalls(kubetest.LastWords, 1, workload("ReplicaSet", "r", kubetest.Broken, ""))
+	m.withdraw(1, false)
+	m.equal("the lender's pod, and the set's", m.arguments(), "[<nil> [theirs]]")
+}
