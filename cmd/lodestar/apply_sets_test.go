@@ -223,3 +223,27 @@ func TestOneFileLeavesItsSetOnlyForOneThatIsNamed(t *testing.T) {
 	s.run("apply --prune --set fleet -f "+dir, 0, "1 removed")
 	s.wants("db@moon")
 }
+
+func TestFilesThatNeedEachOthersNewGenerationsSaveNothing(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	needs := func(app, targets, needs string) {
+		write(t, filepath.Join(dir, app+".yaml"), fmt.Sprintf("metadata: {name: %s}\nspec: {artifact: files, command: [sh], needs: {%s}, targets: %s}\n", app, needs, targets))
+	}
+	for _, app := range []string{"a", "b", "c"} {
+		writeApplied(t, dir, app, onMoon, "")
+	}
+	s.run("apply -f "+dir, 0)
+	needs("a", onMoon, "b: 2")
+	needs("b", onMoon, "c: 2")
+	needs("c", onMoon, "a: 2")
+	s.run("apply --dry-run -f "+dir, 2, "c.yaml", "b waits for this generation of c on moon")
+	s.run("apply -f "+dir, 2, "c.yaml", "b waits for this generation of c on moon")
+	for _, row := range must(s.client().Status(t.Context(), api.Query{})) {
+		if row.Desired.Generation != 1 {
+			t.Errorf("generation %d of %s was saved", row.Desired.Generation, row.App)
+		}
+	}
+	needs("c", onMoon, "a: 1")
+	s.run("apply -f "+dir, 0)
+}

@@ -123,7 +123,15 @@ func (g *Ground) SetSignOn(caller api.Caller, change api.NewSignOn, done func(er
 		g.loop.Post(func() { done(err) })
 		return
 	}
-	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, change.RequestID, change), Configure: &change.SignOn}, func(_ uint64, err error) { done(err) })
+	g.read(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		command := g.ledger.Configuring(change.SignOn)
+		command.Caller, command.Request = &caller, ledger.NewRequest(caller, change.RequestID, change)
+		g.propose(command, func(_ uint64, err error) { done(err) })
+	})
 }
 
 func checkSignOn(settings api.SignOn) error {

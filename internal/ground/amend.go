@@ -98,17 +98,19 @@ func (g *Ground) doubted() (clusters []string) {
 }
 
 func (g *Ground) facts() amend.Facts {
-	facts := amend.Facts{Keys: map[string]uint32{}, Rollouts: map[string][]string{}}
+	facts := amend.Facts{Keys: map[string]uint32{}, Vouched: g.ledger.Reformed() != 0, Rollouts: map[string][]string{}}
 	for _, site := range g.ledger.Sites() {
-		report, _ := site.Latest()
-		facts.Keys[site.Name] = report.Keys
+		if report, heard := site.Latest(); heard != nil {
+			facts.Keys[site.Name] = report.Keys
+		}
 		for _, rollout := range g.ledger.WaitingOn(site.Name) {
 			facts.Rollouts[site.Name] = append(facts.Rollouts[site.Name], fmt.Sprintf("generation %d of %s", rollout.Generation, rollout.App))
 		}
 	}
 	for _, use := range g.config.Node.Relays() {
-		report, _ := wire.Decode[message.Report](use.Status) // it may have sent none yet
-		facts.Keys[g.ledger.Fleet().Name(use.Node)] = report.Keys
+		if report, err := wire.Decode[message.Report](use.Status); err == nil { // it may have sent none yet
+			facts.Keys[g.ledger.Fleet().Name(use.Node)] = report.Keys
+		}
 	}
 	return facts
 }

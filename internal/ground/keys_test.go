@@ -71,3 +71,22 @@ func TestAGroundReplicaThatLacksTheKeyGivesWayAndIsNamed(t *testing.T) {
 		t.Errorf("with the key, the alert says %q", s.alertOn(lacking))
 	}
 }
+
+func TestAfterAVouchingTheKeyOfAnUnheardSiteIsReplacedOnlyIfThatIsMeant(t *testing.T) {
+	s, fleet := newTrio(t, 3), lt.Fleet()
+	s.vouchAt()
+	fleet.Clusters[0].KeyVersion = 1
+	apply := func(revoke ...string) error {
+		result := fmt.Errorf("no answer")
+		input := api.NewFleet{Fleet: fleet, Members: wire.Encode(keys.SeededAuthority(1).Members(fleet)), RevokeKey: revoke}
+		s.leader().ground.ApplyFleet(lt.Admin, input, func(_ api.Amendment, err error) { result = err })
+		s.Run(time.Minute)
+		return result
+	}
+	if err := apply(); api.KindOf(err) != api.Conflict || !strings.Contains(err.Error(), "--revoke-key a;") {
+		t.Fatalf("with no report: %v", err)
+	}
+	if err := apply("a"); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -14,8 +14,11 @@ import (
 
 // Facts is what the ground knows of its sites, beyond the charter.
 type Facts struct {
-	// Keys counts the signing keys that a site last said it holds. It is 0 if it has not said.
+	// Keys counts the signing keys that a site last said it holds. It is 0 if its report
+	// does not say, and missing if there is no report.
 	Keys map[string]uint32
+	// Vouched is set once the ground has had to forget its reports.
+	Vouched bool
 	// Rollouts describes those that wait for a site.
 	Rollouts map[string][]string
 }
@@ -33,9 +36,13 @@ func (d *Draft) checkLineage(input api.NewFleet, present digest.Short) error {
 // checkKey refuses a key that a site says it lacks: nothing that the site signs
 // would be believed, and a replaced key never comes back.
 func (d *Draft) checkKey(member message.Member, input api.NewFleet, facts Facts) error {
-	switch held := facts.Keys[member.Name]; {
+	revoked := slices.Contains(input.RevokeKey, member.Name)
+	switch held, heard := facts.Keys[member.Name]; {
 	case member.Role == message.Ground, held > member.Keys.Version:
-	case held == 0, slices.Contains(input.RevokeKey, member.Name):
+	case facts.Vouched && !heard && !revoked:
+		return api.Errorf(api.Conflict, "%s has not been heard since the ground was vouched for, and is cut off if it lacks key version %d. "+
+			"If that version was applied before, or the old key is stolen, give --revoke-key %[1]s; otherwise put its keyVersion back for now, and run init", member.Name, member.Keys.Version)
+	case held == 0, revoked:
 		d.warn("every node of %s must have its new keys file by now, or what it signs is refused", member.Name)
 	default:
 		return api.Errorf(api.Conflict, "at its last report a node of %s lacked key version %d or was down, and would be cut off; install its new keys files first, "+

@@ -29,6 +29,8 @@ type Command struct {
 	Ask       *api.OneOff   `cbor:"11,keyasint,omitzero"`
 	Configure *api.SignOn   `cbor:"12,keyasint,omitzero"`
 	Open      *Session      `cbor:"13,keyasint,omitzero"`
+	// SuspendedClient is a remark beside Configure, as in signOnRecord.
+	SuspendedClient string `cbor:"46,keyasint,omitempty"`
 	// Backup only leaves its entry in the audit log.
 	Backup bool            `cbor:"14,keyasint,omitempty"`
 	Resume *api.Resumption `cbor:"40,keyasint,omitzero"`

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"lodestar/api"
@@ -65,16 +66,30 @@ func (l *Ledger) Member(session Session) api.Caller {
 	return caller
 }
 
+// Configuring is the command that saves some settings. A change of roles leaves sign-on
+// suspended, since more may be left to revoke. The command then has the client's id set
+// aside, so that an older replica stores the same record.
+func (l *Ledger) Configuring(settings api.SignOn) Command {
+	command := Command{Configure: &settings}
+	sameRoles := maps.EqualFunc(l.signOn.Groups, settings.Groups, func(a, b []api.Grant) bool { return reflect.DeepEqual(a, b) })
+	if l.signOnSuspended && !sameRoles {
+		command.SuspendedClient, settings.Provider.ClientID = settings.Provider.ClientID, ""
+	}
+	return command
+}
+
 func (u *update) setSignOn() *api.Error {
 	if u.Configure.Revision != u.signOn.Revision {
 		return api.Errorf(api.Conflict, "someone else changed single sign-on meanwhile; repeat the change")
 	}
-	if was, is := u.signOn.Provider, u.Configure.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID {
+	settings := *u.Configure
+	settings.Provider.ClientID = cmp.Or(u.SuspendedClient, settings.Provider.ClientID)
+	if was, is := u.signOn.Provider, settings.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID {
 		u.closeSessions()
 	}
-	u.signOn = *u.Configure
+	u.signOn = settings
 	u.signOn.Revision++
-	u.saveSignOn(false)
+	u.saveSignOn(u.SuspendedClient != "")
 	return nil
 }
 

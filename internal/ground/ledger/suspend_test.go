@@ -84,3 +84,31 @@ func TestAnAdminsTokenThatExpiresIsRevokedWhileAnotherWorks(t *testing.T) {
 	d.Do(ledger.Command{Caller: &lt.Admin, Issue: &ledger.Token{Name: "cy", Hash: digest.Sum{3}, Grants: lt.Admin.Grants, Expires: d.Now.Unix() + 1000}})
 	equal(t, "revoking the second", d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new("cy")}).Refusal, nil)
 }
+
+func TestAChangeOfRolesLeavesSignOnSuspended(t *testing.T) {
+	d, viewer := lt.New(), []api.Grant{{Role: api.Viewer}}
+	provider := api.Provider{Issuer: "https://id.example", ClientID: "lodestar"}
+	configure := func(groups ...string) ledger.Command {
+		settings := api.SignOn{Provider: provider, Revision: d.SignOn().Revision, Groups: map[string][]api.Grant{}}
+		for _, group := range groups {
+			settings.Groups[group] = viewer
+		}
+		command := d.Configuring(settings)
+		command.Caller = &lt.Admin
+		equal(t, "a refusal", d.Do(command).Refusal, nil)
+		d.Load(d.State)
+		equal(t, "the client that is shown", d.SignOn().Provider.ClientID, "lodestar")
+		equal(t, "the number of groups", len(d.SignOn().Groups), len(groups))
+		return command
+	}
+	configure("interns", "contractors", "ops")
+	d.NewEpoch(d.State, 2, wire.Encode(ledger.Vouching{By: ledger.FirstAdmin, Suspend: true}))
+	for _, groups := range [][]string{{"contractors", "ops"}, {"ops"}, {"ops", "crew"}} {
+		equal(t, "the client that an older replica stores", configure(groups...).Configure.Provider.ClientID, "")
+		equal(t, "sign-on is suspended", d.SignOnSuspended(), true)
+	}
+	configure("ops", "crew")
+	equal(t, "it is suspended once it is enabled again", d.SignOnSuspended(), false)
+	configure("ops")
+	equal(t, "a later change suspends it", d.SignOnSuspended(), false)
+}

@@ -60,7 +60,10 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		if n := r.anyReplica(); n != nil {
 			n.ground.ApplyFleet(administrator, input, func(_ api.Amendment, err error) {
 				r.world.Logger("lab").Info("rotating keys", "sites", rotations[0].Sites, "error", err)
-				if saved = saved || err == nil; err != nil && api.KindOf(err) != api.Unavailable {
+				if saved = saved || err == nil; err != nil && strings.Contains(err.Error(), "has not been heard since the ground was vouched for") {
+					// Every site has its spare keys from the start.
+					input.RevokeKey, input.RequestID = append([]string{spec.GroundName}, rotations[0].Sites...), input.RequestID+"-unheard"
+				} else if err != nil && api.KindOf(err) != api.Unavailable {
 					panic(fmt.Sprintf("a rotation was refused: %v", err))
 				} else if err != nil && input.RevokeKey == nil && strings.Contains(err.Error(), "--revoke-key") {
 					// A replica that is down has the key too, and may never be back.

@@ -108,6 +108,9 @@ func (a *applier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkCircles(changes); err != nil {
+		return err
+	}
 	if err := a.rehearse(ctx, changes); err != nil {
 		return err
 	}
