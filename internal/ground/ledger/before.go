@@ -70,6 +70,16 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed or was taken back. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
+	return l.targetWithout(pair, now, waive, func(step Step) bool { return l.failedElsewhere(pair, step) })
+}
+
+// undecided is a step that rollbackTarget has passed over for a failure elsewhere, though its own cluster may have begun it.
+func (l *Ledger) undecided(pair *Pair, now int64, waive bool, target Step) (Step, bool) {
+	step, ok := l.targetWithout(pair, now, waive, func(step Step) bool { return step.Settled() && l.failedElsewhere(pair, step) })
+	return step, ok && step.Origin != target.Origin
+}
+
+func (l *Ledger) targetWithout(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool) {
 	if !l.Raised() {
 		return l.unraisedTarget(pair)
 	}
@@ -89,7 +99,7 @@ func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) 
 		case !inEffect, waive && step.binding() && !pair.Begun(step):
 		case step.Removes():
 			return Step{}, false
-		case !step.LastGood && !slices.ContainsFunc(retreats, step.takenBackBy) && !l.hasFailed(pair, step, failed):
+		case !step.LastGood && !slices.ContainsFunc(retreats, step.takenBackBy) && !l.hasFailed(pair, step, failed) && !barred(step):
 			return step, true
 		}
 		if inEffect && step.Action != api.Deploy && !step.Removes() {
@@ -127,7 +137,7 @@ func (l *Ledger) unraisedTarget(pair *Pair) (Step, bool) {
 
 // hasFailed reports whether a step's release is known to be bad with its spec,
 // given the steps that have failed on its cluster since. One that ran there is
-// not barred by an earlier failure, nor by one elsewhere.
+// not barred by an earlier failure.
 func (l *Ledger) hasFailed(pair *Pair, step Step, since []Step) bool {
 	same := func(other Step) bool {
 		return other.Outcome.State == message.Failed && other.Release == step.Release && l.content(pair.App, other) == l.content(pair.App, step)
@@ -139,11 +149,14 @@ func (l *Ledger) hasFailed(pair *Pair, step Step, since []Step) bool {
 		return false
 	case step.ran():
 		return slices.ContainsFunc(since, same)
-	case slices.ContainsFunc(pair.Steps, same):
-		return true
 	}
+	return slices.ContainsFunc(pair.Steps, same)
+}
+
+// failedElsewhere reports whether a step has not run on its cluster, and its release and spec have failed on any.
+func (l *Ledger) failedElsewhere(pair *Pair, step Step) bool {
 	app := l.apps[pair.App]
-	return app != nil && len(app.Failures) > 0 && slices.Contains(app.Failures, l.content(pair.App, step))
+	return !step.ran() && app != nil && len(app.Failures) > 0 && slices.Contains(app.Failures, l.content(pair.App, step))
 }
 
 // firstInstall reports whether nothing before the newest step can have left the app

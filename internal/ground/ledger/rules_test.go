@@ -93,10 +93,27 @@ func TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere(t *testing.T) {
 		d.Submit(lt.Deploy(2, "a", "b", "c"))
 		d.Report("a", 2, message.Failed)
 		d.Submit(lt.Deploy(3, "b", "c"))
-		d.Submit(lt.Act(action, "b"))
+		if action == api.Cancel { // b may have begun it
+			refused(t, d.Submit(lt.Act(api.Cancel, "b")), api.Conflict, "--to 2")
+		}
+		saved(t, d.Submit(lt.Act(api.Rollback, "b")), 4)
 		equal(t, "release", newest(d, "b").Release, lt.Release(1))
 		d.Submit(lt.Act(api.Cancel, "c"))
 		equal(t, "a cancellation removes what may be running", newest(d, "c").Remove, false)
+	}
+}
+
+func TestACancellationSparesWhatHasBegunThoughItFailedElsewhere(t *testing.T) {
+	for script, origin := range map[string]uint64{"": 2, "rollback to 1, ": 1} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a", "b"))
+		play(t, d, "runs")
+		d.Report("b", 1, message.Failed)
+		d.Submit(lt.Deploy(2, "a", "b"))
+		d.Report("b", 2, message.Failed)
+		d.Report("a", 2, message.RollingOut, 1, 2)
+		play(t, d, script+"deploy 3, cancel")
+		equal(t, script+"it returns to", newest(d, "a").Origin, origin)
 	}
 }
 

@@ -1,0 +1,11 @@
+# `queue cancel` also undid the generation before, if that had failed on another cluster
+
+**Found by** a tester of the core, with no fault. Generation 2 failed on one cluster and was under way on another. Cancelling generation 3 there went back to 1: an old job ran again, or old code started on migrated data.
+
+**Cause.** A cancellation chose as a rollback does, and that passes over a release which has failed anywhere and is not known to have succeeded here.
+
+**Fix.** Where the cluster has reported that generation begun, a cancellation returns to it. With no such report it is refused, and names both choices. Going back might undo a success that is not yet reported, and keeping it would hurry out a release that has failed. A rollback chooses as before.
+
+**Cost.** That refusal.
+
+**Tests.** `TestACancellationSparesWhatHasBegunThoughItFailedElsewhere`, `TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere`.
