@@ -21,6 +21,8 @@ func (c *Controller) advance(a *app, r *record, intent message.Intent) {
 		return
 	}
 	switch {
+	case intent.AlsoUndoes != 0 && intent.AlsoUndoes <= before.Generation && r.Version.ID != idOf(before.Version):
+		// It takes the place of a rollback that would have run the job.
 	case r.Version.ID == idOf(before.Good):
 		r.settle(running, now)
 	case r.Version.ID == idOf(before.Version) && before.Phase != hooking: // under that, its run has yet to start

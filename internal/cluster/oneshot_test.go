@@ -42,6 +42,33 @@ func TestACancellationBehindAHeldHookRunsNoEarlierJobAgain(t *testing.T) {
 	equal(t, "the job's run and the hook", len(s.hooks), 2)
 }
 
+func TestAReturnThatSupersedesARollbackRunsItsJobOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		// undone is the generation that the first rollback undoes, and begun whether that rollback began.
+		undone uint64
+		begun  bool
+		runs   int
+	}{
+		"it was skipped":             {2, false, 3},
+		"it has run":                 {2, true, 3},
+		"what it undoes never began": {3, false, 2},
+	} {
+		s := newSite(t, 1, 3)
+		s.install(job(1, ""))
+		s.deploy(job(2, "", "HOOK=fail"))
+		s.expect(2, message.Failed)
+		if c.begun {
+			s.deploy(undoing(3, job(1, "")))
+			s.expect(3, message.Running)
+		}
+		last := undoing(6, job(1, ""))
+		last.AlsoUndoes = c.undone
+		s.deploy(last)
+		s.expect(6, message.Running)
+		equal(t, name+": the runs", len(s.hooks), c.runs)
+	}
+}
+
 func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.deploy(undoing(3, job(1, "")))

@@ -11,3 +11,15 @@
 **Tests.** `TestCancellingAJobThatNeverBeganRunsNoEarlierOneAgain`, `TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed`, `TestTheCancellationOfAJobNamesWhatItUndoes`.
 
 **The fix's tester broke it.** With a deploy queued, `rollback --to` an older job failed, though a later one had run. It now fails only where the job that it returns to is the one that has just failed (`TestARollbackPastAJobThatRanRunsItsOwnThoughALaterOneWasQueued`).
+
+## A second rollback left the job unrun
+
+**Found by** a later tester of the core. A job had failed, and `rollback` was given twice between contacts. The earlier job did not run, and the generation was called a success. A rollback, a deploy and its cancellation did the same.
+
+**Cause.** The last intent named only the generation just before it, which never began. The first rollback, which would have run the job, was superseded.
+
+**Fix.** The intent also names the oldest generation that such unsettled returns undo. If the cluster has begun that one, and the job is not the last thing that it began, the job runs.
+
+**Cost.** One more field, only in an intent that follows an unsettled return.
+
+**Tests.** `TestAReturnThatSupersedesARollbackRunsItsJobOnce`, `TestAReturnToAJobNamesWhatTheOnesThatItMaySupersedeUndo`.

@@ -285,7 +285,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		intent.Origin = step.Origin
 	}
 	if at, _ := slices.BinarySearchFunc(pair.Steps, step.Generation, Step.compare); at > 0 && intent.Rollback && (intent.Spec.Job || step.LastGood) {
-		intent.Undoes = pair.Steps[at-1].Generation
+		intent.Undoes, intent.AlsoUndoes = pair.Steps[at-1].Generation, alsoUndone(pair.Steps[:at], step)
 	}
 	if pair.Purged < step.Generation {
 		intent.Purged = pair.Purged
@@ -294,6 +294,22 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		intent.Size = step.Size
 	}
 	return intent
+}
+
+// alsoUndone is the Intent.AlsoUndoes of a step that follows some others. A return that
+// was still held or staged counts only if the step repeats it, with no deploy between.
+func alsoUndone(earlier []Step, step Step) (undone uint64) {
+	repeats := true
+	for i := len(earlier) - 1; i > 0 && (!earlier[i].Settled() || earlier[i].Outcome.State == message.Superseded); i-- {
+		switch other := earlier[i]; {
+		case other.Action == api.Deploy || other.Removes():
+			repeats = false
+		case other.Origin != step.Origin && !other.LastGood && !step.LastGood:
+		case repeats || !other.HeldBack() && other.NotBefore <= step.Saved:
+			undone = earlier[i-1].Generation
+		}
+	}
+	return undone
 }
 
 // Step reads any generation of an app on a cluster.
