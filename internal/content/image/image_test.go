@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -210,6 +211,21 @@ func TestSkopeoPullsFromTheRegistryAndItsArchivesAreRead(t *testing.T) {
 			if must(0, err); response.Body.Close() != nil || response.StatusCode != want {
 				t.Errorf("%s answered %d", line, response.StatusCode)
 			}
+		}
+	}
+}
+
+func TestAnImagePastTheLimitIsFoundBeforeItIsUnpacked(t *testing.T) {
+	sparse := func(name string) []byte {
+		// The tar writer drops a sparse file's records, so they go in under other names.
+		hole := it.File(name, "")
+		hole.PAXRecords = map[string]string{"GNU_sparse.size": fmt.Sprint(image.MaxSize/2 + 1), "GNU_sparse.numblocks": "1", "GNU_sparse.map": "0,0"}
+		return bytes.ReplaceAll(it.Layer(hole), []byte("GNU_sparse"), []byte("GNU.sparse"))
+	}
+	for count, fits := range map[int]bool{1: true, 2: false} {
+		err := must(read(t, it.Layout(it.Image{Layers: [][]byte{sparse("a"), sparse("b")}[:count]})))[0].Verify()
+		if fits != (err == nil) || !fits && !strings.Contains(err.Error(), "64 GiB") {
+			t.Errorf("with %d layers: %v", count, err)
 		}
 	}
 }

@@ -50,14 +50,17 @@ func describeLayer(file filetree.File, content digest.Digest) (oci.Descriptor, e
 	return layer, err
 }
 
-// Verify reads every layer, and fails as Unpack would on a damaged one.
+// Verify reads every layer, and fails as Unpack would on a damaged one, or past the limits.
 func (i *Image) Verify() error {
 	failures, capabilities := make([]error, len(i.Layers)), make([]layerCapabilities, len(i.Layers))
+	var total tally
 	var group errgroup.Group
 	group.SetLimit(layersAtOnce())
 	for n := range i.Layers {
 		group.Go(func() error {
-			failures[n] = i.eachEntry(n, capabilities[n].note)
+			failures[n] = i.eachEntry(n, func(header *tar.Header, content io.Reader) error {
+				return cmp.Or(total.add(header), capabilities[n].note(header, content))
+			})
 			return nil
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
@@ -51,8 +52,18 @@ type unpacker struct {
 	owners bool
 	buffer []byte
 	// added has this layer's files and their parents, which its whiteouts spare.
-	added         map[string]bool
-	size, entries int64
+	added map[string]bool
+	tally
+}
+
+// tally holds an image's entries to the limits. Several layers may add to it at once.
+type tally struct{ size, entries atomic.Int64 }
+
+func (t *tally) add(header *tar.Header) error {
+	if header.Size > MaxSize || t.entries.Add(1) > MaxEntries || t.size.Add(header.Size) > MaxSize {
+		return fmt.Errorf("an image may unpack to %d files and %d GiB", MaxEntries, MaxSize>>30)
+	}
+	return nil
 }
 
 // resolve follows the links on the way to a name, but not the name itself.
@@ -63,10 +74,9 @@ func (u *unpacker) resolve(name string) (string, error) {
 }
 
 func (u *unpacker) apply(header *tar.Header, content io.Reader) error {
-	if u.entries++; u.entries > MaxEntries || header.Size > MaxSize-u.size {
-		return fmt.Errorf("an image may unpack to %d files and %d GiB", MaxEntries, MaxSize>>30)
+	if err := u.add(header); err != nil {
+		return err
 	}
-	u.size += header.Size
 	target, err := u.resolve(header.Name)
 	if err != nil || header.Typeflag == tar.TypeXGlobalHeader {
 		return err

@@ -38,6 +38,13 @@ type Directory struct {
 	Shipped []string
 	// Linked are the links to directories, outside any artifact, which are not entered.
 	Linked []string
+	// Strays are the app files, outside any artifact, that are not read for their place or their ending.
+	Strays []Stray
+}
+
+// Stray is an app file in a Helm chart, or one whose name ends in .json.
+type Stray struct {
+	Path, App string
 }
 
 // Read takes one app file, or all that are under a directory. It fails if any has a mistake.
@@ -50,7 +57,7 @@ func Read(path string) (Directory, error) {
 		file, err := readFile(path, filepath.Base(path))
 		return Directory{Path: filepath.Dir(path), Files: []File{file}}, err
 	}
-	names, links, err := yamlUnder(path)
+	names, links, others, err := yamlUnder(path)
 	if err != nil {
 		return Directory{}, exit.BadInput.Errorf("reading %s: %w", path, err)
 	}
@@ -71,6 +78,14 @@ func Read(path string) (Directory, error) {
 	dir.Files = slices.DeleteFunc(dir.Files, func(file File) bool { return slices.Contains(dir.Shipped, file.Path) })
 	mistakes, used := dir.duplicates(), dir.used()
 	dir.Linked = slices.DeleteFunc(links, func(link string) bool { return isWithin(link, shipped) || isWithin(link, used) })
+	for _, other := range others {
+		if isWithin(other, shipped) || kindOf(other) != ours {
+			continue
+		}
+		if app := appIn(other); app != "" {
+			dir.Strays = append(dir.Strays, Stray{Path: other, App: app})
+		}
+	}
 	for _, name := range names {
 		if unread[name] == nil || isWithin(filepath.Join(path, name), shipped) {
 			continue
@@ -116,30 +131,48 @@ func readFile(path, name string) (File, error) {
 	return File{AppFile: file, Path: path, Name: name}, err
 }
 
-// yamlUnder passes over hidden names, such as .git, and over Helm charts. links are those to directories.
-func yamlUnder(dir string) (names, links []string, err error) {
+// yamlUnder passes over hidden names, such as .git. links are those to directories,
+// and others the paths of JSON files and of the YAML in Helm charts.
+func yamlUnder(dir string) (names, links, others []string, err error) {
 	root := dir + string(filepath.Separator) // so that a link to a directory is entered
+	charts := map[string]bool{}
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || path == root {
+		inChart := len(charts) > 0 && isWithin(path, charts)
+		if err != nil && inChart {
+			return nil
+		} else if err != nil || path == root {
 			return err
 		}
 		hidden, extension := strings.HasPrefix(entry.Name(), "."), strings.ToLower(filepath.Ext(path))
-		if entry.IsDir() {
-			if _, err := os.Stat(filepath.Join(path, "Chart.yaml")); hidden || err == nil {
-				return fs.SkipDir
+		switch isYAML := extension == ".yaml" || extension == ".yml"; {
+		case hidden && entry.IsDir():
+			return fs.SkipDir
+		case hidden:
+		case entry.IsDir():
+			if _, err := os.Stat(filepath.Join(path, "Chart.yaml")); err == nil {
+				charts[absolute(path)] = true
 			}
-		} else if !hidden && (extension == ".yaml" || extension == ".yml") {
+		case isYAML && !inChart:
 			name, err := filepath.Rel(dir, path)
 			names = append(names, filepath.ToSlash(name))
 			return err
-		} else if !hidden && entry.Type() == fs.ModeSymlink {
+		case (isYAML || extension == ".json") && entry.Type().IsRegular():
+			others = append(others, path)
+		case entry.Type() == fs.ModeSymlink && !inChart:
 			if target, err := os.Stat(path); err == nil && target.IsDir() {
 				links = append(links, path)
 			}
 		}
 		return nil
 	})
-	return names, links, err
+	return names, links, others, err
+}
+
+// appIn names the app that a file describes, if it can be read so far.
+func appIn(path string) string {
+	file := spec.NewAppFile()
+	_, _ = yamlfile.Read(path, &file) // a file with a mistake may name its app all the same
+	return file.Metadata.Name
 }
 
 // kind is what a file that is no valid app file looks like.

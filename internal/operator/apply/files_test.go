@@ -40,7 +40,7 @@ func TestADirectoryIsReadWhateverItsSubdirectoriesAreCalled(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, root := range []string{dir, dir + "/", link} {
-		if names, _, err := yamlUnder(root); err != nil || !slices.Equal(names, []string{"caf\xe9/a.yaml"}) {
+		if names, _, _, err := yamlUnder(root); err != nil || !slices.Equal(names, []string{"caf\xe9/a.yaml"}) {
 			t.Errorf("under %s: %q, %v", root, names, err)
 		}
 	}

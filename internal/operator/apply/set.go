@@ -199,6 +199,9 @@ func (s Set) CheckPrune() error {
 		if len(claim.Clusters) == 0 {
 			continue
 		}
+		if at := slices.IndexFunc(s.dir.Strays, func(stray Stray) bool { return stray.App == claim.App }); at >= 0 {
+			return exit.BadInput.Errorf("%s describes the app %s, and is not read; give it a name that ends in .yaml outside any Helm chart, or delete it", s.dir.Strays[at].Path, claim.App)
+		}
 		file := filepath.Join(s.dir.Path, claim.File)
 		if _, err := os.Lstat(file); !read[claim.File] && !errors.Is(err, fs.ErrNotExist) {
 			return exit.BadInput.Errorf("%s, which described the app %s, is still there, and was not read as an app file; mend it, or delete it", file, claim.App)

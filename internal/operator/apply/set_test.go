@@ -50,3 +50,29 @@ func TestALinkedSubdirectoryIsNamed(t *testing.T) {
 		t.Errorf("it names %q: %v", dir.Linked, err)
 	}
 }
+
+func TestAnAppIsNotPrunedWhileAFileThatIsPassedOverDescribesIt(t *testing.T) {
+	asJSON := &fstest.MapFile{Data: []byte(`{"metadata": {"name": "shop"}, "spec": {"artifact": "src", "command": ["sh"], "targets": {"clusters": ["a"]}}}`)}
+	for name, c := range map[string]struct {
+		file   *fstest.MapFile
+		prunes bool
+	}{
+		"chart/app.yaml":    {appOn("shop", "a"), false},
+		"shop.json":         {asJSON, false},
+		"src/shop.json":     {asJSON, true},
+		"chart/values.yaml": {&fstest.MapFile{Data: []byte("{{ .shop }}: [")}, true},
+	} {
+		root := t.TempDir()
+		if err := os.CopyFS(root, fstest.MapFS{"web.yaml": appOn("web", "a"), "chart/Chart.yaml": {}, name: c.file}); err != nil {
+			t.Fatal(err)
+		}
+		dir, err := Read(root)
+		if err != nil || len(dir.Files) != 1 || c.prunes != (len(dir.Strays) == 0) {
+			t.Fatalf("with %s, it read %d files and names %v: %v", name, len(dir.Files), dir.Strays, err)
+		}
+		claims := []api.Claim{{App: "shop", Set: "mine", File: "shop.yaml", Clusters: []string{"a"}}}
+		if err := dir.Set("mine", claims, nil).CheckPrune(); c.prunes != (err == nil) {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}

@@ -80,6 +80,9 @@ func (a *applier) run(ctx context.Context) error {
 	for _, path := range dir.Shipped {
 		fmt.Fprintf(a.term.err, "Passing over %s, which lies in another app's artifact.\n", plain(path))
 	}
+	for _, stray := range dir.Strays {
+		fmt.Fprintf(a.term.err, "Passing over %s, since only .yaml and .yml files outside Helm charts are read.\n", plain(stray.Path))
+	}
 	for _, path := range dir.Linked {
 		fmt.Fprintf(a.term.err, "Passing over %s, a link to a directory; link its files, or apply it by itself.\n", plain(path))
 	}
