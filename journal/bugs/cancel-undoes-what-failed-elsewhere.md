@@ -9,3 +9,11 @@
 **Cost.** That refusal.
 
 **Tests.** `TestACancellationSparesWhatHasBegunThoughItFailedElsewhere`, `TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere`.
+
+## So it did if a second try of the running release had failed
+
+**Found by** the same tester. A and B had succeeded, and B had been deployed again and failed once. Cancelling a staged C returned to A, though the cluster still ran B.
+
+**Fix.** A cancellation never passes over the newest generation that ran. If a release that failed there is being tried again, it stays once it is reported begun. Until then the cluster keeps its last good release, which is that one if it has succeeded.
+
+**Test.** `TestWhatARollbackOrACancellationReturnsTo`.

@@ -70,16 +70,31 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed or was taken back. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetWithout(pair, now, waive, func(step Step) bool { return l.failedElsewhere(pair, step) })
+	return l.targetSparing(pair, now, waive, func(Step) bool { return false })
 }
 
-// undecided is a step that rollbackTarget has passed over for a failure elsewhere, though its own cluster may have begun it.
-func (l *Ledger) undecided(pair *Pair, now int64, waive bool, target Step) (Step, bool) {
-	step, ok := l.targetWithout(pair, now, waive, func(step Step) bool { return step.Settled() && l.failedElsewhere(pair, step) })
-	return step, ok && step.Origin != target.Origin
+// cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
+// it passes over nothing that runs, or may run, for the failure of another try or another cluster.
+// It is false if the cluster should choose.
+func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *api.Error) {
+	target, ok := l.rollbackTarget(pair, now, waive)
+	switch spared, found := l.targetSparing(pair, now, waive, func(step Step) bool { return step.ran() || !step.Settled() }); {
+	case !found, spared.Origin == target.Origin:
+		return target, ok, nil
+	case spared.ran():
+		return spared, ok, nil
+	case spared.Generation == pair.Reported().Generation:
+		return spared, true, nil
+	case l.hasFailed(pair, spared, nil):
+		return target, ok && !target.ran(), nil
+	default:
+		return target, false, api.Errorf(api.Conflict, "generation %d of %s has failed elsewhere, but may have begun on %s; roll back with --to %[1]d to keep it, or to an earlier one",
+			spared.Generation, pair.App, pair.Cluster)
+	}
 }
 
-func (l *Ledger) targetWithout(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool) {
+// targetSparing is rollbackTarget with some steps that no failure bars.
+func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare func(Step) bool) (Step, bool) {
 	if !l.Raised() {
 		return l.unraisedTarget(pair)
 	}
@@ -99,7 +114,8 @@ func (l *Ledger) targetWithout(pair *Pair, now int64, waive bool, barred func(St
 		case !inEffect, waive && step.binding() && !pair.Begun(step):
 		case step.Removes():
 			return Step{}, false
-		case !step.LastGood && !slices.ContainsFunc(retreats, step.takenBackBy) && !l.hasFailed(pair, step, failed) && !barred(step):
+		case step.LastGood, slices.ContainsFunc(retreats, step.takenBackBy):
+		case spare(step), !l.hasFailed(pair, step, failed) && !l.failedElsewhere(pair, step):
 			return step, true
 		}
 		if inEffect && step.Action != api.Deploy && !step.Removes() {

@@ -56,13 +56,11 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	case submission.Action == api.Cancel && !l.cancellable(pair):
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
 	case submission.Action == api.Cancel, unopened:
-		target, ok = l.rollbackTarget(pair, now, submission.Abandon)
-		if open, found := l.undecided(pair, now, submission.Abandon, target); found && submission.Action == api.Cancel {
-			if pair.Reported().Generation != open.Generation {
-				return Step{}, api.Errorf(api.Conflict, "generation %d of %s has failed elsewhere, but may have begun on %s; roll back with --to %[1]d to keep it, or to an earlier one",
-					open.Generation, pair.App, pair.Cluster)
-			}
-			target, ok = open, true
+		var refusal *api.Error
+		if submission.Action != api.Cancel {
+			target, ok = l.rollbackTarget(pair, now, submission.Abandon)
+		} else if target, ok, refusal = l.cancelTarget(pair, now, submission.Abandon); refusal != nil {
+			return Step{}, refusal
 		}
 		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel && l.Raised() {
 			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",

@@ -13,6 +13,7 @@ import (
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -37,6 +38,9 @@ func order(d *lt.Fixture, line string) api.Submission {
 		}
 	}
 	has := func(word string) bool { return strings.Contains(line, word) }
+	if has("hold") {
+		submission.Spec.Rollout.OnFailure = spec.Hold
+	}
 	submission.LastGood, submission.Purge, submission.Required, submission.Abandon = has("last-good"), has("purge"), has("required"), has("abandon")
 	return submission
 }
@@ -60,6 +64,8 @@ func play(t *testing.T, d *lt.Fixture, script string) {
 		switch line {
 		case "runs":
 			d.Report("a", newest(d, "a").Generation, message.Running)
+		case "begins":
+			d.Report("a", newest(d, "a").Generation, message.RollingOut)
 		case "fails":
 			d.Report("a", newest(d, "a").Generation, message.Failed)
 		case "fails its hook":
@@ -115,6 +121,12 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2, runs, deploy 3, runs, rollback, fails its hook", "rollback", "generation 1"},
 		{"deploy 1, is held, deploy 2", "cancel", "refused"},
 		{"deploy 1, runs, deploy 2, fails, rollback, fails, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, deploy 3 at 5", "cancel", "generation 2"},
+		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, rollback last-good, runs, deploy 3", "cancel", "generation 2"},
+		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, rollback, deploy 3", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, deploy 2, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, fails, deploy 2, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, fails, deploy 2, begins, deploy 3", "cancel", "generation 3"},
 		{"deploy 1, runs, vouch", "cancel", "refused"},
 		{"vouch, deploy 1", "cancel", "last good"},
 
