@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/api"
@@ -45,7 +46,7 @@ func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *a
 	if deploy.Running {
 		pair := l.Pair(cluster, deploy.App)
 		if step, ok := l.reportedGood(pair); ok {
-			return step, cluster, l.checkRunning(pair, step)
+			return step, cluster, cmp.Or(l.checkRunning(pair, step), l.checkLeft(pair, step, deploy.Abandon))
 		}
 		return Step{}, "", api.Errorf(api.Conflict, "%s has reported no release of %s as running; name a generation, or give the artifact", cluster, deploy.App)
 	}
@@ -74,6 +75,30 @@ func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *a
 		}
 	}
 	return Step{}, "", api.Errorf(api.Conflict, "generation %d of %s has %d releases, and none is known to be the one for %s; give the artifact", generation.Number, deploy.App, len(all), cluster)
+}
+
+// checkLeft refuses to take a good step's release for the running one, if the cluster has begun
+// another and not gone back, or must. The deploy would start old code on that one's data.
+func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
+	held := l.heldSince(pair, good)
+	for _, step := range slices.Backward(pair.Steps) {
+		var why string
+		switch {
+		case step.Generation <= good.Generation, step.Origin == 0, step.Release == good.Release:
+			continue
+		case step.Generation == held:
+			why = "holds"
+		case step.Generation == pair.Reported().Generation && pair.Open(step):
+			why = "is rolling out"
+		case step.binding() && !waive:
+			why = "must first run"
+		default:
+			continue
+		}
+		return api.Errorf(api.Conflict, "%s %s generation %d of %s, whose release is not its last good one; give --release %[3]d to go on with it, or --release %[5]d to go back",
+			pair.Cluster, why, step.Generation, pair.App, good.Generation)
+	}
+	return nil
 }
 
 func (l *Ledger) sameArchitectures(a, b string) bool {
