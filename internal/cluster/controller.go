@@ -151,6 +151,8 @@ type app struct {
 	slots    map[int]*slot
 	inOrder  []*slot // the same, by machine, or nil once they have changed
 	requests []request
+	// settling holds the homes that are on their way to the record.
+	settling []int
 
 	dirty, committing bool
 	// progressed is when the generation began, or last proved an instance on a further machine.
@@ -379,6 +381,9 @@ func (c *Controller) recorded(a *app, previous *record) {
 	}
 	if kept := previous.keptPort(); kept != 0 && kept != r.keptPort() {
 		c.wake.Within(0)
+	}
+	if previous.homePort() != 0 && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {
+		c.wake.Within(0) // an app may be waiting for a port that was promised
 	}
 	c.touch(a)
 	c.touchUsers(a)

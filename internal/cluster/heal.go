@@ -3,6 +3,7 @@ package cluster
 import (
 	"slices"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
 )
@@ -32,18 +33,57 @@ func (c *Controller) heal(a *app, slots []*slot) {
 	if away > 0 || len(p.chosen) == 0 || slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
 		return
 	}
+	instances := len(p.chosen) + len(p.spare)
 	for _, s := range p.spare {
 		// With too few machines, whatever else serves may be all that there is.
-		if !p.short || c.controls.excused(s.machine) {
+		if (!p.short || c.controls.excused(s.machine)) && !c.added(a, s, instances) {
+			instances--
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
 }
 
+// added reports whether an instance is one that this rollout, or one that it displaced, has
+// given a further replica or other machines. The last good version has no place for it, and it stays.
+func (c *Controller) added(a *app, s *slot, instances int) bool {
+	r, version := a.record, s.Detail
+	if version == nil || s.Version != r.Version.ID && (s.Phase < order.Healthy && !c.unchecked(s) || !slices.Contains(r.Left, known.Lineage(version))) {
+		return false
+	}
+	if version.Spec.Stateful {
+		return slices.Contains(c.atHome(a, version), s.machine)
+	}
+	fits := version.Spec.Replicas == spec.All || instances <= int(version.Spec.Replicas) || !c.eligible(a, r.Good, s.machine)
+	return fits && c.eligible(a, version, s.machine)
+}
+
+// prepareTrial heals until a machine is ready for an untried version, and then records that it may run.
+func (c *Controller) prepareTrial(a *app, chosen, slots []*slot) {
+	version := a.record.Version
+	for _, s := range chosen {
+		if s.Version == version.ID || s.Fetch == version.Release.Short() && s.Fetched {
+			c.change(a, func(r *record) { r.Untried = false })
+			return
+		}
+	}
+	for _, s := range chosen {
+		c.prefetch(a, s, version)
+	}
+	c.heal(a, slots)
+}
+
+// keepsOldCodeOut reports whether onFailure: hold keeps the last good version from starting anew,
+// since it could meet what a hook or an instance of a later one has written.
+func (c *Controller) keepsOldCodeOut(a *app) bool {
+	r := a.record
+	beforeHook := r.Phase == hooking && r.Hook == nil && !a.known.Floor.Bars(r.Generation) && !c.keeper.Site().Doubt.Open()
+	return r.Version.Spec.Rollout.OnFailure == spec.Hold && (len(r.Left) > 0 || !beforeHook && !r.Untried && !scheduled(r.Version))
+}
+
 // mayHeal reports whether the last good version is to start anew, under a rollout that has stood still.
 func (c *Controller) mayHeal(a *app) bool {
 	r := a.record
-	return r.Good != nil && !r.Good.Spec.Job && r.Version.Spec.Rollout.OnFailure != spec.Hold && !undoesOutside(r.Good, r.Version) && c.passed(a.progressed, c.grace())
+	return r.Good != nil && !r.Good.Spec.Job && !c.keepsOldCodeOut(a) && !undoesOutside(r.Good, r.Version) && c.passed(a.progressed, c.grace())
 }
 
 // instancesAway counts the machines that may have an instance, and may only be restarting.
@@ -83,9 +123,7 @@ func (c *Controller) healLeftBehind(a *app) {
 // keepSchedule runs the last good job while no machine can take the generation that replaces it.
 func (c *Controller) keepSchedule(a *app, slots []*slot) {
 	r := a.record
-	// Under onFailure: hold, it must not meet what a hook or an instance of any later one has written.
-	untouched := len(r.Left) == 0 && r.Version.Spec.Job && (scheduled(r.Version) || r.Phase == hooking)
-	if r.Hook != nil || r.Version.Spec.Rollout.OnFailure == spec.Hold && !untouched || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
+	if r.Hook != nil || c.keepsOldCodeOut(a) || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
 		slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || s.Version != 0 }) || c.settleHomes(a, r.Good) {
 		return
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -143,4 +144,65 @@ func TestNoMachineIsGivenTheLastGoodReleaseWithoutItsLabels(t *testing.T) {
 	s.deploy(onMachines(unhooked(stateless(3, 1)), "none"))
 	s.Run(time.Hour)
 	equal(t, "its starts", s.startsOf("1"), 1)
+}
+
+func TestUnderHoldTheLastGoodReleaseIsHealedUntilItsUpgradeHasRun(t *testing.T) {
+	for name, upgrades := range map[string][]message.Intent{
+		"no machine fits":            {onMachines(unhooked(stateless(2, 1)), "none")},
+		"none fits its hook":         {onMachines(stateless(2, 1), "none")},
+		"the one that fits is stuck": {onMachines(unhooked(stateless(2, 1)), "true")},
+		"none fits two in turn":      {onMachines(unhooked(stateless(2, 1)), "none"), onMachines(unhooked(stateless(3, 1)), "none")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(onMachines(stateless(1, 1), "false"))
+			s.machines[1].unprepared = syscall.EIO
+			for _, next := range upgrades {
+				s.deploy(holding(next))
+				s.Run(time.Hour)
+			}
+			s.leader().Kill()
+			s.machines[0].powerOff()
+			s.Run(time.Hour)
+			s.expectRunning("1")
+			s.machines[1].unprepared = nil
+			s.install(holding(onMachines(unhooked(stateless(4, 1)), "true")))
+			s.expectRunning("4")
+		})
+	}
+}
+
+func TestUnderHoldNothingOldStartsAnewOnceTheUpgradeMayHaveRun(t *testing.T) {
+	for name, strike := range map[string]func(*site){
+		"its machine dies": func(*site) {},
+		"a new leader":     func(s *site) { s.leader().Kill() },
+		"a lost log": func(s *site) {
+			for _, c := range s.controllers {
+				c.wipe()
+				c.Start()
+			}
+		},
+		"another upgrade": func(s *site) { s.deploy(holding(onMachines(unhooked(stateless(3, 1)), "none"))) },
+	} {
+		for _, hook := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, hook), func(t *testing.T) {
+				s := newSite(t, 1, 8)
+				s.install(onMachines(stateless(1, 1), "false"))
+				for _, machine := range []int{3, 5, 7} {
+					s.assign(message.Drain, machine)
+				}
+				next := holding(onMachines(stateless(2, 1), "true"))
+				if !hook {
+					next = unhooked(next)
+				}
+				s.deploy(next)
+				s.await("the new instance", func() bool { return s.startsOf("2") == 1 })
+				s.machines[0].powerOff()
+				s.machines[1].powerOff()
+				strike(s)
+				s.Run(time.Hour)
+				equal(t, "whether it has a leader, and the starts of the first release", fmt.Sprint(s.leader().established, s.startsOf("1")), "true 1")
+			})
+		}
+	}
 }

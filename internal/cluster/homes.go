@@ -166,10 +166,39 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 			homes = append(homes, home)
 		}
 	}
-	if !slices.Equal(homes, a.record.Homes) {
+	if a.settling = nil; !slices.Equal(homes, a.record.Homes) {
+		a.settling = homes
+		for _, home := range homes {
+			if c.atHand(home) {
+				c.slot(a, home) // by which other apps find it
+			}
+		}
 		c.change(a, func(r *record) { r.Homes = homes })
 	}
 	return a.committing
+}
+
+// awaitsReplica reports whether an empty slot is a home, or is becoming one. Other apps
+// must count it, or all that begin together would take the same machine, and its port, for good.
+func (a *app) awaitsReplica(s *slot) bool {
+	target := a.record.target()
+	return s.Version == 0 && isStateful(target) && (slices.Contains(homesOf(a, target), s.machine) || a.committing && slices.Contains(a.settling, s.machine))
+}
+
+// homePort is the fixed port that an app's replicas need at their homes, or 0.
+func (r *record) homePort() int {
+	if target := r.target(); isStateful(target) {
+		return target.Spec.Port
+	}
+	return 0
+}
+
+// portPromised reports whether a version's port is kept on a machine for another app's replica.
+func (c *Controller) portPromised(a *app, version *order.Version, index int) bool {
+	return version.Spec.Port != 0 && slices.ContainsFunc(c.machines[index].slots, func(s *slot) bool {
+		other := c.apps[s.App]
+		return other != a && other.record.homePort() == version.Spec.Port && other.awaitsReplica(s)
+	})
 }
 
 // awaitsOwnMachine reports whether an app that is becoming stateful may have its data on

@@ -130,7 +130,7 @@ func (c *Controller) yields(a *app, r *record, intent message.Intent, slots []*s
 		} // it has been waived, and may still finish unless it stalls
 	case intent.Remove:
 		return true
-	case r.Phase == rolling && nearlyDone(r.Version, slots):
+	case r.Phase == rolling && c.nearlyDone(a, slots):
 	case r.Phase == rolling && r.Good == nil: // there would be nothing to turn back to
 	case intent.Rollback || r.Phase != reverting && (!r.Protected || c.loop.Elapsed() < a.burstEnds):
 		return true
@@ -142,11 +142,14 @@ func (c *Controller) yields(a *app, r *record, intent message.Intent, slots []*s
 	return c.passed(a.progressed, patience)
 }
 
-// nearlyDone reports whether no instance is left of any other version, and at
-// least one of this version is healthy.
-func nearlyDone(version *order.Version, slots []*slot) bool {
-	return !slices.ContainsFunc(slots, func(s *slot) bool { return s.Phase != order.Idle && s.Version != version.ID }) &&
-		slices.ContainsFunc(slots, func(s *slot) bool { return s.Phase >= order.Healthy })
+// nearlyDone reports whether no instance is left of any other version, or on a machine that
+// the rollout leaves, and at least one is healthy.
+func (c *Controller) nearlyDone(a *app, slots []*slot) bool {
+	version := a.record.Version
+	left := func(s *slot) bool {
+		return s.Phase != order.Idle && (s.Version != version.ID || c.misfit(a, version, s.machine) != "")
+	}
+	return !slices.ContainsFunc(slots, left) && slices.ContainsFunc(slots, func(s *slot) bool { return s.Phase >= order.Healthy })
 }
 
 // behind reports whether the cluster may once have applied a newer generation

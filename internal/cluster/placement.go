@@ -184,14 +184,14 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		return rank
 	}
 	consider := func(index int, s *slot) {
-		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) {
+		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) && (s.Version != 0 || !c.portPromised(a, version, index)) {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
 			var used order.Use
 			if !version.Spec.Stateful || len(a.record.Homes) == 0 { // a further home has its data set aside
 				used = a.lastUse(s)
 			}
-			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.machines[index].load(), used})
+			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.load(index), used})
 		}
 	}
 	for _, s := range slots {
@@ -248,9 +248,9 @@ func oneIf(yes bool) int {
 	return 0
 }
 
-func (m *machine) load() (apps int) {
-	for _, s := range m.slots {
-		apps += oneIf(s.Version != 0 || s.Fetch != 0)
+func (c *Controller) load(index int) (apps int) {
+	for _, s := range c.machines[index].slots {
+		apps += oneIf(s.Version != 0 || s.Fetch != 0 || c.apps[s.App].awaitsReplica(s))
 	}
 	return apps
 }

@@ -130,6 +130,8 @@ type record struct {
 	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
 	// Left has the lineage of each version that earlier generations left unproven and unreverted, oldest first.
 	Left []digest.Short `cbor:"77,keyasint,omitempty"`
+	// Untried is set, under onFailure: hold, until a service with no hook may be given to a machine. A lost log clears it.
+	Untried bool `cbor:"140,keyasint,omitempty"`
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
 
@@ -305,7 +307,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 	r.noteWave(intent, now)
 	r.noteOrigin(intent)
 	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
-	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
+	r.Required, r.Rollback, r.Passed, r.Untried, r.Lost = intent.Required, intent.Rollback, false, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {
@@ -337,7 +339,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 // noteLeft comes before a generation takes the record's place.
 func (r *record) noteLeft() {
 	switch {
-	case r.Phase == hooking, r.Phase == rolling && scheduled(r.Version): // its version has reached no machine
+	case r.Phase == hooking, r.Phase == rolling && (r.Untried || scheduled(r.Version)): // its version has reached no machine
 	case r.Version != nil && (r.Phase == rolling || r.Phase == held):
 		if lineage := known.Lineage(r.Version); !slices.Contains(r.Left, lineage) {
 			r.Left = append(slices.Clone(r.Left[max(0, len(r.Left)+1-mostLeft):]), lineage)
@@ -352,6 +354,7 @@ func (r *record) roll(version *order.Version) {
 	if len(version.Spec.Hooks.BeforeRollout) > 0 {
 		r.Phase = hooking
 	}
+	r.Untried = r.Phase == rolling && version.Spec.Rollout.OnFailure == spec.Hold && r.Good != nil && !version.Spec.Job && !undoesOutside(r.Good, version)
 }
 
 func (r *record) hookName() string {

@@ -227,6 +227,10 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.heal(a, slots)
 		return
 	}
+	if r.Phase == rolling && r.Untried {
+		c.prepareTrial(a, p.chosen, slots)
+		return
+	}
 	if c.noteLosses(a, target) {
 		return
 	}
@@ -254,11 +258,11 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.healLeftBehind(a)
 	}
 	proven := p.proven(target)
-	surplus := surplusOf(r.Good, slots, p.spare)
+	surplus, needed := surplusOf(r.Good, slots, p.spare), c.stillNeeded(a, target, p)
 	for _, s := range p.spare {
 		if trying && (surplus < 0 || r.Good.Spec.Replicas == spec.All) && s.Version == r.Good.ID && c.leftBehind(a, s.machine) {
 			c.permitStart(a, s)
-		} else if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID {
+		} else if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID && !needed[s] {
 			surplus -= oneIf(extra && s.Phase >= order.Healthy)
 			c.order(a, s, order.Order{Stop: true})
 		}
@@ -278,6 +282,33 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	if r.Phase.inProgress() && proven && !lingering && c.restarting(a, target) == 0 && (!p.short || c.absencesCertain()) {
 		c.finish(a)
 	}
+}
+
+// stillNeeded has the spare instances that serve while a revert or a restart has yet to prove their
+// replacements. A stateful replica stands in for no other, and two releases must not share Kubernetes.
+func (c *Controller) stillNeeded(a *app, target *order.Version, p placement) map[*slot]bool {
+	if a.record.Phase == rolling || len(p.spare) == 0 {
+		return nil
+	}
+	needed, missing := map[*slot]bool{}, len(p.chosen)
+	for _, s := range p.chosen {
+		missing -= oneIf(s.serves(target))
+	}
+	for _, s := range p.spare {
+		if missing <= 0 || s.Detail == nil || s.Failure != nil || runsOutside(s.Detail) || isStateful(s.Detail) && target.Spec.Stateful || !s.serves(target) && !c.unchecked(s) {
+			continue
+		}
+		if id := a.known.Restarted(s.Detail).ID; id == target.ID || id == idOf(a.record.Version) {
+			needed[s] = true
+			missing--
+		}
+	}
+	return needed
+}
+
+// serves reports whether an instance counts as available while the app moves to a version.
+func (s *slot) serves(target *order.Version) bool {
+	return s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID
 }
 
 // surplusOf counts a version's healthy instances beyond its replicas. Restarts with no
@@ -325,7 +356,7 @@ func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slo
 	away := c.restarting(a, target)
 	spareable := target.Spec.Rollout.Batch(len(chosen)+away) - len(chosen) - away
 	for _, s := range slots {
-		spareable += oneIf(s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID)
+		spareable += oneIf(s.serves(target))
 		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
 		spareable += oneIf(target.Spec.Runtime == spec.Self && s.Version == target.ID && s.Failure != nil && s.Phase < order.Healthy)
 	}

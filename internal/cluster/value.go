@@ -95,7 +95,7 @@ func (r *record) learn(value known.App, now int64) bool {
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
-		r.Protected, r.Passed, r.Lost, r.Note, r.Former, r.Left = false, false, nil, "", begun.Former, begun.Left
+		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
 	}
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, byGeneration); waiting && r.Waiting[at].Hash() == r.Intent {

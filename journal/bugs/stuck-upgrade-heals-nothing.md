@@ -14,6 +14,13 @@ An older fault that it found: a machine that asked to restart an earlier release
 
 **Cost.** A run that has begun delays the upgrade if a machine then turns up. A scheduled job still misses its runs while the machine that was chosen for its upgrade cannot get the release.
 
+## Under `onFailure: hold`, a service was still not healed
+A later tester of the core found that, on real processes, behind an upgrade of which nothing had ever run. Nothing recorded whether it had: a machine that tried it may have died with the leader.
+
+The record now marks such a generation as untried. Its machines fetch first, and the mark is cleared in the log before any is told to run it. Until then, or until its hook is claimed, the last good release is healed, provided that no earlier generation has left a version behind. A lost log counts as tried.
+
+**Cost.** Under hold, one more log entry for an upgrade with no hook, and one field in the record, which 7496711 drops.
+
 ## Healing moved an app during an agent's restart
 The same tester restarted an agent for three seconds during a long hook. The app was started on another machine at once, and stopped beside the data that was being migrated. Healing counted its 130 s from the rollout's last progress. It now also waits that long for a machine that may have an instance.
 
