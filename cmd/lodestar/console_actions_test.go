@@ -323,3 +323,22 @@ func TestConsoleNamesThePurgeThatARollbackWithdraws(t *testing.T) {
 	b.press("Roll back")
 	b.sees("On moon it withdraws generation 2")
 }
+
+func TestConsoleStillShowsAChosenReleaseAfterAVisitElsewhere(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	tinyDeploy(t, s.client(), "hello", "one", "mars")
+	b := s.console()
+	const list = `document.querySelector('select[name=release]')`
+	b.goTo("d", "Deploy")
+	b.choose("spec", writeApplied(t, t.TempDir(), "hello", onMars, ""))
+	b.until(list + `?.options.length === 3`)
+	b.fill("Release", kb.End)
+	b.until(list + `.value === '1'`)
+	b.goTo("f", "Fleet")
+	b.goTo("d", "Deploy")
+	b.until(list + `?.options.length === 3`)
+	if shown := evaluate[string](b, list+`.value`); shown != "1" {
+		t.Errorf("the form shows the release %q", shown)
+	}
+}

@@ -3,10 +3,7 @@ package mask
 
 import (
 	"bytes"
-	"encoding/base64"
-	"encoding/json"
 	"io"
-	"net/url"
 	"slices"
 	"strings"
 )
@@ -30,14 +27,12 @@ func Of(values ...string) (m Mask) {
 		}
 	}
 	for _, value := range values {
-		quoted, _ := json.Marshal(value) // a string always encodes
 		add(value, 1)
 		add(strings.TrimSpace(value), 1)
-		for _, form := range []string{
-			string(quoted[1 : len(quoted)-1]), strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(value),
-			url.QueryEscape(value), url.PathEscape(value), url.User(value).String(), base64.RawStdEncoding.EncodeToString([]byte(value)),
-		} {
-			add(form, shortestLine)
+		for _, text := range []string{value, strings.TrimSpace(value)} {
+			for _, form := range slices.Concat(jsonForms(text), urlForms(text), base64Forms(text)) {
+				add(form, shortestLine)
+			}
 		}
 		for line := range strings.Lines(value) {
 			add(strings.TrimSpace(line), shortestLine)

@@ -3,6 +3,7 @@ package mask
 import (
 	"bytes"
 	"math/rand/v2"
+	"strings"
 	"testing"
 )
 
@@ -48,6 +49,27 @@ func TestAStreamIsMaskedAsItsWholeTextIsHoweverItIsDivided(t *testing.T) {
 		}
 		if want := m.Apply(text, 0); !bytes.Equal(out.Bytes(), want) {
 			t.Fatalf("%q under %q gives %q before any flush, not %q", text, m, out.Bytes(), want)
+		}
+	}
+}
+
+func TestASecretIsMaskedAsOtherLanguagesEncodeIt(t *testing.T) {
+	const password = "P@ss w/rd!<ß~😀"
+	token := strings.Repeat("0123456789abcdef", 4)
+	const head = "MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWYwMTIzNDU2Nzg5YWJjZGVm"
+	m := Of(password, token)
+	for writer, text := range map[string]string{
+		"encodeURIComponent": "P%40ss%20w%2Frd!%3C%C3%9F~%F0%9F%98%80",
+		"encodeURI":          "P@ss%20w/rd!%3C%C3%9F~%F0%9F%98%80",
+		"URLSearchParams":    "P%40ss+w%2Frd%21%3C%C3%9F%7E%F0%9F%98%80",
+		"Python's quote":     "P%40ss%20w/rd%21%3C%C3%9F~%F0%9F%98%80",
+		"Python's JSON":      `P@ss w/rd!<\u00df~\ud83d\ude00`,
+		"PHP's JSON":         `P@ss w\/rd!<\u00df~\ud83d\ude00`,
+		"base64":             head + "MDEyMzQ1Njc4\nOWFiY2RlZg",
+		"echo and openssl":   head + "\nMDEyMzQ1Njc4OWFiY2RlZgo",
+	} {
+		if got := string(m.Apply([]byte("["+text+"]"), 0)); got != "[***]" {
+			t.Errorf("from %s, it gives %q", writer, got)
 		}
 	}
 }

@@ -70,6 +70,8 @@ function patch(node, tree) {
   }
   for (const name in before) if (!(name in after)) set(node, name, undefined);
   for (const name in after) if (after[name] !== before[name]) set(node, name, after[name]);
+  // A select forgets a value for which it has no option yet.
+  if (node instanceof HTMLSelectElement) set(node, 'value', after.value);
 }
 
 const alike = (a, b) => b !== undefined && a.tag === b.tag && a.properties?.key === b.properties?.key;
