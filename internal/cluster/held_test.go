@@ -317,3 +317,19 @@ func TestAHeldFailureKeepsItsOwnInstancesThroughAReboot(t *testing.T) {
 		})
 	}
 }
+
+func TestAFailureThatIsHeldStopsNoInstanceThatRunsAsItComes(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.assign(message.Drain, 0)
+	s.install(stateless(1, 1))
+	s.assign(message.Enlist, 0)
+	s.machines[1].Kill()
+	s.Run(time.Hour)
+	next := holding(stateless(2, 1))
+	next.Spec.Env["HOOK"], next.Spec.Hooks.Timeout = "slow", spec.Duration(time.Minute)
+	s.After(10*time.Second, s.machines[1].Host.Start)
+	s.deploy(next)
+	s.expect(2, message.Failed)
+	s.Run(time.Hour)
+	equal(t, "the programs on the machine that has taken over", len(s.machines[0].programs), 1)
+}

@@ -329,6 +329,40 @@ func TestWipedAgentsOnTheReleasedProgramUpgradeAgainWhileAControllerIsDown(t *te
 	}
 }
 
+func TestKnownBugAgentsThatTheReleasedControllersOrderedUpgradeTogether(t *testing.T) {
+	s := installed(t, 4)
+	s.returnToTheReleasedProgram(nil)
+	for _, m := range s.machines {
+		m.unprepared = errors.New("it waits for the controllers")
+	}
+	upgrade := upgradeOf(1)
+	upgrade.Spec.Rollout.MinHealthy, upgrade.Spec.Rollout.Deadline = spec.Duration(time.Hour), spec.Duration(48*time.Hour)
+	s.deploy(upgrade)
+	s.Run(time.Minute)
+	// A leader on that program orders every empty slot at once, and then restarts on this one.
+	leader := s.leader()
+	leader.Process().Post(func() {
+		a := leader.apps[spec.SelfApp]
+		for _, m := range s.machines {
+			leader.order(a, leader.slot(a, m.index), order.Order{Run: a.record.Version})
+		}
+	})
+	s.Run(time.Second)
+	leader.Kill()
+	leader.Start()
+	s.Run(time.Minute)
+	for _, m := range s.machines {
+		m.unprepared = nil
+	}
+	s.Run(10 * time.Minute)
+	knownbug.Shows(t, func() error {
+		if trying := len(s.instances(spec.SelfApp)); trying > 1 {
+			return fmt.Errorf("%d agents try it together, with a maxUnavailable of 1", trying)
+		}
+		return nil
+	})
+}
+
 func TestOlderAgentsDoNotHideThatANewerGenerationMayHaveBegun(t *testing.T) {
 	s := installed(t, 2)
 	first, second := s.controllers[0].Disk().Snapshot(), s.controllers[1].Disk().Snapshot()

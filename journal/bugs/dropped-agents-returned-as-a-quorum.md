@@ -12,6 +12,6 @@
 
 **Still open**, and older than both fixes: while *every* agent in reach runs 7496711 the log stands in for all apps, and the same faults can then lose a record. Refusing that too would stop every cluster that goes back with only its controllers on the new package. In that state the roster also shrank, which [is mended](the-log-stood-in-for-a-change-of-keepers.md). The same tester showed both on the program from before either fix.
 
-**Tests.** In `older_agents_test.go`: `TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies`, `TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram` (from seven machines up) and `TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue` failed before. Known-bug tests there show the cost and what is open. The exhaustive model and the simulated fleets have no old agents.
+**Tests.** In `older_agents_test.go`: `TestNoHookRunsTwiceWhenAgentsComeBackFromTheReleasedProgramWithOldCopies`, `TestAClusterUpgradesAgainWhenMostOfItsAgentsHaveReturnedToTheReleasedProgram` (from seven machines up) and `TestALeaderThatPresumedOnOlderAgentsActsOnNoOtherAppsValue` failed before. `TestKnownBugADeployWaitsForTheAgentsThatReturnedToTheReleasedProgram` shows the cost, and `TestKnownBugKeepersCanForgetAHookThatRanWhileEveryAgentWasOnTheReleasedProgram` what is open. The exhaustive model and the simulated fleets have no old agents.
 
 The tester of the last mends reported that the wait for a third controller needs no restart: of two machines, one that is wiped while a controller is down stops every deploy. That wait ends by itself. An agent on 7496711 excuses one silent controller after a minute of wall time, and the script, on a fast clock, gave up after 16 seconds. Given 100, it passes with the released program, the controller still down. `TestWipedAgentsOnTheReleasedProgramUpgradeAgainWhileAControllerIsDown` covers the controllers' part. The known bug needs the other two controllers to restart.
