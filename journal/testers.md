@@ -44,8 +44,6 @@ The fixes to `import`, to the count of hangs and to a trial with no leader were 
 - `wait --generation N` may exit 0 for an upgrade that was superseded and then rolled back.
 - A claimed hook that waits for a needed app may start under a hold that the crew has set meanwhile.
 - With no good release, a replaced replica that returns to a held failure may never be stopped.
-- A ConfigMap that is a `pre-upgrade` hook keeps a failed release's content after the revert.
-- A CronJob's Job that is made while the watching machine is down may keep that machine's address for its image.
 - A directory with hard links gave another release than its copy, once.
 - A lossy gateway that delivers at speed 100 had not done so after 330 s at real speed.
 - After a vouching with no `fleet apply`, a ground that moves with its disks may be taken for a drill.

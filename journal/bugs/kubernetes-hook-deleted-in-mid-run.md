@@ -8,4 +8,6 @@
 
 **Cost.** That wait counts against the deadline. A hook that takes longer is still deleted, and a rollback's or a removal's hook of that name does not wait.
 
-**Test.** `TestWorkAndDataThatAnotherObjectStandsFor`: `migrating`.
+**Still open.** Nothing tells a slow hook from a hung one, so any bound deletes some, and none keeps out the mending release. Running both at once, under two names, would have two migrations on one database. Neither was built.
+
+**Tests.** `TestWorkAndDataThatAnotherObjectStandsFor`: `migrating`. `TestKnownBugsOfAKubernetesRollout`: `slow-hook`.

@@ -95,6 +95,13 @@ func Managers(live Object, path ...string) (names []string) {
 	return names
 }
 
+// IsAsMade reports whether Lodestar made an object, and nobody has written to it since.
+func IsAsMade(live Object) bool {
+	return len(othersFields(live)) == 0 && !slices.ContainsFunc(live.List("metadata", "managedFields"), func(entry Object) bool {
+		return entry.Text("time") > live.Text("metadata", "creationTimestamp") // in UTC, so they sort as text
+	})
+}
+
 // OthersLabelled reports whether someone else has set a label too. Own ends that.
 func OthersLabelled(live Object, label string) bool {
 	return slices.ContainsFunc(othersFields(live), func(set Object) bool { return set.Get("f:metadata", "f:labels", "f:"+label) != nil })

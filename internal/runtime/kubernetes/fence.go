@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"lodestar/internal/runtime/kube"
 )
 
 // One instance at a time holds an app. Another may still be alive, on a machine that was frozen or cut off.
@@ -24,10 +26,20 @@ func (in *instance) holds(v *inventory) bool {
 // another began, which would otherwise undo newer work.
 func (in *instance) held(ctx context.Context) (*inventory, error) {
 	v, err := loadInventory(ctx, in.client, in.App)
-	if err == nil && !in.holds(v) {
+	if err != nil {
+		return nil, err
+	} else if !in.holds(v) {
 		return nil, errOvertaken
 	}
-	return v, err
+	in.made = nil
+	return v, nil
+}
+
+// noteWrite follows an apply. live is nil if that failed.
+func (in *instance) noteWrite(before, live kube.Object) {
+	if in.wrote = true; live != nil && live.Text("metadata", "uid") != before.Text("metadata", "uid") && kube.IsAsMade(live) {
+		in.made = live
+	}
 }
 
 // mayFollow fails once the objects are no longer the instance's version. It then ends, and the next
@@ -53,8 +65,9 @@ func (in *instance) mayFollow(ctx context.Context) error {
 	return nil
 }
 
-// ownUp ends an instance. If it was held up while it applied, it may have written over
-// another version, whose instance must then apply that again.
+// ownUp ends an instance. If it was held up while it applied, it may have written over another version,
+// whose instance must then apply that again. An object that it made then is listed, for that to prune.
+// If the app has been removed meanwhile, nobody else will.
 func (in *instance) ownUp(ctx context.Context) {
 	if !in.wrote {
 		return
@@ -63,13 +76,36 @@ func (in *instance) ownUp(ctx context.Context) {
 	defer cancel()
 	err := in.await(ctx, func() error {
 		v, err := loadInventory(ctx, in.client, in.App)
-		if err != nil || v.Holder == "" || v.Change.Version == in.version() {
+		if err != nil || v.Change.Version == in.version() {
 			return err
 		}
-		v.Holder = overwritten
-		return v.save(ctx)
+		if in.hasStray(ctx, v) {
+			v.add(in.made.Ref())
+		} else if v.Holder == "" {
+			return nil
+		}
+		if v.Holder != "" {
+			v.Holder = overwritten
+			return v.save(ctx)
+		}
+		if v.Format == 0 { // as for a failed install, no claim goes with it
+			v.Generation, v.Change.Back = in.Generation, true
+		}
+		if err := v.save(ctx); err != nil {
+			return err
+		}
+		return in.runtime.withdraw(in.App, v.Generation, false, false)
 	})
 	if err != nil {
-		in.say("cannot see whether another machine has taken the app over: %v", err)
+		in.say("cannot undo what it may have written late: %v", err)
 	}
+}
+
+// hasStray reports whether an object that the instance has just made is still there, and in no inventory.
+func (in *instance) hasStray(ctx context.Context, v *inventory) bool {
+	if in.made == nil || lists(v.Objects, in.made.Ref()) {
+		return false
+	}
+	live, _ := in.live(ctx, in.made.Ref())
+	return live.Text("metadata", "uid") == in.made.Text("metadata", "uid")
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 func TestAnInstanceThatWasOvertaken(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"other": provesNoOtherVersion, "same": takesItsOwnVersionBackOnceItIsTheLastGoodOne, "frozen": hasWhatItOverwroteAppliedAgain,
-		"reverted": aLateWithdrawalSparesARevert,
+		"reverted": aLateWithdrawalSparesARevert, "pruned": whatIsMadeAfterItsPruningGoesAgain, "removed": whatIsMadeAfterARemovalGoesAgain,
 	})
 }
 
@@ -97,6 +98,48 @@ func hasWhatItOverwroteAppliedAgain(m *machine) {
 	other.isOvertaken(newer)
 	other.settle(2, release("new")...)
 	m.equal("after the next start", state(), "[new new]")
+}
+
+// meanwhile is an empty map that holds its instance up as it is first copied, which is just before it is written.
+type meanwhile func()
+
+func (f meanwhile) MarshalJSON() ([]byte, error) {
+	f()
+	return []byte("{}"), nil
+}
+
+// writesLate has an instance of the machine's only release write a ConfigMap, after something else has happened.
+func (m *machine) writesLate(name string, happens func()) *instance {
+	in := m.driven(1, io.Discard)
+	must(0, in.begin(m.t.Context(), nil))
+	late := kube.Object{"apiVersion": "v1", "kind": "ConfigMap", "data": kube.Object{"v": "late"}, "binaryData": meanwhile(sync.OnceFunc(happens))}
+	late["metadata"] = map[string]any{"name": name, "namespace": m.app, "labels": kube.Object{ownerLabel: m.app}}
+	if err := in.applyAll(m.t.Context(), []kube.Object{late}); err != nil && !errors.Is(err, errOvertaken) {
+		m.t.Fatal(err)
+	}
+	return in
+}
+
+func whatIsMadeAfterItsPruningGoesAgain(m *machine) {
+	m.settle(1, configMap("a"), configMap("b"))
+	other := m.other()
+	m.writesLate("b", func() { other.settle(2, configMap("a")) }).ownUp(m.t.Context())
+	other.settle(2, configMap("a"))
+	m.are(false, "configmaps/b")
+}
+
+func whatIsMadeAfterARemovalGoesAgain(m *machine) {
+	m.settle(1, configMap("a"), configMap("b"))
+	m.writesLate("b", func() { m.other().withdraw(2, false) }).ownUp(m.t.Context())
+	m.are(false, "configmaps/b", "configmaps/lodestar.removed")
+
+	// What someone else has made by then is not its own to delete.
+	m.settle(1, configMap("a"), configMap("b"))
+	m.writesLate("b", func() {
+		m.other().withdraw(2, false)
+		m.byHand("configmaps", "b", nil, kube.Object{"data": kube.Object{"theirs": "a"}})
+	}).ownUp(m.t.Context())
+	m.are(true, "configmaps/b")
 }
 
 func aLateWithdrawalSparesARevert(m *machine) {

@@ -67,6 +67,8 @@ type instance struct {
 	// found that it no longer did, while the version was still its own.
 	wrote        bool
 	followsSince time.Time
+	// made is an object that it has made since it last held the app.
+	made kube.Object
 	// told is what was last logged about waiting.
 	told string
 }

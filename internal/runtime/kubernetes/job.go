@@ -19,7 +19,7 @@ const (
 	formAnnotation = "lodestar/form"
 )
 
-const expiry = "ttlSecondsAfterFinished"
+const expiry, cronJob = "ttlSecondsAfterFinished", "batch/CronJob"
 
 // putJob leaves a Job that has done the same work, or is doing it, and replaces
 // one that has failed or differs, since Kubernetes lets nobody change it.
@@ -134,6 +134,22 @@ func (in *instance) redirect(ctx context.Context, work, pod kube.Object) error {
 		return nil
 	}
 	_, err := in.client.Save(ctx, pod)
+	return err
+}
+
+// redirectRuns is redirect for a CronJob's Jobs, which it goes on making while the machine that it names is down.
+func (in *instance) redirectRuns(ctx context.Context, cron kube.Object) error {
+	active := cron.List("status", "active")
+	if len(active) == 0 {
+		return nil
+	}
+	pods, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: "Pod", Namespace: cron.Ref().Namespace}, ownerLabel+"="+in.App)
+	for _, run := range active {
+		job := kube.Object{"apiVersion": run["apiVersion"], "kind": run["kind"], "metadata": map[string]any(run)}
+		for _, pod := range pods {
+			err = errors.Join(err, in.redirect(ctx, job, pod))
+		}
+	}
 	return err
 }
 

@@ -105,7 +105,7 @@ func podOf(object kube.Object) kube.Object {
 		return object
 	case "apps/Deployment", "apps/ReplicaSet", "ReplicationController", "apps/DaemonSet", kube.StatefulSet, kube.Job:
 		return object.Map("spec", "template")
-	case "batch/CronJob":
+	case cronJob:
 		return object.Map("spec", "jobTemplate", "spec", "template")
 	}
 	return nil

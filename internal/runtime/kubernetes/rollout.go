@@ -306,13 +306,16 @@ func (in *instance) applyAll(ctx context.Context, objects []kube.Object) error {
 				return err
 			}
 		}
-		objects = left
+		if objects = left; waiting == nil && in.made != nil { // no next object will show whether that was late
+			_, waiting = in.held(ctx)
+		}
 		return waiting
 	})
 }
 
 func (in *instance) apply(ctx context.Context, object kube.Object) error {
-	if _, err := in.held(ctx); err != nil { // the machine may have been frozen since the last object
+	v, err := in.held(ctx) // the machine may have been frozen since the last object
+	if err != nil {
 		return err
 	}
 	ref := object.Ref()
@@ -334,11 +337,17 @@ func (in *instance) apply(ctx context.Context, object kube.Object) error {
 	} else if ref.Type() == "Pod" {
 		put = in.putPod
 	}
+	if err := in.lasting(in.noteBorrowed(ctx, v, object, before), "may not get back from a revert what others had set", object); err != nil {
+		return err
+	}
 	live, err := put(ctx, object.Clone(), before)
-	if in.wrote = true; err != nil {
+	if in.noteWrite(before, live); err != nil {
 		return err
 	}
 	in.say("applied %v", ref)
+	if err := in.lasting(in.returnBorrowed(ctx, v, object, live), "does not get back what others had set", object); err != nil {
+		return err
+	}
 	in.follow(ctx, object, before, live)
 	return nil
 }
