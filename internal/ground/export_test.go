@@ -102,6 +102,37 @@ func TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatOnlyAnotherAppKeepsIsNotCountedOn(t *testing.T) {
+	const worker = "worker"
+	for name, c := range map[string]struct {
+		other          []api.Submission
+		own            bool
+		exported, sent bool
+	}{
+		"the other app keeps it for now": {nil, false, true, false},
+		"it has one more deploy":         {[]api.Submission{lt.Deploy(2, "a")}, false, true, false},
+		"it has moved on":                {[]api.Submission{lt.Deploy(2, "a"), lt.Deploy(3, "a")}, false, true, true},
+		"it is removed":                  {[]api.Submission{lt.Act(api.Remove, "a")}, false, true, true},
+		"both run it":                    {[]api.Submission{lt.Act(api.Remove, "a")}, true, false, false},
+	} {
+		d, deploy, release := lt.New(), lt.Deploy(1, "a"), lt.Release(1).Short()
+		d.Submit(deploy)
+		report := message.Report{Held: []digest.Short{release}, Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Release: release}}}
+		if deploy.App = worker; c.own {
+			d.Submit(deploy)
+			report.Apps = append(report.Apps, message.AppStatus{App: worker, Generation: 1, State: message.Running, Release: release})
+		}
+		d.Hear("a", report)
+		for _, submission := range append(c.other, deploy) {
+			d.Submit(submission)
+		}
+		pair := d.Pair("a", worker)
+		if exported, sent := !pair.Retains(pair.Newest()), len((&demands{ledger: d.Ledger}).of(pair).Held) == 0; exported != c.exported || sent != c.sent {
+			t.Errorf("%s: exported is %v, and sent %v", name, exported, sent)
+		}
+	}
+}
+
 func TestAnExportHasWhatTheClusterHasLostOfASettledGeneration(t *testing.T) {
 	one, two, unknown := lt.Release(1), lt.Release(2), lt.Release(9)
 	for name, c := range map[string]struct {

@@ -11,3 +11,15 @@
 **A bug of that rule.** A contact that was added during the journey left an urgent release to the file, since the node takes up a plan after the ledger does. Carried pairs are now judged again when it has.
 
 **Tests.** `TestAContactThatIsAddedDuringAJourneyBringsAnUrgentRelease`, `TestAnExportHoldsBackOnlyItsOwnBytes`, `TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt`, `TestAFirstInstallDrawsOnNothingThatIsCarried`, `TestTheLinksTakeUpAnExportThatIsCalledOff`, `TestAnExportThatIsCutShortIsCalledOff`, `TestAnExportThatFailsIsCalledOff`, `TestAFileHasTheReleaseThatARemovalBeforeItDeletes`.
+
+## A release that the cluster had only for another app was left out
+
+**Found by** a tester of operators' work, with no fault. Two apps were built from one artifact. One file moved the first app on, or purged it, and the next deployed the second with the old release, without carrying it. That cost a journey back and another out.
+
+**Cause.** A report lists releases for the whole cluster, and `Pair.Retains` looked only at the one app's intents for a word to delete it.
+
+**Fix.** A file has such a release unless the cluster keeps it for the app itself, since the other app may move on during the journey. The links send it if every other app that has it has been told to let it go.
+
+**Cost.** A second app's first export carries a release that the cluster may have.
+
+**Test.** `TestAReleaseThatOnlyAnotherAppKeepsIsNotCountedOn`.

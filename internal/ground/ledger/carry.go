@@ -61,8 +61,43 @@ func (p *Pair) Exported(step Step) bool {
 func (p *Pair) Retains(step Step) bool {
 	holding, _ := p.Holding(step.Release)
 	// After a restore, and until a report, what it held then may have been deleted since.
-	return holding.Whole && (p.site.Moment != nil || step.Settled()) && !slices.ContainsFunc(p.Steps, func(s Step) bool {
-		return s.Generation < step.Generation && p.Open(s) && (s.Removes() || s.Release != step.Release && !slices.Contains(s.Keep, step.Release.Short()))
+	return holding.Whole && (p.site.Moment != nil || step.Settled()) && len(p.lenders(step.Release)) == 0 && !slices.ContainsFunc(p.Steps, func(s Step) bool {
+		return s.Generation < step.Generation && p.Open(s) && !s.keeps(step.Release)
+	})
+}
+
+func (s Step) keeps(release digest.Sum) bool {
+	return !s.Removes() && (s.Release == release || slices.Contains(s.Keep, release.Short()))
+}
+
+// lenders are the other apps for whose sake the cluster may have a release that an open
+// step needs, if it has had no word to keep it for this one.
+func (p *Pair) lenders(release digest.Sum) []*Pair {
+	if p.Reported().Release == release.Short() {
+		return nil
+	}
+	needed := false
+	for _, step := range slices.Backward(p.Steps) {
+		if !p.Open(step) {
+			needed = needed && !step.keeps(release)
+			break
+		}
+		needed = needed || step.Release == release && !p.Confirmed(step)
+	}
+	if !needed {
+		return nil
+	}
+	return slices.DeleteFunc(p.site.Pairs(), func(other *Pair) bool {
+		_, holds := other.Holding(release)
+		return !holds || other.App == p.App
+	})
+}
+
+// Losing reports whether the cluster has a release only for other apps, each of which has been told to let it go.
+func (p *Pair) Losing(release digest.Sum) bool {
+	lenders := p.lenders(release)
+	return len(lenders) > 0 && !slices.ContainsFunc(lenders, func(other *Pair) bool {
+		return !slices.ContainsFunc(other.Steps, func(s Step) bool { return other.Open(s) && !s.keeps(release) })
 	})
 }
 
