@@ -92,7 +92,9 @@ type Answer struct {
 	Due  *time.Time `json:"due,omitempty"`
 	// Problem says why the request was not carried out, or not in full.
 	Problem string `json:"problem,omitempty"`
-	Logs    []Log  `json:"logs,omitempty"`
+	// Note says what it has left, as it was meant to, such as a drained machine's stateful replicas.
+	Note string `json:"note,omitempty"`
+	Logs []Log  `json:"logs,omitempty"`
 	// File is a fetch's, once it is whole. Until then Percent says how much has come, in place of Due.
 	File    *File `json:"file,omitempty"`
 	Percent int   `json:"percent,omitempty"`

@@ -26,8 +26,11 @@ func (d *controls) answerDrains() {
 				leaving = append(leaving, "a keeper")
 			}
 		}
+		e.answer.Note = d.c.stayingOn(e.Machine)
 		switch {
-		case !d.excused(e.Machine) || len(leaving)+len(kept) == 0:
+		case !d.excused(e.Machine):
+			d.finish(e, "the machine has been enlisted since, and is in service")
+		case len(leaving)+len(kept) == 0:
 			d.finish(e, "")
 		case !d.c.atHand(e.Machine):
 			d.answerForSilent(e, append(leaving, kept...))
@@ -72,6 +75,20 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 		}
 	}
 	return leaving, kept
+}
+
+// stayingOn names the stateful replicas on a machine, which a drain is not meant to move.
+func (c *Controller) stayingOn(index int) string {
+	var apps []string
+	for _, s := range c.machines[index].slots {
+		if s.Version != 0 && isStateful(s.Detail) && !c.controls.retired(index) {
+			apps = append(apps, s.App)
+		}
+	}
+	if len(apps) == 0 {
+		return ""
+	}
+	return truncate("stateful replicas stay on the machine: "+strings.Join(apps, ", "), longestNote)
 }
 
 // hasClaimOn reports whether a machine has been given a hook or a run, which it may not have heard of yet.

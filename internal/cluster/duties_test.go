@@ -157,3 +157,30 @@ func TestTheGroundsWordsOnAMachineGiveOneResultInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainSaysThatItsMachineWasEnlisted(t *testing.T) {
+	for _, action := range []message.Action{message.Drain, message.Retire} {
+		s := newSite(t, 1, 2)
+		slow := stateless(1, 1)
+		slow.Spec.Rollout.MinHealthy = spec.Duration(3 * time.Minute)
+		s.install(slow)
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: action, Machine: 0})
+		s.await("the replacement", func() bool { return s.where(web) == "[0 1]" })
+		s.assign(message.Enlist, 0)
+		s.await("the answer", func() bool { return s.answers[1].ID != 0 })
+		contains(t, s.answers[1].Problem, "enlisted since")
+	}
+}
+
+func TestADrainNamesTheStatefulReplicasThatStay(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	for id, c := range []struct {
+		action  message.Action
+		machine int
+		want    string
+	}{{message.Drain, 2, ""}, {message.Drain, 0, "stateful replicas stay on the machine: web"}, {message.Retire, 0, ""}} {
+		answer := s.ask(message.Request{ID: uint64(id + 1), Action: c.action, Machine: c.machine})
+		equal(t, "the problem and the note", answer.Problem+"|"+answer.Note, "|"+c.want)
+	}
+}

@@ -51,7 +51,7 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 		}
 		answer := api.Answer{Name: cluster}
 		if reply, ok := v.Ledger.Reply(sent.ID, cluster); ok {
-			answer.Time, answer.Problem = new(api.Unix(reply.Time)), reply.Problem
+			answer.Time, answer.Problem, answer.Note = new(api.Unix(reply.Time)), reply.Problem, reply.Note
 			if reply.File != nil {
 				answer.File = new(fetched(*reply.File))
 			}

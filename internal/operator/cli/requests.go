@@ -140,6 +140,7 @@ func printRequest(w io.Writer, request api.Request, out string) {
 			fmt.Fprintf(w, "%s: %d%% of the file has come\n", answer.Name, answer.Percent)
 		case answer.Time != nil:
 			fmt.Fprintf(w, "%s, at %s: %s\n", answer.Name, stamp(*answer.Time), cmp.Or(plain(answer.Problem), "done"))
+			printLines(w, "  ", answer.Note)
 			printLogs(w, answer.Logs)
 		case answer.Due != nil:
 			fmt.Fprintf(w, "%s: the answer is due at %s\n", answer.Name, stamp(*answer.Due))

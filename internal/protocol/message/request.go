@@ -62,11 +62,13 @@ type Answer struct {
 	Logs    []Log  `cbor:"4,keyasint,omitempty"`
 	// File is set by the ground, once it has every Part.
 	File *File `cbor:"95,keyasint,omitempty"`
+	// Note says what the request has left, as it was meant to.
+	Note string `cbor:"140,keyasint,omitempty"`
 }
 
 // MarshalCBOR writes the answer's wire form.
 func (a Answer) MarshalCBOR() ([]byte, error) {
 	type fields Answer // without this method
-	a.Problem = legible(a.Problem)
+	a.Problem, a.Note = legible(a.Problem), legible(a.Note)
 	return wire.Encode(fields(a)), nil
 }

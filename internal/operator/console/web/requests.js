@@ -28,9 +28,9 @@ export function requestsCard({app, cluster}) {
     opened && opened.clusters.map(one => answer(opened, one)), pager(found[listed]?.id, 'requests', ' requests'));
 }
 
-function answer(request, {name, time, due, problem, logs: lines, file, percent}) {
+function answer(request, {name, time, due, problem, note, logs: lines, file, percent}) {
   if (percent) return h('div.answer', {key: name}, h('b', name), ' ', badge('pending'), ` ${percent}% of the file has come.`);
   if (!time) return h('div.answer', {key: name}, h('b', name), ' ', badge('pending'), due ? [' The answer is due at ', when(due)] : ' No contact is planned.');
-  return h('div.answer', {key: name}, h('b', name), ' ', problem ? badge('failed', problem) : badge('running', 'Done'), ' as of ', when(time), logs(lines),
+  return h('div.answer', {key: name}, h('b', name), ' ', problem ? badge('failed', problem) : badge('running', 'Done'), ' as of ', when(time), note && ` (${note})`, logs(lines),
     file && [` ${size(file.size)} from machine ${file.machine} `, button('Download', () => download(request, name))]);
 }
