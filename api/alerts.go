@@ -61,6 +61,8 @@ type Alert struct {
 	Cause string `json:"cause,omitempty" cbor:"8,keyasint,omitempty"`
 	// Reported is when the site said so, for an alert that rests on its word.
 	Reported *time.Time `json:"reported,omitempty" cbor:"9,keyasint,omitzero"`
+	// Generation is the one that has failed or is stuck. The alert of another ends this one, and takes its key.
+	Generation uint64 `json:"generation,omitempty" cbor:"10,keyasint,omitempty"`
 }
 
 // Key is the same for as long as an alert lasts.

@@ -94,7 +94,7 @@ func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.
 	for _, alert := range f.alerts {
 		key := alert.Key()
 		holding[key] = true
-		if earlier, noted := f.noted[key]; noted && !ledger.Renews(alert, earlier) {
+		if earlier, noted := f.noted[key]; noted && earlier.Generation == alert.Generation && !ledger.Renews(alert, earlier) {
 			continue
 		}
 		if sighted[key].IsZero() {

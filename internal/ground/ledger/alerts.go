@@ -126,7 +126,11 @@ func (u *update) noteAlerts() {
 		}
 	}
 	for _, alert := range u.Alerting.Begun {
-		if earlier, noted := get[api.Alert](u.tx, alertPrefix+alert.Key()); !noted {
+		earlier, noted := get[api.Alert](u.tx, alertPrefix+alert.Key())
+		if noted && earlier.Generation != alert.Generation {
+			events, noted = append(events, Event{Ended: true, Alert: earlier}), false
+		}
+		if !noted {
 			u.put(alertPrefix+alert.Key(), alert)
 			events = append(events, Event{Alert: alert})
 		} else if Renews(alert, earlier) {

@@ -56,3 +56,18 @@ func TestAlertsAreNotedOnlyOnceEveryReplicaReadsThem(t *testing.T) {
 		t.Fatal("a replica of the first level would be sent a command that stops it")
 	}
 }
+
+func TestAnotherGenerationsAlertEndsTheOneBefore(t *testing.T) {
+	d := lt.New()
+	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x"}}})
+	for _, generation := range []uint64{2, 3, 3} {
+		d.Do(ledger.Command{Alerting: &ledger.Alerting{Begun: []api.Alert{{Kind: api.RolloutFailed, Subject: "nav on a", Generation: generation}}}})
+	}
+	var got []string
+	for event := range d.Events(d.Webhooks()[0]) {
+		got = append(got, fmt.Sprint(event.Alert.Generation, event.Ended))
+	}
+	if !slices.Equal(got, []string{"2 false", "2 true", "3 false"}) {
+		t.Errorf("the generations, and whether each ended: %q", got)
+	}
+}

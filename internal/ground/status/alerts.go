@@ -62,12 +62,20 @@ func (v View) findAlerts(troubles [lan.Replicas]replica.Trouble) []api.Alert {
 	}
 	for i, alert := range alerts {
 		// A report dates a trouble only by its own time, which moves on with each.
-		if since, noted := v.Noted(alert.Key()); noted {
+		if since, noted := v.began(alert); noted {
 			alerts[i].Since = since
 		}
 	}
 	slices.SortFunc(alerts, api.Alert.Compare)
 	return alerts
+}
+
+// began is when an alert was noted, unless what is noted under its key is another generation's.
+func (v View) began(alert api.Alert) (time.Time, bool) {
+	if earlier, noted := v.Ledger.NotedAlert(alert.Key()); noted && earlier.Generation != alert.Generation {
+		return time.Time{}, false
+	}
+	return v.Noted(alert.Key())
 }
 
 func (v View) replicaAlerts(troubles [lan.Replicas]replica.Trouble) (alerts []api.Alert) {
@@ -213,23 +221,21 @@ func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
 // appAlerts gives what a pair's cluster reported amiss, and what keeps its
 // newest generation from beginning. site holds the alerts of the cluster itself.
 func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert) {
-	add := func(kind api.AlertKind, since time.Time, reported *time.Time, text, cause string) {
-		alerts = append(alerts, api.Alert{
-			Kind: kind, Subject: pairName(pair.App, pair.Cluster), App: pair.App, Cluster: pair.Cluster, Since: since, Reported: reported, Message: text, Cause: cause,
-		})
-	}
-	step := pair.Newest()
-	if kind := troubleOf(pair); kind != "" {
-		seen := v.observed(pair)
-		text, since, cause := troubleText(kind, seen), seen.Time, v.causeOf(api.Alert{Kind: kind, Subject: pairName(pair.App, pair.Cluster)}, seen, site)
+	blank, step := api.Alert{Subject: pairName(pair.App, pair.Cluster), App: pair.App, Cluster: pair.Cluster}, pair.Newest()
+	for _, kind := range troublesOf(pair) {
+		alert, seen := blank, v.observed(pair)
+		if alert.Kind = kind; kind == api.RolloutFailed || kind == api.RolloutStuck {
+			alert.Generation = seen.Generation
+		}
+		alert.Message, alert.Since, alert.Reported, alert.Cause = troubleText(kind, seen), seen.Time, &seen.Time, v.causeOf(alert, seen, site)
 		if failed, _ := v.Ledger.Step(pair.Cluster, pair.App, seen.Generation); kind == api.RolloutFailed && failed.Settled() {
-			since, cause = api.Unix(min(failed.Outcome.Time, since.Unix())), ""
+			alert.Since, alert.Cause = api.Unix(min(failed.Outcome.Time, seen.Time.Unix())), ""
 		}
 		// A fix that is on its way does not make a failure old news.
 		if step.Generation > seen.Generation {
-			text += fmt.Sprintf("; generation %d is pending", step.Generation)
+			alert.Message += fmt.Sprintf("; generation %d is pending", step.Generation)
 		}
-		add(kind, since, &seen.Time, text, cause)
+		alerts = append(alerts, alert)
 	}
 	// Nothing else can halt it, and most steps that wait are merely on their way.
 	if pair.Begun(step) || !step.HeldBack() && len(pair.Reported().Waiting) == 0 {
@@ -245,7 +251,9 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		} else if pair.Site().Report.Hold != "" && !step.Paused {
 			cause = pair.Cluster
 		}
-		add(api.RolloutHalted, since, nil, fmt.Sprintf("generation %d: %s", step.Generation, reason), cause)
+		alert := blank
+		alert.Kind, alert.Since, alert.Message, alert.Cause = api.RolloutHalted, since, fmt.Sprintf("generation %d: %s", step.Generation, reason), cause
+		alerts = append(alerts, alert)
 	}
 	return alerts
 }
@@ -254,7 +262,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 // could account for it. A wrong cause would hide a crash behind an old dead machine.
 func (v View) causeOf(alert api.Alert, seen *api.Observed, site []api.Alert) string {
 	since := func(alert api.Alert) time.Time {
-		if noted, ok := v.Noted(alert.Key()); ok {
+		if noted, ok := v.began(alert); ok {
 			return noted
 		}
 		return seen.Time
@@ -277,24 +285,34 @@ func (v View) causeOf(alert api.Alert, seen *api.Observed, site []api.Alert) str
 
 func pairName(app, cluster string) string { return app + " on " + cluster }
 
-// troubleOf is empty if the latest that was shown of a pair needs no one.
-func troubleOf(pair *ledger.Pair) api.AlertKind {
+// troublesOf is empty if the latest that was shown of a pair needs no one. A failure's alert
+// may stay for weeks, so whatever then ails the release that serves has its own.
+func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	if pair.Shown == nil {
-		return ""
+		return nil
 	}
-	switch shown := pair.Shown.Status; {
+	shown := pair.Shown.Status
+	serves, healthy := shown.State == message.Running, shown.Healthy
+	switch {
 	case pair.Shown.Moment != nil && shown.State != message.Removed:
-		return api.AppMissing
-	case shown.State == message.Failed:
-		return api.RolloutFailed
+		return []api.AlertKind{api.AppMissing}
 	case shown.State == message.RollingOut && (shown.Stuck || shown.Note != ""):
-		return api.RolloutStuck
-	case shown.State == message.Running && shown.Healthy < shown.Replicas:
-		return api.AppDegraded
-	case shown.Runs.Failing, shown.State == message.Running && shown.Stuck && shown.Replicas == 0:
-		return api.JobFailed
+		return []api.AlertKind{api.RolloutStuck}
+	case shown.State == message.Failed:
+		// A held failure may leave several releases. A failed upgrade of Lodestar leaves a program that is not counted.
+		kinds, serves, healthy = []api.AlertKind{api.RolloutFailed}, shown.Release != 0 && pair.App != spec.SelfApp, healthy+shown.Old
 	}
-	return ""
+	switch {
+	case serves && healthy < shown.Replicas:
+		return append(kinds, api.AppDegraded)
+	case shown.Runs.Failing, serves && shown.Stuck && shown.Replicas == 0:
+		return append(kinds, api.JobFailed)
+	}
+	return kinds
+}
+
+func hasTrouble(pair *ledger.Pair, kind api.AlertKind) bool {
+	return slices.Contains(troublesOf(pair), kind)
 }
 
 func troubleText(kind api.AlertKind, seen *api.Observed) string {
@@ -311,14 +329,18 @@ func troubleText(kind api.AlertKind, seen *api.Observed) string {
 	case api.AppMissing:
 		return fmt.Sprintf("the cluster has lost its record of generation %d", seen.Generation)
 	}
-	return seen.Ailment()
+	serving := *seen
+	if seen.State != api.StateRunning {
+		serving.State, serving.Healthy = api.StateRunning, seen.Healthy+seen.Old
+	}
+	return serving.Ailment()
 }
 
 // failedCanary is the subject of a failure that halts a step's wave, if there is one.
 func (v View) failedCanary(pair *ledger.Pair, step ledger.Step) string {
 	generation, _ := v.Ledger.Generation(pair.App, step.Generation)
 	for _, cluster := range v.Ledger.Progress(pair.App, generation).Failed {
-		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && troubleOf(canary) == api.RolloutFailed {
+		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && hasTrouble(canary, api.RolloutFailed) {
 			return pairName(pair.App, cluster)
 		}
 	}

@@ -62,7 +62,7 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 func (v View) behind(pair *ledger.Pair, required ledger.Step) (wait obstacle) {
 	switch {
 	case pair.Begun(required):
-		wait = obstacle{reason: "its rollout is stuck", open: troubleOf(pair) == api.RolloutStuck}
+		wait = obstacle{reason: "its rollout is stuck", open: hasTrouble(pair, api.RolloutStuck)}
 	case required.HeldBack():
 		wait = obstacle{reason: "it is held back", open: true}
 	case required.NotBefore > v.now.Unix():
