@@ -1,11 +1,14 @@
 package config_test
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/knownbug"
 )
 
 func TestANodeIsInstalledWithTheKeysThatAreInUse(t *testing.T) {
@@ -40,4 +43,17 @@ func TestANodeIsInstalledWithTheKeysThatAreInUse(t *testing.T) {
 	initialize(2, "[2 1 1]")
 	must(0, config.NoteApplied(dir, second))
 	initialize(2, "[2 2 2]")
+}
+
+func TestKnownBugANodeIsInstalledWithAGroundKeyThatIsNotYetApplied(t *testing.T) {
+	dir := t.TempDir()
+	must(install(dir, oneCluster))
+	must(install(dir, strings.Replace(oneCluster, "node: 1", "node: 1, keyVersion: 1", 1)))
+	installed := must(config.ReadCharter(filepath.Join(dir, "relay/orbiter")))
+	knownbug.Shows(t, func() error {
+		if installed.Charter.Ground().Keys.Version != 0 {
+			return errors.New("a new relay would refuse what the ground signs until `fleet apply`")
+		}
+		return nil
+	})
 }
