@@ -39,5 +39,5 @@ It was 18 MB resident until it let go of its program's pages, as an agent does. 
 - **Python's bytecode is not rescued.** Giving each source the time that its `.pyc` names would make it load, and would make a stale one run as well. `deploy` says what to do.
 
 ## What it costs
-If a shim is killed, its app is ended and started again. Its processes are then found by session and by `LODESTAR_INSTANCE`, so a daemon
-that has left the one and written over the other is missed. Without a control group, memory is measured once a second, by reading all of `/proc`.
+If a shim is killed, its app is ended and started again. Its processes are then found by session, by `LODESTAR_INSTANCE`,
+and by [a mark that a daemon keeps](bugs/daemon-outlives-its-shim.md). Without a control group, memory is measured once a second, by reading all of `/proc`.

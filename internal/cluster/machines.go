@@ -69,6 +69,8 @@ type slot struct {
 	// ordered is when the slot was last given a release to get.
 	ordered      time.Duration
 	shunnedUntil time.Duration
+	// asked is when it was last seen to wait for a permit.
+	asked time.Duration
 	// unfit is a good version that failed here while a revert needed it.
 	unfit digest.Short
 	// watched is set if the last version that it had only watches over objects in Kubernetes.
@@ -199,6 +201,9 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	}
 	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
 		c.reporter.changed(false)
+	}
+	if s.Ask != 0 {
+		s.asked = c.loop.Elapsed()
 	}
 	c.notePort(s, status.Detail)
 	if s.Slot = status; s.Detail != nil {

@@ -25,3 +25,9 @@ func (c *Controller) Target(app string) (version *order.Version, generation uint
 	}
 	return a.record.target(), a.record.Generation, true
 }
+
+// Held reports whether the crew's hold stops an app's rollout.
+func (c *Controller) Held(app string) bool {
+	a := c.apps[app]
+	return a != nil && a.record.Phase.inProgress() && a.record.Phase != reverting && c.controls.holds(app)
+}

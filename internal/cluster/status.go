@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
@@ -120,7 +122,23 @@ func (c *Controller) blocker(a *app, slots []*slot) string {
 		target.Spec.Stateful && r.Phase == hooking && r.Hook == nil && c.homeWithDataAway(a, c.choose(a, target, slots).chosen):
 		return cmp.Or(stuck(slots), c.homeAway(a, target))
 	}
-	return cmp.Or(c.felling(a, target, slots), stuck(slots))
+	return cmp.Or(c.felling(a, target, slots), stuck(slots), c.hungOn(a, target, slots))
+}
+
+// hungOn names a machine that a version cannot do without, and that says nothing of why it is so slow.
+func (c *Controller) hungOn(a *app, version *order.Version, slots []*slot) string {
+	overdue := func(s *slot) bool {
+		return c.hung(s) && c.passed(max(s.ordered, s.asked), c.wall(hungAfter+time.Duration(s.Grace)))
+	}
+	if version == nil || !slices.ContainsFunc(slots, overdue) {
+		return ""
+	}
+	for _, s := range c.choose(a, version, slots).chosen {
+		if overdue(s) {
+			return fmt.Sprintf("machine %d has not got the release ready in %.0f minutes; its disk may hang", s.machine, hungAfter.Minutes())
+		}
+	}
+	return ""
 }
 
 // crashing gives the cause, and the last words, of an instance that keeps failing or has fallen sick.

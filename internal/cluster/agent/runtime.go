@@ -39,6 +39,8 @@ type Event struct {
 	// Healthy is the newest verdict. An instance is unhealthy until an event
 	// says otherwise. One without a check is healthy once it has started.
 	Healthy bool
+	// Checked marks a check that has just passed, where each that passes is told.
+	Checked bool
 	// Ending is true in an event that says only that the command has ended, or lost its shim.
 	// The processes that it left have their grace, so Exited may be long in coming.
 	Ending bool

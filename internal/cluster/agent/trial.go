@@ -30,6 +30,9 @@ type trial struct {
 	blind          bool
 	spent, resumed time.Duration
 	crashes        int
+	// checked is the last verdict's Checked. Such an instance has lasted once minHealthy
+	// has passed, and its next check proves it: the one that is under way may hang.
+	checked, lasted bool
 	// lapsed is true if it has been healthy, and lost that before its proof.
 	lapsed bool
 	// proved is true if any instance of the version has been proven here.
@@ -51,6 +54,7 @@ func (t *trial) end() {
 
 // note takes a check's result. A version that has been proven is started again at its deadline, whatever ails it.
 func (t *trial) note(event Event) {
+	t.checked, t.lasted = event.Checked, t.lasted && event.Healthy
 	if t.problem, t.blind, t.refusal = event.Problem, event.Refused && !t.proved, ""; t.blind {
 		t.refusal = event.Problem
 	}
@@ -61,7 +65,7 @@ func (s *slot) hear(event Event) {
 	current := s.current()
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)
-		s.instance = nil
+		s.instance, s.trial.lasted = nil, false
 		s.launch.outdate()
 		if current && event.Refused {
 			s.trial.end()
@@ -88,7 +92,9 @@ func (s *slot) hear(event Event) {
 		s.instance.phase = order.Healthy
 	}
 	if current {
-		s.trial.note(event)
+		if s.trial.note(event); s.trial.lasted {
+			s.prove()
+		}
 		s.judge()
 	}
 }
@@ -115,15 +121,22 @@ func (s *slot) judge() {
 			s.agent.awake(&t.deadline, max(0, s.agent.limit(rollout.Deadline)-t.spent), s.missDeadline)
 		}
 	case order.Healthy:
-		if t.proof == nil && !s.instance.ending {
-			s.agent.awake(&t.proof, time.Duration(rollout.MinHealthy), s.prove)
+		if t.proof == nil && !t.lasted && !s.instance.ending {
+			s.agent.awake(&t.proof, time.Duration(rollout.MinHealthy), s.last)
 		}
 	case order.Idle, order.Proven:
 	}
 }
 
+// last follows minHealthy of good health.
+func (s *slot) last() {
+	if s.trial.lasted = s.current(); !s.trial.checked {
+		s.prove()
+	}
+}
+
 func (s *slot) prove() {
-	if !s.current() {
+	if !s.current() || s.instance.ending {
 		return
 	}
 	s.trial.end()
@@ -139,7 +152,7 @@ func (s *slot) judgeAfresh() {
 	was := s.trial
 	stop(&was.deadline)
 	stop(&s.rest)
-	s.trial = trial{proof: was.proof, proved: was.proved, problem: was.problem, refusal: was.refusal, blind: was.blind, round: was.round + 1}
+	s.trial = trial{proof: was.proof, checked: was.checked, lasted: was.lasted, proved: was.proved, problem: was.problem, refusal: was.refusal, blind: was.blind, round: was.round + 1}
 	if !s.current() {
 		return
 	}

@@ -56,7 +56,9 @@ func Controller(u *upgrade.Upgrader, place int, group *upgrade.Group, c *cluster
 	}
 	u.Follow(place, group, func() (upgrade.Want, bool) {
 		version, generation, ok := c.Target(spec.SelfApp)
-		return upgrade.WantOf(version, generation), ok
+		held := c.Held(spec.SelfApp)
+		u.Held.Store(ok && held)
+		return upgrade.WantOf(version, generation), ok && !held
 	})
 }
 

@@ -69,6 +69,12 @@ func (p Process) User() int {
 	return -1
 }
 
+// LockLimit is the soft limit on its file locks, or 0 if it has none.
+func (p Process) LockLimit() int64 {
+	limit, _ := p.field("limits", "Max file locks")
+	return limit
+}
+
 // InUse is the memory that the kernel could not take back by dropping a cache.
 // Pages that processes share are divided among them.
 func (p Process) InUse() int64 {

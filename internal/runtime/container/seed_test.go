@@ -10,6 +10,7 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
+	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -36,5 +37,18 @@ func TestASeededVolumeIsSyncedFileByFileBeforeItIsUsed(t *testing.T) {
 	}
 	if want := []string{"/draft", "/draft/text", "renamed", ""}; !slices.Equal(synced, want) {
 		t.Errorf("it synced %q, and should have synced %q", synced, want)
+	}
+}
+
+func TestANewVolumeOfAnotherUserGoesToTheAppsAtOnce(t *testing.T) {
+	for user, want := range map[string]string{"7": "7\n7", "root": "999\n999"} {
+		t.Run(user, func(t *testing.T) {
+			r := newRig(t)
+			dir, file := it.Dir("data", 0o755), it.File("data/rows", "")
+			dir.Uid, file.Uid = 999, 999
+			config := oci.ImageConfig{Volumes: map[string]struct{}{"/data": {}}}
+			image := it.Layout(it.Image{Config: config, Layers: [][]byte{r.shell, it.Layer(dir, file)}}).Write(t.TempDir())
+			r.prints(image, spec.App{User: user, Stateful: true}, "cd /data; touch new rows && stat -c %u . rows", want)
+		})
 	}
 }

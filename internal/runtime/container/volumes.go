@@ -87,6 +87,8 @@ func (l *launcher) seed(launch process.Launch, volume imageVolume, runAs user) e
 	}
 	if top.Uid == 0 { // the image expects to run as root, and may not be allowed to
 		err = os.Lchown(draft, int(runAs.uid), int(runAs.gid))
+	} else if runAs.uid != 0 && runAs.uid != top.Uid { // as at each later start
+		err = files.Give(draft, int(runAs.uid), int(runAs.gid), func(owner int) bool { return owner == int(top.Uid) })
 	}
 	// A volume is never seeded again, so a loss of power must not leave it in part.
 	if launch.Spec.Stateful {

@@ -27,17 +27,17 @@ type Blind struct{ Cause error }
 
 func (b Blind) Error() string { return b.Cause.Error() }
 
-// Watch reports changes of health until ctx ends. Checks start quick and
-// slow down with age, so a start is noticed within an eighth of the time that it took.
+// Watch reports changes of health, and each check that passes, until ctx ends. Checks
+// start quick and slow down with age, so a start is noticed within an eighth of the time that it took.
 // With a nil check, the instance is healthy at once.
 func Watch(ctx context.Context, instance agent.Instance, speed float64, check func(context.Context) error, emit func(agent.Event)) {
 	var last agent.Event
 	report := func(err error) {
-		event := agent.Event{ID: instance.ID, Healthy: err == nil, Refused: errors.As(err, new(Blind))}
+		event := agent.Event{ID: instance.ID, Healthy: err == nil, Checked: err == nil && check != nil, Refused: errors.As(err, new(Blind))}
 		if err != nil {
 			event.Problem = strings.ToValidUTF8(err.Error(), "?")
 		}
-		if event != last && ctx.Err() == nil {
+		if (event != last || event.Checked) && ctx.Err() == nil {
 			last = event
 			emit(event)
 		}
@@ -47,14 +47,14 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 		return
 	}
 	trial := time.Duration(float64(instance.Spec.Rollout.MinHealthy) / speed)
-	changed, misses := time.Now(), 0
+	changed, misses, proven := time.Now(), 0, false
+	trialGap := min(max(trial/4, quickestCheck), retryCheck)
 	for gap := quickestCheck; wait.For(ctx, gap); {
 		limited, cancel := context.WithTimeout(ctx, checkTimeout)
 		err := check(limited)
 		cancel()
-		proven := last.Healthy && time.Since(changed) > trial
 		if misses++; err == nil {
-			misses = 0
+			misses, proven = 0, last.Healthy && time.Since(changed) > trial
 		}
 		if err == nil || !proven || misses >= mostMisses {
 			if last.Healthy != (err == nil) {
@@ -63,12 +63,12 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 			report(err)
 		}
 		switch {
-		case proven && err == nil:
-			gap = steadyCheck
+		case proven && err == nil: // the agent's count began later, and it may need one more
+			gap = min(max(time.Since(changed)-trial, trialGap), steadyCheck)
 		case proven:
-			gap = retryCheck
+			gap, proven = retryCheck, last.Healthy
 		case last.Healthy:
-			gap = min(max(trial/4, quickestCheck), retryCheck)
+			gap = trialGap
 		default:
 			gap = min(max(time.Since(changed)/8, quickestCheck), retryCheck)
 		}

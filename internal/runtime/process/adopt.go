@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/procs"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/shim"
@@ -55,14 +56,19 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 // Marker is the variable by which an instance's processes can be found.
 func Marker(id string) string { return "LODESTAR_INSTANCE=" + id }
 
+// mark finds those too that write over their environment. It is far above any limit that is meant.
+func (in *instance) mark() int64 {
+	return 1<<62 | int64(digest.Of([]byte(in.Instance.ID)).Short()>>2)
+}
+
 func (in *instance) marks(p procs.Process) bool {
-	return slices.Contains(p.Environment(), Marker(in.Instance.ID))
+	return !p.Zombie && p.LockLimit() == in.mark() || slices.Contains(p.Environment(), Marker(in.Instance.ID))
 }
 
 // strays finds an instance's processes when no shim can be asked to.
 func (in *instance) strays() procs.Table {
-	// Some programs write over their environment, but those stay in their
-	// session. Its number could be another's by now, hence the test of the user.
+	// What release 7496711 started has no mark, but most often stays in its
+	// session. That number could be another's by now, hence the test of the user.
 	session, data := -1, unix.Stat_t{}
 	if now := birth(in.PID); isOfThisBoot(in.Birth) && (now == "" || now == in.Birth) && unix.Stat(in.launch().Data, &data) == nil && data.Uid != 0 {
 		session = in.PID

@@ -64,6 +64,10 @@ type Request struct {
 	Capabilities []uintptr
 	Landlock     *landlock.Rules
 
+	// Mark, unless it is 0, becomes its limit on file locks. Linux ignores that limit, and it
+	// passes to every descendant, so those can be found if the shim is killed.
+	Mark int64
+
 	// Log is the file for its output. Without one, the output is dropped.
 	Log  string
 	Mask mask.Mask

@@ -45,6 +45,9 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 	defer nothing.Close()
 	defer runtime.KeepAlive(output) // only its number is held until the fork, and a collected file is closed
 	unix.Umask(0o022)
+	if r.Mark != 0 { // it fails where an administrator has set a lower one
+		_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: uint64(r.Mark), Max: unix.RLIM_INFINITY})
+	}
 	// The thread that forks is confined with the command, and so within its
 	// reach, unless this process cannot be traced.
 	if err := errors.Join(unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)); err != nil {

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"lodestar/internal/platform/lan"
@@ -85,12 +86,15 @@ func (g *Group) misses(index int) bool {
 	return false
 }
 
+var errHeld = errors.New("the crew holds the upgrade")
+
 // awaited says what the controllers have yet to do before they all run a
 // program, or why they never will. One that is out of reach may be excused.
 func (g *Group) awaited(want Want, excused int) (failure *Failure, waiting error) {
+	held := false
 	for index := range lan.Replicas {
 		status, err := g.ask(index)
-		switch {
+		switch held = held || status.Held; {
 		case err != nil && excused > 0:
 			excused--
 		case err != nil:
@@ -102,6 +106,9 @@ func (g *Group) awaited(want Want, excused int) (failure *Failure, waiting error
 		case waiting == nil:
 			waiting = fmt.Errorf("controller %d has not yet proved the new program", index)
 		}
+	}
+	if held {
+		return nil, errHeld
 	}
 	return nil, waiting
 }

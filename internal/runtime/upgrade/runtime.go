@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -128,7 +129,7 @@ func (r *Runtime) pursue() {
 			case failure != nil:
 				r.output, event.Problem = failure.Output, failure.Problem
 				r.exit(event)
-			case event.Refused:
+			case event.Refused && !again:
 				r.exit(event)
 			default:
 				if r.events(event); again {
@@ -158,8 +159,8 @@ func (r *Runtime) step(ctx context.Context, want Want, waited time.Duration) (ev
 			return agent.Event{Problem: err.Error(), Refused: true}, nil, false
 		}
 	}
-	if waiting != nil {
-		event.Problem = waiting.Error()
+	if waiting != nil { // the time of a hold does not count towards the deadline
+		event.Problem, event.Refused = waiting.Error(), errors.Is(waiting, errHeld)
 	}
 	return event, failure, failure == nil
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -26,6 +27,8 @@ var ErrRestart = errors.New("a trial is due")
 // it is safe for concurrent use.
 type Upgrader struct {
 	Node
+	// Held is as in Status.
+	Held atomic.Bool
 	disk Disk
 	log  *slog.Logger
 	// judge is set in a candidate.
@@ -74,6 +77,8 @@ type Status struct {
 	Level level.Level `json:"level,omitempty"`
 	// Unanswered is true until a neighbour has acknowledged this process.
 	Unanswered bool `json:"unanswered,omitempty"`
+	// Held is set by a controller while the crew holds an upgrade that is under way.
+	Held bool `json:"held,omitempty"`
 }
 
 // Open reads which program a node should run.
@@ -87,10 +92,11 @@ func Open(disk Disk, log *slog.Logger) (u *Upgrader, err error) {
 func (u *Upgrader) Status() Status {
 	status := u.Running()
 	status.Ready, status.Unanswered = u.Ready(), u.Answered != nil && !u.Answered()
+	status.Held = status.Ready && u.Held.Load()
 	return status
 }
 
-// Running is Status without Ready and Unanswered, and so never waits for the node.
+// Running is Status without Ready, Unanswered and Held, and so never waits for the node.
 func (u *Upgrader) Running() Status {
 	u.mu.Lock()
 	defer u.mu.Unlock()
