@@ -52,6 +52,12 @@ func Check(m *release.Manifest, chunks release.Source) (notes []string, err erro
 		}
 		notes = append(notes, fmt.Sprintf("The release has no image %q, so the cluster must find it by itself.", name))
 	}
+	for _, name := range files.Names() {
+		if hidden(name) && isManifest(name) && !strings.HasPrefix(path.Base(name), "._") { // macOS puts one beside each file
+			notes = append(notes, fmt.Sprintf("Hidden files are not applied, such as %q.", name))
+			break
+		}
+	}
 	for _, found := range opened.Images {
 		if err := found.Verify(); err != nil {
 			return nil, err

@@ -39,3 +39,12 @@ func TestWhatCannotWorkIsRefusedBeforeItIsSent(t *testing.T) {
 		artifact.Close()
 	}
 }
+
+func TestAHiddenManifestIsNamed(t *testing.T) {
+	files := it.Files{"a.yaml": []byte(twoMaps), "._a.yaml": {0}, ".a/README.md": nil, ".old/b.yaml": nil, ".old/c.yaml": nil}
+	artifact := must(release.Open(t.Context(), files.Write(t.TempDir())))
+	defer artifact.Close()
+	if notes := must(Check(artifact.Manifest, artifact)); len(notes) != 1 || !strings.Contains(notes[0], ".old/b.yaml") {
+		t.Errorf("got %q", notes)
+	}
+}

@@ -59,13 +59,17 @@ func Open(files filetree.Tree) (Release, error) {
 
 func hidden(name string) bool { return strings.Contains("/"+name, "/.") }
 
+func isManifest(name string) bool {
+	return slices.Contains([]string{".yaml", ".yml", ".json"}, strings.ToLower(path.Ext(name)))
+}
+
 var compressedTar = regexp.MustCompile(`\.(tgz|tar\.(gz|zst|xz|bz2))$`)
 
 func (r *Release) addFile(name string, file filetree.File) error {
 	switch lower := strings.ToLower(name); {
 	case slices.Contains([]string{"kustomization.yaml", "kustomization.yml", "chart.yaml"}, path.Base(lower)):
 		return errors.New("a release holds plain manifests; render them first, with kubectl kustomize or helm template")
-	case slices.Contains([]string{".yaml", ".yml", ".json"}, path.Ext(lower)):
+	case isManifest(name):
 		r.Manifests[name] = file
 	case compressedTar.MatchString(lower):
 		return errors.New("an image is served in place, so decompress it to a .tar; that adds nothing to what a link carries")

@@ -21,29 +21,40 @@ func makesClaim(set kube.Object, claim kube.Ref) kube.Object {
 	return nil
 }
 
-// labelledLike lists the pods or the claims that have the labels which a StatefulSet gives its own.
-func (in *instance) labelledLike(ctx context.Context, set kube.Object, kind string) ([]kube.Object, error) {
+// labelledLike lists the pods that have the labels which a StatefulSet gives its own.
+func (in *instance) labelledLike(ctx context.Context, set kube.Object) ([]kube.Object, error) {
 	var selector []string
 	for key := range set.Map("spec", "selector", "matchLabels") {
 		selector = append(selector, key+"="+set.Text("spec", "selector", "matchLabels", key))
 	}
-	return in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kind, Namespace: set.Ref().Namespace}, strings.Join(selector, ","))
+	return in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: "Pod", Namespace: set.Ref().Namespace}, strings.Join(selector, ","))
 }
 
-// claimsOf lists the claims that have the names and labels which a StatefulSet gives its own.
+// claimsOf lists the claims that have the names which a StatefulSet gives its own. Kubernetes goes by nothing else.
 func (in *instance) claimsOf(ctx context.Context, set kube.Object) ([]kube.Object, error) {
 	if set.Ref().Type() != kube.StatefulSet || len(set.List("spec", "volumeClaimTemplates")) == 0 {
 		return nil, nil
 	}
-	claims, err := in.labelledLike(ctx, set, kube.Claim)
+	claims, err := in.client.List(ctx, kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: set.Ref().Namespace}, "")
 	return slices.DeleteFunc(claims, func(claim kube.Object) bool { return makesClaim(set, claim.Ref()) == nil }), err
+}
+
+// hasLabelsOf reports whether a claim has those that a StatefulSet gives the ones that it makes.
+func hasLabelsOf(set, claim kube.Object) bool {
+	for key, value := range set.Map("spec", "selector", "matchLabels") {
+		if claim.Get("metadata", "labels", key) != value {
+			return false
+		}
+	}
+	return true
 }
 
 // growClaims gives a StatefulSet's claims the size of their templates, which its controller never does.
 func (in *instance) growClaims(ctx context.Context, set kube.Object) error {
 	claims, err := in.claimsOf(ctx, set)
 	for _, claim := range claims {
-		if template := makesClaim(set, claim.Ref()); err == nil && kube.Storage(claim) < kube.Storage(template) {
+		isOurs := hasLabelsOf(set, claim) || owner(claim) == in.App // growth cannot be undone
+		if template := makesClaim(set, claim.Ref()); err == nil && isOurs && kube.Storage(claim) < kube.Storage(template) {
 			_, err = in.client.Patch(ctx, claim, template.Get(storagePath...), storagePath...)
 			err = about(claim, err)
 		}
@@ -52,15 +63,15 @@ func (in *instance) growClaims(ctx context.Context, set kube.Object) error {
 }
 
 // listClaims puts in the inventory the claims that a live StatefulSet has made, so that
-// a purge finds them when the set is long gone. One that is older than the set was
+// a purge finds them when the set is long gone. One that is older than the set, or lacks its labels, was
 // made by someone else, and counts only if it has been handed over.
 func (in *instance) listClaims(ctx context.Context, v *inventory, set kube.Object) error {
 	made := func(object kube.Object) string { return object.Text("metadata", "creationTimestamp") } // in UTC, so it sorts as text
 	before := len(v.Objects)
 	claims, err := in.claimsOf(ctx, set)
 	for _, claim := range claims {
-		isNew := owner(claim) == "" && made(claim) >= made(set)
-		if owner(claim) == "" && !isNew && in.settled.IsZero() {
+		isNew := owner(claim) == "" && made(claim) >= made(set) && hasLabelsOf(set, claim)
+		if owner(claim) == "" && made(claim) < made(set) && in.settled.IsZero() {
 			in.say("%v is older than its set, so a purge leaves it unless you label it %s=%s", claim.Ref(), ownerLabel, in.App)
 		}
 		if err != nil || claim.Deleting() || !isNew && owner(claim) != in.App {

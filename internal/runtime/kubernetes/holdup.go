@@ -34,7 +34,7 @@ func (in *instance) reverts(set kube.Object) bool {
 
 // stepFreeing deletes at most one pod that holds up a StatefulSet. It returns all that were found to.
 func (in *instance) stepFreeing(ctx context.Context, set kube.Object, reverts bool) (stuck []kube.Object, _ error) {
-	pods, err := in.labelledLike(ctx, set, "Pod")
+	pods, err := in.labelledLike(ctx, set)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func neverRolls(kind string) bool {
 // stepRolling deletes a set's outdated pods: all that are unready, or one while every other is available.
 // It fails until all are of the present template, and ready.
 func (in *instance) stepRolling(ctx context.Context, set kube.Object) error {
-	pods, err := in.labelledLike(ctx, set, "Pod")
+	pods, err := in.labelledLike(ctx, set)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ func (in *instance) rollOut(ctx context.Context) error {
 		func() error { return in.claim(ctx, &definitions) },
 		func() error { return in.applyAll(ctx, definitions) },
 		func() error { return in.place(ctx, &objects, patience) },
+		func() error { return in.refuseTwins(objects) },
 		func() error {
 			environments = in.environments(objects)
 			return in.claim(ctx, &environments)
@@ -187,6 +189,20 @@ func (in *instance) placeAsListed(ctx context.Context, object kube.Object, unser
 		return unserved
 	}
 	return in.client.PlaceAs(object, v.Objects[at].Namespace != "")
+}
+
+// refuseTwins finds an object that has two different manifests once they are placed, as when only one names
+// the namespace. The second would drop the fields of the first. A version that has run so goes on.
+func (in *instance) refuseTwins(objects []kube.Object) error {
+	if in.change.Event != install && in.change.Event != upgrade || in.change.Ready || in.Reverts {
+		return nil
+	}
+	for i, object := range objects {
+		if slices.ContainsFunc(objects[:i], func(other kube.Object) bool { return kube.Twins(object, other) && !reflect.DeepEqual(object, other) }) {
+			return fmt.Errorf("%v is there twice", object.Ref())
+		}
+	}
+	return nil
 }
 
 // skipShared leaves out the definitions that someone else has installed, as Helm
