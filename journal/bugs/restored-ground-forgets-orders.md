@@ -20,3 +20,15 @@ The same tester then showed the first with no restore: a late copy of the deploy
 **Cost.** Two more fields in an intent, about 30 bytes, and only after a loss or beside a purge. Those refusals.
 
 **Tests.** `blank_test.go` in `cluster`, `ground` and `ground/ledger`.
+
+## A wave opened over a pause that was lost
+
+**Found by** a later tester of operators' work. A purge waited for its wave, and was paused or withdrawn on a later cluster after the backup. The restored ground opened that wave, and the data was deleted. A paused upgrade started in the same way.
+
+**Cause.** After a restore every change of a step got a revision above any that may have been lost, the opening of a wave too. And where a wave had no gate, its pause changed nothing in the intent, so the cluster never had it.
+
+**Fix.** An opening only counts one up from what the ledger remembers, so a cluster with a later order ignores it, whichever report comes first. Such a step gets no new gate either. A purge's pause or withdrawal is sent even while it waits for its wave, and the ground takes it over from a report.
+
+**Cost.** After a restore, the earlier rollouts' later waves may open a round trip later. A cluster that had some other lost revision of a waiting wave may need `rollout resume`; its status says that it is paused. An order that never reached its cluster is lost with the ledger, as is the pause of an upgrade whose wave only the ground opens.
+
+**Tests.** `TestARestoredGroundOpensNoWaveOverAnOrderThatItHasLost`, `TestARestoredGroundOpensAWaveThatNobodyHeldBack`.

@@ -86,8 +86,15 @@ func (u *update) noteMissed(pair *Pair) {
 	pair.Missed = u.Missed(pair)
 	for _, waiting := range pair.Reported().Waiting {
 		step := pair.step(waiting.Generation)
-		if step != nil && step.Purge && !step.HeldBack() && waiting.Reason == message.ForResume && waiting.Revision > step.Revision && waiting.Is(step.Hash) {
+		if step == nil || !step.Purge || step.Paused || waiting.Reason != message.ForResume || !waiting.Is(step.Hash) {
+			continue
+		}
+		// The opening of a wave may have been given the lost pause's revision.
+		if waiting.Revision > step.Revision || waiting.Revision == step.Revision && !step.Queued && step.Generation <= u.meta.Jumped {
 			step.Paused, step.Revision, step.Revised = true, waiting.Revision, u.Time
+			if step.Wave.Ticket != (message.Ticket{}) { // what was lost may have been a new gate, which must now be shut
+				step.Wave.Gate, step.Revision = nil, max(step.Revision+1, revisionAt(u.Time))
+			}
 			u.saveStep(pair, *step)
 		}
 	}

@@ -100,6 +100,10 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 			if halted || step.Paused || !step.Queued {
 				gate = nil
 			}
+			// A new gate would end a pause that was lost. The ground opens the wave anyway.
+			if gate != nil && u.mayHaveLostOrders(pair, *step) {
+				continue
+			}
 			retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
 			if halted || (gate == nil) != (step.Wave.Gate == nil) || (shorten || retired) && !slices.Equal(gate, step.Wave.Gate) {
 				u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows = gate, !halted })

@@ -20,19 +20,24 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	if step == nil || pair.Begun(*step) {
 		return false
 	}
-	held, gate := step.HeldBack(), step.Wave.Gate
+	was := *step
 	change(step)
-	// The cluster may have a revision that the ledger has lost, so an order is sent although it seems to change nothing.
-	doubted := u.Raised() && (step.Generation <= u.meta.Jumped || pair.ReportedRevision(generation) > step.Revision)
-	switch {
-	case doubted && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
+	switch opens := was.Queued && !step.Queued; {
+	// An order is sent although it seems to change nothing. But a wave's opening must not outrank a pause that was lost.
+	case u.mayHaveLostOrders(pair, was) && !opens && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
 		step.Revision, step.Revised = max(step.Revision+1, pair.ReportedRevision(generation)+1, revisionAt(u.Time)), u.Time
-	case step.HeldBack() != held || !slices.Equal(step.Wave.Gate, gate):
+	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
+	case step.HeldBack() != was.HeldBack(), !slices.Equal(step.Wave.Gate, was.Wave.Gate), u.Raised() && step.Purge && step.Paused != was.Paused:
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)
 	u.savePair(pair)
 	return true
+}
+
+// mayHaveLostOrders reports whether the cluster may have a revision of a step that the ledger lacks.
+func (l *Ledger) mayHaveLostOrders(pair *Pair, step Step) bool {
+	return l.Raised() && (step.Generation <= l.meta.Jumped || pair.ReportedRevision(step.Generation) > step.Revision)
 }
 
 // revisionAt is above any revision that was counted up, or given out earlier.

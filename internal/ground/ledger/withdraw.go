@@ -72,7 +72,7 @@ func (u *update) withdraw(app *App, generation Generation) {
 	for _, cluster := range generation.Clusters {
 		pair := app.pairs[cluster]
 		for _, step := range pair.Withdrawals() {
-			u.revise(pair, step.Generation, func(step *Step) { step.Paused, step.Wave.Gate, step.Follows = step.Paused || !step.Queued, nil, false })
+			u.revise(pair, step.Generation, func(step *Step) { step.Paused, step.Wave.Gate, step.Follows = true, nil, false })
 		}
 	}
 	if generation.Action != api.Deploy {

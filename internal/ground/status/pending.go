@@ -90,7 +90,7 @@ func silenceText(relays []string) string {
 // pauseRaces reports whether the cluster may have, or may first get, a version
 // of the intent that lets it begin.
 func (v View) pauseRaces(pair *ledger.Pair, step ledger.Step) bool {
-	if step.Revision == 0 || pair.Confirmed(step) {
+	if step.Revision == 0 || pair.Confirmed(step) || step.Queued && step.Wave.Ticket == (message.Ticket{}) && step.Generation > v.Ledger.Reformed() {
 		return false
 	}
 	arrived := slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool { return w.Generation == step.Generation })

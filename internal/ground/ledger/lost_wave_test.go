@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+// The waves are b, c and a. An order holds a's back, and is then lost in a restore.
+func TestARestoredGroundOpensNoWaveOverAnOrderThatItHasLost(t *testing.T) {
+	for _, c := range []struct {
+		waved, order string
+		gates        bool
+	}{
+		{"remove purge", "pause", true},
+		{"remove purge", "pause", false},
+		{"remove purge", "deploy 2 at 50", true},
+		{"remove purge", "deploy 2 at 50", false},
+		{"deploy 2", "pause", true},
+	} {
+		for _, heardFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(c, heardFirst), func(t *testing.T) {
+				d := lt.New()
+				d.Submit(lt.Deploy(1, "a", "b", "c"))
+				submit := ledger.Submit{Submission: order(d, c.waved)}
+				submit.Submission.Targets, submit.Submission.Waves = lt.On("a", "b", "c"), &api.Waves{First: []api.Targets{lt.On("b"), lt.On("c")}}
+				if submit.Hearing = d.Hearing(submit, []string{"a", "b", "c"}, func(_, _ contact.Node) bool { return c.gates }); c.gates {
+					submit.Hearing.Ticket[0] = 1
+				}
+				saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}), 2)
+				backup := maps.Clone(d.State)
+				if c.order == "pause" {
+					saved(t, steer(d, api.Pause, 2, "a"), 2)
+				} else {
+					play(t, d, c.order)
+				}
+				had := posted(d, "a")[2]
+				d.State = backup
+				d.Load(d.State)
+				play(t, d, "a day, vouch")
+
+				intent := func() message.Intent {
+					step, _ := d.Step("a", lt.App, 2)
+					return d.Intent(d.Pair("a", lt.App), step)
+				}
+				waiting := message.Waiting{Generation: 2, Reason: message.ForResume, Revision: had.Revision}
+				if heardFirst {
+					hearWaiting(d, 1, 1, waiting)
+				}
+				for _, canary := range []string{"b", "c"} {
+					d.Report(canary, 2, map[bool]message.State{true: message.Removed, false: message.Running}[had.Purge])
+					if sent := intent(); sent.Revision > had.Revision && (!sent.Paused || len(sent.Wave.Gate) > 0) {
+						t.Fatalf("after %s, revision %d is replaced by %+v", canary, had.Revision, sent)
+					}
+				}
+				if hearWaiting(d, 1, 1, waiting); had.Purge {
+					equal(t, "the ground holds the purge too", intent().Paused, true)
+				}
+				saved(t, steer(d, api.Resume, 2, "a"), 2)
+				if sent := intent(); sent.Revision <= had.Revision || sent.Paused {
+					t.Fatalf("the resumption is %+v", sent)
+				}
+			})
+		}
+	}
+}
+
+func TestARestoredGroundOpensAWaveThatNobodyHeldBack(t *testing.T) {
+	d := lt.New()
+	gated(t, d, false, everywhere)
+	play(t, d, "a day, vouch")
+	d.Report("a", 1, message.Running, 1)
+	d.Report("b", 1, message.Running, 1)
+	if sent := newest(d, "c"); sent.Paused || sent.Revision == 0 {
+		t.Fatalf("%+v", sent)
+	}
+}
