@@ -9,3 +9,13 @@
 **Cost.** A mount inside the data keeps a purge from ending, and `status` names it. Only a person knows whose data it holds, so calling the purge done could be wrong. Deleting takes three more system calls for each file.
 
 **Tests.** `internal/platform/disk/files/foreign_test.go`.
+
+## A data directory that was a link
+
+**Found by** a tester's reading, and then shown with a real instance. An app runs well on such a link, but a purge deleted only the link, and reported success.
+
+**Fix.** The purge waits and says why, as for a mount inside the data. Following the link was rejected: it may lead to more than the app's data.
+
+**Cost.** Such a purge, and the app's next start on that machine, wait until a person has deleted the link.
+
+**Test.** `TestAPurgeOfDataBehindALinkWaitsForAPerson`.

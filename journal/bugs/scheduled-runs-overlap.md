@@ -9,3 +9,9 @@
 **Cost.** After a machine goes silent, the next run waits longer by `stop.grace` and 10 s. Time in which the machine was frozen counts against a scheduled run. A run that loses both its agent and its shim goes on until the agent is back (`TestKnownBugARunThatLosesItsAgentAndItsShimHasNoTimeout`).
 
 **Tests.** `TestAScheduledRunEndsAtItsTimeoutWithNoAgent`, `TestARunOnASilentMachineIsGivenItsGracePeriodToo`.
+
+**Why that is still open.** With both gone, only the kernel is left to end the run. These ways were weighed, and none was built:
+- A signal at the parent's death, or an alarm, reaches only the first process. A script's children run on.
+- A pipe that signals a process group as it closes misses daemons and containers, and leaves the app a strange descriptor.
+- A PID namespace with the shim as its first process ends everything. It needs root, hides the machine's processes from jobs that see them today, and kills with no grace whenever a shim dies, where the agent now stops the run in good order.
+- A leader that waited for the machine would let one dead machine stop a schedule until it is retired.

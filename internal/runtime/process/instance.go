@@ -240,6 +240,8 @@ func (in *instance) judge() (lost, refused bool, problem string) {
 		return true, false, "it exited, with a status that only the agent before could see"
 	case o.TimedOut:
 		return false, false, fmt.Sprintf("still running after %v", in.Instance.Spec.Hooks.Timeout)
+	case o.Interrupted && o.Problem == "" && in.Instance.Hook:
+		return true, false, "it was stopped before it had ended"
 	case o.OutOfMemory:
 		return false, false, fmt.Sprintf("it ran out of memory at its limit of %v (%s)", in.Instance.Spec.Resources.Memory, o.Problem)
 	case o.Problem != "" && in.request.Kind != shim.Container && isNoExec(in.launch().Files):

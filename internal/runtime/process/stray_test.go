@@ -2,8 +2,11 @@ package process
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/protocol/spec"
 )
 
 func TestADaemonWithItsOwnSessionAndEnvironmentEndsIfItsShimIsKilled(t *testing.T) {
@@ -22,5 +25,19 @@ func TestADaemonWithItsOwnSessionAndEnvironmentEndsIfItsShimIsKilled(t *testing.
 			r.open()
 		}
 		r.checkGone(daemon)
+	}
+}
+
+func TestAHookThatExitsWellOnAnothersStopHasNotSucceeded(t *testing.T) {
+	r := newRig(t)
+	run := hook("hook", `trap "exit 0" TERM; touch $LODESTAR_DATA/begun; while :; do sleep 0.05; done`)
+	run.Spec.Stop.Grace = spec.Duration(time.Hour)
+	r.Start(run)
+	r.loop.Await(func() bool { return unix.Access(r.Path("data", "web", "begun"), unix.F_OK) == nil })
+	r.Close()
+	must(0, StopAll(r.dir))
+	r.open()
+	if exit := r.awaitExit("hook"); !exit.Lost {
+		t.Errorf("exit: %+v", exit)
 	}
 }

@@ -111,6 +111,8 @@ type Outcome struct {
 	OutOfMemory bool
 	// TimedOut is set if it was stopped at its Timeout.
 	TimedOut bool
+	// Interrupted is set if the shim was told to stop it before it had ended.
+	Interrupted bool
 }
 
 // ReadOutcome reads the file that a Request named. It is nil if the shim left none.

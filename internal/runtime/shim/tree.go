@@ -63,6 +63,7 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) *Outcome {
 		case <-exits:
 		case <-again:
 		case <-stops:
+			t.outcome.Interrupted = t.outcome.Interrupted || t.killAt.IsZero()
 			t.stop()
 		case <-timeout:
 			t.outcome.TimedOut = t.killAt.IsZero()

@@ -18,7 +18,9 @@
 package appdir
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -190,9 +192,20 @@ func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dro
 func (s *Tree) Purge(app string, done func(error)) {
 	var err error
 	s.loop.Go(func() {
+		if err = cmp.Or(refuseLink(s.Path("data", app)), refuseLink(s.Path("volumes", app))); err != nil {
+			return
+		}
 		err = errors.Join(release.Remove(s.Path("data", app)), release.Remove(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
 			release.Remove(s.Path("fetched", app)), release.Remove(s.Path("aside", app)))
 	}, func() { done(err) })
+}
+
+// refuseLink keeps a purge from ending with the data still there. Only a person knows whose else that may be.
+func refuseLink(path string) error {
+	if _, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("%s is a link, which a purge does not follow; delete what it leads to, and then the link", path)
+	}
+	return nil
 }
 
 // Retain implements agent.Runtime. A release moves to the trash on the loop,
