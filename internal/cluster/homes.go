@@ -328,9 +328,9 @@ func (c *Controller) setAside(a *app, s *slot) {
 		return
 	}
 	s.clearing = true
-	revision := a.known.Homes.Revision
+	homes := a.known.Homes
 	c.consult(a, func(value known.App, err error) {
-		if s.clearing = false; err == nil && value.Homes.Revision == revision && a.slots[s.machine] == s && c.atHand(s.machine) {
+		if s.clearing = false; err == nil && value.Homes.Compare(homes) == 0 && a.slots[s.machine] == s && c.atHand(s.machine) {
 			c.order(a, s, order.Order{Stop: true, SetAside: true})
 		} else {
 			c.wake.Within(c.wall(commitRetry))

@@ -144,7 +144,7 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 }
 
 func (c *Controller) claimRun(a *app, s *slot) {
-	run := known.Run{Number: a.known.Run.Number + 1, Runs: runsOf(a)}
+	run := known.Run{Declared: max(a.known.Run.Declared, c.keeper.Site().Declared), Number: a.known.Run.Number + 1, Runs: runsOf(a)}
 	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.record.Generation, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation}
 	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
 	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
@@ -209,7 +209,7 @@ func (c *Controller) followRun(a *app) bool {
 // noteWork has the keepers record where a job has succeeded, before its claim is closed.
 // With no instances, nothing else shows where its latest data is. It reports whether it is recording.
 func (c *Controller) noteWork(a *app, claim known.Claim, once bool) bool {
-	last, now := a.known.Worked, known.Worked{Generation: claim.Generation, Run: a.known.Run.Number, Machine: claim.Machine, Once: once}
+	last, now := a.known.Worked, known.Worked{Generation: claim.Generation, Declared: a.known.Run.Declared, Run: a.known.Run.Number, Machine: claim.Machine, Once: once}
 	if now.Compare(last) > 0 && (now.Generation != last.Generation || now.Machine != last.Machine) {
 		c.recordValue(a, known.App{Worked: now}, func() {})
 	}

@@ -134,7 +134,7 @@ func (c *Controller) serve(a *app) bool {
 // app does nothing until that is over.
 func (c *Controller) commit(a *app, next *record, requests []request) {
 	next.Recorded = true
-	decided := next.withHomes(next.extend(a.known))
+	decided := next.withHomes(next.extend(a.known), c.keeper.Site())
 	if decided.Equal(a.known) {
 		c.propose(a, next, requests)
 		return

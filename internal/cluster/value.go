@@ -66,11 +66,11 @@ func (r *record) claims(floor known.Floor) (claims []known.Claim, over uint64) {
 }
 
 // withHomes returns a value that has the record's homes, if those differ.
-func (r *record) withHomes(value known.App) known.App {
+func (r *record) withHomes(value known.App, site known.Site) known.App {
 	if slices.Equal(r.Homes, value.Homes.Machines) {
 		return value
 	}
-	return value.Merge(known.App{Homes: known.Homes{Revision: value.Homes.Revision + 1, Machines: r.Homes}})
+	return value.Merge(known.App{Homes: value.Homes.Revise(site, r.Homes)})
 }
 
 // declared is what the ground's floor says of an app.
@@ -172,7 +172,7 @@ func (c *Controller) agree(a *app) bool {
 	// Release 7496711 wrote only the log, which is then the first or the newer copy.
 	ahead := r.extend(value)
 	if !r.Recorded && r.Generation > 0 && r.Generation >= value.Begun.Generation {
-		ahead = r.withHomes(ahead)
+		ahead = r.withHomes(ahead, c.keeper.Site())
 	}
 	if a.presumed || !ahead.Equal(a.known) {
 		c.recordValue(a, ahead, func() {})

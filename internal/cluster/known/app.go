@@ -123,24 +123,33 @@ const (
 	Spent
 )
 
-// Homes holds the machine of each stateful replica. Revision counts its changes.
+// Homes holds the machine of each stateful replica. Revision counts its changes, and begins
+// again if it is forgotten, so the site's Declared and the log's Epoch at the last change come first.
 type Homes struct {
+	Declared uint64 `cbor:"3,keyasint,omitempty"`
+	Epoch    uint64 `cbor:"4,keyasint,omitempty"`
 	Revision uint64 `cbor:"1,keyasint"`
 	Machines []int  `cbor:"2,keyasint,omitempty"`
+}
+
+// Revise returns the homes that follow these at a site.
+func (h Homes) Revise(site Site, machines []int) Homes {
+	return Homes{Declared: max(h.Declared, site.Declared), Epoch: max(h.Epoch, site.Log.Epoch), Revision: h.Revision + 1, Machines: machines}
 }
 
 // Worked is the machine on which a job last succeeded, and the first run to do so there under that generation.
 type Worked struct {
 	Generation uint64 `cbor:"1,keyasint"`
-	// Run is the number of the latest scheduled run. Once marks a job with no schedule, which came after that.
-	Run     uint64 `cbor:"2,keyasint,omitempty"`
-	Machine int    `cbor:"3,keyasint"`
-	Once    bool   `cbor:"4,keyasint,omitempty"`
+	// Declared and Run are the latest scheduled run's. Once marks a job with no schedule, which came after that.
+	Declared uint64 `cbor:"5,keyasint,omitempty"`
+	Run      uint64 `cbor:"2,keyasint,omitempty"`
+	Machine  int    `cbor:"3,keyasint"`
+	Once     bool   `cbor:"4,keyasint,omitempty"`
 }
 
 // Compare orders them, oldest first.
 func (w Worked) Compare(o Worked) int {
-	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Run, o.Run), oneIf(w.Once)-oneIf(o.Once), cmp.Compare(w.Machine, o.Machine))
+	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Declared, o.Declared), cmp.Compare(w.Run, o.Run), oneIf(w.Once)-oneIf(o.Once), cmp.Compare(w.Machine, o.Machine))
 }
 
 // Floor bounds what the cluster may have done and then forgotten.
@@ -172,8 +181,9 @@ func (s Settled) rank(o Settled) int {
 
 func (s Settled) compare(o Settled) int { return cmp.Or(s.rank(o), cmp.Compare(s.Sum, o.Sum)) }
 
-func (h Homes) compare(o Homes) int {
-	return cmp.Or(cmp.Compare(h.Revision, o.Revision), slices.Compare(h.Machines, o.Machines))
+// Compare orders homes, oldest first.
+func (h Homes) Compare(o Homes) int {
+	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision), slices.Compare(h.Machines, o.Machines))
 }
 
 func oneIf(yes bool) int {
@@ -202,7 +212,7 @@ func sum(part any) digest.Short { return digest.Of(wire.Encode(part)).Short() }
 func (a App) Merge(b App) App {
 	merged := App{
 		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
-		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.compare),
+		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.Compare),
 		Run: a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
 		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled), Hooks: max(a.Floor.Hooks, b.Floor.Hooks)},
 		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
@@ -217,7 +227,7 @@ func (a App) Merge(b App) App {
 // Equal reports whether two values know the same.
 func (a App) Equal(b App) bool {
 	return a.Begun.compare(b.Begun) == 0 && a.Verdict.compare(b.Verdict) == 0 && a.Settled.compare(b.Settled) == 0 &&
-		a.Homes.compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) && slices.Equal(a.Staged, b.Staged) && slices.Equal(a.Followers, b.Followers) &&
+		a.Homes.Compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) && slices.Equal(a.Staged, b.Staged) && slices.Equal(a.Followers, b.Followers) &&
 		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run && a.Worked == b.Worked
 }
 

@@ -9,17 +9,23 @@ import (
 // Run is the latest run of a scheduled job. Runs are ordered by Number and not by
 // time, or one run under a wrong clock would bar all others until that date.
 type Run struct {
-	Number uint64 `cbor:"1,keyasint"`
+	// Declared is the site's, and comes first. The log's epoch would not do, since two leaders must draw the same number.
+	Declared uint64 `cbor:"4,keyasint,omitempty"`
+	Number   uint64 `cbor:"1,keyasint"`
 	// Claim has no ID once two leaders have claimed this number. Whichever records
 	// its claim second then sees that, and starts nothing.
 	Claim Claim        `cbor:"2,keyasint,omitzero"`
 	Runs  message.Runs `cbor:"3,keyasint,omitzero"`
 }
 
+func (r Run) compare(o Run) int {
+	return cmp.Or(cmp.Compare(r.Declared, o.Declared), cmp.Compare(r.Number, o.Number))
+}
+
 // Merge returns all that either knows.
 func (r Run) Merge(o Run) Run {
-	if r.Number != o.Number {
-		return later(r, o, func(x, y Run) int { return cmp.Compare(x.Number, y.Number) })
+	if r.compare(o) != 0 {
+		return later(r, o, Run.compare)
 	}
 	if r.Claim != o.Claim {
 		r.Claim = Claim{}

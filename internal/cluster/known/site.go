@@ -22,6 +22,9 @@ type Site struct {
 	Override message.Override `cbor:"6,keyasint,omitzero"`
 	Voters   Voters           `cbor:"7,keyasint,omitzero"`
 	Doubt    Doubt            `cbor:"8,keyasint,omitzero"`
+	// Declared is the last epoch that the ground gave to keepers that had forgotten too much.
+	// Their counts may then have begun again, below those on a disk that is away.
+	Declared uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // Doubt is the last override that may have given up the record of a hook. No hook
@@ -175,12 +178,13 @@ func (s Site) Merge(o Site) Site {
 	return Site{
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
+		Declared: max(s.Declared, o.Declared),
 	}
 }
 
 // Equal reports whether two values know the same.
 func (s Site) Equal(o Site) bool {
-	return s.SameMembers(o) && s.Log == o.Log && s.Controls.compare(o.Controls) == 0 && s.Size == o.Size && s.Request == o.Request && s.Override == o.Override && s.Doubt == o.Doubt
+	return s.SameMembers(o) && s.Log == o.Log && s.Controls.compare(o.Controls) == 0 && s.Size == o.Size && s.Request == o.Request && s.Override == o.Override && s.Doubt == o.Doubt && s.Declared == o.Declared
 }
 
 // SameMembers reports whether both have the same voters and rosters.

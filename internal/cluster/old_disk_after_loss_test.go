@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
+)
+
+// loseEveryDisk has the cluster recover with the ground, which last heard some report. It
+// returns a function that brings one controller back with its disk from before.
+func (s *site) loseEveryDisk(heard message.Report, current message.Intent) (returnOld func()) {
+	s.t.Helper()
+	old := s.controllers[1]
+	disk := old.Disk().Snapshot()
+	s.powerCut()
+	for _, m := range s.machines {
+		clear(m.data)
+		clear(m.tags)
+		m.writer = ""
+	}
+	for _, m := range s.members {
+		m.wipe()
+	}
+	s.startAll()
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	answer, generation := answerAfter(heard), current.Generation
+	answer.Nonce = s.epochRequest.Nonce
+	answer.Floors = []message.Floor{{App: web, Generation: generation, Reported: generation, Settled: generation}}
+	s.report = message.Report{}
+	s.tell(message.KindEpoch, answer)
+	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+	s.install(current)
+	return func() {
+		old.PowerOff()
+		old.Disk().Restore(disk)
+		old.Start()
+		s.Run(time.Minute)
+		s.leader().keeper.Look(func() {}) // it may have caught up from the machines alone
+	}
+}
+
+func TestAnOldDiskMovesNoReplicaAfterEveryDiskWasLost(t *testing.T) {
+	for name, history := range map[string]func(*site) (heard message.Report, current message.Intent){
+		"one replica": func(s *site) (message.Report, message.Intent) {
+			return s.report, unhooked(stateful(1, 1))
+		},
+		"two that would swap": func(s *site) (message.Report, message.Intent) {
+			s.install(unhooked(stateful(2, 2)))
+			return s.report, unhooked(stateful(2, 2))
+		},
+		"a move in an epoch that the ground never heard of": func(s *site) (message.Report, message.Intent) {
+			heard := s.report
+			s.wipeControllers()
+			s.wipeControllers()
+			s.assign(message.Drain, 0)
+			s.assign(message.Retire, 1)
+			s.Run(time.Hour)
+			return heard, unhooked(stateful(1, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.assign(message.Drain, 0)
+			s.install(unhooked(stateful(1, 1)))
+			s.assign(message.Enlist, 0)
+			s.Run(time.Minute)
+			returnOld := s.loseEveryDisk(history(s))
+			s.Run(time.Hour)
+			before, starts := s.replicas()+s.data(), len(s.starts)
+			returnOld()
+			s.Run(time.Hour)
+			equal(t, "the replicas, their data, and the starts", fmt.Sprint(s.replicas()+s.data(), len(s.starts)), fmt.Sprint(before, starts))
+		})
+	}
+}
+
+func TestAnOldDiskRepeatsNoRunAfterEveryDiskWasLost(t *testing.T) {
+	s, often := newSite(t, 1, 3), job(1, "*/10 * * * *")
+	s.assign(message.Drain, 0)
+	s.install(often)
+	s.Run(3 * time.Hour)
+	s.assign(message.Drain, 1)
+	s.Run(3*time.Hour + 5*time.Minute)
+	s.assign(message.Enlist, 0)
+	s.Run(time.Minute)
+	returnOld := s.loseEveryDisk(s.report, often)
+	runs := len(s.runs)
+	s.await("a run", func() bool { return len(s.runs) > runs })
+	s.Run(time.Minute)
+	before := s.leader().keeper.App(web)
+	returnOld()
+	s.Run(5 * time.Minute)
+	equal(t, "the runs since the loss", len(s.runs)-runs, 1)
+	equal(t, "where it last worked", s.leader().keeper.App(web).Worked, before.Worked)
+}
+
+func TestKnownBugAnOldDiskRepeatsARestartAfterEveryDiskWasLost(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(unhooked(stateless(1, 1)))
+	s.ask(message.Request{ID: 1, Action: message.Restart, App: web})
+	returnOld := s.loseEveryDisk(s.report, unhooked(stateless(1, 1)))
+	starts := len(s.starts)
+	returnOld()
+	s.Run(time.Hour)
+	s.expectRunning("1")
+	knownbug.Shows(t, func() error {
+		if len(s.starts) > starts {
+			return errors.New("the app has restarted for a request from before the loss")
+		}
+		return nil
+	})
+}
