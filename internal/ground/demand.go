@@ -108,7 +108,7 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 		demand.Carried, demand.CarriedUntil = courier.Releases, pair.CarriedUntil
 	}
 	for _, holding := range pair.Holdings {
-		if holding.Whole && !doomed && !pair.Losing(holding.Release) || slices.Contains(demand.Carried, holding.Release) {
+		if !doomed && pair.Stays(holding) || slices.Contains(demand.Carried, holding.Release) {
 			demand.Held = append(demand.Held, holding.Release)
 		}
 	}

@@ -37,6 +37,33 @@ func TestASiteThatMayRunTheFirstReleaseGetsItsPatchFormat(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatWasLetGoSinceTheReportIsNotTakenForHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		deploys []int
+		held    []int
+	}{
+		"it is asked for at once":          {[]int{1}, []int{1, 2}},
+		"it is asked for after others":     {[]int{3, 4, 1}, []int{2}},
+		"and then kept for a rollback":     {[]int{3, 4, 1, 5}, []int{2}},
+		"the patches start from the other": {[]int{3, 4, 5, 2}, []int{1, 2}},
+	} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		d.Submit(lt.Deploy(2, "a"))
+		d.Report("a", 2, message.Running, 1, 2)
+		for _, version := range c.deploys {
+			d.Submit(lt.Deploy(version, "a"))
+		}
+		var want []digest.Sum
+		for _, version := range c.held {
+			want = append(want, lt.Release(version))
+		}
+		if got := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Held; !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: %v are held, not %v", name, got, want)
+		}
+	}
+}
+
 func TestDemand(t *testing.T) {
 	d := lt.New()
 	want := func(held []digest.Sum, intents ...planner.Intent) {

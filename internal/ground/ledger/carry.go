@@ -93,8 +93,23 @@ func (p *Pair) lenders(release digest.Sum) []*Pair {
 	})
 }
 
-// Losing reports whether the cluster has a release only for other apps, each of which has been told to let it go.
-func (p *Pair) Losing(release digest.Sum) bool {
+// Stays reports whether the latest report lists a release, and no intent since lets it go before it is wanted.
+func (p *Pair) Stays(holding Holding) bool {
+	return holding.Whole && !p.recalls(holding.Release) && !p.losing(holding.Release)
+}
+
+// recalls reports whether an open step wants a release that an earlier one let go. The
+// cluster keeps the one that it ran at its report, since the patches start from there.
+func (p *Pair) recalls(release digest.Sum) bool {
+	if first := p.Steps[0]; first.Release == release && !p.Open(first) || p.Reported().Release == release.Short() {
+		return false
+	}
+	at := slices.IndexFunc(p.Steps, func(s Step) bool { return p.Open(s) && !s.keeps(release) })
+	return at >= 0 && slices.ContainsFunc(p.Steps[at:], func(s Step) bool { return s.keeps(release) })
+}
+
+// losing reports whether the cluster has a release only for other apps, each of which has been told to let it go.
+func (p *Pair) losing(release digest.Sum) bool {
 	lenders := p.lenders(release)
 	return len(lenders) > 0 && !slices.ContainsFunc(lenders, func(other *Pair) bool {
 		return !slices.ContainsFunc(other.Steps, func(s Step) bool { return other.Open(s) && !s.keeps(release) })

@@ -100,6 +100,13 @@ func (w *planning) jobs() (jobs []message.Job) {
 		if intent.Needed && step >= 0 {
 			waiting[step].Goal, afterRequired = true, step
 		}
+		// Its release lies before a required one's, and the cluster may have deleted it as a passing step.
+		if own := served[k]; intent.Needed && own >= 0 && own < step {
+			if waiting[own] == nil {
+				wait(own, intent.Priority, intent.Saved.Unix())
+			}
+			waiting[own].Goal = true
+		}
 	}
 	if last := len(w.path) - 1; waiting[last] == nil {
 		// It only mends a release that is kept for a rollback.

@@ -216,6 +216,21 @@ func TestWhatIsShipped(t *testing.T) {
 	}
 }
 
+// The cluster may have built and deleted b, which it builds again only for a goal.
+func TestAReleaseFromBeforeARequiredOneIsAGoalAgain(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "c>d": 3 * mb, "a>c": 5 * mb, "a>d": 8 * mb, "b>d": 6 * mb})
+	r.ship(r.demand(10, "a", "b:routine c:routine d:routine! b:urgent"))
+	var goals []string
+	for _, job := range r.planner.cluster(10).pairs["app"].jobs {
+		if job.Goal {
+			goals = append(goals, r.names[job.Patches[len(job.Patches)-1].Target])
+		}
+	}
+	if got := strings.Join(goals, " "); got != "b d" {
+		t.Fatalf("the goals are %q, in %s", got, r.shipped(10))
+	}
+}
+
 func TestClustersSharePatchesEvenIfOneSkippedAVersion(t *testing.T) {
 	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb})
 	r.ship(r.demand(10, "a", "b:routine c:routine"))
