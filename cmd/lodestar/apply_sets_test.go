@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/platform/knownbug"
 )
 
 const onMoon, onMars = "{clusters: [moon]}", "{clusters: [mars]}"
@@ -224,19 +225,21 @@ func TestOneFileLeavesItsSetOnlyForOneThatIsNamed(t *testing.T) {
 	s.wants("db@moon")
 }
 
+func writeNeeding(t *testing.T, dir, app, needs string) {
+	t.Helper()
+	writeApplied(t, dir, app, onMoon, "  needs: {"+needs+"}\n")
+}
+
 func TestFilesThatNeedEachOthersNewGenerationsSaveNothing(t *testing.T) {
 	t.Parallel()
 	s, dir := newStation(t), t.TempDir()
-	needs := func(app, targets, needs string) {
-		write(t, filepath.Join(dir, app+".yaml"), fmt.Sprintf("metadata: {name: %s}\nspec: {artifact: files, command: [sh], needs: {%s}, targets: %s}\n", app, needs, targets))
-	}
 	for _, app := range []string{"a", "b", "c"} {
 		writeApplied(t, dir, app, onMoon, "")
 	}
 	s.run("apply -f "+dir, 0)
-	needs("a", onMoon, "b: 2")
-	needs("b", onMoon, "c: 2")
-	needs("c", onMoon, "a: 2")
+	writeNeeding(t, dir, "a", "b: 2")
+	writeNeeding(t, dir, "b", "c: 2")
+	writeNeeding(t, dir, "c", "a: 2")
 	s.run("apply --dry-run -f "+dir, 2, "c.yaml", "b waits for this generation of c on moon")
 	s.run("apply -f "+dir, 2, "c.yaml", "b waits for this generation of c on moon")
 	for _, row := range must(s.client().Status(t.Context(), api.Query{})) {
@@ -244,6 +247,26 @@ func TestFilesThatNeedEachOthersNewGenerationsSaveNothing(t *testing.T) {
 			t.Errorf("generation %d of %s was saved", row.Desired.Generation, row.App)
 		}
 	}
-	needs("c", onMoon, "a: 1")
+	writeNeeding(t, dir, "c", "a: 1")
 	s.run("apply -f "+dir, 0)
+}
+
+func TestKnownBugApplySavesPartOfACircleThatPassesThroughASavedGeneration(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "a", onMoon, "")
+	writeApplied(t, dir, "b", onMoon, "")
+	writeNeeding(t, dir, "c", "a: 2")
+	s.run("apply -f "+dir, 0)
+	writeNeeding(t, dir, "a", "b: 2")
+	writeNeeding(t, dir, "b", "c: 1")
+	s.run("apply -f "+dir, 3, "neither could begin")
+	knownbug.Shows(t, func() error {
+		for _, row := range must(s.client().Status(t.Context(), api.Query{})) {
+			if row.Desired.Generation != 1 {
+				return fmt.Errorf("generation %d of %s was saved", row.Desired.Generation, row.App)
+			}
+		}
+		return nil
+	})
 }

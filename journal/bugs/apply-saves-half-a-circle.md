@@ -6,4 +6,6 @@
 
 **Fix.** `apply` looks for a circle among the generations that it is about to save, before it saves any. It costs nothing.
 
+**Still open.** A later tester closed a circle through a generation that was saved earlier and still waits. The command sees only its own files, so the ground refuses the last of them, with exit code 3 and the cause. Nothing wrong runs, and mending that file completes the commit. A fix would have the ground draft several apps' deploys together, and was not built. `TestKnownBugApplySavesPartOfACircleThatPassesThroughASavedGeneration` shows it.
+
 **Test.** `TestFilesThatNeedEachOthersNewGenerationsSaveNothing`.

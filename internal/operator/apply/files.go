@@ -137,7 +137,7 @@ func yamlUnder(dir string) (names, links, others []string, err error) {
 	root := dir + string(filepath.Separator) // so that a link to a directory is entered
 	charts := map[string]bool{}
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		inChart := len(charts) > 0 && isWithin(path, charts)
+		inChart := len(charts) > 0 && isUnder(path, charts)
 		if err != nil && inChart {
 			return nil
 		} else if err != nil || path == root {
@@ -156,7 +156,7 @@ func yamlUnder(dir string) (names, links, others []string, err error) {
 			name, err := filepath.Rel(dir, path)
 			names = append(names, filepath.ToSlash(name))
 			return err
-		case (isYAML || extension == ".json") && entry.Type().IsRegular():
+		case (isYAML || extension == ".json") && isRegular(path):
 			others = append(others, path)
 		case entry.Type() == fs.ModeSymlink && !inChart:
 			if target, err := os.Stat(path); err == nil && target.IsDir() {
@@ -166,6 +166,11 @@ func yamlUnder(dir string) (names, links, others []string, err error) {
 		return nil
 	})
 	return names, links, others, err
+}
+
+func isRegular(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // appIn names the app that a file describes, if it can be read so far.
@@ -223,7 +228,13 @@ func (d Directory) used() map[string]bool {
 	return used
 }
 
+// isWithin tries a path as it is typed and through its directory's links, since spec.Beside may give either.
 func isWithin(path string, paths map[string]bool) bool {
+	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
+	return isUnder(path, paths) || err == nil && isUnder(filepath.Join(dir, filepath.Base(path)), paths)
+}
+
+func isUnder(path string, paths map[string]bool) bool {
 	for path = absolute(path); !paths[path]; path = filepath.Dir(path) {
 		if path == filepath.Dir(path) {
 			return false

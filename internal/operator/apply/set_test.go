@@ -76,3 +76,23 @@ func TestAnAppIsNotPrunedWhileAFileThatIsPassedOverDescribesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksHideNeitherAShippedFileNorAStrayOne(t *testing.T) {
+	root := t.TempDir()
+	web := &fstest.MapFile{Data: []byte("metadata: {name: web}\nspec: {artifact: ../../deploy/files, command: [sh], targets: {clusters: [a]}}\n")}
+	if err := os.CopyFS(root, fstest.MapFS{"v2/deploy/apps/web.yaml": web, "v2/deploy/files/example.yaml": appOn("example", "a"), "shop": appOn("shop", "a")}); err != nil {
+		t.Fatal(err)
+	}
+	for link, target := range map[string]string{"current": "v2/deploy", "v2/deploy/shop.json": "../../shop"} {
+		if err := os.Symlink(target, filepath.Join(root, link)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, err := Read(filepath.Join(root, "current"))
+	if err != nil || len(dir.Files) != 1 || len(dir.Shipped) != 1 {
+		t.Errorf("it read %d files, and took %v for shipped: %v", len(dir.Files), dir.Shipped, err)
+	}
+	if len(dir.Strays) != 1 || dir.Strays[0].App != "shop" {
+		t.Errorf("the strays are %v", dir.Strays)
+	}
+}
