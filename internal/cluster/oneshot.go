@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 
 	"lodestar/internal/protocol/message"
 )
@@ -21,7 +22,7 @@ func (c *Controller) advance(a *app, r *record, intent message.Intent) {
 		return
 	}
 	switch {
-	case intent.AlsoUndoes != 0 && intent.AlsoUndoes <= before.Generation && r.Version.ID != idOf(before.Version):
+	case slices.Contains(intent.AlsoUndoes, before.Generation) && r.Version.ID != idOf(before.Version):
 		// It takes the place of a rollback that would have run the job.
 	case r.Version.ID == idOf(before.Good):
 		r.settle(running, now)

@@ -62,11 +62,23 @@ func TestAReturnThatSupersedesARollbackRunsItsJobOnce(t *testing.T) {
 			s.expect(3, message.Running)
 		}
 		last := undoing(6, job(1, ""))
-		last.AlsoUndoes = c.undone
+		last.AlsoUndoes = []uint64{c.undone}
 		s.deploy(last)
 		s.expect(6, message.Running)
 		equal(t, name+": the runs", len(s.hooks), c.runs)
 	}
+}
+
+func TestACancellationRunsNoJobForAnEarlierOneThatTheClusterHasPassed(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(job(1, ""))
+	s.deploy(job(4, "", "HOOK=fail"))
+	s.expect(4, message.Failed)
+	last := undoing(6, job(1, ""))
+	last.AlsoUndoes = []uint64{2}
+	s.deploy(last)
+	s.expect(6, message.Running)
+	equal(t, "the runs", len(s.hooks), 2)
 }
 
 func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {

@@ -18,7 +18,9 @@
 
 **Cause.** The last intent named only the generation just before it, which never began. The first rollback, which would have run the job, was superseded.
 
-**Fix.** The intent also names the oldest generation that such unsettled returns undo. If the cluster has begun that one, and the job is not the last thing that it began, the job runs.
+**Fix.** The intent also names the generations that such unsettled returns undo. If the cluster is at one of those, and that is not the job itself, the job runs.
+
+**The fix's tester broke it.** At first only the oldest was named, and any generation from there on counted. So a cancellation ran the job on a cluster that had passed over an earlier one (`TestACancellationRunsNoJobForAnEarlierOneThatTheClusterHasPassed`).
 
 **Cost.** One more field, only in an intent that follows an unsettled return.
 

@@ -298,7 +298,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 
 // alsoUndone is the Intent.AlsoUndoes of a step that follows some others. A return that
 // was still held or staged counts only if the step repeats it, with no deploy between.
-func alsoUndone(earlier []Step, step Step) (undone uint64) {
+func alsoUndone(earlier []Step, step Step) (undone []uint64) {
 	repeats := true
 	for i := len(earlier) - 1; i > 0 && (!earlier[i].Settled() || earlier[i].Outcome.State == message.Superseded); i-- {
 		switch other := earlier[i]; {
@@ -306,7 +306,7 @@ func alsoUndone(earlier []Step, step Step) (undone uint64) {
 			repeats = false
 		case other.Origin != step.Origin && !other.LastGood && !step.LastGood:
 		case repeats || !other.HeldBack() && other.NotBefore <= step.Saved:
-			undone = earlier[i-1].Generation
+			undone = append(undone, earlier[i-1].Generation)
 		}
 	}
 	return undone

@@ -43,17 +43,17 @@ func seal(submit *ledger.Submit, password byte, fingerprinted bool) {
 }
 
 func TestAReturnToAJobNamesWhatTheOnesThatItMaySupersedeUndo(t *testing.T) {
-	for script, want := range map[string]uint64{
-		"rollback":                                     0,
-		"deploy 3, cancel":                             0,
-		"rollback, rollback":                           2,
-		"rollback at 5, rollback":                      2,
-		"rollback last-good, rollback last-good":       2,
-		"rollback, deploy 3, cancel":                   2,
-		"rollback, deploy 3, cancel, deploy 4, cancel": 2,
-		"rollback at 5, deploy 3, cancel":              0,
-		"rollback, runs, deploy 3, cancel":             0,
-		"deploy 3, cancel, rollback":                   3,
+	for script, want := range map[string][]uint64{
+		"rollback":                                     nil,
+		"deploy 3, cancel":                             nil,
+		"rollback, rollback":                           {2},
+		"rollback at 5, rollback":                      {2},
+		"rollback last-good, rollback last-good":       {2},
+		"rollback, deploy 3, cancel":                   {2},
+		"rollback, deploy 3, cancel, deploy 4, cancel": {4, 2},
+		"rollback at 5, deploy 3, cancel":              nil,
+		"rollback, runs, deploy 3, cancel":             nil,
+		"deploy 3, cancel, rollback":                   {3},
 	} {
 		d, job := lt.New(), lt.Deploy(1, "a")
 		job.Spec.Job = true

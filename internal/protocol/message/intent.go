@@ -47,8 +47,8 @@ type Intent struct {
 	Origin uint64 `cbor:"32,keyasint,omitempty"`
 	// Undoes is the cluster's generation before a rollback that may return to a job.
 	Undoes uint64 `cbor:"50,keyasint,omitempty"`
-	// AlsoUndoes is the lowest Undoes of the earlier returns to that job, which this one may supersede.
-	AlsoUndoes uint64 `cbor:"51,keyasint,omitempty"`
+	// AlsoUndoes has the Undoes of each earlier return to that job, which this one may supersede.
+	AlsoUndoes []uint64 `cbor:"51,keyasint,omitempty"`
 	// Guess is set on a rollback whose release the ground chose across a Blank. It is the generation
 	// that was chosen. If the cluster had a later one that the ground has lost, the choice is wrong.
 	Guess uint64 `cbor:"63,keyasint,omitempty"`
