@@ -17,3 +17,11 @@
 **Fix.** A cancellation never passes over the newest generation that ran. If a release that failed there is being tried again, it stays once it is reported begun. Until then the cluster keeps its last good release, which is that one if it has succeeded.
 
 **Test.** `TestWhatARollbackOrACancellationReturnsTo`.
+
+## Those fixes kept a release that the cluster was reverting
+
+**Found by** the tester of the fixes. A revert is reported as a rollout with no outcome, so the cancellation took it for one that had begun well, and ran its hook again. After the crew's revert of a success it had always done so.
+
+**Fix.** A generation counts as failed, for a rollback too, while its report names another release or the crew. Where only settings differ, a revert cannot be told from the report, so that report counts for nothing.
+
+**Test.** `TestWhatARollbackOrACancellationReturnsTo`.

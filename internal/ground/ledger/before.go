@@ -49,6 +49,13 @@ func (s Step) stoppedInHook() bool {
 
 func (s Step) ran() bool { return s.Outcome.State == message.Running }
 
+// reverts reports whether the cluster is turning a step back. Until that ends, the step has no new outcome.
+func (p *Pair) reverts(step Step) bool {
+	status := p.Reported()
+	return status.Generation == step.Generation && status.State == message.RollingOut && step.Origin != 0 &&
+		(status.Release != step.Release.Short() || strings.Contains(status.Note, message.ByTheCrew))
+}
+
 // effects yields a pair's steps, newest first, and whether each has come into effect.
 // Unless a report says so, one has if it was free to begin before any later one was.
 func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
@@ -78,12 +85,12 @@ func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) 
 // It is false if the cluster should choose.
 func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *api.Error) {
 	target, ok := l.rollbackTarget(pair, now, waive)
-	switch spared, found := l.targetSparing(pair, now, waive, func(step Step) bool { return step.ran() || !step.Settled() }); {
+	switch spared, found := l.targetSparing(pair, now, waive, func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }); {
 	case !found, spared.Origin == target.Origin:
 		return target, ok, nil
 	case spared.ran():
 		return spared, ok, nil
-	case spared.Generation == pair.Reported().Generation:
+	case spared.Generation == pair.Reported().Generation && spared.Release != target.Release: // or a revert would not show
 		return spared, true, nil
 	case l.hasFailed(pair, spared, nil):
 		return target, ok && !target.ran(), nil
@@ -101,7 +108,7 @@ func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare func(Ste
 	var failed, retreats []Step
 	before, nextRan := false, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
-		if step.Outcome.State == message.Failed {
+		if step.Outcome.State == message.Failed || pair.reverts(step) {
 			failed = append(failed, step)
 		} else if step.ran() {
 			// It stayed the cluster's good release through such a return to it.
@@ -156,7 +163,7 @@ func (l *Ledger) unraisedTarget(pair *Pair) (Step, bool) {
 // not barred by an earlier failure.
 func (l *Ledger) hasFailed(pair *Pair, step Step, since []Step) bool {
 	same := func(other Step) bool {
-		return other.Outcome.State == message.Failed && other.Release == step.Release && l.content(pair.App, other) == l.content(pair.App, step)
+		return (other.Outcome.State == message.Failed || pair.reverts(other)) && other.Release == step.Release && l.content(pair.App, other) == l.content(pair.App, step)
 	}
 	switch {
 	case slices.ContainsFunc(since, func(s Step) bool { return s.Origin == step.Origin }):

@@ -65,7 +65,12 @@ func play(t *testing.T, d *lt.Fixture, script string) {
 		case "runs":
 			d.Report("a", newest(d, "a").Generation, message.Running)
 		case "begins":
-			d.Report("a", newest(d, "a").Generation, message.RollingOut)
+			d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: newest(d, "a").Generation, State: message.RollingOut, Release: newest(d, "a").Release.Short()}}})
+		case "reverts":
+			d.Report("a", newest(d, "a").Generation, message.RollingOut, 1)
+		case "the crew reverts":
+			status := message.AppStatus{App: lt.App, Generation: newest(d, "a").Generation, State: message.RollingOut, Release: lt.Release(1).Short(), Note: message.ByTheCrew + "slow"}
+			d.Hear("a", message.Report{Apps: []message.AppStatus{status}})
 		case "fails":
 			d.Report("a", newest(d, "a").Generation, message.Failed)
 		case "fails its hook":
@@ -127,6 +132,11 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, deploy 2, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, fails, deploy 2, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, fails, deploy 2, begins, deploy 3", "cancel", "generation 3"},
+		{"deploy 1, runs, deploy 2, fails, deploy 2, reverts, deploy 3", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, reverts, deploy 3", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, reverts, deploy 3", "rollback", "generation 1"},
+		{"deploy 1, runs, deploy 2, runs, the crew reverts, deploy 3", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 1, runs, the crew reverts, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, vouch", "cancel", "refused"},
 		{"vouch, deploy 1", "cancel", "last good"},
 
