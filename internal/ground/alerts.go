@@ -27,6 +27,9 @@ func (g *Ground) Alerting() (status.View, bool) {
 	return g.LeadersView()
 }
 
+// CatchUp calls done once this replica knows all that was saved before the call, and so whether it still leads.
+func (g *Ground) CatchUp(done func(error)) { g.read(done) }
+
 // NoteAlerts commits what the leader has found, or posted.
 func (g *Ground) NoteAlerts(news ledger.Alerting, done func(error)) {
 	g.propose(ledger.Command{Alerting: &news}, func(_ uint64, err error) { done(err) })

@@ -25,37 +25,41 @@ const (
 	// A failed post is repeated after a wall time that doubles between these.
 	firstPause, longestPause = time.Second, 30 * time.Second
 	// failuresBorne is how many in a row raise no alert.
-	failuresBorne = 2
-	// batchSize is the most events that a change of leader can have posted twice.
-	batchSize      = 32
+	failuresBorne  = 2
 	longestFailure = 300
 )
 
 // A redirect would turn the post into a GET, which would pass for a delivery.
 var client = &http.Client{Timeout: 15 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-type batch struct {
-	hook   ledger.Webhook
-	events []ledger.Event
+// due is a webhook's oldest event.
+type due struct {
+	hook  ledger.Webhook
+	event ledger.Event
 }
 
 // drain posts a webhook's events in order, until it has none or this replica no
 // longer leads. An event leaves the queue only after it was taken.
 func (a Alerter) drain(ctx context.Context, id string) {
 	for failures := 0; ; {
-		next, _ := loop.Ask(ctx, a.Loop, func(done func(batch, error)) { done(a.nextBatch(id), nil) })
-		if len(next.events) == 0 {
+		next, _ := loop.Ask(ctx, a.Loop, func(done func(*due, error)) {
+			// After a freeze it may believe that it leads, while another has posted this event and its end.
+			a.Ground.CatchUp(func(err error) {
+				if err != nil {
+					done(nil, err)
+				} else {
+					done(a.nextDue(id), nil)
+				}
+			})
+		})
+		if next == nil {
 			return
 		}
 		posted := ledger.Posting{Webhook: id, Before: next.hook.First, Failure: next.hook.Failure}
-		var err error
-		for _, event := range next.events {
-			if err = a.post(ctx, next.hook, event); err != nil {
-				break
-			}
-			posted.Before, posted.Failure, failures = event.Number+1, "", 0
-		}
-		if err != nil {
+		err := a.post(ctx, next.hook, next.event)
+		if err == nil {
+			posted.Before, posted.Failure, failures = next.event.Number+1, "", 0
+		} else {
 			// Only the first cause is kept, since one that names a port would differ each time.
 			if failures++; failures > failuresBorne && posted.Failure == "" {
 				posted.Failure = strings.ToValidUTF8(fmt.Sprintf("%.*s", longestFailure, err), "?")
@@ -71,18 +75,16 @@ func (a Alerter) drain(ctx context.Context, id string) {
 	}
 }
 
-func (a Alerter) nextBatch(id string) (next batch) {
+func (a Alerter) nextDue(id string) *due {
 	view, leading := a.Ground.Alerting()
 	if !leading {
-		return next
+		return nil
 	}
-	next.hook, _ = view.Ledger.Webhook(id)
-	for event := range view.Ledger.Events(next.hook) {
-		if next.events = append(next.events, event); len(next.events) == batchSize {
-			break
-		}
+	hook, _ := view.Ledger.Webhook(id)
+	for event := range view.Ledger.Events(hook) {
+		return &due{hook, event}
 	}
-	return next
+	return nil
 }
 
 func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Event) error {
