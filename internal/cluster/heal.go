@@ -76,8 +76,7 @@ func (c *Controller) prepareTrial(a *app, chosen, slots []*slot) {
 // since it could meet what a hook or an instance of a later one has written.
 func (c *Controller) keepsOldCodeOut(a *app) bool {
 	r := a.record
-	beforeHook := r.Phase == hooking && r.Hook == nil && !a.known.Floor.Bars(r.Generation) && !c.keeper.Site().Doubt.Open()
-	return r.Version.Spec.Rollout.OnFailure == spec.Hold && (len(r.Left) > 0 || !beforeHook && !r.Untried && !scheduled(r.Version))
+	return r.Version.Spec.Rollout.OnFailure == spec.Hold && (!r.untried() || a.known.Floor.Bars(r.Generation) || c.keeper.Site().Doubt.Open())
 }
 
 // mayHeal reports whether the last good version is to start anew, under a rollout that has stood still.
@@ -123,7 +122,9 @@ func (c *Controller) healLeftBehind(a *app) {
 // keepSchedule runs the last good job while no machine can take the generation that replaces it.
 func (c *Controller) keepSchedule(a *app, slots []*slot) {
 	r := a.record
-	if r.Hook != nil || c.keepsOldCodeOut(a) || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
+	// A job that follows jobs needs no mark, which a lost log would take.
+	untouched := len(r.Left) == 0 && r.Version.Spec.Job && (scheduled(r.Version) || r.Phase == hooking)
+	if r.Hook != nil || c.keepsOldCodeOut(a) && !untouched || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
 		slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || s.Version != 0 }) || c.settleHomes(a, r.Good) {
 		return
 	}

@@ -206,3 +206,22 @@ func TestUnderHoldNothingOldStartsAnewOnceTheUpgradeMayHaveRun(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderHoldARecordOfTheReleasedProgramHealsNothing(t *testing.T) {
+	for _, another := range []bool{false, true} {
+		s := newSite(t, 1, 3)
+		s.install(stateless(1, 1))
+		s.deploy(holding(sickly(2, 1)))
+		s.expect(2, message.Failed)
+		s.deploy(holding(onMachines(stateless(3, 1), "none")))
+		s.Run(time.Minute)
+		leader := s.leader()
+		leader.Process().Post(func() { leader.change(leader.apps[web], func(r *record) { r.Left, r.Untried = nil, false }) })
+		if s.Run(time.Minute); another {
+			s.deploy(holding(onMachines(unhooked(stateless(4, 1)), "none")))
+		}
+		s.machines[0].powerOff()
+		s.Run(time.Hour)
+		equal(t, "the starts of the first release", s.startsOf("1"), 1)
+	}
+}

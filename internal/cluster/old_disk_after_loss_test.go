@@ -28,7 +28,7 @@ func (s *site) loseEveryDisk(heard message.Report, current message.Intent) (retu
 	s.startAll()
 	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 	answer, generation := answerAfter(heard), current.Generation
-	answer.Nonce = s.epochRequest.Nonce
+	answer.Nonce, answer.Request = s.epochRequest.Nonce, 9
 	answer.Floors = []message.Floor{{App: web, Generation: generation, Reported: generation, Settled: generation}}
 	s.report = message.Report{}
 	s.tell(message.KindEpoch, answer)
@@ -113,4 +113,18 @@ func TestKnownBugAnOldDiskRepeatsARestartAfterEveryDiskWasLost(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestARetirementFromBeforeEveryDiskWasLostIsNotRepeated(t *testing.T) {
+	s, retire := newSite(t, 1, 3), message.Request{ID: 1, Action: message.Retire, Machine: 0}
+	s.ask(retire)
+	s.ask(message.Request{ID: 2, Action: message.Enlist, Machine: 0})
+	s.install(unhooked(stateful(1, 1)))
+	s.loseEveryDisk(s.report, unhooked(stateful(1, 1)))
+	before := s.replicas() + s.data()
+	clear(s.answers)
+	contains(t, s.ask(retire).Problem, "ask again")
+	s.Run(time.Hour)
+	equal(t, "the replica and its data", s.replicas()+s.data(), before)
+	equal(t, "the problem of a new request", s.ask(message.Request{ID: 10, Action: message.Retire, Machine: 2}).Problem, "")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -171,9 +172,11 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
 	// Only a fetch ties a service that has no homes to its hook's machine, so nothing may outrank that.
 	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0
+	// Release 7496711 notes no use, and may have the latest data.
+	noted := !slices.ContainsFunc(slots, func(s *slot) bool { return s.hasData() && c.machines[s.machine].level == level.First })
 	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
 	lastUsed := func(machine int) bool {
-		return free && afterJob && a.workedOn(machine) && !a.leftForService(machine, slots)
+		return free && afterJob && a.workedOn(machine) && (!noted || !a.leftForService(machine, slots))
 	}
 	// With no instance anywhere, a job's latest data counts for more than a fetch that began while it was away.
 	suitability := func(s *slot) int {
@@ -188,7 +191,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
 			var used order.Use
-			if !version.Spec.Stateful || len(a.record.Homes) == 0 { // a further home has its data set aside
+			if noted && (!version.Spec.Stateful || len(a.record.Homes) == 0) { // a further home has its data set aside
 				used = a.lastUse(s)
 			}
 			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.load(index), used})
@@ -230,6 +233,8 @@ func (a *app) lastUse(s *slot) order.Use {
 		return order.Use{Generation: r.Generation, End: order.FoundRunning}
 	case worked.Machine == s.machine && worked.Generation > s.Used.Generation:
 		return order.Use{Generation: worked.Generation}
+	case s.Used.End == order.MovedOff: // it went on elsewhere, perhaps where nothing was noted
+		return order.Use{}
 	}
 	return s.Used
 }

@@ -130,7 +130,8 @@ type record struct {
 	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
 	// Left has the lineage of each version that earlier generations left unproven and unreverted, oldest first.
 	Left []digest.Short `cbor:"77,keyasint,omitempty"`
-	// Untried is set, under onFailure: hold, until a service with no hook may be given to a machine. A lost log clears it.
+	// Untried is set, under onFailure: hold, if nothing later than Good had run when the generation began, and until
+	// a service with no hook may be given to a machine. A lost log clears it, and so does release 7496711.
 	Untried bool `cbor:"140,keyasint,omitempty"`
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
@@ -296,6 +297,7 @@ func (r *record) conclude(o message.Outcome) {
 func (r *record) begin(intent message.Intent, now int64) {
 	r.noteOutside(intent.Generation)
 	r.noteLeft()
+	untouched := !r.behind() && (r.Phase == running || r.Phase == reverting || r.Phase == failed || r.untried())
 	r.Protected = r.Phase.inProgress()
 	if r.Phase == reverting {
 		r.settle(failed, now)
@@ -307,7 +309,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 	r.noteWave(intent, now)
 	r.noteOrigin(intent)
 	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
-	r.Required, r.Rollback, r.Passed, r.Untried, r.Lost = intent.Required, intent.Rollback, false, false, nil
+	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {
@@ -334,12 +336,18 @@ func (r *record) begin(intent message.Intent, now int64) {
 	default:
 		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
 	}
+	r.Untried = untouched && r.Good != nil && r.Version.Spec.Rollout.OnFailure == spec.Hold && !undoesOutside(r.Good, r.Version)
+}
+
+// untried reports whether it is certain that no hook or instance later than Good has run.
+func (r *record) untried() bool {
+	return r.Untried && r.Hook == nil && (r.Phase == hooking || r.Phase == rolling && len(r.Version.Spec.Hooks.BeforeRollout) == 0)
 }
 
 // noteLeft comes before a generation takes the record's place.
 func (r *record) noteLeft() {
 	switch {
-	case r.Phase == hooking, r.Phase == rolling && (r.Untried || scheduled(r.Version)): // its version has reached no machine
+	case r.Phase == hooking, r.Phase == rolling && (r.untried() || scheduled(r.Version)): // its version has reached no machine
 	case r.Version != nil && (r.Phase == rolling || r.Phase == held):
 		if lineage := known.Lineage(r.Version); !slices.Contains(r.Left, lineage) {
 			r.Left = append(slices.Clone(r.Left[max(0, len(r.Left)+1-mostLeft):]), lineage)
@@ -354,7 +362,6 @@ func (r *record) roll(version *order.Version) {
 	if len(version.Spec.Hooks.BeforeRollout) > 0 {
 		r.Phase = hooking
 	}
-	r.Untried = r.Phase == rolling && version.Spec.Rollout.OnFailure == spec.Hold && r.Good != nil && !version.Spec.Job && !undoesOutside(r.Good, version)
 }
 
 func (r *record) hookName() string {

@@ -16,6 +16,8 @@ const (
 	readWait = 10 * time.Second
 	// leastShare is the fewest bytes of a budget worth giving to one machine.
 	leastShare = 512
+	// mayBeRepeated refuses a request from before the keepers forgot which they had done.
+	mayBeRepeated = "the cluster lost its record, so it may have been done already; ask again if it was not"
 )
 
 // oneOff is a request that the leader has in hand.
@@ -88,6 +90,8 @@ func (d *controls) begin(e *oneOff) {
 		d.finish(e, "this cluster's version does not know that request")
 	case ofMachine && (e.Machine < 0 || e.Machine >= d.c.size):
 		d.finish(e, fmt.Sprintf("the cluster has no machine %d", e.Machine))
+	case ofMachine && e.ID <= d.c.keeper.Site().Request && cmp.Or(d.current().Duties[e.Machine].Action, message.Enlist) != e.Action:
+		d.finish(e, mayBeRepeated)
 	case ofMachine:
 		d.assign(e)
 	case a == nil || a.record.Generation == 0:
@@ -100,7 +104,7 @@ func (d *controls) begin(e *oneOff) {
 	case a.record.target() != nil && a.record.target().Spec.Job:
 		d.finish(e, "a job has no instance to restart; deploy it again to run it again")
 	case e.ID <= d.c.keeper.Site().Request:
-		d.finish(e, "the cluster lost its record, so it may have been done already; ask again if it was not")
+		d.finish(e, mayBeRepeated)
 	case a.record.target() == nil || a.record.Phase == held:
 		d.finish(e, "the app is not running a good release")
 	default:

@@ -227,7 +227,7 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		c.heal(a, slots)
 		return
 	}
-	if r.Phase == rolling && r.Untried {
+	if r.untried() {
 		c.prepareTrial(a, p.chosen, slots)
 		return
 	}
@@ -298,7 +298,7 @@ func (c *Controller) stillNeeded(a *app, target *order.Version, p placement) map
 		if missing <= 0 || s.Detail == nil || s.Failure != nil || runsOutside(s.Detail) || isStateful(s.Detail) && target.Spec.Stateful || !s.serves(target) && !c.unchecked(s) {
 			continue
 		}
-		if id := a.known.Restarted(s.Detail).ID; id == target.ID || id == idOf(a.record.Version) {
+		if id := a.known.Restarted(s.Detail).ID; id == target.ID || id == idOf(a.record.Version) && !c.controls.excused(s.machine) {
 			needed[s] = true
 			missing--
 		}

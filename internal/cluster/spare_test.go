@@ -116,3 +116,17 @@ func TestAStuckChangeOfMachinesGivesWayAtOnce(t *testing.T) {
 	s.Run(2 * time.Minute)
 	s.expectRunning("b b b")
 }
+
+func TestADrainOrARetirementEndsARevertedReleaseThatNothingReplaces(t *testing.T) {
+	for _, action := range []message.Action{message.Drain, message.Retire} {
+		s := newSite(t, 1, 4)
+		s.install(onMachines(stateless(1, 2), "false"))
+		s.install(onMachines(stateless(2, 2), "true"))
+		s.machines[0].data[web+" is spoilt"], s.machines[2].data[web+" is spoilt"] = true, true
+		s.revert()
+		s.expect(2, message.Failed)
+		s.assign(action, 1)
+		s.Run(time.Minute)
+		equal(t, "the programs there, and on the other machine", fmt.Sprint(len(s.machines[1].programs), len(s.machines[3].programs)), "0 1")
+	}
+}

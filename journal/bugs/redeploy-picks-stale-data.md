@@ -15,7 +15,9 @@
 
 A machine that fetched, froze and returned could already win the tie against the one that had run the hook meanwhile. The hook's machine now wins it.
 
-**Limits.** An app that is not stateful waits for no machine, so one that is deployed while its latest data is out of reach starts elsewhere. Two machines rank alike if both missed the removal in the same state, or neither has a note, as when 7496711 stopped the app.
+A tester of this fix found that stale data with a note always beat the latest on a machine that ran 7496711. Notes now count only while no such machine in reach has data, and one that says the app moved off counts as none.
+
+**Limits.** An app that is not stateful waits for no machine, so one that is deployed while its latest data is out of reach starts elsewhere. Two machines rank alike if both missed the removal in the same state, or neither has a note, as when 7496711 stopped the app. If it stopped the app on the last machine only, which was then upgraded, one that a rollout had left earlier ranks first.
 
 **Cost.** One small field in an agent's slot and its news, which 7496711 skips.
 

@@ -17,7 +17,9 @@ An older fault that it found: a machine that asked to restart an earlier release
 ## Under `onFailure: hold`, a service was still not healed
 A later tester of the core found that, on real processes, behind an upgrade of which nothing had ever run. Nothing recorded whether it had: a machine that tried it may have died with the leader.
 
-The record now marks such a generation as untried. Its machines fetch first, and the mark is cleared in the log before any is told to run it. Until then, or until its hook is claimed, the last good release is healed, provided that no earlier generation has left a version behind. A lost log counts as tried.
+The record now marks such a generation as untried. Its machines fetch first, and the mark is cleared in the log before any is told to run it. Until then, or until its hook is claimed, the last good release is healed, provided that the generation before had settled without a held failure, or was untried too. A lost log counts as tried.
+
+As first landed, an empty list of held versions was proof enough before a hook. A tester showed that a record of 7496711 has no such list, so old code started on migrated data. Only the mark counts now.
 
 **Cost.** Under hold, one more log entry for an upgrade with no hook, and one field in the record, which 7496711 drops.
 
