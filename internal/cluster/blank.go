@@ -11,11 +11,16 @@ import (
 // The ground orders and withdraws generations by its ledger. For those that
 // the ledger has lost, the cluster applies the same rules itself.
 
-// follows is an intent's After, or a later required generation that the ground has lost.
+// follows is an intent's After, unless a lost generation has waived that, or a later required one that the ground has lost.
 func (r *record) follows(intent message.Intent) uint64 {
 	after := intent.After
 	if len(intent.Blank) == 0 {
 		return after
+	}
+	for _, w := range r.Waiting {
+		if after < w.Generation && w.Generation < intent.Generation && intent.Blank.Has(w.Generation) && !w.Blank.Binds(after) {
+			after = min(after, w.After)
+		}
 	}
 	if r.Required && r.Phase.inProgress() && intent.Blank.Binds(r.Generation) {
 		after = max(after, r.Generation)

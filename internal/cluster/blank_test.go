@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -133,5 +134,25 @@ func TestARollbackThatWasChosenWithoutALostGenerationFails(t *testing.T) {
 			equal(t, "the release", status.Release, intent(1, c.runs).Release.Short())
 			equal(t, "what it reports as lost", status.Forgotten, uint64(2*oneIf(c.lost)))
 		})
+	}
+}
+
+func TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver(t *testing.T) {
+	for waived, hooks := range map[bool]string{true: "[1 1001]", false: "[1 2 1001]"} {
+		s := installed(t, 3)
+		s.holdWeb("docking")
+		required, lost, next := intent(2, "b"), intent(3, "c"), intent(restoredAt, "d")
+		required.Required, lost.After, next.After = true, uint64(2*oneIf(!waived)), 2
+		next.Blank = message.Blank{{After: 2, Until: restoredAt - 1, Ended: s.in(0)}}
+		s.deploy(required)
+		s.send(lost)
+		s.deploy(next)
+		s.holdWeb("")
+		s.expect(restoredAt, message.Running)
+		var ran []uint64
+		for _, hook := range s.hooks {
+			ran = append(ran, hook.Generation)
+		}
+		equal(t, "the hooks", fmt.Sprint(ran), hooks)
 	}
 }
