@@ -6,6 +6,6 @@
 
 **Fix.** After a vouching, such a site's key is replaced only with `--revoke-key`. The ground cannot tell a key that is pending from one that was applied after the backup, so a person decides.
 
-**Cost.** Restoring a backup from before a key's replacement takes that option. The simulator's admin gives it when asked.
+**Cost.** Restoring a backup from before a key's replacement takes that option. The simulator's admin gives it when asked. A second reader found that too lenient, so it now does so only after a vouching, once, and for the site that is named.
 
 **Test.** `TestAfterAVouchingTheKeyOfAnUnheardSiteIsReplacedOnlyIfThatIsMeant`.

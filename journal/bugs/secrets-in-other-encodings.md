@@ -4,7 +4,7 @@
 
 **Cause.** The mask listed the output of Go's encoders alone.
 
-**Fix.** It lists the spellings of JavaScript, Python, PHP, Java, `base64` and `openssl` too. Base64 of a longer text that only contains the secret, such as a Basic header, is still a change that cannot be found.
+**Fix.** It lists the spellings of JavaScript, Python, PHP, Java, `base64` and `openssl` too. The tester of the fix found JavaScript's `URL` and JSON in JSON missing, which were added with Gson's and .NET's escapes. Those two, PHP's and Java's are written from knowledge of their rules, and were not run. Base64 of a longer text that only contains the secret, such as a Basic header, is still a change that cannot be found.
 
 **Cost.** Each write of an app's log is searched for more texts: two or three more for a secret of letters and digits, and up to some twenty for another. That was not timed.
 

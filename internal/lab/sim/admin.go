@@ -49,6 +49,11 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		}
 	}
 	input := api.NewFleet{Fleet: fleet, Members: wire.Encode(r.authority.Members(fleet)), RequestID: fmt.Sprint("rotation-", len(rotations))}
+	revoke := func(site string) {
+		if !slices.Contains(input.RevokeKey, site) {
+			input.RevokeKey, input.RequestID = append(slices.Clip(input.RevokeKey), site), input.RequestID+"-revoking"
+		}
+	}
 	saved := false
 	var attempt func()
 	attempt = func() {
@@ -58,16 +63,19 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		}
 		r.world.After(stride, attempt)
 		if n := r.anyReplica(); n != nil {
-			n.ground.ApplyFleet(administrator, input, func(_ api.Amendment, err error) {
+			sent := input
+			n.ground.ApplyFleet(administrator, sent, func(_ api.Amendment, err error) {
 				r.world.Logger("lab").Info("rotating keys", "sites", rotations[0].Sites, "error", err)
-				if saved = saved || err == nil; err != nil && strings.Contains(err.Error(), "has not been heard since the ground was vouched for") {
-					// Every site has its spare keys from the start.
-					input.RevokeKey, input.RequestID = append([]string{spec.GroundName}, rotations[0].Sites...), input.RequestID+"-unheard"
-				} else if err != nil && api.KindOf(err) != api.Unavailable {
+				if saved = saved || err == nil; err == nil {
+					return
+				}
+				switch site, _, unheard := strings.Cut(err.Error(), " has not been heard since the ground was vouched for"); {
+				case unheard && r.vouched && slices.Contains(rotations[0].Sites, site) && !slices.Contains(sent.RevokeKey, site):
+					revoke(site) // it has had its spare keys from the start
+				case api.KindOf(err) != api.Unavailable:
 					panic(fmt.Sprintf("a rotation was refused: %v", err))
-				} else if err != nil && input.RevokeKey == nil && strings.Contains(err.Error(), "--revoke-key") {
-					// A replica that is down has the key too, and may never be back.
-					input.RevokeKey, input.RequestID = []string{spec.GroundName}, input.RequestID+"-revoking"
+				case strings.Contains(err.Error(), "--revoke-key"):
+					revoke(spec.GroundName) // a replica that is down has the key too, and may never be back
 				}
 			})
 		}

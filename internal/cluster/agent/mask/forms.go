@@ -14,26 +14,36 @@ import (
 
 // jsonForms are a value's spellings between the quotes of a JSON string.
 func jsonForms(value string) []string {
-	quoted := func(escapeHTML bool) string {
+	quoted := func(value string, escapeHTML bool) string {
 		var out strings.Builder
 		encoder := json.NewEncoder(&out)
 		encoder.SetEscapeHTML(escapeHTML)
 		_ = encoder.Encode(value) // a string always encodes
 		return strings.TrimSuffix(out.String()[1:], "\"\n")
 	}
-	plain := quoted(false)
-	var ascii strings.Builder // as Python and PHP write it
-	for _, unit := range utf16.Encode([]rune(plain)) {
-		if unit > unicode.MaxASCII {
-			fmt.Fprintf(&ascii, `\u%04x`, unit)
-		} else {
-			ascii.WriteRune(rune(unit))
-		}
-	}
+	plain := quoted(value, false)
+	ascii := escapeUnits(plain, `\u%04x`, true, "") // as Python and PHP write it
 	return []string{
-		quoted(true), plain, ascii.String(), strings.ReplaceAll(ascii.String(), "/", `\/`),
+		quoted(value, true), plain, quoted(plain, false), ascii, strings.ReplaceAll(ascii, "/", `\/`),
+		escapeUnits(plain, `\u%04x`, false, "<>&='"), // Gson
+		escapeUnits(plain, `\u%04X`, true, "<>&+'`"), // .NET
 		strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(value),
 	}
+}
+
+// escapeUnits writes some characters in a format, and all those beyond ASCII too if asked.
+func escapeUnits(text, format string, beyondASCII bool, some string) string {
+	var out strings.Builder
+	for _, r := range text {
+		if (!beyondASCII || r <= unicode.MaxASCII) && !strings.ContainsRune(some, r) {
+			out.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&out, format, unit)
+		}
+	}
+	return out.String()
 }
 
 // urlStyles say what encoders leave as it is besides letters and digits, and how they write a space.
@@ -43,6 +53,7 @@ var urlStyles = []struct{ kept, space string }{
 	{"-_.~/", "%20"},                // Python's quote
 	{"-_.~!*'()", "%20"},            // encodeURIComponent
 	{"-_.~!*'();,/?:@&=+$#", "%20"}, // encodeURI
+	{"-_.~!$&'()*+,%", "%20"},       // the password of JavaScript's URL
 	{"-_.*", "+"},                   // Java, URLSearchParams
 	{"-_.", "+"},                    // PHP's urlencode
 }

@@ -57,7 +57,7 @@ func TestASecretIsMaskedAsOtherLanguagesEncodeIt(t *testing.T) {
 	const password = "P@ss w/rd!<ß~😀"
 	token := strings.Repeat("0123456789abcdef", 4)
 	const head = "MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWYwMTIzNDU2Nzg5YWJjZGVm"
-	m := Of(password, token)
+	m := Of(password, token, "q7Zr+1mK0c=", `say "more"`)
 	for writer, text := range map[string]string{
 		"encodeURIComponent": "P%40ss%20w%2Frd!%3C%C3%9F~%F0%9F%98%80",
 		"encodeURI":          "P@ss%20w/rd!%3C%C3%9F~%F0%9F%98%80",
@@ -65,6 +65,10 @@ func TestASecretIsMaskedAsOtherLanguagesEncodeIt(t *testing.T) {
 		"Python's quote":     "P%40ss%20w/rd%21%3C%C3%9F~%F0%9F%98%80",
 		"Python's JSON":      `P@ss w/rd!<\u00df~\ud83d\ude00`,
 		"PHP's JSON":         `P@ss w\/rd!<\u00df~\ud83d\ude00`,
+		"JavaScript's URL":   "q7Zr+1mK0c%3D",
+		"Gson":               `q7Zr+1mK0c\u003d`,
+		".NET":               `q7Zr\u002B1mK0c=`,
+		"JSON in JSON":       `say \\\"more\\\"`,
 		"base64":             head + "MDEyMzQ1Njc4\nOWFiY2RlZg",
 		"echo and openssl":   head + "\nMDEyMzQ1Njc4OWFiY2RlZgo",
 	} {
