@@ -98,8 +98,12 @@ func TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere(t *testing.T) {
 		}
 		saved(t, d.Submit(lt.Act(api.Rollback, "b")), 4)
 		equal(t, "release", newest(d, "b").Release, lt.Release(1))
-		d.Submit(lt.Act(api.Cancel, "c"))
-		equal(t, "a cancellation removes what may be running", newest(d, "c").Remove, false)
+		refused(t, d.Submit(lt.Act(api.Cancel, "c")), api.Conflict, "--to 2")
+		equal(t, "the newest after the refusal", newest(d, "c").Generation, 3)
+		d.Report("c", 2, message.RollingOut, 2)
+		saved(t, d.Submit(lt.Act(api.Cancel, "c")), 5)
+		equal(t, "a cancellation removes what is running", newest(d, "c").Remove, false)
+		equal(t, "what it returns to", newest(d, "c").Origin, 2)
 	}
 }
 
