@@ -56,13 +56,13 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	return rows, c.takenBack(ctx, query.App, wanted, rows)
 }
 
-// takenBack fails a deploy that a cluster passed over for a rollback, a cancellation or a
-// removal, unless it or a later deploy may have run there since.
+// takenBack fails a deploy or a removal that a cluster passed over for a generation which
+// undoes it, unless it or a later one of its kind may have succeeded there since.
 func (c *Client) takenBack(ctx context.Context, app string, wanted Generation, rows []Status) error {
 	// undone has each cluster that passed it over, with the generation that took it back, once that is found.
 	undone, from := map[string]uint64{}, wanted.Generation
 	for _, row := range rows {
-		if own, _ := wanted.on(row.Cluster); wanted.Action == Deploy && own.State == StateSuperseded && row.shows(wanted.Generation) {
+		if own, _ := wanted.on(row.Cluster); (wanted.Action == Deploy || wanted.Action == Remove) && own.State == StateSuperseded && row.shows(wanted.Generation) {
 			undone[row.Cluster], from = 0, max(from, row.Observed.Generation)
 		}
 	}
@@ -74,7 +74,7 @@ func (c *Client) takenBack(ctx context.Context, app string, wanted Generation, r
 		from = 0
 		for _, later := range page {
 			if from = later.Generation - 1; later.Generation > wanted.Generation {
-				later.noteUndoing(wanted.Generation, undone)
+				later.noteUndoing(wanted, undone)
 			}
 		}
 	}
@@ -86,14 +86,14 @@ func (c *Client) takenBack(ctx context.Context, app string, wanted Generation, r
 	return nil
 }
 
-func (g Generation) noteUndoing(deploy uint64, undone map[string]uint64) {
+func (g Generation) noteUndoing(wanted Generation, undone map[string]uint64) {
 	for _, outcome := range g.Clusters {
 		_, open := undone[outcome.Name]
 		switch ran := outcome.State == StateRunning || outcome.State == StateRemoved || outcome.State == StateUnknown; {
 		case !open || !ran:
-		case g.Action == Deploy || outcome.Restores >= deploy:
+		case g.Action == wanted.Action, wanted.Action == Deploy && outcome.Restores >= wanted.Generation, wanted.Action == Remove && outcome.State == StateRemoved:
 			delete(undone, outcome.Name)
-		default:
+		case g.Action != Deploy:
 			undone[outcome.Name] = g.Generation
 		}
 	}

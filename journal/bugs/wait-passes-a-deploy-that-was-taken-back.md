@@ -9,3 +9,5 @@
 **Cost.** A read of the history, only for a superseded deploy. 7496711 exited 0 here.
 
 **Test.** `TestAWaitFailsForADeployThatWasTakenBackBeforeItRan`.
+
+The tester of that fix found the same for a removal that a rollback had withdrawn, which now fails too. A removal or a rollback that gave way to a deploy still counts as done.

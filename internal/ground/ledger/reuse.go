@@ -80,7 +80,7 @@ func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *a
 // checkLeft refuses to take a good step's release for the running one, if the cluster has begun
 // another and not gone back, or must. The deploy would start old code on that one's data.
 func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
-	held := l.heldSince(pair, good)
+	held, stopped := l.heldSince(pair, good), l.heldAfter(pair, good.Generation, true)
 	for _, step := range slices.Backward(pair.Steps) {
 		var why string
 		switch {
@@ -90,8 +90,12 @@ func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
 			why = "holds"
 		case step.Generation == pair.Reported().Generation && pair.Open(step):
 			why = "is rolling out"
+		case step.Generation < stopped && step.Outcome.State == message.Superseded:
+			why = "may still have instances of"
 		case step.binding() && !waive:
 			why = "must first run"
+		case step.Action != api.Deploy && step.Generation == pair.Newest().Generation && !step.Settled():
+			why = "has yet to carry out"
 		default:
 			continue
 		}

@@ -89,10 +89,15 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 // heldSince is a failed generation after a step that the cluster has left in place, as its spec asked, or 0.
 func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
 	before, known := l.Generation(pair.App, target.Origin)
-	scheduled := known && before.SpecOn(pair.Cluster).Schedule != ""
+	// A failed hook replaces no instance, but stops a schedule.
+	return l.heldAfter(pair, target.Generation, known && before.SpecOn(pair.Cluster).Schedule != "")
+}
+
+// heldAfter is heldSince for a generation. One that failed in its hook counts if hooks is set.
+func (l *Ledger) heldAfter(pair *Pair, generation uint64, hooks bool) uint64 {
 	for step := range l.past(pair) {
 		switch note := step.Outcome.Note; {
-		case step.Generation <= target.Generation, step.ran(), step.Outcome.State == message.Removed:
+		case step.Generation <= generation, step.ran(), step.Outcome.State == message.Removed:
 			return 0
 		case step.Outcome.State != message.Failed:
 		case strings.HasPrefix(note, message.ByTheCrew), step.Generation == pair.Reported().Generation && strings.Contains(pair.Reported().Note, message.ByTheCrew):
@@ -100,7 +105,7 @@ func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
 		default:
 			if origin, ok := l.Generation(pair.App, step.Origin); !ok || origin.SpecOn(pair.Cluster).Rollout.OnFailure != spec.Hold {
 				return 0
-			} else if scheduled || !strings.HasPrefix(note, message.TheHook) { // a failed hook replaces no instance, but stops a schedule
+			} else if hooks || !strings.HasPrefix(note, message.TheHook) {
 				return step.Generation
 			}
 		}

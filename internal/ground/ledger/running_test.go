@@ -18,6 +18,10 @@ func TestNewSettingsTakeNoReleaseThatTheClusterHasLeftOrMustLeave(t *testing.T) 
 		{"deploy 2 required", "", true},
 		{"deploy 2, begins", "", true},
 		{"deploy 2 required, begins", "abandon", true},
+		{"deploy 2, deploy 3 hold, fails its hook", "", true},
+		{"deploy 2, deploy 3, fails its hook", "", false},
+		{"deploy 2, runs, deploy 1, runs, rollback to 2", "", true},
+		{"deploy 2, cancel", "", false},
 		{"deploy 2 required", "abandon", false},
 		{"deploy 2", "", false},
 		{"deploy 2, fails", "", false},
@@ -32,7 +36,7 @@ func TestNewSettingsTakeNoReleaseThatTheClusterHasLeftOrMustLeave(t *testing.T) 
 			deploy := order(d, "deploy 9 "+c.flags)
 			deploy.Running = true
 			if named, refusal := d.Reuse(deploy, []string{"a"}); c.refused {
-				refused(t, ledger.Result{Refusal: refusal}, api.Conflict, "--release 2")
+				refused(t, ledger.Result{Refusal: refusal}, api.Conflict, "give --release")
 			} else {
 				equal(t, "the refusal", refusal, nil)
 				equal(t, "the release", named.Release, lt.Release(1))
