@@ -94,16 +94,15 @@ func (p *Pair) lenders(release digest.Sum) []*Pair {
 }
 
 // Stays reports whether the latest report lists a release, and no intent since lets it go before it is wanted.
+// The one that ran at the report counts even so, since the cluster keeps it while the patches start from there.
 func (p *Pair) Stays(holding Holding) bool {
-	return holding.Whole && !p.recalls(holding.Release) && !p.losing(holding.Release)
+	first := p.Steps[0]
+	ran := first.Release == holding.Release && !p.Open(first) || p.Reported().Release == holding.Release.Short()
+	return holding.Whole && (ran || !p.Recalls(holding.Release)) && !p.losing(holding.Release)
 }
 
-// recalls reports whether an open step wants a release that an earlier one let go. The
-// cluster keeps the one that it ran at its report, since the patches start from there.
-func (p *Pair) recalls(release digest.Sum) bool {
-	if first := p.Steps[0]; first.Release == release && !p.Open(first) || p.Reported().Release == release.Short() {
-		return false
-	}
+// Recalls reports whether an open step wants a release that an earlier one let go.
+func (p *Pair) Recalls(release digest.Sum) bool {
 	at := slices.IndexFunc(p.Steps, func(s Step) bool { return p.Open(s) && !s.keeps(release) })
 	return at >= 0 && slices.ContainsFunc(p.Steps[at:], func(s Step) bool { return s.keeps(release) })
 }

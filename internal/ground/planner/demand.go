@@ -32,6 +32,8 @@ type Demand struct {
 	Deferred int64
 	// Held are the app's releases that the latest report says are whole, and Carried.
 	Held []digest.Sum
+	// Recalled are those of Held that an open intent has let go, and a later one wants.
+	Recalled []digest.Sum
 	// Carried are on media that may take days. Another app's patch draws on them only
 	// for an intent that was saved after CarriedUntil, in Unix seconds.
 	Carried      []digest.Sum
@@ -77,6 +79,31 @@ func (d Demand) plannedAlike(other Demand) bool {
 	}
 	d.Intents, d.Skipped, d.Passed, d.Until, d.Deferred = other.Intents, other.Skipped, other.Passed, other.Until, other.Deferred
 	return reflect.DeepEqual(d, other)
+}
+
+// keeps reports whether the newest intent has the cluster keep a release.
+func (d Demand) keeps(release digest.Sum) bool {
+	return slices.Contains(d.Keep, release.Short()) || len(d.Intents) > 0 && d.Intents[len(d.Intents)-1].Release == release
+}
+
+// withoutUprooted leaves out a recalled release that the cluster may have deleted,
+// because for a while neither the newest intent nor the shipped path had it kept.
+// A replica that has not watched the path cannot rule that out.
+func (one *pair) withoutUprooted(demand Demand, watched bool) Demand {
+	var uprooted []digest.Sum
+	for _, release := range demand.Held {
+		left := len(one.path) > 0 && slices.Contains(one.Held, release) && !one.keeps(release) &&
+			!slices.ContainsFunc(one.path, func(e *edge) bool { return e.From == release.Short() })
+		recalled := slices.Contains(demand.Recalled, release)
+		if (left || recalled && !watched || slices.Contains(one.uprooted, release)) && (recalled || !demand.keeps(release)) {
+			uprooted = append(uprooted, release)
+		}
+	}
+	one.uprooted = uprooted
+	demand.Held = slices.DeleteFunc(slices.Clone(demand.Held), func(release digest.Sum) bool {
+		return slices.Contains(uprooted, release) && slices.Contains(demand.Recalled, release)
+	})
+	return demand
 }
 
 // throughTip puts back the intent to which the shipped path leads, if batching has left it out.

@@ -94,6 +94,8 @@ type pair struct {
 	// deserted holds the reported releases that the shipment has left out since a fold
 	// moved its start. A cluster that hears but is not heard has deleted them.
 	deserted map[digest.Short]bool
+	// uprooted are the reported releases that nothing has had the cluster keep, at some time since.
+	uprooted []digest.Sum
 	// weighed are the merged patches that it would order again if they went.
 	weighed  []*edge
 	watching []digest.Short
@@ -142,7 +144,7 @@ func (p *Planner) Set(demand Demand) {
 		c.pairs[demand.App] = &pair{}
 	}
 	one := c.pairs[demand.App]
-	before := one.Demand
+	before, demand := one.Demand, one.withoutUprooted(demand, one.shipped != nil)
 	if demand.Passed != before.Passed || !slices.Equal(demand.Held, before.Held) {
 		one.deserted = nil
 	}

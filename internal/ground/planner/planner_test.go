@@ -231,6 +231,29 @@ func TestAReleaseFromBeforeARequiredOneIsAGoalAgain(t *testing.T) {
 	}
 }
 
+func TestARecalledReleaseIsHeldOnlyIfThePatchesKeptStartingFromIt(t *testing.T) {
+	for held, sent := range map[string]bool{"a": false, "a b": true} {
+		r := newRig(t, map[string]int64{"a>b": mb, "b>c": mb, "c>d": mb, "d>a": mb})
+		demand := func(intents, keep string) Demand {
+			d := r.demand(10, held, intents)
+			d.Intents[0].Release, d.Keep = r.release("a"), []digest.Short{r.release(keep).Short()}
+			return d
+		}
+		r.ship(demand("b:routine c:routine d:routine", "c"))
+		back := demand("b:routine c:routine d:routine a:urgent", "d")
+		back.Recalled = []digest.Sum{r.release("a")}
+		for range 2 {
+			if got := r.ship(back); strings.Contains(got, ">a") != sent {
+				t.Errorf("with %s reported, it shipped %q", held, got)
+			}
+		}
+		back.Cluster++
+		if got := r.ship(back); !strings.Contains(got, ">a") {
+			t.Errorf("with %s reported, a replica that has just started shipped %q", held, got)
+		}
+	}
+}
+
 func TestClustersSharePatchesEvenIfOneSkippedAVersion(t *testing.T) {
 	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb})
 	r.ship(r.demand(10, "a", "b:routine c:routine"))
