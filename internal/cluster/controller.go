@@ -153,6 +153,8 @@ type app struct {
 	requests []request
 	// settling holds the homes that are on their way to the record.
 	settling []int
+	// deferred is the last claim that this leader called off for a hold.
+	deferred uint64
 
 	dirty, committing bool
 	// progressed is when the generation began, or last proved an instance on a further machine.

@@ -333,3 +333,12 @@ func TestAFailureThatIsHeldStopsNoInstanceThatRunsAsItComes(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the programs on the machine that has taken over", len(s.machines[0].programs), 1)
 }
+
+func TestAHeldFailureShowsTheEarlierReleaseThatItLeavesServing(t *testing.T) {
+	s := heldTwice(t)
+	p := s.instances(web)[0]
+	s.machines[p.machine].emit(agent.Event{ID: p.ID, Healthy: true})
+	s.Run(time.Hour)
+	equal(t, "the release", s.status().Release, releaseOf("2").Short())
+	equal(t, "its healthy instances", s.status().Healthy, 1)
+}

@@ -182,7 +182,7 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 // must count it, or all that begin together would take the same machine, and its port, for good.
 func (a *app) awaitsReplica(s *slot) bool {
 	target := a.record.target()
-	return s.Version == 0 && isStateful(target) && (slices.Contains(homesOf(a, target), s.machine) || a.committing && slices.Contains(a.settling, s.machine))
+	return s.Version == 0 && a.record.Phase != held && isStateful(target) && (slices.Contains(homesOf(a, target), s.machine) || a.committing && slices.Contains(a.settling, s.machine))
 }
 
 // homePort is the fixed port that an app's replicas need at their homes, or 0.
@@ -193,12 +193,30 @@ func (r *record) homePort() int {
 	return 0
 }
 
-// portPromised reports whether a version's port is kept on a machine for another app's replica.
-func (c *Controller) portPromised(a *app, version *order.Version, index int) bool {
-	return version.Spec.Port != 0 && slices.ContainsFunc(c.machines[index].slots, func(s *slot) bool {
-		other := c.apps[s.App]
-		return other != a && other.record.homePort() == version.Spec.Port && other.awaitsReplica(s)
-	})
+// portPromised names the other app for whose replica a machine keeps a version's port, if any.
+func (c *Controller) portPromised(a *app, version *order.Version, index int) string {
+	if version.Spec.Port == 0 {
+		return ""
+	}
+	for _, s := range c.machines[index].slots {
+		if other := c.apps[s.App]; other != a && other.record.homePort() == version.Spec.Port && other.awaitsReplica(s) {
+			return other.name
+		}
+	}
+	return ""
+}
+
+// awaitedPort says so, if a version lacks a machine and one would otherwise do.
+func (c *Controller) awaitedPort(a *app, version *order.Version, slots []*slot) string {
+	if version.Spec.Stateful || missingOf(version, slots) <= 0 {
+		return ""
+	}
+	for index, m := range c.machines {
+		if other := c.portPromised(a, version, index); other != "" && m.present && c.eligible(a, version, index) {
+			return fmt.Sprintf("machine %d keeps port %d for a replica of %s", index, version.Spec.Port, other)
+		}
+	}
+	return ""
 }
 
 // awaitsOwnMachine reports whether an app that is becoming stateful may have its data on

@@ -103,6 +103,7 @@ func (c *Controller) followHook(a *app) bool {
 func (c *Controller) deferForHold(a *app, s *slot) bool {
 	deferred := s.Hook.State == order.HookPending && c.controls.holds(a.name)
 	if deferred && s.acknowledged() {
+		a.deferred = s.Hook.ID
 		c.order(a, s, order.Order{CancelHook: true})
 	}
 	return deferred
@@ -110,7 +111,7 @@ func (c *Controller) deferForHold(a *app, s *slot) bool {
 
 // shunDecliner sends the next claim elsewhere, unless a hold has called the last one off. The app's data may be here.
 func (c *Controller) shunDecliner(a *app, s *slot) {
-	if !c.controls.holds(a.name) {
+	if !c.controls.holds(a.name) && a.deferred != s.Hook.ID {
 		s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
 	}
 }

@@ -66,3 +66,23 @@ func TestARunThatAHoldCalledOffStaysWithItsData(t *testing.T) {
 	s.await("the run", func() bool { return run() == message.RunSucceeded })
 	equal(t, "its machine", s.leader().apps[web].known.Run.Claim.Machine, m.index)
 }
+
+func TestAHookStaysWithItsDataThoughTheHoldEndsBeforeItIsDeclined(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateless(1, 1))
+	m := s.host(0)
+	s.deploy(stateless(2, 1))
+	a := s.leader().apps[web]
+	s.await("the claim", func() bool { return a.record.Hook != nil })
+	m.Pause()
+	s.holdWeb("docking")
+	m.Resume()
+	slot := a.slots[m.index]
+	ordered := slot.sent
+	s.await("its calling off", func() bool { return slot.sent > ordered })
+	m.Pause()
+	s.holdWeb("")
+	m.Resume()
+	s.expect(2, message.Running)
+	equal(t, "the machines of the hook and the instance", fmt.Sprint(s.hooks[1].machine, s.host(0).index), fmt.Sprint(m.index, m.index))
+}

@@ -187,7 +187,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 		return rank
 	}
 	consider := func(index int, s *slot) {
-		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) && (s.Version != 0 || !c.portPromised(a, version, index)) {
+		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) && (s.Version != 0 || c.portPromised(a, version, index) == "") {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
 			var used order.Use

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -49,7 +51,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		status.Note = cmp.Or(c.needGone(target.Spec), c.blocker(a, slots))
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
-		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target))
+		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target), c.awaitedPort(a, target, slots))
 		if status.Note != "" && (r.Phase == failed || r.Phase == held && failing(slots, r.Version) == nil) {
 			status.Note = r.withCause(status.Note)
 		}
@@ -89,17 +91,23 @@ func (c *Controller) status(a *app) message.AppStatus {
 // shown is the version that status names, and whose instances it counts as healthy.
 // A held failure has no target, so it is the one of which most are.
 func (r *record) shown(slots []*slot) *order.Version {
-	if r.Phase != held || r.Good == nil {
+	if r.Phase != held {
 		return r.target()
 	}
-	lead := 0
+	healthy := map[digest.Short]int{}
 	for _, s := range slots {
-		lead += oneIf(s.Phase >= order.Healthy) * (oneIf(s.Version == r.Version.ID) - oneIf(s.Version == r.Good.ID))
+		healthy[s.Version] += oneIf(s.Phase >= order.Healthy)
 	}
-	if lead > 0 {
-		return r.Version
+	most := cmp.Or(r.Good, r.Version)
+	if healthy[r.Version.ID] > healthy[most.ID] {
+		most = r.Version
 	}
-	return r.Good
+	for _, s := range slots {
+		if s.Detail != nil && healthy[s.Version] > healthy[most.ID] && slices.Contains(r.Left, known.Lineage(s.Detail)) {
+			most = s.Detail
+		}
+	}
+	return most
 }
 
 // blocker says why a rollout cannot go on by itself, if it cannot.

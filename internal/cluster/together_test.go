@@ -81,3 +81,17 @@ func TestAPortIsFreeOnceTheAppThatKeptItHasFailed(t *testing.T) {
 	s.Run(time.Minute)
 	equal(t, "the proxies afterwards", len(s.instances("proxy")), 1)
 }
+
+func TestAnAppSaysWhoseHomeKeepsItsPortAndGetsItOnceThatIsHeld(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(onPort(stateless(1, 1), 80))
+	db := holding(onPort(stateful(1, 1, "HOOK=slow"), 80))
+	db.App, db.Spec.Hooks.Timeout = "db", spec.Duration(15*time.Minute)
+	s.deploy(db)
+	s.Run(time.Minute)
+	s.host(0).powerOff()
+	s.Run(10 * time.Minute)
+	contains(t, s.status().Note, "machine 1 keeps port 80 for a replica of db")
+	s.Run(10 * time.Minute)
+	s.expectRunning("1")
+}

@@ -13,7 +13,7 @@ A tester of that last fix found that it stopped the only good instance for a bro
 
 A tester's lead, which tests then showed, was that it stopped nothing where no release had been good. Nor did it stop a replica of the failed release itself, if that had been replaced during the rollout. The same rule now covers both. The failed release's instance stops only if another of that release is there, and those that it was moving away from do not count.
 
-Another found that an earlier held release's crash hid why the next generation had failed. Status now gives both.
+Another found that an earlier held release's crash hid why the next generation had failed. Status now gives both. A tester of the ground found that it named the last good release after a held hook, though only a displaced one was serving. It now names that one, if it has the most healthy instances.
 
 **Cost.** Up to 32 short IDs in an app's record and value. A version from before those, or one held under 7496711, is not restarted.
 

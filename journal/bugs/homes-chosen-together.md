@@ -8,6 +8,8 @@
 
 **Not chosen.** Moving a home that has no data. A disk that is not mounted looks the same.
 
-**Cost.** A first install that is held after its hook failed keeps its port until its next generation. No format or message is new.
+A tester of the fix found an app that stayed down, with no reason given, for the port of a first install whose hook had failed under `onFailure: hold`. A held failure now keeps no port, and status names a home that does.
+
+**Cost.** No format or message is new.
 
 **Tests.** `cluster/together_test.go`.

@@ -6,7 +6,7 @@
 
 **Fix.** Both are called off, and claimed again after the hold. One that has started runs to its end.
 
-The test showed a second fault. A machine that declines is chosen last for ten minutes, so after a short hold a scheduled run left its data for another machine. Under a hold, declining no longer counts against a machine.
+The test showed a second fault. A machine that declines is chosen last for ten minutes, so after a short hold a scheduled run left its data for another machine. Declining for a hold no longer counts against a machine. A tester of the fix found that it still did if the hold ended before the answer came, so the leader now remembers which claim it called off.
 
 **Cost.** One more claim after such a hold. No format or message is new.
 
