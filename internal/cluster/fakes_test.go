@@ -190,6 +190,8 @@ type fakeRuntime struct {
 	undeletable bool
 	unkillable  bool
 	copied      bool
+	// upgraded makes its next agent say that it is not the installed program.
+	upgraded bool
 	// older makes its next agent pass for one of release 7496711, until it starts an upgrade.
 	older    bool
 	services map[string]string

@@ -35,3 +35,34 @@ func TestAClusterClaimsNoLevelWhileAControllerHasYetToGoBack(t *testing.T) {
 	}
 	equal(t, "the level of an installed program that is new", s.report.Level, level.Top)
 }
+
+func TestAClusterClaimsNoLevelWhileAnAgentMayHaveYetToGoBack(t *testing.T) {
+	s := newSite(t, 1, 3)
+	upgrade := intent(1, "new")
+	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Replicas, upgrade.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
+	s.deploy(upgrade)
+	s.Run(time.Hour)
+	restart := func(upgraded bool) {
+		s.machines[0].Kill()
+		s.machines[0].upgraded = upgraded
+		s.machines[0].Host.Start()
+		s.Run(2 * time.Hour)
+	}
+	restart(true)
+	equal(t, "the level once upgraded", s.report.Level, level.Top)
+
+	s.send(message.Intent{App: spec.SelfApp, Generation: 2, Remove: true})
+	s.await("the removal", func() bool { return s.statusOf(spec.SelfApp).State == message.Removed })
+	equal(t, "the level before it has gone back", s.report.Level, level.First)
+
+	s.machines[0].Kill()
+	for _, c := range s.controllers {
+		c.Kill()
+		c.Start()
+	}
+	s.Run(2 * time.Hour)
+	equal(t, "the level while it is away", s.report.Level, level.First)
+	s.machines[0].Host.Start()
+	restart(false)
+	equal(t, "the level of an installed program that is new", s.report.Level, level.Top)
+}

@@ -41,6 +41,8 @@ type machine struct {
 	// level is the last that it told, if told is set.
 	level level.Level
 	told  bool
+	// upgraded is likewise as it last told.
+	upgraded bool
 	// architecture is the last that it told.
 	architecture spec.Architectures
 	// copied is set while its agent runs on data that was last used elsewhere.
@@ -128,7 +130,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	}
 	if c.role != order.Follower && news.Hello == m.greeting {
 		m.present, m.heard, m.incarnation, m.level, m.told = true, true, news.Incarnation, news.Level, true
-		m.architecture, m.copied = news.Architecture, news.Copied
+		m.architecture, m.copied, m.upgraded = news.Architecture, news.Copied, news.Upgraded
 		if m.level == level.First {
 			c.keeper.NoteOlder(peer)
 		}

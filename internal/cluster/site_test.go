@@ -139,6 +139,7 @@ func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 		p.Post(func() { done(value) })
 	}
 	config.Copied, config.Claim = m.copied, func() { m.copied = false }
+	config.Upgraded = m.upgraded
 	m.equip(&config)
 	if m.older {
 		config.Net = olderNet{config.Net}

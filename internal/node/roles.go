@@ -230,6 +230,7 @@ func (p *process) startAgent(ctx context.Context) error {
 		Loop: p.loop, KV: kv, Known: keeperKV, AskMachines: p.askMachines(ctx), OnVoters: p.setVoters, Freezes: countFreezes(ctx), Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
 		OnLevel: p.keepLevel, Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
 	}
+	parts.Upgraded = !p.upgrader.Running().Release.IsZero()
 	if err := p.addRuntimes(ctx, &parts, depot); err != nil {
 		return err
 	}

@@ -65,6 +65,8 @@ type Config struct {
 	// Copied is set if the data was last used elsewhere. Claim ends that, for later starts too.
 	Copied bool
 	Claim  func()
+	// Upgraded is set if this process is not the installed program.
+	Upgraded bool
 	// Files is nil where apps have none.
 	Files DataFiles
 }
@@ -306,7 +308,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 	}
 	answer := order.FromAgent{
 		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels,
-		Level: level.Top, Architecture: a.config.Architecture, Copied: a.config.Copied,
+		Level: level.Top, Architecture: a.config.Architecture, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
 	}
 	for _, s := range a.sorted() {
 		if len(answer.Slots) == slotsPerMessage {

@@ -237,6 +237,8 @@ type FromAgent struct {
 	// Copied says, in the answer to a Hello, that the agent's data was last used
 	// elsewhere. The machine may still be running there.
 	Copied bool `cbor:"33,keyasint,omitempty"`
+	// Upgraded says, in the answer to a Hello, that the agent is not the installed program.
+	Upgraded bool `cbor:"34,keyasint,omitempty"`
 	// Architecture is the machine's, in the answer to a Hello.
 	Architecture spec.Architectures `cbor:"90,keyasint,omitempty"`
 	File         *File              `cbor:"95,keyasint,omitempty"`
