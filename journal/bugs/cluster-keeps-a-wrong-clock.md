@@ -15,6 +15,10 @@ Once a cluster's clock is refuted, its relay can move its time.
 **Tests.** `TestAClusterBehindARelayDatesItsReportsRightThoughItsClockIsFarOut`, `TestOnlyAGroundsTimeThatRulesOutTheOwnClockRefutesIt`, `TestAGroundWhoseClockAloneIsWrongRefutesNoCluster`,
 `TestTheGroundTellsTheTimeHourlyToTheLeaderThatAsked`.
 
+## On an idle link the question waited for an hour
+
+**Found by** a tester of operators' work, whose wrong clock was not refuted until a deploy came. Only an inventory asks, and a contact that stays open brings one an hour. A cluster now sends one when it begins to follow another's clock, which costs one inventory (`TestAClusterAsksTheTimeAtOnceOnAnIdleLink`, `TestAUserIsToldWhenItsClockIsFirstDisputed`).
+
 ## Still open: an error smaller than the trip
 
 A clock that is ahead by less than the question takes to reach the ground, or behind by less than the answer takes to come back, is kept. With six-hourly windows that is hours.

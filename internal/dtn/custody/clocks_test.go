@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/transfer"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/protocol/message"
@@ -52,4 +53,15 @@ func TestTheGroundTellsTheTimeHourlyToTheLeaderThatAsked(t *testing.T) {
 	net.radios[10].settle = func(time.Duration, time.Time) { t.Error("a new process took the answer to the last") }
 	net.ship(10, net.job("a", message.Routine, net.patch(mb)))
 	net.mustArrive(10, net.patch(mb), 7*60)
+}
+
+func TestAClusterAsksTheTimeAtOnceOnAnIdleLink(t *testing.T) {
+	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay}})
+	net.runUntil(10)
+	radio, answered := net.radios[10], false
+	radio.disputed, radio.settle = true, func(time.Duration, time.Time) { answered = true }
+	radio.user.(link.Borrower).Borrowed()
+	if net.runUntil(15); !answered {
+		t.Fatal("five minutes brought no answer")
+	}
 }

@@ -28,3 +28,10 @@ func (n *Node) takeTime(cluster *fleet.Site, answer message.TimeAnswer) {
 		n.links.Settle(answer.Asked, time.UnixMilli(answer.Heard))
 	}
 }
+
+// Borrowed implements link.Borrower. Only an inventory asks the ground, and on an idle link the next is an hour off.
+func (u linkUser) Borrowed() {
+	if u.fleet.Self.Role == message.Cluster && u.links.Disputed() {
+		u.postInventory(false)
+	}
+}

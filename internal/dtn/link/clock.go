@@ -319,6 +319,9 @@ func (c *clock) elect() {
 	if borrowed != nil && c.borrowed == nil {
 		c.layer.loop.Log().Warn("this node's clock looks wrong, so contacts follow another's",
 			"node", borrowed.node, "ahead_by", c.own.origin.Sub(origin).Round(time.Second))
+		if user, ok := c.layer.user.(Borrower); ok {
+			c.layer.loop.Post(user.Borrowed)
+		}
 	}
 	if origin.Sub(c.origin).Abs() > time.Second/10 {
 		c.layer.replanSoon()

@@ -248,3 +248,22 @@ func TestOnlyATimeThatAnotherNodeHasShownIsSeconded(t *testing.T) {
 		}
 	}
 }
+
+type borrowing struct {
+	*station
+	disputes *[]bool
+}
+
+func (b borrowing) Borrowed() { *b.disputes = append(*b.disputes, b.links.Disputed()) }
+
+func TestAUserIsToldWhenItsClockIsFirstDisputed(t *testing.T) {
+	r, stations := chain(t)
+	s, disputes := stations[2], []bool{}
+	s.host.Kill()
+	s.host.Skew(24 * time.Hour)
+	s.host.Start()
+	s.links.Start(borrowing{s, &disputes})
+	if r.Run(24 * time.Hour); len(disputes) != 1 || !disputes[0] {
+		t.Fatalf("it was told with its clock disputed or not: %v", disputes)
+	}
+}

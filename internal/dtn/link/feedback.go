@@ -22,6 +22,11 @@ type Watcher interface {
 	Ignored(peer contact.Node, ignored bool)
 }
 
+// Borrower is a User that is also told when contacts begin to follow another node's clock.
+type Borrower interface {
+	Borrowed()
+}
+
 // feedback is a sender's wait for acknowledgements in one window.
 type feedback struct {
 	probing  *loop.Alarm
