@@ -64,6 +64,19 @@ func TestAReleaseThatWasLetGoSinceTheReportIsNotTakenForHeld(t *testing.T) {
 	}
 }
 
+func TestASecondRemovalDoesNotBringBackWhatTheFirstDeleted(t *testing.T) {
+	d, required := lt.New(), lt.Deploy(2, "a")
+	required.Required = true
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	for _, submission := range []api.Submission{lt.Act(api.Remove, "a"), required, lt.Act(api.Remove, "a"), lt.Deploy(1, "a")} {
+		d.Submit(submission)
+	}
+	if held := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Held; held != nil {
+		t.Errorf("%v are taken for held", held)
+	}
+}
+
 func TestDemand(t *testing.T) {
 	d := lt.New()
 	want := func(held []digest.Sum, intents ...planner.Intent) {

@@ -1,11 +1,12 @@
 # A return to an earlier release waited for a report
 
-**Found by** a tester of the core, on real processes, with a cluster that heard the ground and was not heard. In both cases the cluster said that the release had not all arrived, for as long as no report came back.
+**Found by** a tester of the core, on real processes, with a cluster that heard the ground and was not heard. In each case the cluster said that the release had not all arrived, for as long as no report came back.
 
 | When | Cause | Fix | Test |
 |---|---|---|---|
 | The last report listed the release, later deploys had let it go, and a rollback or a deploy asked for it again | The planner took every listed release that an intent names for held, and sent nothing. Other apps' first installs could draw on it too | `Pair.Stays` leaves out a release that one unreported intent lets go and a later one wants. The one that ran at the report stays, since the patches start from it | `TestAReleaseThatWasLetGoSinceTheReportIsNotTakenForHeld` |
 | The same for the one that ran at the report, once the patches had come to start from another, such as a staged release. A random run of the tester's showed it after the fix above | Nothing had the cluster keep it any longer | The planner notes when that happens, and then takes it for gone. So does a replica that has just started, and cannot know | `TestARecalledReleaseIsHeldOnlyIfThePatchesKeptStartingFromIt` |
+| Two removals were unreported, with a required deploy between them. The same run showed it | Only the last removal counted, and that waits for the required deploy, so what the first had deleted was taken for held again | The first one counts | `TestASecondRemovalDoesNotBringBackWhatTheFirstDeleted` |
 | The release lay before an unreported required one in the chain of patches | Only the required one's step was marked as a goal, so the cluster took the other for a passing step that it need not build again | Its own step is a goal too | `TestAReleaseFromBeforeARequiredOneIsAGoalAgain` |
 
 **Cost.** A cluster that gets those intents together never deletes the release, and is sent a patch that it does not need.

@@ -222,8 +222,9 @@ func (p *Pair) LastRemoval() uint64 {
 
 // Doomed reports whether a removal on its way may delete any release. It cannot while a required step holds it up.
 func (p *Pair) Doomed() bool {
-	removal := p.LastRemoval()
-	return removal > p.Reported().Generation && p.Needed()[0].Generation >= removal
+	reported := p.Reported().Generation
+	first := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Removes() && s.Generation > reported })
+	return first >= 0 && p.Needed()[0].Generation >= p.Steps[first].Generation
 }
 
 // Piled counts the steps that no later one can supersede yet: those that are
