@@ -4,31 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"lodestar/internal/node/config"
 )
-
-func TestInitGivesNodesAClustersNewKeyOnceItIsApplied(t *testing.T) {
-	t.Parallel()
-	s := newStation(t)
-	file := filepath.Join(s.dir, "..", "fleet.yaml")
-	write(t, file, strings.Replace(string(must(os.ReadFile(file))), "name: moon,", "name: moon, keyVersion: 1,", 1))
-	for _, step := range []struct {
-		flags string
-		want  uint32
-	}{{"--dry-run", 0}, {"", 1}} {
-		s.init()
-		s.run(strings.TrimSpace("fleet apply "+s.dir+" "+step.flags), 0, "key version 1")
-		s.init()
-		for _, member := range must(config.ReadCharter(filepath.Join(s.dir, "ground/0"))).Charter.Members {
-			if member.Name == "moon" && member.Keys.Version != step.want {
-				t.Errorf("after an apply with %q, a new node goes by key %d", step.flags, member.Keys.Version)
-			}
-		}
-	}
-}
 
 func TestInitGivesNoStandbyToAClusterThatMayHaveTheReleasedPackage(t *testing.T) {
 	t.Parallel()

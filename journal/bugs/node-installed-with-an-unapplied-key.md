@@ -1,13 +1,11 @@
-# A computer that was replaced during a change of keys silenced a cluster
+# A computer that is replaced during a change of keys can silence a cluster
 
-**Found** by the fourth tester of the operator's work (find 4), on real processes. A cluster's `keyVersion` was raised and not yet applied. A new relay, ground replica or controller then cut it off, and `fleet apply` was refused for want of its report.
+**Found** by the tester of the operator's tools, on real processes. A cluster's `keyVersion` was raised and not yet applied. A new relay, ground replica or controller then cut it off, and `fleet apply` was refused for want of its report. The same goes for the ground's own key. **It is open.**
 
-**Cause.** `init` gave every node the keys in `fleet.yaml`, which the rest did not use yet. A ground whose charter has never changed sends none, so nothing put that right.
+**Cause.** `init` gives every node the keys in `fleet.yaml`, which the rest do not use yet. A ground whose charter has never changed sends none, so nothing puts that right.
 
-**Fix.** `init` notes in its directory which key of a relay or a cluster is still in use, and gives nodes that one. `fleet apply` clears the note. Having the ground always send its charter would put the whole plan on every link.
+**What was tried.** `init` noted which keys were still in use and gave nodes those, until `fleet apply` cleared the note. The tester of that fix raised a relay's key, applied it, and then installed the relay from the same directory, as one would after a theft. It signed with the revoked key and trusted the others that were revoked, and no report got through. That takes only plain use and is worse, so the fix was undone. `init` cannot know whether its files will be installed before the change or after it. Having the ground always send its charter would put the whole plan on every link, and was not built.
 
-The ground's own key is left out, since a new node must not trust one that may be stolen. A node that is installed between the first and the last step of that change is still at odds with the rest until the last, which waits for no report. With a real relay, a deploy waited, and ran after `fleet apply`. `TestKnownBugANodeIsInstalledWithAGroundKeyThatIsNotYetApplied` shows it.
+**The way out** is to finish the change, with `--revoke-key` if `fleet apply` asks for it.
 
-**Cost.** One more field in the directory's `charter`, which `fleet apply` writes after a change of keys. If a copy of the directory was applied, or a node's files were written before the apply, a new node goes by the old key until the charter reaches it, as a running one does. Applying the original clears its note.
-
-**Tests.** `TestANodeIsInstalledWithTheKeysThatAreInUse`, `TestInitGivesNodesAClustersNewKeyOnceItIsApplied`.
+**Test.** `TestKnownBugANodeIsInstalledWithAKeyThatIsNotYetApplied`.

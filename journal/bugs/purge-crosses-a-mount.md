@@ -14,7 +14,7 @@
 
 **Found by** a tester's reading, and then shown with a real instance. An app runs well on such a link, but a purge deleted only the link, and reported success.
 
-**Fix.** The purge waits and says why, as for a mount inside the data. Following the link was rejected: it may lead to more than the app's data.
+**Fix.** The purge waits and says why, as for a mount inside the data. Following the link was rejected: it may lead to more than the app's data. The tester of this fix found that it missed a link that had been set aside, which is mended.
 
 **Cost.** Such a purge, and the app's next start on that machine, wait until a person has deleted the link.
 

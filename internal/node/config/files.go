@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/keys"
@@ -38,8 +37,6 @@ type CharterFile struct {
 	// History has the fingerprints of the fleets that init has written in this
 	// directory, the present one last.
 	History []digest.Short `cbor:"40,keyasint,omitempty"`
-	// InUse is only in init's output. It has the key of each site whose next one has yet to be applied.
-	InUse map[contact.Node]message.PublicKeys `cbor:"140,keyasint,omitempty"`
 }
 
 // pemFile is a kind of file that holds one CBOR value, as a PEM block with a

@@ -41,8 +41,6 @@ type Installation struct {
 	Fleet     spec.Fleet
 	Charter   message.Charter
 	History   []digest.Short
-	// inUse is as in CharterFile.
-	inUse map[contact.Node]message.PublicKeys
 }
 
 // Open prepares an installation in dir, under the authority found there or
@@ -61,16 +59,14 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 	}
 	charter := authority.Charter(fleet, plan)
 	var history []digest.Short
-	var inUse map[contact.Node]message.PublicKeys
 	if earlier, err := ReadCharter(dir); err == nil {
 		charter.KeepLevels(earlier.Charter)
 		charter.Retired = formerSites(earlier.Charter, charter)
-		inUse = earlier.keysBefore(charter)
 		history = append(earlier.History, earlier.Charter.Fingerprint(earlier.Fleet))
 	}
 	history = slices.Compact(append(history, charter.Fingerprint(fleet)))
 	history = history[max(0, len(history)-mostHistory):]
-	return &Installation{Dir: dir, Authority: authority, Fleet: fleet, Charter: charter, History: history, inUse: inUse}, nil
+	return &Installation{Dir: dir, Authority: authority, Fleet: fleet, Charter: charter, History: history}, nil
 }
 
 // formerSites are those that this directory once had. A site that is installed
@@ -168,7 +164,7 @@ func (in *Installation) Write(nodes []Node) error {
 	return errors.Join(
 		files.Replace(filepath.Join(in.Dir, CAFile), in.Authority.Issuer(in.Fleet.Ground).PEM(), 0o644),
 		in.WriteEnv(in.Dir),
-		charterFile.write(in.Dir, CharterFile{Charter: in.Charter, Fleet: in.Fleet, History: in.History, InUse: in.inUse}),
+		charterFile.write(in.Dir, CharterFile{Charter: in.Charter, Fleet: in.Fleet, History: in.History}),
 	)
 }
 
@@ -178,7 +174,7 @@ func (in *Installation) writeNode(node Node, site spec.Site, founding bool) erro
 	}
 	secrets := Secrets{Owner: Owner{Fleet: in.Authority.Public(), Node: site.Node, Site: site.Name, Role: node.Role, Index: node.Index}}
 	var hosts []string
-	installed := CharterFile{Charter: in.charterInUse()}
+	installed := CharterFile{Charter: in.Charter}
 	if node.Role == Ground {
 		// A ledger is founded on this charter, and only `fleet apply` retires a number for good.
 		installed.History, installed.Charter.Retired = in.History, nil

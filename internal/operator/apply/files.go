@@ -222,16 +222,32 @@ func (d Directory) used() map[string]bool {
 	used := map[string]bool{}
 	for _, file := range d.Files {
 		for _, path := range file.Sources {
-			used[absolute(path)] = true
+			maps.Copy(used, namesOf(path))
 		}
 	}
 	return used
 }
 
-// isWithin tries a path as it is typed and through its directory's links, since spec.Beside may give either.
+// namesOf has a path as it is typed, and with no links.
+func namesOf(path string) map[string]bool {
+	return map[string]bool{absolute(path): true, unlinked(path): true}
+}
+
+// isWithin tries a path as it is typed, and with no links above it.
 func isWithin(path string, paths map[string]bool) bool {
-	dir, err := filepath.EvalSymlinks(filepath.Dir(path))
-	return isUnder(path, paths) || err == nil && isUnder(filepath.Join(dir, filepath.Base(path)), paths)
+	return isUnder(path, paths) || isUnder(filepath.Join(unlinked(filepath.Dir(path)), filepath.Base(path)), paths)
+}
+
+// unlinked is a path's absolute form with no links, if it exists. The working directory's name may have some too.
+func unlinked(path string) string {
+	whole := path
+	if !filepath.IsAbs(path) {
+		whole = absolute(".") + string(filepath.Separator) + path // Join would take ".." away as text
+	}
+	if resolved, err := filepath.EvalSymlinks(whole); err == nil {
+		return resolved
+	}
+	return absolute(path)
 }
 
 func isUnder(path string, paths map[string]bool) bool {
@@ -287,8 +303,8 @@ func (d Directory) shipped() map[string]bool {
 	shipped := map[string]bool{}
 	for _, file := range d.Files {
 		for _, path := range file.Sources {
-			if !isWithin(file.Path, map[string]bool{absolute(path): true}) {
-				shipped[absolute(path)] = true
+			if !isWithin(file.Path, namesOf(path)) {
+				maps.Copy(shipped, namesOf(path))
 			}
 		}
 	}

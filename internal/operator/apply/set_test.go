@@ -1,9 +1,11 @@
 package apply
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -94,5 +96,24 @@ func TestLinksHideNeitherAShippedFileNorAStrayOne(t *testing.T) {
 	}
 	if len(dir.Strays) != 1 || dir.Strays[0].App != "shop" {
 		t.Errorf("the strays are %v", dir.Strays)
+	}
+}
+
+func TestAShippedFileIsPassedOverHoweverItsArtifactIsNamed(t *testing.T) {
+	for _, c := range []struct{ artifact, from string }{
+		{"../latest", "v2/deploy"}, {"../../deploy/files", "current"}, {"ROOT/v2/deploy/files", "current"}, {"ROOT/current/files", "v2/deploy"},
+	} {
+		root := t.TempDir()
+		web := "metadata: {name: web}\nspec: {artifact: '" + strings.Replace(c.artifact, "ROOT", root, 1) + "', command: [sh], targets: {clusters: [a]}}\n"
+		if err := errors.Join(
+			os.CopyFS(root, fstest.MapFS{"v2/deploy/apps/web.yaml": {Data: []byte(web)}, "v2/deploy/files/example.yaml": appOn("example", "a")}),
+			os.Symlink("v2/deploy", filepath.Join(root, "current")), os.Symlink("files", filepath.Join(root, "v2/deploy/latest")),
+		); err != nil {
+			t.Fatal(err)
+		}
+		t.Chdir(filepath.Join(root, c.from))
+		if dir, err := Read("."); err != nil || len(dir.Files) != 1 || len(dir.Shipped) != 1 {
+			t.Errorf("with %+v, it read %d files, and took %v for shipped: %v", c, len(dir.Files), dir.Shipped, err)
+		}
 	}
 }

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
@@ -47,11 +45,6 @@ func newFleet(term *terminal) *cobra.Command {
 		amendment, err := client.ApplyFleet(cmd.Context(), change)
 		if err != nil {
 			return err
-		}
-		if !change.DryRun {
-			if err := config.NoteApplied(args[0], installed); err != nil {
-				fmt.Fprintf(term.err, "Cannot note that the new keys are in use, so init will give new nodes the old ones to start with: %v\n", err)
-			}
 		}
 		return printAmendment(term, amendment)
 	}))

@@ -18,7 +18,6 @@
 package appdir
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -192,8 +191,15 @@ func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dro
 func (s *Tree) Purge(app string, done func(error)) {
 	var err error
 	s.loop.Go(func() {
-		if err = cmp.Or(refuseLink(s.Path("data", app)), refuseLink(s.Path("volumes", app))); err != nil {
-			return
+		dirs := []string{s.Path("data", app), s.Path("volumes", app)}
+		aside, _ := os.ReadDir(s.Path("aside", app)) // a failure comes again when it is removed
+		for _, entry := range aside {
+			dirs = append(dirs, filepath.Join(s.Path("aside", app), entry.Name(), "data"), filepath.Join(s.Path("aside", app), entry.Name(), "volumes"))
+		}
+		for _, dir := range dirs {
+			if err = refuseLink(dir); err != nil {
+				return
+			}
 		}
 		err = errors.Join(release.Remove(s.Path("data", app)), release.Remove(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
 			release.Remove(s.Path("fetched", app)), release.Remove(s.Path("aside", app)))

@@ -11,13 +11,20 @@ import (
 )
 
 func TestAPurgeOfDataBehindALinkWaitsForAPerson(t *testing.T) {
+	for _, place := range []string{"data/db", "aside/db/1/data"} {
+		purgeBehindALink(t, place)
+	}
+}
+
+func purgeBehindALink(t *testing.T, place string) {
+	t.Helper()
 	l, elsewhere := looptest.New(t, 1), t.TempDir()
 	s, err := Open(l, t.TempDir(), "", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	link := s.Path("data", "db")
-	if err := errors.Join(os.WriteFile(filepath.Join(elsewhere, "rows"), nil, 0o600), os.Symlink(elsewhere, link)); err != nil {
+	link := s.Path(filepath.Split(place))
+	if err := errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.WriteFile(filepath.Join(elsewhere, "rows"), nil, 0o600), os.Symlink(elsewhere, link)); err != nil {
 		t.Fatal(err)
 	}
 	purge := func() error {
