@@ -5,8 +5,10 @@
 - One object was listed with and without its default namespace, which only the cluster knows. The second apply dropped the fields of the first.
 - Manifests in a hidden folder were skipped in silence.
 
-**Fix.** Such a Pod carries a digest of its images, and is replaced when that changes. A new version with two different manifests for one object fails. `deploy` names a hidden manifest.
+**Fix.** Such a Pod carries a digest of its images, and is replaced when that changes. `deploy` names a hidden manifest.
 
-**Cost.** A Pod that was handed over, or is from 7496711, has no digest until it is first applied. A version that already runs with such twins goes on, and a later one must mend them.
+**Cost.** A Pod that was handed over, or is from 7496711, has no digest until it is first applied.
 
-**Tests.** `TestAManifestThatWouldHaveNoEffect`, `TestAHiddenManifestIsNamed`.
+**Still open.** Of two manifests for one object, the second wins, as with kubectl. A refusal was tried and undone: the tester of this fix (find 2) showed that it took down an app that 7496711 ran so, since that left no record of its good versions.
+
+**Tests.** `TestAManifestThatWouldHaveNoEffect`, `TestAHiddenManifestIsNamed`. `TestKnownBugsOfAKubernetesRollout`: `twins`.

@@ -189,7 +189,14 @@ func (c *Client) Apply(ctx context.Context, object Object) (Object, error) {
 
 // ApplyAs is Apply under another manager's name, which leaves the fields of the rest.
 func (c *Client) ApplyAs(ctx context.Context, manager string, object Object) (Object, error) {
-	return c.call(ctx, http.MethodPatch, object.Ref(), "force=true&fieldValidation=Strict&fieldManager="+url.QueryEscape(manager), object)
+	return c.call(ctx, http.MethodPatch, object.Ref(), applying+url.QueryEscape(manager), object)
+}
+
+const applying = "force=true&fieldValidation=Strict&fieldManager="
+
+// WouldApply is what Apply would make of an object.
+func (c *Client) WouldApply(ctx context.Context, object Object) (Object, error) {
+	return c.call(ctx, http.MethodPatch, object.Ref(), applying+FieldManager+"&dryRun=All", object)
 }
 
 type mergePatch Object

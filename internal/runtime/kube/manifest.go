@@ -43,7 +43,10 @@ var (
 
 func appendObject(objects []Object, object Object) (_ []Object, err error) {
 	ref, prefix := object.Ref(), object.Text("metadata", "generateName")
-	twin := func(other Object) bool { return Twins(object, other) }
+	// A chart may have one object both as a hook and as a part of the release.
+	twin := func(other Object) bool {
+		return ref.Name != "" && other.Ref().Same(ref) && slices.Equal(other.HookEvents(), object.HookEvents())
+	}
 	switch {
 	case len(object) == 0: // only comments, or {}
 		return objects, nil
@@ -68,11 +71,6 @@ func appendObject(objects []Object, object Object) (_ []Object, err error) {
 		return nil, fmt.Errorf("%v is there twice", ref)
 	}
 	return append(objects, object), nil
-}
-
-// Twins reports whether two manifests are for one object. A chart may have it both as a hook and as a part of the release.
-func Twins(x, y Object) bool {
-	return x.Ref().Name != "" && x.Ref().Same(y.Ref()) && slices.Equal(x.HookEvents(), y.HookEvents())
 }
 
 // Decode reads JSON, and keeps numbers as they are written.

@@ -34,14 +34,14 @@ type followed struct {
 	needsStatusUntil time.Time
 	// expiresIn is a Job's time to live.
 	expiresIn any
-	// unawaited is set for a Job that has no say in the app's health, and is followed only to its end, or for such a CronJob.
+	// unawaited is set for a Job that has no say in the app's health, and is followed only to its end, or for a workload whose pods need tending.
 	unawaited bool
 }
 
 func (in *instance) follow(ctx context.Context, object, before, live kube.Object) {
 	f := &followed{Ref: object.Ref(), expiresIn: object.Get("spec", expiry)}
 	f.unawaited = object.Text("metadata", "annotations", waitAnnotation) == "false"
-	if f.unawaited && f.Type() != kube.Job && f.Type() != cronJob || live["status"] == nil && !isCustom(f.Ref) {
+	if f.unawaited && f.Type() != kube.Job && f.Type() != cronJob && !neverRolls(f.Type()) || live["status"] == nil && !isCustom(f.Ref) {
 		return
 	}
 	if isCustom(f.Ref) && len(live.Map("status")) == 0 {
@@ -114,7 +114,7 @@ func (in *instance) examine(ctx context.Context) (troubles []string, first error
 				continue
 			}
 		}
-		if live[i] != nil && neverRolls(f.Type()) {
+		if neverRolls(f.Type()) && templateOf(podOf(live[i])) != "" {
 			problems[i] = in.stepRolling(ctx, live[i])
 		}
 		if f.Type() == cronJob {

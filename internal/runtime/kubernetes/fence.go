@@ -88,9 +88,8 @@ func (in *instance) ownUp(ctx context.Context) {
 			v.Holder = overwritten
 			return v.save(ctx)
 		}
-		if v.Format == 0 { // as for a failed install, no claim goes with it
-			v.Generation, v.Change.Back = in.Generation, true
-		}
+		// As for a failed install, no claim goes with it.
+		v.Generation, v.Change.Back = max(v.Generation, in.Generation), true
 		if err := v.save(ctx); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ func TestAnInstanceThatWasOvertaken(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"other": provesNoOtherVersion, "same": takesItsOwnVersionBackOnceItIsTheLastGoodOne, "frozen": hasWhatItOverwroteAppliedAgain,
 		"reverted": aLateWithdrawalSparesARevert, "pruned": whatIsMadeAfterItsPruningGoesAgain, "removed": whatIsMadeAfterARemovalGoesAgain,
+		"late-set": aSetThatIsMadeAfterARemovalGoesWithoutItsClaims,
 	})
 }
 
@@ -110,10 +111,13 @@ func (f meanwhile) MarshalJSON() ([]byte, error) {
 
 // writesLate has an instance of the machine's only release write a ConfigMap, after something else has happened.
 func (m *machine) writesLate(name string, happens func()) *instance {
+	return m.appliesLate(name, kube.Object{"apiVersion": "v1", "kind": "ConfigMap", "data": kube.Object{"v": "late"}}, happens)
+}
+
+func (m *machine) appliesLate(name string, late kube.Object, happens func()) *instance {
 	in := m.driven(1, io.Discard)
 	must(0, in.begin(m.t.Context(), nil))
-	late := kube.Object{"apiVersion": "v1", "kind": "ConfigMap", "data": kube.Object{"v": "late"}, "binaryData": meanwhile(sync.OnceFunc(happens))}
-	late["metadata"] = map[string]any{"name": name, "namespace": m.app, "labels": kube.Object{ownerLabel: m.app}}
+	late["metadata"] = map[string]any{"name": name, "namespace": m.app, "labels": kube.Object{ownerLabel: m.app}, "annotations": meanwhile(sync.OnceFunc(happens))}
 	if err := in.applyAll(m.t.Context(), []kube.Object{late}); err != nil && !errors.Is(err, errOvertaken) {
 		m.t.Fatal(err)
 	}
@@ -140,6 +144,21 @@ func whatIsMadeAfterARemovalGoesAgain(m *machine) {
 		m.byHand("configmaps", "b", nil, kube.Object{"data": kube.Object{"theirs": "a"}})
 	}).ownUp(m.t.Context())
 	m.are(true, "configmaps/b")
+}
+
+func aSetThatIsMadeAfterARemovalGoesWithoutItsClaims(m *machine) {
+	const web = "apps/statefulsets/web"
+	m.settle(1, storing(1))
+	uid, set := m.uid(firstClaim), kube.Object{"apiVersion": "apps/v1", "kind": "StatefulSet", "spec": m.get(web)["spec"]}
+	set.Set("Delete", whenDeletedPath...)
+	in := m.appliesLate("web", set, func() {
+		m.other().withdraw(2, false)
+		m.k.Await("its pod to go", func() bool { return m.get("pods/web-0") == nil })
+	})
+	m.k.Await("the set to own the claim", func() bool { return kube.Owns(m.get(web), m.get(firstClaim)) })
+	in.ownUp(m.t.Context())
+	m.are(false, web)
+	m.equal("the claim, whether it stays, and its owners", []any{m.uid(firstClaim), m.alive(firstClaim), m.get(firstClaim).Get("metadata", "ownerReferences")}, "["+uid+" true <nil>]")
 }
 
 func aLateWithdrawalSparesARevert(m *machine) {

@@ -19,21 +19,20 @@ import (
 const (
 	// originalKey has the copy, and appliedKey all the fields that versions before the last have applied.
 	originalKey, appliedKey = "original", "applied"
-	copyName                = "before"
 	mostConflicts           = 50
 )
 
-// beside is an empty Secret with the name and the place of what is noted of an object.
-func (in *instance) beside(ctx context.Context, live kube.Object, what string) (kube.Object, error) {
+// originalOf is an empty Secret with the name and the place of an object's copy.
+func (in *instance) originalOf(ctx context.Context, live kube.Object) (kube.Object, error) {
 	secret := kube.Object{"apiVersion": "v1", "kind": "Secret"}
-	secret.Set(fmt.Sprintf("lodestar.%s.%s.%s", in.App, what, live.Text("metadata", "uid")), "metadata", "name")
+	secret.Set(fmt.Sprintf("lodestar.%s.before.%s", in.App, live.Text("metadata", "uid")), "metadata", "name")
 	secret.Set(live.Ref().Namespace, "metadata", "namespace")
 	return secret, in.client.Place(ctx, secret)
 }
 
-// readBeside reads that Secret, which is nil if there is none.
-func (in *instance) readBeside(ctx context.Context, live kube.Object, what string) (kube.Object, error) {
-	secret, err := in.beside(ctx, live, what)
+// copyOf reads the Secret with an object's copy, which is nil if there is none.
+func (in *instance) copyOf(ctx context.Context, live kube.Object) (kube.Object, error) {
+	secret, err := in.originalOf(ctx, live)
 	if err == nil {
 		secret, err = in.client.Get(ctx, secret.Ref())
 	}
@@ -45,16 +44,11 @@ func (in *instance) readBeside(ctx context.Context, live kube.Object, what strin
 
 // decodeKey reads one key of that Secret.
 func decodeKey(secret kube.Object, key string) (object kube.Object, _ error) {
-	err := decodeInto(secret, key, &object)
-	return object, err
-}
-
-func decodeInto(secret kube.Object, key string, into any) error {
 	text, err := base64.StdEncoding.DecodeString(secret.Text("data", key))
 	if err == nil && len(text) > 0 {
-		err = kube.Decode(text, into)
+		err = kube.Decode(text, &object)
 	}
-	return err
+	return object, err
 }
 
 // lasting passes on an error that may end, and logs any other, which must not hold the app up for good.
@@ -82,23 +76,18 @@ func (in *instance) keepOriginals(ctx context.Context, objects []kube.Object) er
 }
 
 func (in *instance) keepOriginal(ctx context.Context, live kube.Object) error {
-	original := live.Clone()
+	original, ref := live.Clone(), live.Ref()
 	delete(original, "status")
 	delete(original.Map("metadata"), "managedFields")
 	text, err := json.Marshal(original)
 	if err != nil {
 		return err
 	}
-	return in.saveBeside(ctx, live, copyName, kube.Object{originalKey: text, appliedKey: ""})
-}
-
-func (in *instance) saveBeside(ctx context.Context, live kube.Object, what string, data kube.Object) error {
-	secret, err := in.beside(ctx, live, what)
+	secret, err := in.originalOf(ctx, live)
 	if err != nil {
 		return err
 	}
-	ref := live.Ref()
-	secret.Set(data, "data")
+	secret.Set(kube.Object{originalKey: text, appliedKey: ""}, "data")
 	secret.Set([]kube.Object{{"apiVersion": ref.APIVersion, "kind": ref.Kind, "name": ref.Name, "uid": live.Text("metadata", "uid")}}, "metadata", "ownerReferences")
 	_, err = in.client.Apply(ctx, secret)
 	return about(secret, err)
@@ -109,7 +98,7 @@ func (in *instance) noteApplied(ctx context.Context, v *inventory, live kube.Obj
 	if !lists(v.HandedOver, live.Ref()) || holdsData(live.Ref()) {
 		return nil
 	}
-	secret, err := in.readBeside(ctx, live, copyName)
+	secret, err := in.copyOf(ctx, live)
 	if secret == nil {
 		return err
 	}
@@ -127,7 +116,7 @@ func (in *instance) noteApplied(ctx context.Context, v *inventory, live kube.Obj
 
 // giveBack undoes what the app has applied to an object that was handed over.
 func (in *instance) giveBack(ctx context.Context, v *inventory, live kube.Object) error {
-	secret, err := in.readBeside(ctx, live, copyName)
+	secret, err := in.copyOf(ctx, live)
 	if secret != nil {
 		err = in.restore(ctx, v, live, secret)
 	}

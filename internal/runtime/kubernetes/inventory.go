@@ -35,8 +35,6 @@ type inventory struct {
 	// the version that they were handed to may still fail.
 	HandedOver []kube.Ref `json:"handedOver,omitempty"`
 	Adopted    []kube.Ref `json:"adopted,omitempty"`
-	// Borrowed are the objects in which a version has set fields that others had.
-	Borrowed []kube.Ref `json:"borrowed,omitempty"`
 	// Good are the latest versions that have been ready, the newest last.
 	Good []string `json:"good,omitempty"`
 	// Scales has the replicas of the workloads that were deleted, and may be made again.
@@ -161,7 +159,7 @@ func (v *inventory) add(ref kube.Ref) {
 }
 
 func (v *inventory) drop(ref kube.Ref) {
-	for _, refs := range []*[]kube.Ref{&v.Objects, &v.HandedOver, &v.Adopted, &v.Borrowed} {
+	for _, refs := range []*[]kube.Ref{&v.Objects, &v.HandedOver, &v.Adopted} {
 		*refs = slices.DeleteFunc(*refs, ref.Same)
 	}
 }

@@ -33,7 +33,8 @@ func TestKnownBugAPurgeMissesTheClaimsOfASetThatTheReleasedVersionRemoved(t *tes
 func TestKnownBugsOfAKubernetesRollout(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"late-write": aLateWriteStaysIfItsMachineDies, "slow-hook": aSlowHookOfAnEarlierRolloutIsDeleted,
-		"finalizer": aFinalizerKeepsAFailedReleasesWorkload, "hook-settings": aRevertLeavesAnUpgradeHooksSettings,
+		"finalizer": aFinalizerKeepsAFailedReleasesWorkload, "hook-settings": aRevertLeavesAnUpgradeHooksSettings, "twins": theSecondOfTwoManifestsWins,
+		"taken-field": aRevertDropsAFieldThatWasSomeoneElses,
 	})
 }
 
@@ -94,4 +95,19 @@ func aRevertLeavesAnUpgradeHooksSettings(m *machine) {
 	}
 	m.shows(reverted(1, "pre-install,pre-upgrade") != "good", "it has the failed release's content")
 	m.equal("that of a hook that is a rollback's too", reverted(3, "pre-install,pre-upgrade,pre-rollback"), "good")
+}
+
+func theSecondOfTwoManifestsWins(m *machine) {
+	m.settle(1, settings("a: one"), configMap("web, namespace: twins"))
+	m.shows(m.get("configmaps/web").Get("data", "a") == nil, "the release is healthy without what its first manifest sets")
+}
+
+func settings(data string) string { return object("v1", "ConfigMap", "web", "data: {"+data+"}") }
+
+func aRevertDropsAFieldThatWasSomeoneElses(m *machine) {
+	m.settle(1, settings("own: one"))
+	m.equal("the crew's key", m.k.Send(http.MethodPatch, m.path("configmaps/web"), kube.Object{"data": kube.Object{"key": "theirs"}}).Get("data", "key"), "theirs")
+	m.tries(2, settings("own: two, key: ours"))
+	m.settle(2, settings("own: one"))
+	m.shows(m.get("configmaps/web").Get("data", "key") != "theirs", "the crew's key is gone")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
@@ -18,6 +19,34 @@ func neverRolls(kind string) bool {
 	return kind == "apps/ReplicaSet" || kind == "ReplicationController"
 }
 
+func templateOf(pod kube.Object) string {
+	return pod.Text("metadata", "annotations", templateAnnotation)
+}
+
+// putBareSet leaves that annotation out until the template first changes, so that the pods which
+// 7496711 left run on, and a set that never changes needs no rights to them.
+func (in *instance) putBareSet(ctx context.Context, set, live kube.Object) (kube.Object, error) {
+	if templateOf(podOf(live)) != "" || podOf(set) == nil {
+		return in.put(ctx, set, live)
+	}
+	plain := set.Clone()
+	metadata := podOf(plain).Map("metadata")
+	if delete(metadata.Map("annotations"), templateAnnotation); len(metadata.Map("annotations")) == 0 {
+		delete(metadata, "annotations")
+	}
+	if inherited := in.change.Event == "" && !in.change.Ready; live == nil || inherited {
+		return in.put(ctx, plain, live)
+	}
+	would, err := in.client.WouldApply(ctx, plain)
+	switch {
+	case interrupts(err) || errors.Is(err, kube.ErrNotYet):
+		return nil, err
+	case err == nil && reflect.DeepEqual(podOf(would), podOf(live)):
+		set = plain
+	}
+	return in.put(ctx, set, live)
+}
+
 // stepRolling deletes a set's outdated pods: all that are unready, or one while every other is available.
 // It fails until all are of the present template, and ready.
 func (in *instance) stepRolling(ctx context.Context, set kube.Object) error {
@@ -25,10 +54,9 @@ func (in *instance) stepRolling(ctx context.Context, set kube.Object) error {
 	if err != nil {
 		return err
 	}
-	template := func(pod kube.Object) string { return pod.Text("metadata", "annotations", templateAnnotation) }
 	isReady := func(pod kube.Object) bool { return pod.Is("Ready") }
 	pods = slices.DeleteFunc(pods, func(pod kube.Object) bool { return !kube.Owns(set, pod) || pod.Deleting() || isOver(pod) })
-	outdated, _ := split(pods, func(pod kube.Object) bool { return template(pod) != template(podOf(set)) })
+	outdated, _ := split(pods, func(pod kube.Object) bool { return templateOf(pod) != templateOf(podOf(set)) })
 	unready := kube.Unready(set)
 	// Its status may not yet show the last deletion.
 	if ready, _ := split(pods, isReady); unready == nil && int64(len(ready)) < set.Number("spec", "replicas") {

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestar/internal/runtime/kube/kubetest"
@@ -18,7 +19,7 @@ func TestASetThatNoControllerRolls(t *testing.T) {
 				return object("v1", "ReplicationController", "web", "spec: {replicas: 2, template: {metadata: {labels: {app: r}}, spec: {containers: [{name: web, image: web, args: ["+argument+"]}]}}}")
 			})
 		},
-		"given": aBareSetIsGivenBackWithItsOwnPods,
+		"given": aBareSetIsGivenBackWithItsOwnPods, "unchanged": anUnchangedSetNeedsNoRightsToItsPods, "unawaited": aSetThatIsNotWaitedForRollsToo,
 	})
 }
 
@@ -53,4 +54,21 @@ func aBareSetIsGivenBackWithItsOwnPods(m *machine) {
 	m.stalls(kubetest.LastWords, 1, workload("ReplicaSet", "r", kubetest.Broken, ""))
 	m.withdraw(1, false)
 	m.equal("the lender's pod, and the set's", m.arguments(), "[<nil> [theirs]]")
+}
+
+// Such a set is as 7496711 leaves it.
+func anUnchangedSetNeedsNoRightsToItsPods(m *machine) {
+	narrow, set := m.limited("narrow", "* configmaps,replicasets"), workload("ReplicaSet", "r", "one", "")
+	narrow.settle(1, set)
+	narrow.settle(2, set, configMap("more"))
+	m.equal("its template's digest", templateOf(podOf(m.get("apps/replicasets/web"))), "")
+	m.equal("what ran", m.k.Ran(m.app), "[web]")
+}
+
+func aSetThatIsNotWaitedForRollsToo(m *machine) {
+	for i, argument := range []string{"one", "two"} {
+		id := m.start(uint64(i+1), strings.Replace(workload("ReplicaSet", "r", argument, ""), "{name: web}", "{name: web, annotations: {lodestar/wait: 'false'}}", 1))
+		m.awaitArgument(1, argument)
+		m.Rig.Stop(id)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -39,7 +38,6 @@ func (in *instance) rollOut(ctx context.Context) error {
 		func() error { return in.claim(ctx, &definitions) },
 		func() error { return in.applyAll(ctx, definitions) },
 		func() error { return in.place(ctx, &objects, patience) },
-		func() error { return in.refuseTwins(objects) },
 		func() error {
 			environments = in.environments(objects)
 			return in.claim(ctx, &environments)
@@ -191,20 +189,6 @@ func (in *instance) placeAsListed(ctx context.Context, object kube.Object, unser
 	return in.client.PlaceAs(object, v.Objects[at].Namespace != "")
 }
 
-// refuseTwins finds an object that has two different manifests once they are placed, as when only one names
-// the namespace. The second would drop the fields of the first. A version that has run so goes on.
-func (in *instance) refuseTwins(objects []kube.Object) error {
-	if in.change.Event != install && in.change.Event != upgrade || in.change.Ready || in.Reverts {
-		return nil
-	}
-	for i, object := range objects {
-		if slices.ContainsFunc(objects[:i], func(other kube.Object) bool { return kube.Twins(object, other) && !reflect.DeepEqual(object, other) }) {
-			return fmt.Errorf("%v is there twice", object.Ref())
-		}
-	}
-	return nil
-}
-
 // skipShared leaves out the definitions that someone else has installed, as Helm
 // does. Two releases of one chart both bring them.
 func (in *instance) skipShared(ctx context.Context, definitions *[]kube.Object) (err error) {
@@ -330,8 +314,7 @@ func (in *instance) applyAll(ctx context.Context, objects []kube.Object) error {
 }
 
 func (in *instance) apply(ctx context.Context, object kube.Object) error {
-	v, err := in.held(ctx) // the machine may have been frozen since the last object
-	if err != nil {
+	if _, err := in.held(ctx); err != nil { // the machine may have been frozen since the last object
 		return err
 	}
 	ref := object.Ref()
@@ -352,18 +335,14 @@ func (in *instance) apply(ctx context.Context, object kube.Object) error {
 		put = in.putJob
 	} else if ref.Type() == "Pod" {
 		put = in.putPod
-	}
-	if err := in.lasting(in.noteBorrowed(ctx, v, object, before), "may not get back from a revert what others had set", object); err != nil {
-		return err
+	} else if neverRolls(ref.Type()) {
+		put = in.putBareSet
 	}
 	live, err := put(ctx, object.Clone(), before)
 	if in.noteWrite(before, live); err != nil {
 		return err
 	}
 	in.say("applied %v", ref)
-	if err := in.lasting(in.returnBorrowed(ctx, v, object, live), "does not get back what others had set", object); err != nil {
-		return err
-	}
 	in.follow(ctx, object, before, live)
 	return nil
 }

@@ -3,14 +3,7 @@ package kubernetes
 import "testing"
 
 func TestAManifestThatWouldHaveNoEffect(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"twins": anObjectWithTwoManifestsIsRefused, "once": aPodThatRunsOnceRunsItsNewImage})
-}
-
-func anObjectWithTwoManifestsIsRefused(m *machine) {
-	m.settle(1, configMap("web"), configMap("web, namespace: twins"))
-	id := m.start(2, settings("a: one"), configMap("web, namespace: twins"))
-	m.Loop.Await(func() bool { return m.Last[id].Healthy || m.Last[id].Exited })
-	m.equal("the problem", m.Last[id].Problem, "ConfigMap twins/web is there twice")
+	inNamespaces(t, map[string]func(*machine){"once": aPodThatRunsOnceRunsItsNewImage})
 }
 
 func aPodThatRunsOnceRunsItsNewImage(m *machine) {
