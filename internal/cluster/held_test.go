@@ -342,3 +342,19 @@ func TestAHeldFailureShowsTheEarlierReleaseThatItLeavesServing(t *testing.T) {
 	equal(t, "the release", s.status().Release, releaseOf("2").Short())
 	equal(t, "its healthy instances", s.status().Healthy, 1)
 }
+
+func TestAnOldInstancesReturnStopsNoFailedOneThatWasNeverAway(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateless(1, 2))
+	s.machines[0].Kill()
+	s.Run(time.Hour)
+	s.machines[2].data[web+" is spoilt"] = true
+	s.deploy(holding(unhooked(stateless(2, 2))))
+	s.expect(2, message.Failed)
+	s.Run(time.Hour)
+	slots := s.leader().apps[web].slots
+	equal(t, "whether the failed release is on both machines", slots[1].Version == slots[2].Version && slots[2].Failure != nil, true)
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the failed machine's version", slots[2].Version, slots[1].Version)
+}

@@ -21,6 +21,12 @@ var moves = map[string]func(*site){
 		s.install(stateless(1, 1))
 		s.moveOff(0)
 	},
+	"a drain during a restart": func(s *site) {
+		s.install(stateless(1, 1))
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
+		s.await("the restart", func() bool { return s.startsOf("1") == 2 })
+		s.moveOff(0)
+	},
 	"a rollout": func(s *site) {
 		s.install(stateless(1, 1))
 		s.install(onMachines(stateless(2, 1), "true"))

@@ -11,7 +11,7 @@ func (s *slot) noteUse(generation uint64, next *order.Version) {
 	s.Used = order.Use{Generation: s.OrderedBy, End: order.FoundStopped}
 	if next == nil && generation == s.OrderedBy {
 		s.Used.End = order.MovedOff
-	} else if s.current() {
+	} else if s.current() && generation > s.OrderedBy { // after a restart, its own generation may yet move it
 		s.Used.End = order.FoundRunning
 	}
 }
