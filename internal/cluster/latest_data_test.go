@@ -82,6 +82,7 @@ func TestARedeployAfterARemovalReturnsToTheLatestData(t *testing.T) {
 				t.Run(fmt.Sprint(name, ", ", kind, ", ", faults), func(t *testing.T) {
 					s := newSite(t, 1, 3)
 					move(s)
+					latest := s.machines[1].writer
 					if s.remove(6); faults {
 						s.Run(time.Minute)
 						s.powerCut()
@@ -89,7 +90,7 @@ func TestARedeployAfterARemovalReturnsToTheLatestData(t *testing.T) {
 					}
 					hooks := len(s.hooks)
 					s.install(next)
-					equal(t, "the instance's machine", s.host(0).index, 1)
+					equal(t, "its machine and data", s.data(), "1: "+latest+"; ")
 					for _, hook := range s.hooks[hooks:] {
 						equal(t, "the hook's machine", hook.machine, 1)
 					}
@@ -105,7 +106,9 @@ func TestAServiceThatBecomesAJobKeepsItsLatestData(t *testing.T) {
 			t.Run(fmt.Sprint(name, schedule), func(t *testing.T) {
 				s := newSite(t, 1, 3)
 				move(s)
+				latest := s.machines[1].writer
 				equal(t, "the job's machine", s.workOf(job(6, schedule)), 1)
+				equal(t, "its data", s.machines[1].writer, latest)
 			})
 		}
 	}
