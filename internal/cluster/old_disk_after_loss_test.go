@@ -128,3 +128,24 @@ func TestARetirementFromBeforeEveryDiskWasLostIsNotRepeated(t *testing.T) {
 	equal(t, "the replica and its data", s.replicas()+s.data(), before)
 	equal(t, "the problem of a new request", s.ask(message.Request{ID: 10, Action: message.Retire, Machine: 2}).Problem, "")
 }
+
+func TestKnownBugAnOldDiskWithUnreportedControlsLiftsALaterHold(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(unhooked(stateless(1, 1)))
+	heard := s.report
+	s.wipeControllers()
+	s.wipeControllers()
+	s.assign(message.Drain, 1)
+	s.assign(message.Drain, 2)
+	s.Run(time.Minute)
+	returnOld := s.loseEveryDisk(heard, unhooked(stateless(1, 1)))
+	s.holdAll("docking")
+	returnOld()
+	s.Run(time.Hour)
+	knownbug.Shows(t, func() error {
+		if !s.leader().controls.holds(web) {
+			return errors.New("the drains from before the loss have replaced the hold")
+		}
+		return nil
+	})
+}

@@ -10,6 +10,6 @@
 
 **Open.** The old disk also brings back the last request to restart the app, so it restarts once more, as a rollout would. The ground's answer names no app's last restart. Its last request of any kind could stand in, but would then restart every app at each declaration, so that was not built.
 
-The site's other counts were read, and not changed. Voters that return only move controllers between places, as a standby's promotion does. Rosters and the crew's controls go on from the ground's last report, so the old disk outranks them only with changes that were never reported. A test's trace showed such a roster, drain and retirement coming back.
+The site's other counts were read, and not changed. Voters that return only move controllers between places, as a standby's promotion does. Rosters and the crew's controls go on from the ground's last report, so the old disk outranks them only with changes that were never reported. A test's trace showed such a roster, drain and retirement coming back. They can then lift a later hold, which `TestKnownBugAnOldDiskWithUnreportedControlsLiftsALaterHold` shows. Ordering the controls by the declaration too was not built: reports and the ground's answer would have to carry it, or a machine's older copy would outrank the ground's.
 
 **Tests.** `cluster/old_disk_after_loss_test.go`, with `TestKnownBugAnOldDiskRepeatsARestartAfterEveryDiskWasLost`.
