@@ -73,7 +73,10 @@ func (u *update) takeFile() {
 		return
 	}
 	if answer.File != nil {
-		site.Fetched = append(site.Fetched, KeptFile{Request: answer.ID, Packed: answer.File.Packed, Expires: u.Time + KeptDays*24*60*60})
+		// The file came after it was asked for and taken, however slow the leader's clock is.
+		asked, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(answer.ID))
+		came := max(u.Time, asked.Saved, answer.Time)
+		site.Fetched = append(site.Fetched, KeptFile{Request: answer.ID, Packed: answer.File.Packed, Expires: came + KeptDays*24*60*60})
 		site.Fetched = site.Fetched[max(0, len(site.Fetched)-KeptFiles):]
 	}
 	u.answer(site, answer)

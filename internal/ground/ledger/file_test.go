@@ -81,3 +81,22 @@ func TestADiscardedFetchEndsAndGivesUpItsTurn(t *testing.T) {
 		t.Errorf("the cluster is left with %+v", d.Site("a"))
 	}
 }
+
+func TestALeadersSlowClockDoesNotShortenAFilesWeek(t *testing.T) {
+	const week = ledger.KeptDays * 24 * 60 * 60
+	for _, slowWhenAsked := range []bool{false, true} {
+		d := ledgertest.New()
+		d.Submit(ledgertest.Deploy(1, "a"))
+		right, slow := d.Now, d.Now.AddDate(0, -2, 0)
+		taken := slow
+		if slowWhenAsked {
+			d.Now, taken = slow, right
+		}
+		id := askForFile(d).Number
+		d.Now = slow
+		d.Do(ledger.Command{Fetched: &ledger.Heard[message.Answer]{Cluster: "a", Body: message.Answer{ID: id, Time: taken.Unix(), File: &message.File{Parts: 1}}}})
+		if kept, _ := d.Site("a").KeptFile(id, 0); kept.Expires != right.Unix()+week {
+			t.Errorf("slow when asked: %v; the file is kept for %d s", slowWhenAsked, kept.Expires-right.Unix())
+		}
+	}
+}
