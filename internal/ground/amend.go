@@ -158,6 +158,7 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				return
 			}
 			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks, KeepLevels: next.KeepsLevels}
+			amendment.Silences = g.view.For(caller).Silences()
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
 				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.config.Addresses, reformed, passing
 			}

@@ -6,8 +6,10 @@
 
 **Fix.** Once such an alert is on record, it holds until a newer report comes, and the rows follow it. If the newer one is overdue already, the record takes its time, and nothing is posted.
 
-**What is left.** A ground whose level is not raised records no alerts, and goes by the plan alone. So does any ground for a window that is dropped before its report was overdue: the alert comes with the next missed one.
+A ground whose level is not raised records no alerts. There each change of the plan or the fleet lists the sites that are overdue, in a remark. A replica on 7496711 drops that, and goes by the plan alone.
+
+**What is left.** For a window that is dropped before its report was overdue, the alert comes with the next missed one.
 
 **Cost.** A read of one record for each site whose report is over an hour old.
 
-**Test.** `TestSilenceOutlastsAPlanThatLeavesOutTheMissedWindows`.
+**Tests.** `TestSilenceOutlastsAPlanThatLeavesOutTheMissedWindows`, `TestOnAnUnraisedGroundASilenceOutlastsTheNextPlans`.

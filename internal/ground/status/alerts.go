@@ -138,7 +138,7 @@ func (v View) contactAlerts(site *ledger.Site) (alerts []api.Alert) {
 	var overdue bool
 	if _, moment := site.Latest(); moment != nil {
 		alert.Reported, alert.Message = new(taken(*moment)), "its report is overdue"
-		alert.Since, overdue = v.overdueFrom(site.Name, taken(*moment)), v.isOverdue(site.Name, *moment)
+		alert.Since, overdue = v.overdueSince(site.Name, taken(*moment)), v.isOverdue(site.Name, *moment)
 	} else {
 		// A ground that restarts must not take a cluster that it never heard for a new one.
 		_, noted := v.Noted(alert.Key())

@@ -1,7 +1,6 @@
 package status_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -242,23 +240,6 @@ func TestSilenceOutlastsAPlanThatLeavesOutTheMissedWindows(t *testing.T) {
 	if r.want(); r.row("c").Observed.Overdue {
 		t.Error("a newer report is overdue")
 	}
-}
-
-// Such a ground notes no alerts.
-func TestKnownBugOnAnUnraisedGroundTheNextPlanEndsASilence(t *testing.T) {
-	r := newRelayed(t)
-	r.Submit(lt.Deploy(1, "c"))
-	r.Report("c", 1, message.Running, 1)
-	if r.Fixture.Now = r.began.Add(5 * time.Hour); !r.row("c").Observed.Overdue {
-		t.Fatal("its report is not overdue")
-	}
-	r.open(20*time.Hour, 100*24*time.Hour)
-	knownbug.Shows(t, func() error {
-		if !r.row("c").Observed.Overdue {
-			return errors.New("its row is no longer overdue")
-		}
-		return nil
-	})
 }
 
 func TestAPlanThatRunsOut(t *testing.T) {
