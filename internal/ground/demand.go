@@ -138,7 +138,7 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 const lendsFor = 14 * 24 * 60 * 60
 
 func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier ledger.Courier) {
-	needed, removal := pair.Needed(), pair.LastRemoval()
+	needed, removal := pair.Shipped(), pair.LastRemoval()
 	holdings := make(map[digest.Sum]ledger.Holding, len(pair.Holdings))
 	for _, holding := range pair.Holdings {
 		if holdings[holding.Release] = holding; holding.Gone && !holding.Release.IsZero() {

@@ -77,6 +77,30 @@ func TestASecondRemovalDoesNotBringBackWhatTheFirstDeleted(t *testing.T) {
 	}
 }
 
+func TestAGroundAtTheFirstLevelSendsEachStagedReleaseThatMayRun(t *testing.T) {
+	for _, c := range []struct{ hours, needed []int }{{[]int{5, 6, 7}, []int{2, 3, 4}}, {[]int{5, 7, 6}, []int{2, 4}}, {[]int{6, 5}, []int{3}}, {[]int{5, 6, 0}, []int{4}}} {
+		d := lt.NewAt(level.First)
+		d.Submit(lt.Deploy(1, "a"))
+		d.Report("a", 1, message.Running, 1)
+		for i, hours := range c.hours {
+			deploy := lt.Deploy(2+i, "a")
+			if hours != 0 {
+				deploy.NotBefore = d.Now.Add(time.Duration(hours) * time.Hour)
+			}
+			d.Submit(deploy)
+		}
+		var needed []int
+		for _, intent := range (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents {
+			if intent.Needed {
+				needed = append(needed, int(intent.Generation))
+			}
+		}
+		if !reflect.DeepEqual(needed, c.needed) {
+			t.Errorf("of deploys staged for %v, %v are needed", c.hours, needed)
+		}
+	}
+}
+
 func TestDemand(t *testing.T) {
 	d := lt.New()
 	want := func(held []digest.Sum, intents ...planner.Intent) {

@@ -68,7 +68,7 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 
 func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet := g.ledger.Fleet()
-	needed, unsent, lost := pair.Needed(), pair.Unsent(), g.ledger.Lost(pair)
+	needed, unsent, lost := pair.Shipped(), pair.Unsent(), g.ledger.Lost(pair)
 	var releases []digest.Sum
 	for _, step := range pair.Steps {
 		if !step.Among(needed) && !step.Among(unsent) {

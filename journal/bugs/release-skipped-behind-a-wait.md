@@ -14,6 +14,6 @@ takes over its predecessor's, so an app whose file always has the same `needs` i
 That tester also saw "100% of its release has arrived" for the skipped release, since the figure was of all the app's patches. It now counts those up to the release, and is left out if none leads there (`TestAReleaseThatIsNotSentShowsNoProgress`).
 
 **Cost.** Releases that may run in between are now sent, kept and not merged away. The quota counted them already. Two new keys in a step, written once the ground's level is raised.
-Until then `needs` is refused, and of several staged deploys only the last is sure to have its release.
+Until then `needs` is refused, and the ledger must keep the old rule, since replicas at 7496711 derive each intent from it. But no replica need agree on what is shipped, and a cluster on either version keeps the release of an intent that waits. So `Pair.Shipped` adds the earlier staged releases for the links and for exports.
 
-**Tests.** `TestWhatMayRunWhileLaterStepsWaitIsNeeded`, `TestAStagedDeployIsNeededWhileANewerOneWaitsForItsWave`, `TestAFileHasWhatIsStagedForBeforeTheNewest`. `TestKnownBugAGroundAtTheFirstLevelNeedsOnlyTheLastStagedRelease` shows what is left: replicas at 7496711 derive each intent from the old rule, and all three must agree.
+**Tests.** `TestWhatMayRunWhileLaterStepsWaitIsNeeded`, `TestAStagedDeployIsNeededWhileANewerOneWaitsForItsWave`, `TestAFileHasWhatIsStagedForBeforeTheNewest`. For an unraised ground, `TestAGroundAtTheFirstLevelSendsEachStagedReleaseThatMayRun`.

@@ -1,6 +1,10 @@
 package ledger
 
-import "lodestar/api"
+import (
+	"slices"
+
+	"lodestar/api"
+)
 
 // A step that waits for its time, another app or the ground's word does not supersede the ones before it
 // yet. One of those may run meanwhile, and may be just what the other app waits for.
@@ -45,4 +49,28 @@ func (p *Pair) yieldsTo(step *Step) uint64 {
 		return 0
 	}
 	return before
+}
+
+// Shipped is Needed, and the staged steps that may run before a later one which an unraised ledger
+// saved, and which so names none. It is for what is sent. No rule may use it, since 7496711 lacks it.
+func (p *Pair) Shipped() []*Step {
+	needed := p.Needed()
+	if !slices.ContainsFunc(needed, func(s *Step) bool { return !s.Yields && s.NotBefore > p.Newest().Saved }) {
+		return needed
+	}
+	var shipped []*Step
+	// next is the later step that is due soonest.
+	var next *Step
+	for i := range slices.Backward(p.Steps) {
+		step := &p.Steps[i]
+		sooner := !step.HeldBack() && !step.Abandoned && (next == nil || step.NotBefore < next.NotBefore)
+		if step.Among(needed) || sooner && next != nil && !next.Yields && next.NotBefore > p.Newest().Saved && !p.Begun(*next) && !step.Settled() {
+			shipped = append(shipped, step)
+		}
+		if sooner {
+			next = step
+		}
+	}
+	slices.Reverse(shipped)
+	return shipped
 }

@@ -1,15 +1,12 @@
 package ledger_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -102,15 +99,4 @@ func TestAStagedDeployIsNeededWhileANewerOneWaitsForItsWave(t *testing.T) {
 	saved(t, d.Submit(waved), 3)
 	equal(t, "queued", d.Pair("a", lt.App).Newest().Queued, true)
 	equal(t, "the first that is needed", d.Pair("a", lt.App).Needed()[0].Generation, 2)
-}
-
-func TestKnownBugAGroundAtTheFirstLevelNeedsOnlyTheLastStagedRelease(t *testing.T) {
-	d := lt.NewAt(level.First)
-	play(t, d, "deploy 1, runs, deploy 2 at 5, deploy 3 at 6")
-	knownbug.Shows(t, func() error {
-		if first := d.Pair("a", lt.App).Needed()[0]; first.Generation != 2 {
-			return fmt.Errorf("the first that is needed is %d", first.Generation)
-		}
-		return nil
-	})
 }

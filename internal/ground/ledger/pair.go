@@ -194,7 +194,7 @@ func (p *Pair) Needed() []*Step {
 // travelling once it is no longer recent, and one at least as urgent has followed.
 // One that was paused always travels, since the cluster may be free to begin it.
 func (p *Pair) Unsent() []*Step {
-	unsent, needed, undone := make([]*Step, 0, len(p.Steps)), p.Needed(), false
+	unsent, needed, undone := make([]*Step, 0, len(p.Steps)), p.Shipped(), false
 	best := message.Bulk
 	for i := range slices.Backward(p.Steps) {
 		step := &p.Steps[i]

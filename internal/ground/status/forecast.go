@@ -63,7 +63,7 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 
 func (v View) needsBytes(pair *ledger.Pair) bool {
 	carried := v.Ledger.Courier(pair, v.Network).Releases
-	for _, step := range slices.Backward(pair.Needed()) {
+	for _, step := range slices.Backward(pair.Shipped()) {
 		if holding, ok := pair.Holding(step.Release); ok && !pair.Stays(holding) && !slices.Contains(carried, step.Release) && !pair.Begun(*step) {
 			return pair.Cluster != spec.GroundName
 		}
