@@ -10,7 +10,7 @@ That left the intents of the last round trip, whose replacement raced the epoch'
 
 A tester of the ground then showed that the veil came back when the upgrade's removal was reported, and that a carried file could not replace a veiled intent, having its slot and stamp. The veil now stays off after a removal, and each form has its own slot in a file (`TestACarriedIntentIsNewsToAClusterThatPassedOverItsVeiledForm`).
 
-**What is left.** The ground veils from the first report of the upgrade, and until it sends a rollback or a removal of it. Outside that time the cluster may be running 7496711 on purpose. No fix was tried, since the ground hears the same from a cluster that has upgraded and been held as from one that the upgrade has yet to reach, and the second must be served. Veiling from when the upgrade is saved would stop its apps' deploys meanwhile, and still recall no copy that a relay already has. `TestKnownBugAnIntentHasNoVeilUntilTheUpgradeIsReported` shows it.
+**What is left.** The ground veils from the first report of the upgrade, and until it sends a rollback or a removal of it. Outside that time the cluster may be running 7496711 on purpose, and would pass over every veiled intent until a report had come back. The relay's copy is the same bytes for those controllers as for emptied ones, and 7496711 can be told nothing that it does not already read, so no form of the intent serves both. No fix was tried, since the ground hears the same from a cluster that has upgraded and been held as from one that the upgrade has yet to reach, and the second must be served. Veiling from when the upgrade is saved would stop its apps' deploys meanwhile, and still recall no copy that a relay already has. `TestKnownBugAnIntentHasNoVeilUntilTheUpgradeIsReported` shows it.
 
 **Cost.** A small notice for each intent at level 1. A cluster that falls back unasked gets its intents a round trip later. Other apps wait for the second upgrade, which needs all three controllers; an alert says so.
 

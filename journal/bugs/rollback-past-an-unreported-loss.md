@@ -10,7 +10,7 @@
 
 A later tester of the ground showed that a second cancellation or rollback returned to the first one's choice, and lost its mark. It now inherits it (`TestAReturnToAGuessIsAGuess`).
 
-**What is left.** It needs a raised ground and an upgraded cluster, whose controllers have kept their log.
+**What is left.** It needs a raised ground and an upgraded cluster, whose controllers have kept their log. `TestKnownBugAnUnraisedGroundRollsBackByItsBackup` shows the first. Such a ground has the same records whether or not a generation was lost, so it could only refuse, as in the first attempt. Nor can it leave the check to the cluster: that rests on two fields of each step since the restore, which a replica on 7496711 would drop from the records and from the intents that it sends. Read and not built: keeping them as remarks, which would protect only until such a replica next leads.
 
 **Cost.** A few bytes in such a rollback, and in reports for each app that has had a lost generation.
 
