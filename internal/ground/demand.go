@@ -151,7 +151,7 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 	// What is left out adds its bytes to the next intent.
 	var work depot.Work
 	for i, step := range pair.Steps {
-		need, open := step.Among(needed), pair.Open(step)
+		need, open := step.Among(needed) || pair.Regains(step), pair.Open(step)
 		if step.Release.IsZero() || (step.Generation < removal && !need) {
 			continue
 		}

@@ -101,6 +101,27 @@ func TestAGroundAtTheFirstLevelSendsEachStagedReleaseThatMayRun(t *testing.T) {
 	}
 }
 
+func TestALostReleaseIsSentWhileARemovalWaits(t *testing.T) {
+	for _, staged := range []bool{true, false} {
+		d, removal := lt.New(), lt.Act(api.Remove, "a")
+		if staged {
+			removal.NotBefore = d.Now.Add(50 * time.Hour)
+		}
+		d.Submit(lt.Deploy(1, "a"))
+		d.Report("a", 1, message.Running, 1)
+		d.Submit(removal)
+		for _, lost := range []bool{false, true} {
+			if lost {
+				d.Hear("a", message.Report{Epoch: 2, Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1}, {Generation: 2}}}}})
+			}
+			intents := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents
+			if sent := len(intents) == 1 && intents[0].Needed; sent != (staged && lost) {
+				t.Errorf("staged is %v, and lost %v: %+v", staged, lost, intents)
+			}
+		}
+	}
+}
+
 func TestDemand(t *testing.T) {
 	d := lt.New()
 	want := func(held []digest.Sum, intents ...planner.Intent) {

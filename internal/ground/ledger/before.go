@@ -208,7 +208,7 @@ func (l *Ledger) firstInstall(pair *Pair, now int64) bool {
 
 // mayHaveBegun is for a step with no outcome. A pause, like the word that shuts a gate, can come too late.
 func (s Step) mayHaveBegun(now int64) bool {
-	return !s.Settled() && s.NotBefore <= now && (!s.Queued || s.Revision > 0 || len(s.Wave.Gate) > 0)
+	return !s.Settled() && s.NotBefore <= now && !s.neverLet()
 }
 
 // goodBeforeRemoval is the last step that was reported running, if a removal has since

@@ -77,7 +77,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 			continue
 		}
 		epoch.Floors[i].Purge = cmp.Or(l.lastPurge(pair), floor.Purge)
-		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
+		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation, offer.Made), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
 				epoch.Floors[i].Settled = step.Generation
@@ -126,13 +126,16 @@ func (l *Ledger) lastPurge(pair *Pair) (generation uint64) {
 
 // lastReleased lowers a floor past the steps that the cluster has never had leave
 // to begin, so that they keep their hooks. A restore may have forgotten that an
-// older one was opened.
-func (l *Ledger) lastReleased(pair *Pair, floor uint64) uint64 {
+// older one was opened. A staged one has had none if its time lay ahead by both
+// clocks, the cluster's when it asked and the ground's when it answered.
+func (l *Ledger) lastReleased(pair *Pair, floor uint64, answered int64) uint64 {
 	if pair.Shown != nil && pair.Shown.Status.Generation >= floor {
 		return floor
 	}
 	for step := range l.past(pair) {
-		unreleased := step.Queued && step.Revision == 0 && len(step.Wave.Gate) == 0 && step.Generation > l.meta.Jumped
+		early := pair.site.Recovering != nil && step.NotBefore > max(answered, pair.site.Recovering.Moment.Observed) &&
+			(pair.Shown == nil || pair.Shown.Status.Generation < step.Generation) && pair.ShownBefore < step.Generation
+		unreleased := early || step.neverLet() && step.Generation > l.meta.Jumped
 		if step.Generation <= floor && !unreleased {
 			return step.Generation
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
@@ -79,5 +80,33 @@ func TestARestoredGroundOpensAWaveThatNobodyHeldBack(t *testing.T) {
 	d.Report("b", 1, message.Running, 1)
 	if sent := newest(d, "c"); sent.Paused || sent.Revision == 0 {
 		t.Fatalf("%+v", sent)
+	}
+}
+
+func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
+	for _, c := range []struct {
+		script string
+		// ahead is how far the cluster's clock is.
+		ahead time.Duration
+		floor uint64
+	}{
+		{"remove purge waved, pause", 0, 1},
+		{"remove purge waved, pause, resume", 0, 1},
+		{"remove purge waved, deploy 2 waved", 0, 1},
+		{"remove purge waved, vouch, pause", 0, 2},
+		{"deploy 2 at 50", 0, 1},
+		{"remove at 50", 0, 1},
+		{"deploy 2 at 5, a day", -48 * time.Hour, 2},
+		{"deploy 2 at 5", 6 * time.Hour, 2},
+	} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a", "b"))
+		play(t, d, "runs, "+c.script)
+		request := message.EpochRequest{Nonce: 1, Report: message.Report{Time: d.Now.Add(c.ahead).Unix() + 1}}
+		d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: request}))
+		site := d.Site("a")
+		if floor := d.Epoch(site, site.Offers[0]).Floors[0]; floor.Generation != c.floor || c.floor == 1 && floor.Good == nil {
+			t.Errorf("after %s: %+v", c.script, floor)
+		}
 	}
 }

@@ -74,3 +74,12 @@ func (p *Pair) Shipped() []*Step {
 	slices.Reverse(shipped)
 	return shipped
 }
+
+// Regains reports whether a step is what the cluster ran, has lost, and must run again while all later ones wait.
+func (p *Pair) Regains(step Step) bool {
+	if step.Generation != p.Steps[0].Generation || !step.ran() || p.Reported().Generation > step.Generation {
+		return false
+	}
+	holding, _ := p.Holding(step.Release)
+	return !holding.Whole && !slices.ContainsFunc(p.Steps[1:], func(later Step) bool { return !later.deferred() })
+}

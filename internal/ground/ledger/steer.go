@@ -40,6 +40,13 @@ func (l *Ledger) mayHaveLostOrders(pair *Pair, step Step) bool {
 	return l.Raised() && (step.Generation <= l.meta.Jumped || pair.ReportedRevision(step.Generation) > step.Revision)
 }
 
+// neverLet reports whether a step waits for its wave, and no posting of it has had leave to begin.
+// A purge with no gate counts revisions for its pauses alone, unless an order may have been lost.
+func (s Step) neverLet() bool {
+	onlyPauses := s.Purge && s.Wave.Ticket == message.Ticket{} && s.Revision < generationJump
+	return s.Queued && len(s.Wave.Gate) == 0 && (s.Revision == 0 || onlyPauses)
+}
+
 // revisionAt is above any revision that was counted up, or given out earlier.
 func revisionAt(now int64) uint32 {
 	const start = 1_600_000_000

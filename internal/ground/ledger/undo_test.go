@@ -86,6 +86,8 @@ func play(t *testing.T, d *lt.Fixture, script string) {
 			vouch(d)
 		case "pause":
 			equal(t, line, steer(d, api.Pause, 0).Refusal, nil)
+		case "resume":
+			equal(t, line, steer(d, api.Resume, 0).Refusal, nil)
 		default:
 			equal(t, line, d.Submit(order(d, line)).Refusal, nil)
 		}
