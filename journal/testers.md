@@ -32,19 +32,16 @@ A few finds repeat another tester's. Most took only plain use, and the fault run
 
 The fixes to `import`, to the count of hangs and to a trial with no leader were at first only read, as were 0b9df64 and 618f6e5. All five have since been run on real processes, and their bugs' files have the results.
 
+A lossy gateway had not delivered after 330 s at real speed, which was a lead. It costs only time: a gateway gives no word of a lost piece, so inventories must show it, and a contact that stays open brings one an hour. With every seventh bundle lost, two releases of 1 MB ran after 56 and 60 minutes of fleet time.
+
 ## Leads that nobody has followed
 
 - A data directory's copy of its tags is written off the loop, and may race a purge.
 - A zip that is marked as made on Unix may still have names in a code page.
 - No test shows that a node starts the watch for its own hang.
-- On an idle link, a wrong clock was not refuted until a deploy came.
 - In a second upgrade from 7496711, twelve agents seemed to upgrade at once, despite `maxUnavailable: 1`.
-- `levels raise` is accepted in the seconds in which a cluster's controllers have gone back and its agents have not. The cluster then waits.
 - An agent that restarts just after `remove lodestar` goes back a minute later, while status already says `removed`.
-- `wait --generation N` may exit 0 for an upgrade that was superseded and then rolled back.
 - A claimed hook that waits for a needed app may start under a hold that the crew has set meanwhile.
 - With no good release, a replaced replica that returns to a held failure may never be stopped.
 - A directory with hard links gave another release than its copy, once.
-- A lossy gateway that delivers at speed 100 had not done so after 330 s at real speed.
-- After a vouching with no `fleet apply`, a ground that moves with its disks may be taken for a drill.
 - An agent whose disk hangs while its session stays up may hold up a rollout.
