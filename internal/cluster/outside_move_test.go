@@ -73,5 +73,8 @@ func TestAnInstanceKnowsWhetherItIsARevert(t *testing.T) {
 	s.expectRunning("a")
 	for _, p := range s.starts {
 		equal(t, fmt.Sprint("whether it reverts generation ", p.Generation), p.Reverts, p.Generation > 1 && p.Release == releaseOf("a"))
+		if p.Generation < 3 { // the crew's revert leaves a version that was good
+			equal(t, fmt.Sprint("whether it is already good in generation ", p.Generation), p.Good, p.Reverts)
+		}
 	}
 }

@@ -10,4 +10,6 @@
 
 **Cost.** At most one more read for each 503. A release with an object of someone else's aggregated API fails if that is down until the deadline. An object that cannot be read is never passed over, so its app's removal waits, and says why: roll back first. A proxy that rewrites the server's 503s makes them outages again.
 
-**Tests.** `TestAnAggregatedAPIThatIsDown`: `own`, `dropping`, `stranger`. `TestWhich503IsAnOutage`.
+**Still open.** A release or a revert that drops such an object is applied, and is unhealthy until the object can be read. Calling it healthy would hide what is left unpruned, and pruning the rest could take the object's operator.
+
+**Tests.** `TestKnownBugAnObjectThatCannotBeReadKeepsTheReleaseThatDropsItUnhealthy`. `TestAnAggregatedAPIThatIsDown`: `own`, `dropping`, `stranger`. `TestWhich503IsAnOutage`.

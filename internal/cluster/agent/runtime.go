@@ -27,6 +27,8 @@ type Instance struct {
 	Rollback bool `cbor:"-"`
 	// Reverts is as in order.Permit.
 	Reverts bool `cbor:"-"`
+	// Good is set if its version is already the last good one.
+	Good bool `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
 	Age time.Duration `cbor:"-"`
 	// Earlier hides the secrets that the app has had of late, which it may have kept.

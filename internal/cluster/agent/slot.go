@@ -382,7 +382,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
 	started.Earlier = s.earlier
-	started.Rollback, started.Reverts = s.rollback, s.reverts
+	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.Version.ID == s.Settled.Good
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime

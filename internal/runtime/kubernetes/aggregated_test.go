@@ -115,3 +115,15 @@ func eachFailureToReadAnOwnerHasTheWholeTime(m *machine) {
 		in.spendWaits()
 	}
 }
+
+func TestKnownBugAnObjectThatCannotBeReadKeepsTheReleaseThatDropsItUnhealthy(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){"unread": func(m *machine) {
+		ref, down, _ := m.widgets("unread.example")
+		m.settle(1, configMap("own"))
+		m.other().tries(2, configMap("own"), object(ref.APIVersion, ref.Kind, ref.Name, ""))
+		down()
+		in := m.driven(2, io.Discard)
+		must(0, in.rollOut(m.t.Context()))
+		m.shows(in.settle(m.t.Context()) != nil, "the revert is applied, and does not count as healthy")
+	}})
+}

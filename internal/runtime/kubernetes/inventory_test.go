@@ -2,7 +2,11 @@ package kubernetes
 
 import (
 	"encoding/json"
+	"io"
+	"net/http"
 	"testing"
+
+	"lodestar/internal/runtime/kube"
 )
 
 func TestAnInventoryWithNoRecordOfVersionsIsNoInstall(t *testing.T) {
@@ -14,4 +18,17 @@ func TestAnInventoryWithNoRecordOfVersionsIsNoInstall(t *testing.T) {
 			t.Errorf("generation %d: got %+v, want the event %q", generation, v, want)
 		}
 	}
+}
+
+func TestTheLastGoodVersionRunsNoHookOverAnInventoryOfTheReleasedProgram(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){"released": func(m *machine) {
+		m.settle(1, configMap("own"))
+		for good, want := range map[bool]string{true: "", false: upgrade} {
+			m.k.Send(http.MethodPatch, m.path("configmaps/lodestar.released"), kube.Object{"data": kube.Object{inventoryKey: `{"format":1,"generation":1,"holder":"a"}`}})
+			in := m.driven(2, io.Discard)
+			in.Good = good
+			must(0, in.begin(m.t.Context(), nil))
+			m.equal("the event", in.change.Event, want)
+		}
+	}})
 }

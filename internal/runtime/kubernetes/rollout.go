@@ -110,6 +110,9 @@ func (in *instance) begin(ctx context.Context, objects []kube.Object) error {
 	if v.Generation > in.Generation {
 		return fmt.Errorf("generation %d has been applied, which is newer than %d", v.Generation, in.Generation)
 	}
+	if in.Good && v.Change.Version == "" { // under 7496711, a generation that kept its instance left no trace
+		v.Generation = in.Generation
+	}
 	if v.begin(in.Generation, in.ID, in.version()); v.Change.Failure != "" {
 		return errors.New(v.Change.Failure)
 	}

@@ -112,7 +112,10 @@ func anOperatorOutlastsAnObjectThatAnEarlierVersionDropped(m *machine) {
 	}
 	waits("the version")
 	m.Loop.Idle(time.Millisecond)
-	m.Healthy(id) // a check may have run out of time
+	m.Loop.Await(func() bool { // a check that ran out of time is no verdict
+		return m.Last[id].Exited || !m.Last[id].Refused && !strings.Contains(m.Last[id].Problem, "deadline exceeded")
+	})
+	m.equal("its health meanwhile", m.Last[id].Healthy, "true")
 	m.equal("whether it is healthy before the wait is over", m.alive(name), "true")
 	m.Rig.Stop(id)
 	id = m.start(4, kind, configMap("next"))
