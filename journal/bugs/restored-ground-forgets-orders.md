@@ -29,6 +29,8 @@ The same tester then showed the first with no restore: a late copy of the deploy
 
 **Fix.** An opening only counts one up from what the ledger remembers, so a cluster with a later order ignores it, whichever report comes first. Such a step gets no new gate either. A purge's pause or withdrawal is sent even while it waits for its wave, and the ground takes it over from a report.
 
+**The fix's tester broke it** with a halt and a promotion. A halt must shut the gate whatever was lost, and so replaced the pause. It now also pauses the step, unless the cluster has reported since and has no later revision. Such a wave needs `rollout resume` as well as `promote` (`TestAHaltAndAPromotionEndNoPauseThatWasLost`).
+
 **Cost.** After a restore, the earlier rollouts' later waves may open a round trip later. A cluster that had some other lost revision of a waiting wave may need `rollout resume`; its status says that it is paused. An order that never reached its cluster is lost with the ledger, as is the pause of an upgrade whose wave only the ground opens.
 
 **Tests.** `TestARestoredGroundOpensNoWaveOverAnOrderThatItHasLost`, `TestARestoredGroundOpensAWaveThatNobodyHeldBack`.

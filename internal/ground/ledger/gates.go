@@ -106,7 +106,9 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 			}
 			retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
 			if halted || (gate == nil) != (step.Wave.Gate == nil) || (shorten || retired) && !slices.Equal(gate, step.Wave.Gate) {
-				u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows = gate, !halted })
+				// This revision replaces any pause that was lost, so it stands in for one unless a report rules that out.
+				unsure := step.Queued && u.mayHaveLostOrders(pair, *step) && (pair.site.Moment == nil || pair.ReportedRevision(step.Generation) > step.Revision)
+				u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows, step.Paused = gate, !halted, step.Paused || unsure })
 			}
 		}
 		// A wave that opened by itself can fail before the ground has opened it.

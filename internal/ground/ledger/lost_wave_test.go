@@ -110,3 +110,20 @@ func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
 		}
 	}
 }
+
+func TestAHaltAndAPromotionEndNoPauseThatWasLost(t *testing.T) {
+	const unheard = -1
+	for reported, held := range map[int]bool{unheard: true, 1: true, 0: false} {
+		d := lt.New()
+		gated(t, d, false, everywhere)
+		play(t, d, "a day, vouch")
+		if reported != unheard {
+			waiting := message.Waiting{Generation: 1, Reason: message.ForResume, Revision: uint32(reported)}
+			d.Hear("b", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{waiting}}}})
+		}
+		d.Report("a", 1, message.Failed, 1)
+		equal(t, "its gate", gateOf(d, "b"), "")
+		saved(t, steer(d, api.NextWave, 1), 1)
+		equal(t, fmt.Sprint("held, having reported revision ", reported), newest(d, "b").Paused, held)
+	}
+}
