@@ -102,6 +102,10 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 		for _, p := range j.Patches {
 			if _, wanted := p.Wanted[cluster.Node]; !wanted {
 				cluster.Unpresume(p.Short)
+				// A cluster deletes what it is no longer sent, and may not be heard before it needs that again.
+				if cluster.Role == message.Cluster {
+					delete(cluster.Has, p.Short)
+				}
 			}
 			n.hold.Tidy(p)
 		}

@@ -1,0 +1,23 @@
+package custody
+
+import (
+	"testing"
+
+	"lodestar/internal/protocol/message"
+)
+
+func TestAPatchThatWasRecalledIsSentAgainToAClusterThatIsNotHeard(t *testing.T) {
+	net := newNetwork(t, ample, []window{
+		{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: 20}, {a: 2, b: 10, start: 30, end: minutesADay, forwardOnly: true},
+	})
+	first, second := net.patch(mb), net.patch(2*mb)
+	net.ship(10, net.job("a", message.Routine, first))
+	net.mustArrive(10, first, 15)
+	net.runUntil(30)
+	net.ship(10, net.job("a", message.Routine, second))
+	if net.runUntil(60); net.has(10, first) {
+		t.Fatal("the cluster has kept it")
+	}
+	net.ship(10, net.job("a", message.Urgent, first))
+	net.mustArrive(10, first, 90)
+}
