@@ -80,12 +80,14 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 // stayingOn names the stateful replicas on a machine, which a drain is not meant to move.
 func (c *Controller) stayingOn(index int) string {
 	var apps []string
-	for _, s := range c.machines[index].slots {
-		if s.Version != 0 && isStateful(s.Detail) && !c.controls.retired(index) {
-			apps = append(apps, s.App)
+	for _, a := range c.sorted {
+		s, target := a.slots[index], a.record.target()
+		// A scheduled job has a home, and no instance.
+		if s != nil && s.Version != 0 && isStateful(s.Detail) || scheduled(target) && isStateful(target) && slices.Contains(homesOf(a, target), index) {
+			apps = append(apps, a.name)
 		}
 	}
-	if len(apps) == 0 {
+	if len(apps) == 0 || c.controls.retired(index) {
 		return ""
 	}
 	return truncate("stateful replicas stay on the machine: "+strings.Join(apps, ", "), longestNote)

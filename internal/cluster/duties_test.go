@@ -184,3 +184,10 @@ func TestADrainNamesTheStatefulReplicasThatStay(t *testing.T) {
 		equal(t, "the problem and the note", answer.Problem+"|"+answer.Note, "|"+c.want)
 	}
 }
+
+func TestADrainNamesAStatefulScheduledJobThatStays(t *testing.T) {
+	s := newSite(t, 1, 3)
+	home := s.workOf(statefulJob(1, "0 * * * *"))
+	equal(t, "the note elsewhere", s.ask(message.Request{ID: 1, Action: message.Drain, Machine: (home + 1) % 3}).Note, "")
+	equal(t, "the note", s.ask(message.Request{ID: 2, Action: message.Drain, Machine: home}).Note, "stateful replicas stay on the machine: web")
+}

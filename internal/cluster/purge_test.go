@@ -117,3 +117,30 @@ func TestPurgedAppLeavesReportsWhileTheGroundRemembersIt(t *testing.T) {
 	equal(t, "apps, once it has heard again", confirm(true), 0)
 	s.install(intent(3, "c"))
 }
+
+func TestARestartOfTheAgentDoesNotEndABlockedPurge(t *testing.T) {
+	s := installed(t, 3)
+	host := s.host(0)
+	host.undeletable = true
+	s.send(purge(2))
+	s.await("the cause", func() bool { return s.status().Stuck })
+	s.restartAgent(host)
+	s.expect(2, message.Failed)
+	contains(t, s.outcomes[2].Note, "cannot delete the app's data")
+}
+
+func TestARemovedAppIsReportedWhileAMachineCannotPurgeIt(t *testing.T) {
+	s := installed(t, 3)
+	away := s.host(0)
+	away.undeletable = true
+	away.powerOff()
+	s.send(purge(2))
+	s.expect(2, message.Removed)
+	s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Index: s.report.Index, Unlist: true})
+	s.await("a report without the app", func() bool { return len(s.report.Apps) == 0 })
+	away.Host.Start()
+	s.await("the cause", func() bool { return s.status().Stuck })
+	contains(t, s.status().Note, "cannot delete the app's data")
+	away.undeletable = false
+	s.await("a report without the app", func() bool { return len(s.report.Apps) == 0 })
+}

@@ -186,7 +186,7 @@ func (c *Controller) report() message.Report {
 		if confirmed := a.record.Confirmed; confirmed.Epoch == report.Epoch {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
 		}
-		if a.record.listed(c.heard) {
+		if a.record.listed(c.heard) || a.record.Phase == removed && unpurged(c.present(a)) != "" {
 			report.Apps = append(report.Apps, c.status(a))
 		}
 		for _, log := range a.record.Logs {

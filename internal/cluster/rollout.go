@@ -183,18 +183,38 @@ func (c *Controller) empty(a *app, slots []*slot) {
 			c.order(a, s, order.Order{Stop: true, Settled: &settled})
 		}
 	}
-	blocked := slices.IndexFunc(slots, func(s *slot) bool { return s.PurgeFailed })
+	blocked := unpurged(slots)
+	away := c.unpurgedAway(a)
 	switch {
 	case !r.Phase.inProgress():
-	case blocked >= 0 && c.passed(a.progressed, c.grace()):
+	case cmp.Or(blocked, away) != "" && c.passed(a.progressed, c.grace()):
 		// The machine goes on trying, and starts nothing on the data meanwhile.
 		c.change(a, func(r *record) {
-			r.Note = cmp.Or(r.Note, truncate(fmt.Sprintf("machine %d %s", slots[blocked].machine, slots[blocked].Stuck), longestNote))
+			r.Note = cmp.Or(r.Note, blocked, away)
 			r.settle(failed, c.now())
 		})
-	case !slices.ContainsFunc(slots, c.stopping) && c.anyPresent() && c.clearedOutside(a):
+	case away == "" && !slices.ContainsFunc(slots, c.stopping) && c.anyPresent() && c.clearedOutside(a):
 		c.finish(a)
 	}
+}
+
+// unpurged names a machine that cannot delete the app's data, and says why.
+func unpurged(slots []*slot) string {
+	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.PurgeFailed }); at >= 0 {
+		return truncate(fmt.Sprintf("machine %d %s", slots[at].machine, slots[at].Stuck), longestNote)
+	}
+	return ""
+}
+
+// unpurgedAway is the same for the purge under way and a machine that has left since it said so, as in a restart.
+func (c *Controller) unpurgedAway(a *app) string {
+	var away []*slot
+	for index, m := range c.machines {
+		if s := a.slots[index]; s != nil && !m.present && !c.controls.retired(index) && a.record.Purged == a.record.Generation {
+			away = append(away, s)
+		}
+	}
+	return unpurged(away)
 }
 
 func (c *Controller) anyPresent() bool {

@@ -47,12 +47,16 @@ func (c *Controller) status(a *app) message.AppStatus {
 	if r.Phase.inProgress() {
 		blocker := c.blocker(a, slots)
 		status.Note, status.Stuck = cmp.Or(blocker, r.Note, c.awaitedService(a, target)), blocker != ""
+		status.Reverting = r.Phase == reverting
+		if crash := crashing(slots); status.Stuck && crash != "" {
+			status.Note = truncate(status.Note+"; "+crash, longestNote)
+		}
 	} else if scheduled(target) && status.Runs.State != message.RunOpen {
 		status.Note = cmp.Or(c.needGone(target.Spec), c.blocker(a, slots))
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
 		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target), c.awaitedPort(a, target, slots))
-		if status.Note != "" && (r.Phase == failed || r.Phase == held && failing(slots, r.Version) == nil) {
+		if status.Note != "" && (r.Phase == failed || r.Phase == held && !tellsOf(status.Note, failing(slots, r.Version))) {
 			status.Note = r.withCause(status.Note)
 		}
 	}
@@ -60,7 +64,8 @@ func (c *Controller) status(a *app) message.AppStatus {
 		status.Note = c.unheard(a)
 	}
 	if r.Phase == removed {
-		status.Note = cmp.Or(status.Note, r.Note)
+		blocked := unpurged(slots)
+		status.Note, status.Stuck = cmp.Or(blocked, status.Note, r.Note), blocked != ""
 	}
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canBegin(a) {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
@@ -164,6 +169,9 @@ func crashing(slots []*slot) string {
 	}
 	return ""
 }
+
+// tellsOf reports whether a note is that of a slot's failure.
+func tellsOf(note string, s *slot) bool { return s != nil && note == crashing([]*slot{s}) }
 
 // withCause keeps a later note on a failed generation from hiding why it failed.
 func (r *record) withCause(note string) string {

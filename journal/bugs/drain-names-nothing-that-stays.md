@@ -9,3 +9,7 @@
 **Cost.** One more field in an answer, and `note` in the API. A ground on 7496711 drops it.
 
 **Tests.** `TestADrainSaysThatItsMachineWasEnlisted`, `TestADrainNamesTheStatefulReplicasThatStay`.
+
+## A stateful scheduled job was not named
+
+**Found by** the tester of that fix (find 6), on real processes. The note went by instances, and such a job has only a home. It now goes by that too, at no cost. **Test.** `TestADrainNamesAStatefulScheduledJobThatStays`.

@@ -9,3 +9,15 @@
 **Cost.** One more field in an alert. A held failure that leaves replicas down raises two alerts. A failed upgrade of Lodestar still raises one.
 
 **Tests.** `TestAFailuresAlertHidesNoLaterTrouble`, `TestAnotherGenerationsAlertEndsTheOneBefore`, `TestAnotherGenerationsFailureIsNews`.
+
+## `rollout-stuck` hid that the app was down
+
+**Found by** the tester of that fix (find 5), on real processes. A dead app's `app-degraded` was even posted as resolved. Also, an ordinary revert posted `rollout-stuck`, and a held failure's alert could give the old release's crash as its cause.
+
+**Cause.** No app that was rolling out counted as serving. Any note on a rollout counted as stuck, and a revert has one. A held failure's cause was left out while any instance of it was failing.
+
+**Fix.** An app that has run gets `app-degraded` beside `rollout-stuck`, whose note gives the crash. An open one outlasts a rollout until the instances are back. Reports mark a revert, which raises `rollout-failed` from its start. A held failure's note keeps the cause unless it is the cause.
+
+**Cost.** One more field in a report during a revert. A site on 7496711 lacks it, so its reverts still raise `rollout-stuck`. A stuck rollout that adds replicas counts as degraded.
+
+**Tests.** `TestARolloutHidesNoAppThatIsDown`, `TestANoteHidesNeitherACrashNorACause`.

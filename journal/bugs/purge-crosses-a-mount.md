@@ -19,3 +19,15 @@
 **Cost.** Such a purge, and the app's next start on that machine, wait until a person has deleted the link.
 
 **Test.** `TestAPurgeOfDataBehindALinkWaitsForAPerson`.
+
+## A restart of the agent ended a blocked purge
+
+**Found by** the tester of these fixes (find 4), on real processes. The purge said `removed`, and once the agent was back nothing said that the data was still there.
+
+**Cause.** Only machines in reach could block a purge, and a removed app's status gave no machine's trouble.
+
+**Fix.** A machine that left after saying that it cannot delete still fails the purge, unless it is retired. If a machine says so only after `removed`, reports name the app again with the cause, and it has `rollout-stuck` until the data is gone.
+
+**Cost.** Such an app stays in reports meanwhile. Its outcome stays `removed`.
+
+**Tests.** `TestARestartOfTheAgentDoesNotEndABlockedPurge`, `TestARemovedAppIsReportedWhileAMachineCannotPurgeIt`, `TestAPurgeThatAMachineCannotFinishRaisesAnAlert`.

@@ -222,7 +222,11 @@ func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
 // newest generation from beginning. site holds the alerts of the cluster itself.
 func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert) {
 	blank, step := api.Alert{Subject: pairName(pair.App, pair.Cluster), App: pair.App, Cluster: pair.Cluster}, pair.Newest()
-	for _, kind := range troublesOf(pair) {
+	kinds := troublesOf(pair)
+	if v.ailsMidRollout(pair) {
+		kinds = append(kinds, api.AppDegraded)
+	}
+	for _, kind := range kinds {
 		alert, seen := blank, v.observed(pair)
 		if alert.Kind = kind; kind == api.RolloutFailed || kind == api.RolloutStuck {
 			alert.Generation = seen.Generation
@@ -296,7 +300,12 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	switch {
 	case pair.Shown.Moment != nil && shown.State != message.Removed:
 		return []api.AlertKind{api.AppMissing}
-	case shown.State == message.RollingOut && (shown.Stuck || shown.Note != ""):
+	case shown.Reverting && shown.Stuck:
+		return []api.AlertKind{api.RolloutFailed, api.RolloutStuck}
+	case shown.Reverting:
+		return []api.AlertKind{api.RolloutFailed}
+	case shown.State == message.RollingOut && (shown.Stuck || shown.Note != ""),
+		shown.State == message.Removed && shown.Stuck && len(pair.Reported().Waiting) == 0:
 		return []api.AlertKind{api.RolloutStuck}
 	case shown.State == message.Failed:
 		// A held failure may leave several releases. A failed upgrade of Lodestar leaves a program that is not counted.
@@ -309,6 +318,21 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 		return append(kinds, api.JobFailed)
 	}
 	return kinds
+}
+
+// ailsMidRollout reports whether an app that has served lacks instances while a rollout is
+// stuck. One that merely goes on begins no such alert, and ends none until they are back.
+func (v View) ailsMidRollout(pair *ledger.Pair) bool {
+	if pair.Shown == nil || pair.Shown.Moment != nil || pair.App == spec.SelfApp {
+		return false
+	}
+	shown, served := pair.Shown.Status, pair.Steps[0]
+	// With `replicas: all`, none are wanted if no machine fits.
+	if shown.State != message.RollingOut || shown.Release == 0 || shown.Healthy+shown.Old >= max(1, shown.Replicas) {
+		return false
+	}
+	_, open := v.Noted(api.Alert{Kind: api.AppDegraded, Subject: pairName(pair.App, pair.Cluster)}.Key())
+	return open || hasTrouble(pair, api.RolloutStuck) && served.Outcome.State == message.Running && !v.specOf(pair, served, ledger.Generation{}).Job
 }
 
 func hasTrouble(pair *ledger.Pair, kind api.AlertKind) bool {
@@ -331,7 +355,7 @@ func troubleText(kind api.AlertKind, seen *api.Observed) string {
 	}
 	serving := *seen
 	if seen.State != api.StateRunning {
-		serving.State, serving.Healthy = api.StateRunning, seen.Healthy+seen.Old
+		serving.State, serving.Healthy, serving.Replicas = api.StateRunning, seen.Healthy+seen.Old, max(1, seen.Replicas)
 	}
 	return serving.Ailment()
 }

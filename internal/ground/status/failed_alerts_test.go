@@ -36,3 +36,43 @@ func TestAFailuresAlertHidesNoLaterTrouble(t *testing.T) {
 		t.Errorf("%+v", alert)
 	}
 }
+
+func TestARolloutHidesNoAppThatIsDown(t *testing.T) {
+	const stuck, degraded = "rollout-stuck/nav on a", "app-degraded/nav on a"
+	r := newRelayed(t)
+	hear := func(generation uint64, state message.State, status message.AppStatus) {
+		r.Fixture.Now = r.Fixture.Now.Add(time.Minute)
+		status.App, status.Generation, status.State, status.Release = "nav", generation, state, 1
+		if state.Settled() {
+			status.Outcomes = []message.Outcome{{Generation: generation, State: state, Time: r.Fixture.Now.Unix()}}
+		}
+		r.Hear("a", message.Report{Apps: []message.AppStatus{status}})
+	}
+	r.Submit(lt.Deploy(1, "a"))
+	hear(1, message.RollingOut, message.AppStatus{Replicas: 2, Stuck: true})
+	r.want(stuck)
+	hear(1, message.Running, message.AppStatus{Healthy: 2, Replicas: 2})
+	r.Submit(lt.Deploy(2, "a"))
+	hear(2, message.RollingOut, message.AppStatus{Old: 1, Replicas: 2})
+	r.want()
+	hear(2, message.RollingOut, message.AppStatus{Old: 2, Replicas: 2, Stuck: true})
+	r.want(stuck)
+	hear(2, message.RollingOut, message.AppStatus{Stuck: true}) // replicas: all, and no machine fits
+	r.want(stuck, degraded)
+	hear(2, message.RollingOut, message.AppStatus{Replicas: 2, Stuck: true})
+	r.noted[degraded] = r.want(stuck, degraded)[1].Since
+	hear(2, message.RollingOut, message.AppStatus{Replicas: 2})
+	r.want(degraded)
+	hear(2, message.RollingOut, message.AppStatus{Healthy: 2, Replicas: 2})
+	r.want()
+	delete(r.noted, degraded)
+	hear(2, message.RollingOut, message.AppStatus{Healthy: 1, Replicas: 2, Reverting: true, Note: "exit status 3"})
+	r.want("rollout-failed/nav on a")
+}
+
+func TestAPurgeThatAMachineCannotFinishRaisesAnAlert(t *testing.T) {
+	r := newRelayed(t)
+	r.Submit(lt.Deploy(1, "a"))
+	r.Hear("a", message.Report{Apps: []message.AppStatus{{App: "nav", Generation: 1, State: message.Removed, Stuck: true, Note: "machine 0 cannot delete the app's data"}}})
+	r.want("rollout-stuck/nav on a")
+}

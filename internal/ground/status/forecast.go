@@ -136,7 +136,7 @@ func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast 
 		return nil
 	}
 	// A time here would read as "it should be running by now", which the report denies.
-	if pair.Begun(step) && hasTrouble(pair, api.RolloutStuck) {
+	if pair.Begun(step) && (hasTrouble(pair, api.RolloutStuck) || pair.Reported().Reverting) {
 		return nil
 	}
 	begins = slices.MaxFunc([]time.Time{begins, wait.until, api.Unix(step.NotBefore)}, time.Time.Compare)

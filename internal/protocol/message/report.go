@@ -126,6 +126,8 @@ type AppStatus struct {
 	Old int `cbor:"30,keyasint,omitempty"`
 	// Stuck is true if the rollout cannot go on by itself. Note says why.
 	Stuck bool `cbor:"31,keyasint,omitempty"`
+	// Reverting is true while a generation that has failed gives way to the last good release.
+	Reverting bool `cbor:"32,keyasint,omitempty"`
 	// Forgotten is the newest generation that the cluster has had within an intent's Blank.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 }

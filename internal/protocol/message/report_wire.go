@@ -23,6 +23,7 @@ type wireReport struct {
 	Rollouts  map[int]rollout `cbor:"30,keyasint,omitempty"`
 	Runs      map[int]Runs    `cbor:"81,keyasint,omitempty"`
 	Forgotten map[int]uint64  `cbor:"63,keyasint,omitempty"`
+	Reverting map[int]bool    `cbor:"132,keyasint,omitempty"`
 }
 
 type rollout struct {
@@ -39,7 +40,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	for i, problem := range r.Problems {
 		r.Problems[i] = legible(problem)
 	}
-	rollouts, runs, forgotten := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}
+	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
 	for i, app := range r.Apps {
 		if app.Old != 0 || app.Stuck {
 			rollouts[i] = rollout{Old: app.Old, Stuck: app.Stuck}
@@ -47,11 +48,14 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		if app.Runs != (Runs{}) {
 			runs[i] = app.Runs
 		}
+		if app.Reverting {
+			reverting[i] = true
+		}
 		if app.Forgotten != 0 {
 			forgotten[i] = app.Forgotten
 		}
 	}
-	return wire.Encode(wireReport{reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten}), nil
+	return wire.Encode(wireReport{reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting}), nil
 }
 
 // UnmarshalCBOR reads what MarshalCBOR wrote.
@@ -67,7 +71,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	}
 	for i := range r.Apps {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
-		r.Apps[i].Forgotten = read.Forgotten[i]
+		r.Apps[i].Forgotten, r.Apps[i].Reverting = read.Forgotten[i], read.Reverting[i]
 	}
 	return nil
 }
