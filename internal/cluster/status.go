@@ -56,7 +56,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
 		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target), c.awaitedPort(a, target, slots))
-		if status.Note != "" && (r.Phase == failed || r.Phase == held && !tellsOf(status.Note, failing(slots, r.Version))) {
+		if status.Note != "" && (r.Phase == failed || r.Phase == held && !failsAlone(slots, r.Version)) {
 			status.Note = r.withCause(status.Note)
 		}
 	}
@@ -170,8 +170,11 @@ func crashing(slots []*slot) string {
 	return ""
 }
 
-// tellsOf reports whether a note is that of a slot's failure.
-func tellsOf(note string, s *slot) bool { return s != nil && note == crashing([]*slot{s}) }
+// failsAlone reports whether an instance of a version has failed, and no other ails.
+func failsAlone(slots []*slot, version *order.Version) bool {
+	first := failing(slots, version)
+	return first != nil && !slices.ContainsFunc(slots, func(s *slot) bool { return s != first && (s.Failure != nil || s.Sick != "") })
+}
 
 // withCause keeps a later note on a failed generation from hiding why it failed.
 func (r *record) withCause(note string) string {

@@ -16,7 +16,7 @@
 
 **Cause.** No app that was rolling out counted as serving. Any note on a rollout counted as stuck, and a revert has one. A held failure's cause was left out while any instance of it was failing.
 
-**Fix.** An app that has run gets `app-degraded` beside `rollout-stuck`, whose note gives the crash. An open one outlasts a rollout until the instances are back. Reports mark a revert, which raises `rollout-failed` from its start. A held failure's note keeps the cause unless it is the cause.
+**Fix.** An app that has run gets `app-degraded` beside `rollout-stuck`, whose note gives the crash. An open one outlasts a rollout until the instances are back. Reports mark a revert, which raises `rollout-failed` from its start. A held failure's note keeps the cause once another instance ails.
 
 **Cost.** One more field in a report during a revert. A site on 7496711 lacks it, so its reverts still raise `rollout-stuck`. A stuck rollout that adds replicas counts as degraded.
 
