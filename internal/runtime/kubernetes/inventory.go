@@ -74,6 +74,11 @@ const install, upgrade, rollback = "install", "upgrade", "rollback"
 // goesBack reports whether objects that were handed over are given back, and not pruned.
 func (c change) goesBack() bool { return c.Back || c.Event == rollback }
 
+// followsReleased reports, of an app with no good version on record, whether 7496711 had installed it.
+func (c change) followsReleased() bool {
+	return c.Event == upgrade || c.Event == "" && c.Version != ""
+}
+
 // begin gives the inventory to an instance.
 func (v *inventory) begin(generation uint64, holder, version string) {
 	next := change{Version: version, Event: upgrade, Run: holder}
@@ -88,7 +93,7 @@ func (v *inventory) begin(generation uint64, holder, version string) {
 		}
 	case slices.Contains(v.Good, version):
 		next.Event = rollback
-	case len(v.Good) == 0 && v.Change.Event != upgrade:
+	case len(v.Good) == 0 && !v.Change.followsReleased():
 		next.Event = install
 	}
 	v.pass(generation, holder)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/runtime/kube"
 )
 
@@ -30,5 +31,23 @@ func TestTheLastGoodVersionRunsNoHookOverAnInventoryOfTheReleasedProgram(t *test
 			must(0, in.begin(m.t.Context(), nil))
 			m.equal("the event", in.change.Event, want)
 		}
+	}})
+}
+
+func TestAnInheritedVersionThatIsNeverReadyWasStillInstalled(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){"sick": func(m *machine) {
+		m.settle(1, configMap("own"))
+		m.k.Send(http.MethodPatch, m.path("configmaps/lodestar.sick"), kube.Object{"data": kube.Object{inventoryKey: `{"format":1,"generation":1,"holder":"a"}`}})
+		begins := func(generation uint64, release string, good bool) string {
+			in := m.driven(generation, io.Discard)
+			in.Release, in.Good = digest.Of([]byte(release)), good
+			must(0, in.begin(m.t.Context(), nil))
+			return in.change.Event
+		}
+		m.equal("the inherited version", begins(2, "one", true), "")
+		m.equal("its restart", begins(2, "one", true), "")
+		m.equal("the next", begins(3, "two", false), upgrade)
+		m.equal("its revert", begins(3, "one", true), rollback)
+		m.equal("the next again", begins(4, "two", false), upgrade)
 	}})
 }

@@ -34,7 +34,7 @@ func TestKnownBugsOfAKubernetesRollout(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"late-write": aLateWriteStaysIfItsMachineDies, "slow-hook": aSlowHookOfAnEarlierRolloutIsDeleted,
 		"finalizer": aFinalizerKeepsAFailedReleasesWorkload, "hook-settings": aRevertLeavesAnUpgradeHooksSettings, "twins": theSecondOfTwoManifestsWins,
-		"taken-field": aRevertDropsAFieldThatWasSomeoneElses,
+		"taken-field": aRevertDropsAFieldThatWasSomeoneElses, "adopted-pod": aNewSetPassesOnThePodThatItAdopts,
 	})
 }
 
@@ -110,4 +110,10 @@ func aRevertDropsAFieldThatWasSomeoneElses(m *machine) {
 	m.tries(2, settings("own: two, key: ours"))
 	m.settle(2, settings("own: one"))
 	m.shows(m.get("configmaps/web").Get("data", "key") != "theirs", "the crew's key is gone")
+}
+
+func aNewSetPassesOnThePodThatItAdopts(m *machine) {
+	m.settle(1, object("v1", "Pod", "first, labels: {app: r}", "spec: {containers: [{name: web, image: web, args: [one]}]}"))
+	m.tries(2, workload("ReplicaSet", "r", kubetest.Broken, ""))
+	m.shows(kube.Owns(m.get("apps/replicasets/web"), m.get("pods/first")), "a broken release is healthy on the pod of the one before")
 }

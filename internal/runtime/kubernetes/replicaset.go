@@ -23,6 +23,12 @@ func templateOf(pod kube.Object) string {
 	return pod.Text("metadata", "annotations", templateAnnotation)
 }
 
+// restarts reports whether a set is to be restarted. 7496711 put neither that mark nor the label in a ReplicationController's template.
+func restarts(set, live kube.Object) bool {
+	mark := func(o kube.Object) string { return podOf(o).Text("metadata", "annotations", restartAnnotation) }
+	return owner(podOf(live)) != "" && mark(set) != mark(live)
+}
+
 // putBareSet leaves that annotation out until the template first changes, so that the pods which
 // 7496711 left run on, and a set that never changes needs no rights to them.
 func (in *instance) putBareSet(ctx context.Context, set, live kube.Object) (kube.Object, error) {
@@ -34,7 +40,7 @@ func (in *instance) putBareSet(ctx context.Context, set, live kube.Object) (kube
 	if delete(metadata.Map("annotations"), templateAnnotation); len(metadata.Map("annotations")) == 0 {
 		delete(metadata, "annotations")
 	}
-	if inherited := in.change.Event == "" && !in.change.Ready; live == nil || inherited {
+	if inherited := in.change.Event == "" && !in.change.Ready && !restarts(set, live); live == nil || inherited {
 		return in.put(ctx, plain, live)
 	}
 	would, err := in.client.WouldApply(ctx, plain)

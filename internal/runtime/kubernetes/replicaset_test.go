@@ -2,10 +2,12 @@ package kubernetes
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
 )
 
@@ -20,6 +22,7 @@ func TestASetThatNoControllerRolls(t *testing.T) {
 			})
 		},
 		"given": aBareSetIsGivenBackWithItsOwnPods, "unchanged": anUnchangedSetNeedsNoRightsToItsPods, "unawaited": aSetThatIsNotWaitedForRollsToo,
+		"hung": aRestartRollsAnInheritedSetThatIsNotReady,
 	})
 }
 
@@ -71,4 +74,16 @@ func aSetThatIsNotWaitedForRollsToo(m *machine) {
 		m.awaitArgument(1, argument)
 		m.Rig.Stop(id)
 	}
+}
+
+func aRestartRollsAnInheritedSetThatIsNotReady(m *machine) {
+	set := workload("ReplicaSet", "r", kubetest.Broken, "")
+	m.stalls(kubetest.LastWords, 1, set)
+	m.k.Send(http.MethodPatch, m.path("configmaps/lodestar."+m.app), kube.Object{"data": kube.Object{inventoryKey: `{"format":1,"generation":1,"holder":"a"}`}})
+	m.stalls(kubetest.LastWords, 1, set)
+	m.equal("its template's digest before the restart", templateOf(podOf(m.get("apps/replicasets/web"))), "")
+	m.restart = 1
+	id := m.start(1, set)
+	m.awaitPods(1, func(pod kube.Object) bool { return pod.Text("metadata", "annotations", restartAnnotation) == "1" })
+	m.Rig.Stop(id)
 }

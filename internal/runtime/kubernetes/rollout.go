@@ -113,6 +113,9 @@ func (in *instance) begin(ctx context.Context, objects []kube.Object) error {
 	if in.Good && v.Change.Version == "" { // under 7496711, a generation that kept its instance left no trace
 		v.Generation = in.Generation
 	}
+	if in.Good && len(v.Good) == 0 && v.Change.followsReleased() && v.Change.Version != in.version() {
+		v.Good = []string{in.version()} // it has been ready only under 7496711
+	}
 	if v.begin(in.Generation, in.ID, in.version()); v.Change.Failure != "" {
 		return errors.New(v.Change.Failure)
 	}
