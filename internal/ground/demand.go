@@ -109,9 +109,10 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	}
 	for _, holding := range pair.Holdings {
 		if !doomed && pair.Stays(holding) || slices.Contains(demand.Carried, holding.Release) {
-			if demand.Held = append(demand.Held, holding.Release); pair.Recalls(holding.Release) && !slices.Contains(demand.Carried, holding.Release) {
-				demand.Recalled = append(demand.Recalled, holding.Release)
-			}
+			demand.Held = append(demand.Held, holding.Release)
+		}
+		if holding.Whole && !doomed && pair.Recalls(holding.Release) && !slices.Contains(demand.Carried, holding.Release) {
+			demand.Recalled = append(demand.Recalled, holding.Release)
 		}
 	}
 	if good, lost := d.ledger.LostGood(pair); lost {

@@ -104,16 +104,19 @@ func TestAReleaseIsExportedUnlessTheClusterIsSureToKeepIt(t *testing.T) {
 
 func TestAReleaseThatOnlyAnotherAppKeepsIsNotCountedOn(t *testing.T) {
 	const worker = "worker"
+	third := lt.Deploy(1, "a")
+	third.App = "third"
 	for name, c := range map[string]struct {
 		other          []api.Submission
 		own            bool
 		exported, sent bool
 	}{
-		"the other app keeps it for now": {nil, false, true, false},
-		"it has one more deploy":         {[]api.Submission{lt.Deploy(2, "a")}, false, true, false},
-		"it has moved on":                {[]api.Submission{lt.Deploy(2, "a"), lt.Deploy(3, "a")}, false, true, true},
-		"it is removed":                  {[]api.Submission{lt.Act(api.Remove, "a")}, false, true, true},
-		"both run it":                    {[]api.Submission{lt.Act(api.Remove, "a")}, true, false, false},
+		"the other app keeps it for now":      {nil, false, true, false},
+		"it has one more deploy":              {[]api.Submission{lt.Deploy(2, "a")}, false, true, false},
+		"it has moved on":                     {[]api.Submission{lt.Deploy(2, "a"), lt.Deploy(3, "a")}, false, true, true},
+		"it is removed":                       {[]api.Submission{lt.Act(api.Remove, "a")}, false, true, true},
+		"it is removed, and a third wants it": {[]api.Submission{lt.Act(api.Remove, "a"), third}, false, true, true},
+		"both run it":                         {[]api.Submission{lt.Act(api.Remove, "a")}, true, false, false},
 	} {
 		d, deploy, release := lt.New(), lt.Deploy(1, "a"), lt.Release(1).Short()
 		d.Submit(deploy)

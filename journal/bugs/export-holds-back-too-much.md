@@ -18,7 +18,7 @@
 
 **Cause.** A report lists releases for the whole cluster, and `Pair.Retains` looked only at the one app's intents for a word to delete it.
 
-**Fix.** A file has such a release unless the cluster keeps it for the app itself, since the other app may move on during the journey. The links send it if every other app that has it has been told to let it go.
+**Fix.** A file has such a release unless the cluster keeps it for the app itself, since the other app may move on during the journey. The links send it if every other app that has it has been told to let it go. An app that only hopes to borrow it too does not count, as the fix's tester showed.
 
 **Cost.** A second app's first export carries a release that the cluster may have.
 

@@ -70,11 +70,10 @@ func (s Step) keeps(release digest.Sum) bool {
 	return !s.Removes() && (s.Release == release || slices.Contains(s.Keep, release.Short()))
 }
 
-// lenders are the other apps for whose sake the cluster may have a release that an open
-// step needs, if it has had no word to keep it for this one.
-func (p *Pair) lenders(release digest.Sum) []*Pair {
+// borrows reports whether an open step needs a release that the cluster has had no word to keep for this app.
+func (p *Pair) borrows(release digest.Sum) bool {
 	if p.Reported().Release == release.Short() {
-		return nil
+		return false
 	}
 	needed := false
 	for _, step := range slices.Backward(p.Steps) {
@@ -84,7 +83,12 @@ func (p *Pair) lenders(release digest.Sum) []*Pair {
 		}
 		needed = needed || step.Release == release && !p.Confirmed(step)
 	}
-	if !needed {
+	return needed
+}
+
+// lenders are the other apps for whose sake the cluster may have a release that this one borrows.
+func (p *Pair) lenders(release digest.Sum) []*Pair {
+	if !p.borrows(release) {
 		return nil
 	}
 	return slices.DeleteFunc(p.site.Pairs(), func(other *Pair) bool {
@@ -109,7 +113,7 @@ func (p *Pair) Recalls(release digest.Sum) bool {
 
 // losing reports whether the cluster has a release only for other apps, each of which has been told to let it go.
 func (p *Pair) losing(release digest.Sum) bool {
-	lenders := p.lenders(release)
+	lenders := slices.DeleteFunc(p.lenders(release), func(other *Pair) bool { return other.borrows(release) })
 	return len(lenders) > 0 && !slices.ContainsFunc(lenders, func(other *Pair) bool {
 		return !slices.ContainsFunc(other.Steps, func(s Step) bool { return other.Open(s) && !s.keeps(release) })
 	})

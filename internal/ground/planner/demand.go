@@ -32,7 +32,7 @@ type Demand struct {
 	Deferred int64
 	// Held are the app's releases that the latest report says are whole, and Carried.
 	Held []digest.Sum
-	// Recalled are those of Held that an open intent has let go, and a later one wants.
+	// Recalled are the reported releases that an open intent has let go, and a later one wants.
 	Recalled []digest.Sum
 	// Carried are on media that may take days. Another app's patch draws on them only
 	// for an intent that was saved after CarriedUntil, in Unix seconds.
@@ -86,7 +86,7 @@ func (d Demand) keeps(release digest.Sum) bool {
 	return slices.Contains(d.Keep, release.Short()) || len(d.Intents) > 0 && d.Intents[len(d.Intents)-1].Release == release
 }
 
-// withoutUprooted leaves out a recalled release that the cluster may have deleted,
+// withoutUprooted leaves out, while a release is recalled, any that the cluster may have deleted,
 // because for a while neither the newest intent nor the shipped path had it kept.
 // A replica that has not watched the path cannot rule that out.
 func (one *pair) withoutUprooted(demand Demand, watched bool) Demand {
@@ -101,7 +101,7 @@ func (one *pair) withoutUprooted(demand Demand, watched bool) Demand {
 	}
 	one.uprooted = uprooted
 	demand.Held = slices.DeleteFunc(slices.Clone(demand.Held), func(release digest.Sum) bool {
-		return slices.Contains(uprooted, release) && slices.Contains(demand.Recalled, release)
+		return slices.Contains(uprooted, release) && len(demand.Recalled) > 0
 	})
 	return demand
 }

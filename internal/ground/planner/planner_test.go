@@ -254,6 +254,21 @@ func TestARecalledReleaseIsHeldOnlyIfThePatchesKeptStartingFromIt(t *testing.T) 
 	}
 }
 
+func TestARecalledReleaseIsNotBuiltFromOneThatThePatchesHaveLeft(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": mb, "b>c": mb, "c>d": mb})
+	demand := func(held, intents, keep string) Demand {
+		d := r.demand(10, held, intents)
+		d.Intents[0].Release, d.Keep = r.release("a"), []digest.Short{r.release(keep).Short()}
+		return d
+	}
+	r.ship(demand("a b", "b:routine c:routine d:routine", "c"))
+	back := demand("a", "b:routine c:routine d:routine b:urgent", "d")
+	back.Recalled = []digest.Sum{r.release("b")}
+	if got := r.ship(back); got != "urgent [>b]" {
+		t.Errorf("it shipped %q", got)
+	}
+}
+
 func TestClustersSharePatchesEvenIfOneSkippedAVersion(t *testing.T) {
 	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb})
 	r.ship(r.demand(10, "a", "b:routine c:routine"))
