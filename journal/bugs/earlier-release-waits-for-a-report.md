@@ -8,7 +8,7 @@
 | The same for the one that ran at the report, once the patches had come to start from another, such as a staged release. A random run of the tester's showed it after the fix above | Nothing had the cluster keep it any longer | The planner notes when that happens, and then takes it for gone. So does a replica that has just started, and cannot know | `TestARecalledReleaseIsHeldOnlyIfThePatchesKeptStartingFromIt` |
 | The release that was asked for again had been the patches' start, and was rebuilt from the one that ran at the report | That one had long been let go | It is no base either, while a release is recalled | `TestARecalledReleaseIsNotBuiltFromOneThatThePatchesHaveLeft` |
 | Two removals were unreported, with a required deploy between them. The same run showed it | Only the last removal counted, and that waits for the required deploy, so what the first had deleted was taken for held again | The first one counts | `TestASecondRemovalDoesNotBringBackWhatTheFirstDeleted` |
-| The patch that installs it had been delivered and reported, then recalled, and was wanted again. The tester of these fixes had that story | The ground and the relay still believed the cluster's last inventory, though it deletes what is recalled | They forget that it has a patch when they recall it | `TestAPatchThatWasRecalledIsSentAgainToAClusterThatIsNotHeard` |
+| The patch that installs it had been delivered and reported, then recalled, and was wanted again. The tester of these fixes had that story | The ground and the relay still believed the cluster's last inventory, though it deletes what is recalled | They forget that it has a patch when they recall it, and again when it returns, since an inventory may have crossed the recall | `TestAPatchThatWasRecalledIsSentAgainToAClusterThatIsNotHeard` |
 | The release lay before an unreported required one in the chain of patches | Only the required one's step was marked as a goal, so the cluster took the other for a passing step that it need not build again | Its own step is a goal too | `TestAReleaseFromBeforeARequiredOneIsAGoalAgain` |
 
 **Cost.** A cluster that gets those intents together never deletes the release, and is sent a patch that it does not need. One that missed a recall may be sent the pieces again, until its next inventory.

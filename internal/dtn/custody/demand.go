@@ -90,6 +90,7 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 				continue
 			}
 			p.Want(cluster.Node, j.Priority)
+			cluster.WantAgain(p.Short)
 			p.Team = j.Team
 			j.Patches = append(j.Patches, p)
 			if was, ok := before[p]; !ok || j.Priority < was {
@@ -102,9 +103,8 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 		for _, p := range j.Patches {
 			if _, wanted := p.Wanted[cluster.Node]; !wanted {
 				cluster.Unpresume(p.Short)
-				// A cluster deletes what it is no longer sent, and may not be heard before it needs that again.
 				if cluster.Role == message.Cluster {
-					delete(cluster.Has, p.Short)
+					cluster.Recall(p.Short)
 				}
 			}
 			n.hold.Tidy(p)

@@ -21,3 +21,20 @@ func TestAPatchThatWasRecalledIsSentAgainToAClusterThatIsNotHeard(t *testing.T) 
 	net.ship(10, net.job("a", message.Urgent, first))
 	net.mustArrive(10, first, 90)
 }
+
+func TestAnInventoryFromBeforeARecallDoesNotKeepAPatchFromBeingSentAgain(t *testing.T) {
+	net := newNetwork(t, ample, []window{
+		{a: 1, b: 2, start: 1, end: minutesADay},
+		{a: 2, b: 10, start: 1, end: 20, forwardOnly: true}, {a: 10, b: 2, start: 25, end: 28, forwardOnly: true}, {a: 2, b: 10, start: 30, end: minutesADay, forwardOnly: true},
+	})
+	first, second := net.patch(mb), net.patch(2*mb)
+	net.ship(10, net.job("a", message.Routine, first))
+	net.mustArrive(10, first, 15)
+	net.runUntil(22)
+	net.ship(10, net.job("a", message.Routine, second))
+	if net.runUntil(60); net.has(10, first) {
+		t.Fatal("the cluster has kept it")
+	}
+	net.ship(10, net.job("a", message.Urgent, first))
+	net.mustArrive(10, first, 90)
+}

@@ -38,6 +38,8 @@ type belief struct {
 	PresumedAt time.Time
 	// vouched is the first word that a relay gave of each patch, to be checked by its next inventory.
 	vouched map[digest.Short]vouch
+	// recalled are the patches that have left a cluster's shipment, and that its next inventory may still list.
+	recalled map[digest.Short]bool
 	// silent, once worked out, is when it will have missed two contacts.
 	silent      time.Time
 	Incarnation uint32
@@ -76,6 +78,27 @@ type Run struct {
 	span.Span
 }
 
+// mostRecalled bounds what is remembered for a cluster that stays silent.
+const mostRecalled = 4096
+
+// Recall forgets that a cluster has a patch. It deletes what it is no longer
+// sent, and may not be heard before it needs that again.
+func (b *belief) Recall(patch digest.Short) {
+	if b.recalled == nil || len(b.recalled) >= mostRecalled {
+		b.recalled = map[digest.Short]bool{}
+	}
+	b.recalled[patch] = true
+	delete(b.Has, patch)
+}
+
+// WantAgain ends a recall. What inventories have said of the patch meanwhile is from before the cluster heard of that.
+func (b *belief) WantAgain(patch digest.Short) {
+	if b.recalled[patch] {
+		delete(b.recalled, patch)
+		delete(b.Has, patch)
+	}
+}
+
 // Accept records a piece that the site has accepted.
 func (b *belief) Accept(f *Sending) {
 	b.Landed = append(b.Landed, f)
@@ -102,7 +125,7 @@ func (b *belief) believe(s *Inventory, now time.Time) {
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
 		SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
-		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked,
+		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked, recalled: b.recalled,
 		Landed: slices.DeleteFunc(b.Landed, covered),
 	}
 	for _, h := range s.Holdings {
