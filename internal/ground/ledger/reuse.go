@@ -80,6 +80,9 @@ func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *a
 // checkLeft refuses to take a good step's release for the running one, if the cluster has begun
 // another and not gone back, or must. The deploy would start old code on that one's data.
 func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
+	if pair.reverts(good) {
+		return api.Errorf(api.Conflict, "%s is reverting generation %d of %s; wait for the report of that, or give --release and a generation", pair.Cluster, good.Generation, pair.App)
+	}
 	held, stopped := l.heldSince(pair, good), l.heldAfter(pair, good.Generation, true)
 	for _, step := range slices.Backward(pair.Steps) {
 		var why string
@@ -94,7 +97,7 @@ func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
 			why = "may still have instances of"
 		case step.binding() && !waive:
 			why = "must first run"
-		case step.Action != api.Deploy && step.Generation == pair.Newest().Generation && !step.Settled():
+		case step.Action != api.Deploy && !step.Settled():
 			why = "has yet to carry out"
 		default:
 			continue

@@ -21,6 +21,8 @@ func TestNewSettingsTakeNoReleaseThatTheClusterHasLeftOrMustLeave(t *testing.T) 
 		{"deploy 2, deploy 3 hold, fails its hook", "", true},
 		{"deploy 2, deploy 3, fails its hook", "", false},
 		{"deploy 2, runs, deploy 1, runs, rollback to 2", "", true},
+		{"deploy 2, runs, deploy 1, runs, rollback to 2, deploy 3", "", true},
+		{"deploy 2, runs, the crew reverts", "", true},
 		{"deploy 2, cancel", "", false},
 		{"deploy 2 required", "abandon", false},
 		{"deploy 2", "", false},
