@@ -22,6 +22,6 @@
 
 **Found by** the tester of the fixes. A revert is reported as a rollout with no outcome, so the cancellation took it for one that had begun well, and ran its hook again. After the crew's revert of a success it had always done so.
 
-**Fix.** A generation counts as failed, for a rollback too, while its report names another release or the crew. Where only settings differ, a revert cannot be told from the report, so that report counts for nothing.
+**Fix.** A generation counts as failed, for a rollback too, while its report names another release or the crew. Where only settings differ that is not enough, as the next tester showed, so the report now also says that it reverts. One from 7496711 does not.
 
 **Test.** `TestWhatARollbackOrACancellationReturnsTo`.

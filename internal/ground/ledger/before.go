@@ -53,7 +53,7 @@ func (s Step) ran() bool { return s.Outcome.State == message.Running }
 func (p *Pair) reverts(step Step) bool {
 	status := p.Reported()
 	return status.Generation == step.Generation && status.State == message.RollingOut && step.Origin != 0 &&
-		(status.Release != step.Release.Short() || strings.Contains(status.Note, message.ByTheCrew))
+		(status.Reverting || status.Release != step.Release.Short() || strings.Contains(status.Note, message.ByTheCrew))
 }
 
 // effects yields a pair's steps, newest first, and whether each has come into effect.

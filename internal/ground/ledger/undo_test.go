@@ -68,6 +68,9 @@ func play(t *testing.T, d *lt.Fixture, script string) {
 			d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: newest(d, "a").Generation, State: message.RollingOut, Release: newest(d, "a").Release.Short()}}})
 		case "reverts":
 			d.Report("a", newest(d, "a").Generation, message.RollingOut, 1)
+		case "reverts its settings":
+			status := message.AppStatus{App: lt.App, Generation: newest(d, "a").Generation, State: message.RollingOut, Release: lt.Release(1).Short(), Reverting: true}
+			d.Hear("a", message.Report{Apps: []message.AppStatus{status}})
 		case "the crew reverts":
 			status := message.AppStatus{App: lt.App, Generation: newest(d, "a").Generation, State: message.RollingOut, Release: lt.Release(1).Short(), Note: message.ByTheCrew + "slow"}
 			d.Hear("a", message.Report{Apps: []message.AppStatus{status}})
@@ -139,6 +142,7 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2, reverts, deploy 3", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, the crew reverts, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 1, runs, the crew reverts, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 1 hold, reverts its settings, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, vouch", "cancel", "refused"},
 		{"vouch, deploy 1", "cancel", "last good"},
 
