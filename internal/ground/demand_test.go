@@ -122,6 +122,20 @@ func TestALostReleaseIsSentWhileARemovalWaits(t *testing.T) {
 	}
 }
 
+func TestARemovalKeepsTheRequiredReleaseThatItFollows(t *testing.T) {
+	d, required := lt.New(), lt.Deploy(1, "a")
+	required.Required = true
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.Running, 1, 2)
+	for _, submission := range []api.Submission{required, lt.Act(api.Remove, "a"), lt.Deploy(3, "a")} {
+		d.Submit(submission)
+	}
+	if held := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Held; len(held) == 0 || held[0] != lt.Release(1) {
+		t.Errorf("%v are taken for held", held)
+	}
+}
+
 func TestDemand(t *testing.T) {
 	d := lt.New()
 	want := func(held []digest.Sum, intents ...planner.Intent) {

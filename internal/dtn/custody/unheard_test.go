@@ -1,8 +1,10 @@
 package custody
 
 import (
+	"errors"
 	"testing"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -22,7 +24,8 @@ func TestAPatchThatWasRecalledIsSentAgainToAClusterThatIsNotHeard(t *testing.T) 
 	net.mustArrive(10, first, 90)
 }
 
-func TestAnInventoryFromBeforeARecallDoesNotKeepAPatchFromBeingSentAgain(t *testing.T) {
+// crossedRecall leaves a cluster unheard, with an inventory that lists a patch which it has since deleted.
+func crossedRecall(t *testing.T) (*network, message.Patch) {
 	net := newNetwork(t, ample, []window{
 		{a: 1, b: 2, start: 1, end: minutesADay},
 		{a: 2, b: 10, start: 1, end: 20, forwardOnly: true}, {a: 10, b: 2, start: 25, end: 28, forwardOnly: true}, {a: 2, b: 10, start: 30, end: minutesADay, forwardOnly: true},
@@ -35,6 +38,25 @@ func TestAnInventoryFromBeforeARecallDoesNotKeepAPatchFromBeingSentAgain(t *test
 	if net.runUntil(60); net.has(10, first) {
 		t.Fatal("the cluster has kept it")
 	}
-	net.ship(10, net.job("a", message.Urgent, first))
-	net.mustArrive(10, first, 90)
+	return net, first
+}
+
+func TestAnInventoryFromBeforeARecallDoesNotKeepAPatchFromBeingSentAgain(t *testing.T) {
+	net, patch := crossedRecall(t)
+	net.ship(10, net.job("a", message.Urgent, patch))
+	net.mustArrive(10, patch, 90)
+}
+
+func TestKnownBugARestartedRelayTakesARecalledPatchForDelivered(t *testing.T) {
+	net, patch := crossedRecall(t)
+	net.hosts[2].PowerOff()
+	net.ship(10, net.job("a", message.Urgent, patch))
+	net.hosts[2].Start()
+	net.runUntil(90)
+	knownbug.Shows(t, func() error {
+		if !net.has(10, patch) {
+			return errors.New("it was not sent again")
+		}
+		return nil
+	})
 }

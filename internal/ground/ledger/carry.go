@@ -62,12 +62,12 @@ func (p *Pair) Retains(step Step) bool {
 	holding, _ := p.Holding(step.Release)
 	// After a restore, and until a report, what it held then may have been deleted since.
 	return holding.Whole && (p.site.Moment != nil || step.Settled()) && len(p.lenders(step.Release)) == 0 && !slices.ContainsFunc(p.Steps, func(s Step) bool {
-		return s.Generation < step.Generation && p.Open(s) && !s.keeps(step.Release)
+		return s.Generation < step.Generation && p.Open(s) && (s.Removes() || !s.keeps(step.Release))
 	})
 }
 
 func (s Step) keeps(release digest.Sum) bool {
-	return !s.Removes() && (s.Release == release || slices.Contains(s.Keep, release.Short()))
+	return s.Release == release || slices.Contains(s.Keep, release.Short())
 }
 
 // borrows reports whether an open step needs a release that the cluster has had no word to keep for this app.

@@ -91,8 +91,10 @@ func (d Demand) keeps(release digest.Sum) bool {
 // A replica that has not watched the path cannot rule that out.
 func (one *pair) withoutUprooted(demand Demand, watched bool) Demand {
 	var uprooted []digest.Sum
+	// A path that is empty only until its patches are built says nothing.
+	settled := len(one.path) > 0 || watched && !one.stale && !one.building && one.Until.IsZero()
 	for _, release := range demand.Held {
-		left := len(one.path) > 0 && slices.Contains(one.Held, release) && !one.keeps(release) &&
+		left := settled && slices.Contains(one.Held, release) && !one.keeps(release) &&
 			!slices.ContainsFunc(one.path, func(e *edge) bool { return e.From == release.Short() })
 		recalled := slices.Contains(demand.Recalled, release)
 		if (left || recalled && !watched || slices.Contains(one.uprooted, release)) && (recalled || !demand.keeps(release)) {

@@ -269,6 +269,18 @@ func TestARecalledReleaseIsNotBuiltFromOneThatThePatchesHaveLeft(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatWasLetGoWhileNothingWasShippedIsSentAgain(t *testing.T) {
+	r := newRig(t, map[string]int64{"b>a": mb})
+	away := r.demand(10, "b a", "b:routine")
+	away.Keep = nil
+	r.ship(away)
+	back := r.demand(10, "b a", "b:routine a:urgent")
+	back.Recalled = []digest.Sum{r.release("a")}
+	if got := r.ship(back); !strings.Contains(got, ">a") {
+		t.Errorf("it shipped %q", got)
+	}
+}
+
 func TestClustersSharePatchesEvenIfOneSkippedAVersion(t *testing.T) {
 	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb})
 	r.ship(r.demand(10, "a", "b:routine c:routine"))
