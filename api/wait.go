@@ -93,7 +93,9 @@ func (g Generation) noteUndoing(wanted Generation, undone map[string]uint64) {
 		case !open || !ran:
 		case g.Action == wanted.Action, wanted.Action == Deploy && outcome.Restores >= wanted.Generation, wanted.Action == Remove && outcome.State == StateRemoved:
 			delete(undone, outcome.Name)
-		case g.Action != Deploy:
+		case g.Action == Deploy: // what followed it took that back, and not the removal
+			undone[outcome.Name] = 0
+		default:
 			undone[outcome.Name] = g.Generation
 		}
 	}

@@ -23,21 +23,22 @@ func TestAWaitFailsForADeployThatWasTakenBackBeforeItRan(t *testing.T) {
 		fromSecond []api.Generation
 		fails      bool
 	}{
-		"rolled back":                      {[]api.Generation{passed, back}, true},
-		"cancelled":                        {[]api.Generation{passed, step(api.Cancel, api.StateRunning, 1)}, true},
-		"removed":                          {[]api.Generation{passed, step(api.Remove, api.StateRemoved, 0)}, true},
-		"back to the last good":            {[]api.Generation{passed, step(api.Rollback, api.StateRunning, 0)}, true},
-		"its successor failed":             {[]api.Generation{passed, step(api.Deploy, api.StateFailed, 0), back}, true},
-		"its successor ran elsewhere":      {[]api.Generation{passed, elsewhere, back}, true},
-		"a removal that was rolled back":   {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), back}, true},
-		"a removal that was repeated":      {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), step(api.Remove, api.StateRemoved, 0), back}, false},
-		"a removal before a deploy":        {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), ran}, false},
-		"it ran first":                     {[]api.Generation{ran, back}, false},
-		"its successor runs":               {[]api.Generation{passed, ran}, false},
-		"its successor ran first":          {[]api.Generation{passed, ran, back}, false},
-		"its successor may have run":       {[]api.Generation{passed, step(api.Deploy, api.StateUnknown, 0), back}, false},
-		"a rollback brought it":            {[]api.Generation{passed, passed, step(api.Rollback, api.StateRunning, 2)}, false},
-		"a rollback that another repeated": {[]api.Generation{step(api.Rollback, api.StateSuperseded, 1), back}, false},
+		"rolled back":                                    {[]api.Generation{passed, back}, true},
+		"cancelled":                                      {[]api.Generation{passed, step(api.Cancel, api.StateRunning, 1)}, true},
+		"removed":                                        {[]api.Generation{passed, step(api.Remove, api.StateRemoved, 0)}, true},
+		"back to the last good":                          {[]api.Generation{passed, step(api.Rollback, api.StateRunning, 0)}, true},
+		"its successor failed":                           {[]api.Generation{passed, step(api.Deploy, api.StateFailed, 0), back}, true},
+		"its successor ran elsewhere":                    {[]api.Generation{passed, elsewhere, back}, true},
+		"a removal that was rolled back":                 {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), back}, true},
+		"a removal that was repeated":                    {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), step(api.Remove, api.StateRemoved, 0), back}, false},
+		"a removal before a deploy":                      {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), ran}, false},
+		"a removal before a deploy that was rolled back": {[]api.Generation{step(api.Remove, api.StateSuperseded, 0), ran, back}, false},
+		"it ran first":                                   {[]api.Generation{ran, back}, false},
+		"its successor runs":                             {[]api.Generation{passed, ran}, false},
+		"its successor ran first":                        {[]api.Generation{passed, ran, back}, false},
+		"its successor may have run":                     {[]api.Generation{passed, step(api.Deploy, api.StateUnknown, 0), back}, false},
+		"a rollback brought it":                          {[]api.Generation{passed, passed, step(api.Rollback, api.StateRunning, 2)}, false},
+		"a rollback that another repeated":               {[]api.Generation{step(api.Rollback, api.StateSuperseded, 1), back}, false},
 	} {
 		history := append([]api.Generation{{}, ran}, c.fromSecond...)
 		newest := len(history) - 1
