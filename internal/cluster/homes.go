@@ -70,6 +70,24 @@ func (c *Controller) recallHomes(a *app, slots []*slot) bool {
 	return a.committing
 }
 
+// awaitedHome names a machine out of reach that may be the forgotten home of a replica that has
+// none. Any other would be for good, so only its return or its retirement ends the wait.
+func (c *Controller) awaitedHome(a *app, version *order.Version, replica int) string {
+	r, floor := a.record, a.known.Floor.Generation
+	forgotten := floor > r.Purged && (len(r.Homes) == 0 || r.Generation <= floor)
+	statelessSince := r.Good != nil && !isStateful(r.Good) && r.Proven >= floor
+	if !forgotten || statelessSince || replica >= int(version.Spec.Replicas) {
+		return ""
+	}
+	for index, m := range c.machines {
+		s := a.slots[index]
+		if !m.present && !c.controls.retired(index) && (!m.heard || s != nil && s.hasData()) {
+			return fmt.Sprintf("replica %d waits for machine %d, which may have its data; bring it back, or retire it", replica, index)
+		}
+	}
+	return ""
+}
+
 func isStateful(version *order.Version) bool { return version != nil && version.Spec.Stateful }
 
 // followInstances moves the homes with an app that is not stateful, which would otherwise
@@ -290,6 +308,9 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 	if own != nil {
 		return own.machine, true
 	}
+	if replica >= len(homes) && c.awaitedHome(a, version, replica) != "" {
+		return 0, false
+	}
 	if vacant := c.best(a, version, 1, used); len(vacant) > 0 {
 		return vacant[0], true
 	}
@@ -416,6 +437,9 @@ func (c *Controller) homeless(a *app, version *order.Version) string {
 	replica := slices.IndexFunc(homes, c.controls.retired)
 	if replica < 0 {
 		replica = len(homes)
+		if why := c.awaitedHome(a, version, replica); why != "" {
+			return why
+		}
 	}
 	if replica < int(version.Spec.Replicas) {
 		return fmt.Sprintf("replica %d waits for a machine that fits the spec, is not drained, and is free of the app's other data", replica)
@@ -423,7 +447,7 @@ func (c *Controller) homeless(a *app, version *order.Version) string {
 	return c.misfitHome(a, version)
 }
 
-// homeAway names a home that is out of reach or a copy, once that has lasted.
+// homeAway names a home that is out of reach or a copy, once that has lasted, or a machine that may be one.
 func (c *Controller) homeAway(a *app, version *order.Version) string {
 	for replica, index := range homesOf(a, version) {
 		switch {
@@ -434,5 +458,5 @@ func (c *Controller) homeAway(a *app, version *order.Version) string {
 			return fmt.Sprintf("replica %d waits for machine %d, which has its data; bring it back, or retire it", replica, index)
 		}
 	}
-	return ""
+	return c.awaitedHome(a, version, len(homesOf(a, version)))
 }

@@ -1,0 +1,93 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+// loseAllButMachine1 has the cluster recover from the loss of every other disk, while that machine is off.
+func (s *site) loseAllButMachine1(floor message.Floor) {
+	s.t.Helper()
+	answer := answerAfter(s.report)
+	s.powerCut()
+	for _, m := range []*fakeRuntime{s.machines[0], s.machines[2]} {
+		clear(m.data)
+		clear(m.tags)
+		m.writer = ""
+	}
+	for _, m := range s.members {
+		if m.Host != s.machines[1].Host {
+			m.wipe()
+			m.Start()
+		}
+	}
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{floor}
+	s.report = message.Report{}
+	s.tell(message.KindEpoch, answer)
+	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+}
+
+func TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome(t *testing.T) {
+	one, two := unhooked(stateful(1, 1)), unhooked(stateful(2, 2))
+	for name, scene := range map[string]struct {
+		before []message.Intent
+		floor  message.Floor
+		after  message.Intent
+	}{
+		"one replica":            {[]message.Intent{one}, message.Floor{Generation: 1, Reported: 1, Settled: 1, Good: &one}, one},
+		"two replicas":           {[]message.Intent{one, two}, message.Floor{Generation: 2, Reported: 2, Settled: 2, Good: &two}, two},
+		"never reported":         {[]message.Intent{one}, message.Floor{Generation: 1}, one},
+		"a later one and a hook": {[]message.Intent{one}, message.Floor{Generation: 1, Reported: 1, Settled: 1, Good: &one}, stateful(2, 1)},
+	} {
+		for _, end := range []string{"returns", "is retired"} {
+			t.Run(name+", and it "+end, func(t *testing.T) {
+				s := newSite(t, 1, 3)
+				s.assign(message.Drain, 0)
+				for _, intent := range scene.before {
+					s.install(intent)
+					s.assign(message.Enlist, 0)
+				}
+				s.Run(time.Minute)
+				homes, starts := s.replicas(), len(s.starts)
+				scene.floor.App = web
+				s.loseAllButMachine1(scene.floor)
+				s.deploy(scene.after)
+				s.Run(24 * time.Hour)
+				equal(t, "the starts", len(s.starts), starts)
+				equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
+				equal(t, "stuck", s.status().Stuck, true)
+				if end == "returns" {
+					s.machines[1].Host.Start()
+				} else {
+					s.assign(message.Retire, 1)
+				}
+				s.Run(time.Hour)
+				s.expect(scene.after.Generation, message.Running)
+				equal(t, "the healthy replicas", s.status().Healthy, int(scene.after.Spec.Replicas))
+				if end == "returns" {
+					equal(t, "the replicas", s.replicas(), homes)
+				}
+			})
+		}
+	}
+}
+
+func TestAnAppWithNoHomeToForgetWaitsForNoMachine(t *testing.T) {
+	plain := unhooked(stateless(1, 1))
+	for name, floor := range map[string]message.Floor{
+		"new":       {App: "other", Generation: 1},
+		"purged":    {App: web, Generation: 1, Reported: 1, Settled: 1, Purge: 1},
+		"stateless": {App: web, Generation: 1, Reported: 1, Settled: 1, Good: &plain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.Run(time.Hour)
+			s.loseAllButMachine1(floor)
+			s.install(unhooked(stateful(2, 1)))
+			s.expectRunning("2")
+		})
+	}
+}
