@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -224,4 +226,32 @@ func TestUnderHoldARecordOfTheReleasedProgramHealsNothing(t *testing.T) {
 		s.Run(time.Hour)
 		equal(t, "the starts of the first release", s.startsOf("1"), 1)
 	}
+}
+
+// loseMachineBehind has the good release's machine die behind two generations that fit none, the second under hold.
+func loseMachineBehind(t *testing.T, first message.Intent) *site {
+	s := newSite(t, 1, 3)
+	s.install(stateless(1, 1))
+	s.deploy(onMachines(first, "none"))
+	s.Run(time.Minute)
+	s.deploy(holding(onMachines(stateless(3, 1), "none")))
+	s.expect(3, message.RollingOut)
+	s.host(0).powerOff()
+	s.Run(time.Hour)
+	return s
+}
+
+func TestUnderHoldAnEarlierHookThatNeverRanStopsNoHealing(t *testing.T) {
+	loseMachineBehind(t, stateless(2, 1)).expectRunning("1")
+}
+
+func TestKnownBugUnderHoldAnEarlierUpgradeWithNoHookStopsHealingThoughItNeverRan(t *testing.T) {
+	s := loseMachineBehind(t, unhooked(stateless(2, 1)))
+	equal(t, "the starts of the second release", s.startsOf("2"), 0)
+	knownbug.Shows(t, func() error {
+		if s.running() != "1" {
+			return errors.New("the last good release is down, though nothing later has run")
+		}
+		return nil
+	})
 }

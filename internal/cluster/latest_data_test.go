@@ -231,3 +231,16 @@ func TestANoteDoesNotOutrankAMachineThatKeepsNone(t *testing.T) {
 		})
 	}
 }
+
+func TestARedeployReturnsToAMachineThatWasDrainedWithNowhereToGo(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(onMachines(stateless(1, 1), "false"))
+	s.install(onMachines(stateless(2, 1), "true"))
+	latest := s.data()
+	s.assign(message.Drain, 1)
+	s.await("the stop", func() bool { return s.running() == "" })
+	s.remove(3)
+	s.assign(message.Enlist, 1)
+	s.install(stateless(4, 1))
+	equal(t, "its machine and data", s.data(), latest)
+}

@@ -225,18 +225,31 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 // lastUse is when an instance, a job or this rollout's hook last worked on an empty slot's data.
 // It only breaks ties, so it draws no instance away from the machine that has fetched for its hook.
 func (a *app) lastUse(s *slot) order.Use {
-	switch r, worked := a.record, a.known.Worked; {
-	case s.Version != 0 || !s.hasData():
+	if s.Version != 0 || !s.hasData() {
 		return order.Use{}
+	}
+	used := s.Used
+	if used == (order.Use{}) { // what was moved off may have gone on here, where nothing was noted
+		used = a.lastMove()
+	}
+	switch r, worked := a.record, a.known.Worked; {
 	// Only a hook gives a slot a number under which nothing was ordered.
 	case r.Phase == rolling && s.Generation == r.Generation && s.OrderedBy < s.Generation && s.Hook.State != order.HookDeclined:
 		return order.Use{Generation: r.Generation, End: order.FoundRunning}
-	case worked.Machine == s.machine && worked.Generation > s.Used.Generation:
+	case worked.Machine == s.machine && worked.Generation > used.Generation:
 		return order.Use{Generation: worked.Generation}
-	case s.Used.End == order.MovedOff: // it went on elsewhere, perhaps where nothing was noted
-		return order.Use{}
 	}
-	return s.Used
+	return used
+}
+
+// lastMove is the latest note of a version that was moved off a machine.
+func (a *app) lastMove() (last order.Use) {
+	for _, s := range a.slots {
+		if s.Used.End == order.MovedOff {
+			last.Generation = max(last.Generation, s.Used.Generation)
+		}
+	}
+	return last
 }
 
 // leftForService reports whether a service has taken the place of the job that last worked on a machine, and has ended elsewhere.

@@ -130,7 +130,7 @@ type record struct {
 	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
 	// Left has the lineage of each version that earlier generations left unproven and unreverted, oldest first.
 	Left []digest.Short `cbor:"77,keyasint,omitempty"`
-	// Untried is set, under onFailure: hold, if nothing later than Good had run when the generation began, and until
+	// Untried is set, before a hook or under onFailure: hold, if nothing later than Good had run when the generation began, and until
 	// a service with no hook may be given to a machine. A lost log clears it, and so does release 7496711.
 	Untried bool `cbor:"140,keyasint,omitempty"`
 	// Lost lists the machines that went silent while they tried the generation's version.
@@ -336,7 +336,7 @@ func (r *record) begin(intent message.Intent, now int64) {
 	default:
 		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
 	}
-	r.Untried = untouched && r.Good != nil && r.Version.Spec.Rollout.OnFailure == spec.Hold && !undoesOutside(r.Good, r.Version)
+	r.Untried = untouched && r.Good != nil && (r.Phase == hooking || r.Version.Spec.Rollout.OnFailure == spec.Hold) && !undoesOutside(r.Good, r.Version)
 }
 
 // untried reports whether it is certain that no hook or instance later than Good has run.

@@ -15,7 +15,7 @@
 
 A machine that fetched, froze and returned could already win the tie against the one that had run the hook meanwhile. The hook's machine now wins it.
 
-A tester of this fix found that stale data with a note always beat the latest on a machine that ran 7496711. Notes now count only while no such machine in reach has data, and one that says the app moved off counts as none. It also found a tie after a drain during a restart, so an instance that is restarted is not noted as running to the end.
+A tester of this fix found that stale data with a note always beat the latest on a machine that ran 7496711. Notes now count only while no such machine in reach has data, and data with no note ranks alike with the last machine that the app was moved off. At first that machine's note counted as none, and the next tester showed that older data then beat a machine that was drained with nowhere to go. The first tester also found a tie after a drain during a restart, so an instance that is restarted is not noted as running to the end.
 
 **Limits.** An app that is not stateful waits for no machine, so one that is deployed while its latest data is out of reach starts elsewhere. Two machines rank alike if both missed the removal in the same state, or neither has a note, as when 7496711 stopped the app. If it stopped the app on the last machine only, which was then upgraded, one that a rollout had left earlier ranks first.
 

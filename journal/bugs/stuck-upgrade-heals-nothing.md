@@ -21,6 +21,8 @@ The record now marks such a generation as untried. Its machines fetch first, and
 
 As first landed, an empty list of held versions was proof enough before a hook. A tester showed that a record of 7496711 has no such list, so old code started on migrated data. Only the mark counts now.
 
+The tester of that mend found that a stuck generation with the default `onFailure` then kept a later one under hold from healing, since only hold set the mark. Any generation with a hook now sets it, which costs no log entry. **Open:** one with neither a hook nor hold still counts as tried, since the mark would give every ordinary upgrade a fetch and a log entry first (`TestKnownBugUnderHoldAnEarlierUpgradeWithNoHookStopsHealingThoughItNeverRan`).
+
 **Cost.** Under hold, one more log entry for an upgrade with no hook, and one field in the record, which 7496711 drops.
 
 ## Healing moved an app during an agent's restart
