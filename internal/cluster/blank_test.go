@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -155,4 +157,23 @@ func TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver(t *testin
 		}
 		equal(t, "the hooks", fmt.Sprint(ran), hooks)
 	}
+}
+
+func TestKnownBugADeployThatWithdrawsALostWaiverWaitsForWhatThatWaived(t *testing.T) {
+	s := installed(t, 3)
+	s.holdWeb("docking")
+	required, next := intent(2, "b"), intent(restoredAt, "d")
+	required.Required, next.After = true, 2
+	next.Blank = message.Blank{{After: 2, Until: restoredAt - 1, Ended: s.in(0)}}
+	s.deploy(required)
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, NotBefore: s.in(48 * time.Hour)})
+	s.deploy(next)
+	s.holdWeb("")
+	s.Run(24 * time.Hour)
+	knownbug.Shows(t, func() error {
+		if s.status().Generation != restoredAt {
+			return errors.New("the deploy waits for a generation that was waived")
+		}
+		return nil
+	})
 }

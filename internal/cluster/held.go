@@ -40,7 +40,7 @@ func (c *Controller) replacedWhileAway(a *app, s *slot, slots []*slot) bool {
 	since := c.machines[s.machine].since
 	givenUp := s.Phase == order.Idle && since != 0 && c.loop.Elapsed()-since > c.grace()
 	// An older instance counts against a failed one only if that has been away. It may be the one that has returned.
-	wasLost := slices.Contains(r.Lost, s.machine)
+	wasLost := slices.Contains(r.Lost, s.machine) || givenUp && s.Failure == nil
 	for _, other := range others {
 		// A version that moves the app to other machines has replaced nothing here.
 		inPlace := other.Version == s.Version || c.eligible(a, other.Detail, s.machine) && (!own || wasLost && c.eligible(a, r.Version, other.machine))

@@ -358,3 +358,24 @@ func TestAnOldInstancesReturnStopsNoFailedOneThatWasNeverAway(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the failed machine's version", slots[2].Version, slots[1].Version)
 }
+
+func TestAFailedReleasesReplicaThatWasReplacedAfterItsProofStaysStopped(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(stateless(1, 3))
+	s.machines[3].data[web+" is spoilt"] = true
+	s.deploy(holding(unhooked(stateless(2, 3))))
+	s.await("a second instance of the new release", func() bool { return s.startsOf("2") == 2 })
+	s.machines[0].powerOff()
+	s.expect(2, message.Failed)
+	s.Run(time.Hour)
+	held := 0
+	for _, slot := range s.leader().present(s.leader().apps[web]) {
+		held += oneIf(slot.Version != 0)
+	}
+	equal(t, "the instances that are held", held, 3)
+	running := s.running()
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the returned machine's version", s.leader().apps[web].slots[0].Version, 0)
+	s.expectRunning(running)
+}

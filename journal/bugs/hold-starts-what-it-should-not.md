@@ -11,7 +11,7 @@
 
 A tester of that last fix found that it stopped the only good instance for a broken one, after an agent's restart or a reboot. The rule is now the narrower one above. Where the leader cannot tell how long a machine was away, the extra instance runs on.
 
-A tester's lead, which tests then showed, was that it stopped nothing where no release had been good. Nor did it stop a replica of the failed release itself, if that had been replaced during the rollout. The same rule now covers both. The failed release's instance stops only if another of that release is there, and those that it was moving away from do not count. A tester of that found that an old instance's return stopped a failed one that had never been away. Older instances now count against it only if its machine went silent in the trial.
+A tester's lead, which tests then showed, was that it stopped nothing where no release had been good. Nor did it stop a replica of the failed release itself, if that had been replaced during the rollout. The same rule now covers both. The failed release's instance stops only if another of that release is there, and those that it was moving away from do not count. A tester of that found that an old instance's return stopped a failed one that had never been away. Older instances now count against it only if its machine went silent in the trial. That first counted only machines that went silent before the release's proof, and the next tester saw one that went later return as a fourth of three. A machine that was given up now counts too, unless its instance has failed.
 
 Another found that an earlier held release's crash hid why the next generation had failed. Status now gives both. A tester of the ground found that it named the last good release after a held hook, though only a displaced one was serving. It now names that one, if it has the most healthy instances.
 

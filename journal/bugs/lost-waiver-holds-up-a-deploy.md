@@ -8,4 +8,6 @@
 
 **Cost.** None. No format or message is new.
 
+**Open.** A tester of the fix found that the deploy still waits if the lost waiver was a staged removal, which that deploy withdraws. The waiver is read from the waiting intents, and leaves with the removal. No fix was built: it needs a new field in the record, and a mistake there would pass a required generation. `TestKnownBugADeployThatWithdrawsALostWaiverWaitsForWhatThatWaived` shows it.
+
 **Test.** `TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver`.
