@@ -89,15 +89,29 @@ func (in *instance) ownUp(ctx context.Context) {
 			return v.save(ctx)
 		}
 		// As for a failed install, no claim goes with it.
+		wasBack := v.Change.Back
 		v.Generation, v.Change.Back = max(v.Generation, in.Generation), true
 		if err := v.save(ctx); err != nil {
 			return err
 		}
-		return in.runtime.withdraw(in.App, v.Generation, false, false)
+		if err := in.runtime.withdraw(in.App, v.Generation, false, false); err != nil || wasBack {
+			return err
+		}
+		return in.resumeRemoval(ctx, v.Change.Run)
 	})
 	if err != nil {
 		in.say("cannot undo what it may have written late: %v", err)
 	}
+}
+
+// resumeRemoval makes a removal a plain one again once the stray has gone, or a purge would give claims back.
+func (in *instance) resumeRemoval(ctx context.Context, run string) error {
+	v, err := loadInventory(ctx, in.client, in.App)
+	if err != nil || v.Format == 0 || v.Change.Run != run || lists(v.Objects, in.made.Ref()) {
+		return err
+	}
+	v.Change.Back = false
+	return v.save(ctx)
 }
 
 // hasStray reports whether an object that the instance has just made is still there, and in no inventory.

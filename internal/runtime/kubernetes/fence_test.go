@@ -146,6 +146,21 @@ func whatIsMadeAfterARemovalGoesAgain(m *machine) {
 	m.are(true, "configmaps/b")
 }
 
+func TestAPurgeTakesAHandedOverClaimAfterALateWriteIsUndone(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){"late-purge": func(m *machine) {
+		const claim = "persistentvolumeclaims/data"
+		m.byHand("persistentvolumeclaims", "data", kube.Object{ownerLabel: m.app}, kube.Object{"spec": kube.Object{
+			"accessModes": []string{"ReadWriteOnce"}, "storageClassName": "growing", "resources": kube.Object{"requests": kube.Object{"storage": "1Gi"}},
+		}})
+		m.settle(1, object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), configMap("b"))
+		m.writesLate("b", func() { m.other().withdraw(2, false) }).ownUp(m.t.Context())
+		m.are(false, "configmaps/b")
+		m.are(true, claim)
+		m.withdraw(3, true)
+		m.are(false, claim)
+	}})
+}
+
 func aSetThatIsMadeAfterARemovalGoesWithoutItsClaims(m *machine) {
 	const web = "apps/statefulsets/web"
 	m.settle(1, storing(1))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"lodestar/internal/platform/knownbug"
@@ -34,7 +35,7 @@ func TestKnownBugsOfAKubernetesRollout(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"late-write": aLateWriteStaysIfItsMachineDies, "slow-hook": aSlowHookOfAnEarlierRolloutIsDeleted,
 		"finalizer": aFinalizerKeepsAFailedReleasesWorkload, "hook-settings": aRevertLeavesAnUpgradeHooksSettings, "twins": theSecondOfTwoManifestsWins,
-		"taken-field": aRevertDropsAFieldThatWasSomeoneElses, "adopted-pod": aNewSetPassesOnThePodThatItAdopts,
+		"taken-field": aRevertDropsAFieldThatWasSomeoneElses, "adopted-pod": aNewSetPassesOnThePodThatItAdopts, "adopted-set": aRevertPrunesTheOwnerOfItsOwnSet,
 	})
 }
 
@@ -116,4 +117,20 @@ func aNewSetPassesOnThePodThatItAdopts(m *machine) {
 	m.settle(1, object("v1", "Pod", "first, labels: {app: r}", "spec: {containers: [{name: web, image: web, args: [one]}]}"))
 	m.tries(2, workload("ReplicaSet", "r", kubetest.Broken, ""))
 	m.shows(kube.Owns(m.get("apps/replicasets/web"), m.get("pods/first")), "a broken release is healthy on the pod of the one before")
+}
+
+func aRevertPrunesTheOwnerOfItsOwnSet(m *machine) {
+	const set, deployment = "apps/replicasets/web", "apps/deployments/web"
+	good := m.other()
+	good.settle(1, strings.Replace(workload("ReplicaSet", "r", "one", ""), "{name: web}", "{name: web, labels: {app: r}}", 1))
+	m.stalls(kubetest.LastWords, 2, workload("Deployment", "r", kubetest.Broken, ""))
+	adopter := m.get(deployment)
+	m.k.Await("the adoption", func() bool { return kube.Owns(adopter, m.get(set)) })
+	in := good.driven(2, io.Discard)
+	in.confirmed = func() bool { return true }
+	must(0, in.rollOut(m.t.Context()))
+	must(0, in.settle(m.t.Context()))
+	m.are(false, deployment)
+	left := m.get(set)
+	m.shows(left == nil || kube.Owns(adopter, left), "the good set goes with the failed Deployment")
 }
