@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
@@ -213,4 +215,23 @@ func TestADeployBehindAPileIsPutOffOnlyForAWhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugALostReleaseIsNotSentBehindAFailureWhileARemovalWaits(t *testing.T) {
+	d, removal := lt.New(), lt.Act(api.Remove, "a")
+	removal.NotBefore = d.Now.Add(50 * time.Hour)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.Failed, 1)
+	d.Submit(removal)
+	d.Hear("a", message.Report{Epoch: 2, Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 2}, {Generation: 3}}}}})
+	knownbug.Shows(t, func() error {
+		for _, intent := range (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents {
+			if intent.Release == lt.Release(2) && intent.Needed {
+				return nil
+			}
+		}
+		return errors.New("the cluster waits for the release of generation 2, which is not sent")
+	})
 }

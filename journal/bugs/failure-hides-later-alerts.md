@@ -18,6 +18,8 @@
 
 **Fix.** An app that has run gets `app-degraded` beside `rollout-stuck`, whose note gives the crash. An open one outlasts a rollout until the instances are back. Reports mark a revert, which raises `rollout-failed` from its start. A held failure's note keeps the cause once another instance ails.
 
+The next tester found that this called two healthy apps down: any with a stuck rollout on a cluster of 7496711, which counts no old instances, and a job that had returned to its last good release. Neither begins the alert now (`TestAStuckRolloutCallsNeitherAJobNorAnUncountedAppDown`).
+
 **Cost.** One more field in a report during a revert. A site on 7496711 lacks it, so its reverts still raise `rollout-stuck`. A stuck rollout that adds replicas counts as degraded.
 
 **Tests.** `TestARolloutHidesNoAppThatIsDown`, `TestANoteHidesNeitherACrashNorACause`.

@@ -332,7 +332,10 @@ func (v View) ailsMidRollout(pair *ledger.Pair) bool {
 		return false
 	}
 	_, open := v.Noted(api.Alert{Kind: api.AppDegraded, Subject: pairName(pair.App, pair.Cluster)}.Key())
-	return open || hasTrouble(pair, api.RolloutStuck) && served.Outcome.State == message.Running && !v.specOf(pair, served, ledger.Generation{}).Job
+	// A return to the last good release names no spec, so any step may have to tell that this is a job.
+	isJob := func(step ledger.Step) bool { return v.specOf(pair, step, ledger.Generation{}).Job }
+	// Release 7496711 counts no old instances, and never sets Stuck.
+	return open || shown.Stuck && served.Outcome.State == message.Running && !slices.ContainsFunc(pair.Steps, isJob)
 }
 
 func hasTrouble(pair *ledger.Pair, kind api.AlertKind) bool {

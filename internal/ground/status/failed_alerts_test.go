@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
@@ -75,4 +76,28 @@ func TestAPurgeThatAMachineCannotFinishRaisesAnAlert(t *testing.T) {
 	r.Submit(lt.Deploy(1, "a"))
 	r.Hear("a", message.Report{Apps: []message.AppStatus{{App: "nav", Generation: 1, State: message.Removed, Stuck: true, Note: "machine 0 cannot delete the app's data"}}})
 	r.want("rollout-stuck/nav on a")
+}
+
+func TestAStuckRolloutCallsNeitherAJobNorAnUncountedAppDown(t *testing.T) {
+	for _, job := range []bool{false, true} {
+		r := newRelayed(t)
+		save := func(submission api.Submission, status message.AppStatus) {
+			r.Fixture.Now = r.Fixture.Now.Add(time.Minute)
+			r.Submit(submission)
+			status.App, status.Generation, status.Release = "nav", r.Pair("a", "nav").Newest().Generation, 1
+			if status.State.Settled() {
+				status.Outcomes = []message.Outcome{{Generation: status.Generation, State: status.State, Time: r.Fixture.Now.Unix()}}
+			}
+			r.Hear("a", message.Report{Apps: []message.AppStatus{status}})
+		}
+		first, back, second := lt.Deploy(1, "a"), lt.Act(api.Rollback, "a"), lt.Deploy(2, "a")
+		first.Spec.Job, back.LastGood, second.Spec.Job = job, true, job
+		save(first, message.AppStatus{State: message.Running})
+		if job {
+			save(back, message.AppStatus{State: message.Running})
+		}
+		// The app's report is as 7496711 sends it.
+		save(second, message.AppStatus{State: message.RollingOut, Replicas: 1, Stuck: job, Note: "no machine fits"})
+		r.want("rollout-stuck/nav on a")
+	}
 }
