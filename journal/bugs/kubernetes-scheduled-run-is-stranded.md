@@ -6,6 +6,8 @@
 
 **Fix.** So are those of each CronJob's active Jobs, if the present release has their image.
 
+**Still open.** If the next machine takes over with a release that has another image, the run stays stuck and status does not say so (the tester of the last Kubernetes mends, find 6). Delete its Job. Nothing was built for this, as it was found too late to be tested: the next machine need not hold the old image, and deleting the Job could end work that an init container has begun.
+
 **Cost.** A list of pods at each check while a run is active.
 
-**Test.** `TestARunThatWasScheduledWhileItsMachineWasDownPullsFromTheNext`.
+**Tests.** `TestKnownBugARunOfAnEarlierImageStaysStranded`. `TestARunThatWasScheduledWhileItsMachineWasDownPullsFromTheNext`.
