@@ -34,6 +34,9 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | ee6315f | 40466 | The first 13, by the original run | 9,344 | 1,255 | None |
 | 34ee671 | 151249 | All 19 | 13,587 | 1,886 | None |
 | e723ccd | 799016 | The first 13, by the original run | 10,072 | 1,221 | None |
+| 65676c7 | 532567 | The same | 9,945 | 1,197 | None |
+| 65676c7 | 774168 | All 19 | 14,833 | 1,946 | [P25](bugs/old-homes-outrank-new-ones.md) |
+| 4e81ac2 | 464738 | All 19 | 13,571 | 1,892 | None |
 
 The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 
@@ -73,6 +76,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | e016d23 | 252 releases in 80 minutes, and no fault. Later fixes touch which releases are sent and kept |
 | 36b6d56 | 253 releases in 80 minutes, and no fault |
 | 422ef61 | 246 releases in 77 minutes, and no fault |
+| 65676c7 | 255 releases in 80 minutes, and no fault |
 
 ## The cases
 
@@ -85,6 +89,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | 3749940 | The ten on backlogs | None |
 | 4d697a6 | The 298 | `ground-notices-a-lost-generation`, at a load of about 250: a number was given again after two ground disks went back. The case allows 15 s for the report that shows the loss, and why none had come was not traced. To look for a regression it was then run six times each on 8d40d25 and 78901ba, and passed |
 | 422ef61 | The 298 | None |
+| 478c702 | The 298 | None |
 
 That case loses two of the ground's disks at once, which is more than the promises assume. The three then look just as if only the empty one had been lost, so nothing but a report can show it. With the case's pause of 15 s taken out, the number was given again in both of two runs, one with the relay frozen until the deploy. Each time a report then came, `audit` showed `ledger-went-back`, `history` called the deploy failed, and `wait` exited with 4. A deploy waits for the ground's leader, so a start that takes the whole pause is enough. With one disk lost it cannot happen: a number is given by a committed command, which two disks hold, and a replica that starts reads both the others. Where it cannot, the vouching makes the numbers jump.
 

@@ -26,9 +26,23 @@ Each tester was a model that had written none of the code, and was given the man
 | The mends of those, but for the next two rows | 34ee671 | 8 | 8 |
 | The mends to Kubernetes | After 3c55009 | 6 | 6 |
 | The mend for agents on 7496711 | After f191fd8 | 3 | 1 |
-| The last mends | 91b59d8 | 3, and a gap in the tests | 1 |
+| The mends of those | 91b59d8 | 3, and a gap in the tests | 1 |
+| The core, a third time | 65676c7 | 13 | |
+| Clients and connectors, a third time | 65676c7 | 15 | |
+| The operator's tools, a third time | 65676c7 | 10 | |
+| The fixes to the ledger and the commands | 3ef1896 | 6 | 3 |
+| The controller's fixes | 478c702 | 7 | 6 |
+| The runtimes' fixes | 60428de | 7 | 4 |
+| The fixes to the planner, waves and homes | 28e9ea8 | 6 | 2 |
+| The fixes to `init`, drains, alerts and purges | 28e9ea8 | 6 | 1 |
+| The mends to the controller | 4424cd6 | 4 | 3 |
+| The mends to the ground | 4424cd6 | 5 | 2 |
+| The mends to Kubernetes | 4e81ac2 | 6 | 3 |
+| The last fixes to alerts and recovery | 0c7f802 | LASTN | LASTM |
 
-A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, and beside agents on 7496711. Of the 55 finds in the eight rows before the last, a fix had brought in 36.
+A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, in what is sent to a cluster that is not heard, and beside agents on 7496711. About half of what the testers of fixes found had been brought in by those fixes.
+
+No tester has tried the fixes that came after 0c7f802, nor ab40648.
 
 The fixes to `import`, to the count of hangs and to a trial with no leader were at first only read, as were 0b9df64 and 618f6e5. All five have since been run on real processes, and their bugs' files have the results.
 
@@ -36,12 +50,27 @@ A lossy gateway had not delivered after 330 s at real speed, which was a lead. I
 
 ## Leads that nobody has followed
 
-- A data directory's copy of its tags is written off the loop, and may race a purge.
-- A zip that is marked as made on Unix may still have names in a code page.
-- No test shows that a node starts the watch for its own hang.
-- In a second upgrade from 7496711, twelve agents seemed to upgrade at once, despite `maxUnavailable: 1`.
-- An agent that restarts just after `remove lodestar` goes back a minute later, while status already says `removed`.
-- A claimed hook that waits for a needed app may start under a hold that the crew has set meanwhile.
-- With no good release, a replaced replica that returns to a held failure may never be stopped.
-- A directory with hard links gave another release than its copy, once.
-- An agent whose disk hangs while its session stays up may hold up a rollout.
+Most come from reading the code.
+
+**Clusters**
+- `restart` is carried out under the crew's hold.
+- Healing may order the last good release just before a held generation's hook is claimed.
+- Only the leader's memory knows that a hold called a hook off. A scheduled run may have the same gap.
+- Two machines can still tie over which has an app's latest data, if one was cut off over a removal, or restarting.
+- With two old disks of different ages, or a stale leader, older homes may win. So may a roster that was never reported.
+- A `fetch` may read a returning machine's data before its missed purge is ordered.
+- No test covers the guard in `replacedWhileAway` for a machine that has not been away.
+
+**The ground**
+- A cancellation may install a superseded release, or run a superseded job, that never ran.
+- After a restore, `--tolerate` with a skipped canary may open a wave over a lost pause.
+- An exported release may cross the links too.
+- An intent's list of what it also undoes has no bound.
+- A held failure on a cluster of 7496711 may be called degraded while its old instances serve.
+- After the replicas restarted, one `deploy` said that it waited behind 4 MB when 3 kB were queued.
+
+**Kubernetes**
+- The first seconds of an API server's hang count against a deadline, so a short one can fail a sound release. That was seen in 2 of 5 runs with 15 s.
+- A bare ReplicaSet whose template was edited by hand to the new value may not roll. Reverting its first change rolls the good pods.
+- A `restart` that is the first thing to reach an inventory of 7496711 may run upgrade hooks.
+- U+2028 in a JSON manifest loses the spaces around it.
