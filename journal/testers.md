@@ -38,7 +38,7 @@ Each tester was a model that had written none of the code, and was given the man
 | The mends to the controller | 4424cd6 | 4 | 3 |
 | The mends to the ground | 4424cd6 | 5 | 2 |
 | The mends to Kubernetes | 4e81ac2 | 6 | 3 |
-| The last fixes to alerts and recovery | 0c7f802 | LASTN | LASTM |
+| The last fixes to alerts and recovery | 0c7f802 | 4 | 2 |
 
 A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, in what is sent to a cluster that is not heard, and beside agents on 7496711. About half of what the testers of fixes found had been brought in by those fixes.
 
@@ -64,6 +64,7 @@ Most come from reading the code.
 **The ground**
 - A cancellation may install a superseded release, or run a superseded job, that never ran.
 - After a restore, `--tolerate` with a skipped canary may open a wave over a lost pause.
+- `promote` on a wave that was paused after a restore does not say that it needs `resume` too.
 - An exported release may cross the links too.
 - An intent's list of what it also undoes has no bound.
 - A held failure on a cluster of 7496711 may be called degraded while its old instances serve.

@@ -70,6 +70,9 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet := g.ledger.Fleet()
 	needed, unsent, lost := pair.Shipped(), pair.Unsent(), g.ledger.Lost(pair)
 	var releases []digest.Sum
+	if ran := pair.Steps[0]; len(pair.Steps) > 1 && !ran.Release.IsZero() && pair.Regains(ran) && !slices.Contains(lost, ran.Release) {
+		lost = append(lost, ran.Release)
+	}
 	for _, step := range pair.Steps {
 		if !step.Among(needed) && !step.Among(unsent) {
 			continue

@@ -170,3 +170,19 @@ func TestAnExportHasWhatTheClusterHasLostOfASettledGeneration(t *testing.T) {
 		}
 	}
 }
+
+func TestALostReleaseIsExportedWhileARemovalWaits(t *testing.T) {
+	g, d, removal := newTrio(t, 3).leader().ground, lt.New(), lt.Act(api.Remove, "a")
+	removal.NotBefore = d.Now.Add(50 * time.Hour)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(removal)
+	g.ledger = d.Ledger
+	for _, want := range [][]digest.Sum{nil, {lt.Release(1)}} {
+		var cargo Cargo
+		if g.addCargo(&cargo, d.Pair("a", lt.App)); !slices.Equal(cargo.Releases, want) {
+			t.Errorf("it exports %v, not %v", cargo.Releases, want)
+		}
+		d.Hear("a", message.Report{Epoch: 2, Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1}, {Generation: 2}}}}})
+	}
+}

@@ -135,7 +135,7 @@ func (l *Ledger) lastReleased(pair *Pair, floor uint64, answered int64) uint64 {
 	for step := range l.past(pair) {
 		early := pair.site.Recovering != nil && step.NotBefore > max(answered, pair.site.Recovering.Moment.Observed) &&
 			(pair.Shown == nil || pair.Shown.Status.Generation < step.Generation) && pair.ShownBefore < step.Generation
-		unreleased := early || step.neverLet() && step.Generation > l.meta.Jumped
+		unreleased := (early || step.neverLet()) && step.Generation > l.meta.Jumped
 		if step.Generation <= floor && !unreleased {
 			return step.Generation
 		}
