@@ -8,7 +8,7 @@
 | A deploy or a removal that was staged for next week | The floor covered every staged generation | It passes over one whose time lies ahead by the cluster's clock when it asks, and by the ground's when it answers |
 | Any removal that was held or staged, if every disk was lost | The ground sent no release from before a removal | It sends the one that ran, if the report lacks it and all later steps wait |
 
-The next tester found that an export still left that release out, which is mended (`TestALostReleaseIsExportedWhileARemovalWaits`). On its reading, the floor again covers a staged generation from before a restore, since a later one may have been lost.
+The next tester found that an export still left that release out, which is mended (`TestALostReleaseIsExportedWhileARemovalWaits`). On its reading, the floor again covers a staged generation from before a restore, since a later one may have been lost. That kept such apps down however long ago the restore was, as a further tester showed, so it now holds only until the cluster has reported since.
 
 **Still open.** That tester also found that the last row's app stays down if its last deploy had failed, or it had returned to its last good release. The cluster then waits for a release that is not the first step's. It did so before too, and no fix was built. `TestKnownBugALostReleaseIsNotSentBehindAFailureWhileARemovalWaits` shows the first form.
 

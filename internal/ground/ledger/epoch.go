@@ -135,7 +135,9 @@ func (l *Ledger) lastReleased(pair *Pair, floor uint64, answered int64) uint64 {
 	for step := range l.past(pair) {
 		early := pair.site.Recovering != nil && step.NotBefore > max(answered, pair.site.Recovering.Moment.Observed) &&
 			(pair.Shown == nil || pair.Shown.Status.Generation < step.Generation) && pair.ShownBefore < step.Generation
-		unreleased := (early || step.neverLet()) && step.Generation > l.meta.Jumped
+		// Only a report since a restore shows that no later generation was lost with it.
+		sinceRestore := step.Generation > l.meta.Jumped
+		unreleased := early && (sinceRestore || pair.Shown != nil) || sinceRestore && step.neverLet()
 		if step.Generation <= floor && !unreleased {
 			return step.Generation
 		}

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,13 +97,17 @@ func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
 		{"remove purge waved, vouch, pause", 0, 2},
 		{"deploy 2 at 50", 0, 1},
 		{"deploy 2 at 50, vouch", 0, 2},
+		{"deploy 2 at 50, vouch, reported", 0, 1},
 		{"remove at 50", 0, 1},
 		{"deploy 2 at 5, a day", -48 * time.Hour, 2},
 		{"deploy 2 at 5", 6 * time.Hour, 2},
 	} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a", "b"))
-		play(t, d, "runs, "+c.script)
+		script, reported := strings.CutSuffix(c.script, ", reported")
+		if play(t, d, "runs, "+script); reported {
+			d.Report("a", 1, message.Running, 1)
+		}
 		request := message.EpochRequest{Nonce: 1, Report: message.Report{Time: d.Now.Add(c.ahead).Unix() + 1}}
 		d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: request}))
 		site := d.Site("a")
