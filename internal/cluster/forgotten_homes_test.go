@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,18 +9,24 @@ import (
 )
 
 // loseAllButMachine1 has the cluster recover from the loss of every other disk, while that machine is off.
-func (s *site) loseAllButMachine1(floor message.Floor) {
+// Those that are spared keep theirs.
+func (s *site) loseAllButMachine1(floor message.Floor, spared ...*fakeRuntime) {
 	s.t.Helper()
 	answer := answerAfter(s.report)
 	s.powerCut()
 	for _, m := range []*fakeRuntime{s.machines[0], s.machines[2]} {
+		if slices.Contains(spared, m) {
+			continue
+		}
 		clear(m.data)
 		clear(m.tags)
 		m.writer = ""
 	}
 	for _, m := range s.members {
 		if m.Host != s.machines[1].Host {
-			m.wipe()
+			if !slices.ContainsFunc(spared, func(kept *fakeRuntime) bool { return kept.Host == m.Host }) {
+				m.wipe()
+			}
 			m.Start()
 		}
 	}
@@ -90,4 +97,26 @@ func TestAnAppWithNoHomeToForgetWaitsForNoMachine(t *testing.T) {
 			s.expectRunning("2")
 		})
 	}
+}
+
+func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
+	s, one := newSite(t, 1, 3), unhooked(stateful(1, 1))
+	s.assign(message.Drain, 0)
+	s.assign(message.Drain, 1)
+	s.install(one)
+	s.assign(message.Enlist, 1)
+	s.assign(message.Retire, 2)
+	s.Run(time.Hour)
+	s.assign(message.Enlist, 0)
+	s.Run(time.Hour)
+	homes, starts := s.replicas(), len(s.starts)
+	s.loseAllButMachine1(message.Floor{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &one}, s.machines[2])
+	s.deploy(one)
+	s.Run(24 * time.Hour)
+	equal(t, "the starts", len(s.starts), starts)
+	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	s.expect(1, message.Running)
+	equal(t, "the replicas", s.replicas(), homes)
 }

@@ -64,7 +64,9 @@ func (c *Controller) recallHomes(a *app, slots []*slot) bool {
 		return cmp.Or(cmp.Compare(x.Settled.Generation, y.Settled.Generation),
 			oneIf(c.controls.retired(y.machine))-oneIf(c.controls.retired(x.machine)), oneIf(x.Version != 0)-oneIf(y.Version != 0))
 	}).Settled
-	if len(told.Homes) > 0 && told.Generation > a.record.Purged {
+	// A retired home has had a successor, which may be a machine that is away.
+	outdated := slices.ContainsFunc(told.Homes, c.controls.retired) && a.record.Version != nil && c.awaitedHome(a, a.record.Version, 0) != ""
+	if len(told.Homes) > 0 && told.Generation > a.record.Purged && !outdated {
 		c.change(a, func(r *record) { r.Homes = told.Homes })
 	}
 	return a.committing

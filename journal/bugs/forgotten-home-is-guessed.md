@@ -6,6 +6,8 @@
 
 **Fix.** An app with a floor may have had homes that nobody in reach remembers. Its replica gets no first home while a machine that is not retired is out of reach, and is either unheard or has data of the app. Status names that machine, and says to bring it back or retire it. The wait is left out if the app was purged or proven stateless at or after the floor, or if it has homes and a later generation has begun.
 
+The tester of this fix found a way round it: a retired machine that still had its disk recalled itself as the home, and a successor was then chosen with no wait. Homes that name a retired machine are not recalled while such a wait lasts.
+
 **Cost.** After such a loss, these replicas are down until each machine has answered or is retired, even if the silent one never had their data. No format changes.
 
 **Tests.** `cluster/forgotten_homes_test.go`.
