@@ -37,6 +37,7 @@ The run began with 13 profiles. Six were added for faults and requests that it l
 | 65676c7 | 532567 | The same | 9,945 | 1,197 | None |
 | 65676c7 | 774168 | All 19 | 14,833 | 1,946 | [P25](bugs/old-homes-outrank-new-ones.md) |
 | 4e81ac2 | 464738 | All 19 | 13,571 | 1,892 | None |
+| b92b935 | 91272 | All 19 | 13,026 | 1,894 | None |
 
 The run's double start was mended in 8a27393, with no rule or fault changed, and a second reader found it as strict.
 
@@ -90,6 +91,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | 4d697a6 | The 298 | `ground-notices-a-lost-generation`, at a load of about 250: a number was given again after two ground disks went back. The case allows 15 s for the report that shows the loss, and why none had come was not traced. To look for a regression it was then run six times each on 8d40d25 and 78901ba, and passed |
 | 422ef61 | The 298 | None |
 | 478c702 | The 298 | None |
+| b92b935 | The 298 | None |
 
 That case loses two of the ground's disks at once, which is more than the promises assume. The three then look just as if only the empty one had been lost, so nothing but a report can show it. With the case's pause of 15 s taken out, the number was given again in both of two runs, one with the relay frozen until the deploy. Each time a report then came, `audit` showed `ledger-went-back`, `history` called the deploy failed, and `wait` exited with 4. A deploy waits for the ground's leader, so a start that takes the whole pause is enough. With one disk lost it cannot happen: a number is given by a committed command, which two disks hold, and a replica that starts reads both the others. Where it cannot, the vouching makes the numbers jump.
 
@@ -105,6 +107,7 @@ That case loses two of the ground's disks at once, which is more than the promis
 | 050a4cf | 1,000 from 85,000,001 | None |
 | From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md); the second now passes |
 | From 36b6d56 to edd9720 and just after | 23,000 from 92,000,001, in the same way | None |
+| From 65676c7 to b92b935 | 26,000 from 93,000,001, in the same way | [93013325](bugs/slow-clock-expires-a-fetched-file.md), mended in ab40648 |
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
 

@@ -39,10 +39,12 @@ Each tester was a model that had written none of the code, and was given the man
 | The mends to the ground | 4424cd6 | 5 | 2 |
 | The mends to Kubernetes | 4e81ac2 | 6 | 3 |
 | The last fixes to alerts and recovery | 0c7f802 | 4 | 2 |
+| The closing fixes, on clusters | b92b935 | 1 | |
+| The closing fixes, on the ground | b92b935 | 2 | 1 |
 
 A few finds repeat another tester's. Most took only plain use, and the fault run had passed on the commit where the first 54 were found. It draws faults, and few unusual orders of commands. No tester came back with nothing, so more are likely, above all in Kubernetes, under `onFailure: hold`, in placement, in what is sent to a cluster that is not heard, and beside agents on 7496711. About half of what the testers of fixes found had been brought in by those fixes.
 
-No tester has tried the fixes that came after 0c7f802, nor ab40648.
+No tester has tried the two fixes that came after b92b935. Of those just before, ab40648, cb7bba3, 5cdc060 and 5338da8 were only read.
 
 The fixes to `import`, to the count of hangs and to a trial with no leader were at first only read, as were 0b9df64 and 618f6e5. All five have since been run on real processes, and their bugs' files have the results.
 
@@ -65,6 +67,9 @@ Most come from reading the code.
 - A cancellation may install a superseded release, or run a superseded job, that never ran.
 - After a restore, `--tolerate` with a skipped canary may open a wave over a lost pause.
 - `promote` on a wave that was paused after a restore does not say that it needs `resume` too.
+- On a cluster that is not heard, one urgent rollback behind several deploys took 10 minutes.
+- A service that is down under a stuck rollout gets no `app-degraded` if a step that waits is a job.
+- A cluster's clock that is centuries ahead may overflow the timer for a fetched file.
 - An exported release may cross the links too.
 - An intent's list of what it also undoes has no bound.
 - A held failure on a cluster of 7496711 may be called degraded while its old instances serve.

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -99,12 +101,17 @@ func TestAnAppWithNoHomeToForgetWaitsForNoMachine(t *testing.T) {
 	}
 }
 
-func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
-	s, one := newSite(t, 1, 3), unhooked(stateful(1, 1))
+// loseAllButARetiredHome moves a replica from machine 2 to machine 1 by a retirement, and later loses
+// every disk but theirs. It gives the replicas and the count of starts from before the loss.
+func loseAllButARetiredHome(s *site, offWhenRetired bool) (string, int) {
+	one := unhooked(stateful(1, 1))
 	s.assign(message.Drain, 0)
 	s.assign(message.Drain, 1)
 	s.install(one)
 	s.assign(message.Enlist, 1)
+	if offWhenRetired {
+		s.machines[2].Kill()
+	}
 	s.assign(message.Retire, 2)
 	s.Run(time.Hour)
 	s.assign(message.Enlist, 0)
@@ -113,6 +120,25 @@ func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
 	s.loseAllButMachine1(message.Floor{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &one}, s.machines[2])
 	s.deploy(one)
 	s.Run(24 * time.Hour)
+	return homes, starts
+}
+
+func TestKnownBugAMachineThatMissedItsRetirementHasAReplicaStartEmptyAfterALoss(t *testing.T) {
+	s := newSite(t, 1, 3)
+	loseAllButARetiredHome(s, true)
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	knownbug.Shows(t, func() error {
+		if now := s.replicas(); now != "1=0 " {
+			return fmt.Errorf("the replicas are %v, and the data is on machine 1", now)
+		}
+		return nil
+	})
+}
+
+func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
+	s := newSite(t, 1, 3)
+	homes, starts := loseAllButARetiredHome(s, false)
 	equal(t, "the starts", len(s.starts), starts)
 	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
 	s.machines[1].Host.Start()

@@ -235,3 +235,18 @@ func TestKnownBugALostReleaseIsNotSentBehindAFailureWhileARemovalWaits(t *testin
 		return errors.New("the cluster waits for the release of generation 2, which is not sent")
 	})
 }
+
+func TestKnownBugAReleaseThatARemovalsReportStillListsIsTakenForHeld(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(lt.Act(api.Remove, "a"))
+	d.Report("a", 2, message.Removed, 1)
+	d.Submit(lt.Deploy(2, "a"))
+	knownbug.Shows(t, func() error {
+		if slices.Contains((&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Held, lt.Release(1)) {
+			return errors.New("the next patch may start from a release that the cluster is about to delete")
+		}
+		return nil
+	})
+}

@@ -8,6 +8,8 @@
 
 The tester of this fix found a way round it: a retired machine that still had its disk recalled itself as the home, and a successor was then chosen with no wait. Homes that name a retired machine are not recalled while such a wait lasts.
 
+**Still open.** If that machine was off when it was retired, the replica still starts empty elsewhere and stays there. Its data lies unused on the machine that was away. By reading, the retired machine's copy of the homes comes back as a keeper's value, and is not recalled. Making every retired home's successor wait was tried on real processes. The replica then did wait, but went to an empty machine once its own had returned, in the mended case too, so that was not kept. `TestKnownBugAMachineThatMissedItsRetirementHasAReplicaStartEmptyAfterALoss` shows it.
+
 **Cost.** After such a loss, these replicas are down until each machine has answered or is retired, even if the silent one never had their data. No format changes.
 
 **Tests.** `cluster/forgotten_homes_test.go`.
