@@ -78,6 +78,7 @@ While two ground replicas were full at once, a deploy that was not urgent was re
 | 36b6d56 | 253 releases in 80 minutes, and no fault |
 | 422ef61 | 246 releases in 77 minutes, and no fault |
 | 65676c7 | 255 releases in 80 minutes, and no fault |
+| 3a52907 | 249 releases in 78 minutes, and no fault |
 
 ## The cases
 
@@ -107,7 +108,7 @@ That case loses two of the ground's disks at once, which is more than the promis
 | 050a4cf | 1,000 from 85,000,001 | None |
 | From 0ea41b3 to 045eeb5 | 37,000 from 90,000,001, 500 at a time on the newest commit | 90000332, mended in cef12ec. 90019089 and 90023640, which follow [an override](bugs/override-gave-up-too-much.md); the second now passes |
 | From 36b6d56 to edd9720 and just after | 23,000 from 92,000,001, in the same way | None |
-| From 65676c7 to b92b935 | 26,000 from 93,000,001, in the same way | [93013325](bugs/slow-clock-expires-a-fetched-file.md), mended in ab40648 |
+| From 65676c7 to b92b935 | 26,500 from 93,000,001, in the same way | [93013325](bugs/slow-clock-expires-a-fetched-file.md), mended in ab40648. [93025915](bugs/full-leader-holds-up-a-new-epoch.md), which is open |
 
 Two seeds still failed on 9fdc262. Their logs suggest that both lie beyond the manual's assumptions.
 
