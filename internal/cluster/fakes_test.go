@@ -271,6 +271,9 @@ func (r *fakeRuntime) exit(id string, after time.Duration, problem string) {
 }
 
 func (r *fakeRuntime) Stop(id string) {
+	if p := r.programs[id]; p != nil && r.site.observer != nil {
+		r.site.observer.stopping(p)
+	}
 	if !r.unkillable {
 		r.exit(id, 100*time.Millisecond, "signal: terminated")
 	}

@@ -23,12 +23,12 @@ func (s *site) ranOnSchedule(p *program) {
 	for _, m := range s.machines {
 		for _, other := range m.programs {
 			if other != p && other.App == p.App && other.Hook {
-				s.t.Errorf("at %v two runs overlap", s.Now())
+				s.breach("at %v two runs overlap", s.Now())
 			}
 		}
 	}
 	if n := len(s.runs); n > 0 && s.runs[n-1]/(10*time.Minute) == s.Now()/(10*time.Minute) && !s.skewed {
-		s.t.Errorf("it ran at %v and again at %v", s.runs[n-1], s.Now())
+		s.breach("it ran at %v and again at %v", s.runs[n-1], s.Now())
 	}
 	s.runs = append(s.runs, s.Now())
 }

@@ -54,6 +54,14 @@ type site struct {
 	settled map[string]uint64
 	// fewest is the least number of healthy instances since it was last set.
 	fewest int
+	// breach is told of a broken promise. It fails the test, unless a history replaces it.
+	breach func(format string, args ...any)
+	// observer, if set, sees each start, each order to stop and each report.
+	observer interface {
+		starting(*program)
+		stopping(*program)
+		reported(message.Report)
+	}
 }
 
 type controllerHost struct {
@@ -69,7 +77,7 @@ func newSite(t *testing.T, seed uint64, machines int) *site { return newSiteWith
 
 func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *site {
 	s := &site{
-		World: world.New(seed), t: t, answers: map[uint64]message.Answer{},
+		World: world.New(seed), t: t, breach: t.Errorf, answers: map[uint64]message.Answer{},
 		logs: map[string]message.Log{}, outcomes: map[uint64]message.Outcome{}, settled: map[string]uint64{},
 	}
 	// Prints the nodes' logs. Off for their length; set it to trace a failure. Its gain was not measured, and no
@@ -197,7 +205,9 @@ func (s *site) hear(kind message.Kind, key string, body []byte) {
 		if report.Compare(s.report) < 0 {
 			return
 		}
-		s.report = report
+		if s.report = report; s.observer != nil {
+			s.observer.reported(report)
+		}
 		for _, app := range report.Apps {
 			if app.State.Settled() {
 				s.settled[app.App] = max(s.settled[app.App], app.Generation)
@@ -212,8 +222,11 @@ func (s *site) hear(kind message.Kind, key string, body []byte) {
 }
 
 func (s *site) started(p *program) {
+	if s.observer != nil {
+		s.observer.starting(p)
+	}
 	if p.Generation < s.settled[p.App] {
-		s.t.Errorf("at %v machine %d started generation %d after %d had settled", s.Now(), p.machine, p.Generation, s.settled[p.App])
+		s.breach("at %v machine %d started generation %d after %d had settled", s.Now(), p.machine, p.Generation, s.settled[p.App])
 	}
 	if !p.Hook {
 		s.starts = append(s.starts, p)
@@ -225,7 +238,7 @@ func (s *site) started(p *program) {
 	}
 	for _, earlier := range slices.Concat(s.hooks, s.starts) {
 		if earlier.App == p.App && (earlier.Generation > p.Generation || earlier.Hook && earlier.Generation == p.Generation) {
-			s.t.Errorf("at %v the hook of generation %d ran after generation %d had acted", s.Now(), p.Generation, earlier.Generation)
+			s.breach("at %v the hook of generation %d ran after generation %d had acted", s.Now(), p.Generation, earlier.Generation)
 		}
 	}
 	s.hooks = append(s.hooks, p)
