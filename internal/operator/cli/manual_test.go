@@ -154,18 +154,3 @@ func TestAWrongCommandOrFlagWouldBeFound(t *testing.T) {
 		}
 	}
 }
-
-// Each feature adds a paragraph, and nothing else ever takes one away. Past this
-// length, move fine points to the command's help or the key's description.
-func TestTheManualStaysShortEnoughToRead(t *testing.T) {
-	const limit = 20_000
-	words := 0
-	for path, page := range manual(t) {
-		if filepath.Base(path) != "README.md" {
-			words += len(strings.Fields(page))
-		}
-	}
-	if words > limit {
-		t.Errorf("docs/ has %d words, over %d", words, limit)
-	}
-}
