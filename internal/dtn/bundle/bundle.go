@@ -22,6 +22,9 @@ const (
 // does not know the block carries it along.
 type BlockFlags uint64
 
+// DeleteIfUnknown has a node that cannot process the block delete the whole bundle.
+const DeleteIfUnknown BlockFlags = 0x4
+
 // BlockType says what a block holds.
 type BlockType uint64
 
@@ -34,6 +37,8 @@ const (
 	HopCountBlock     BlockType = 10
 	CustodyBlock      BlockType = 13
 	FirstPrivate      BlockType = 192
+	// PieceBlock is the one private type that Lodestar uses.
+	PieceBlock = FirstPrivate + 8
 )
 
 // PayloadNumber is the payload's block number.

@@ -183,3 +183,20 @@ func BenchmarkRelayOneKilobyte(b *testing.B) {
 		relayed.Encode()
 	}
 }
+
+func TestAnUnknownBlockMayAskForTheBundlesDeletion(t *testing.T) {
+	const discardBlock = 0x10
+	for _, c := range []struct {
+		kind    BlockType
+		flags   BlockFlags
+		deleted bool
+	}{
+		{199, 0, false}, {199, discardBlock, false}, {199, DeleteIfUnknown, true}, {12, DeleteIfUnknown | discardBlock, true},
+		{HopCountBlock, DeleteIfUnknown, false}, {IntegrityBlock, DeleteIfUnknown, false}, {PieceBlock, DeleteIfUnknown, false},
+	} {
+		b := Bundle{Destination: IPN(uint32(2), 1), Source: IPN(uint32(1), 1), Created: 1, Blocks: []Block{{Type: c.kind, Number: 2, Flags: c.flags}}}
+		if _, err := Decode(b.Encode()); (err != nil) != c.deleted {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}

@@ -18,6 +18,11 @@ func Decode(data []byte) (Bundle, error) {
 	if err != nil {
 		return Bundle{}, fmt.Errorf("malformed bundle: %w", err)
 	}
+	for _, block := range b.Blocks {
+		if block.Flags&DeleteIfUnknown != 0 && !block.Type.known() {
+			return Bundle{}, fmt.Errorf("the bundle is deleted, as its block of unknown type %d asks", block.Type)
+		}
+	}
 	return b, nil
 }
 
@@ -96,3 +101,5 @@ func (b *Bundle) validate() error {
 func (t BlockType) single() bool {
 	return t == PreviousNodeBlock || t == AgeBlock || t == HopCountBlock || t == CustodyBlock
 }
+
+func (t BlockType) known() bool { return t.single() || t == IntegrityBlock || t == PieceBlock }

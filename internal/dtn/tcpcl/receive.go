@@ -3,6 +3,7 @@ package tcpcl
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -79,6 +80,8 @@ func (s *session) Read(buffer []byte) (int, error) {
 		var deadline time.Time
 		if s.interval > 0 {
 			deadline = time.Now().Add(2 * s.interval)
+		} else if s.ended != nil {
+			deadline = time.Now().Add(patience)
 		}
 		if err := s.conn.SetReadDeadline(deadline); err != nil {
 			return 0, err
@@ -89,10 +92,14 @@ func (s *session) Read(buffer []byte) (int, error) {
 
 func (s *session) Receive() ([]byte, error) {
 	var t transfer
-	for {
-		switch kind := s.in.uint(1); {
+	for !s.finished(t) {
+		kind := s.in.uint(1)
+		if kind == xferSegment && t.open || kind == xferAck {
+			s.progressed = time.Now()
+		}
+		switch {
 		case s.in.err != nil:
-			return nil, errors.Join(s.in.err, s.Close())
+			return nil, errors.Join(cmp.Or(s.ended, s.in.err), s.Close())
 		case kind == xferSegment:
 			if s.readSegment(&t) {
 				return t.data, nil
@@ -111,8 +118,9 @@ func (s *session) Receive() ([]byte, error) {
 		case kind == msgReject:
 			s.in.skip(2)
 		case kind == sessTerm:
-			_, reason := s.in.uint(1), s.in.uint(1)
-			return nil, errors.Join(fmt.Errorf("the other node ended the session, with reason %d", reason), s.end([]byte{sessTerm, termReply, byte(reason)}))
+			if answer := s.readTerm(); answer != nil {
+				s.reply(answer)
+			}
 		default:
 			reason := byte(rejectUnknown)
 			if kind == sessInit {
@@ -121,6 +129,9 @@ func (s *session) Receive() ([]byte, error) {
 			return nil, errors.Join(fmt.Errorf("the other node sent message type %d", kind), s.end([]byte{msgReject, reason, byte(kind)}))
 		}
 	}
+	s.reply(nil)
+	<-s.closed
+	return nil, errors.Join(s.ended, s.Close())
 }
 
 // readSegment reports whether the transfer is now whole.
@@ -133,6 +144,8 @@ func (s *session) readSegment(t *transfer) bool {
 	if flags&segmentStart != 0 {
 		if *t = (transfer{id: id, open: true}); !s.in.extensions(transferLengthItem) {
 			refuse(refuseExtension)
+		} else if s.ended != nil {
+			refuse(refuseTerminating)
 		}
 	}
 	size := s.in.limited(8, maxSegment, "a segment")

@@ -5,11 +5,13 @@ package tcpcl
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -79,13 +81,19 @@ type session struct {
 	conn    net.Conn
 	in      input
 	greeted bool
+	// ended is the peer's SESS_TERM, and progressed when a transfer last moved since. Both belong to Receive.
+	ended      error
+	progressed time.Time
+	// ending is set with ended. Transfers that have begun may then finish, and no other begins.
+	ending atomic.Bool
 
 	interval                time.Duration // between keepalives; 0 for none
 	segmentMRU, transferMRU uint64        // the peer's
 
 	writing sync.Mutex
 	// replies lets the receiving goroutine answer without waiting for a write,
-	// which could be waiting for the peer's own answer to be read.
+	// which could be waiting for the peer's own answer to be read. A nil one
+	// closes the session, once those before it are written.
 	replies chan []byte
 	closed  chan struct{}
 	closing sync.Once
@@ -146,7 +154,11 @@ func (s *session) greet(self string, dialled bool) error {
 }
 
 func (s *session) readInit() error {
-	if kind := s.in.uint(1); s.in.err == nil && kind != sessInit {
+	switch kind := s.in.uint(1); {
+	case kind == sessTerm:
+		_ = s.write(s.readTerm()) // a courtesy
+		return cmp.Or(s.in.err, s.ended)
+	case s.in.err == nil && kind != sessInit:
 		return fmt.Errorf("the other node sent message type %d, not SESS_INIT", kind)
 	}
 	s.interval = min(time.Duration(s.in.uint(2))*time.Second, longestInterval)
@@ -201,6 +213,10 @@ func (s *session) speak() {
 		case <-s.closed:
 			return
 		case message := <-s.replies:
+			if message == nil {
+				err = net.ErrClosed
+				break
+			}
 			err = s.write(message)
 		case <-ticks:
 			err = s.write([]byte{keepAlive})
@@ -239,6 +255,11 @@ func (s *session) Send(bundle []byte, retry func()) error {
 	if uint64(len(bundle)) > s.transferMRU {
 		return fmt.Errorf("%w: %d bytes, against its transfer MRU of %d", ErrTooLarge, len(bundle), s.transferMRU)
 	}
+	if s.ending.Load() {
+		<-s.closed // a retry before then would only come back to this session
+		retry()
+		return net.ErrClosed
+	}
 	id, open := s.begin(retry)
 	if !open {
 		retry()
@@ -265,13 +286,18 @@ func (s *session) Send(bundle []byte, retry func()) error {
 	return nil
 }
 
-func (s *session) Close() error { return s.end([]byte{sessTerm, 0, 0}) }
+func (s *session) Close() error {
+	if s.ending.Load() {
+		return s.end(nil) // the reply to the peer's SESS_TERM was this node's own
+	}
+	return s.end([]byte{sessTerm, 0, 0})
+}
 
 // end says a last word, unless a write is stuck, and closes the connection.
 func (s *session) end(farewell []byte) (err error) {
 	s.closing.Do(func() {
 		close(s.closed)
-		if s.writing.TryLock() {
+		if farewell != nil && s.writing.TryLock() {
 			_ = s.conn.SetWriteDeadline(time.Now().Add(time.Second))
 			_, _ = s.conn.Write(farewell) // the peer may be gone
 			defer s.writing.Unlock()

@@ -24,7 +24,7 @@ const (
 	PieceService  = 2
 	PartService   = 3
 
-	PieceBlockType = bundle.FirstPrivate + 8
+	PieceBlockType = bundle.PieceBlock
 	// MaxBound is far more clusters than share one hop.
 	MaxBound = 4096
 )
