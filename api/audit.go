@@ -17,6 +17,8 @@ type AuditEntry struct {
 	Detail     string    `json:"detail,omitempty" cbor:"8,keyasint,omitempty"`
 	// Refused says why the action had no effect.
 	Refused string `json:"refused,omitempty" cbor:"9,keyasint,omitempty"`
+	// Message is the operator's, for a generation. It is stored with that.
+	Message string `json:"message,omitempty" cbor:"-"`
 }
 
 // AuditPage is part of the audit log, newest first.

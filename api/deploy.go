@@ -87,6 +87,7 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	if err := submission.Validate(); err != nil {
 		return Saved{}, err
 	}
+	ctx = WithPurpose(ctx, submission)
 	sizes := make([]Sizes, len(distinct))
 	for i, artifact := range distinct {
 		sizes[i] = Sizes{Release: artifact.ID(), Size: artifact.UniqueSize()}
@@ -103,7 +104,7 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	// What one replica lacks is only a guess at what a cluster lacks. It will do to let an upload begin.
 	guessed, err := try(sizes, false)
 	switch {
-	case err == nil && (earnest || len(guessed.Bases) == 0), KindOf(err) == Unavailable:
+	case err == nil && (earnest || len(guessed.Bases) == 0), KindOf(err) == Unavailable, KindOf(err) == Forbidden:
 		return guessed, err
 	case KindOf(err) == OverQuota:
 		least := slices.Clone(sizes)

@@ -117,7 +117,7 @@ type RealLink struct {
 type Cargo struct {
 	App     string `json:"app"`
 	Cluster string `json:"cluster"`
-	// Also names, in a backlog, the further clusters that the same bytes serve.
+	// Also names the further clusters that the same bytes serve.
 	Also     []string `json:"also,omitempty"`
 	Priority string   `json:"priority"`
 	Bytes    int64    `json:"bytes"`

@@ -17,6 +17,8 @@ type SiteLevel struct {
 	Programs int `json:"programs"`
 	// Obstacle says why the level cannot be raised yet.
 	Obstacle string `json:"obstacle,omitempty"`
+	// Note is empty for a site that is at the highest level, with all its nodes.
+	Note string `json:"note,omitempty"`
 }
 
 // Raise asks for sites to be raised to the highest level. It cannot be undone.

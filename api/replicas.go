@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -51,6 +52,37 @@ type Replica struct {
 	Copy string `json:"copy,omitempty"`
 	// Error says why it is unreachable.
 	Error string `json:"error,omitempty"`
+	// Note is Describe, as far as the replica itself knows.
+	Note string `json:"note,omitempty"`
+}
+
+// Describe says the most pressing thing about the replica.
+func (r Replica) Describe() string {
+	switch {
+	case len(r.WaitingFor) > 0:
+		return fmt.Sprintf("waits for %v: start or replace them, or run `lodestar replicas vouch`", r.WaitingFor)
+	case r.Phase == "waiting":
+		return "waits for `lodestar replicas vouch`"
+	case r.Differs:
+		return "its ledger differs from the others'; see docs/troubleshooting.md"
+	case r.Stalled:
+		return "its disk takes no writes"
+	case r.Leader < 0:
+		return "knows no leader"
+	case r.Keyless:
+		return "it lacks the ground's key; install its new keys file, and restart it"
+	case r.Deaf:
+		return "it does not hear a link that the others do"
+	case r.Notice != "":
+		return r.Notice
+	case r.Short:
+		return "short of disk: the last of it is for urgent deploys"
+	case r.Lacking > 0:
+		return fmt.Sprintf("lacks %d releases", r.Lacking)
+	case r.Leader == r.Index:
+		return "leader"
+	}
+	return ""
 }
 
 // Replicas asks each replica about itself. It works while the ground has no majority.

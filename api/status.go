@@ -53,6 +53,10 @@ type Status struct {
 	PauseMissed bool `json:"pauseMissed,omitempty"`
 	// Team is the one that the app's spec names.
 	Team string `json:"team,omitempty"`
+	// Job is set for an app that runs to its end, and Scheduled if it does so on a schedule.
+	Job       bool    `json:"job,omitempty"`
+	Scheduled bool    `json:"scheduled,omitempty"`
+	Verdict   Verdict `json:"verdict,omitzero"`
 }
 
 // Desired is the newest generation saved for a cluster. It is 0 for an app that the ground has lost.
@@ -63,6 +67,8 @@ type Desired struct {
 	Version  string `json:"version,omitempty"`
 	Action   Action `json:"action"`
 	Priority string `json:"priority"`
+	// Removal is set if it stops the app, as the rollback or cancellation of a first install does too.
+	Removal bool `json:"removal,omitempty"`
 	// Purge is set for a removal that deletes the data too.
 	Purge bool `json:"purge,omitempty"`
 }
@@ -101,9 +107,9 @@ func (o *Observed) Condition() string {
 	case o.State != StateRunning || o.Healthy >= o.Replicas:
 		return o.State
 	case o.Healthy == 0:
-		return "down"
+		return StateDown
 	}
-	return "degraded"
+	return StateDegraded
 }
 
 // Ailment describes an app that is degraded or down, and is otherwise empty.

@@ -121,6 +121,7 @@ type bearer struct {
 func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set("Authorization", "Bearer "+b.token)
+	addPurpose(request)
 	return b.Transport.RoundTrip(request)
 }
 

@@ -147,7 +147,7 @@ func TestEveryRefusalIsAuditedOnceAndCanBeSearchedFor(t *testing.T) {
 	if entries = slices.DeleteFunc(entries, func(e api.AuditEntry) bool { return e.Refused == "" }); len(entries) != len(refused)+2 {
 		t.Errorf("%d refusals: %+v", len(entries), entries)
 	}
-	if found := s.send(s.browser(), http.MethodGet, "/v1/audit?limit=1&match=Refused+uploads", ""); !strings.Contains(found, "not a deployer of any app") {
+	if found := s.send(s.browser(), http.MethodGet, "/v1/audit?limit=1&match=Refused+deploy+any+hello+mars", ""); !strings.Contains(found, "not a deployer of any app") {
 		t.Errorf("the search found %s", found)
 	}
 }

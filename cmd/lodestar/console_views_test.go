@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
@@ -80,6 +81,11 @@ func TestConsolePromotesAllThatShareAnUplink(t *testing.T) {
 	client := s.client()
 	tinyDeploy(t, client, "hello", "one", "moon", "mars")
 	b := s.console()
+	eventually(t, "the uplink's cargo for both clusters", func() bool {
+		return slices.ContainsFunc(must(client.Contacts(t.Context(), "hub", 100*24*time.Hour)), func(c api.Contact) bool {
+			return c.From == "ground" && len(c.Cargo) == 1 && len(c.Cargo[0].Also) == 1
+		})
+	})
 	b.goTo("q", "Queue")
 	b.until(`[...document.querySelectorAll('.card')].some(card => /ground → hub.*mars, moon/s.test(card.innerText))`)
 	b.press("Promote hello on mars, moon")

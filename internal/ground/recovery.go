@@ -35,6 +35,7 @@ func (g *Ground) Account() api.Replica {
 	account := g.Health()
 	account.Notice, account.Copy = g.notice(), g.copyOf(g.config.Index)
 	account.Applied, account.Digest = g.group.Status().Applied, g.Digest()
+	account.Note = account.Describe()
 	return account
 }
 

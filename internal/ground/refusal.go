@@ -21,7 +21,11 @@ func (a Audited) Error() string { return a.Refusal.Error() }
 func (a Audited) Unwrap() error { return a.Refusal }
 
 // Attempt is what a refused request was for.
-type Attempt struct{ Action, App, RequestID string }
+type Attempt struct {
+	Action, App, RequestID string
+	Targets                api.Targets
+	Purge                  bool
+}
 
 // AuditRefusal records a refusal that was made outside the ledger.
 func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.Error, done func(error)) {
@@ -31,12 +35,19 @@ func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.E
 	}
 	period := g.config.Node.Now().Truncate(loop.Wall(g.loop, repeatWithin)).Unix()
 	// No operator's request id can be this, since it is not text.
-	request := ledger.NewRequest(caller, fmt.Sprintf("\xff%d %q %q", period, attempt, refusal.Message), nil)
+	request := ledger.NewRequest(caller, fmt.Sprintf("\xff%d %#v %q", period, attempt, refusal.Message), nil)
 	if _, repeated := g.ledger.Answered(request); repeated {
 		g.loop.Post(func() { done(nil) })
 		return
 	}
-	g.propose(ledger.Refusal(caller, request, attempt.Action, attempt.App, refusal), func(_ uint64, err error) {
+	var clusters []string
+	if !attempt.Targets.IsZero() && g.ledger.Fleet() != nil {
+		clusters, _ = g.ledger.Fleet().SelectFor(attempt.App, attempt.Targets) // the refusal may be that there are none
+	}
+	if attempt.Purge {
+		refusal = api.Errorf(refusal.Kind, "to delete its data too: %s", refusal.Message)
+	}
+	g.propose(ledger.Refusal(caller, request, attempt.Action, attempt.App, clusters, refusal), func(_ uint64, err error) {
 		if _, recorded := errors.AsType[Audited](err); recorded {
 			err = nil
 		}

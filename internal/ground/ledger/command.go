@@ -60,9 +60,12 @@ func (c Command) Encode() []byte {
 
 // Refusal is the command that audits what an operator was refused outside the
 // ledger. It takes the form of a submission, which every format can record.
-func Refusal(caller api.Caller, request Request, action, app string, refusal *api.Error) Command {
-	noCluster := api.Targets{Labels: map[string]string{"": ""}}
-	submission := api.Submission{Action: api.Action(action), App: api.Excerpt(app), Targets: noCluster}
+func Refusal(caller api.Caller, request Request, action, app string, clusters []string, refusal *api.Error) Command {
+	targets := api.Targets{Clusters: clusters}
+	if len(clusters) == 0 {
+		targets.Labels = map[string]string{"": ""} // which no cluster has
+	}
+	submission := api.Submission{Action: api.Action(action), App: api.Excerpt(app), Targets: targets}
 	refusal = api.Errorf(refusal.Kind, "%s", api.Excerpt(refusal.Message))
 	return Command{Caller: &api.Caller{Name: caller.Name}, Request: request, Submit: &Submit{Submission: submission, Refused: refusal}}
 }

@@ -49,6 +49,9 @@ func (s *Server) guard(next http.Handler, identify func(context.Context, string)
 				err = refusal
 			}
 			if err != nil {
+				if caller.Name != "" {
+					attemptOf(r.Context()).describeUnread(r)
+				}
 				refuse(w, err)
 				return
 			}

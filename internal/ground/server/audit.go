@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -77,13 +79,17 @@ func (a *attempt) describe(request any) {
 		a.harmless = true
 	}
 	if submission, ok := request.(api.Submission); ok {
-		a.Action = string(submission.Action)
+		a.Purge = submission.Purge
 	}
 	if reflect.TypeOf(request).Kind() != reflect.Struct {
 		return
 	}
 	for field, value := range reflect.ValueOf(request).Fields() {
 		switch field.Name {
+		case "Action", "Verb":
+			a.Action = cmp.Or(api.Excerpt(value.String()), a.Action)
+		case "Targets":
+			a.Targets, _ = reflect.TypeAssert[api.Targets](value)
 		case "App":
 			a.App = value.String()
 		case "RequestID":
@@ -91,6 +97,26 @@ func (a *attempt) describe(request any) {
 		case "DryRun":
 			a.harmless = value.Bool()
 		}
+	}
+}
+
+// describeUnread is describe for a request that was refused before its route read the body.
+func (a *attempt) describeUnread(r *http.Request) {
+	request, ok := map[string]any{
+		"/v1/generations": &api.Submission{}, "/v1/trials": &api.Trial{}, "/v1/steerings": &api.Steering{}, "/v1/requests": &api.OneOff{},
+	}[r.URL.Path]
+	if ok && json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(request) == nil && api.CheckInput(request) == nil {
+		a.describe(reflect.ValueOf(request).Elem().Interface())
+	}
+}
+
+// describePurpose names the deploy that a request prepares, as its client gives it.
+func (a *attempt) describePurpose(r *http.Request) {
+	var purpose api.Purpose
+	text, _ := url.QueryUnescape(r.Header.Get(api.PurposeHeader))
+	if json.Unmarshal([]byte(text), &purpose) == nil && api.CheckInput(purpose) == nil {
+		a.Action = string(api.Deploy)
+		a.describe(purpose)
 	}
 }
 
@@ -103,6 +129,9 @@ func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.
 	serve(a, r.WithContext(context.WithValue(r.Context(), attemptKey{}, a)))
 	if a.status < http.StatusBadRequest {
 		return
+	}
+	if slices.Contains([]string{"status", "uploads", "parts"}, resource) {
+		a.describePurpose(r)
 	}
 	if err := s.audit(r.Context(), caller, a); err != nil && !slices.Contains(withoutMajority, r.URL.Path) {
 		// The caller asks again, and so is never told of a refusal that the log lacks.
@@ -168,7 +197,7 @@ func (s *Server) addAudit() {
 }
 
 func hasWords(entry api.AuditEntry, words []string) bool {
-	fields := append([]string{entry.By, entry.Action, entry.App, entry.Detail}, entry.Clusters...)
+	fields := append([]string{entry.By, entry.Action, entry.App, entry.Detail, entry.Message}, entry.Clusters...)
 	if entry.Refused != "" {
 		fields = append(fields, "refused", entry.Refused)
 	}

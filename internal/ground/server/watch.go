@@ -58,24 +58,33 @@ func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) er
 	defer s.config.Loop.Post(func() { stop() })
 
 	var lastWhole time.Time
+	forecasts := forecastWatch{sent: map[[2]string]time.Time{}}
 	for {
 		caller, err := s.authenticate(ctx, ctx.Value(credentialKey{}).(credential).token)
 		if err != nil {
 			return err
 		}
 		whole := time.Since(lastWhole) > wholeEvery
+		again := forecasts.due(time.Now())
 		update, err := onLoop(ctx, s, func(done func(api.Update, error)) {
 			ground.Read(s.ground, caller, func(view status.View) (api.Update, error) {
 				defer clear(touched)
 				if whole {
 					touched.Add("", "")
 				}
-				return view.Update(query, touched)
+				update, err := view.Update(query, touched)
+				if err != nil || update.Whole {
+					return update, err
+				}
+				others, err := view.Update(query, again)
+				update.Rows = forecasts.withMoved(update.Rows, others.Rows)
+				return update, err
 			}, done)
 		})
 		if err != nil || send.Data(update) != nil {
 			return err
 		}
+		forecasts.note(update, !whole, time.Now())
 		if update.Whole {
 			lastWhole = time.Now()
 		}

@@ -11,7 +11,7 @@ import (
 const mostSearched = 1000
 
 // Audit lists what operators did, newest first. Only an admin sees the entries
-// that concern no app.
+// that concern no app and no cluster.
 func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
 	from, limit := bounds(page)
 	found, searched := api.AuditPage{Entries: []api.AuditEntry{}}, 0
@@ -20,31 +20,50 @@ func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
 			found.Next = entry.Number
 			break
 		}
-		if (by == "" || entry.By == by) && v.seesEntry(entry) {
-			entry.Time, entry.Detail = entry.Time.UTC(), entry.Detail+v.fateOfData(entry)
+		if by != "" && entry.By != by {
+			continue
+		}
+		if entry, seen := v.entryFor(entry); seen {
 			found.Entries = append(found.Entries, entry)
 		}
 	}
 	return found, nil
 }
 
-// seesEntry reports whether the caller may see an entry's app on every cluster that it may
-// concern. One that names none concerns those of its generation, or else any.
-func (v View) seesEntry(entry api.AuditEntry) bool {
-	if v.caller.CheckAdmin() == nil {
-		return true
+// entryFor completes an entry from its generation, and cuts it to the clusters that the
+// caller may see. It is false if the entry touched none of those.
+func (v View) entryFor(entry api.AuditEntry) (api.AuditEntry, bool) {
+	admin := v.caller.CheckAdmin() == nil
+	if !admin && (entry.App == "" && len(entry.Clusters) == 0 || !v.sees(entry.App, "")) {
+		return entry, false
 	}
-	if entry.App == "" || !v.sees(entry.App, "") {
-		return false
-	}
-	clusters := entry.Clusters
-	if len(clusters) == 0 && entry.By != v.caller.Name {
-		generation, known := v.Ledger.Generation(entry.App, entry.Generation)
-		if clusters = generation.Clusters; !known {
-			clusters, _ = v.Ledger.Fleet().Select(api.Targets{})
+	entry.Time, entry.Detail = entry.Time.UTC(), entry.Detail+v.fateOfData(entry)
+	if generation, known := v.Ledger.Generation(entry.App, entry.Generation); known {
+		// A steering that names no cluster is for all of its generation's.
+		if len(entry.Clusters) == 0 {
+			entry.Clusters = generation.Clusters
+		}
+		if entry.Action == string(generation.Action) {
+			entry.Message = generation.Message
 		}
 	}
-	return !slices.ContainsFunc(clusters, func(cluster string) bool { return !v.sees(entry.App, cluster) })
+	if admin || entry.By == v.caller.Name && len(entry.Clusters) == 0 {
+		return entry, true
+	}
+	// What is done to a whole cluster may name any of its apps.
+	hidden := func(cluster string) bool {
+		return !v.sees(entry.App, cluster) || entry.App == "" && !v.caller.MayAll(api.Viewer, cluster)
+	}
+	if len(entry.Clusters) == 0 {
+		all, _ := v.Ledger.Fleet().Select(api.Targets{})
+		return entry, !slices.ContainsFunc(all, hidden)
+	}
+	if entry.Refused != "" && entry.By != v.caller.Name && slices.ContainsFunc(entry.Clusters, hidden) {
+		entry.Refused = "the reason may concern a cluster that you may not see"
+	}
+	own := entry.By == v.caller.Name
+	entry.Clusters = slices.DeleteFunc(slices.Clone(entry.Clusters), hidden)
+	return entry, own || len(entry.Clusters) > 0
 }
 
 // fateOfData adds to a removal's entry what the log keeps only with its steps.

@@ -35,7 +35,7 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 			loads[window{c.Link(), planned.Start.UnixMilli()}] = load.Cargo
 		}
 	}
-	contacts := []api.Contact{}
+	contacts, sharers := []api.Contact{}, v.sharers()
 	for planned := range Windows(v.Network.Plan(), v.now, v.now.Add(within)) {
 		from, to := v.name(planned.From), v.name(planned.To)
 		if from == "" || to == "" || !v.seesLink(planned.Link()) || (site != "" && site != from && site != to) {
@@ -46,6 +46,9 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		}
 		entry := api.Contact{From: from, To: to, Start: planned.Start.UTC(), End: planned.End.UTC(), Rate: planned.Rate, DelaySeconds: planned.Delay.Seconds()}
 		entry.Cargo, entry.Booked = v.stow(nil, loads[window{planned.Link(), planned.Start.UnixMilli()}])
+		for i, cargo := range entry.Cargo {
+			entry.Cargo[i].Also = sharers[[4]string{from, to, cargo.App, cargo.Cluster}]
+		}
 		if survey, strays := v.Network.Survey(planned.Link()); strays {
 			entry.Real = realLink(survey, planned)
 		}
@@ -53,6 +56,18 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 	}
 	slices.SortStableFunc(contacts, func(a, b api.Contact) int { return a.Start.Compare(b.Start) })
 	return contacts, nil
+}
+
+// sharers has Cargo.Also by sender, receiver, app and cluster.
+func (v View) sharers() map[[4]string][]string {
+	sharers := map[[4]string][]string{}
+	queue, _ := v.Queue()
+	for _, link := range queue {
+		for _, cargo := range link.Cargo {
+			sharers[[4]string{link.From, link.To, cargo.App, cargo.Cluster}] = cargo.Also
+		}
+	}
+	return sharers
 }
 
 // seesLink is false if either end is a cluster that the caller may not see.

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"cmp"
+
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/level"
@@ -42,6 +44,14 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 			row.Obstacle = "at its last report, not all of its nodes were known to run this version"
 		case v.Ledger.ChangingProgram(member.Name):
 			row.Obstacle = "its newest generation of lodestar has not settled"
+		}
+		switch {
+		case heard && programs < member.Level:
+			row.Note = "a node is out of reach, or runs an older program and takes only the upgrade"
+		case member.Level < level.Second && member.Role == message.Cluster:
+			row.Note = "not encrypted; " + cmp.Or(row.Obstacle, "ready to be raised")
+		case member.Level < level.Top:
+			row.Note = cmp.Or(row.Obstacle, "ready to be raised")
 		}
 		levels = append(levels, row)
 	}

@@ -20,6 +20,7 @@ type shared struct {
 	// rows stand for one second, or until their pairs change.
 	rows    map[*ledger.Pair]*sharedRow
 	guesses map[guessKey]guess
+	kinds   map[ledger.Change]appKind
 }
 
 type sharedRow struct {
@@ -48,7 +49,7 @@ type guess struct {
 
 func (s *shared) at(now time.Time) *shared {
 	if s == nil {
-		return &shared{now: now, rows: map[*ledger.Pair]*sharedRow{}, guesses: map[guessKey]guess{}}
+		return &shared{now: now, rows: map[*ledger.Pair]*sharedRow{}, guesses: map[guessKey]guess{}, kinds: map[ledger.Change]appKind{}}
 	}
 	if !now.Equal(s.now) {
 		s.now = now
@@ -79,7 +80,7 @@ func (v View) shareGuesses(pairs []*ledger.Pair, alone bool) {
 func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
 	for _, pair := range pairs {
 		if v.shared.rows[pair] == nil {
-			v.shared.rows[pair] = &sharedRow{Status: v.row(pair)}
+			v.shared.rows[pair] = &sharedRow{Status: v.judged(pair, v.row(pair))}
 		}
 	}
 	if forecast {
@@ -90,6 +91,7 @@ func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
 		if rows[i] = v.shared.rows[pair].Status; forecast {
 			rows[i].ETA = v.shared.rows[pair].eta
 		}
+		rows[i].Verdict.Actions = v.actions(rows[i])
 	}
 	return rows
 }

@@ -68,6 +68,8 @@ func (v View) unrecorded(cluster, app string) (rows []api.Status) {
 		if (app == "" || app == pair.App) && v.sees(pair.App, cluster) && pair.Reported().State != message.Removed {
 			row := v.row(pair)
 			row.Desired = api.Desired{Action: api.Deploy, Priority: message.Routine.String()}
+			row = v.judged(pair, row)
+			row.Verdict.Actions = v.actions(row)
 			rows = append(rows, row)
 		}
 	}
@@ -80,7 +82,7 @@ func (v View) row(pair *ledger.Pair) api.Status {
 		App: pair.App, Cluster: pair.Cluster, Observed: v.observed(pair),
 		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Release), Version: step.Version, Action: step.Action, Priority: step.Priority.String(), Purge: step.Purge},
 	}
-	row.Team = step.Team
+	row.Desired.Removal = step.Removes()
 	row.Hold = cmp.Or(pair.Reported().Hold, pair.Site().Report.Hold)
 	for _, waiting := range pair.Reported().Waiting {
 		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})

@@ -198,7 +198,7 @@ func TestAViewerSeesOnlyWhatItsRolesCover(t *testing.T) {
 	history, _ := narrow.History(lt.App, api.Page{})
 	clusters, _ := narrow.Clusters(api.Targets{})
 	audit, _ := narrow.Audit("", "", api.Page{})
-	if len(rows) != 1 || len(history[0].Clusters) != 1 || len(clusters) != 1 || len(audit.Entries) != 1 {
+	if len(rows) != 1 || len(history[0].Clusters) != 1 || len(clusters) != 1 || len(audit.Entries) != 2 || len(audit.Entries[0].Clusters) != 1 {
 		t.Errorf("%+v\n%+v\n%+v\n%+v", rows, history, clusters, audit)
 	}
 	_, historyErr := narrow.History("other", api.Page{})

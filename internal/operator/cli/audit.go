@@ -46,6 +46,8 @@ func printAudit(w io.Writer, entries []api.AuditEntry) {
 		}
 		if entry.Refused != "" {
 			detail = "REFUSED: " + entry.Refused
+		} else if entry.Message != "" {
+			detail += ": " + entry.Message
 		}
 		out.row(stamp(entry.Time), entry.By, entry.Action, entry.App, generation, strings.Join(entry.Clusters, ","), detail)
 	}

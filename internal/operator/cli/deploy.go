@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"strconv"
 	"sync"
 
@@ -78,8 +80,9 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	default:
 		return exit.BadInput.Errorf("%s: spec.artifact is needed, unless --artifact or --release gives one", o.file)
 	}
+	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
 	// A wrong token or cluster should not wait for gigabytes to be read.
-	if _, err := client.Status(cmd.Context(), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true}); err != nil {
+	if _, err := client.Status(api.WithPurpose(cmd.Context(), submission), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true}); err != nil {
 		return err
 	}
 	deploy, err := prepareDeploy(cmd.Context(), term, client, submission, sources)

@@ -59,7 +59,7 @@ func printJourney(w io.Writer, journey api.Journey) {
 		out.row("  Crew's hold", row.Hold)
 	}
 	if seen := row.Observed; seen != nil {
-		out.row("  Last report", fmt.Sprintf("generation %d %s, %d of %d healthy, %s", seen.Generation, seen.Condition(), seen.Healthy, seen.Replicas, ageText(seen.AgeSeconds, seen.Overdue)))
+		out.row("  Last report", fmt.Sprintf("generation %d %s, %d of %d healthy, %s", seen.Generation, shownState(journey.Status), seen.Healthy, seen.Replicas, ageText(seen.AgeSeconds, seen.Overdue)))
 		if seen.Runs != nil {
 			out.row("  Runs", seen.Runs.String())
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
-	"lodestar/internal/protocol/level"
 )
 
 func init() { register(newLevels) }
@@ -30,23 +29,11 @@ func newLevels(term *terminal) *cobra.Command {
 				if row.Programs > 0 {
 					programs = strconv.Itoa(row.Programs)
 				}
-				out.row(row.Site, row.Role, row.Level, programs, levelNote(row))
+				out.row(row.Site, row.Role, row.Level, programs, cmp.Or(row.Note, row.Obstacle))
 			}
 			out.end()
 		})
 	})
-}
-
-func levelNote(row api.SiteLevel) string {
-	switch {
-	case row.Programs > 0 && row.Programs < row.Level:
-		return "a node is out of reach, or runs an older program and takes only the upgrade"
-	case row.Level == level.Top.Number():
-		return ""
-	case row.Role == "cluster":
-		return "not encrypted; " + cmp.Or(row.Obstacle, "ready to be raised")
-	}
-	return cmp.Or(row.Obstacle, "ready to be raised")
 }
 
 func newRaise(term *terminal) *cobra.Command {

@@ -52,7 +52,7 @@ func showReplicas(term *terminal, replicas []api.Replica) error {
 			if replica.Error != "" {
 				out.row(replica.URL, "", replica.Phase, false, "", "", "", replica.Error)
 			} else {
-				out.row(replica.URL, replica.Index, replica.Phase, replica.Healthy, replica.Version, ledgerText(replica), diskText(replica), replicaNote(replica))
+				out.row(replica.URL, replica.Index, replica.Phase, replica.Healthy, replica.Version, ledgerText(replica), diskText(replica), replica.Describe())
 			}
 		}
 		out.end()
@@ -71,32 +71,4 @@ func diskText(replica api.Replica) string {
 		return ""
 	}
 	return size(replica.DiskFree) + " of " + size(replica.DiskSize)
-}
-
-func replicaNote(replica api.Replica) string {
-	switch {
-	case len(replica.WaitingFor) > 0:
-		return fmt.Sprintf("waits for %v: start or replace them, or run `lodestar replicas vouch`", replica.WaitingFor)
-	case replica.Phase == "waiting":
-		return "waits for `lodestar replicas vouch`"
-	case replica.Differs:
-		return "its ledger differs from the others'; see docs/troubleshooting.md"
-	case replica.Stalled:
-		return "its disk takes no writes"
-	case replica.Leader < 0:
-		return "knows no leader"
-	case replica.Keyless:
-		return "it lacks the ground's key; install its new keys file, and restart it"
-	case replica.Deaf:
-		return "it does not hear a link that the others do"
-	case replica.Notice != "":
-		return replica.Notice
-	case replica.Short:
-		return "short of disk: the last of it is for urgent deploys"
-	case replica.Lacking > 0:
-		return fmt.Sprintf("lacks %d releases", replica.Lacking)
-	case replica.Leader == replica.Index:
-		return "leader"
-	}
-	return ""
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestADeafLeadersNoteSaysSo(t *testing.T) {
-	if note := replicaNote(api.Replica{Phase: "running", Deaf: true}); !strings.Contains(note, "does not hear a link") {
+	if note := (api.Replica{Phase: "running", Deaf: true}).Describe(); !strings.Contains(note, "does not hear a link") {
 		t.Errorf("the note is %q", note)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func printStatus(term *terminal, rows []api.Status) {
 			if generation = fmt.Sprint(seen.Generation); seen.Generation != row.Desired.Generation {
 				generation += fmt.Sprint(" > ", row.Desired.Generation)
 			}
-			state, healthy, release = seen.Condition(), fmt.Sprintf("%d/%d", seen.Healthy, seen.Replicas), versioned(seen.Release, versionOf(row))
+			state, healthy, release = shownState(row), fmt.Sprintf("%d/%d", seen.Healthy, seen.Replicas), versioned(seen.Release, versionOf(row))
 			asOf, overdue = span(seen.AgeSeconds)+" ago", seen.Overdue
 		} else if row.Reported != nil {
 			state, asOf, overdue = "waiting", span(row.Reported.AgeSeconds)+" ago", row.Reported.Overdue
@@ -119,7 +120,7 @@ func printWideStatus(w io.Writer, rows []api.Status) {
 	for _, row := range rows {
 		note := strings.Join(statusNotes(row), "; ")
 		if seen := row.Observed; seen != nil {
-			out.row(row.App, row.Cluster, row.Desired.Generation, seen.Generation, seen.Condition(), versioned(seen.Release, versionOf(row)),
+			out.row(row.App, row.Cluster, row.Desired.Generation, seen.Generation, shownState(row), versioned(seen.Release, versionOf(row)),
 				fmt.Sprintf("%d/%d", seen.Healthy, seen.Replicas), ageText(seen.AgeSeconds, seen.Overdue), optionalStamp(row.ETA), note)
 		} else if row.Reported != nil {
 			out.row(row.App, row.Cluster, row.Desired.Generation, "", "waiting", "", "", sightingText(row.Reported), optionalStamp(row.ETA), note)
@@ -129,6 +130,9 @@ func printWideStatus(w io.Writer, rows []api.Status) {
 	}
 	out.end()
 }
+
+// shownState is that of the observed generation. A ground of the release before gives no verdict.
+func shownState(row api.Status) string { return cmp.Or(row.Verdict.Observed, row.Observed.Condition()) }
 
 // versionOf leaves Lodestar's own to the notes.
 func versionOf(row api.Status) string {

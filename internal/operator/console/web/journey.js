@@ -4,7 +4,7 @@ import {h} from './dom.js';
 import {relative, sentence, size} from './format.js';
 import {now} from './live.js';
 import {age, lastSeen, logs, meter, muted, priority, releaseName, sightingOf, toSend, when} from './parts.js';
-import {observedState, reasonOf, states} from './state.js';
+import {needsAttention, observedState, reasonOf, states} from './state.js';
 
 // step's kind is a state, or "forecast".
 const step = (kind, title, time, ...detail) => h('li', {key: title, class: kind},
@@ -13,7 +13,7 @@ const step = (kind, title, time, ...detail) => h('li', {key: title, class: kind}
 
 export function journey({status, saved, by, intentArrived, intentDue, after, forecast, places = [], problems = [], outcome}) {
   const {desired, observed, cluster} = status, pending = outcome.state === 'pending';
-  const latest = observed && observedState(observed), state = outcome.state === 'rolling-out' && latest === 'stuck' ? latest : outcome.state;
+  const latest = observedState(status), state = outcome.state === 'rolling-out' && latest === 'stuck' ? latest : outcome.state;
   return h('div', h('ol.journey',
     step('running', `Generation ${desired.generation} saved`, saved, `${sentence(desired.action)}${desired.purge ? ', deleting its data,' : ''} by ${by} `, releaseName(desired), ' ', priority(desired.priority),
       outcome.restores && `, back to generation ${outcome.restores}`),
@@ -28,10 +28,9 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
     ],
     status.pauseMissed && step('halted', 'The pause came too late', null, 'It had begun by then.'),
     problems.map(problem => step('stuck', sentence(problem))),
-    !pending && step(state, `${state === 'running' ? 'Succeeded' : states[state].word} on ${cluster}`, outcome.time,
+    !pending && step(state, `${state === 'running' ? status.scheduled ? 'Scheduled' : 'Succeeded' : states[state].word} on ${cluster}`, outcome.time,
       h('span.text', sentence(outcome.reason ?? (state === 'running' ? '' : observed?.reason))), status.hold && h('div', `Held by the crew: ${status.hold}`), logs(outcome.logs)),
-    state === 'running' && ['degraded', 'down'].includes(latest) && step(latest, `Now ${states[latest].word.toLowerCase()}`, null,
-      h('span.text', sentence(observed.reason ?? `${observed.healthy} of ${observed.replicas} were healthy at the last report`))),
+    state === 'running' && needsAttention(status) && step(latest, `Now ${states[latest].word.toLowerCase()}`, null, h('span.text', sentence(reasonOf(status)))),
     outcome.state === 'failed' && observed?.release && observed.release !== outcome.release && step('superseded', 'Turned back to the last good release', null, releaseName(observed)),
     forecast.confirmed && step('forecast', 'Its report is back on the ground', forecast.confirmed)),
     h('p.last', 'Last report: ', lastSeen(status), observed && [' ', releaseName(observed)], sightingOf(status) && [' ', age(sightingOf(status))]));

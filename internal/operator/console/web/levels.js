@@ -14,11 +14,11 @@ const raise = sites => confirm({
 export function levelsCard() {
   const sites = read('levels');
   if (!sites) return null;
-  const top = Math.max(...sites.map(site => Math.max(site.level, site.programs))), behind = sites.filter(site => site.level < top);
-  const ready = behind.filter(site => !site.obstacle).map(site => site.site);
+  const top = Math.max(...sites.map(site => Math.max(site.level, site.programs))), behind = sites.filter(site => site.level < top || site.note);
+  const ready = behind.filter(site => site.level < top && !site.obstacle).map(site => site.site);
   return card('Levels', hasRole('admin') && ready.length > 0 && button('Raise those that are ready', () => raise(ready)),
     behind.length === 0 ? h('p', muted(`Every site is at level ${top}.`)) : table(behind, site => site.site, {
       'Site': site => site.site, 'Role': site => site.role, 'Level#': site => site.level, 'Its programs#': site => site.programs || muted('no report'),
-      'To raise it': site => site.obstacle ?? 'ready',
+      'Note': site => site.note,
     }));
 }

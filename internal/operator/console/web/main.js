@@ -18,6 +18,7 @@ import {queuePage} from './pages/queue.js';
 import {beginSignIn, signInPage} from './pages/signin.js';
 import {todayPage} from './pages/today.js';
 import {button, empty, heading} from './parts.js';
+import {noMajority} from './replicas.js';
 import {href, route} from './route.js';
 
 const tabs = [
@@ -57,8 +58,9 @@ function topBar(current, alerts) {
 
 function alarm({errors, stale}) {
   if (live.apps && !connected()) {
-    return [h('b', 'No connection to the ground. '), `This is what was known at ${iso(live.groundTime).slice(11, 19)} UTC`,
-      h('span', {'aria-hidden': 'true'}, `, ${span(Date.now() - live.heard)} ago`), '. Trying again; any other replica serves the console too.'];
+    const remedy = noMajority();
+    return [h('b', remedy ? 'The ground has no majority. ' : 'No connection to the ground. '), remedy, `This is what was known at ${iso(live.groundTime).slice(11, 19)} UTC`,
+      h('span', {'aria-hidden': 'true'}, `, ${span(Date.now() - live.heard)} ago`), '. Trying again', remedy ? '.' : '; any other replica serves the console too.'];
   }
   if (errors.length > 0) return [h('b', 'Part of this page is missing or out of date: '), errors.join('; ')];
   return stale && h('b', 'Part of this page is out of date: the ground is slow to answer.');

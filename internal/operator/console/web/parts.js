@@ -3,7 +3,7 @@
 import {h, redraw} from './dom.js';
 import {ageOf, clock, count, inConsoleWords, iso, relative, size, span} from './format.js';
 import {href, refine, route} from './route.js';
-import {observedState, states} from './state.js';
+import {observedState, stateOf, states} from './state.js';
 
 export const badge = (state, text = states[state].word) =>
   h('span.badge', {class: state}, h('span', {'aria-hidden': 'true'}, states[state].sign), text);
@@ -28,10 +28,16 @@ export function age(sighting) {
 
 export const sightingOf = row => row.observed ?? row.reported;
 
-export const lastSeen = ({observed: seen, reported}) => seen
-  ? [badge(observedState(seen), `${states[observedState(seen)].word} ${seen.generation}`), ' ', seen.replicas > 0 && muted(`${seen.healthy}/${seen.replicas} healthy${seen.old ? `, ${seen.old} older still up` : ''}`),
-    seen.runs && muted(`run ${seen.runs.count} ${seen.runs.state}${seen.runs.failures ? `, ${seen.runs.failures} did not succeed` : ''}`)]
-  : muted(reported ? 'waiting to begin' : 'nothing yet');
+// wordFor does not call a job running when it has ended, or waits for its next time.
+export const wordFor = (row, state) => row.job && state === 'running' ? row.scheduled ? 'Scheduled' : 'Succeeded' : states[state].word;
+export const desiredBadge = row => badge(stateOf(row), `${wordFor(row, stateOf(row))} ${row.desired.generation}`);
+
+export function lastSeen(row) {
+  const seen = row.observed;
+  if (!seen) return muted(row.reported ? 'waiting to begin' : 'nothing yet');
+  return [badge(observedState(row), `${wordFor(row, observedState(row))} ${seen.generation}`), ' ', seen.replicas > 0 && muted(`${seen.healthy}/${seen.replicas} healthy${seen.old ? `, ${seen.old} older still up` : ''}`),
+    seen.runs && muted(`run ${seen.runs.count} ${seen.runs.state}${seen.runs.failures ? `, ${seen.runs.failures} did not succeed` : ''}`)];
+}
 
 export const toSend = forecast => `${forecast.estimated ? '~' : ''}${size(forecast.bytes)}`;
 

@@ -9,6 +9,7 @@ export const states = {
   'halted': {sign: '‖', word: 'Halted'},
   'degraded': {sign: '▲', word: 'Degraded'},
   'pending': {sign: '→', word: 'Pending'},
+  'waiting': {sign: '…', word: 'Waiting'},
   'rolling-out': {sign: '◐', word: 'Rolling out'},
   'running': {sign: '✓', word: 'Running'},
   'removed': {sign: '–', word: 'Removed'},
@@ -16,29 +17,15 @@ export const states = {
   'superseded': {sign: '»', word: 'Superseded'},
 };
 
+// The ground decides these, in each row's verdict.
+export const stateOf = row => row.verdict.state;
+export const observedState = row => row.verdict.observed;
+export const reasonOf = row => inConsoleWords(row.verdict.cause);
+export const needsAttention = row => Boolean(row.verdict.attention);
+
+// allowing keeps the rows to which the operator may do an action.
+export const allowing = (action, rows) => rows.filter(row => row.verdict.actions?.includes(action));
+
 // waits is true until a report shows that the desired generation has begun.
-export const waits = row => !row.observed || row.observed.generation < row.desired.generation;
-
-// observedState is what the latest report said, whatever is desired now.
-export function observedState(seen) {
-  if (seen.state === 'running' && seen.healthy < seen.replicas) return seen.healthy > 0 ? 'degraded' : 'down';
-  return seen.stuck ? 'stuck' : seen.state;
-}
-
-const amiss = ['failed', 'down', 'stuck', 'degraded'];
-
-export function stateOf(row) {
-  if (waits(row)) return row.halted ? 'halted' : 'pending';
-  return observedState(row.observed);
-}
-
-export const needsAttention = row => [...amiss, 'halted'].includes(stateOf(row)) || failsMeanwhile(row);
-export const underWay = row => ['pending', 'rolling-out'].includes(stateOf(row));
-
-// A fix that is on its way does not make a failure old news.
-export const failsMeanwhile = row => waits(row) && Boolean(row.observed) && amiss.includes(observedState(row.observed));
-
-export function reasonOf(row) {
-  const reason = waits(row) ? row.pending : row.observed.reason;
-  return [inConsoleWords(reason), row.pauseMissed && 'its pause came too late', row.hold && `held by the crew: ${row.hold}`].filter(Boolean).join('; ');
-}
+export const waits = row => ['pending', 'waiting', 'halted'].includes(stateOf(row));
+export const underWay = row => ['pending', 'waiting', 'rolling-out'].includes(stateOf(row));

@@ -4,15 +4,19 @@ import {withQuery} from './api.js';
 import {closeDialog, openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {byName, clock, count, date, day, hour, minute, size, span, sum, timeOfDay} from './format.js';
-import {now, read} from './live.js';
+import {anyApp, now, read} from './live.js';
 import {appLink, button, clusterLink, empty, meter, priorities, priority, table, when} from './parts.js';
 
-export const readContacts = (hours, site) => read(withQuery('contacts', {withinSeconds: hours * 3600, site}));
+export const readContacts = (hours, site) => read(withQuery('contacts', {withinSeconds: hours * 3600, site}), anyApp);
 
 const start = contact => Math.max(Date.parse(contact.start), now());
 const end = contact => Date.parse(contact.end);
 export const capacity = contact => (contact.real?.rate ?? contact.rate) * Math.max(end(contact) - start(contact), 1000) / 1000;
 export const linkName = link => `${link.from} → ${link.to}`;
+
+// Bytes cross a shared hop once, for all the clusters beyond it.
+export const servedBy = item => [item.cluster, ...item.also ?? []].sort(byName);
+export const servedLinks = item => servedBy(item).map((cluster, i) => [i > 0 && ', ', clusterLink(cluster)]);
 
 // loadOf splits bytes by priority. What the operator may not see counts as others'.
 export function loadOf(bytes, cargo = []) {
@@ -114,7 +118,7 @@ function manifest(contact) {
     h('dl.facts', Object.entries(facts).map(([name, value]) => h('div', h('dt', name), h('dd', value)))),
     meter(Math.max(capacity(contact), contact.booked), load),
     cargo.length === 0 ? empty('No release that you may see is booked on it.') : table(cargo, item => `${item.app} ${item.cluster}`, {
-      'App': item => appLink(item.app, item.cluster), 'For': item => clusterLink(item.cluster),
+      'App': item => appLink(item.app, item.cluster), 'For': servedLinks,
       'Priority': item => priority(item.priority), 'Bytes#': item => size(item.bytes),
     }));
 }

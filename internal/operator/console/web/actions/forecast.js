@@ -2,7 +2,8 @@
 
 import {post} from '../api.js';
 import {h, redraw} from '../dom.js';
-import {count, names, size, span, sum} from '../format.js';
+import {count, inConsoleWords, names, size, span, sum} from '../format.js';
+import {live} from '../live.js';
 import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
 
 const typingPause = 150, refreshEvery = 10_000;
@@ -47,8 +48,10 @@ export class Forecaster {
   }
 }
 
-const cautions = ({name, waits, withdraws}) => [waits && `will wait: ${waits}`, withdraws && `withdraws generation ${withdraws}, unless that begins before this arrives`]
-  .filter(Boolean).map(text => ({name, text}));
+const cautions = (app, {name, waits, withdraws, release}) => [
+  waits && `will wait: ${inConsoleWords(waits)}`, withdraws && `withdraws generation ${withdraws}, unless that begins before this arrives`,
+  release && !withdraws && live.apps.get(app)?.get(name)?.desired.removal && 'installs the app again, after its removal',
+].filter(Boolean).map(text => ({name, text}));
 
 function forecast({app, generation, clusters}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
@@ -65,7 +68,7 @@ function forecast({app, generation, clusters}) {
       'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
     })),
-    [...Map.groupBy(clusters.flatMap(cautions), caution => caution.text)].map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`))),
+    [...Map.groupBy(clusters.flatMap(target => cautions(app, target)), caution => caution.text)].map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`))),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
     clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),
     delays.length === 0 ? h('p.muted', 'It delays no other release that you may see.') : [

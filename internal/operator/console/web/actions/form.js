@@ -24,8 +24,8 @@ export const select = (values, name, label, options) =>
 export const priorityField = values => select(values, 'priority', 'Priority', priorities.map(name => [name, name]));
 export const messageField = values => input(values, 'message', 'Message for the history', {maxlength: 1000});
 
-export const checkbox = (values, name, label) => h('label.check', {key: name},
-  h('input', {type: 'checkbox', name, checked: Boolean(values[name]), onchange: event => { values[name] = event.target.checked; redraw(); }}), label);
+export const checkbox = (values, name, label, properties) => h('label.check', {key: name},
+  h('input', {type: 'checkbox', name, checked: Boolean(values[name]), onchange: event => { values[name] = event.target.checked; redraw(); }, ...properties}), label);
 
 // picker chooses among clusters, one by one or by a label. chosen is a Set of names.
 export function picker(title, clusters, chosen) {

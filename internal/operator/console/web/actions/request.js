@@ -6,8 +6,8 @@ import {checkbox, clustersOf, input, picker, select} from './form.js';
 
 const oneOff = {path: 'requests', done: saved => refine({request: saved.id, requests: ''})};
 
-export function askForLogs(rows, row) {
-  const chosen = new Set([row.cluster]), values = {budget: '4096'};
+export function askForLogs(rows, chosen) {
+  const [row] = rows, values = {budget: '4096'};
   confirm({
     ...oneOff, title: `Ask for the logs of ${row.app}`, label: 'Ask', note: 'The answer takes a round trip. A failed generation sends its log unasked.',
     fields: () => [
@@ -18,8 +18,8 @@ export function askForLogs(rows, row) {
   });
 }
 
-export function askForFile(rows, row) {
-  const chosen = new Set([row.cluster]), values = {};
+export function askForFile(rows, chosen) {
+  const [row] = rows, values = {};
   confirm({
     ...oneOff, title: `Fetch a file of ${row.app}`, label: 'Fetch', note: 'It takes a round trip. The file may hold 1 GiB.',
     fields: () => [
@@ -30,8 +30,8 @@ export function askForFile(rows, row) {
   });
 }
 
-export function restart(rows, row) {
-  const chosen = new Set([row.cluster]);
+export function restart(rows, chosen) {
+  const [row] = rows;
   confirm({
     ...oneOff, title: `Restart ${row.app}`, label: 'Restart', note: 'The instances are replaced as in a rollout, with no hook.',
     fields: () => picker('Clusters', clustersOf(rows), chosen),

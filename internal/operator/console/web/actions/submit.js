@@ -8,8 +8,8 @@ import {checkbox, clustersOf, messageField, picker, priorityField, select} from 
 const abandonField = values => checkbox(values, 'abandon', 'Waive required generations that have not begun');
 
 // rollBack offers a generation of the history too, if it is given one.
-export function rollBack(rows, clusters, entry) {
-  const {app} = rows[0], generation = entry?.generation, chosen = new Set(clusters), values = {to: entry ? 'generation' : 'previous', priority: 'urgent'};
+export function rollBack(rows, ticked, entry) {
+  const {app} = rows[0], generation = entry?.generation, chosen = new Set(ticked.map(row => row.cluster)), values = {to: entry ? 'generation' : 'previous', priority: 'urgent'};
   const choices = [['previous', 'what was intended before'], ['last-good', 'the last good release on each cluster']];
   if (entry) choices.unshift(['generation', `generation ${generation}`]);
   const failed = () => values.to === 'generation' ? entry.clusters.filter(outcome => outcome.state === 'failed') : [];

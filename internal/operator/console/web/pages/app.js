@@ -8,11 +8,11 @@ import {showAppFile} from '../appfile.js';
 import {h} from '../dom.js';
 import {byName, names} from '../format.js';
 import {journey} from '../journey.js';
-import {deploys, live, read} from '../live.js';
-import {age, badge, button, card, empty, fold, heading, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, table, when} from '../parts.js';
+import {live, read} from '../live.js';
+import {age, badge, button, card, desiredBadge, empty, fold, heading, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, table, when} from '../parts.js';
 import {requestsCard} from '../requests.js';
 import {href} from '../route.js';
-import {needsAttention, reasonOf, stateOf, states, underWay, waits} from '../state.js';
+import {allowing, needsAttention, reasonOf, stateOf, underWay, waits} from '../state.js';
 
 const historyPage = 10;
 // Choosing a cluster brings its generation's buttons, if more than this many wait.
@@ -25,38 +25,46 @@ export function appPage(query) {
   const chosen = rows.find(row => row.cluster === query.cluster) ?? rows.find(row => stateOf(row) === 'failed') ?? rows.find(needsAttention) ?? rows.find(underWay) ?? rows[0];
   const journeyOf = row => journeys?.find(({status}) => status.cluster === row.cluster && status.desired.generation === row.desired.generation);
   return [
-    heading(app, h('div.actions', button('App file', () => showAppFile(app)), deploys() && actions(app, rows, chosen, journeyOf))),
+    heading(app, h('div.actions', button('App file', () => showAppFile(app)), actions(app, rows, chosen, journeyOf))),
     h('div.columns.wide', clustersCard(rows, chosen, journeyOf), card(`Journey to ${chosen.cluster}`, null, journeyOf(chosen) && journey(journeyOf(chosen)))),
     requestsCard({app}),
     history && historyCard(app, rows, history),
   ];
 }
 
+// offer is a button for the rows that allow an action, if any does.
+function offer(action, label, rows, open) {
+  const allowed = allowing(action, rows);
+  return allowed.length > 0 && button(label, () => open(allowed));
+}
+
 function actions(app, rows, chosen, journeyOf) {
   // Clusters may wait for different generations, and each is steered by itself.
   const waiting = [...Map.groupBy(rows.filter(waits), row => row.desired.generation).values()]
     .sort((a, b) => b.includes(chosen) - a.includes(chosen) || b[0].desired.generation - a[0].desired.generation).slice(0, mostSteered);
-  const alike = rows.filter(row => row.desired.generation === chosen.desired.generation);
+  const alike = row => row.desired.generation === chosen.desired.generation;
+  const ticked = allowed => new Set(allowed.includes(chosen) ? [chosen.cluster] : []);
   return [
     waiting.map(group => steering(group, journeyOf, waiting.length > 1 ? ` (generation ${group[0].desired.generation})` : '')),
-    button('Logs', () => askForLogs(rows, chosen)), button('Fetch a file', () => askForFile(rows, chosen)),
-    button('Restart', () => restart(rows, chosen)), button('Remove', () => remove(rows)),
-    button('Roll back', () => rollBack(rows, alike.map(row => row.cluster))),
-    h('a.button.primary', {href: href('deploy', {app})}, 'Deploy'),
+    offer('logs', 'Logs', rows, allowed => askForLogs(allowed, ticked(allowed))),
+    offer('fetch', 'Fetch a file', rows, allowed => askForFile(allowed, ticked(allowed))),
+    offer('restart', 'Restart', rows, allowed => restart(allowed, ticked(allowed))),
+    offer('remove', 'Remove', rows, remove),
+    offer('rollback', 'Roll back', rows, allowed => rollBack(allowed, allowed.filter(alike))),
+    allowing('deploy', rows).length > 0 && h('a.button.primary', {href: href('deploy', {app})}, 'Deploy'),
   ];
 }
 
 function steering(waiting, journeyOf, which) {
-  const paused = waiting.filter(row => row.paused), unpaused = waiting.filter(row => !row.paused);
   const waveOf = row => journeyOf(row)?.outcome.wave;
   const queued = waiting.filter(row => row.queued);
   const nextWave = queued.filter(row => waveOf(row) === Math.min(...queued.map(waveOf)));
   return [
-    nextWave.length > 0 && button(`Promote next wave${which}`, () => promoteWave(nextWave, waveOf(nextWave[0]))),
-    paused.length > 0 && button(`Resume${which}`, () => resume(paused)),
-    unpaused.length > 0 && button(`Pause${which}`, () => pause(unpaused)),
-    button(`Change priority${which}`, () => reprioritise(waiting)),
-    waiting[0].desired.action === 'deploy' && button(`Cancel deploy${which}`, () => cancel(waiting)),
+    offer('next-wave', `Promote next wave${which}`, nextWave, allowed => promoteWave(allowed, waveOf(allowed[0]))),
+    offer('resume', `Resume${which}`, waiting, resume),
+    offer('pause', `Pause${which}`, waiting, pause),
+    offer('reprioritise', `Change priority${which}`, waiting, reprioritise),
+    offer('cancel', `Cancel deploy${which}`, waiting, cancel),
   ];
 }
 
@@ -65,28 +73,35 @@ function clustersCard(rows, chosen, journeyOf) {
   return card('Clusters', muted('Choose one to follow its journey'), h('div.tall', table(rows, row => row.cluster, {
     'Cluster': row => h('a.nowrap', {href: href('app', {name: row.app, cluster: row.cluster}), 'aria-current': row === chosen && 'true'}, row.cluster),
     'Wave#': rows.some(wave) && wave,
-    'Desired': row => [badge(stateOf(row), `${states[stateOf(row)].word} ${row.desired.generation}`), reasonOf(row) && h('small.clip', {title: reasonOf(row)}, reasonOf(row))],
+    'Desired': row => [desiredBadge(row), reasonOf(row) && h('small.clip', {title: reasonOf(row)}, reasonOf(row))],
     'Last report': row => [h('span.nowrap', lastSeen(row)), sightingOf(row) && h('small', age(sightingOf(row)))],
     'Should run': row => row.eta && when(row.eta),
   }, row => ({class: row === chosen && 'chosen'}))));
 }
 
 function historyCard(app, rows, history) {
-  const restorable = generation => deploys() && generation.action === 'deploy' && rows.some(row => row.desired.generation > generation.generation);
+  const allowed = allowing('rollback', rows);
+  const restorable = entry => entry.action === 'deploy' && allowed.some(row => row.desired.generation > entry.generation);
+  // A cluster from which the app has since been removed would get it again.
+  const stillThere = entry => allowed.filter(row => !row.desired.removal && entry.clusters.some(outcome => outcome.name === row.cluster));
   return card('History', h('a', {href: href('audit', {app})}, 'Audit log'), history.length === 0 ? empty('There is no older generation.') : table(history, entry => entry.generation, {
     'Generation#': entry => h('b', entry.generation),
     'Saved': entry => [when(entry.time), h('small', `by ${entry.by}`)],
     'Action': entry => [h('span.nowrap', entry.action, entry.required && ', required', entry.action === 'remove' && (entry.purge ? ', deleting its data' : ', keeping its data'), ' ', releaseName(entry)), h('small', priority(entry.priority))],
     'Message': entry => h('span.text', entry.message),
     'Outcome': entry => outcomes(app, entry),
-    '': entry => restorable(entry) && button('Roll back to this', () => rollBack(rows, entry.clusters.map(outcome => outcome.name), entry)),
+    '': entry => restorable(entry) && button('Roll back to this', () => rollBack(allowed, stillThere(entry), entry)),
   }), pager((history.at(-1)?.generation ?? 1) - 1));
 }
 
 function outcomes(app, entry) {
-  const groups = [...Map.groupBy(entry.clusters, outcome => outcome.state)].map(([state, group]) => {
+  const rowOf = outcome => live.apps.get(app).get(outcome.name);
+  // While a generation is the desired one, it has the same state here as on every other page.
+  const current = outcome => rowOf(outcome)?.desired.generation === entry.generation && !(rowOf(outcome).observed?.generation > entry.generation);
+  const stateIn = outcome => current(outcome) && outcome.state !== 'failed' ? stateOf(rowOf(outcome)) : outcome.state;
+  const groups = [...Map.groupBy(entry.clusters, stateIn)].map(([state, group]) => {
     const all = group.map(outcome => outcome.name);
-    return h('div', {key: state, title: all.join(', ')}, badge(state, state === 'running' ? 'Succeeded' : undefined), ' ', names(all));
+    return h('div', {key: state, title: all.join(', ')}, badge(state, state === 'running' ? rowOf(group[0])?.scheduled ? 'Scheduled' : 'Succeeded' : undefined), ' ', names(all));
   });
   const failures = entry.clusters.filter(outcome => outcome.state === 'failed');
   const late = entry.clusters.filter(outcome => outcome.pauseMissed).map(outcome => outcome.name);

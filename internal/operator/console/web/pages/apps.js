@@ -3,9 +3,9 @@
 import {draw, h} from '../dom.js';
 import {ageOf, brief, byName, count, labelsOf, span} from '../format.js';
 import {live, read} from '../live.js';
-import {badge, choice, empty, filter, heading, muted, warning} from '../parts.js';
+import {badge, choice, empty, filter, heading, muted, sightingOf, warning, wordFor} from '../parts.js';
 import {appMatcher, href, matcher} from '../route.js';
-import {failsMeanwhile, needsAttention, observedState, reasonOf, stateOf, states, underWay, waits} from '../state.js';
+import {needsAttention, observedState, reasonOf, stateOf, states, underWay, waits} from '../state.js';
 
 const kinds = {all: () => true, attention: needsAttention, moving: underWay};
 
@@ -41,7 +41,7 @@ function grid(query, clusters) {
   const [first, last] = inView(lines.length);
   return h('section.card',
     h('header', h('h2', `${count(lines.length, 'app')} on ${count(columns.length, 'cluster')}`), h('div.aside.legend',
-      ['running', 'rolling-out', 'pending', 'halted', 'stuck', 'degraded', 'down', 'failed'].map(state => badge(state)), warning('report overdue'),
+      ['running', 'rolling-out', 'pending', 'waiting', 'halted', 'stuck', 'degraded', 'down', 'failed'].map(state => badge(state)), warning('report overdue'),
       muted('Above: the generation. Below: the last report and its age'))),
     h('div.grid', {
       role: 'grid', 'aria-label': 'Apps by clusters', 'aria-colcount': columns.length + 1, 'aria-rowcount': lines.length + 1, 'data-chart': true, tabindex: 0, onscroll: draw,
@@ -62,13 +62,13 @@ const columnHead = cluster => h('div', {key: cluster.name, role: 'columnheader',
 function cell(row, column) {
   const state = stateOf(row), seen = row.observed, generation = waits(row) ? row.desired.generation : seen.generation;
   const summary = [
-    `${row.app} on ${row.cluster}: generation ${generation} ${states[state].word.toLowerCase()}`, reasonOf(row),
-    seen ? `generation ${seen.generation} was ${observedState(seen)} ${span(ageOf(seen))} ago` : row.reported ? `it was waiting ${span(ageOf(row.reported))} ago` : 'no report yet',
-    (seen ?? row.reported)?.overdue && 'a newer report is overdue',
+    `${row.app} on ${row.cluster}: generation ${generation} ${wordFor(row, state).toLowerCase()}`, reasonOf(row),
+    seen ? `generation ${seen.generation} was ${observedState(row)} ${span(ageOf(seen))} ago` : row.reported ? `it was waiting ${span(ageOf(row.reported))} ago` : 'no report yet',
+    sightingOf(row)?.overdue && 'a newer report is overdue',
   ].filter(Boolean).join('; ');
-  const earlier = seen && waits(row) && `${states[observedState(seen)].sign}${seen.generation} · `;
+  const earlier = seen && waits(row) && `${states[observedState(row)].sign}${seen.generation} · `;
   return h('div', {key: row.cluster, role: 'gridcell', 'aria-colindex': column, style: {'grid-column': column}},
     h('a.cell', {
-      href: href('app', {name: row.app, cluster: row.cluster}), title: summary, tabindex: -1, 'data-stop': true, class: `${state}${seen?.overdue ? ' overdue' : ''}`,
-    }, `${states[state].sign}${generation}`, h('small', {class: failsMeanwhile(row) && 'alert'}, earlier, reportAge(seen))));
+      href: href('app', {name: row.app, cluster: row.cluster}), title: summary, tabindex: -1, 'data-stop': true, class: `${state}${sightingOf(row)?.overdue ? ' overdue' : ''}`,
+    }, `${states[state].sign}${generation}`, h('small', {class: underWay(row) && needsAttention(row) && 'alert'}, earlier, reportAge(sightingOf(row)))));
 }

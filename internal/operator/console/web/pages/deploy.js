@@ -32,13 +32,23 @@ async function send(draft, name, path, file) {
   return sent;
 }
 
+function dropArchive(draft) {
+  draft.archive.stop.abort();
+  draft.archive = null;
+  redraw();
+}
+
 async function chooseSpec(draft, file) {
-  draft.secrets = {};
   // What an earlier file ticked goes with it. What the person ticked stays.
   if (draft.suggested === String([...draft.targets].sort())) draft.targets.clear();
   draft.suggested = null;
   const sent = await send(draft, 'spec', 'specs', file);
-  if (sent !== draft.spec || !sent.answer || draft.targets.size > 0) return;
+  if (sent !== draft.spec || !sent.answer) return;
+  // A typed secret outlives an edit of its app's file, and reaches no other app.
+  const typed = draft.secretsOf === sent.answer.app ? draft.secrets : {};
+  draft.secrets = Object.fromEntries(Object.entries(typed).filter(([name]) => sent.answer.secrets?.includes(name)));
+  draft.secretsOf = sent.answer.app;
+  if (draft.targets.size > 0) return;
   const known = read('clusters') ?? [], unknown = sent.answer.targets?.clusters?.filter(name => !known.some(cluster => cluster.name === name)) ?? [];
   if (unknown.length > 0) sent.unknown = unknown;
   else for (const name of targetsOf(sent.answer, known)) draft.targets.add(name);
@@ -49,7 +59,7 @@ async function chooseSpec(draft, file) {
 // targetsOf are the clusters that a file names, or else those that have its app.
 function targetsOf({app, targets}, known) {
   const {clusters = [], labels} = targets ?? {};
-  if (clusters.length === 0 && !labels) return [...live.apps.get(app)?.values() ?? []].filter(row => row.desired.action !== 'remove').map(row => row.cluster);
+  if (clusters.length === 0 && !labels) return [...live.apps.get(app)?.values() ?? []].filter(row => !row.desired.removal).map(row => row.cluster);
   const picks = cluster => (clusters.length === 0 || clusters.includes(cluster.name)) && Object.entries(labels ?? {}).every(([key, value]) => cluster.labels?.[key] === value);
   return known.filter(picks).map(cluster => cluster.name);
 }
@@ -90,7 +100,8 @@ function stored(draft) {
 
 // releaseOf is the part of a submission that says what to run, or undefined if that is not chosen yet.
 function releaseOf(draft) {
-  const {release} = draft.values, own = stored(draft)?.release ?? draft.spec?.answer?.release;
+  // An archive that is on its way, or was refused, must not give way to the release that the file names.
+  const {release} = draft.values, own = draft.archive ? stored(draft)?.release : draft.spec?.answer?.release;
   if (release === 'own') return own && {release: own};
   return release === 'running' ? {running: true} : {releaseOf: Number(release)};
 }
@@ -166,16 +177,21 @@ export function deployPage({app = ''}) {
         values.release === 'own' && fileField(draft, 'archive', 'Archive', file => send(draft, 'archive', 'archives', file), 'A tar, a zip or an image archive. It replaces spec.artifact.',
           () => [`${size(bytes)}, release `, releaseName({release: stored(draft).release, version: draft.spec?.answer?.version}),
             draft.overQuota === choice(draft) && warning(' Inflated, it is over a quota. Its layers stay compressed, so upgrades may send far more.')]),
+        values.release === 'own' && draft.archive && draft.spec?.answer?.release && h('p.actions', button('Use the file’s release instead', () => dropArchive(draft))),
         draft.spec?.answer?.secrets?.map(name => secret(draft.secrets, name)))),
       card('2. Where', null, h('div.fields', picker('Clusters', clusters, draft.targets),
         h('p.actions', button('Keep those that differ', () => narrow(draft), {disabled: needed.length > 0 || values.release !== 'own'}),
           draft.unchanged && draft.targets.size === 0 && muted('Nothing differs on those clusters.')),
         waveFields(draft, clusters))),
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
-        checkbox(values, 'required', 'Required: no later generation may skip it'), checkbox(values, 'abandon', 'Waive required generations that have not begun')))),
+        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not begun')))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
       h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.answer, () => commit(draft))))))];
 }
+
+const requiredField = ({spec, values}) => spec?.answer?.required
+  ? checkbox(spec.answer, 'required', 'Required, as the file says: no later generation may skip it', {disabled: true})
+  : checkbox(values, 'required', 'Required: no later generation may skip it');
 
 function addWave(draft) {
   draft.waves.push(new Set());

@@ -7,7 +7,8 @@ import {h} from '../dom.js';
 import {byName, labelsOf, relative, size} from '../format.js';
 import {levelsCard} from '../levels.js';
 import {hasRole, read, rows} from '../live.js';
-import {age, appLink, badge, button, card, clusterLink, empty, filter, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
+import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
+import {replicasCard} from '../replicas.js';
 import {requestsCard} from '../requests.js';
 import {matcher} from '../route.js';
 import {reasonOf, stateOf, states} from '../state.js';
@@ -22,7 +23,8 @@ export function fleetPage(query) {
   const wanted = matcher(query.sites);
   const clusters = read('clusters')?.filter(cluster => wanted(cluster.name, ...labelsOf(cluster))), relays = read('relays')?.filter(relay => wanted(relay.name));
   return [
-    heading('Fleet', muted(read('replica') && `The ground runs ${read('replica').version}`), filter('sites', 'Filter names or labels')),
+    heading('Fleet', filter('sites', 'Filter names or labels')),
+    replicasCard(),
     clusters && card('Clusters', null, table(clusters, cluster => cluster.name, {
       'Cluster': cluster => h('span.nowrap', clusterLink(cluster.name)), 'Labels': cluster => muted(labelsOf(cluster).join(' ')),
       'Last report': cluster => age(cluster.observed), 'Machines up#': machinesUp, 'Apps#': cluster => cluster.apps, 'To settle#': cluster => cluster.pending,
@@ -54,7 +56,7 @@ export function clusterPage({name = ''}) {
     contacts && card('The next 24 hours', legend(), timeline(lanes(contacts, clusters), 24)),
     requestsCard({cluster: name}),
     card('Apps', null, apps.length === 0 ? empty('No app was deployed here.') : table(apps, row => row.app, {
-      'App': row => appLink(row.app, name), 'Desired': row => badge(stateOf(row), `${states[stateOf(row)].word} ${row.desired.generation}`),
+      'App': row => appLink(row.app, name), 'Desired': desiredBadge,
       'Last report': row => lastSeen(row), 'Age': row => age(sightingOf(row)), 'Should run': row => row.eta && when(row.eta), 'Why': reasonOf,
     })),
   ];

@@ -3,18 +3,15 @@
 import {reprioritise} from '../actions/steer.js';
 import {cancel} from '../actions/submit.js';
 import {h} from '../dom.js';
-import {byName, count, size} from '../format.js';
-import {deploys, live, read, teamOf} from '../live.js';
-import {appLink, button, card, clusterLink, empty, filter, fold, heading, meter, muted, priority, table, when} from '../parts.js';
+import {count, size} from '../format.js';
+import {anyApp, deploys, live, read, teamOf} from '../live.js';
+import {appLink, button, card, empty, filter, fold, heading, meter, muted, priority, table, when} from '../parts.js';
 import {matcher} from '../route.js';
-import {waits} from '../state.js';
-import {linkName, loadOf} from '../timeline.js';
-
-// Bytes cross a shared hop once, for all the clusters beyond it.
-const servedBy = item => [item.cluster, ...item.also ?? []].sort(byName);
+import {allowing} from '../state.js';
+import {linkName, loadOf, servedBy, servedLinks} from '../timeline.js';
 
 export function queuePage(query) {
-  const wanted = matcher(query.find), queue = read('queue');
+  const wanted = matcher(query.find), queue = read('queue', anyApp);
   const links = queue?.map(link => ({link, cargo: link.cargo.filter(item => wanted(item.app, teamOf(item.app), ...servedBy(item), link.from, link.to))}))
     .filter(({cargo}) => cargo.length > 0 || !query.find).sort((a, b) => Date.parse(a.link.next) - Date.parse(b.link.next));
   const largest = Math.max(...links?.map(({link}) => link.bytes) ?? []);
@@ -32,9 +29,9 @@ function backlog(link, cargo, largest) {
     meter(largest, loadOf(link.bytes, link.cargo)),
     h('p', muted('Starts '), when(link.next), muted(' · clear by '), when(link.clear)),
     fold(linkName(link), cargo, 5, shown => table(shown, item => `${item.app} ${item.cluster}`, {
-      'App': item => appLink(item.app, item.cluster), 'For': item => servedBy(item).map((cluster, i) => [i > 0 && ', ', clusterLink(cluster)]),
+      'App': item => appLink(item.app, item.cluster), 'For': servedLinks,
       'Priority': item => priority(item.priority), 'Bytes#': item => size(item.bytes), 'Should run': item => latest(item) && when(latest(item)),
-      '': deploys() && (item => [...Map.groupBy(rowsOf(item).filter(waits), row => row.desired.generation).values()].map(steering)),
+      '': deploys() && (item => [...Map.groupBy(allowing('reprioritise', rowsOf(item)), row => row.desired.generation).values()].map(steering)),
     })));
 }
 
@@ -42,5 +39,5 @@ function steering(rows) {
   const what = `${rows[0].app} on ${rows.map(row => row.cluster).join(', ')}`, slow = rows.filter(row => row.desired.priority !== 'urgent');
   return h('span.actions',
     slow.length > 0 && button('Promote', () => reprioritise(slow), {'aria-label': `Promote ${what}`}),
-    rows[0].desired.action === 'deploy' && button('Cancel', () => cancel(rows), {'aria-label': `Cancel ${what}`}));
+    allowing('cancel', rows).length > 0 && button('Cancel', () => cancel(rows), {'aria-label': `Cancel ${what}`}));
 }

@@ -33,7 +33,7 @@ function tiles(query, all, alerts, coming, clusters, contacts) {
   return h('div.tiles',
     tile(null, alerts?.length ?? '?', 'Need attention', alerts ? tally(alerts) || 'nothing reported' : 'not known yet', alerts?.length > 0 && 'failed'),
     tile(apps('moving'), coming.length, 'Under way', `${coming.filter(row => row.desired.priority === 'urgent').length} urgent`, 'pending'),
-    tile(apps(), all.filter(row => row.observed && observedState(row.observed) === 'running').length, 'Last reported healthy', `of ${count(all.filter(row => stateOf(row) !== 'removed').length, 'installation')}`, 'running'),
+    tile(apps(), all.filter(row => observedState(row) === 'running').length, 'Last reported healthy', `of ${count(all.filter(row => stateOf(row) !== 'removed').length, 'installation')}`, 'running'),
     clusters && tile(href('fleet'), `${clusters.length - silent.length} of ${clusters.length}`, 'Clusters reporting on time',
       silent.length > 0 ? `not ${names(silent.map(cluster => cluster.name), 2)}` : 'none is overdue', silent.length > 0 && 'halted'),
     contacts && tile(href('queue'), uplink ? (open ? 'Open now' : relative(uplink.start)) : 'None', 'Next uplink',

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lodestar/api"
+)
+
+// tried lists an operator's entries in the audit log, oldest first.
+func (s *station) tried(by string) (lines []string) {
+	for _, entry := range slices.Backward(must(s.client().Audit(s.t.Context(), "", by, api.Page{})).Entries) {
+		lines = append(lines, fmt.Sprint(entry.Action, " ", entry.App, entry.Clusters))
+	}
+	return lines
+}
+
+func TestEachRefusedActionHasOneAuditEntryThatSaysWhatWasTried(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	deploy := "deploy --cluster mars -f " + writeApp(t, 1)
+	s.run(deploy, 0)
+	want := []string{"deploy hello[mars]", "remove hello[mars]", "remove hello[mars]", "pause hello[mars]", "restart hello[mars]"}
+	for name, role := range map[string]string{"viewer": "viewer", "stranger": "deployer --app other", "expired": "deployer --expires 1s"} {
+		refused := s.with("LODESTAR_TOKEN=" + s.run("token create "+name+" --role "+role, 0))
+		eventually(t, "the token's end", func() bool {
+			var now api.Update
+			_ = s.client().Watch(t.Context(), api.Query{}, func(update api.Update) error { now = update; return api.ErrStop })
+			return !slices.ContainsFunc(must(s.client().Tokens(t.Context())), func(token api.Token) bool { return token.Expires != nil && !token.Expires.Before(now.Now) })
+		})
+		for _, line := range []string{deploy, "remove hello -l ring=main", "remove hello --cluster mars --purge", "rollout pause hello --cluster mars", "restart hello --cluster mars"} {
+			refused.run(line, 3)
+		}
+		if got := s.tried(name); !slices.Equal(got, want) {
+			t.Errorf("%s: the log has %q", name, got)
+		}
+	}
+}

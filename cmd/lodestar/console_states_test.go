@@ -1,0 +1,109 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+)
+
+const primaryIsDisabled = `document.querySelector('footer .primary').disabled`
+
+// holdUploads keeps the page's archives from leaving, until release() is called there.
+const holdUploads = `window.realFetch = fetch, window.held = new Promise(resolve => window.release = resolve),
+	window.fetch = (url, options) => url.startsWith('v1/archives') ? held.then(() => realFetch(url, options)) : realFetch(url, options), true`
+
+func TestConsoleNeverDeploysAFilesOldReleaseInPlaceOfAChosenArchive(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	tinyDeploy(t, s.client(), "hello", "one", "mars")
+	b := s.console()
+	b.goTo("d", "Deploy")
+	b.choose("spec", write(t, filepath.Join(dir, "got.yaml"), s.run("get hello", 0)))
+	b.sees("This would be generation 2")
+	evaluate[bool](b, holdUploads)
+	b.choose("archive", write(t, filepath.Join(dir, "cut.tar.gz"), "\x1f\x8b\x08"))
+	b.sees("A forecast needs an archive")
+	b.until(primaryIsDisabled)
+	evaluate[bool](b, `release(), true`)
+	b.sees("invalid artifact", "A forecast needs an archive")
+	b.until(primaryIsDisabled)
+	b.press("Use the file’s release instead")
+	b.sees("This would be generation 2")
+
+	// What the file says is shown, and what was typed outlives an edit of it.
+	file := script(t, "exec sleep 600", "  required: true\n  secrets: {KEY: {env: KEY}}\n")
+	const typed = `document.querySelector('textarea[name=KEY]')?.value`
+	b.chooseApp(file)
+	b.until(`document.querySelector('input[name=required]').checked`)
+	b.fill("Secret KEY", "sesame")
+	text := string(must(os.ReadFile(file)))
+	b.choose("spec", write(t, filepath.Join(dir, "edited.yaml"), strings.Replace(text, "required: true", "required: false", 1)))
+	b.sees("edited.yaml: the app hello")
+	b.until(typed + ` === 'sesame' && !document.querySelector('input[name=required]').checked`)
+	b.choose("spec", write(t, filepath.Join(dir, "other.yaml"), strings.Replace(text, "hello", "other", 1)))
+	b.sees("the app other")
+	b.until(typed + ` === ''`)
+}
+
+func TestConsoleReinstallsARemovedAppOnlyWhenToldTo(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	client := s.client()
+	submission := tinyDeploy(t, client, "hello", "one", "mars", "moon")
+	submission.Spec.Team = "flight"
+	must(client.Submit(t.Context(), submission))
+	s.run("remove hello --cluster moon", 0)
+	b := s.console()
+	b.visit("app?name=hello")
+	b.press("Roll back to this")
+	b.ticked("mars")
+	b.fill("moon", " ")
+	b.sees("On moon it installs the app again")
+	b.confirm("Close")
+
+	s.run("remove hello --cluster mars --at 2100-01-01T00:00:00Z", 0)
+	b.sees("Pending 4")
+	b.visit("apps?apps=team=flight")
+	b.sees("1 app on 2 clusters")
+}
+
+func TestConsoleAndStatusAgreeOnFailingJobsAndWaitingApps(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	job := scriptWith(t, "exit 9", "  schedule: '* * * * *'\nkind: Job\n")
+	s.run("deploy --cluster moon -f "+job, 0)
+	b := s.console()
+	b.visit("apps?show=attention")
+	b.until(`/^hello on moon: generation 1 failed.*exit status 9/.test(document.querySelector('.cell')?.title)`)
+	b.visit("app?name=hello")
+	b.sees("Failed 1", "Now failed", "exit status 9", "Logs")
+	b.lacks("Succeeded")
+	b.lacks("Restart")
+	if state := strings.Fields(strings.Split(s.run("status hello -o wide", 0), "\n")[1])[4]; state != api.StateFailed {
+		t.Errorf("status calls the job %s", state)
+	}
+
+	staged := tinyDeploy(t, s.client(), "later", "one", "mars")
+	staged.Targets, staged.NotBefore = api.Targets{Clusters: []string{"moon"}}, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
+	must(s.client().Submit(t.Context(), staged))
+	b.visit("apps?apps=later&clusters=moon")
+	b.until(`document.querySelector('.cell.waiting') && !document.querySelector('.cell').innerText.includes('no report')`)
+}
+
+func TestConsoleShowsEachReplicaAndALostMajority(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	b := s.console()
+	b.goTo("f", "Fleet")
+	b.sees("ground/0 ✓ Healthy", "ground/2 ✓ Healthy")
+	s.killGround(2)
+	b.sees("ground/2 ▼ Down", "the ground stops if another fails")
+	s.killGround(1)
+	b.sees("The ground has no majority. Start ground/1 and ground/2.", "ground/1 ▼ Down")
+	b.lacks("No connection")
+}

@@ -1,0 +1,119 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// judged adds to a row its kind of app, and a verdict without the actions, which differ by caller.
+func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
+	// A removal, or a return to the last good release, has no spec of its own.
+	for _, step := range slices.Backward(pair.Steps) {
+		if step.Origin != 0 {
+			kind := v.kindOf(pair, step)
+			row.Team, row.Job, row.Scheduled = step.Team, kind.job, kind.scheduled
+			break
+		}
+	}
+	verdict := &row.Verdict
+	if row.Observed != nil {
+		verdict.Observed, verdict.Cause = observedState(pair.Shown.Status, row.Observed)
+	}
+	if verdict.State = verdict.Observed; waits(row) {
+		verdict.State, verdict.Cause = waitingState(pair, row), row.Pending
+	}
+	causes := []string{verdict.Cause}
+	if row.PauseMissed {
+		causes = append(causes, "its pause came too late")
+	}
+	if row.Hold != "" {
+		causes = append(causes, "held by the crew: "+row.Hold)
+	}
+	verdict.Cause = strings.TrimPrefix(strings.Join(causes, "; "), "; ")
+	// A fix that is on its way does not make a failure old news.
+	ails := slices.Contains([]string{api.StateFailed, api.StateDown, api.StateStuck, api.StateDegraded}, verdict.Observed)
+	verdict.Attention = ails || row.Halted || hasTrouble(pair, api.AppMissing)
+	return row
+}
+
+// kindOf is remembered, since a spec is read from the disk and never changes.
+func (v View) kindOf(pair *ledger.Pair, step ledger.Step) appKind {
+	key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
+	if known, ok := v.shared.kinds[key]; !ok || known.intent != step.Hash {
+		app := v.specOf(pair, step, ledger.Generation{})
+		v.shared.kinds[key] = appKind{step.Hash, app.Job, app.Schedule != ""}
+	}
+	return v.shared.kinds[key]
+}
+
+type appKind struct {
+	intent         digest.Short
+	job, scheduled bool
+}
+
+// waits is true until a report shows that the desired generation has begun.
+func waits(row api.Status) bool {
+	return row.Observed == nil || row.Observed.Generation < row.Desired.Generation
+}
+
+func observedState(reported message.AppStatus, seen *api.Observed) (state, cause string) {
+	switch {
+	case seen.Stuck:
+		return api.StateStuck, seen.Reason
+	case reported.State == message.Running && reported.Runs.Failing:
+		return api.StateFailed, seen.Runs.String()
+	case reported.State == message.Running && reported.Stuck && reported.Replicas == 0:
+		return api.StateFailed, "no run can start: " + seen.Reason
+	}
+	return seen.Condition(), cmp.Or(seen.Reason, seen.Ailment())
+}
+
+func waitingState(pair *ledger.Pair, row api.Status) string {
+	arrived := func(waiting message.Waiting) bool {
+		return waiting.Generation == row.Desired.Generation && waiting.Reason != message.ForRelease
+	}
+	switch {
+	case row.Halted:
+		return api.StateHalted
+	case slices.ContainsFunc(pair.Reported().Waiting, arrived):
+		return api.StateWaiting
+	}
+	return api.StatePending
+}
+
+// actions lists what the caller could usefully do to a row.
+func (v View) actions(row api.Status) (actions []string) {
+	if !v.caller.May(api.Deployer, row.App, row.Cluster) {
+		return nil
+	}
+	begun, open := row.Observed != nil, waits(row)
+	ownInstances := !row.Job && row.App != spec.SelfApp
+	for _, action := range []struct {
+		name    string
+		applies bool
+	}{
+		{string(api.Deploy), true},
+		{string(api.Rollback), row.Desired.Generation != 0},
+		{string(api.Remove), true},
+		{string(api.Cancel), open && row.Desired.Action == api.Deploy},
+		{string(api.Pause), open && !row.Paused},
+		{string(api.Resume), open && row.Paused},
+		{string(api.NextWave), open && row.Queued},
+		{string(api.Reprioritise), open},
+		{message.ReadLogs.String(), begun},
+		{message.Fetch.String(), begun},
+		{message.Restart.String(), begun && ownInstances && row.Observed.Release != ""},
+	} {
+		if action.applies {
+			actions = append(actions, action.name)
+		}
+	}
+	return actions
+}
