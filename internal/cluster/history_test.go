@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A history is a drawn run of commands and faults on one cluster. It is judged only by what can
+// be seen from outside: starts, stops, reports and answers. So its rules hold for any controller.
+//
+//	HISTORIES=0-5000 go test -run DrawnHistories                     # more seeds
+//	HISTORY='deploy +3m; off host +30m' go test -run GivenHistory -v # one, with its starts and stops
+
+func TestDrawnHistoriesKeepTheRules(t *testing.T) {
+	first, end := uint64(0), uint64(200)
+	seeds := os.Getenv("HISTORIES")
+	if _, err := fmt.Sscanf(seeds, "%d-%d", &first, &end); seeds != "" && err != nil {
+		t.Fatalf("HISTORIES is %q, not FIRST-END", seeds)
+	}
+	const shares = 16
+	for share := range uint64(shares) {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			t.Parallel()
+			for seed := first + share; seed < end; seed += shares {
+				story := drawStory(seed)
+				broken := playStory(t, story).broken
+				if broken.rule == "" || seeds == "" && slices.Contains(rulesStillBroken, broken.rule) {
+					continue
+				}
+				story, broken = shrinkStory(t, story, broken)
+				t.Errorf("seed %d breaks %q\n  HISTORY='%v'\n  %s", seed, broken.rule, story, broken.seen)
+			}
+		})
+	}
+}
+
+func TestGivenHistoryKeepsTheRules(t *testing.T) {
+	text := os.Getenv("HISTORY")
+	if text == "" {
+		text = "deploy replicas=3 hook=ok +3m; deploy replicas=3 app=crash +3m; off host +30m; restart +3m; purge +3m"
+	}
+	story, err := parseStory(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := playStory(t, story)
+	t.Log("\n" + strings.Join(h.trace, "\n"))
+	if h.broken.rule != "" {
+		t.Errorf("it breaks %q: %s", h.broken.rule, h.broken.seen)
+	}
+}
+
+// shrinkStory drops each act, and then each word, without which the same rule is broken.
+func shrinkStory(t *testing.T, story story, broken brokenRule) (story, brokenRule) {
+	for shrunk := true; shrunk; {
+		shrunk = false
+		try := func(smaller []act) {
+			if now := playStory(t, smaller).broken; now.rule == broken.rule {
+				story, broken, shrunk = smaller, now, true
+			}
+		}
+		for i := len(story) - 1; i >= 0; i-- {
+			try(slices.Delete(slices.Clone(story), i, i+1))
+		}
+		for i := range story {
+			for w := len(story[i].words) - 1; w >= 0 && story[i].verb == "deploy"; w-- {
+				plainer := slices.Clone(story)
+				plainer[i].words = slices.Delete(slices.Clone(story[i].words), w, w+1)
+				try(plainer)
+			}
+		}
+	}
+	return story, broken
+}
