@@ -1,12 +1,10 @@
 package mask
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf16"
@@ -77,14 +75,27 @@ func urlForms(value string) []string {
 	return forms
 }
 
-// base64Forms have no padding. They include the newline that echo adds, and the widths at which base64 and openssl wrap.
-func base64Forms(value string) []string {
-	forms := []string{base64.RawURLEncoding.EncodeToString([]byte(value))}
-	for _, text := range []string{value, value + "\n"} {
-		form := base64.RawStdEncoding.EncodeToString([]byte(text))
-		forms = append(forms, form)
-		for _, width := range []int{64, 76} {
-			forms = append(forms, string(bytes.Join(slices.Collect(slices.Chunk([]byte(form), width)), []byte("\n"))))
+// base64Spellings turn the standard alphabet into itself, the one for URLs, and what a query or PHP's JSON makes of it.
+var base64Spellings = []*strings.Replacer{
+	strings.NewReplacer(), strings.NewReplacer("+", "-", "/", "_"), strings.NewReplacer("+", "%2B", "/", "%2F"), strings.NewReplacer("/", `\/`),
+}
+
+// base64Forms have no padding. They are those of the value alone, with the newline that
+// echo adds, and within a longer text, such as the user:password of a Basic header.
+func base64Forms(value string) (forms []string) {
+	encode := func(text string) string { return base64.RawStdEncoding.EncodeToString([]byte(text)) }
+	standard := []string{encode(value), encode(value + "\n")}
+	// Three bytes make four characters, so the value has three encodings, by how many bytes come before it.
+	// The characters at either end that also hold its neighbours' bits are left out.
+	for before := range 3 {
+		first, end := (8*before+5)/6, 8*(before+len(value))/6
+		inner := encode(strings.Repeat(" ", before) + value)[min(first, end):end]
+		// The second is for a line that ends too early in the first.
+		standard = append(standard, inner, inner[min(unbroken-1, len(inner)):])
+	}
+	for _, form := range standard {
+		for _, spelling := range base64Spellings {
+			forms = append(forms, spelling.Replace(form))
 		}
 	}
 	return forms

@@ -4,6 +4,7 @@ package mask
 import (
 	"bytes"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,52 +16,93 @@ const Stars = "***"
 // masked wherever they occur.
 const shortestLine = 6
 
+// unbroken is how much of a wrapping form must come before a line break. With less,
+// Writer would often hold back the end of an innocent line.
+const unbroken = 4
+
+// longestBreak is the most that lineBreak matches. No line of base64 is shorter.
+const longestBreak = 34
+
 // Mask is the texts to hide. It is as secret as they are, so it is never stored.
-type Mask []string
+type Mask []Form
+
+// Form is one way in which a secret is printed.
+type Form struct {
+	Text string
+	// Wraps is set for base64, whose writers end a line wherever it is full.
+	Wraps bool
+}
 
 // Of masks some values, each of their lines, and the encodings in which programs
 // commonly print them.
 func Of(values ...string) (m Mask) {
-	add := func(text string, shortest int) {
-		if len(text) >= shortest {
-			m = append(m, text)
+	add := func(form Form, shortest int) {
+		if len(form.Text) >= shortest && !slices.Contains(m, form) {
+			m = append(m, form)
 		}
 	}
-	for _, value := range values {
-		add(value, 1)
-		add(strings.TrimSpace(value), 1)
+	for _, value := range slices.Sorted(slices.Values(values)) {
 		for _, text := range []string{value, strings.TrimSpace(value)} {
-			for _, form := range slices.Concat(jsonForms(text), urlForms(text), base64Forms(text)) {
-				add(form, shortestLine)
+			add(Form{Text: text}, 1)
+			for _, form := range slices.Concat(jsonForms(text), urlForms(text)) {
+				add(Form{Text: form}, shortestLine)
+			}
+			for _, form := range base64Forms(text) {
+				add(Form{Text: form, Wraps: true}, shortestLine)
 			}
 		}
 		for line := range strings.Lines(value) {
-			add(strings.TrimSpace(line), shortestLine)
+			add(Form{Text: strings.TrimSpace(line)}, shortestLine)
 		}
 	}
-	slices.Sort(m)
-	return slices.Compact(m)
+	return m
 }
 
 // Longest is the size of the longest text that it finds.
 func (m Mask) Longest() (size int) {
-	for _, secret := range m {
-		size = max(size, len(secret))
+	for _, form := range m {
+		size = max(size, len(form.Text))
 	}
 	return size
+}
+
+// head is the start of a form that no line break divides.
+func (f Form) head() string {
+	if f.Wraps {
+		return f.Text[:unbroken]
+	}
+	return f.Text
+}
+
+// lineBreak takes the indentation of the next line too, as in YAML.
+var lineBreak = regexp.MustCompile(`^(\r?\n[ \t]{0,32}|\r)`)
+
+// match counts the bytes at the start of a text that agree with the form, and says whether they are all of it.
+func (f Form) match(text string) (size int, whole bool) {
+	for i := range len(f.Text) {
+		if i >= len(f.head()) && size < len(text) && text[size] != f.Text[i] {
+			size += len(lineBreak.FindString(text[size:]))
+		}
+		if size == len(text) || text[size] != f.Text[i] {
+			return size, false
+		}
+		size++
+	}
+	return size, true
 }
 
 // find marks the bytes of a text that belong to a secret.
 func (m Mask) find(text string) []bool {
 	hidden := make([]bool, len(text))
-	for _, secret := range m {
+	for _, form := range m {
 		for start, marked := 0, 0; ; start++ {
-			skipped := strings.Index(text[start:], secret)
+			skipped := strings.Index(text[start:], form.head())
 			if skipped < 0 {
 				break
 			}
 			start += skipped
-			for marked = max(marked, start); marked < start+len(secret); marked++ {
+			size, whole := form.match(text[start:])
+			for marked = max(marked, start); whole && marked < start+size; marked++ {
 				hidden[marked] = true
 			}
 		}
@@ -71,9 +113,12 @@ func (m Mask) find(text string) []bool {
 // unfinished is where the longest end of a text begins that may yet become a secret.
 func (m Mask) unfinished(text string) int {
 	first := len(text)
-	for _, secret := range m {
-		for start := max(0, len(text)-len(secret)+1); start < first; start++ {
-			if text[start] == secret[0] && strings.HasPrefix(secret, text[start:]) {
+	for _, form := range m {
+		for start := max(0, len(text)-2*len(form.Text)-longestBreak); start < first; start++ {
+			if text[start] != form.Text[0] {
+				continue
+			}
+			if size, whole := form.match(text[start:]); !whole && start+size == len(text) {
 				first = start
 			}
 		}

@@ -2,7 +2,9 @@ package mask
 
 import (
 	"bytes"
+	"encoding/base64"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -48,7 +50,7 @@ func TestAStreamIsMaskedAsItsWholeTextIsHoweverItIsDivided(t *testing.T) {
 			rest = rest[n:]
 		}
 		if want := m.Apply(text, 0); !bytes.Equal(out.Bytes(), want) {
-			t.Fatalf("%q under %q gives %q before any flush, not %q", text, m, out.Bytes(), want)
+			t.Fatalf("%q under %v gives %q before any flush, not %q", text, m, out.Bytes(), want)
 		}
 	}
 }
@@ -74,6 +76,38 @@ func TestASecretIsMaskedAsOtherLanguagesEncodeIt(t *testing.T) {
 	} {
 		if got := string(m.Apply([]byte("["+text+"]"), 0)); got != "[***]" {
 			t.Errorf("from %s, it gives %q", writer, got)
+		}
+	}
+}
+
+func TestASecretIsMaskedWhereverItLiesInLongerBase64(t *testing.T) {
+	const password = "correct?horse>battery~staple???"
+	m := Of(password)
+	for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
+		for _, lineEnd := range []string{"", "\n", "\r\n", "\n    "} {
+			for before := range 120 {
+				encoded := encoding.AppendEncode(nil, []byte(strings.Repeat("u", before)+password+"@host"))
+				text := bytes.Join(slices.Collect(slices.Chunk(encoded, 76)), []byte(lineEnd))
+				var out bytes.Buffer
+				w := m.Writer(&out)
+				for piece := range slices.Chunk(append(text, '.'), 1+before%5) {
+					_, _ = w.Write(piece)
+				}
+				shown := len(strings.Join(strings.Fields(strings.ReplaceAll(out.String(), Stars, "")), "")) - len(".")
+				if hidden := len(encoded) - shown; hidden < len(password)*4/3-unbroken || hidden > len(password)*4/3+1 {
+					t.Fatalf("%q gives %q", text, out.String())
+				}
+			}
+		}
+	}
+}
+
+func TestAnInnocentLineIsNotHeldBack(t *testing.T) {
+	var out bytes.Buffer
+	w := Of("postgres://admin:sesame@db").Writer(&out)
+	for _, line := range []string{"waiting for postgres\n", "in sync\n"} { // its base64 begins with c
+		if _, _ = w.Write([]byte(line)); !strings.HasSuffix(out.String(), line) {
+			t.Errorf("after %q, the log is %q", line, out.String())
 		}
 	}
 }
