@@ -50,6 +50,9 @@ func ParseSignal(text string) (unix.Signal, error) {
 	return unix.Signal(number), nil
 }
 
+// ContainerData is where a container finds its app's data directory.
+const ContainerData = "/lodestar/data"
+
 // Volume gives an instance a file or directory of its machine.
 type Volume struct {
 	Host string `cbor:"1,keyasint,omitempty" yaml:"host" json:"host"`

@@ -23,7 +23,7 @@ import (
 const (
 	bundleRoot    = "root"
 	pinsDir       = "pins"
-	dataMount     = "/lodestar/data"
+	dataMount     = spec.ContainerData
 	servicesMount = "/lodestar/services"
 	filesMount    = "/lodestar/files"
 	defaultPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 var errTooLarge = fmt.Errorf("it is over the limit of %d GiB", message.MaxFile>>30)
@@ -46,6 +48,9 @@ func (d *Dir) open(app, path string) (*os.File, os.FileInfo, error) {
 		return nil, nil, cause(err)
 	}
 	defer root.Close()
+	if path, err = followLinks(root, path); err != nil {
+		return nil, nil, err
+	}
 	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, nil, cause(err)
@@ -58,6 +63,36 @@ func (d *Dir) open(app, path string) (*os.File, os.FileInfo, error) {
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return file, info, nil
+}
+
+// followLinks replaces each link on a path by its target. os.Root refuses every absolute
+// link, even one into the directory itself, as a process or a container names that.
+func followLinks(root *os.Root, path string) (string, error) {
+	const mostLinks = 40
+	reached, rest := ".", strings.Split(path, "/")
+	for links := 0; len(rest) > 0; {
+		next := reached + "/" + rest[0]
+		target, err := root.Readlink(next)
+		if rest = rest[1:]; err != nil { // it is no link, or else opening it fails too
+			reached = next
+			continue
+		}
+		if links++; links > mostLinks {
+			return "", syscall.ELOOP
+		}
+		if filepath.IsAbs(target) {
+			within, ok := strings.CutPrefix(target+"/", root.Name()+"/")
+			if !ok {
+				within, ok = strings.CutPrefix(target+"/", spec.ContainerData+"/")
+			}
+			if !ok {
+				return "", errors.New("a link on its path escapes from the data directory")
+			}
+			reached, target = ".", strings.TrimSuffix(within, "/")
+		}
+		rest = append(strings.Split(target, "/"), rest...)
+	}
+	return reached, nil
 }
 
 // cause leaves out the path, which the operator knows.

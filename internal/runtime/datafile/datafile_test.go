@@ -88,3 +88,28 @@ func TestASnapshotOutlivesItsFileAndARestartUntilItIsAbandoned(t *testing.T) {
 		t.Error("an abandoned snapshot stayed")
 	}
 }
+
+func TestAnAbsoluteLinkIsFollowedOnlyWithinTheData(t *testing.T) {
+	dir := t.TempDir()
+	data := filepath.Join(dir, "app")
+	err := errors.Join(os.MkdirAll(data+"/days", 0o700), os.Mkdir(data+"2", 0o700), os.WriteFile(data+"/days/1", []byte("21.5"), 0o600), os.WriteFile(data+"2/1", nil, 0o600))
+	for link, target := range map[string]string{
+		"latest": data + "/days/1", "days/contained": "/lodestar/data/days/1", "folder": data + "/days/", "top": data, "chain": "days/../latest",
+		"sibling": data + "2/1", "up": data + "/../app2/1", "loop": data + "/loop",
+	} {
+		err = errors.Join(err, os.Symlink(target, filepath.Join(data, link)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{"latest", "days/contained", "folder/1", "top/top/folder/contained", "chain"} {
+		if file, err := datafile.Open(dir, t.TempDir()).Snapshot(1, "app", path); err != nil || file.Sum != digest.Of([]byte("21.5")) {
+			t.Errorf("%s gave %+v and %v", path, file, err)
+		}
+	}
+	for path, want := range map[string]string{"sibling": "escapes", "up": "escapes", "top/../app2/1": "escapes", "loop": "too many"} {
+		if _, err := datafile.Open(dir, t.TempDir()).Snapshot(1, "app", path); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v, not %q", path, err, want)
+		}
+	}
+}

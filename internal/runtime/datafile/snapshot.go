@@ -55,16 +55,19 @@ func (d *Dir) Snapshot(request uint64, app, path string) (message.File, error) {
 		return described, nil
 	}
 	d.sweep()
-	for began := time.Now(); time.Since(began) < patience; {
-		described, still, err := d.take(d.snapshotPath(request, app), app, path)
-		if still || err != nil {
+	// A dump that is being written is better taken whole, so growth is borne only by the last attempt.
+	for began, last := time.Now(), false; !last; {
+		last = time.Since(began) >= patience
+		described, taken, err := d.take(d.snapshotPath(request, app), app, path, last)
+		if taken || err != nil {
 			return described, cause(err)
 		}
 	}
-	return message.File{}, errors.New("it kept changing while it was read; fetch a copy that is not being written")
+	return message.File{}, errors.New("it kept being rewritten while it was read; fetch a copy that is not being written")
 }
 
-func (d *Dir) take(target, app, path string) (described message.File, still bool, _ error) {
+// take makes no snapshot of a file that changes meanwhile, unless it may grow and has only been appended to.
+func (d *Dir) take(target, app, path string, mayGrow bool) (described message.File, taken bool, _ error) {
 	file, before, err := d.open(app, path)
 	if err != nil {
 		return described, false, err
@@ -91,8 +94,12 @@ func (d *Dir) take(target, app, path string) (described message.File, still bool
 		return described, false, err
 	}
 	after, err := file.Stat()
-	if err != nil || h.Size != after.Size() || !before.ModTime().Equal(after.ModTime()) {
+	if err != nil {
 		return described, false, err
+	}
+	still := h.Size == after.Size() && before.ModTime().Equal(after.ModTime())
+	if appended := mayGrow && after.Size() > h.Size; !still && !appended {
+		return described, false, nil
 	}
 	h.Modified = before.ModTime().UnixNano()
 	if err := binary.Write(io.NewOffsetWriter(draft, 0), binary.BigEndian, h); err != nil {

@@ -1,7 +1,10 @@
 package datafile
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,14 +14,14 @@ import (
 	"lodestar/internal/content/digest"
 )
 
-func TestAFileIsTakenOnlyOnceItsWriterHasStopped(t *testing.T) {
+func TestAFileThatIsRewrittenIsTakenOnlyOnceItsWriterHasStopped(t *testing.T) {
 	for _, writing := range []time.Duration{patience / 2, 2 * patience} {
 		synctest.Test(t, func(t *testing.T) {
 			dir, content, done := t.TempDir(), []byte{}, make(chan struct{})
 			go func() {
 				defer close(done)
 				for began := time.Now(); time.Since(began) < writing; time.Sleep(stillness * 2 / 7) {
-					content = append(content, "row\n"...)
+					content = append(fmt.Appendln(nil, len(content)), content...)
 					if err := os.WriteFile(filepath.Join(dir, "dump"), content, 0o600); err != nil {
 						t.Error(err)
 					}
@@ -49,4 +52,30 @@ func TestAFileThatChangesUnderTheSameTimeIsReadAgain(t *testing.T) {
 			t.Errorf("got %+v and %v", file, err)
 		}
 	})
+}
+
+func TestAFileThatGrowsIsTakenWholeIfItSoonEndsAndOtherwiseAsFarAsItHasCome(t *testing.T) {
+	for _, writing := range []time.Duration{patience / 2, 2 * patience} {
+		synctest.Test(t, func(t *testing.T) {
+			dir, done := t.TempDir(), make(chan struct{})
+			log, err := os.Create(filepath.Join(dir, "log"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer log.Close()
+			var content bytes.Buffer
+			go func() {
+				defer close(done)
+				for began := time.Now(); time.Since(began) < writing; time.Sleep(stillness * 2 / 7) {
+					fmt.Fprintln(io.MultiWriter(log, &content), content.Len())
+				}
+			}()
+			synctest.Wait()
+			file, err := Open(dir, t.TempDir()).Snapshot(1, ".", "log")
+			<-done
+			if whole := file.Size == int64(content.Len()); err != nil || file.Size == 0 || whole != (writing < patience) || file.Sum != digest.Of(content.Bytes()[:file.Size]) {
+				t.Errorf("written for %v, it gave %d of %d bytes: %v", writing, file.Size, content.Len(), err)
+			}
+		})
+	}
 }
