@@ -1,4 +1,6 @@
-# A dump each night, kept in this job's data directory.
+# A dump each night. The last 30 are kept in this job's data directory, and dump.sql is the newest.
+# They must outlive the database's machine, so on a real cluster give the two apps different
+# machines, as with machines: {role: archive} here, and fetch a dump to the ground now and then.
 kind: Job
 metadata: {name: backup}
 spec:
@@ -9,4 +11,4 @@ spec:
   stateful: true
   needs: {db: 1}
   secrets: {PGPASSWORD: {env: DB_PASSWORD}}
-  command: [pg_dump, "postgresql://$(LODESTAR_SERVICE_DB)", -f, $(LODESTAR_DATA)/dump.sql]
+  command: [sh, dump.sh]
