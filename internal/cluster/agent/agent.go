@@ -281,7 +281,7 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 }
 
 func (a *Agent) read(asker lan.Peer, read order.Read) {
-	a.runtime(a.slot(read.App).Runtime).Tail(read.App, read.Hook, read.Limit, func(text []byte, dropped int64) {
+	tailWithFailure(a.runtime(a.slot(read.App).Runtime), read, func(text []byte, dropped int64) {
 		a.config.Net.Send(asker, lan.Agents, order.Encode(order.FromAgent{Tail: &order.Tail{Request: read.Request, Text: text, Dropped: dropped}}))
 	})
 }

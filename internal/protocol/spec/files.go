@@ -20,6 +20,10 @@ type File struct {
 	Source string `cbor:"-" yaml:"file" json:"-"`
 }
 
+// IsScript reports whether the file is made executable. That goes by its text, and not by
+// its source's mode, so it is the same from any checkout, and from the console.
+func (f File) IsScript() bool { return strings.HasPrefix(f.Text, "#!") }
+
 // readFiles gives each file that has a source its text.
 func readFiles(appFile string, files map[string]File) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {

@@ -32,23 +32,35 @@ const (
 const (
 	olderSuffix = ".1"
 	markSuffix  = ".trimmed"
+	// previousSuffix names the log of the start before, and failedSuffix an empty file beside a log whose writer failed.
+	previousSuffix = ".previous"
+	failedSuffix   = ".failed"
 )
 
 // maskedMode marks a file whose writers mask secrets. Release 7496711 masks none, and its logs
 // have 0o600. Unlike a mark beside it, a mode cannot be lost or outlive its file.
 const maskedMode = 0o640
 
-// Create returns a new, empty log. The newer part of the one before it is kept
-// with ".previous" added to its name.
+// Create returns a new, empty log. The one before it is kept with ".previous" added to its name.
 func Create(path string) (*os.File, error) {
 	var err error
-	for _, failure := range []error{os.Rename(path, path+".previous"), os.Remove(path + olderSuffix), os.Remove(path + markSuffix)} {
-		err = errors.Join(err, ignoreAbsent(failure))
+	for _, part := range []string{failedSuffix, markSuffix, olderSuffix, ""} {
+		kept := path + previousSuffix + part
+		err = errors.Join(err, ignoreAbsent(os.Remove(kept)), ignoreAbsent(os.Rename(path+part, kept)))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return open(path)
+}
+
+// MarkFailed notes that a log's writer has ended badly, so that its last words matter after the next start.
+func MarkFailed(path string) error { return ignoreAbsent(os.WriteFile(path+failedSuffix, nil, 0o600)) }
+
+// FailedBefore names the log before one, and reports whether that was marked as failed.
+func FailedBefore(path string) (previous string, failed bool) {
+	_, err := os.Stat(path + previousSuffix + failedSuffix)
+	return path + previousSuffix, err == nil
 }
 
 func open(path string) (*os.File, error) {

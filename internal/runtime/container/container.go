@@ -89,6 +89,9 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	if err != nil {
 		return process.Plan{}, err
 	}
+	if err := launch.ProvideVolumes(int(runAs.uid), int(runAs.gid)); err != nil {
+		return process.Plan{}, err
+	}
 	volumes := l.imageVolumes(launch, config)
 	description, err := describe(launch, config, runAs, volumes)
 	if err != nil {
@@ -107,7 +110,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			// Any user of the container may read its files, and no other can reach them.
 			return errors.Join(l.writeBundle(launch.ID, description), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
-		if err := errors.Join(err, launch.ProvideVolumes(plan.UID, plan.GID), l.seedVolumes(launch, volumes, runAs)); err != nil {
+		if err := errors.Join(err, l.seedVolumes(launch, volumes, runAs)); err != nil {
 			return err
 		}
 		return shim.OnDoomedThread(func() error {

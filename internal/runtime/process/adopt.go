@@ -47,6 +47,9 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 		}
 		ending.Go(func() {
 			in.endStrays(min(in.Instance.Spec.Stop.Period(), spec.DefaultGrace)) // the agent's start waits for it
+			if outcome := shim.ReadOutcome(in.outcomePath()); outcome != nil && outcome.Problem != "" && !outcome.Interrupted {
+				in.markFailed()
+			}
 			in.cleanUp()
 		})
 	}

@@ -108,3 +108,9 @@ func TestANoexecMachineRefusesWhatItCannotRunAndSaysSo(t *testing.T) {
 	interpreted.Spec.Command = []string{"sh", "run", "echo runs"}
 	r.prints(interpreted, "runs\n")
 }
+
+func TestAScriptAmongTheFilesCanBeRun(t *testing.T) {
+	instance := script("a", `cd $(LODESTAR_FILES); start.d/tune; stat -c %a start.d/tune plain`)
+	instance.Spec.Files = map[string]spec.File{"start.d/tune": {Text: "#!/bin/sh\necho tuned\n"}, "plain": {Text: "# a comment\n"}}
+	newRig(t).prints(instance, "tuned\n500\n400\n")
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,11 @@ type instance struct {
 	killAt time.Time
 	// views are open while a hook of another user is being started.
 	views views
+	// cores are those that it is bound to, if its spec limits them.
+	cores unix.CPUSet
+	// healthy is its newest verdict, and belongs to the loop. stoppedWell is set if it was healthy when asked to stop.
+	healthy     bool
+	stoppedWell atomic.Bool
 }
 
 func (in *instance) run() {
@@ -54,6 +60,9 @@ func (in *instance) run() {
 	default:
 		in.reap()
 		exit.Lost, exit.Refused, exit.Problem = in.judge()
+	}
+	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
+		in.markFailed()
 	}
 	in.cleanUp()
 	exit.Problem = strings.ToValidUTF8(exit.Problem, "?")
@@ -107,7 +116,7 @@ func (in *instance) launch() Launch {
 	}
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
-		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views,
+		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
 	}
 }
 
@@ -125,6 +134,11 @@ func (in *instance) provide(plan Plan) error {
 		return err
 	}
 	return log.Close()
+}
+
+// markFailed has the instance's last words shown with the next one's log.
+func (in *instance) markFailed() {
+	in.runtime.Warn("cannot mark a log", applog.MarkFailed(in.runtime.LogPath(in.Instance.App, in.Instance.Hook)))
 }
 
 // cleanUp follows the end of the processes.

@@ -25,6 +25,7 @@ type Launch struct {
 	// common runs it as the common user, even if its app has its own.
 	common bool
 	views  *views
+	cores  unix.CPUSet
 }
 
 // MountData shows a hook the app's data as its own. It follows OwnMounts.
@@ -80,20 +81,23 @@ func (l Launch) WriteConfig(env map[string]string, mode fs.FileMode, uid, gid in
 	if len(l.Spec.Files) == 0 {
 		return nil
 	}
+	executable := mode | mode&0o444>>2
 	for name, file := range l.Spec.Files {
 		path := filepath.Join(l.Config, name)
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(file.Expand(l.known(env))), 0o600)); err != nil {
-			return err
+		fileMode := mode
+		if file.IsScript() {
+			fileMode = executable
+		}
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(file.Expand(l.known(env))), 0o600), os.Chmod(path, fileMode)); err != nil {
+			return errors.Join(err, os.RemoveAll(l.Config)) // a second attempt could not write over what is read-only
 		}
 	}
 	var paths []string
 	err := filepath.WalkDir(l.Config, func(path string, entry fs.DirEntry, err error) error {
-		if paths = append(paths, path); err != nil {
+		if paths = append(paths, path); err != nil || !entry.IsDir() {
 			return err
-		} else if entry.IsDir() {
-			return os.Chmod(path, 0o200|mode|mode&0o444>>2)
 		}
-		return os.Chmod(path, mode)
+		return os.Chmod(path, 0o200|executable)
 	})
 	// The top comes last, so that the owner can change nothing while the agent works there.
 	for _, path := range slices.Backward(paths) {

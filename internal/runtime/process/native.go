@@ -118,6 +118,9 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 	if err := n.WithRoom(func() error { return n.makeTemp(launch.ID, runAs) }); err != nil {
 		return Plan{}, Unfit(err)
 	}
+	if err := launch.ProvideVolumes(runAs.uid, runAs.gid); err != nil {
+		return Plan{}, err
+	}
 	env := n.environment(launch, runAs)
 	request, err := n.request(launch, runAs, env, launch.Command())
 	if request.Signal = launch.StopSignal(""); !launch.Hook {
@@ -132,7 +135,7 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 			}
 		}
 		err := n.WithRoom(func() error {
-			return errors.Join(launch.WriteConfig(env, 0o400, runAs.uid, runAs.gid), n.writeUsers(launch, runAs), launch.ProvideVolumes(runAs.uid, runAs.gid))
+			return errors.Join(launch.WriteConfig(env, 0o400, runAs.uid, runAs.gid), n.writeUsers(launch, runAs))
 		})
 		if err != nil {
 			return Unfit(err)
@@ -227,7 +230,7 @@ func (n *native) enclose(launch Launch, cmd *exec.Cmd) error {
 				return err
 			}
 		}
-		if err := keepToCores(launch.Spec.Resources.CPU); err != nil {
+		if err := launch.keepToCores(); err != nil {
 			return err
 		}
 		return cmd.Start()

@@ -121,6 +121,7 @@ func (r *Runtime) Start(started agent.Instance) {
 func (r *Runtime) supervise(in *instance) {
 	in.runtime = r
 	in.stopped, in.stop = context.WithCancel(context.Background())
+	in.cores = r.coresFor(in)
 	r.live[in.Instance.ID] = in
 	r.workers.Go(in.run)
 }
@@ -130,6 +131,8 @@ func (r *Runtime) emit(event agent.Event) {
 	r.config.Loop.Post(func() {
 		if event.Exited {
 			delete(r.live, event.ID)
+		} else if in := r.live[event.ID]; in != nil {
+			in.healthy = event.Healthy
 		}
 		r.events(event)
 	})
@@ -137,7 +140,8 @@ func (r *Runtime) emit(event agent.Event) {
 
 // Stop implements agent.Runtime.
 func (r *Runtime) Stop(id string) {
-	if in := r.live[id]; in != nil {
+	if in := r.live[id]; in != nil && in.stopped.Err() == nil {
+		in.stoppedWell.Store(in.healthy)
 		in.stop()
 	}
 }

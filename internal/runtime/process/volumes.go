@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/hostpath"
 )
@@ -33,15 +35,28 @@ func (l Launch) HostGroups() (groups []uint32, err error) {
 	return groups, nil
 }
 
-// ProvideVolumes gives a user each writable volume that is a new, empty directory
-// of root's. Whatever is in use keeps its owners.
-func (l Launch) ProvideVolumes(uid, gid int) (err error) {
+// Volumes' own groups come from the range after the apps' users.
+const firstVolumeID, volumeIDs = firstAppID + appIDs, 1 << 27
+
+// volumeGroup is the group of the apps that name a directory. An app's own
+// group would not do, since that also opens its release to the others.
+func volumeGroup(path string) int {
+	return firstVolumeID + int(digest.Of([]byte(path)).Short()%volumeIDs)
+}
+
+// ProvideVolumes gives a user each writable volume that is a new, empty directory of root's,
+// and lets later apps write there through a group. It comes before HostGroups, which finds
+// that group. Whatever an administrator has set up keeps its owners.
+func (l Launch) ProvideVolumes(uid, gid int) error {
 	for _, volume := range l.Spec.Volumes {
-		if uid > 0 && !volume.ReadOnly {
-			err = errors.Join(err, provideVolume(volume.Source(), uid, gid))
+		if uid < 0 || volume.ReadOnly {
+			continue
+		}
+		if err := provideVolume(volume.Source(), uid, gid); err != nil {
+			return Unfit(fmt.Errorf("the app needs %s on its machine: %w", volume.Source(), err))
 		}
 	}
-	return err
+	return nil
 }
 
 func provideVolume(path string, uid, gid int) error {
@@ -56,10 +71,33 @@ func provideVolume(path string, uid, gid int) error {
 	}
 	defer dir.Close()
 	var stat unix.Stat_t
-	if unix.Fstat(int(dir.Fd()), &stat) == nil && stat.Uid == 0 && stat.Mode&0o022 == 0 && isEmpty(dir) {
-		return dir.Chown(uid, gid)
+	if err := unix.Fstat(int(dir.Fd()), &stat); err != nil {
+		return err
 	}
-	return nil
+	owner, group := int(stat.Uid), volumeGroup(found.Name())
+	share := func() error {
+		err := dir.Chown(-1, group)
+		if errors.Is(err, unix.EINVAL) { // a user namespace lacks the range
+			err = dir.Chown(-1, gid)
+		}
+		if err != nil {
+			return err
+		}
+		return unix.Fchmod(int(dir.Fd()), stat.Mode&0o7777|unix.S_ISGID|unix.S_IRWXG)
+	}
+	ofAnotherApp := owner != uid && (IsAppUser(owner) || int(stat.Gid) == group)
+	switch othersWrite := stat.Mode&0o022 != 0; {
+	case othersWrite:
+		return nil
+	case owner == 0 && isEmpty(dir):
+		// The owner comes last, so that an app which starts meanwhile finds it either new or shared.
+		return cmp.Or(share(), dir.Chown(uid, -1))
+	case uid == 0 || !ofAnotherApp:
+		return nil
+	case int(stat.Gid) == owner && stat.Mode&unix.S_IRGRP != 0: // it was given away before volumes had groups
+		return share()
+	}
+	return fmt.Errorf("another app owns it, and has given it the mode %04o; set readOnly, or run chmod g+rwx on it", stat.Mode&0o777)
 }
 
 // isEmpty is true of a new file system too.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -124,4 +125,29 @@ func TestTheWholeMachineCanBeAReadOnlyVolume(t *testing.T) {
 	instance := script("a", `touch `+other+`/f 2>/dev/null || echo kept; touch "$LODESTAR_DATA/f" "$TMPDIR/f" && echo written`)
 	instance.Spec.Volumes = []spec.Volume{{Host: "/", ReadOnly: true}}
 	r.prints(instance, "kept\nwritten\n")
+}
+
+func TestEveryAppThatNamesAVolumeCanWriteThereOrIsRefused(t *testing.T) {
+	needRoot(t)
+	r := newRig(t)
+	r.prepareFor("shipper", testRelease)
+	run := func(app, volume, commands string) agent.Event {
+		id := app + filepath.Base(volume)
+		instance := script(id, "cd "+volume+" && "+commands)
+		instance.App, instance.Spec.Volumes = app, []spec.Volume{{Host: volume}}
+		r.Start(instance)
+		return r.awaitExit(id)
+	}
+	for name, first := range map[string]string{"new": "touch f", "earlier": "touch f; chgrp $(id -g) .; chmod 00755 .", "closed": "touch f; chmod 700 ."} {
+		volume := filepath.Join(r.dir, "..", name)
+		must(0, os.Mkdir(volume, 0o755))
+		if exit := run("web", volume, first); exit.Problem != "" {
+			t.Fatalf("%s: the first app's exit: %+v", name, exit)
+		}
+		// It must not join the first app's own group, which can read that app's release.
+		exit := run("shipper", volume, `mv f sent && ! id -G | grep -w $(stat -c %u .)`)
+		if refused := exit.Refused && strings.Contains(exit.Problem, volume); refused != (name == "closed") || !refused && exit.Problem != "" {
+			t.Errorf("%s: the second app's exit: %+v", name, exit)
+		}
+	}
 }

@@ -187,6 +187,19 @@ func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dro
 	}, func() { done(tail, dropped) })
 }
 
+// TailOfFailure implements agent.FailureKeeper.
+func (s *Tree) TailOfFailure(app string, hook bool, limit int, done func(tail []byte, dropped int64)) {
+	var tail []byte
+	var dropped int64
+	s.loop.Go(func() {
+		if path, failed := applog.FailedBefore(s.LogPath(app, hook)); failed && !applog.Unmasked(path) {
+			var err error
+			tail, dropped, err = applog.Tail(path, limit)
+			s.Warn("cannot read a log", err)
+		}
+	}, func() { done(tail, dropped) })
+}
+
 // Purge implements agent.Runtime.
 func (s *Tree) Purge(app string, done func(error)) {
 	var err error
