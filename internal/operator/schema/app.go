@@ -54,7 +54,7 @@ var appKeys = map[string]string{
 	"spec.resources.memory": "Such as `512MiB`. An instance that passes it is killed.\n\n" +
 		"A root agent uses a control group, and does not count swap. Otherwise the instance's processes are measured once a second.",
 	"spec.resources.cpu": "A number of cores.\n\n" +
-		"A container may have a fraction. A process is bound to that many, rounded up, and can unbind itself: this guards against mistakes, not a hostile app.",
+		"A container may have a fraction. A process is bound to that many, rounded up, of those that other limited apps use least at its start. It can unbind itself: this guards against mistakes, not a hostile app.",
 	"spec.stateful":  "`true`: each replica keeps its number and its machine.",
 	"spec.needs":     "`{db: 4}`: begin only once `db` has run here at generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
 	"spec.discover":  "Apps whose addresses it is given, with no waiting. It may list itself.",
@@ -64,13 +64,13 @@ var appKeys = map[string]string{
 		"If the user changes, the old instance is without its data directory while a hook runs.",
 	"spec.team": "Teams share each window equally, urgent work apart from the rest.\n\nApps with none count as one team.",
 	"spec.files": "Configuration files by name, each `{text: TEXT}` or `{file: PATH}`.\n\n" +
-		"They are UTF-8, and count towards the spec's 32 KiB. Each start gets its own read-only copies. In a container, one with an absolute name also appears at that path.",
+		"They are UTF-8, and count towards the spec's 32 KiB. Each start gets its own read-only copies, which are executable if they begin with `#!`. In a container, one with an absolute name also appears at that path.",
 	"spec.stop.signal": "What asks an instance to end; default the image's, or `SIGTERM`.\n\n" +
 		"It goes to a process's group, and to each process whose parent has exited. In a container it goes to process 1 alone, which ignores a signal that it has no handler for.",
 	"spec.stop.grace": "The time until `SIGKILL`, up to `1h`; default `10s`.\n\nThe lab does not speed this up.",
 	"spec.volumes": "Directories of the machine, each `{host: PATH}`, with `readOnly` and a container's `path`.\n\n" +
 		"A machine that lacks one is passed over. The instance joins the group that owns it, unless that is root's. " +
-		"An empty directory of root's is given to the app's user, and no other owner changes. " +
+		"An empty directory of root's is given to the app's user, with a group of its own through which other apps that name it can write. No other owner changes. A machine where another app has closed it is passed over. " +
 		"Under a root agent, a process sees later mounts only if the machine's are shared, as systemd makes them.",
 	"spec.devices":      "Such as `[/dev/ttyUSB0]`.\n\nA container gets its own node for each. A process needs the machine's node to let it in.",
 	"spec.capabilities": "Such as `[NET_RAW]`.",
