@@ -43,6 +43,21 @@ func TestALeadingControllerThatCannotStoreAReleaseGivesWay(t *testing.T) {
 	})
 }
 
+func TestAControllerIsImpairedOnlyWhileItLastinglyReachesFewMachines(t *testing.T) {
+	s := installed(t, 1)
+	follower := s.controllers[(s.leader().place+1)%lan.Replicas]
+	impaired := func() bool { return strings.Contains(strings.Join(s.leader().report().Problems, "; "), "impaired") }
+	follower.Kill()
+	world.Cut(follower.Host, s.machines[0].Host)
+	follower.Start()
+	equal(t, "impaired just after a restart", s.RunUntil(8*time.Second, impaired), false)
+	s.Run(3 * time.Minute)
+	contains(t, strings.Join(s.report.Problems, "; "), "reaches few of the machines")
+	world.Mend(follower.Host, s.machines[0].Host)
+	s.Run(3 * time.Minute)
+	equal(t, "the problems once it is mended", len(s.report.Problems), 0)
+}
+
 // tappedLinks keep their user, for a test to look at.
 type tappedLinks struct {
 	link.Links

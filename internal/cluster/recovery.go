@@ -121,7 +121,8 @@ func (r *recovery) review() {
 func (r *recovery) stuck() bool {
 	c, status := r.c, r.c.group.Status()
 	_, write := c.keeper.Quorums()
-	paired := write && slices.ContainsFunc(c.holdings.peers[:], func(peer *peerState) bool { return peer != nil && peer.Leaderless })
+	peerIsLeaderless := slices.ContainsFunc(c.holdings.peers[:], func(peer *peerState) bool { return peer != nil && peer.Leaderless })
+	paired := write && (peerIsLeaderless || status.Blocked)
 	if paired && !r.paired && c.votersKeep() {
 		r.pairedSince = c.loop.Elapsed()
 	}

@@ -616,3 +616,21 @@ func TestFounderWithAFullDiskDoesNotHoldUpTheOtherTwo(t *testing.T) {
 	s.controllers[1].PowerOff()
 	s.install(intent(3, "c"))
 }
+
+// The third cannot join until both founders have stored that it is a member.
+func TestAControllerJoinsAnEpochThoughAFoundersDiskHasFilledSince(t *testing.T) {
+	for _, leads := range []bool{true, false} {
+		s := installed(t, 4)
+		s.controllers[1].PowerOff()
+		s.controllers[2].wipe()
+		s.controllers[2].Start()
+		s.await("a new epoch", func() bool { return s.report.Epoch > 1 })
+		full := s.leader()
+		if !leads {
+			full = s.controllers[2-full.place]
+		}
+		full.Disk().SetFull(true)
+		s.controllers[1].Start()
+		s.install(intent(2, "b"))
+	}
+}

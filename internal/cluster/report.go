@@ -41,6 +41,7 @@ type reporter struct {
 func newReporter(c *Controller) *reporter {
 	r := &reporter{c: c}
 	r.alarm = loop.NewAlarm(c.loop, r.post)
+	c.group.OnTrouble(r.review)
 	c.node.OnContact(func() {
 		r.urgent = true
 		r.post()

@@ -1,9 +1,16 @@
 # A controller whose disk filled as it began an epoch held up the other two
 
-**Found by** drawn seed 93025915. **It is open, and no fix was tried.**
+**Found by** drawn seed 93025915.
 
-One controller was off, and another had just been emptied. The third was elected to begin a new epoch, and its disk filled within milliseconds, before that was committed. When the first returned, it waited for the full one. Nothing was committed for 31 minutes, until the disk had room, and then all went on. No data was lost and no answer was wrong.
+One controller was off, and another had just been emptied. The third began a new epoch with that one, and its disk filled within milliseconds. When the first returned, it waited for the full one. Nothing was committed for 31 minutes, until the disk had room. No data was lost and no answer was wrong.
 
-**Cause,** from the log. A replica that has restarted waits for an answer from the full one, which cannot write. The seed passes on 65676c7. Its faults are set off by events, so that may be timing alone; the commit that changed it was not sought.
+**Cause.** A replica joins an epoch only once every member has stored that it is one, so that each reads it after a restart. A full disk cannot store that. A new epoch would have left the full one out, but that took two controllers with no leader, and the second still followed the full one.
 
-**Test.** `TestKnownBugAControllerThatRestartsWaitsForAFullLeaderOfANewEpoch`.
+**Wrong guess.** The race looked essential, and it is not. The disk may fill at any time while the epoch has only two members.
+
+**Options.**
+
+- Have the full leader step down, so that the other two are leaderless. Rejected before it was built: the full disk may be the follower's, and then nobody steps down.
+- Let the replica that cannot join begin the new epoch. `Status.Blocked` says that it waits for a peer whose disk has stalled, while the third works. The two members can commit nothing then, so nothing is interrupted. This was chosen, and covers both.
+
+**Tests.** `TestAControllerJoinsAnEpochThoughAFoundersDiskHasFilledSince`, and the seed in `draw/full_leader_test.go`.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 )
 
@@ -76,6 +77,12 @@ type ability struct {
 	heard, told, deafUntil, ignoredUntil, ignoredFor map[uint64]time.Duration
 	lastLed                                          time.Duration
 
+	// cutOffAt has, for each replica that reaches few of the machines, when that will have lasted long enough to count.
+	cutOffAt map[int]time.Duration
+	// troubles are those that onTrouble has been called for.
+	troubles  [lan.Replicas]Trouble
+	onTrouble func()
+
 	// outdone is set, with outdoneSince, while this replica leads and another is fitter.
 	outdone      bool
 	outdoneSince time.Duration
@@ -87,7 +94,8 @@ type ability struct {
 func newAbility(g *Group) ability {
 	return ability{
 		heard: map[uint64]time.Duration{}, told: map[uint64]time.Duration{}, deafUntil: map[uint64]time.Duration{},
-		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, reconsider: loop.NewAlarm(g.loop, g.wake),
+		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, cutOffAt: map[int]time.Duration{},
+		reconsider: loop.NewAlarm(g.loop, g.wake),
 	}
 }
 

@@ -174,6 +174,7 @@ func (g *Group) Status() Status {
 		for _, p := range g.peers {
 			if g.awaited.has(p.index) {
 				s.WaitingFor = append(s.WaitingFor, p.index)
+				s.Blocked = s.Blocked || p.heard != nil && p.heard.Stalled && g.countPeers(writes) > 0
 			}
 		}
 	}
@@ -204,6 +205,7 @@ func (g *Group) step() {
 	g.announce()
 	g.transmit()
 	g.answerBarriers()
+	g.reviewTroubles()
 	g.notify()
 }
 

@@ -69,6 +69,8 @@ func (g *Group) running(p *peer) bool { return p.holds(g.store.Identity.Lineage)
 // useful reports whether p can store entries and vote.
 func (g *Group) useful(p *peer) bool { return g.running(p) && !p.heard.Stalled }
 
+func writes(p *peer) bool { return p.heard != nil && !p.heard.Stalled }
+
 func (g *Group) countPeers(test func(*peer) bool) (n int) {
 	for _, p := range g.peers {
 		if test(p) {

@@ -87,6 +87,9 @@ type Status struct {
 	Leading bool
 	// Stalled is true while this replica's disk accepts no writes.
 	Stalled bool
+	// Blocked is true while this replica cannot join because a peer's disk accepts no writes, and the third works.
+	// The group then commits nothing until that disk does, or a Reform leaves it out.
+	Blocked bool
 	// Epoch is that of the applied state, and 0 on an empty disk. Term and
 	// Applied only grow within an epoch.
 	Epoch   uint64

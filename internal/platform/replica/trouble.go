@@ -48,10 +48,36 @@ func (g *Group) TroubleOf(index int) Trouble {
 		return Deaf
 	case fit.Failing:
 		return DiskFailing
-	case fit.Known && fit.cutOff(g.mostMachines()):
+	case g.cutOffAt[index] != 0 && g.cutOffAt[index] <= g.loop.Elapsed():
 		return CutOffFromMachines
 	}
 	return Sound
+}
+
+// OnTrouble registers a callback for each change in what TroubleOf says.
+func (g *Group) OnTrouble(changed func()) { g.onTrouble = changed }
+
+// reviewTroubles gives a replica reachSettles to reach the machines, which dial each one in their own time after a restart.
+func (g *Group) reviewTroubles() {
+	now, most, before := g.loop.Elapsed(), g.mostMachines(), g.troubles
+	for index := range g.troubles {
+		cutOff := g.fitness().cutOff(most)
+		if p := g.peer(index); p != nil {
+			cutOff = p.heard != nil && p.heard.Fitness.cutOff(most)
+		}
+		if !cutOff {
+			delete(g.cutOffAt, index)
+		} else if g.cutOffAt[index] == 0 {
+			g.cutOffAt[index] = now + g.wall(reachSettles)
+		}
+		if at := g.cutOffAt[index]; at > now {
+			g.reconsider.Within(at - now)
+		}
+		g.troubles[index] = g.TroubleOf(index)
+	}
+	if g.troubles != before && g.onTrouble != nil {
+		g.onTrouble()
+	}
 }
 
 // NoteStuck says whether some work keeps failing here, for a cause that may be this
