@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -117,13 +116,4 @@ func TestARolloutSettlesThoughItsLeaderChangesDuringAProof(t *testing.T) {
 		}
 		s.expect(1, message.Running)
 	}
-}
-
-func TestAReleasedAgentIsSentNoOrderThatItMightNotAnswer(t *testing.T) {
-	s := installed(t, 3)
-	leader := s.leader()
-	leader.machines[0].level = level.First
-	s.install(intent(2, "a"))
-	equal(t, "the generation that it was told to judge", leader.app(web).slots[0].judged < 2, true)
-	equal(t, "another's", leader.app(web).slots[1].judged, 2)
 }

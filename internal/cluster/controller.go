@@ -145,8 +145,6 @@ type app struct {
 	// record that was last found level with it.
 	known  known.App
 	agreed *record
-	// presumed is set while known may not have been recorded.
-	presumed bool
 	// slots holds what each machine last said, amended by the orders since.
 	slots    map[int]*slot
 	inOrder  []*slot // the same, by machine, or nil once they have changed
@@ -280,15 +278,14 @@ func (c *Controller) watch(status replica.Status) {
 	c.holdings.now()
 }
 
-// takeOffice is called just as the keepers have recorded every value. If that was only
-// presumed, each app must have its own recorded before it acts.
-func (c *Controller) takeOffice(presumed bool) {
+// takeOffice is called just as the keepers have recorded every value.
+func (c *Controller) takeOffice() {
 	c.established = true
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
 	}
 	for _, a := range c.sorted {
-		a.known, a.agreed, a.presumed = c.keeper.App(a.name), nil, presumed
+		a.known, a.agreed = c.keeper.App(a.name), nil
 	}
 	c.node.Activate(c.fence.Epoch, c.fence.Term)
 	c.controls.markSeeded()

@@ -25,7 +25,7 @@ const (
 )
 
 // controls is the state that belongs to no app. The keepers hold the crew's holds and
-// the machines that are out of service; the log has a copy, for release 7496711,
+// the machines that are out of service; the log has a copy,
 // and the answers to the ground's requests.
 type controls struct {
 	c       *Controller
@@ -51,9 +51,7 @@ type controlsState struct {
 	Recorded bool `cbor:"30,keyasint,omitempty"`
 }
 
-// noMachine has a duty in any log that has had a hold, and release 7496711 keeps that.
-// Otherwise a log in which that release lifted the last hold would look like one that
-// was lost, and the keepers would bring the hold back at the next upgrade.
+// noMachine stands for no machine. Release 25c844c gave it a duty in every log that has had a hold.
 const noMachine = -1
 
 // hold is set with a reason, and lifted without one.
@@ -73,13 +71,6 @@ type controlsCommand struct {
 	Source   *source         `cbor:"95,keyasint,omitempty"`
 	// Again lets Answer follow one that the ground has confirmed.
 	Again bool `cbor:"96,keyasint,omitempty"`
-}
-
-func (command controlsCommand) encode() []byte {
-	if command.Recorded && command.Duty == nil {
-		command.Duty = &known.Duty{Machine: noMachine}
-	}
-	return order.Encode(command)
 }
 
 func newControls(c *Controller) *controls {
@@ -266,7 +257,7 @@ func (d *controls) excused(machine int) bool {
 // propose commits a command, for as long as this controller leads.
 func (d *controls) propose(command controlsCommand, done func()) {
 	c, reign := d.c, d.c.reign
-	c.group.Propose(controlsTag, command.encode(), func(_ any, err error) {
+	c.group.Propose(controlsTag, order.Encode(command), func(_ any, err error) {
 		if err == nil {
 			done()
 			return

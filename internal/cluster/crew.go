@@ -95,7 +95,7 @@ func (c *Controller) command(command controlsCommand, done func(error)) {
 			done(err)
 			return
 		}
-		c.group.Propose(controlsTag, command.encode(), func(_ any, err error) {
+		c.group.Propose(controlsTag, order.Encode(command), func(_ any, err error) {
 			if err != nil { // it is no refusal, and the next leader may take it
 				err = errors.Join(ErrNotLeader, err)
 			}

@@ -143,7 +143,7 @@ func (p *epochRequest) recalled() known.Controls {
 // fences reports whether some nodes are enough to keep the rest from going on
 // without them. Where there have never been keepers, two controllers are.
 func (r *recovery) fences(moment uint64, partners []int) bool {
-	if rosters := r.epochRequest.groundsRosters(); len(rosters)+len(r.c.keeper.Site().Rosters) > 0 && !r.c.hasOldController() {
+	if rosters := r.epochRequest.groundsRosters(); len(rosters)+len(r.c.keeper.Site().Rosters) > 0 {
 		return r.c.keeper.Fences(moment, rosters...)
 	}
 	return len(partners) > 0
@@ -167,7 +167,7 @@ func (r *recovery) obey(nonce uint64) {
 		}
 	}
 	c.loop.After(time.Minute+c.wall(2*reformRetry), lapse)
-	if len(c.keeper.Site().Rosters) == 0 || c.hasOldController() {
+	if len(c.keeper.Site().Rosters) == 0 {
 		if err := c.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
 			c.loop.Log().Warn("cannot begin a new epoch", "error", err)
 		}

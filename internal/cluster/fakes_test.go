@@ -192,8 +192,6 @@ type fakeRuntime struct {
 	copied      bool
 	// upgraded makes its next agent say that it is not the installed program.
 	upgraded bool
-	// older makes its next agent pass for one of release 7496711, until it starts an upgrade.
-	older    bool
 	services map[string]string
 	// firstCheck is how long a new agent takes to find a survivor healthy.
 	firstCheck time.Duration
@@ -237,7 +235,6 @@ func (r *fakeRuntime) Start(instance agent.Instance) {
 	p := &program{Instance: instance, machine: r.index, began: r.site.Now()}
 	r.programs[p.ID], r.data[p.App] = p, true
 	r.useData(p)
-	r.takeUpgrade(p)
 	r.site.started(p)
 	switch behaviour := instance.Env["APP"]; {
 	case p.Hook && p.Env["HOOK"] == "fail":

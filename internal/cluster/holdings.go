@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
@@ -37,8 +36,6 @@ type peerState struct {
 	Held []digest.Sum `cbor:"1,keyasint,omitempty"`
 	// Recovering is true if it has been in trouble for long enough to request an epoch.
 	Recovering bool `cbor:"2,keyasint,omitempty"`
-	// Epoch is one that release 7496711 found its own log to be older than.
-	Epoch uint64 `cbor:"3,keyasint,omitempty"`
 	// Leaderless is true while the sender has that role.
 	Leaderless bool        `cbor:"30,keyasint,omitempty"`
 	Level      level.Level `cbor:"31,keyasint,omitempty"`
@@ -137,7 +134,6 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 	}
 	if h.peers[peer.Index] = heard; heard != nil {
 		h.levels[peer.Index], h.upgraded[peer.Index] = heard.Level, heard.Upgraded
-		h.c.recovery.hearOf(known.Position{Epoch: heard.Epoch})
 	}
 	h.c.recovery.soon()
 	h.c.membership.soon()

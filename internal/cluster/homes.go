@@ -7,7 +7,6 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/protocol/level"
 )
 
 // A stateful replica runs only at its home, and on its own data. A home is recorded
@@ -302,9 +301,7 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 		// An app that becomes stateful keeps what it has.
 		case !known && (len(a.record.Homes) == 0 || s.Detail != nil && !s.Detail.Spec.Stateful && s.Version == idOf(a.record.Good)):
 		default:
-			if used = append(used, s.machine); c.machines[s.machine].level == level.First { // it cannot set data aside
-				barred = append(barred, s.machine)
-			}
+			used = append(used, s.machine)
 		}
 	}
 	if own != nil {
@@ -345,7 +342,7 @@ func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (f
 			replica = owner
 		}
 		// A stand-in still runs as its rollout settles, and the next may begin at once.
-		if replica > highest && (s.Version == 0 || s.Version == idOf(a.record.Good)) && (s.vacant() || c.machines[index].level > level.First) {
+		if replica > highest && (s.Version == 0 || s.Version == idOf(a.record.Good)) {
 			found, highest = s, replica
 		}
 	}

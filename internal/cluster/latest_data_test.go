@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
 
@@ -206,28 +205,6 @@ func TestAJobKeepsItsMachineThoughAServiceHasRunThereAndElsewhere(t *testing.T) 
 			back(s)
 			s.Run(2 * time.Hour)
 			equal(t, "the job's machine", s.leader().keeper.App(web).Run.Claim.Machine, 1)
-		})
-	}
-}
-
-func TestANoteDoesNotOutrankAMachineThatKeepsNone(t *testing.T) {
-	for name, move := range map[string]func(*site){
-		"a drain":   func(s *site) { s.moveOff(1) },
-		"a rollout": func(s *site) { s.install(onMachines(stateless(2, 1), "false")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSite(t, 1, 3)
-			s.machines[0].Kill()
-			s.machines[0].older = true
-			s.machines[0].Host.Start()
-			s.assign(message.Drain, 0)
-			s.install(stateless(1, 1))
-			s.assign(message.Enlist, 0)
-			move(s)
-			s.remove(3)
-			s.leader().apps[web].slots[0].Used = order.Use{} // as release 7496711 tells it
-			s.install(stateless(4, 1))
-			equal(t, "the instance's machine", s.host(0).index, 0)
 		})
 	}
 }

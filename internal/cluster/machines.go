@@ -131,9 +131,6 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	if c.role != order.Follower && news.Hello == m.greeting {
 		m.present, m.heard, m.incarnation, m.level, m.told = true, true, news.Incarnation, news.Level, true
 		m.architecture, m.copied, m.upgraded = news.Architecture, news.Copied, news.Upgraded
-		if m.level == level.First {
-			c.keeper.NoteOlder(peer)
-		}
 		for _, s := range m.slots {
 			delete(c.apps[s.App].slots, peer.Index)
 			c.apps[s.App].inOrder = nil
@@ -312,9 +309,8 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 }
 
 // awaitsJudging reports whether the slot has a rollout's version, and a record of it from before.
-// An agent of the first level would ignore the order, and may never answer one that changes nothing.
 func (c *Controller) awaitsJudging(s *slot, r *record) bool {
-	return c.machines[s.machine].level > level.First && r.Phase == rolling && s.Version != 0 && s.Version == idOf(r.Version) && s.judged < r.Generation
+	return r.Phase == rolling && s.Version != 0 && s.Version == idOf(r.Version) && s.judged < r.Generation
 }
 
 // acknowledged reports whether the agent has seen every order for the slot.

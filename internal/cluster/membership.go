@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -81,7 +82,7 @@ func (m *membership) review() {
 		c.keeper.Invite(nil)
 		return
 	}
-	if !c.machinesHeard || m.changing || c.hasOldController() {
+	if !c.machinesHeard || m.changing {
 		return
 	}
 	next := m.fill(members)
@@ -200,6 +201,11 @@ func rosterOf(members []lan.Peer) (roster known.Roster) {
 func (c *Controller) canRecord() bool {
 	_, write := c.keeper.Quorums()
 	return write || c.trustsLog()
+}
+
+// trustsLog reports whether the leader's log must stand in for the keepers, as it does until the first roster.
+func (c *Controller) trustsLog() bool {
+	return c.role == order.Leader && c.machinesHeard && len(c.keeper.Site().Rosters) == 0
 }
 
 // keepers is the roster as the ground is told it.

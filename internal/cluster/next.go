@@ -23,7 +23,7 @@ func (c *Controller) next(a *app, r *record) (message.Intent, bool) {
 	for _, intent := range slices.Backward(r.Waiting) {
 		if _, waits := c.obstacle(a, r, intent); !waits {
 			// Begun on too few keepers, it would keep the last good release from restarting.
-			return intent, c.canBegin(a)
+			return intent, c.canRecord()
 		}
 	}
 	return message.Intent{}, false

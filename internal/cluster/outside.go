@@ -7,7 +7,6 @@ import (
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -95,9 +94,7 @@ func (c *Controller) withdraw(a *app, target *order.Version) *slot {
 	}
 	able := func(index int) bool {
 		m, s := c.machines[index], a.slots[index]
-		// Release 7496711 takes down only what it has run.
-		return m.present && m.labels[spec.Kubernetes.Label()] != "" && (m.level > level.First || s != nil) &&
-			(s == nil || s.Version == 0 || s.Version == idOf(target))
+		return m.present && m.labels[spec.Kubernetes.Label()] != "" && (s == nil || s.Version == 0 || s.Version == idOf(target))
 	}
 	for index := range c.machines {
 		if able(index) {

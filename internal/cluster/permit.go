@@ -106,11 +106,11 @@ func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choos
 // consult gives a value that is fit for May, unless this controller's role changes first.
 func (c *Controller) consult(a *app, done func(known.App, error)) {
 	reign := c.reign
-	answer := func(presumed bool) {
+	answer := func() {
 		value := c.keeper.App(a.name)
 		switch {
 		case reign != c.reign:
-		case !presumed && !c.trustsLog():
+		case !c.trustsLog():
 			done(value, nil)
 		case c.established && a.agreed != nil:
 			c.group.Barrier(func(err error) {
@@ -127,14 +127,14 @@ func (c *Controller) consult(a *app, done func(known.App, error)) {
 	// A look may find a generation that only one keeper has stored. It must be
 	// recorded before it acts, or a later look could miss it and go back.
 	if !c.keeper.App(a.name).AtRest() {
-		c.keeper.RecordOrPresume(a.mayPresume(), known.Value{}, answer)
+		c.keeper.Record(known.Value{}, answer)
 		return
 	}
-	c.keeper.LookOrPresume(a.mayPresume(), func(presumed bool) {
+	c.keeper.Look(func() {
 		if c.keeper.App(a.name).AtRest() {
-			answer(presumed)
+			answer()
 		} else {
-			c.keeper.RecordOrPresume(a.mayPresume(), known.Value{}, answer)
+			c.keeper.Record(known.Value{}, answer)
 		}
 	})
 }

@@ -110,7 +110,7 @@ func (c *Controller) eligible(a *app, version *order.Version, index int) bool {
 // so it gets only the upgrade.
 func (c *Controller) understands(a *app, index int) bool {
 	m := &c.machines[index]
-	return !m.told || m.level >= c.level || a.name == spec.SelfApp
+	return !m.told || m.level >= max(c.level, level.Previous) || a.name == spec.SelfApp
 }
 
 // misfit says which demand of a version's spec a machine does not meet, if any.
@@ -172,11 +172,9 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
 	// Only a fetch ties a service that has no homes to its hook's machine, so nothing may outrank that.
 	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0
-	// Release 7496711 notes no use, and may have the latest data.
-	noted := !slices.ContainsFunc(slots, func(s *slot) bool { return s.hasData() && c.machines[s.machine].level == level.First })
 	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
 	lastUsed := func(machine int) bool {
-		return free && afterJob && a.workedOn(machine) && (!noted || !a.leftForService(machine, slots))
+		return free && afterJob && a.workedOn(machine) && !a.leftForService(machine, slots)
 	}
 	// With no instance anywhere, a job's latest data counts for more than a fetch that began while it was away.
 	suitability := func(s *slot) int {
@@ -191,7 +189,7 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
 			var used order.Use
-			if noted && (!version.Spec.Stateful || len(a.record.Homes) == 0) { // a further home has its data set aside
+			if !version.Spec.Stateful || len(a.record.Homes) == 0 { // a further home has its data set aside
 				used = a.lastUse(s)
 			}
 			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.load(index), used})
@@ -328,10 +326,9 @@ func (c *Controller) restartPatience(version *order.Version) time.Duration {
 }
 
 // unchecked reports whether an instance may only look unhealthy because its agent has
-// just restarted, and has yet to check it. An agent of release 7496711 does not say so.
+// just restarted, and has yet to check it.
 func (c *Controller) unchecked(s *slot) bool {
-	since := c.machines[s.machine].since
-	return s.Phase == order.Unhealthy && (s.Unchecked && s.Failure == nil || since != 0 && !c.passed(since, c.wall(hiccup)))
+	return s.Phase == order.Unhealthy && s.Unchecked && s.Failure == nil
 }
 
 // absencesCertain reports whether every machine out of reach has been so for

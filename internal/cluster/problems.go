@@ -24,11 +24,9 @@ func (c *Controller) problems() (problems []string) {
 	for _, roster := range c.keeper.Site().Rosters {
 		all = append(all, roster.Members()...)
 	}
-	var silent, empty, older []string
+	var silent, empty []string
 	for _, peer := range slices.Compact(rosterOf(all).Members()) {
 		switch node, ok := c.keeper.Node(peer); {
-		case c.keeper.Older(peer):
-			older = append(older, nameOf(peer))
 		case !ok:
 			silent = append(silent, nameOf(peer))
 		case node.Stalled:
@@ -57,9 +55,6 @@ func (c *Controller) problems() (problems []string) {
 	}
 	if len(empty) > 0 {
 		wait += "; with an empty disk: " + strings.Join(empty, ", ")
-	}
-	if len(older) > 0 {
-		wait += "; to be upgraded from release 7496711: " + strings.Join(older, ", ")
 	}
 	return append([]string{wait}, problems...)
 }

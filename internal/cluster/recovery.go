@@ -141,13 +141,12 @@ func (c *Controller) votersKeep() bool {
 }
 
 // ask has the keepers record some news, while nothing else is tried.
-// It may presume, since without a leader no agent would be upgraded.
-func (r *recovery) ask(news known.Site, done func(presumed bool)) {
+func (r *recovery) ask(news known.Site, done func()) {
 	r.busy = true
-	r.c.keeper.RecordOrPresume(true, known.Value{Site: &news}, func(presumed bool) {
+	r.c.keeper.Record(known.Value{Site: &news}, func() {
 		r.busy = false
 		r.soon()
-		done(presumed)
+		done()
 	})
 }
 
@@ -155,7 +154,7 @@ func (r *recovery) ask(news known.Site, done func(presumed bool)) {
 func (r *recovery) establish() {
 	c, reign := r.c, r.c.reign
 	leads := func() bool { return reign == c.reign }
-	r.ask(known.Site{}, func(bool) {
+	r.ask(known.Site{}, func() {
 		switch {
 		case !leads():
 		case r.wentBack():
@@ -168,10 +167,10 @@ func (r *recovery) establish() {
 			})
 		default:
 			r.marked = c.position()
-			r.ask(c.controls.seed(r.marked), func(presumed bool) {
+			r.ask(c.controls.seed(r.marked), func() {
 				if leads() && !r.wentBack() {
 					r.endEpochRequest()
-					c.takeOffice(presumed)
+					c.takeOffice()
 				}
 			})
 		}
@@ -182,12 +181,12 @@ func (r *recovery) establish() {
 // with the keepers, or is sent again by the ground.
 func (r *recovery) reform(needed func() bool) {
 	c := r.c
-	r.ask(known.Site{}, func(bool) {
+	r.ask(known.Site{}, func() {
 		if !needed() {
 			return
 		}
 		epoch := max(c.keeper.Site().Log.Epoch, c.group.Status().HighestEpoch, replica.FirstEpoch) + 1
-		r.ask(known.Site{Log: known.Position{Epoch: epoch}}, func(bool) {
+		r.ask(known.Site{Log: known.Position{Epoch: epoch}}, func() {
 			r.restUntil = c.loop.Elapsed() + c.wall(reformRetry)
 			if err := c.group.Reform(c.keeper.Site().Log.Epoch, order.Encode(message.Epoch{})); err != nil {
 				c.loop.Log().Warn("cannot begin a new epoch", "error", err)

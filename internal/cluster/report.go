@@ -98,7 +98,7 @@ func (r *reporter) post() {
 
 // lagging reports whether the log has yet to take something that is recorded.
 func (a *app) lagging() bool {
-	return !a.presumed && (a.record.Generation < a.known.Begun.Generation || a.record.Settled < a.known.Settled.Generation)
+	return a.record.Generation < a.known.Begun.Generation || a.record.Settled < a.known.Settled.Generation
 }
 
 // poster says how to post now. A trouble that has come or gone is urgent.

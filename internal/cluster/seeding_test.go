@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
@@ -39,6 +40,8 @@ func TestTheLastHoldStaysLiftedIfAnOlderLeaderLiftedIt(t *testing.T) {
 	s.Run(time.Second)
 	s.deploy(intent(2, "b"))
 	s.expectWaiting(2, message.ForCrew)
+	// Release 25c844c wrote the first with each hold, and 7496711 the second.
+	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Duty: &known.Duty{Machine: noMachine}, Recorded: true}), nil)
 	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Hold: &hold{App: web}}), nil)
 	s.Run(time.Second)
 	leader.Kill()

@@ -149,9 +149,6 @@ func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 	config.Copied, config.Claim = m.copied, func() { m.copied = false }
 	config.Upgraded = m.upgraded
 	m.equip(&config)
-	if m.older {
-		config.Net = olderNet{config.Net}
-	}
 	var err error
 	if m.agent, err = agent.New(config); err != nil {
 		s.t.Fatal(err)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/protocol/level"
 )
 
 // standIn is the home on which a rollout that lowers replicas is proven, if none that remains can
@@ -21,7 +20,7 @@ func (c *Controller) standIn(a *app, version *order.Version) (home int, found bo
 		return 0, false
 	}
 	for at, home := range slices.Backward(stopping) {
-		if c.originalAtHand(home) && c.eligible(a, version, home) && c.machines[home].level > level.First && !c.slot(a, home).foreign(len(remaining)+at, r.Purged) {
+		if c.originalAtHand(home) && c.eligible(a, version, home) && !c.slot(a, home).foreign(len(remaining)+at, r.Purged) {
 			return home, true
 		}
 	}

@@ -67,7 +67,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		blocked := unpurged(slots)
 		status.Note, status.Stuck = cmp.Or(blocked, status.Note, r.Note), blocked != ""
 	}
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canBegin(a) {
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
 	}
 	for at, intent := range r.Waiting {

@@ -174,7 +174,7 @@ func (c *Controller) agree(a *app) bool {
 	if !r.Recorded && r.Generation > 0 && r.Generation >= value.Begun.Generation {
 		ahead = r.withHomes(ahead, c.keeper.Site())
 	}
-	if a.presumed || !ahead.Equal(a.known) {
+	if !ahead.Equal(a.known) {
 		c.recordValue(a, ahead, func() {})
 		return true
 	}
@@ -190,9 +190,9 @@ func (c *Controller) agree(a *app) bool {
 func (c *Controller) recordValue(a *app, value known.App, done func()) {
 	reign := c.reign
 	a.committing = true
-	c.keeper.RecordOrPresume(a.mayPresume(), known.Value{Apps: map[string]known.App{a.name: value}}, func(bool) {
+	c.keeper.Record(known.Value{Apps: map[string]known.App{a.name: value}}, func() {
 		if reign == c.reign {
-			a.committing, a.known, a.agreed, a.presumed = false, c.keeper.App(a.name), nil, false
+			a.committing, a.known, a.agreed = false, c.keeper.App(a.name), nil
 			c.touch(a)
 			done()
 		}

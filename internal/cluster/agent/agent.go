@@ -321,7 +321,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 			s.ack, s.told = hello.Seq, nil
 		}
 		status := s.status()
-		status.Detail, status.Good = s.Version, s.Good
+		status.Detail = s.Version
 		answer.Slots = append(answer.Slots, status)
 	}
 	a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(answer))

@@ -37,7 +37,7 @@ func (s *slot) mayStartAlone() bool {
 	homes := value.Homes.Machines
 	retired := a.keeper.Site().Controls.Duties[a.config.Machine].Action == message.Retire
 	moved := s.Version.Spec.Stateful && (retired || len(homes) > 0 && !slices.Contains(homes, a.config.Machine))
-	return s.trial.proved && !a.Connected() && a.unbroken() && !s.displaced() && !passed && !moved
+	return s.trial.proved && !a.Connected() && a.unbroken() && !new(s.status()).Displaced() && !passed && !moved
 }
 
 // Known is this machine's copy of an app's value, for other machines that ask.

@@ -198,8 +198,6 @@ func (s *slot) status() order.Slot {
 	return status
 }
 
-func (s *slot) displaced() bool { return new(s.status()).Displaced() }
-
 // current reports whether the slot's version has an instance that is to stay.
 func (s *slot) current() bool {
 	return s.instance != nil && !s.instance.stopping && s.Version != nil && s.instance.version.ID == s.Version.ID
@@ -359,7 +357,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 	}
 	v := s.launch.weigh(s.agent, controller, permit)
 	// A later order has overtaken it, or the data must go first.
-	if v == granted && (permit.Generation < s.Generation && (permit.Kept || s.displaced()) || s.purgesFirst(permit)) {
+	if v == granted && (permit.Generation < s.Generation || s.purgesFirst(permit)) {
 		v = expired
 	}
 	switch {

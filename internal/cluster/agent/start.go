@@ -177,11 +177,11 @@ const (
 	expired
 )
 
-// weigh takes one permit. Any controller's is sound if the keepers were asked, but
+// weigh takes one permit. Any controller's is sound, since the keepers were asked, but
 // while there is a leader, only that one changes what the machine runs.
 func (l *launch) weigh(a *Agent, controller int, permit order.Permit) verdict {
 	switch role := a.sessions[controller].role; {
-	case role == order.Follower, role == order.Leaderless && !permit.Kept:
+	case role == order.Follower:
 		return undecided
 	case role == order.Leaderless && a.led() && permit.Instead != nil:
 		return undecided

@@ -35,8 +35,6 @@ type waiter struct {
 	everyone bool
 	// patient waits for each answer that may yet come, and not only for a quorum.
 	patient bool
-	// presumes lets it end without the older machines, and presumed says that it has.
-	presumes, presumed bool
 	// strict is never ended by Config.TrustLog.
 	strict bool
 }
@@ -258,8 +256,6 @@ func (k *Keeper) advance(a *asking) {
 		k.finish(func(w *waiter) bool { return w.goal == nothing })
 	case a.quiet() && slices.ContainsFunc(k.waiting, (*waiter).mayTrustLog) && k.config.TrustLog != nil && k.config.TrustLog():
 		k.finish((*waiter).mayTrustLog)
-	case a.quiet() && slices.ContainsFunc(k.waiting, (*waiter).mayPresume) && k.missesOnlyOlder(a.answer):
-		k.presume()
 	}
 }
 

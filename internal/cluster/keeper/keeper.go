@@ -79,10 +79,8 @@ type Keeper struct {
 type peer struct {
 	node    lan.Peer
 	session uint64
-	// speaks is false until it has been heard. An older program never is.
-	speaks bool
-	// older is set by NoteOlder.
-	older   bool
+	// speaks is false until it has been heard.
+	speaks  bool
 	trust   known.Trust
 	stalled bool
 	keys    uint32

@@ -76,16 +76,12 @@ type Answer struct {
 	Trust Trust
 	// Stored is false if its disk has yet to take what it was told.
 	Stored bool
-	// Older is set for a machine whose program has no keeper, and so stores nothing.
-	Older bool
 }
 
 // Tally counts one roster's answers.
 type Tally struct {
 	roster                        Roster
 	silent, unsure, empty, stored int
-	// controllers are among those that stored.
-	older, controllers int
 }
 
 // Count asks for each keeper's answer, if it gave one.
@@ -97,8 +93,6 @@ func (r Roster) Count(answer func(lan.Peer) (Answer, bool)) Tally {
 		t.unsure += oneIf(ok && a.Trust != Sure)
 		t.empty += oneIf(ok && a.Trust == Empty)
 		t.stored += oneIf(ok && a.Stored)
-		t.older += oneIf(ok && a.Older)
-		t.controllers += oneIf(ok && a.Stored && !member.Machine)
 	}
 	return t
 }
@@ -109,12 +103,5 @@ func (t Tally) Looked() bool {
 	return t.silent+max(t.empty, min(t.unsure, t.roster.Losses())) < t.roster.WriteQuorum()
 }
 
-// Stored is the write quorum. An older machine counts as one that has stored and then
-// lost its disk. It cannot tell two askers of each other, so most of the controllers must have stored.
-func (t Tally) Stored() bool {
-	stored := t.stored
-	if 2*t.controllers > len(t.roster.Controllers) {
-		stored += t.older
-	}
-	return stored >= t.roster.WriteQuorum()
-}
+// Stored is the write quorum.
+func (t Tally) Stored() bool { return t.stored >= t.roster.WriteQuorum() }

@@ -80,15 +80,3 @@ func TestRostersThatCountDoNotDependOnTheOrderOfMerging(t *testing.T) {
 		}
 	})
 }
-
-func TestOlderMachinesCountOnlyBesideMostOfTheControllers(t *testing.T) {
-	roster := known.Roster{Controllers: []int{0, 1, 2}, Machines: []int{0, 1, 2, 3, 4}}
-	for controllers, want := range map[int]bool{1: false, 2: true} {
-		tally := roster.Count(func(node lan.Peer) (known.Answer, bool) {
-			return known.Answer{Stored: !node.Machine, Older: node.Machine}, node.Machine || node.Index < controllers
-		})
-		if tally.Stored() != want {
-			t.Errorf("with %d controllers, whether it is stored: %v", controllers, tally.Stored())
-		}
-	}
-}

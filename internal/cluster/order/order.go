@@ -202,7 +202,7 @@ type Permit struct {
 	Instead *Version `cbor:"5,keyasint,omitempty"`
 	// Purge is the app's last. Older data must go before the start.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
-	// Kept says that the keepers were asked, as release 7496711 does not.
+	// Kept is always set. An agent of release 25c844c takes no permit without it while there is no leader.
 	Kept bool `cbor:"31,keyasint,omitempty"`
 	// Rollback says that the generation is one.
 	Rollback bool `cbor:"70,keyasint,omitempty"`
@@ -289,8 +289,6 @@ type Slot struct {
 	DataSince uint64 `cbor:"17,keyasint,omitempty"`
 	// Ran is true if the version has started here since it was ordered.
 	Ran bool `cbor:"18,keyasint,omitempty"`
-	// Good spells out Settled.Good for release 7496711, in the answer to a Hello.
-	Good *Version `cbor:"19,keyasint,omitempty"`
 	// OrderedBy is the newest generation that ordered or permitted Version. A
 	// hook raises Generation past it.
 	OrderedBy uint64 `cbor:"20,keyasint,omitempty"`
