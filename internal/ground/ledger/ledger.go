@@ -153,7 +153,7 @@ func (l *Ledger) Apply(tx replica.Tx, _ uint64, data []byte) any {
 	}
 	var result Result
 	if err == nil {
-		err = l.transact(tx, func(tx replica.Tx) { result = (&update{Ledger: l, tx: tx, Command: command}).apply() })
+		err = l.transact(tx, func(tx replica.Tx) { result = (&update{Ledger: l, tx: tx, Command: l.rules().admit(command)}).apply() })
 	}
 	if err != nil {
 		return Result{Refusal: api.Errorf(api.Internal, "the ground could not apply this, and saved nothing; its log says why"), Fault: err}

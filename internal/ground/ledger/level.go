@@ -29,10 +29,10 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 	for _, name := range sites {
 		site, _ := l.fleet.Cluster(name)
 		needed, field := submission.Spec.For(name, site.Labels).Level()
-		if submission.App == spec.SelfApp && needed > level.First {
+		if submission.App == spec.SelfApp && needed > level.Previous {
 			return api.Errorf(api.Invalid, "%s cannot be used in an upgrade, which every version must be able to read", field)
 		}
-		if has := l.fleet.Level(name); needed > has {
+		if has := l.fleet.Level(name); needed > max(has, level.Previous) {
 			return api.Errorf(api.Conflict, "%s needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %s`", field, needed, name, has, name)
 		}
 	}

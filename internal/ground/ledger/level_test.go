@@ -18,12 +18,12 @@ func raiseAll(d *lt.Fixture) *api.Error {
 }
 
 func TestASpecThatASiteWouldMisreadIsRefusedUntilItIsRaised(t *testing.T) {
-	d, later := lt.NewAt(level.First), lt.Deploy(1, "a")
+	d, later := lt.NewAt(level.Previous), lt.Deploy(1, "a")
 	if refusal := d.CheckLevels(later, []string{"a"}); refusal != nil {
 		t.Fatal(refusal)
 	}
 	later.Spec.Runtime = "later"
-	if refusal := d.CheckLevels(later, []string{"a"}); refusal == nil || !strings.Contains(refusal.Message, "spec.runtime needs level 2, and a has level 1") {
+	if refusal := d.CheckLevels(later, []string{"a"}); refusal == nil || !strings.Contains(refusal.Message, "spec.runtime needs level 3, and a has level 2") {
 		t.Fatal(refusal)
 	}
 	if refusal := raiseAll(d); refusal != nil || d.CheckLevels(later, []string{"a"}) != nil {

@@ -20,11 +20,15 @@ type Level uint8
 const (
 	// First is release 7496711, which names no level.
 	First Level = iota
-	// Second adds encryption, patch format 2 and the spec fields that came with them.
+	// Second is release 25c844c. It adds encryption, patch format 2 and the spec fields that came with them.
 	Second
+	// Third adds every format that is newer than release 25c844c.
+	Third
 
+	// Previous is that of the release before this one, the oldest that this program runs beside.
+	Previous = Second
 	// Top is the highest that this program has.
-	Top = Second
+	Top = Third
 )
 
 // String counts from 1, as users do.

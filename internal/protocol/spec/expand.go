@@ -56,13 +56,3 @@ func (f File) Expand(env map[string]string) string {
 		return value, set || isOwnVariable(name)
 	})
 }
-
-// commandWithReference is the path of a command that ExpandCommand would change, or "".
-func (a App) commandWithReference() string {
-	for _, command := range a.commands() {
-		if !slices.Equal(command.argv, ExpandCommand(command.argv, nil)) {
-			return command.path
-		}
-	}
-	return ""
-}

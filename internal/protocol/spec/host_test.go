@@ -11,7 +11,7 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-func TestWhatAnOlderSiteWouldMisreadNeedsTheSecondLevel(t *testing.T) {
+func TestTheKeysOfThePreviousReleaseNeedNoHigherLevel(t *testing.T) {
 	for line, want := range map[string]string{
 		"rollout: {maxUnavailable: 3}":                      "",
 		`health: {exec: [sh, -c, "echo $(date) $$ $PORT"]}`: "",
@@ -25,7 +25,7 @@ func TestWhatAnOlderSiteWouldMisreadNeedsTheSecondLevel(t *testing.T) {
 		"capabilities: [SYS_NICE]":                          "spec.capabilities",
 	} {
 		file, err := readApp(t, leastApp+"  "+line+"\n")
-		if needed, field := file.Spec.Level(); err != nil || field != want || (needed == level.First) != (want == "") {
+		if needed, field := file.Spec.Level(); err != nil || needed != level.Previous {
 			t.Errorf("%s needs level %v for %q: %v", line, needed, field, err)
 		}
 		privileged := slices.Contains([]string{"spec.volumes", "spec.devices", "spec.capabilities"}, want)

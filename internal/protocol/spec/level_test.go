@@ -7,23 +7,23 @@ import (
 	"lodestar/internal/protocol/level"
 )
 
-// A default that the first level lacks would keep every app off its sites.
-func TestTheDefaultAppRunsAtTheFirstLevel(t *testing.T) {
-	if needed, field := DefaultApp().Level(); needed != level.First {
+// A default that the previous level lacks would keep every app off its sites.
+func TestTheDefaultAppRunsAtThePreviousLevel(t *testing.T) {
+	if needed, field := DefaultApp().Level(); needed != level.Previous {
 		t.Errorf("%s needs level %v", field, needed)
 	}
 }
 
-func TestAFieldThatTheFirstLevelLacksIsNamed(t *testing.T) {
+func TestAFieldThatThePreviousLevelLacksIsNamed(t *testing.T) {
 	type later struct {
 		Port   int      `cbor:"1,keyasint"  yaml:"port"`
 		Volume []string `cbor:"65,keyasint" yaml:"volume"`
 		Note   string   `cbor:"66,keyasint" yaml:"note"   level:"any"`
 	}
-	firstFields[reflect.TypeFor[later]()] = []string{"1"}
-	defer delete(firstFields, reflect.TypeFor[later]())
+	previousFields[reflect.TypeFor[later]()] = []string{"1"}
+	defer delete(previousFields, reflect.TypeFor[later]())
 	for want, value := range map[string]later{"": {Port: 1, Volume: []string{}, Note: "n"}, "spec.volume": {Volume: []string{"data"}}} {
-		if got := laterField(reflect.ValueOf(value), "spec"); got != want {
+		if got := laterField(reflect.ValueOf([]*later{nil, &value}), "spec"); got != want {
 			t.Errorf("%+v: got %q, want %q", value, got, want)
 		}
 	}

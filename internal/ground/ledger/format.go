@@ -29,13 +29,18 @@ const (
 	secondFormat
 	// thirdFormat comes with level.Second.
 	thirdFormat
+	// fourthFormat comes with level.Third.
+	fourthFormat
 
-	topFormat = thirdFormat
+	topFormat = fourthFormat
 )
 
 // Level is the lowest at which a replica reads the format.
 func (f Format) Level() level.Level {
-	if f >= thirdFormat {
+	switch {
+	case f >= fourthFormat:
+		return level.Third
+	case f == thirdFormat:
 		return level.Second
 	}
 	return level.First
@@ -71,6 +76,8 @@ func (c Command) Needs() Need {
 		}
 	}
 	switch {
+	case c.Level() >= level.Third:
+		return Need{fourthFormat, "raising the ground's level"}
 	case c.Level() >= level.Second:
 		return Need{thirdFormat, "raising the ground's level"}
 	case c.Alerting != nil:
