@@ -70,6 +70,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An agent in one large binary](agent-footprint.md)
 
 ## Running apps
+- [Pulling over bad lines, from any registry](pulling.md)
 - [What users expect of a machine](everyday-on-a-machine.md)
 - [Apps that outlive their agent](process-runtime.md)
 - [A shim for each instance](shim.md)

@@ -8,7 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -32,7 +32,6 @@ var ErrBadName = errors.New("no such image")
 const (
 	mostManifests = 1000
 	blobsAtOnce   = 3
-	attempts      = 3
 )
 
 // Image is one image in a registry. Its tag is read once, so all its platforms are of one build.
@@ -47,13 +46,14 @@ type Image struct {
 }
 
 // Open finds an image by a name as docker takes it. Its blobs will go to store.
-func Open(ctx context.Context, name string, store release.Store) (*Image, error) {
+// Each wait that the registry asks for is told in notes.
+func Open(ctx context.Context, name string, store release.Store, notes io.Writer) (*Image, error) {
 	named, err := reference.ParseDockerRef(name)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w; a name is like registry.example.org/team/web:1.4", ErrBadName, err)
 	}
 	i := &Image{name: named, store: store, documents: map[digest.Digest][]byte{}, blobs: image.Layout{}}
-	if i.repository, i.root, err = resolve(ctx, named); err != nil {
+	if i.repository, i.root, err = resolve(ctx, named, notes); err != nil {
 		return nil, i.explain(err)
 	}
 	return i, nil
@@ -63,15 +63,16 @@ func Open(ctx context.Context, name string, store release.Store) (*Image, error)
 func (i *Image) ID() [sha256.Size]byte { return sha256.Sum256([]byte(i.root.Digest)) }
 
 // Release fetches the image's builds for Linux on some architectures, or on all if none is given.
-func (i *Image) Release(ctx context.Context, architectures []string) (*release.Manifest, error) {
+// It needs a build for each, unless someWillDo, as for an app that keeps to some of a cluster's machines.
+func (i *Image) Release(ctx context.Context, architectures []string, someWillDo bool) (*release.Manifest, error) {
 	w := walk{Image: i, architectures: architectures, files: image.Layout{}, wanted: map[string]oci.Descriptor{}}
 	if err := w.visit(ctx, i.root); err != nil {
 		return nil, i.explain(err)
 	}
-	for _, architecture := range architectures {
-		if image.IsIndex(i.root.MediaType) && !slices.Contains(w.offered, architecture) {
-			return nil, fmt.Errorf("%w: it has no build for linux/%s, only for [%s]", ErrBadName, architecture, strings.Join(w.offered, ", "))
-		}
+	lacking := slices.DeleteFunc(slices.Clone(architectures), func(name string) bool { return slices.Contains(w.offered, name) })
+	enough := len(lacking) == 0 || someWillDo && len(lacking) < len(architectures)
+	if image.IsIndex(i.root.MediaType) && !enough {
+		return nil, fmt.Errorf("%w: it has no build for linux/%s, only for [%s]; build one, or pick other machines with spec.machines", ErrBadName, lacking[0], strings.Join(w.offered, ", "))
 	}
 	if err := i.fetchBlobs(ctx, w.wanted); err != nil {
 		return nil, i.explain(err)
@@ -99,11 +100,8 @@ func (w *walk) visit(ctx context.Context, entry oci.Descriptor) error {
 	if w.visited++; w.visited > mostManifests {
 		return fmt.Errorf("%w: it lists more than %d manifests", release.ErrInvalid, mostManifests)
 	}
-	data, err := w.document(ctx, entry)
+	data, err := w.document(ctx, "manifests", entry)
 	if err != nil {
-		return err
-	}
-	if err := w.files.AddBlob(data, entry.Digest, w.store); err != nil {
 		return err
 	}
 	var listed struct {
@@ -113,8 +111,17 @@ func (w *walk) visit(ctx context.Context, entry oci.Descriptor) error {
 	if err := json.Unmarshal(data, &listed); err != nil {
 		return fmt.Errorf("%w: the manifest %s: %w", release.ErrInvalid, entry.Digest, err)
 	}
+	// An index need not give its images' platforms.
+	if inIndex := entry.Digest != w.root.Digest; inIndex && entry.Platform == nil && !image.IsIndex(entry.MediaType) {
+		if platform, err := w.platformIn(ctx, listed.Config); err != nil || !w.takes(platform) {
+			return err
+		}
+	}
+	if err := w.files.AddBlob(data, entry.Digest, w.store); err != nil {
+		return err
+	}
 	for _, child := range listed.Manifests {
-		if w.takes(child.Platform) {
+		if child.Platform == nil || w.takes(*child.Platform) {
 			if err := w.visit(ctx, child); err != nil {
 				return err
 			}
@@ -134,24 +141,30 @@ func (w *walk) visit(ctx context.Context, entry oci.Descriptor) error {
 	return nil
 }
 
-func (w *walk) takes(platform *oci.Platform) bool {
-	if platform == nil {
-		return true
-	}
+func (w *walk) takes(platform oci.Platform) bool {
 	if platform.OS == "linux" && !slices.Contains(w.offered, platform.Architecture) {
 		w.offered = append(w.offered, platform.Architecture)
 	}
 	return platform.OS == "linux" && (len(w.architectures) == 0 || slices.Contains(w.architectures, platform.Architecture))
 }
 
-func (i *Image) document(ctx context.Context, entry oci.Descriptor) (data []byte, err error) {
+// platformIn reads an image's configuration. That of a signature or another artifact has no platform.
+func (i *Image) platformIn(ctx context.Context, config oci.Descriptor) (platform oci.Platform, err error) {
+	data, err := i.document(ctx, "blobs", config)
+	_ = json.Unmarshal(data, &platform)
+	return platform, err
+}
+
+func (i *Image) document(ctx context.Context, kind string, entry oci.Descriptor) (data []byte, err error) {
 	if data, ok := i.documents[entry.Digest]; ok {
 		return data, nil
 	}
 	if entry.Digest.Validate() != nil || entry.Size > image.LargestDocument {
 		return nil, fmt.Errorf("%w: %q is not a manifest", release.ErrInvalid, entry.Digest)
 	}
-	if data, err = content.FetchAll(ctx, i.repository.Manifests(), entry); err == nil {
+	body := &download{ctx: ctx, repository: i.repository, kind: kind, wanted: entry}
+	defer body.Close()
+	if data, err = content.ReadAll(body, entry); err == nil {
 		i.documents[entry.Digest] = data
 	}
 	return data, err
@@ -165,10 +178,6 @@ func (i *Image) fetchBlobs(ctx context.Context, wanted map[string]oci.Descriptor
 	for _, name := range lacking {
 		group.Go(func() error {
 			chunks, err := i.fetchBlob(ctx, wanted[name])
-			// A long download may be cut. A refusal, or a full disk here, would only come again.
-			for attempt := 1; errors.Is(err, errCut) && attempt < attempts; attempt++ {
-				chunks, err = i.fetchBlob(ctx, wanted[name])
-			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -180,20 +189,13 @@ func (i *Image) fetchBlobs(ctx context.Context, wanted map[string]oci.Descriptor
 	return group.Wait()
 }
 
-var errCut = errors.New("the download broke off")
-
 func (i *Image) fetchBlob(ctx context.Context, blob oci.Descriptor) ([]release.Chunk, error) {
-	body, err := i.repository.Blobs().Fetch(ctx, blob)
-	if err != nil {
-		return nil, fmt.Errorf("the blob %s: %w", blob.Digest, err)
-	}
+	body := &download{ctx: ctx, repository: i.repository, kind: "blobs", wanted: blob}
 	defer body.Close()
 	checked := content.NewVerifyReader(body, blob)
 	chunks, err := release.SplitStream(ctx, checked, i.store)
 	if err == nil {
 		err = checked.Verify()
-	} else if ctx.Err() == nil && !errors.As(err, new(*fs.PathError)) {
-		err = fmt.Errorf("%w: %w", errCut, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the blob %s: %w", blob.Digest, err)

@@ -1,18 +1,23 @@
 package pull
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/opencontainers/go-digest"
 
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
@@ -29,6 +34,8 @@ var registry = it.Registry("1", build("amd64"), build("arm64"))
 // serve gives a registry's address. No login is saved for it.
 func serve(t *testing.T, handler http.HandlerFunc) string {
 	t.Setenv("DOCKER_CONFIG", t.TempDir())
+	t.Setenv("REGISTRY_AUTH_FILE", "")
+	t.Setenv("XDG_RUNTIME_DIR", t.TempDir())
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
@@ -36,11 +43,11 @@ func serve(t *testing.T, handler http.HandlerFunc) string {
 
 func take(t *testing.T, name string, architectures ...string) ([]*image.Image, error) {
 	store := &releasetest.Memory{}
-	found, err := Open(t.Context(), name, store)
+	found, err := Open(t.Context(), name, store, io.Discard)
 	if err != nil {
 		return nil, err
 	}
-	m, err := found.Release(t.Context(), architectures)
+	m, err := found.Release(t.Context(), architectures, false)
 	if err != nil {
 		return nil, err
 	}
@@ -155,5 +162,108 @@ func TestEachFailureIsNamed(t *testing.T) {
 	}))
 	if _, err := take(t, stalling+"/web:1"); err == nil || !strings.Contains(err.Error(), "timeout") {
 		t.Errorf("from a registry that stalls: %v", err)
+	}
+}
+
+func TestALayerIsResumedForAsLongAsMoreOfItComes(t *testing.T) {
+	defer func(before time.Duration) { patience = before }(patience)
+	patience = 5 * time.Second
+	for _, ranges := range []bool{true, false} {
+		const step = 100
+		var mu sync.Mutex
+		reached := map[string]int{}
+		address := serve(t, spoiling(func(w http.ResponseWriter, r *http.Request, body []byte) {
+			mu.Lock()
+			defer mu.Unlock()
+			from := 0
+			if _, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &from); from != reached[r.URL.Path] {
+				t.Errorf("asked from byte %d, with %d sent", from, reached[r.URL.Path])
+			}
+			reached[r.URL.Path] = min(len(body), from+max(step, len(body)/10))
+			if !ranges {
+				from = 0
+			} else if from > 0 {
+				w.Header().Set("Content-Length", fmt.Sprint(len(body)-from))
+				w.WriteHeader(http.StatusPartialContent)
+			}
+			_, _ = w.Write(body[from:reached[r.URL.Path]])
+		}))
+		if _, err := take(t, address+"/web:1", "amd64"); err != nil {
+			t.Errorf("with ranges %v: %v", ranges, err)
+		}
+	}
+}
+
+func TestARegistryIsGivenTheTimeThatItAsksFor(t *testing.T) {
+	for _, c := range []struct {
+		status int
+		after  string
+		want   time.Duration
+	}{
+		{429, "15", 15 * time.Second}, {503, "40", 40 * time.Second}, {429, "Tue, 01 Jan 2030 00:01:00 GMT", time.Minute}, {429, "", 8 * time.Second},
+		{404, "15", -1}, {429, "21600", 0},
+	} {
+		response := &http.Response{StatusCode: c.status, Header: http.Header{"Retry-After": {c.after}, "Date": {"Tue, 01 Jan 2030 00:00:00 GMT"}}}
+		if got, err := (&retries{notes: io.Discard}).Retry(3, response, nil); got != c.want || errors.Is(err, errLimited) != (c.want == 0) {
+			t.Errorf("%d with %q gives %v and %v", c.status, c.after, got, err)
+		}
+	}
+}
+
+func TestARegistryMayLeaveOutDigestsAndAnIndexItsPlatforms(t *testing.T) {
+	var index []byte
+	address := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		r.URL.Path = strings.Replace(r.URL.Path, digest.FromBytes(index).String(), "1", 1)
+		registry(answer, r)
+		body := answer.Body.Bytes()
+		if strings.HasSuffix(r.URL.Path, "/1") {
+			index = bytes.ReplaceAll(body, []byte(`"platform"`), []byte(`"unread"`))
+			body = index
+		}
+		w.Header().Set("Content-Type", answer.Header().Get("Content-Type"))
+		_, _ = w.Write(body)
+	})
+	if one, err := take(t, address+"/web:1", "arm64"); err != nil || len(one) != 1 || one[0].Config.Architecture != "arm64" {
+		t.Errorf("%v: %v", one, err)
+	}
+}
+
+func TestAnAppOnSomeMachinesNeedsABuildForSome(t *testing.T) {
+	found, err := Open(t.Context(), serve(t, registry)+"/web:1", &releasetest.Memory{}, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, someWillDo := range []bool{true, false} {
+		if _, err := found.Release(t.Context(), []string{"amd64", "riscv64"}, someWillDo); (err == nil) != someWillDo {
+			t.Errorf("someWillDo is %v: %v", someWillDo, err)
+		}
+	}
+	if _, err := found.Release(t.Context(), []string{"arm", "riscv64"}, true); !errors.Is(err, ErrBadName) {
+		t.Errorf("with no build that fits: %v", err)
+	}
+}
+
+func TestPodmansLoginsAreUsed(t *testing.T) {
+	address := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); password == "sesame" {
+			registry(w, r)
+			return
+		}
+		w.Header().Set("WWW-Authenticate", `Basic realm="test"`)
+		w.WriteHeader(http.StatusUnauthorized)
+	})
+	path := filepath.Join(os.Getenv("XDG_RUNTIME_DIR"), "containers", "auth.json")
+	logins := fmt.Appendf(nil, `{"auths": {"%s": {"auth": "bWU6bm8="}, "%[1]s/team": {"auth": %q}}}`, address, base64.StdEncoding.EncodeToString([]byte("me:sesame")))
+	if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, logins, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := take(t, address+"/team/web:1"); err != nil {
+		t.Errorf("in their usual place: %v", err)
+	}
+	t.Setenv("XDG_RUNTIME_DIR", "")
+	t.Setenv("REGISTRY_AUTH_FILE", path)
+	if _, err := take(t, address+"/team/web:1"); err != nil {
+		t.Errorf("in REGISTRY_AUTH_FILE: %v", err)
 	}
 }

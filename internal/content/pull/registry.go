@@ -1,15 +1,23 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"sync"
 	"time"
+
+	"lodestar/internal/platform/wait"
 
 	"github.com/distribution/reference"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
@@ -24,24 +32,74 @@ import (
 // patience is how long a registry may be silent.
 var patience = 30 * time.Second
 
-// resolve uses the logins that docker has saved.
-func resolve(ctx context.Context, name reference.Named) (*remote.Repository, oci.Descriptor, error) {
+func resolve(ctx context.Context, name reference.Named, notes io.Writer) (*remote.Repository, oci.Descriptor, error) {
 	repository, err := remote.NewRepository(name.String())
 	if err != nil {
 		return nil, oci.Descriptor{}, fmt.Errorf("%w: %w", ErrBadName, err)
 	}
-	logins, err := credentials.NewStoreFromDocker(credentials.StoreOptions{})
+	logins, err := savedLogins()
 	if err != nil {
 		return nil, oci.Descriptor{}, err
 	}
-	repository.Client = &auth.Client{Client: newClient(patience), Cache: auth.NewCache(), Credential: credentials.Credential(logins), Header: http.Header{"User-Agent": {"lodestar"}}}
-	root, err := repository.Resolve(ctx, repository.Reference.Reference)
+	repository.Client = &auth.Client{Client: newClient(patience, notes), Cache: auth.NewCache(), Credential: loginFor(name, logins), Header: http.Header{"User-Agent": {"lodestar"}}}
+	root, err := findRoot(ctx, repository)
 	// As with docker, only a registry on this machine may do without TLS.
 	if errors.Is(err, http.ErrSchemeMismatch) && isLoopback(reference.Domain(name)) {
 		repository.PlainHTTP = true
-		root, err = repository.Resolve(ctx, repository.Reference.Reference)
+		root, err = findRoot(ctx, repository)
 	}
 	return repository, root, err
+}
+
+// findRoot asks with HEAD, which counts against no limit on pulls. A registry need
+// not give the digest in its answer, and the manifest is then fetched and hashed.
+func findRoot(ctx context.Context, repository *remote.Repository) (oci.Descriptor, error) {
+	root, err := repository.Resolve(ctx, repository.Reference.Reference)
+	unanswered := errors.As(err, new(*url.Error))
+	refused := errors.Is(err, errdef.ErrNotFound) || errors.As(err, new(*errcode.ErrorResponse))
+	if err == nil || unanswered || refused {
+		return root, err
+	}
+	root, body, err := repository.FetchReference(ctx, repository.Reference.Reference)
+	if err != nil {
+		return root, err
+	}
+	return root, body.Close()
+}
+
+// savedLogins are those in REGISTRY_AUTH_FILE, then docker's, then podman's.
+func savedLogins() (credentials.Store, error) {
+	docker, err := credentials.NewStoreFromDocker(credentials.StoreOptions{})
+	if err != nil {
+		return nil, err
+	}
+	if path := os.Getenv("REGISTRY_AUTH_FILE"); path != "" {
+		named, err := credentials.NewStore(path, credentials.StoreOptions{})
+		return credentials.NewStoreWithFallbacks(named, docker), err
+	}
+	if dir := os.Getenv("XDG_RUNTIME_DIR"); dir != "" {
+		// Under su, the directory is another user's, and cannot be read.
+		if podman, err := credentials.NewStore(filepath.Join(dir, "containers", "auth.json"), credentials.StoreOptions{}); err == nil {
+			return credentials.NewStoreWithFallbacks(docker, podman), nil
+		}
+	}
+	return docker, nil
+}
+
+// loginFor prefers the login that names most of an image's path, as podman saves them.
+func loginFor(name reference.Named, logins credentials.Store) auth.CredentialFunc {
+	return func(ctx context.Context, host string) (auth.Credential, error) {
+		for scope := reference.Path(name); scope != "."; scope = path.Dir(scope) {
+			if login, err := logins.Get(ctx, host+"/"+scope); err == nil && login != auth.EmptyCredential {
+				return login, nil
+			}
+		}
+		login, err := credentials.Credential(logins)(ctx, host)
+		if err == nil && login == auth.EmptyCredential && host == "registry-1.docker.io" {
+			return logins.Get(ctx, "docker.io") // podman's name for it
+		}
+		return login, err
+	}
 }
 
 func isLoopback(domain string) bool {
@@ -50,7 +108,7 @@ func isLoopback(domain string) bool {
 	return host == "localhost" || address.IsLoopback()
 }
 
-func newClient(patience time.Duration) *http.Client {
+func newClient(patience time.Duration, notes io.Writer) *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := (&net.Dialer{Timeout: patience / 2}).DialContext(ctx, network, address)
@@ -59,8 +117,40 @@ func newClient(patience time.Duration) *http.Client {
 		}
 		return impatient{conn, patience}, nil
 	}
-	policy := &retry.GenericPolicy{Retryable: retry.DefaultPredicate, Backoff: retry.DefaultBackoff, MinWait: 200 * time.Millisecond, MaxWait: 3 * time.Second, MaxRetry: attempts - 1}
+	policy := &retries{notes: notes}
 	return &http.Client{Transport: &retry.Transport{Base: transport, Policy: func() retry.Policy { return policy }}}
+}
+
+var errLimited = errors.New("it limits requests")
+
+// retries repeats a request soon after a hiccup, or after as long as the registry asks.
+type retries struct {
+	mu    sync.Mutex
+	notes io.Writer
+}
+
+var afterHiccup = retry.GenericPolicy{Retryable: retry.DefaultPredicate, Backoff: retry.DefaultBackoff, MinWait: 200 * time.Millisecond, MaxWait: 3 * time.Second, MaxRetry: 2}
+
+func (r *retries) Retry(attempt int, response *http.Response, err error) (time.Duration, error) {
+	const mostWaits, longestWait = 6, 5 * time.Minute
+	var pause time.Duration
+	switch {
+	case err != nil:
+	case response.StatusCode == http.StatusTooManyRequests:
+		pause = cmp.Or(wait.Asked(response.Header), time.Second<<attempt)
+	case response.StatusCode >= http.StatusInternalServerError:
+		pause = wait.Asked(response.Header)
+	}
+	if pause == 0 {
+		return afterHiccup.Retry(attempt, response, err)
+	}
+	if attempt >= mostWaits || pause > longestWait {
+		return 0, fmt.Errorf("%w (%s); try again in %v", errLimited, response.Status, pause.Round(time.Second))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.notes, "The registry is busy; waiting %v.\n", pause.Round(time.Second))
+	return pause, nil
 }
 
 // impatient ends a transfer that has stalled, however long it may take in all.
@@ -90,6 +180,8 @@ func (i *Image) explain(err error) error {
 		return fmt.Errorf("the registry %s does not use TLS; copy the image to an archive, and deploy that", registry)
 	case errors.As(err, new(*tls.CertificateVerificationError)) && request != nil:
 		return fmt.Errorf("the registry %s is not trusted (%w); name its authority's certificate in SSL_CERT_FILE", registry, request.Err)
+	case errors.Is(err, errLimited) && request != nil:
+		return fmt.Errorf("the registry %s is busy: %w", registry, request.Err)
 	case request != nil:
 		return fmt.Errorf("cannot reach the registry %s: %w", registry, request.Err)
 	}

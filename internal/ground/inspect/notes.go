@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/spec"
@@ -72,19 +71,4 @@ func noteCapabilities(app spec.App, found *image.Image) (notes []string) {
 		}
 	}
 	return notes
-}
-
-// Platforms notes an architecture that a container's image has no build for. It is no fault:
-// the app's spec may keep it off those machines, or they may have been replaced since they reported.
-func Platforms(manifest *release.Manifest, chunks release.Source, architectures []string) (note string) {
-	images, err := image.Read(filetree.Release(manifest, chunks))
-	if err != nil {
-		return ""
-	}
-	for _, architecture := range architectures {
-		if _, err := image.Only(images, architecture); err != nil {
-			return fmt.Sprintf("The image has no build for linux/%s, and will fail on those machines.", architecture)
-		}
-	}
-	return ""
 }

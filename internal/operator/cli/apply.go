@@ -107,7 +107,7 @@ func (a *applier) run(ctx context.Context) error {
 	if set.Resembles != "" {
 		fmt.Fprintf(a.term.err, "These files begin a set of their own. If they are those of an earlier one, add --set %q, or what that has dropped is never pruned.\n", set.Resembles)
 	}
-	changes, err := a.compare(ctx, dir.Files, set.Identities(ctx, identify))
+	changes, err := a.compare(ctx, dir.Files, set.Identities(ctx, a.identify))
 	if err != nil {
 		return err
 	}

@@ -37,14 +37,14 @@ func sourcesOf(file spec.AppFile) artifactSources {
 }
 
 // identify tells one artifact or image from another, at less cost than making its release.
-func identify(ctx context.Context, name string) (digest.Sum, error) {
+func (a *applier) identify(ctx context.Context, name string) (digest.Sum, error) {
 	if reference, ok := strings.CutPrefix(name, spec.RegistryPrefix); ok {
 		spool, err := release.NewArtifact()
 		if err != nil {
 			return digest.Sum{}, err
 		}
 		defer spool.Close()
-		image, err := pull.Open(ctx, reference, spool)
+		image, err := pull.Open(ctx, reference, spool, a.term.err)
 		if err != nil {
 			return digest.Sum{}, blame(fmt.Errorf("%s: %w", name, err))
 		}
@@ -106,7 +106,13 @@ type openSource struct {
 	*release.Artifact
 	// image is set for one in a registry, and platforms then has its releases so far, by their architectures.
 	image     *pull.Image
-	platforms map[string]*release.Artifact
+	platforms map[platforms]*release.Artifact
+}
+
+// platforms are what a cluster needs of an image.
+type platforms struct {
+	architectures string
+	someWillDo    bool
 }
 
 func (o *artifactOpener) close() {
@@ -125,7 +131,7 @@ func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 	given := api.Artifacts{}
 	for _, cluster := range clusters {
 		name, _ := sources.of(cluster)
-		artifact, err := o.read(name, architecturesOf(cluster))
+		artifact, err := o.read(name, cluster)
 		if err != nil {
 			return nil, blame(err)
 		}
@@ -143,16 +149,30 @@ func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 			o.submission.NoteSource(cluster.Name, id)
 		}
 	}
-	if err := o.inspect(artifacts); err != nil || o.submission.Spec.Runtime != spec.Container {
-		return artifacts, err
+	if err := o.inspect(artifacts); err != nil {
+		return nil, err
+	}
+	return artifacts, o.noteProcessors(artifacts, clusters)
+}
+
+// noteProcessors names the targets that have machines on which their release cannot start.
+func (o *artifactOpener) noteProcessors(artifacts api.Artifacts, clusters []api.Cluster) (err error) {
+	forAll := artifacts[""]
+	if forAll != nil {
+		if inspect.Processors(o.submission.Spec, forAll.Manifest, forAll, spec.ArchitectureNames) == "" {
+			return nil // it runs anywhere, so the ground need not be asked
+		}
+		if clusters, err = o.client.Clusters(o.ctx, o.submission.Targets); err != nil {
+			return err
+		}
 	}
 	for _, cluster := range clusters {
-		artifact := artifacts[cluster.Name]
-		if note := inspect.Platforms(artifact.Manifest, artifact, architecturesOf(cluster)); note != "" {
+		artifact, app := cmp.Or(forAll, artifacts[cluster.Name]), o.submission.Spec.For(cluster.Name, cluster.Labels)
+		if note := inspect.Processors(app, artifact.Manifest, artifact, architecturesOf(cluster)); note != "" {
 			fmt.Fprintf(o.term.err, "%s: %s\n", cluster.Name, plain(note))
 		}
 	}
-	return artifacts, nil
+	return nil
 }
 
 // targets lists the clusters, each of which has a source. Where one release will serve all, a nameless one stands for them.
@@ -175,9 +195,9 @@ func (o *artifactOpener) targets(sources artifactSources) ([]api.Cluster, error)
 	return nil, api.Errorf(api.Forbidden, "you have no role on those clusters")
 }
 
-func (o *artifactOpener) read(name string, architectures []string) (*release.Artifact, error) {
+func (o *artifactOpener) read(name string, cluster api.Cluster) (*release.Artifact, error) {
 	if strings.HasPrefix(name, spec.RegistryPrefix) {
-		artifact, err := o.pull(name, architectures)
+		artifact, err := o.pull(name, cluster)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
@@ -194,7 +214,7 @@ func (o *artifactOpener) read(name string, architectures []string) (*release.Art
 }
 
 // pull takes only the platforms that a cluster has, or all of them if that is not known.
-func (o *artifactOpener) pull(name string, architectures []string) (*release.Artifact, error) {
+func (o *artifactOpener) pull(name string, cluster api.Cluster) (*release.Artifact, error) {
 	if o.submission.Spec.Runtime != spec.Container {
 		return nil, exit.BadInput.Errorf("an image from a registry needs runtime: container")
 	}
@@ -204,16 +224,17 @@ func (o *artifactOpener) pull(name string, architectures []string) (*release.Art
 		if err != nil {
 			return nil, err
 		}
-		source = &openSource{Artifact: spool, platforms: map[string]*release.Artifact{}}
+		source = &openSource{Artifact: spool, platforms: map[platforms]*release.Artifact{}}
 		o.opened[name] = source
-		if source.image, err = pull.Open(o.ctx, strings.TrimPrefix(name, spec.RegistryPrefix), spool); err != nil {
+		if source.image, err = pull.Open(o.ctx, strings.TrimPrefix(name, spec.RegistryPrefix), spool, o.term.err); err != nil {
 			return nil, err
 		}
 	}
-	key := strings.Join(architectures, " and ")
+	architectures := architecturesOf(cluster)
+	key := platforms{strings.Join(architectures, " and "), len(o.submission.Spec.For(cluster.Name, cluster.Labels).Machines) > 0}
 	if source.platforms[key] == nil {
-		fmt.Fprintf(o.term.err, "Pulling %s for %s.\n", plain(name), cmp.Or(key, "every architecture"))
-		m, err := source.image.Release(o.ctx, architectures)
+		fmt.Fprintf(o.term.err, "Pulling %s for %s.\n", plain(name), cmp.Or(key.architectures, "every architecture"))
+		m, err := source.image.Release(o.ctx, architectures, key.someWillDo)
 		if err != nil {
 			return nil, err
 		}
