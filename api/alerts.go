@@ -29,6 +29,7 @@ const (
 	AppDegraded       AlertKind = "app-degraded"
 	JobFailed         AlertKind = "job-failed"
 	AppMissing        AlertKind = "app-missing"
+	GenerationLost    AlertKind = "generation-lost"
 	AppLacking        AlertKind = "app-lacking"
 	RolloutHalted     AlertKind = "rollout-halted"
 	ClusterHeld       AlertKind = "cluster-held"
@@ -43,7 +44,7 @@ const (
 var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
 	RelayProblem, RelaySilent, ClusterOverdue, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
-	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, AppLacking, ClusterHeld, RolloutHalted, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
+	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.
@@ -63,6 +64,10 @@ type Alert struct {
 	Reported *time.Time `json:"reported,omitempty" cbor:"9,keyasint,omitzero"`
 	// Generation is the one that has failed or is stuck. The alert of another ends this one, and takes its key.
 	Generation uint64 `json:"generation,omitempty" cbor:"10,keyasint,omitempty"`
+	// Down is set on app-degraded if no instance is healthy.
+	Down bool `json:"down,omitempty" cbor:"47,keyasint,omitempty"`
+	// Gist is the ground's own. It posts an alert again when this changes.
+	Gist string `json:"-" cbor:"46,keyasint,omitempty"`
 }
 
 // Key is the same for as long as an alert lasts.

@@ -29,6 +29,8 @@ type Cluster struct {
 	Observed        *Sighting `json:"observed"`
 	MachinesDown    int       `json:"machinesDown"`
 	ControllersDown int       `json:"controllersDown"`
+	// Controllers counts standbys too.
+	Controllers int `json:"controllers"`
 	// MachinesRetired are neither up nor down.
 	MachinesRetired int `json:"machinesRetired,omitempty"`
 	// Version is that of the leading controller.
@@ -55,7 +57,7 @@ type Machine struct {
 	Index int    `json:"index"`
 	State string `json:"state" enum:"up,down,unknown"`
 	// Duty is empty for a machine in service.
-	Duty     string    `json:"duty,omitempty" enum:"drained,retired"`
+	Duty     string    `json:"duty,omitempty" enum:"drained,retired,standby"`
 	Observed *Sighting `json:"observed"`
 }
 

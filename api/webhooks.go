@@ -63,7 +63,7 @@ type AlertEvent struct {
 	Timestamp time.Time `json:"timestamp"`
 	// Text says it all in a line, for a chat's incoming webhook.
 	Text string `json:"text"`
-	// Data is the alert as it was when it began.
+	// Data is the alert as it was when it began, or last changed. One that changes begins again, with no end between.
 	Data Alert `json:"data"`
 }
 

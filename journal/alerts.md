@@ -42,3 +42,30 @@ It is still a guess, and is worded as one.
 Not settled. With 300 consoles, each now asking for alerts after every deploy, p99 was 109 ms beside 51 ms for 7496711, run side by side at a
 load average of 34. At a load of 54, four builds side by side could not be told apart: 182 ms for 7496711, 184 for this, 169 without
 compression and 182 without the reads of alerts. It needs a quiet machine.
+
+## An alert that changes
+The leader compared keys alone, so "2 of 3 healthy" was the last word on an app that then went down. The same hid a second
+`cluster-problem`, each further failed run, and a symptom that outlived its cause.
+
+| Option | Why not, or why |
+|---|---|
+| Post whenever the message changes | A message has an app's last words, with times and process ids. A crash loop would post with every report |
+| A kind `app-down` | Mends one of the four, and makes two alerts of one outage |
+| End the alert and begin it again | Tells a pager "resolved" just as things get worse. It needs no new command, so a ground at level 2 does this |
+| **A gist, and `alert.began` again when it changes** | Each kind says what is worth a post. Receivers need no new type of event |
+
+## Failures between two reports
+A view sees only the latest report, where a failed run that was followed by a good one is a count. The ledger now keeps a `Trend` beside
+what is shown: when it heard of a failure that was already over. It is a remark, so 25c844c's replicas may drop it. The alert lasts 15 minutes.
+"Until it has been posted" was the first idea, but `alerts` and Prometheus would then never show it. A generation that failed and was
+replaced between contacts had the same hole, which no case covered. An outage that begins and ends between two reports still leaves
+no trace in either, and needs the cluster to count.
+
+## Causes, again
+"No younger than its symptom" let any old trouble explain every later crash: a replaced controller's problem never ends, and a machine
+that died last month accounts for one missing replica for ever. A cluster's problem is now a cause only if the cluster gave it as the
+app's note, and a machine only if one report brought both. A missing cause pages twice, and a wrong one pages nobody.
+
+## Restarts
+The ground knows that it asked for a restart, but not when that arrived, and the answer travels apart from the report. So the cluster
+says `Restarting`. The alert is withheld only while at most `maxUnavailable` are missing and none has left a note.

@@ -27,3 +27,15 @@ Waiting for the patch before answering would be exact, and would make a save tak
 The intent's own arrival is computed from the time of the save, not from now. Otherwise the ETA would jump to the next window as
 soon as one closed, although the intent had crossed and only its report was outstanding. It starts again only when a report made
 after that arrival lacks the intent.
+
+## Earlier patches speak only for their own size
+After one upgrade that changed a line, a new 3 MB file of random bytes was forecast at a small part of that, though the sample had it right
+and the list of dearest files said so. The ratio from earlier patches now covers at most twice the bytes of the largest of them, and may at most halve a
+sampled guess. A dry run has no sample, so a new file after equally large edits is still understated there.
+
+## Trials that remain
+Every ETA added a whole rolling upgrade to the latest report's time. With three replicas and `minHealthy: 10m` it was 20 minutes late for an install,
+whose replicas start together, and 11 for an upgrade under way. It now counts the batches that have yet to be replaced, and half of the
+one on trial, from the report that last showed progress. Counting from the latest report made the ETA of a rollout that never got healthy recede for ever.
+
+A time that has passed is shown as now until its report is overdue, and then as none. Showing the report's own time was considered, but `confirmed` says that already.

@@ -68,7 +68,6 @@ Most come from reading the code.
 - After a restore, `--tolerate` with a skipped canary may open a wave over a lost pause.
 - `promote` on a wave that was paused after a restore does not say that it needs `resume` too.
 - On a cluster that is not heard, one urgent rollback behind several deploys took 10 minutes.
-- A service that is down under a stuck rollout gets no `app-degraded` if a step that waits is a job.
 - A cluster's clock that is centuries ahead may overflow the timer for a fetched file.
 - An exported release may cross the links too.
 - An intent's list of what it also undoes has no bound.

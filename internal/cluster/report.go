@@ -183,6 +183,7 @@ func (c *Controller) report() message.Report {
 	report.Remembers = report.Epoch > replica.FirstEpoch && c.remembers()
 	c.controls.describe(&report)
 	c.describeControllers(&report)
+	report.Equipment = c.equipment()
 	for _, a := range c.sorted {
 		if confirmed := a.record.Confirmed; confirmed.Epoch == report.Epoch {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
@@ -195,6 +196,16 @@ func (c *Controller) report() message.Report {
 		}
 	}
 	return report
+}
+
+func (c *Controller) equipment() message.Equipment {
+	var labels []map[string]string
+	for index, m := range c.machines {
+		if m.told && !c.controls.excused(index) {
+			labels = append(labels, m.labels)
+		}
+	}
+	return message.EquipmentOf(labels)
 }
 
 // remembers reports whether the keepers have held every app's past without a break.

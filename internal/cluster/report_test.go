@@ -47,3 +47,21 @@ func TestAnUpgradeStalledByFullDisksIsReportedWithItsOldInstances(t *testing.T) 
 	s.expect(2, message.Running)
 	equal(t, "stuck, healthy and old, with room", fmt.Sprint(s.status().Stuck, s.status().Healthy, s.status().Old), "false 3 0")
 }
+
+func TestAReportSaysThatARestartIsUnderWay(t *testing.T) {
+	s, slow := newSite(t, 1, 3), intent(1, "a")
+	slow.Spec.Rollout.MinHealthy *= 12
+	s.install(slow)
+	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
+	s.await("a report of the restart", func() bool { return s.status().Restarting })
+	s.await("its answer", func() bool { return s.answers[1].ID != 0 })
+	equal(t, "restarting", s.status().Restarting, false)
+}
+
+func TestAReportNamesTheStandbysAndCountsTheMachinesInService(t *testing.T) {
+	s := newSiteWith(t, 1, 4, 1)
+	s.install(intent(1, "a"))
+	s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 0})
+	equal(t, "controller 3 stands by", s.report.Standbys.Has(3), true)
+	equal(t, "machines with no GPU", s.report.Equipment.Lacking(map[string]string{"gpu": "yes"}), 3)
+}

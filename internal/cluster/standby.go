@@ -110,6 +110,7 @@ func (c *Controller) describeControllers(report *message.Report) {
 		report.Level = min(report.Level, c.level)
 	}
 	for _, number := range c.standbys() {
+		report.Standbys.Add(number)
 		if _, answers := c.keeper.Node(lan.Replica(number)); !answers {
 			report.ControllersDown.Add(number)
 			report.Problems = append(report.Problems, fmt.Sprintf("controller %d is out of reach, and cannot stand by; the voters are %d, %d and %d",

@@ -41,6 +41,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 	if target != nil && target.Spec.Job {
 		status.Replicas = 0
 	}
+	status.Restarting = slices.ContainsFunc(c.controls.oneOffs, func(e *oneOff) bool { return e.restarting && e.App == a.name })
 	if scheduled(target) {
 		status.Runs = runsOf(a)
 	}

@@ -14,6 +14,8 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
 )
 
 // These are wall time.
@@ -39,6 +41,8 @@ type finding struct {
 	alerts   []api.Alert
 	noted    map[string]api.Alert
 	webhooks []ledger.Webhook
+	// canChange is set once every replica applies Alerting.Changed.
+	canChange bool
 }
 
 // Run works whenever the replica leads, until the context ends.
@@ -47,7 +51,7 @@ func (a Alerter) Run(ctx context.Context) {
 	sighted := map[string]time.Time{}
 	for wait.For(ctx, lookEvery) {
 		found, _ := loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(a.look(), nil) })
-		if news := found.news(sighted, time.Now()); len(news.Begun)+len(news.Ended) > 0 {
+		if news := found.news(sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
 			// What fails is found again by the next look, here or on the next leader.
 			if a.commit(ctx, news) == nil {
 				found, _ = loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(finding{webhooks: a.webhooks()}, nil) })
@@ -73,6 +77,7 @@ func (a Alerter) look() finding {
 		return finding{}
 	}
 	found := finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
+	found.canChange = view.Ledger.Fleet().Level(spec.GroundName) > level.Second
 	found.alerts, _ = view.Alerts()
 	for alert := range view.Ledger.NotedAlerts() {
 		found.noted[alert.Key()] = alert
@@ -95,6 +100,13 @@ func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.
 		key := alert.Key()
 		holding[key] = true
 		if earlier, noted := f.noted[key]; noted && earlier.Generation == alert.Generation && !ledger.Renews(alert, earlier) {
+			switch {
+			case earlier.Gist == alert.Gist || len(news.Begun)+len(news.Changed) >= mostNews:
+			case f.canChange:
+				news.Changed = append(news.Changed, alert)
+			default:
+				news.Ended, news.Begun = append(news.Ended, key), append(news.Begun, alert)
+			}
 			continue
 		}
 		if sighted[key].IsZero() {

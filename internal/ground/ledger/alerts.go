@@ -29,6 +29,8 @@ type Alerting struct {
 	Begun  []api.Alert `cbor:"1,keyasint,omitempty"`
 	Ended  []string    `cbor:"2,keyasint,omitempty"`
 	Posted *Posting    `cbor:"3,keyasint,omitzero"`
+	// Changed are noted alerts whose gist is new. Each begins again, with no end between. It needs level 3.
+	Changed []api.Alert `cbor:"6,keyasint,omitempty"`
 	// Add and Remove are an operator's.
 	Add    *Webhook `cbor:"4,keyasint,omitzero"`
 	Remove string   `cbor:"5,keyasint,omitempty"`
@@ -136,6 +138,12 @@ func (u *update) noteAlerts() {
 		} else if Renews(alert, earlier) {
 			earlier.Reported = alert.Reported
 			u.put(alertPrefix+alert.Key(), earlier)
+		}
+	}
+	for _, alert := range u.Alerting.Changed {
+		if _, noted := u.tx.Get(alertPrefix + alert.Key()); noted {
+			u.put(alertPrefix+alert.Key(), alert)
+			events = append(events, Event{Alert: alert})
 		}
 	}
 	for _, hook := range u.Webhooks() {

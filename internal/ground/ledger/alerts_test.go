@@ -71,3 +71,15 @@ func TestAnotherGenerationsAlertEndsTheOneBefore(t *testing.T) {
 		t.Errorf("the generations, and whether each ended: %q", got)
 	}
 }
+
+func TestAChangedAlertBeginsAgainWithNoEnd(t *testing.T) {
+	d, alert := lt.New(), api.Alert{Kind: api.AppDegraded, Subject: "nav on a"}
+	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x"}}})
+	d.Do(ledger.Command{Alerting: &ledger.Alerting{Begun: []api.Alert{alert}}})
+	alert.Down = true
+	d.Do(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{alert, {Kind: api.AppDegraded, Subject: "one that has ended"}}}})
+	events := slices.Collect(d.Events(d.Webhooks()[0]))
+	if noted, _ := d.NotedAlert(alert.Key()); len(events) != 2 || events[1].Ended || !events[1].Alert.Down || !noted.Down {
+		t.Errorf("%+v", events)
+	}
+}

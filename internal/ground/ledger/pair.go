@@ -132,6 +132,8 @@ type Sighting struct {
 	Release digest.Sum `cbor:"2,keyasint,omitzero"`
 	// Moment is nil while the cluster's latest report still says so.
 	Moment *Moment `cbor:"3,keyasint,omitzero"`
+	// Trend is a remark.
+	Trend Trend `cbor:"46,keyasint,omitzero"`
 }
 
 // Newest is the desired generation.

@@ -174,8 +174,9 @@ func (p *Pair) show(previous *Moment) {
 		}
 		return
 	}
+	trend := p.trend(status)
 	status.Outcomes, status.Waiting = nil, nil
-	p.Shown = &Sighting{Status: status}
+	p.Shown = &Sighting{Status: status, Trend: trend}
 	for _, holding := range p.Holdings {
 		if holding.Release.Short() == status.Release {
 			p.Shown.Release = holding.Release

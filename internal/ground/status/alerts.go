@@ -1,7 +1,6 @@
 package status
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,6 +58,7 @@ func (v View) findAlerts(troubles [lan.Replicas]replica.Trouble) []api.Alert {
 		for _, pair := range site.Pairs() {
 			alerts = append(alerts, v.appAlerts(pair, own)...)
 		}
+		alerts = append(alerts, v.lossAlerts(site)...)
 	}
 	for i, alert := range alerts {
 		// A report dates a trouble only by its own time, which moves on with each.
@@ -201,14 +201,17 @@ func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
 	}
 	if len(report.Problems) > 0 {
 		add(api.ClusterProblem, site.Name, strings.Join(report.Problems, "; "))
+		alerts[len(alerts)-1].Gist = alerts[len(alerts)-1].Message
 	}
 	if report.Hold != "" {
 		add(api.ClusterHeld, site.Name, "held by the crew: "+report.Hold)
 	}
-	for index := range lan.Replicas {
-		if report.ControllersDown.Has(index) {
-			add(api.ControllerDown, fmt.Sprintf("%s/controller/%d", site.Name, index), "the controller is down; no rollout goes on if another fails")
+	for _, index := range report.ControllersDown.Members() {
+		text := "the controller is down; no rollout goes on if another fails"
+		if report.Standbys.Has(index) {
+			text = "the controller is down, and cannot stand by"
 		}
+		add(api.ControllerDown, fmt.Sprintf("%s/controller/%d", site.Name, index), text)
 	}
 	for index := range report.Machines {
 		if report.Down.Has(index) && !report.Retired.Has(index) {
@@ -221,20 +224,28 @@ func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
 // appAlerts gives what a pair's cluster reported amiss, and what keeps its
 // newest generation from beginning. site holds the alerts of the cluster itself.
 func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert) {
-	blank, step := api.Alert{Subject: pairName(pair.App, pair.Cluster), App: pair.App, Cluster: pair.Cluster}, pair.Newest()
+	blank, step := alertOn(pair, ""), pair.Newest()
 	kinds := troublesOf(pair)
-	if v.ailsMidRollout(pair) {
+	if v.lacksInstances(pair) {
 		kinds = append(kinds, api.AppDegraded)
+	}
+	if v.jobFails(pair) {
+		kinds = append(kinds, api.JobFailed)
+	}
+	if past, recent := v.pastFailure(pair); recent && !slices.Contains(kinds, api.RolloutFailed) {
+		alerts = append(alerts, past)
 	}
 	for _, kind := range kinds {
 		alert, seen := blank, v.observed(pair)
 		if alert.Kind = kind; kind == api.RolloutFailed || kind == api.RolloutStuck {
 			alert.Generation = seen.Generation
 		}
-		alert.Message, alert.Since, alert.Reported, alert.Cause = troubleText(kind, seen), seen.Time, &seen.Time, v.causeOf(alert, seen, site)
+		alert.Message, alert.Since, alert.Reported, alert.Cause = troubleText(kind, seen, pair.Shown.Status), seen.Time, &seen.Time, v.causeOf(alert, seen, site)
 		if failed, _ := v.Ledger.Step(pair.Cluster, pair.App, seen.Generation); kind == api.RolloutFailed && failed.Settled() {
 			alert.Since, alert.Cause = api.Unix(min(failed.Outcome.Time, seen.Time.Unix())), ""
 		}
+		alert.Down = kind == api.AppDegraded && seen.Healthy+seen.Old == 0
+		alert.Gist = gistOf(alert, pair.Shown.Status)
 		// A fix that is on its way does not make a failure old news.
 		if step.Generation > seen.Generation {
 			alert.Message += fmt.Sprintf("; generation %d is pending", step.Generation)
@@ -262,8 +273,8 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 	return alerts
 }
 
-// causeOf picks among a cluster's alerts one that began no later than an app's, and
-// could account for it. A wrong cause would hide a crash behind an old dead machine.
+// causeOf picks among a cluster's alerts one that accounts for an app's. An alert with a
+// cause pages nobody, so in doubt there is none.
 func (v View) causeOf(alert api.Alert, seen *api.Observed, site []api.Alert) string {
 	since := func(alert api.Alert) time.Time {
 		if noted, ok := v.began(alert); ok {
@@ -272,96 +283,43 @@ func (v View) causeOf(alert api.Alert, seen *api.Observed, site []api.Alert) str
 		return seen.Time
 	}
 	var machines []string
-	for _, earlier := range site {
+	for _, other := range site {
 		switch {
-		case since(earlier).After(since(alert)):
-		case earlier.Kind == api.ClusterProblem:
-			return earlier.Subject
-		case earlier.Kind == api.MachineDown:
-			machines = append(machines, earlier.Subject)
+		// A cluster gives its problems as the note of each app that they hold up. A long note lacks its middle.
+		case other.Kind == api.ClusterProblem:
+			if start, _, _ := strings.Cut(seen.Reason, " … "); start != "" && strings.HasPrefix(other.Message, start) {
+				return other.Subject
+			}
+		// The report that first shows a machine down also shows the replicas that went with it.
+		case other.Kind == api.MachineDown && since(other).Equal(since(alert)):
+			machines = append(machines, other.Subject)
 		}
 	}
-	if len(machines) == 0 || alert.Kind == api.AppDegraded && seen.Replicas-seen.Healthy > len(machines) {
+	tooFew := alert.Kind == api.AppDegraded && seen.Replicas-seen.Healthy-seen.Old > len(machines)
+	failedByItself := alert.Kind == api.JobFailed && seen.Runs != nil && seen.Runs.State == message.RunFailed.String()
+	if len(machines) == 0 || tooFew || failedByItself || alert.Kind == api.RolloutFailed {
 		return ""
 	}
 	return machines[0]
 }
 
+// gistOf is what must be posted if it changes while an app's alert lasts: that the last instance
+// has gone, that a further run has failed, or that the alert has outlived its cause.
+func gistOf(alert api.Alert, shown message.AppStatus) string {
+	switch {
+	case alert.Down:
+		return "down " + alert.Cause
+	case alert.Kind == api.JobFailed:
+		return fmt.Sprint(shown.Runs.Failures, " ", alert.Cause)
+	}
+	return alert.Cause
+}
+
+func alertOn(pair *ledger.Pair, kind api.AlertKind) api.Alert {
+	return api.Alert{Kind: kind, Subject: pairName(pair.App, pair.Cluster), App: pair.App, Cluster: pair.Cluster}
+}
+
 func pairName(app, cluster string) string { return app + " on " + cluster }
-
-// troublesOf is empty if the latest that was shown of a pair needs no one. A failure's alert
-// may stay for weeks, so whatever then ails the release that serves has its own.
-func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
-	if pair.Shown == nil {
-		return nil
-	}
-	shown := pair.Shown.Status
-	serves, healthy := shown.State == message.Running, shown.Healthy
-	switch {
-	case pair.Shown.Moment != nil && shown.State != message.Removed:
-		return []api.AlertKind{api.AppMissing}
-	case shown.Reverting && shown.Stuck:
-		return []api.AlertKind{api.RolloutFailed, api.RolloutStuck}
-	case shown.Reverting:
-		return []api.AlertKind{api.RolloutFailed}
-	case shown.State == message.RollingOut && (shown.Stuck || shown.Note != ""),
-		shown.State == message.Removed && shown.Stuck && len(pair.Reported().Waiting) == 0:
-		return []api.AlertKind{api.RolloutStuck}
-	case shown.State == message.Failed:
-		// A held failure may leave several releases. A failed upgrade of Lodestar leaves a program that is not counted.
-		kinds, serves, healthy = []api.AlertKind{api.RolloutFailed}, shown.Release != 0 && pair.App != spec.SelfApp, healthy+shown.Old
-	}
-	switch {
-	case serves && healthy < shown.Replicas:
-		return append(kinds, api.AppDegraded)
-	case shown.Runs.Failing, serves && shown.Stuck && shown.Replicas == 0:
-		return append(kinds, api.JobFailed)
-	}
-	return kinds
-}
-
-// ailsMidRollout reports whether an app that has served lacks instances while a rollout is
-// stuck. One that merely goes on begins no such alert, and ends none until they are back.
-func (v View) ailsMidRollout(pair *ledger.Pair) bool {
-	if pair.Shown == nil || pair.Shown.Moment != nil || pair.App == spec.SelfApp {
-		return false
-	}
-	shown, served := pair.Shown.Status, pair.Steps[0]
-	// With `replicas: all`, none are wanted if no machine fits.
-	if shown.State != message.RollingOut || shown.Release == 0 || shown.Healthy+shown.Old >= max(1, shown.Replicas) {
-		return false
-	}
-	_, open := v.Noted(api.Alert{Kind: api.AppDegraded, Subject: pairName(pair.App, pair.Cluster)}.Key())
-	// A return to the last good release names no spec, so any step may have to tell that this is a job.
-	isJob := func(step ledger.Step) bool { return v.specOf(pair, step, ledger.Generation{}).Job }
-	// Release 7496711 counts no old instances, and never sets Stuck.
-	return open || shown.Stuck && served.Outcome.State == message.Running && !slices.ContainsFunc(pair.Steps, isJob)
-}
-
-func hasTrouble(pair *ledger.Pair, kind api.AlertKind) bool {
-	return slices.Contains(troublesOf(pair), kind)
-}
-
-func troubleText(kind api.AlertKind, seen *api.Observed) string {
-	switch kind {
-	case api.RolloutFailed:
-		return fmt.Sprintf("generation %d failed: %s", seen.Generation, cmp.Or(seen.Reason, "its cause has not come yet"))
-	case api.RolloutStuck:
-		return fmt.Sprintf("generation %d is stuck: %s", seen.Generation, strings.Trim(seen.Reason+"; "+seen.Remnant(), "; "))
-	case api.JobFailed:
-		if seen.Runs == nil || !seen.Runs.Failing {
-			return "no run can start: " + seen.Reason
-		}
-		return seen.Runs.String()
-	case api.AppMissing:
-		return fmt.Sprintf("the cluster has lost its record of generation %d", seen.Generation)
-	}
-	serving := *seen
-	if seen.State != api.StateRunning {
-		serving.State, serving.Healthy, serving.Replicas = api.StateRunning, seen.Healthy+seen.Old, max(1, seen.Replicas)
-	}
-	return serving.Ailment()
-}
 
 // failedCanary is the subject of a failure that halts a step's wave, if there is one.
 func (v View) failedCanary(pair *ledger.Pair, step ledger.Step) string {

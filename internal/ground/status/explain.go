@@ -38,7 +38,11 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 			journey.After = step.After
 		}
 		forecast := v.forecast(pair)
-		journey.Forecast = v.describe(pair, step, row.ETA, forecast)
+		ends := row.ETA
+		if ends != nil {
+			ends = v.plannedEnd(pair, step, v.specOf(pair, step, generation), forecast)
+		}
+		journey.Forecast = v.describe(pair, step, ends, forecast)
 		if !journey.IntentArrived {
 			journey.IntentDue = optional(v.arrival(pair, step, planner.Forecast{}))
 		}

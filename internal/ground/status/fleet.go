@@ -40,7 +40,8 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	cluster.Level, cluster.Architectures = v.Ledger.Fleet().Level(site.Name).Number(), report.Architectures.Names()
 	cluster.Unencrypted = v.Ledger.Fleet().Level(site.Name) < level.Second
 	maps.Copy(cluster.Labels, limits.Labels)
-	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, lan.Replicas)
+	cluster.Controllers = controllers(report)
+	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, cluster.Controllers)
 	cluster.MachinesRetired = count(report.Retired, cluster.Machines)
 	for _, pair := range site.Pairs() {
 		if !pair.Newest().Removes() {
@@ -51,6 +52,11 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 		}
 	}
 	return cluster
+}
+
+// controllers counts a cluster's voters and standbys, as far as a report shows them.
+func controllers(report message.Report) int {
+	return max(lan.Replicas+len(report.Standbys.Members()), 1+slices.Max(append(report.ControllersDown.Members(), 0)))
 }
 
 func count(set message.Bitmap, below int) (members int) {
@@ -95,19 +101,25 @@ func (v View) Machines(name string) ([]api.Machine, error) {
 			} else if down.Has(index) {
 				machine.State = "down"
 			}
+			machine.Duty = dutyOf(report, role, index)
 			machines = append(machines, machine)
 		}
 	}
-	add("controller", lan.Replicas, lan.Replicas, report.ControllersDown)
+	add("controller", controllers(report), controllers(report), report.ControllersDown)
 	add("worker", max(limits.Machines, report.Machines), report.Machines, report.Down)
-	for index := range machines[lan.Replicas:] {
-		if worker := &machines[lan.Replicas+index]; report.Retired.Has(index) {
-			worker.Duty = "retired"
-		} else if report.Drained.Has(index) {
-			worker.Duty = "drained"
-		}
-	}
 	return machines, nil
+}
+
+func dutyOf(report message.Report, role string, index int) string {
+	switch worker := role == "worker"; {
+	case worker && report.Retired.Has(index):
+		return "retired"
+	case worker && report.Drained.Has(index):
+		return "drained"
+	case !worker && report.Standbys.Has(index):
+		return "standby"
+	}
+	return ""
 }
 
 // Relays lists them in order of name.

@@ -81,15 +81,23 @@ func (v View) patchSize(pair *ledger.Pair, holding ledger.Holding) int64 {
 	if len(pair.Holdings) == 1 {
 		return bytes
 	}
-	// The app's latest patches show how far off that is.
+	// The app's latest patches show how far off that is, but only for changes of about their own size.
+	// That a line's edit shrank a hundredfold says nothing of a new file.
 	var logs, count float64
+	var covered int64
 	for _, upgrade := range v.Ledger.App(pair.App).Upgrades {
 		if size, known := v.Planner.PatchSize(upgrade.Base, upgrade.Target); known && !upgrade.Base.IsZero() && measure(upgrade) > 0 {
 			weight := math.Sqrt(float64(measure(upgrade)))
 			logs, count = logs+weight*math.Log(float64(max(1, min(size, upgrade.Added)))/float64(measure(upgrade))), count+weight
+			covered = min(bytes, max(covered, 2*measure(upgrade)))
 		}
 	}
-	return int64(math.Round(float64(bytes) * math.Exp(logs/max(count, 1))))
+	ratio := math.Exp(logs / max(count, 1))
+	if holding.Guess != 0 {
+		// The sample was of this release, and the earlier patches may have been of other files.
+		ratio = max(ratio, 0.5)
+	}
+	return bytes - covered + int64(math.Round(float64(covered)*ratio))
 }
 
 // intentArrival is when a step's intent should have reached, or should reach,
@@ -109,13 +117,6 @@ func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, boo
 	return arrives, planned
 }
 
-// eta is when a step should be running. It stays in the past while the report
-// of it is on its way back.
-func (v View) eta(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) *time.Time {
-	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
-	return v.etaOf(pair, step, origin.SpecOn(pair.Cluster), forecast)
-}
-
 // arrival is when a step's intent and bytes should be on its cluster, by link or by hand.
 func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) (time.Time, bool) {
 	arrives, known := v.intentArrival(pair, step)
@@ -129,26 +130,7 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 	return arrives, known
 }
 
-func (v View) etaOf(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) *time.Time {
-	begins, known := v.arrival(pair, step, forecast)
-	wait := v.obstacleOf(pair, step, app)
-	if !known || wait.open || step.HeldBack() && !pair.Begun(step) {
-		return nil
-	}
-	// A time here would read as "it should be running by now", which the report denies.
-	if pair.Begun(step) && (hasTrouble(pair, api.RolloutStuck) || pair.Reported().Reverting) {
-		return nil
-	}
-	begins = slices.MaxFunc([]time.Time{begins, wait.until, api.Unix(step.NotBefore)}, time.Time.Compare)
-	cluster, _ := v.Ledger.Fleet().Cluster(pair.Cluster)
-	replicas := min(int(app.Replicas), cluster.Machines)
-	if app.Replicas == spec.All {
-		replicas = cluster.Machines
-	}
-	batch := app.Rollout.Batch(replicas)
-	return optional(begins.Add(time.Duration((replicas+batch-1)/batch)*time.Duration(app.Rollout.MinHealthy)), true)
-}
-
+// describe takes the step's planned time, which may have passed while its report is on the way.
 func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, forecast planner.Forecast) api.Forecast {
 	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Dearest)}
 	if !pair.Begun(step) && !pair.Exported(step) {
@@ -157,7 +139,7 @@ func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, fore
 		}
 	}
 	if eta != nil && len(v.cutOffBy(pair.Cluster)) == 0 {
-		described.Confirmed = optional(v.inbound(pair.Cluster, *eta))
+		described.Confirmed = v.notPast(optional(v.inbound(pair.Cluster, *eta)))
 	}
 	if eta != nil && eta.After(v.now) && (forecast.Bytes > 0 || !pair.Confirmed(step)) && !pair.Exported(step) {
 		setback, known := v.Network.Setback(v.Ledger.Fleet().Node(pair.Cluster), forecast.Route)

@@ -24,8 +24,8 @@ func (v View) Saved(app string, number uint64) api.Saved {
 		target := v.target(pair, step, generation)
 		if pair.Open(step) {
 			forecast := v.forecast(pair)
-			target.ETA = v.eta(pair, step, forecast)
-			target.Forecast = v.describe(pair, step, target.ETA, forecast)
+			ends := v.plannedEnd(pair, step, v.specOf(pair, step, generation), forecast)
+			target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
 		}
 		limits, _ := v.Ledger.Fleet().Cluster(cluster)
 		target.QuotaLeft = int64(limits.Quota) - pair.Site().Used()
@@ -42,8 +42,8 @@ func (v View) Quote(app string, draft ledger.Draft) api.Saved {
 		step := pair.Newest()
 		target := v.target(pair, step, draft.Generation)
 		forecast := forecasts[guessKeyOf(pair)]
-		target.ETA = v.etaOf(pair, step, v.specOf(pair, step, draft.Generation), forecast)
-		target.Forecast, target.QuotaLeft = v.describe(pair, step, target.ETA, forecast), draft.QuotaLeft[i]
+		ends := v.plannedEnd(pair, step, v.specOf(pair, step, draft.Generation), forecast)
+		target.ETA, target.Forecast, target.QuotaLeft = v.notPast(ends), v.describe(pair, step, ends, forecast), draft.QuotaLeft[i]
 		saved.Clusters = append(saved.Clusters, target)
 	}
 	return withRelease(saved)

@@ -98,7 +98,9 @@ func TestETA(t *testing.T) {
 	d.Submit(lt.Act(api.Rollback, "a"))
 	want(6 * time.Hour)
 	d.Now = start.Add(9 * time.Hour)
-	want(6 * time.Hour) // Its report is on the way back.
+	if eta := row(t, d, "a").ETA; eta == nil || !eta.Equal(d.Now) {
+		t.Fatalf("eta %v, while its report is on the way back", eta)
+	}
 	d.Report("a", 2, message.Running, 1, 2)
 	want(12 * time.Hour) // It was lost.
 }

@@ -45,7 +45,7 @@ func clusterNote(c api.Cluster) string {
 		notes = append(notes, "held by the crew: "+c.Hold)
 	}
 	if c.ControllersDown > 0 {
-		notes = append(notes, fmt.Sprintf("%d of 3 controllers down", c.ControllersDown))
+		notes = append(notes, fmt.Sprintf("%d of %d controllers down", c.ControllersDown, c.Controllers))
 	}
 	if c.MachinesRetired > 0 {
 		notes = append(notes, fmt.Sprintf("machines retired: %d", c.MachinesRetired))

@@ -36,6 +36,10 @@ type Report struct {
 	Down     Bitmap `cbor:"8,keyasint,omitempty"`
 	// ControllersDown lists the controllers out of the reporter's reach.
 	ControllersDown Bitmap `cbor:"9,keyasint,omitempty"`
+	// Standbys lists the controllers that hold no place among the voters, in reach or not.
+	Standbys Bitmap `cbor:"150,keyasint,omitempty"`
+	// Equipment sums up the labels of the machines in service.
+	Equipment Equipment `cbor:"151,keyasint,omitzero"`
 	// PatchFormat is the newest patch format that the cluster reads.
 	PatchFormat uint8 `cbor:"10,keyasint,omitempty"`
 	// Logs lists the IDs of the logs that no Receipt has confirmed.
@@ -128,6 +132,10 @@ type AppStatus struct {
 	Stuck bool `cbor:"31,keyasint,omitempty"`
 	// Reverting is true while a generation that has failed gives way to the last good release.
 	Reverting bool `cbor:"32,keyasint,omitempty"`
+	// Unproven is true until a scheduled job has succeeded in a run of this generation's version. It opens no wave meanwhile.
+	Unproven bool `cbor:"33,keyasint,omitempty"`
+	// Restarting is true while an operator's restart replaces the instances.
+	Restarting bool `cbor:"152,keyasint,omitempty"`
 	// Forgotten is the newest generation that the cluster has had within an intent's Blank.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 }

@@ -20,10 +20,12 @@ type wireReport struct {
 	reportFields
 	Packed []byte `cbor:"4,keyasint,omitempty"`
 	// These hold, by place in Apps, what the packed form has no room for.
-	Rollouts  map[int]rollout `cbor:"30,keyasint,omitempty"`
-	Runs      map[int]Runs    `cbor:"81,keyasint,omitempty"`
-	Forgotten map[int]uint64  `cbor:"63,keyasint,omitempty"`
-	Reverting map[int]bool    `cbor:"132,keyasint,omitempty"`
+	Rollouts   map[int]rollout `cbor:"30,keyasint,omitempty"`
+	Runs       map[int]Runs    `cbor:"81,keyasint,omitempty"`
+	Forgotten  map[int]uint64  `cbor:"63,keyasint,omitempty"`
+	Reverting  map[int]bool    `cbor:"132,keyasint,omitempty"`
+	Restarting Bitmap          `cbor:"152,keyasint,omitempty"`
+	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
 }
 
 type rollout struct {
@@ -41,7 +43,14 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		r.Problems[i] = legible(problem)
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
+	var restarting, unproven Bitmap
 	for i, app := range r.Apps {
+		if app.Restarting {
+			restarting.Add(i)
+		}
+		if app.Unproven {
+			unproven.Add(i)
+		}
 		if app.Old != 0 || app.Stuck {
 			rollouts[i] = rollout{Old: app.Old, Stuck: app.Stuck}
 		}
@@ -55,7 +64,9 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 			forgotten[i] = app.Forgotten
 		}
 	}
-	return wire.Encode(wireReport{reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting}), nil
+	return wire.Encode(wireReport{
+		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
+	}), nil
 }
 
 // UnmarshalCBOR reads what MarshalCBOR wrote.
@@ -72,6 +83,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	for i := range r.Apps {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
 		r.Apps[i].Forgotten, r.Apps[i].Reverting = read.Forgotten[i], read.Reverting[i]
+		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ const kinds = {
   'rollout-stuck': ['stuck', 'Stuck', 'stuck'],
   'app-degraded': ['degraded', 'Degraded', 'degraded'],
   'job-failed': ['failed', 'Job failed', 'job failed', 'jobs failed'],
+  'generation-lost': ['failed', 'Lost generation', 'generation lost', 'generations lost'],
   'app-missing': ['degraded', 'Missing', 'missing'],
   'app-lacking': ['degraded', 'Not applied', 'not applied'],
   'cluster-held': ['halted', 'Held', 'held'],
