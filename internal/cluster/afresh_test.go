@@ -111,8 +111,8 @@ func TestARolloutSettlesThoughItsLeaderChangesDuringAProof(t *testing.T) {
 			leader.Start()
 			s.Run(time.Minute)
 		}
-		for _, slot := range s.leader().app(web).slots {
-			equal(t, fmt.Sprint("all orders are answered after ", changes, " changes"), slot.acknowledged(), true)
+		for _, slot := range s.leader().app(web).Slots {
+			equal(t, fmt.Sprint("all orders are answered after ", changes, " changes"), slot.Acknowledged(), true)
 		}
 		s.expect(1, message.Running)
 	}

@@ -95,9 +95,9 @@ func TestAPauseOutranksAnEarlierIntentThatNamesItsPurge(t *testing.T) {
 		staged.NotBefore, next.LastPurge = s.in(24*time.Hour), 2
 		paused := staged
 		paused.Paused, paused.Revision = true, 1
-		r := s.leader().app(web).record.clone()
+		r := s.leader().app(web).Record.Clone()
 		for _, arrived := range map[bool][]message.Intent{true: {staged, paused, next}, false: {staged, next, paused}}[pauseFirst] {
-			r.accept(arrived, 0)
+			r.Accept(arrived, 0)
 		}
 		equal(t, "whether the purge is paused", r.Waiting[0].Paused, true)
 	}

@@ -14,10 +14,12 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/intake"
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
@@ -100,8 +102,8 @@ type Controller struct {
 	// level is the site's.
 	level level.Level
 
-	apps     map[string]*app
-	sorted   []*app // by name
+	apps     map[string]*tracked
+	sorted   []*tracked // by name
 	machines []machine
 	// size counts the machines that belong to the cluster. chartered is the newest size heard here.
 	size      int
@@ -126,7 +128,7 @@ type Controller struct {
 	recording bool
 	// machinesHeard is true once every machine in reach has answered in this reign.
 	machinesHeard bool
-	dirty         []*app
+	dirty         []*tracked
 	// wake makes every app take a step. An app that waits for a time sets it.
 	wake *loop.Alarm
 
@@ -137,26 +139,26 @@ type Controller struct {
 	controls   *controls
 }
 
-// app is one app's record, and what the leader knows besides.
-type app struct {
-	name   string
-	record *record
-	// known is the app's value as it was last recorded in this reign. agreed is the
+// tracked is one app's record, and what the leader knows besides.
+type tracked struct {
+	Name   string
+	Record *app.Record
+	// Known is the app's value as it was last recorded in this reign. agreed is the
 	// record that was last found level with it.
-	known  known.App
-	agreed *record
-	// slots holds what each machine last said, amended by the orders since.
-	slots    map[int]*slot
-	inOrder  []*slot // the same, by machine, or nil once they have changed
+	Known  known.App
+	agreed *app.Record
+	// Slots holds what each machine last said, amended by the orders since.
+	Slots    map[int]*place.Slot
+	inOrder  []*place.Slot // the same, by machine, or nil once they have changed
 	requests []request
-	// settling holds the homes that are on their way to the record.
-	settling []int
+	// Settling holds the homes that are on their way to the record.
+	Settling []int
 	// deferred is the last claim that this leader called off for a hold.
 	deferred uint64
 
 	dirty, committing bool
-	// progressed is when the generation began, or last proved an instance on a further machine.
-	progressed time.Duration
+	// Progressed is when the generation began, or last proved an instance on a further machine.
+	Progressed time.Duration
 	// relapses has each machine that has proven the target since then, and counts how
 	// often its proven instance has exited.
 	relapses map[int]int
@@ -187,7 +189,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	}
 	c := &Controller{
 		config: config, loop: config.Loop, group: group, node: node, keeper: member.keeper, net: member.net, place: member.place, copies: map[string]sighting{},
-		apps: map[string]*app{}, machines: make([]machine, config.Machines), size: config.Machines, successes: map[contact.Node][]message.Ticket{},
+		apps: map[string]*tracked{}, machines: make([]machine, config.Machines), size: config.Machines, successes: map[contact.Node][]message.Ticket{},
 	}
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)
@@ -239,7 +241,7 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
-	c.request(c.app(intent.App), func(r *record) bool { return r.accept(intent.Unveil(), c.now()) }, done)
+	c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent.Unveil(), c.now()) }, done)
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
@@ -254,9 +256,9 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 		}
 	}
 	for _, a := range c.sorted {
-		if r := a.record; len(r.Outcomes)+len(r.Logs) > 0 || receipt.Unlist && r.purgedForGood() && r.listed(c.heard) {
+		if r := a.Record; len(r.Outcomes)+len(r.Logs) > 0 || receipt.Unlist && r.PurgedForGood() && r.Listed(c.heard) {
 			open++
-			c.request(a, func(r *record) bool { return r.confirm(receipt, c.fence.Epoch, c.heard) }, finish)
+			c.request(a, func(r *app.Record) bool { return r.Confirm(receipt, c.fence.Epoch, c.heard) }, finish)
 		}
 	}
 	c.hearOfForgotten(receipt)
@@ -285,7 +287,7 @@ func (c *Controller) takeOffice() {
 		c.app(name)
 	}
 	for _, a := range c.sorted {
-		a.known, a.agreed = c.keeper.App(a.name), nil
+		a.Known, a.agreed = c.keeper.App(a.Name), nil
 	}
 	c.node.Activate(c.fence.Epoch, c.fence.Term)
 	c.controls.markSeeded()
@@ -311,8 +313,8 @@ func (c *Controller) keeperChanged(name string) {
 		return
 	}
 	a := c.app(name)
-	for _, s := range a.slots { // what was refused may now be allowed
-		s.permitted, s.hookPermitted = 0, 0
+	for _, s := range a.Slots { // what was refused may now be allowed
+		s.Permitted, s.HookPermitted = 0, 0
 	}
 	c.holdings.soon()
 	c.touch(a)
@@ -323,7 +325,7 @@ func (c *Controller) SetLevel(site level.Level) {
 	raised := site > c.level
 	c.level = site
 	for index, m := range c.machines {
-		if raised && m.up && c.role != order.Follower {
+		if raised && m.Up && c.role != order.Follower {
 			c.greet(index)
 		}
 	}
@@ -343,54 +345,54 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	c.membership.soon()
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
-		a.slots, a.inOrder, a.requests, a.committing, a.progressed = map[int]*slot{}, nil, nil, false, c.loop.Elapsed()
+		a.Slots, a.inOrder, a.requests, a.committing, a.Progressed = map[int]*place.Slot{}, nil, nil, false, c.loop.Elapsed()
 	}
 	for index := range c.machines {
 		m := &c.machines[index]
-		m.heard, m.present, m.slots, m.services = false, false, nil, nil
-		if m.up {
+		m.Heard, m.Present, m.Slots, m.services = false, false, nil, nil
+		if m.Up {
 			c.greet(index)
 		}
 	}
 	c.touchAll()
 }
 
-func (c *Controller) app(name string) *app {
+func (c *Controller) app(name string) *tracked {
 	if c.apps[name] == nil {
-		a := &app{name: name, record: &record{App: name}, slots: map[int]*slot{}}
-		at, _ := slices.BinarySearchFunc(c.sorted, name, func(a *app, name string) int { return cmp.Compare(a.name, name) })
+		a := &tracked{Name: name, Record: &app.Record{App: name}, Slots: map[int]*place.Slot{}}
+		at, _ := slices.BinarySearchFunc(c.sorted, name, func(a *tracked, name string) int { return cmp.Compare(a.Name, name) })
 		c.apps[name], c.sorted = a, slices.Insert(c.sorted, at, a)
 	}
 	return c.apps[name]
 }
 
 // recorded follows each change of a record, on every controller.
-func (c *Controller) recorded(a *app, previous *record) {
-	r := a.record
+func (c *Controller) recorded(a *tracked, previous *app.Record) {
+	r := a.Record
 	c.holdings.soon()
 	if !c.established {
 		return
 	}
-	if r.Phase.inProgress() && !previous.Phase.inProgress() {
+	if r.Phase.InProgress() && !previous.Phase.InProgress() {
 		a.burstEnds = c.loop.Elapsed() + burst
 	}
 	if r.Generation != previous.Generation || r.Phase != previous.Phase {
-		a.progressed, a.relapses = c.loop.Elapsed(), nil
-		c.loop.Log().Info("generation", "app", a.name, "generation", r.Generation, "state", r.Phase.state(), "note", r.Note)
+		a.Progressed, a.relapses = c.loop.Elapsed(), nil
+		c.loop.Log().Info("generation", "app", a.Name, "generation", r.Generation, "state", r.Phase.State(), "note", r.Note)
 	}
-	if kept := previous.keptPort(); kept != 0 && kept != r.keptPort() {
+	if kept := previous.KeptPort(); kept != 0 && kept != r.KeptPort() {
 		c.wake.Within(0)
 	}
-	if previous.homePort() != 0 && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {
+	if previous.HomePort() != 0 && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {
 		c.wake.Within(0) // an app may be waiting for a port that was promised
 	}
 	c.touch(a)
 	c.touchUsers(a)
-	c.reporter.changed(len(r.Outcomes) > len(previous.Outcomes) || r.Phase != previous.Phase && !r.Phase.inProgress() || len(r.Logs) > len(previous.Logs))
+	c.reporter.changed(len(r.Outcomes) > len(previous.Outcomes) || r.Phase != previous.Phase && !r.Phase.InProgress() || len(r.Logs) > len(previous.Logs))
 }
 
 // touch makes an app take a step soon.
-func (c *Controller) touch(a *app) {
+func (c *Controller) touch(a *tracked) {
 	if a.dirty || c.role == order.Follower {
 		return
 	}

@@ -39,9 +39,9 @@ func (c *Controller) copyProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("two computers have the identity of %s; the one at %s is kept out", name, c.copies[name].host))
 	}
 	for index, m := range c.machines {
-		if m.present && m.copied {
+		if m.Present && m.Copied {
 			problems = append(problems, fmt.Sprintf(
-				"machine %d, at %s, runs on a copy of its data, so its stateful replicas wait; enlist it if the original is gone for good", index, m.host))
+				"machine %d, at %s, runs on a copy of its data, so its stateful replicas wait; enlist it if the original is gone for good", index, m.Host))
 		}
 	}
 	return problems
@@ -50,18 +50,18 @@ func (c *Controller) copyProblems() (problems []string) {
 // originalAtHand reports whether a machine is in reach, and is not a copy. The original
 // may only be restarting or frozen, with its stateful replicas still running.
 func (c *Controller) originalAtHand(index int) bool {
-	return c.atHand(index) && !c.machines[index].copied
+	return c.atHand(index) && !c.machines[index].Copied
 }
 
 // canAnswerFor reports whether a machine can say what became of a hook that one start
 // of its agent was given. A copy cannot see one that the original is still running.
 func (c *Controller) canAnswerFor(index int, incarnation uint64) bool {
-	return c.originalAtHand(index) || c.atHand(index) && c.machines[index].incarnation == incarnation
+	return c.originalAtHand(index) || c.atHand(index) && c.machines[index].Incarnation == incarnation
 }
 
 // enlistCopy takes a person's word that a copy is now the machine.
 func (c *Controller) enlistCopy(index int) {
-	if c.atHand(index) && c.machines[index].copied {
+	if c.atHand(index) && c.machines[index].Copied {
 		c.send(index, order.ToAgent{Enlist: true})
 		c.greet(index)
 	}

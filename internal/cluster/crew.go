@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 )
 
@@ -33,7 +35,7 @@ func (c *Controller) Status() (report message.Report, instances []Instance, lead
 	report = c.report()
 	for i, status := range report.Apps {
 		a := c.apps[status.App]
-		report.Apps[i].Note = cmp.Or(status.Note, a.record.Note)
+		report.Apps[i].Note = cmp.Or(status.Note, a.Record.Note)
 	}
 	for _, a := range c.sorted {
 		for _, s := range c.present(a) {
@@ -41,7 +43,7 @@ func (c *Controller) Status() (report message.Report, instances []Instance, lead
 				continue
 			}
 			state := map[order.Phase]string{order.Idle: "waiting", order.Unhealthy: "unhealthy"}[s.Phase]
-			instance := Instance{App: a.name, Machine: s.machine, State: cmp.Or(state, "healthy"), Port: s.Port, Problem: s.Stuck}
+			instance := Instance{App: a.Name, Machine: s.Machine, State: cmp.Or(state, "healthy"), Port: s.Port, Problem: s.Stuck}
 			if s.Failure != nil {
 				instance.Problem = s.Failure.Problem
 			}
@@ -53,14 +55,14 @@ func (c *Controller) Status() (report message.Report, instances []Instance, lead
 
 // Hold stops an app's rollouts, or every app's if app is empty, until it is
 // called with no reason. Instances are still healed.
-func (c *Controller) Hold(app, reason string, done func(error)) {
+func (c *Controller) Hold(name, reason string, done func(error)) {
 	switch {
 	case !c.established:
 		done(c.notEstablished())
-	case app != "" && c.apps[app] == nil:
-		done(fmt.Errorf("this cluster has no app %q", app))
+	case name != "" && c.apps[name] == nil:
+		done(fmt.Errorf("this cluster has no app %q", name))
 	default:
-		c.command(controlsCommand{Hold: &hold{App: app, Reason: truncate(reason, longestNote)}}, done)
+		c.command(controlsCommand{Hold: &hold{App: name, Reason: truncate(reason, app.LongestNote)}}, done)
 	}
 }
 
@@ -107,41 +109,41 @@ func (c *Controller) command(command controlsCommand, done func(error)) {
 // Revert fails an app's current generation, and returns to the last release
 // that was good before it. No hook runs. generation, unless 0, must still be
 // the current one. done is not called if this controller stops leading first.
-func (c *Controller) Revert(app string, generation uint64, reason string, done func(error)) {
-	a := c.apps[app]
+func (c *Controller) Revert(name string, generation uint64, reason string, done func(error)) {
+	a := c.apps[name]
 	if !c.established {
 		done(c.notEstablished())
 		return
 	} else if a == nil {
-		done(fmt.Errorf("this cluster has no app %q", app))
+		done(fmt.Errorf("this cluster has no app %q", name))
 		return
 	}
 	var refusal error
-	c.request(a, func(r *record) bool {
+	c.request(a, func(r *app.Record) bool {
 		good := r.Good
-		if r.Phase == running {
+		if r.Phase == app.Running {
 			good = r.Prior
 		}
 		switch refusal = nil; {
 		case generation != 0 && generation != r.Generation:
-			refusal = fmt.Errorf("%s has gone on from generation %d to %d; see its status before you revert again", app, generation, r.Generation)
-		case r.Phase == reverting || r.Phase == failed:
+			refusal = fmt.Errorf("%s has gone on from generation %d to %d; see its status before you revert again", name, generation, r.Generation)
+		case r.Phase == app.Reverting || r.Phase == app.Failed:
 			return false
 		case good == nil:
-			refusal = fmt.Errorf("no earlier release of %s has been good here", app)
+			refusal = fmt.Errorf("no earlier release of %s has been good here", name)
 		case !c.config.Depot.Has(good.Release):
-			refusal = fmt.Errorf("the earlier release of %s is no longer kept here", app)
+			refusal = fmt.Errorf("the earlier release of %s is no longer kept here", name)
 		case c.cannotReturn(a, good) != "":
-			refusal = fmt.Errorf("the earlier release of %s could not start: %s", app, c.cannotReturn(a, good))
+			refusal = fmt.Errorf("the earlier release of %s could not start: %s", name, c.cannotReturn(a, good))
 		default:
 			note := message.ByTheCrew + reason
-			if r.Phase == running {
+			if r.Phase == app.Running {
 				r.Good, r.Prior, r.Proven = good, nil, r.PriorProven
 			}
-			if r.Phase == held {
-				note = r.withCause(note)
+			if r.Phase == app.Held {
+				note = r.WithCause(note)
 			}
-			r.Phase, r.Note = reverting, truncate(note, longestNote)
+			r.Phase, r.Note = app.Reverting, truncate(note, app.LongestNote)
 		}
 		return refusal == nil
 	}, func() { done(refusal) })
@@ -149,13 +151,13 @@ func (c *Controller) Revert(app string, generation uint64, reason string, done f
 
 // cannotReturn says why a revert to a version would start nothing. It may wait for a machine
 // that is away or drained only if the app does not work meanwhile anyway.
-func (c *Controller) cannotReturn(a *app, good *order.Version) string {
+func (c *Controller) cannotReturn(a *tracked, good *order.Version) string {
 	if why := c.misfitEverywhere(a, good); why != "" {
 		return why
 	}
-	target, once := a.record.target(), good.Spec.Job && !scheduled(good)
-	works := scheduled(target) && c.placeable(a, target) ||
-		slices.ContainsFunc(c.present(a), func(s *slot) bool { return s.Phase >= order.Healthy || c.unchecked(s) })
+	target, once := a.Record.Target(), good.Spec.Job && !app.Scheduled(good)
+	works := app.Scheduled(target) && c.placeable(a, target) ||
+		slices.ContainsFunc(c.present(a), func(s *place.Slot) bool { return s.Phase >= order.Healthy || c.unchecked(s) })
 	if works && !once && !c.placeable(a, good) {
 		return "no machine fits it that is in reach and not drained, and what works now would stop; bring its machine back, or enlist it"
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -123,7 +124,7 @@ func (p *epochRequest) declared() known.Value {
 	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: p.recalled(), Declared: p.answer.Epoch}
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
-		news.Apps[floor.App] = known.App{}.Extend(declared(floor))
+		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor))
 	}
 	return news
 }

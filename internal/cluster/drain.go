@@ -6,7 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -35,9 +37,9 @@ func (d *controls) answerDrains() {
 		case !d.c.atHand(e.Machine):
 			d.answerForSilent(e, append(leaving, kept...))
 		case len(leaving) == 0:
-			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but onFailure: hold keeps %s on it until the next generation", duty, strings.Join(kept, ", ")), longestNote))
+			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but onFailure: hold keeps %s on it until the next generation", duty, strings.Join(kept, ", ")), app.LongestNote))
 		case d.c.passed(e.drained, stallAfter):
-			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but still runs %s; see their status", duty, strings.Join(append(leaving, kept...), ", ")), longestNote))
+			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but still runs %s; see their status", duty, strings.Join(append(leaving, kept...), ", ")), app.LongestNote))
 		}
 	}
 }
@@ -45,30 +47,30 @@ func (d *controls) answerDrains() {
 // answerForSilent waits out an agent's restart, through which its instances run on. Only a retirement gives them up.
 func (d *controls) answerForSilent(e *oneOff, apps []string) {
 	switch {
-	case !d.c.passed(d.c.machines[e.Machine].since, d.c.grace()):
+	case !d.c.passed(d.c.machines[e.Machine].Since, d.c.grace()):
 	case d.retired(e.Machine):
 		d.finish(e, "")
 	default:
-		d.finish(e, truncate("the machine is drained, but it is out of reach, and may still run "+strings.Join(apps, ", "), longestNote))
+		d.finish(e, truncate("the machine is drained, but it is out of reach, and may still run "+strings.Join(apps, ", "), app.LongestNote))
 	}
 }
 
 // leftOn lists the apps that a drain or a retirement has yet to move from a machine, as it was
 // last heard, and those that it will not, because their failure is held.
 func (c *Controller) leftOn(index int) (leaving, kept []string) {
-	if !c.machines[index].heard {
+	if !c.machines[index].Heard {
 		return []string{"any app"}, nil
 	}
-	for _, s := range c.machines[index].slots {
+	for _, s := range c.machines[index].Slots {
 		switch {
 		case s.Hook.State.Open() || c.apps[s.App].hasClaimOn(index):
 			leaving = append(leaving, s.App)
 		case s.App == spec.SelfApp:
-		case isStateful(s.Detail):
+		case app.IsStateful(s.Detail):
 			if c.controls.retired(index) {
 				leaving = append(leaving, s.App)
 			}
-		case s.Version != 0 && c.apps[s.App].record.Phase == held:
+		case s.Version != 0 && c.apps[s.App].Record.Phase == app.Held:
 			kept = append(kept, s.App)
 		case s.Version != 0 || s.Busy:
 			leaving = append(leaving, s.App)
@@ -81,40 +83,40 @@ func (c *Controller) leftOn(index int) (leaving, kept []string) {
 func (c *Controller) stayingOn(index int) string {
 	var apps []string
 	for _, a := range c.sorted {
-		s, target := a.slots[index], a.record.target()
+		s, target := a.Slots[index], a.Record.Target()
 		// A scheduled job has a home, and no instance.
-		if s != nil && s.Version != 0 && isStateful(s.Detail) || scheduled(target) && isStateful(target) && slices.Contains(homesOf(a, target), index) {
-			apps = append(apps, a.name)
+		if s != nil && s.Version != 0 && app.IsStateful(s.Detail) || app.Scheduled(target) && app.IsStateful(target) && slices.Contains(homesOf(a, target), index) {
+			apps = append(apps, a.Name)
 		}
 	}
 	if len(apps) == 0 || c.controls.retired(index) {
 		return ""
 	}
-	return truncate("stateful replicas stay on the machine: "+strings.Join(apps, ", "), longestNote)
+	return truncate("stateful replicas stay on the machine: "+strings.Join(apps, ", "), app.LongestNote)
 }
 
 // hasClaimOn reports whether a machine has been given a hook or a run, which it may not have heard of yet.
-func (a *app) hasClaimOn(machine int) bool {
-	hook, run := a.record.Hook, a.known.Run
+func (a *tracked) hasClaimOn(machine int) bool {
+	hook, run := a.Record.Hook, a.Known.Run
 	return hook != nil && hook.Machine == machine || run.Runs.State == message.RunOpen && run.Claim.ID != 0 && run.Claim.Machine == machine
 }
 
 // stopping reports whether a slot that was emptied has yet to be. An instance that cannot
 // be killed would hold its app for good, so retiring its machine gives it up.
-func (c *Controller) stopping(s *slot) bool {
-	return (s.Busy || !s.acknowledged()) && (!c.controls.retired(s.machine) || !c.passed(s.stopped, c.stopWithin(s)))
+func (c *Controller) stopping(s *place.Slot) bool {
+	return (s.Busy || !s.Acknowledged()) && (!c.controls.retired(s.Machine) || !c.passed(s.Stopped, c.stopWithin(s)))
 }
 
 // stopWithin is how long after it was told to stop a slot's process is taken for one that cannot be killed.
-func (c *Controller) stopWithin(s *slot) time.Duration {
+func (c *Controller) stopWithin(s *place.Slot) time.Duration {
 	return c.wall(time.Duration(s.Grace)) + c.grace()
 }
 
 // endRetiredHooks stops the hooks and runs on retired machines.
-func (c *Controller) endRetiredHooks(a *app, slots []*slot) {
+func (c *Controller) endRetiredHooks(a *tracked, slots []*place.Slot) {
 	for _, s := range slots {
-		if s.Hook.State.Open() && c.controls.retired(s.machine) && s.endedHook != s.Hook.ID+1 {
-			s.endedHook, s.endedHookAt = s.Hook.ID+1, c.loop.Elapsed()
+		if s.Hook.State.Open() && c.controls.retired(s.Machine) && s.EndedHook != s.Hook.ID+1 {
+			s.EndedHook, s.EndedHookAt = s.Hook.ID+1, c.loop.Elapsed()
 			c.order(a, s, order.Order{CancelHook: true, StopHook: true})
 		}
 	}
@@ -122,11 +124,11 @@ func (c *Controller) endRetiredHooks(a *app, slots []*slot) {
 
 // givenUp reports whether a retired machine's hook no longer counts: the machine is
 // silent, or has not stopped it when told to.
-func (c *Controller) givenUp(a *app, machine int, incarnation uint64) bool {
-	s := a.slots[machine]
+func (c *Controller) givenUp(a *tracked, machine int, incarnation uint64) bool {
+	s := a.Slots[machine]
 	return machine >= len(c.machines) || c.controls.retired(machine) && (!c.canAnswerFor(machine, incarnation) || s != nil && c.unstoppable(s))
 }
 
-func (c *Controller) unstoppable(s *slot) bool {
-	return s.Hook.State.Open() && s.endedHook == s.Hook.ID+1 && c.controls.retired(s.machine) && c.passed(s.endedHookAt, c.stopWithin(s))
+func (c *Controller) unstoppable(s *place.Slot) bool {
+	return s.Hook.State.Open() && s.EndedHook == s.Hook.ID+1 && c.controls.retired(s.Machine) && c.passed(s.EndedHookAt, c.stopWithin(s))
 }

@@ -84,8 +84,8 @@ func TestAgentThatFreezesBeforeAHookNeverRunsItLate(t *testing.T) {
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	a := s.leader().apps[web]
-	s.await("permit", func() bool { return a.record.Hook != nil && a.slots[a.record.Hook.Machine].hookPermitted != 0 })
-	host := s.machines[a.record.Hook.Machine]
+	s.await("permit", func() bool { return a.Record.Hook != nil && a.Slots[a.Record.Hook.Machine].HookPermitted != 0 })
+	host := s.machines[a.Record.Hook.Machine]
 	host.Pause()
 	s.expect(2, message.Failed)
 	contains(t, s.outcomes[2].Note, "unknown")
@@ -100,8 +100,8 @@ func TestAgentThatFreezesBeforeAStartWakesAGenerationLater(t *testing.T) {
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	a, host := s.leader().apps[web], s.host(0)
-	before := a.slots[host.index].permitted
-	s.await("permit", func() bool { return a.slots[host.index].permitted != before })
+	before := a.Slots[host.index].Permitted
+	s.await("permit", func() bool { return a.Slots[host.index].Permitted != before })
 	host.Pause()
 	s.expect(2, message.Running)
 	s.install(intent(3, "c"))

@@ -25,12 +25,12 @@ func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
 
 func TestDecisionFromAnOldRecordIsNotApplied(t *testing.T) {
 	s := installed(t, 3)
-	stale := s.follower().apps[web].record.clone()
+	stale := s.follower().apps[web].Record.Clone()
 	s.install(intent(2, "b"))
 	stale.Revision++
 	s.follower().group.Propose(appsTag, order.Encode(stale), nil)
 	s.Run(time.Hour)
-	equal(t, "generation", s.leader().apps[web].record.Generation, 2)
+	equal(t, "generation", s.leader().apps[web].Record.Generation, 2)
 }
 
 func TestControllerThatIsCutOffFromTheKeepersPermitsNothing(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/loop"
@@ -59,7 +60,7 @@ func (d *controls) sourceOf(request uint64) (machine int, chosen bool) {
 
 // locate asks the machines that have the app's data when each last changed the
 // file, unless an earlier leader has chosen one.
-func (d *controls) locate(e *oneOff, a *app) {
+func (d *controls) locate(e *oneOff, a *tracked) {
 	c := d.c
 	e.fetch = &fetch{overdue: loop.NewAlarm(c.loop, func() { d.resend(e) })}
 	if machine, chosen := d.sourceOf(e.ID); chosen && machine < len(c.machines) {
@@ -68,13 +69,13 @@ func (d *controls) locate(e *oneOff, a *app) {
 	}
 	// A machine that is only restarting may have the file, and asking again costs a round trip.
 	for index, m := range c.machines {
-		if !m.present && !d.retired(index) && !c.passed(m.since, c.grace()) {
+		if !m.Present && !d.retired(index) && !c.passed(m.Since, c.grace()) {
 			e.begun = false
 			return
 		}
 	}
 	if away := c.dataAway(a); len(away) > 0 && e.Machine == message.AnyMachine {
-		d.finish(e, truncate(fmt.Sprintf("machines %v are out of reach, and may have a newer copy; name another with --machine, or retire them", away), longestNote))
+		d.finish(e, truncate(fmt.Sprintf("machines %v are out of reach, and may have a newer copy; name another with --machine, or retire them", away), app.LongestNote))
 		return
 	}
 	if !c.node.CanSendParts() {
@@ -82,9 +83,9 @@ func (d *controls) locate(e *oneOff, a *app) {
 		return
 	}
 	for _, s := range c.present(a) {
-		if s.DataSince != 0 && (e.Machine == message.AnyMachine || s.machine == e.Machine) {
-			e.owing = append(e.owing, s.machine)
-			d.askMachine(e, s.machine, order.ReadFile{Step: order.LookForFile})
+		if s.DataSince != 0 && (e.Machine == message.AnyMachine || s.Machine == e.Machine) {
+			e.owing = append(e.owing, s.Machine)
+			d.askMachine(e, s.Machine, order.ReadFile{Step: order.LookForFile})
 		}
 	}
 	if len(e.owing) == 0 {
@@ -99,12 +100,12 @@ func (d *controls) locate(e *oneOff, a *app) {
 }
 
 // dataAway lists the machines out of reach that have an app's data, or may have for all that this leader knows.
-func (c *Controller) dataAway(a *app) (away []int) {
-	version := c.standing(a.name)
+func (c *Controller) dataAway(a *tracked) (away []int) {
+	version := c.standing(a.Name)
 	stateful := version != nil && version.Spec.Stateful
 	for index, m := range c.machines {
-		s, homes := a.slots[index], a.record.Homes
-		if !m.present && !c.controls.retired(index) && (s != nil && s.DataSince != 0 || slices.Contains(homes, index) || !m.heard && !stateful) {
+		s, homes := a.Slots[index], a.Record.Homes
+		if !m.Present && !c.controls.retired(index) && (s != nil && s.DataSince != 0 || slices.Contains(homes, index) || !m.Heard && !stateful) {
 			away = append(away, index)
 		}
 	}
@@ -136,7 +137,7 @@ func (d *controls) hearFile(machine int, found order.File) {
 	}
 	found.File.Machine = machine
 	if found.Problem != "" {
-		found.Problem = truncate(fmt.Sprintf("machine %d cannot send the file: %s", machine, found.Problem), longestNote)
+		found.Problem = truncate(fmt.Sprintf("machine %d cannot send the file: %s", machine, found.Problem), app.LongestNote)
 	}
 	switch f := e.fetch; {
 	case found.Step == order.LookForFile:
@@ -241,7 +242,7 @@ func (d *controls) resend(e *oneOff) {
 	if d.oneOff(e.ID) != e {
 		return
 	}
-	if index := f.file.Machine; !c.machines[index].present && (d.retired(index) || c.passed(c.machines[index].since, snapshotPatience)) {
+	if index := f.file.Machine; !c.machines[index].Present && (d.retired(index) || c.passed(c.machines[index].Since, snapshotPatience)) {
 		d.finish(e, fmt.Sprintf("machine %d, which was sending the file, is out of reach", index))
 		return
 	}

@@ -30,7 +30,7 @@ func TestAJobMakesUpForNoTimeThatPassedWhileItWasRemoved(t *testing.T) {
 	s.build(again.Release)
 	s.tell(message.KindIntent, again)
 	s.await("the keepers' record of its settling", func() bool { return s.machines[0].agent.Known(web).Settled.Generation == 3 })
-	equal(t, "whether the log has it in progress", leader.apps[web].record.Phase.inProgress(), true)
+	equal(t, "whether the log has it in progress", leader.apps[web].Record.Phase.InProgress(), true)
 	leader.Kill()
 	s.expect(3, message.Running)
 	s.Run(time.Hour)

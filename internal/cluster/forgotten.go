@@ -3,6 +3,7 @@ package cluster
 import (
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 )
@@ -20,11 +21,11 @@ func (c *Controller) hearOfForgotten(receipt message.Receipt) {
 
 // failForgotten fails a generation whose release neither the ground nor the site has.
 // Only the ground can tell that from one that is still on its way.
-func (c *Controller) failForgotten(a *app) bool {
-	r := a.record
+func (c *Controller) failForgotten(a *tracked) bool {
+	r := a.Record
 	if slices.Contains(c.forgotten, r.Generation) && c.holdings.absent(r.Version.Release) {
-		c.change(a, func(r *record) {
-			r.fail("the cluster has lost its release, and the ground has lost the generation; deploy it again", c.now())
+		c.change(a, func(r *app.Record) {
+			r.Fail("the cluster has lost its release, and the ground has lost the generation; deploy it again", c.now())
 		})
 	}
 	return a.committing

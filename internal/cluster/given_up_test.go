@@ -71,7 +71,7 @@ func TestOverrideRunsNoHookThatTheMissingMayHaveRun(t *testing.T) {
 	s.machines[4].powerOff()
 	s.deploy(intent(2, "b"))
 	s.await("a beginning", func() bool {
-		return !slices.ContainsFunc(s.controllers, func(c *controllerHost) bool { return c.apps[web].record.Generation < 2 })
+		return !slices.ContainsFunc(s.controllers, func(c *controllerHost) bool { return c.apps[web].Record.Generation < 2 })
 	})
 	s.Run(50 * time.Millisecond)
 	old := []world.Snapshot{s.controllers[0].Disk().Snapshot(), s.controllers[1].Disk().Snapshot()}
@@ -85,7 +85,7 @@ func TestOverrideRunsNoHookThatTheMissingMayHaveRun(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the refusal", s.overrideAt(0), nil)
 	s.Run(time.Hour)
-	equal(t, "the generation and hooks", fmt.Sprint(s.leader().apps[web].record.Generation, len(s.hooks)), "2 2")
+	equal(t, "the generation and hooks", fmt.Sprint(s.leader().apps[web].Record.Generation, len(s.hooks)), "2 2")
 }
 
 func TestDeclarationThatTooFewCanStoreLeavesNoFloor(t *testing.T) {

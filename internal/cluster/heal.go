@@ -3,8 +3,10 @@ package cluster
 import (
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -12,9 +14,9 @@ import (
 // can take it. The last good version goes on meanwhile.
 
 // heal keeps that version at its count of replicas, or on its schedule.
-func (c *Controller) heal(a *app, slots []*slot) {
-	good := a.record.Good
-	if c.permitRestarts(a, slots); scheduled(good) {
+func (c *Controller) heal(a *tracked, slots []*place.Slot) {
+	good := a.Record.Good
+	if c.permitRestarts(a, slots); app.Scheduled(good) {
 		c.keepSchedule(a, slots)
 		return
 	}
@@ -30,13 +32,13 @@ func (c *Controller) heal(a *app, slots []*slot) {
 			c.order(a, s, order.Order{Run: good})
 		}
 	}
-	if away > 0 || len(p.chosen) == 0 || slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Phase != order.Proven }) {
+	if away > 0 || len(p.chosen) == 0 || slices.ContainsFunc(p.chosen, func(s *place.Slot) bool { return s.Phase != order.Proven }) {
 		return
 	}
 	instances := len(p.chosen) + len(p.spare)
 	for _, s := range p.spare {
 		// With too few machines, whatever else serves may be all that there is.
-		if (!p.short || c.controls.excused(s.machine)) && !c.added(a, s, instances) {
+		if (!p.short || c.controls.excused(s.Machine)) && !c.added(a, s, instances) {
 			instances--
 			c.order(a, s, order.Order{Stop: true})
 		}
@@ -45,24 +47,24 @@ func (c *Controller) heal(a *app, slots []*slot) {
 
 // added reports whether an instance is one that this rollout, or one that it displaced, has
 // given a further replica or other machines. The last good version has no place for it, and it stays.
-func (c *Controller) added(a *app, s *slot, instances int) bool {
-	r, version := a.record, s.Detail
+func (c *Controller) added(a *tracked, s *place.Slot, instances int) bool {
+	r, version := a.Record, s.Detail
 	if version == nil || s.Version != r.Version.ID && (s.Phase < order.Healthy && !c.unchecked(s) || !slices.Contains(r.Left, known.Lineage(version))) {
 		return false
 	}
 	if version.Spec.Stateful {
-		return slices.Contains(c.atHome(a, version), s.machine)
+		return slices.Contains(c.atHome(a, version), s.Machine)
 	}
-	fits := version.Spec.Replicas == spec.All || instances <= int(version.Spec.Replicas) || !c.eligible(a, r.Good, s.machine)
-	return fits && c.eligible(a, version, s.machine)
+	fits := version.Spec.Replicas == spec.All || instances <= int(version.Spec.Replicas) || !c.eligible(a, r.Good, s.Machine)
+	return fits && c.eligible(a, version, s.Machine)
 }
 
 // prepareTrial heals until a machine is ready for an untried version, and then records that it may run.
-func (c *Controller) prepareTrial(a *app, chosen, slots []*slot) {
-	version := a.record.Version
+func (c *Controller) prepareTrial(a *tracked, chosen, slots []*place.Slot) {
+	version := a.Record.Version
 	for _, s := range chosen {
 		if s.Version == version.ID || s.Fetch == version.Release.Short() && s.Fetched {
-			c.change(a, func(r *record) { r.Untried = false })
+			c.change(a, func(r *app.Record) { r.Untried = false })
 			return
 		}
 	}
@@ -74,38 +76,38 @@ func (c *Controller) prepareTrial(a *app, chosen, slots []*slot) {
 
 // keepsOldCodeOut reports whether onFailure: hold keeps the last good version from starting anew,
 // since it could meet what a hook or an instance of a later one has written.
-func (c *Controller) keepsOldCodeOut(a *app) bool {
-	r := a.record
-	return r.Version.Spec.Rollout.OnFailure == spec.Hold && (!r.untried() || a.known.Floor.Bars(r.Generation) || c.keeper.Site().Doubt.Open())
+func (c *Controller) keepsOldCodeOut(a *tracked) bool {
+	r := a.Record
+	return r.Version.Spec.Rollout.OnFailure == spec.Hold && (!r.NothingTried() || a.Known.Floor.Bars(r.Generation) || c.keeper.Site().Doubt.Open())
 }
 
 // mayHeal reports whether the last good version is to start anew, under a rollout that has stood still.
-func (c *Controller) mayHeal(a *app) bool {
-	r := a.record
-	return r.Good != nil && !r.Good.Spec.Job && !c.keepsOldCodeOut(a) && !undoesOutside(r.Good, r.Version) && c.passed(a.progressed, c.grace())
+func (c *Controller) mayHeal(a *tracked) bool {
+	r := a.Record
+	return r.Good != nil && !r.Good.Spec.Job && !c.keepsOldCodeOut(a) && !app.UndoesOutside(r.Good, r.Version) && c.passed(a.Progressed, c.grace())
 }
 
 // instancesAway counts the machines that may have an instance, and may only be restarting.
-func (c *Controller) instancesAway(a *app) (away int) {
+func (c *Controller) instancesAway(a *tracked) (away int) {
 	for index, m := range c.machines {
-		mayHold := !m.heard || a.slots[index] != nil && a.slots[index].Version != 0
-		away += oneIf(!m.present && mayHold && !c.controls.excused(index) && !c.passed(m.since, c.grace()))
+		mayHold := !m.Heard || a.Slots[index] != nil && a.Slots[index].Version != 0
+		away += oneIf(!m.Present && mayHold && !c.controls.excused(index) && !c.passed(m.Since, c.grace()))
 	}
 	return away
 }
 
 // leftBehind reports whether a machine suits the last good version and not the rollout's.
-func (c *Controller) leftBehind(a *app, machine int) bool {
-	return c.eligible(a, a.record.Good, machine) && !c.eligible(a, a.record.Version, machine)
+func (c *Controller) leftBehind(a *tracked, machine int) bool {
+	return c.eligible(a, a.Record.Good, machine) && !c.eligible(a, a.Record.Version, machine)
 }
 
 // healLeftBehind is for an unproven version that moves the app to other machines. The
 // last good one's lost replicas cannot come back on those.
-func (c *Controller) healLeftBehind(a *app) {
-	good, slots := a.record.Good, c.present(a)
+func (c *Controller) healLeftBehind(a *tracked) {
+	good, slots := a.Record.Good, c.present(a)
 	missing := missingOf(good, slots)
 	for _, s := range slots {
-		missing += oneIf(s.Version == a.record.Version.ID && s.Stuck != "" && s.Phase < order.Healthy)
+		missing += oneIf(s.Version == a.Record.Version.ID && s.Stuck != "" && s.Phase < order.Healthy)
 	}
 	if missing <= 0 || good.Spec.Stateful || !c.mayHeal(a) {
 		return
@@ -120,12 +122,12 @@ func (c *Controller) healLeftBehind(a *app) {
 }
 
 // keepSchedule runs the last good job while no machine can take the generation that replaces it.
-func (c *Controller) keepSchedule(a *app, slots []*slot) {
-	r := a.record
+func (c *Controller) keepSchedule(a *tracked, slots []*place.Slot) {
+	r := a.Record
 	// A job that follows jobs needs no mark, which a lost log would take.
-	untouched := len(r.Left) == 0 && r.Version.Spec.Job && (scheduled(r.Version) || r.Phase == hooking)
+	untouched := len(r.Left) == 0 && r.Version.Spec.Job && (app.Scheduled(r.Version) || r.Phase == app.Hooking)
 	if r.Hook != nil || c.keepsOldCodeOut(a) && !untouched || c.placeable(a, r.Version) || c.instancesAway(a) > 0 ||
-		slices.ContainsFunc(slots, func(s *slot) bool { return s.Busy || s.Version != 0 }) || c.settleHomes(a, r.Good) {
+		slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Busy || s.Version != 0 }) || c.settleHomes(a, r.Good) {
 		return
 	}
 	c.runIfDue(a, r.Good, c.readyFor(a, r.Good, slots))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -218,7 +219,7 @@ func TestUnderHoldARecordOfTheReleasedProgramHealsNothing(t *testing.T) {
 		s.deploy(holding(onMachines(stateless(3, 1), "none")))
 		s.Run(time.Minute)
 		leader := s.leader()
-		leader.Process().Post(func() { leader.change(leader.apps[web], func(r *record) { r.Left, r.Untried = nil, false }) })
+		leader.Process().Post(func() { leader.change(leader.apps[web], func(r *app.Record) { r.Left, r.Untried = nil, false }) })
 		if s.Run(time.Minute); another {
 			s.deploy(holding(onMachines(unhooked(stateless(4, 1)), "none")))
 		}

@@ -352,7 +352,7 @@ func TestAnOldInstancesReturnStopsNoFailedOneThatWasNeverAway(t *testing.T) {
 	s.deploy(holding(unhooked(stateless(2, 2))))
 	s.expect(2, message.Failed)
 	s.Run(time.Hour)
-	slots := s.leader().apps[web].slots
+	slots := s.leader().apps[web].Slots
 	equal(t, "whether the failed release is on both machines", slots[1].Version == slots[2].Version && slots[2].Failure != nil, true)
 	s.machines[0].Host.Start()
 	s.Run(time.Hour)
@@ -376,6 +376,6 @@ func TestAFailedReleasesReplicaThatWasReplacedAfterItsProofStaysStopped(t *testi
 	running := s.running()
 	s.machines[0].Host.Start()
 	s.Run(time.Hour)
-	equal(t, "the returned machine's version", s.leader().apps[web].slots[0].Version, 0)
+	equal(t, "the returned machine's version", s.leader().apps[web].Slots[0].Version, 0)
 	s.expectRunning(running)
 }

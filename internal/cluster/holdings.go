@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
@@ -78,7 +79,7 @@ func newHoldings(c *Controller) *holdings {
 	c.config.Depot.Watch(func() {
 		h.now()
 		for _, a := range c.sorted {
-			if len(a.record.Waiting) > 0 {
+			if len(a.Record.Waiting) > 0 {
 				c.touch(a)
 			}
 		}
@@ -248,9 +249,9 @@ func (h *holdings) retain(releases []digest.Sum) {
 func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
 	damaged = slices.Clone(damaged)
 	for _, a := range h.c.sorted {
-		r := a.record
-		returning := r.Rollback && (r.Phase == hooking || r.Phase == rolling) && idOf(r.Version) == idOf(r.Good)
-		if good := r.Good; good != nil && (r.Phase == failed || r.Phase == reverting || returning) &&
+		r := a.Record
+		returning := r.Rollback && (r.Phase == app.Hooking || r.Phase == app.Rolling) && app.IDOf(r.Version) == app.IDOf(r.Good)
+		if good := r.Good; good != nil && (r.Phase == app.Failed || r.Phase == app.Reverting || returning) &&
 			!slices.ContainsFunc(damaged, func(d message.Damage) bool { return d.Release == good.Release }) {
 			damaged = append(damaged, message.Damage{Release: good.Release})
 		}
@@ -273,14 +274,14 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		wanted[release] = false
 	}
 	for _, a := range h.c.sorted {
-		for _, intent := range message.Kept(a.record.Waiting, h.c.config.Depot.Has) {
-			wanted[intent.Release] = wanted[intent.Release] || intent.Generation <= a.record.Floor.Generation
+		for _, intent := range message.Kept(a.Record.Waiting, h.c.config.Depot.Has) {
+			wanted[intent.Release] = wanted[intent.Release] || intent.Generation <= a.Record.Floor.Generation
 		}
 	}
 	for _, a := range h.c.sorted {
-		r := a.record
-		versions := []*order.Version{r.target(), r.Good}
-		if value := h.c.keeper.App(a.name); value.Begun.Generation > r.Generation { // the log has yet to catch up
+		r := a.Record
+		versions := []*order.Version{r.Target(), r.Good}
+		if value := h.c.keeper.App(a.Name); value.Begun.Generation > r.Generation { // the log has yet to catch up
 			versions = append(versions, value.Begun.Version, value.Verdict.Good)
 		}
 		for _, version := range versions {
@@ -291,7 +292,7 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		if r.Prior != nil { // for the crew's revert
 			keep(r.Prior.Release.Short())
 		}
-		if r.Phase == removing {
+		if r.Phase == app.Removing {
 			keep(r.Leaving.Short())
 		}
 		for _, short := range r.Keep {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 )
 
 // A stateful replica runs only at its home, and on its own data. A home is recorded
@@ -14,34 +16,19 @@ import (
 // must hold nothing of the app by then: what is left there is another replica's, or stale.
 
 // homesOf lists the homes of a version's replicas, as far as they have any.
-func homesOf(a *app, version *order.Version) []int {
-	return a.record.Homes[:min(int(version.Spec.Replicas), len(a.record.Homes))]
-}
-
-// owner is the replica that a machine's data belongs to, if it says.
-func (s *slot) owner(purge uint64) (replica int, known bool) {
-	return s.Replica - 1, s.Replica > 0 && s.DataSince != 0 && s.DataSince >= purge
-}
-
-// foreign reports whether a machine's data belongs to another replica than this one.
-func (s *slot) foreign(replica int, purge uint64) bool {
-	owner, known := s.owner(purge)
-	return known && owner != replica
-}
-
-func (s *slot) vacant() bool {
-	return (s.DataSince == 0 || s.Replica == order.SetAside) && s.Version == 0 && !s.Busy && !s.Hook.State.Open()
+func homesOf(a *tracked, version *order.Version) []int {
+	return a.Record.Homes[:min(int(version.Spec.Replicas), len(a.Record.Homes))]
 }
 
 // atHome lists the homes at which a version may run now.
-func (c *Controller) atHome(a *app, version *order.Version) (machines []int) {
+func (c *Controller) atHome(a *tracked, version *order.Version) (machines []int) {
 	for replica, index := range homesOf(a, version) {
 		if !c.originalAtHand(index) || c.controls.retired(index) {
 			continue
 		}
 		s := c.slot(a, index)
 		runs := s.Version == version.ID && s.Phase != order.Idle
-		if !s.foreign(replica, a.record.Purged) && (runs || c.understands(a, index) && c.misfit(a, version, index) == "") {
+		if !s.Foreign(replica, a.Record.Purged) && (runs || c.understands(a, index) && c.misfit(a, version, index) == "") {
 			machines = append(machines, index)
 		}
 	}
@@ -55,60 +42,58 @@ func (c *Controller) atHome(a *app, version *order.Version) (machines []int) {
 
 // recallHomes takes the homes from the machines, if every keeper has forgotten them.
 // It reports whether it committed.
-func (c *Controller) recallHomes(a *app, slots []*slot) bool {
-	if len(a.record.Homes) > 0 || len(slots) == 0 {
+func (c *Controller) recallHomes(a *tracked, slots []*place.Slot) bool {
+	if len(a.Record.Homes) > 0 || len(slots) == 0 {
 		return false
 	}
-	told := slices.MaxFunc(slots, func(x, y *slot) int {
+	told := slices.MaxFunc(slots, func(x, y *place.Slot) int {
 		return cmp.Or(cmp.Compare(x.Settled.Generation, y.Settled.Generation),
-			oneIf(c.controls.retired(y.machine))-oneIf(c.controls.retired(x.machine)), oneIf(x.Version != 0)-oneIf(y.Version != 0))
+			oneIf(c.controls.retired(y.Machine))-oneIf(c.controls.retired(x.Machine)), oneIf(x.Version != 0)-oneIf(y.Version != 0))
 	}).Settled
 	// A retired home has had a successor, which may be a machine that is away.
-	outdated := slices.ContainsFunc(told.Homes, c.controls.retired) && a.record.Version != nil && c.awaitedHome(a, a.record.Version, 0) != ""
-	if len(told.Homes) > 0 && told.Generation > a.record.Purged && !outdated {
-		c.change(a, func(r *record) { r.Homes = told.Homes })
+	outdated := slices.ContainsFunc(told.Homes, c.controls.retired) && a.Record.Version != nil && c.awaitedHome(a, a.Record.Version, 0) != ""
+	if len(told.Homes) > 0 && told.Generation > a.Record.Purged && !outdated {
+		c.change(a, func(r *app.Record) { r.Homes = told.Homes })
 	}
 	return a.committing
 }
 
 // awaitedHome names a machine out of reach that may be the forgotten home of a replica that has
 // none. Any other would be for good, so only its return or its retirement ends the wait.
-func (c *Controller) awaitedHome(a *app, version *order.Version, replica int) string {
-	r, floor := a.record, a.known.Floor.Generation
+func (c *Controller) awaitedHome(a *tracked, version *order.Version, replica int) string {
+	r, floor := a.Record, a.Known.Floor.Generation
 	forgotten := floor > r.Purged && (len(r.Homes) == 0 || r.Generation <= floor)
-	statelessSince := r.Good != nil && !isStateful(r.Good) && r.Proven >= floor
+	statelessSince := r.Good != nil && !app.IsStateful(r.Good) && r.Proven >= floor
 	if !forgotten || statelessSince || replica >= int(version.Spec.Replicas) {
 		return ""
 	}
 	for index, m := range c.machines {
-		s := a.slots[index]
-		if !m.present && !c.controls.retired(index) && (!m.heard || s != nil && s.hasData()) {
+		s := a.Slots[index]
+		if !m.Present && !c.controls.retired(index) && (!m.Heard || s != nil && s.HasData()) {
 			return fmt.Sprintf("replica %d waits for machine %d, which may have its data; bring it back, or retire it", replica, index)
 		}
 	}
 	return ""
 }
 
-func isStateful(version *order.Version) bool { return version != nil && version.Spec.Stateful }
-
 // followInstances moves the homes with an app that is not stateful, which would otherwise
 // return to stale data when it next is. It reports whether it committed.
-func (c *Controller) followInstances(a *app) bool {
-	if homes := c.followedHomes(a, a.record); !slices.Equal(homes, a.record.Homes) && c.canRecord() {
-		c.change(a, func(r *record) { r.Homes = homes })
+func (c *Controller) followInstances(a *tracked) bool {
+	if homes := c.followedHomes(a, a.Record); !slices.Equal(homes, a.Record.Homes) && c.canRecord() {
+		c.change(a, func(r *app.Record) { r.Homes = homes })
 	}
 	return a.committing
 }
 
-func (c *Controller) followedHomes(a *app, r *record) []int {
-	if len(r.Homes) == 0 || r.Good == nil || isStateful(r.Good) || isStateful(r.target()) || r.behind() {
+func (c *Controller) followedHomes(a *tracked, r *app.Record) []int {
+	if len(r.Homes) == 0 || r.Good == nil || app.IsStateful(r.Good) || app.IsStateful(r.Target()) || r.Behind() {
 		return r.Homes
 	}
 	var started []int
 	for _, s := range c.present(a) {
-		worked := r.Good.Spec.Job && a.known.Worked.Generation >= r.Proven && a.workedOn(s.machine) && !c.controls.retired(s.machine)
-		if worked || s.Version == r.Good.ID && s.Ran || s.Phase == order.Proven && !isStateful(s.Detail) {
-			started = append(started, s.machine)
+		worked := r.Good.Spec.Job && a.Known.Worked.Generation >= r.Proven && a.workedOn(s.Machine) && !c.controls.retired(s.Machine)
+		if worked || s.Version == r.Good.ID && s.Ran || s.Phase == order.Proven && !app.IsStateful(s.Detail) {
+			started = append(started, s.Machine)
 		}
 	}
 	if len(started) == 0 {
@@ -119,14 +104,14 @@ func (c *Controller) followedHomes(a *app, r *record) []int {
 
 // homesAmong gives each home that the app has left to another of the machines that run it.
 // If none is spare, the homes end before the first whose data is known to be stale.
-func (c *Controller) homesAmong(a *app, started []int) []int {
-	homes := slices.Clone(a.record.Homes)
+func (c *Controller) homesAmong(a *tracked, started []int) []int {
+	homes := slices.Clone(a.Record.Homes)
 	var stale, kept []int
 	for replica, home := range homes {
-		s := cmp.Or(a.slots[home], &slot{})
-		switch _, untouched := s.owner(a.record.Purged); {
+		s := cmp.Or(a.Slots[home], &place.Slot{})
+		switch _, untouched := s.Owner(a.Record.Purged); {
 		case c.atHand(home) && s.Version != 0, slices.Contains(started, home):
-		case untouched || s.Version != 0 || home < len(c.machines) && !c.machines[home].heard:
+		case untouched || s.Version != 0 || home < len(c.machines) && !c.machines[home].Heard:
 			kept = append(kept, replica)
 		default:
 			stale = append(stale, replica)
@@ -148,17 +133,17 @@ func (c *Controller) homesAmong(a *app, started []int) []int {
 }
 
 // stopStrays stops each replica that is not at its home, whatever else holds the app.
-func (c *Controller) stopStrays(a *app, slots []*slot) {
+func (c *Controller) stopStrays(a *tracked, slots []*place.Slot) {
 	for _, s := range slots {
-		moved := len(a.record.Homes) > 0 && !slices.Contains(a.record.Homes, s.machine)
-		if isStateful(s.Detail) && (moved || c.controls.retired(s.machine)) {
+		moved := len(a.Record.Homes) > 0 && !slices.Contains(a.Record.Homes, s.Machine)
+		if app.IsStateful(s.Detail) && (moved || c.controls.retired(s.Machine)) {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
 }
 
 // settleHomes gives a home to each replica that has none. It reports whether it committed, or must wait.
-func (c *Controller) settleHomes(a *app, version *order.Version) bool {
+func (c *Controller) settleHomes(a *tracked, version *order.Version) bool {
 	if !version.Spec.Stateful {
 		return false
 	}
@@ -169,7 +154,7 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 	homes := c.homesInUse(a, version)
 	for replica := range int(version.Spec.Replicas) {
 		if replica < len(homes) && !c.mayMove(a, homes[replica]) {
-			if s := a.slots[homes[replica]]; s != nil && c.atHand(s.machine) && !c.controls.retired(s.machine) && s.foreign(replica, a.record.Purged) {
+			if s := a.Slots[homes[replica]]; s != nil && c.atHand(s.Machine) && !c.controls.retired(s.Machine) && s.Foreign(replica, a.Record.Purged) {
 				c.setAside(a, s)
 			}
 			continue
@@ -185,53 +170,45 @@ func (c *Controller) settleHomes(a *app, version *order.Version) bool {
 			homes = append(homes, home)
 		}
 	}
-	if a.settling = nil; !slices.Equal(homes, a.record.Homes) {
-		a.settling = homes
+	if a.Settling = nil; !slices.Equal(homes, a.Record.Homes) {
+		a.Settling = homes
 		for _, home := range homes {
 			if c.atHand(home) {
 				c.slot(a, home) // by which other apps find it
 			}
 		}
-		c.change(a, func(r *record) { r.Homes = homes })
+		c.change(a, func(r *app.Record) { r.Homes = homes })
 	}
 	return a.committing
 }
 
 // awaitsReplica reports whether an empty slot is a home, or is becoming one. Other apps
 // must count it, or all that begin together would take the same machine, and its port, for good.
-func (a *app) awaitsReplica(s *slot) bool {
-	target := a.record.target()
-	return s.Version == 0 && a.record.Phase != held && isStateful(target) && (slices.Contains(homesOf(a, target), s.machine) || a.committing && slices.Contains(a.settling, s.machine))
-}
-
-// homePort is the fixed port that an app's replicas need at their homes, or 0.
-func (r *record) homePort() int {
-	if target := r.target(); isStateful(target) {
-		return target.Spec.Port
-	}
-	return 0
+func (a *tracked) awaitsReplica(s *place.Slot) bool {
+	target := a.Record.Target()
+	return s.Version == 0 && a.Record.Phase != app.Held && app.IsStateful(target) && (slices.Contains(homesOf(a, target), s.Machine) || a.committing && slices.Contains(a.Settling, s.Machine))
 }
 
 // portPromised names the other app for whose replica a machine keeps a version's port, if any.
-func (c *Controller) portPromised(a *app, version *order.Version, index int) string {
+func (c *Controller) portPromised(a *tracked, version *order.Version, index int) string {
 	if version.Spec.Port == 0 {
 		return ""
 	}
-	for _, s := range c.machines[index].slots {
-		if other := c.apps[s.App]; other != a && other.record.homePort() == version.Spec.Port && other.awaitsReplica(s) {
-			return other.name
+	for _, s := range c.machines[index].Slots {
+		if other := c.apps[s.App]; other != a && other.Record.HomePort() == version.Spec.Port && other.awaitsReplica(s) {
+			return other.Name
 		}
 	}
 	return ""
 }
 
 // awaitedPort says so, if a version lacks a machine and one would otherwise do.
-func (c *Controller) awaitedPort(a *app, version *order.Version, slots []*slot) string {
+func (c *Controller) awaitedPort(a *tracked, version *order.Version, slots []*place.Slot) string {
 	if version.Spec.Stateful || missingOf(version, slots) <= 0 {
 		return ""
 	}
 	for index, m := range c.machines {
-		if other := c.portPromised(a, version, index); other != "" && m.present && c.eligible(a, version, index) {
+		if other := c.portPromised(a, version, index); other != "" && m.Present && c.eligible(a, version, index) {
 			return fmt.Sprintf("machine %d keeps port %d for a replica of %s", index, version.Spec.Port, other)
 		}
 	}
@@ -240,16 +217,16 @@ func (c *Controller) awaitedPort(a *app, version *order.Version, slots []*slot) 
 
 // awaitsOwnMachine reports whether an app that is becoming stateful may have its data on
 // a machine that is only restarting. A home elsewhere would be for good.
-func (c *Controller) awaitsOwnMachine(a *app, version *order.Version) bool {
-	r, homes := a.record, homesOf(a, version)
-	if isStateful(r.Good) || !r.Phase.inProgress() {
+func (c *Controller) awaitsOwnMachine(a *tracked, version *order.Version) bool {
+	r, homes := a.Record, homesOf(a, version)
+	if app.IsStateful(r.Good) || !r.Phase.InProgress() {
 		return false
 	}
 	for index, m := range c.machines {
-		s := a.slots[index]
-		mayHold := s != nil && s.Version != 0 || a.workedOn(index) || !m.heard && r.Good != nil
+		s := a.Slots[index]
+		mayHold := s != nil && s.Version != 0 || a.workedOn(index) || !m.Heard && r.Good != nil
 		needed := !slices.Contains(homes, index) && (len(homes) < int(version.Spec.Replicas) || slices.Contains(r.Homes, index))
-		if !m.present && mayHold && needed && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
+		if !m.Present && mayHold && needed && !c.controls.excused(index) && !c.passed(m.Since, c.grace()) {
 			return true
 		}
 	}
@@ -258,14 +235,14 @@ func (c *Controller) awaitsOwnMachine(a *app, version *order.Version) bool {
 
 // homesInUse is a copy of the homes for a version. If the app is becoming stateful, and runs
 // at those of replicas that the version lacks, they replace the ones that it has left.
-func (c *Controller) homesInUse(a *app, version *order.Version) []int {
-	homes, good := slices.Clone(homesOf(a, version)), a.record.Good
-	higher := a.record.Homes[len(homes):]
+func (c *Controller) homesInUse(a *tracked, version *order.Version) []int {
+	homes, good := slices.Clone(homesOf(a, version)), a.Record.Good
+	higher := a.Record.Homes[len(homes):]
 	running := slices.DeleteFunc(slices.Clone(higher), func(home int) bool {
-		return good == nil || isStateful(good) || !c.atHand(home) || c.slot(a, home).Version != good.ID && (!good.Spec.Job || !a.workedOn(home))
+		return good == nil || app.IsStateful(good) || !c.atHand(home) || c.slot(a, home).Version != good.ID && (!good.Spec.Job || !a.workedOn(home))
 	})
 	for replica, home := range homes {
-		if s := cmp.Or(a.slots[home], &slot{}); len(running) > 0 && home < len(c.machines) && c.machines[home].heard && s.Version == 0 && (s.Fetch == 0 || good.Spec.Job) {
+		if s := cmp.Or(a.Slots[home], &place.Slot{}); len(running) > 0 && home < len(c.machines) && c.machines[home].Heard && s.Version == 0 && (s.Fetch == 0 || good.Spec.Job) {
 			homes[replica], running, higher = running[0], running[1:], nil
 		}
 	}
@@ -273,39 +250,39 @@ func (c *Controller) homesInUse(a *app, version *order.Version) []int {
 }
 
 // mayMove reports whether a home has been given up, and its replica has had time to stop.
-func (c *Controller) mayMove(a *app, home int) bool {
-	switch s := a.slots[home]; {
+func (c *Controller) mayMove(a *tracked, home int) bool {
+	switch s := a.Slots[home]; {
 	case home >= len(c.machines): // its agent may have yet to connect
 		return c.passed(0, c.wall(hiccup))
 	case !c.controls.retired(home):
 		return false
 	case !c.atHand(home): // its agent may only be restarting
-		return c.passed(c.machines[home].since, c.wall(hiccup))
+		return c.passed(c.machines[home].Since, c.wall(hiccup))
 	default:
 		return s == nil || s.Version == 0 && !c.stopping(s)
 	}
 }
 
 // findHome picks a machine for a replica. If the best has to be cleared first, it begins that.
-func (c *Controller) findHome(a *app, version *order.Version, replica int, homes []int) (home int, found bool) {
+func (c *Controller) findHome(a *tracked, version *order.Version, replica int, homes []int) (home int, found bool) {
 	barred, used := slices.Clone(homes), slices.Clone(homes)
-	var own *slot
+	var own *place.Slot
 	for _, s := range c.present(a) {
-		switch owner, known := s.owner(a.record.Purged); {
-		case slices.Contains(homes, s.machine) || c.controls.retired(s.machine):
+		switch owner, known := s.Owner(a.Record.Purged); {
+		case slices.Contains(homes, s.Machine) || c.controls.retired(s.Machine):
 		case known && owner >= len(homes): // its home was forgotten, and this may be it
-			if barred, used = append(barred, s.machine), append(used, s.machine); owner == replica && (own == nil || s.DataSince > own.DataSince) {
+			if barred, used = append(barred, s.Machine), append(used, s.Machine); owner == replica && (own == nil || s.DataSince > own.DataSince) {
 				own = s
 			}
-		case s.vacant():
+		case s.Vacant():
 		// An app that becomes stateful keeps what it has.
-		case !known && (len(a.record.Homes) == 0 || s.Detail != nil && !s.Detail.Spec.Stateful && s.Version == idOf(a.record.Good)):
+		case !known && (len(a.Record.Homes) == 0 || s.Detail != nil && !s.Detail.Spec.Stateful && s.Version == app.IDOf(a.Record.Good)):
 		default:
-			used = append(used, s.machine)
+			used = append(used, s.Machine)
 		}
 	}
 	if own != nil {
-		return own.machine, true
+		return own.Machine, true
 	}
 	if replica >= len(homes) && c.awaitedHome(a, version, replica) != "" {
 		return 0, false
@@ -315,8 +292,8 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 	}
 	if clearable := c.best(a, version, 1, barred); len(clearable) > 0 {
 		c.setAside(a, c.slot(a, clearable[0]))
-	} else if s := c.stoppedHome(a, version, homes); s != nil && s.vacant() {
-		return s.machine, true
+	} else if s := c.stoppedHome(a, version, homes); s != nil && s.Vacant() {
+		return s.Machine, true
 	} else if s != nil {
 		c.setAside(a, s)
 	}
@@ -325,24 +302,24 @@ func (c *Controller) findHome(a *app, version *order.Version, replica int, homes
 
 // stoppedHome is the last resort: the machine of the highest replica that neither the
 // target nor its revert would run. It is nil while another may only be rebooting.
-func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (found *slot) {
+func (c *Controller) stoppedHome(a *tracked, version *order.Version, homes []int) (found *place.Slot) {
 	if c.rebooting() {
 		return nil
 	}
 	highest := -1
-	for _, wanted := range []*order.Version{a.record.target(), a.record.Good} {
-		if isStateful(wanted) {
+	for _, wanted := range []*order.Version{a.Record.Target(), a.Record.Good} {
+		if app.IsStateful(wanted) {
 			highest = max(highest, int(wanted.Spec.Replicas)-1)
 		}
 	}
 	for _, index := range c.best(a, version, len(c.machines), nil) {
 		s := c.slot(a, index)
 		replica := slices.Index(homes, index)
-		if owner, known := s.owner(a.record.Purged); replica < 0 && known {
+		if owner, known := s.Owner(a.Record.Purged); replica < 0 && known {
 			replica = owner
 		}
 		// A stand-in still runs as its rollout settles, and the next may begin at once.
-		if replica > highest && (s.Version == 0 || s.Version == idOf(a.record.Good)) {
+		if replica > highest && (s.Version == 0 || s.Version == app.IDOf(a.Record.Good)) {
 			found, highest = s, replica
 		}
 	}
@@ -352,7 +329,7 @@ func (c *Controller) stoppedHome(a *app, version *order.Version, homes []int) (f
 // rebooting reports whether a machine in service has been out of reach for only a short while.
 func (c *Controller) rebooting() bool {
 	for index, m := range c.machines {
-		if !m.present && !c.controls.excused(index) && !c.passed(m.since, c.grace()) {
+		if !m.Present && !c.controls.excused(index) && !c.passed(m.Since, c.grace()) {
 			return true
 		}
 	}
@@ -361,14 +338,14 @@ func (c *Controller) rebooting() bool {
 
 // setAside has a machine move the app's data out of use. The keepers are asked first, since
 // a leader that was deposed unawares would take a replica's new home for a machine to clear.
-func (c *Controller) setAside(a *app, s *slot) {
-	if s.clearing || s.Version == 0 && s.Busy || !s.acknowledged() {
+func (c *Controller) setAside(a *tracked, s *place.Slot) {
+	if s.Clearing || s.Version == 0 && s.Busy || !s.Acknowledged() {
 		return
 	}
-	s.clearing = true
-	homes := a.known.Homes
+	s.Clearing = true
+	homes := a.Known.Homes
 	c.consult(a, func(value known.App, err error) {
-		if s.clearing = false; err == nil && value.Homes.Compare(homes) == 0 && a.slots[s.machine] == s && c.atHand(s.machine) {
+		if s.Clearing = false; err == nil && value.Homes.Compare(homes) == 0 && a.Slots[s.Machine] == s && c.atHand(s.Machine) {
 			c.order(a, s, order.Order{Stop: true, SetAside: true})
 		} else {
 			c.wake.Within(c.wall(commitRetry))
@@ -378,16 +355,16 @@ func (c *Controller) setAside(a *app, s *slot) {
 
 // failMisfit fails a generation that a replica's home cannot take, before anything is
 // stopped for it. The replica cannot move without leaving its data.
-func (c *Controller) failMisfit(a *app) bool {
-	why := c.misfitHome(a, a.record.Version)
+func (c *Controller) failMisfit(a *tracked) bool {
+	why := c.misfitHome(a, a.Record.Version)
 	if why != "" {
-		c.change(a, func(r *record) { r.fail(why, c.now()) })
+		c.change(a, func(r *app.Record) { r.Fail(why, c.now()) })
 	}
 	return why != ""
 }
 
 // misfitEverywhere says why no machine could take a version. One that is away or drained counts as it was last heard.
-func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why string) {
+func (c *Controller) misfitEverywhere(a *tracked, version *order.Version) (why string) {
 	if version.Spec.Stateful {
 		return c.misfitHome(a, version)
 	}
@@ -396,7 +373,7 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 			continue
 		}
 		misfit := c.misfit(a, version, index)
-		if misfit == "" || !m.told {
+		if misfit == "" || !m.Told {
 			return ""
 		}
 		why = cmp.Or(why, fmt.Sprintf("no machine fits it, and machine %d %s", index, misfit))
@@ -405,14 +382,14 @@ func (c *Controller) misfitEverywhere(a *app, version *order.Version) (why strin
 }
 
 // placeable reports whether any instance of a version could start now.
-func (c *Controller) placeable(a *app, version *order.Version) bool {
+func (c *Controller) placeable(a *tracked, version *order.Version) bool {
 	if version.Spec.Stateful && len(c.atHome(a, version)) > 0 {
 		return true
 	}
 	return (!version.Spec.Stateful || c.homeless(a, version) != "") && len(c.best(a, version, 1, nil)) > 0
 }
 
-func (c *Controller) misfitHome(a *app, version *order.Version) string {
+func (c *Controller) misfitHome(a *tracked, version *order.Version) string {
 	if !version.Spec.Stateful {
 		return ""
 	}
@@ -428,7 +405,7 @@ func (c *Controller) misfitHome(a *app, version *order.Version) string {
 }
 
 // homeless says why a stateful replica has nowhere to run, if one has not.
-func (c *Controller) homeless(a *app, version *order.Version) string {
+func (c *Controller) homeless(a *tracked, version *order.Version) string {
 	if version == nil || !version.Spec.Stateful {
 		return ""
 	}
@@ -447,13 +424,13 @@ func (c *Controller) homeless(a *app, version *order.Version) string {
 }
 
 // homeAway names a home that is out of reach or a copy, once that has lasted, or a machine that may be one.
-func (c *Controller) homeAway(a *app, version *order.Version) string {
+func (c *Controller) homeAway(a *tracked, version *order.Version) string {
 	for replica, index := range homesOf(a, version) {
 		switch {
 		case index >= len(c.machines) || c.controls.retired(index) || c.originalAtHand(index):
 		case c.atHand(index):
 			return fmt.Sprintf("replica %d waits for machine %d, which runs on a copy of its data; enlist it if the original is gone", replica, index)
-		case c.passed(c.machines[index].since, c.grace()):
+		case c.passed(c.machines[index].Since, c.grace()):
 			return fmt.Sprintf("replica %d waits for machine %d, which has its data; bring it back, or retire it", replica, index)
 		}
 	}

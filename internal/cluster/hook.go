@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -13,14 +15,14 @@ import (
 // startHook fetches the release on every chosen machine, and claims the hook
 // for one of them. Only then may the hook start. The keepers hold the claim first,
 // so a later leader that finds no claim knows that the hook has not run.
-func (c *Controller) startHook(a *app, slots []*slot) {
-	r := a.record
-	if a.known.Floor.Bars(r.Generation) {
-		c.change(a, func(r *record) {
+func (c *Controller) startHook(a *tracked, slots []*place.Slot) {
+	r := a.Record
+	if a.Known.Floor.Bars(r.Generation) {
+		c.change(a, func(r *app.Record) {
 			if r.Generation <= r.Floor.Settled {
-				r.Phase = rolling
+				r.Phase = app.Rolling
 			} else {
-				r.loseHook("the cluster lost its record of it", c.now())
+				r.LoseHook("the cluster lost its record of it", c.now())
 			}
 		})
 		return
@@ -33,34 +35,32 @@ func (c *Controller) startHook(a *app, slots []*slot) {
 		c.prefetch(a, s, r.Version)
 	}
 	// The hook goes where the app's data is, if any chosen machine has some.
-	withData := slices.ContainsFunc(chosen, (*slot).hasData)
+	withData := slices.ContainsFunc(chosen, (*place.Slot).HasData)
 	if c.homeWithDataAway(a, chosen) || c.awaitsServices(a, r.Version) {
 		return
 	}
 	for _, s := range chosen {
-		if s.Fetched && !s.Hook.State.Open() && s.hasData() == withData {
-			hook := &openHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation, Generation: r.Generation}
-			c.change(a, func(r *record) { r.Hook = hook })
+		if s.Fetched && !s.Hook.State.Open() && s.HasData() == withData {
+			hook := &app.OpenHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation, Generation: r.Generation}
+			c.change(a, func(r *app.Record) { r.Hook = hook })
 			return
 		}
 	}
 }
 
-func (s *slot) hasData() bool { return s.DataSince != 0 && s.Replica != order.SetAside }
-
 // homeWithDataAway reports whether a stateful app may have data only at homes that cannot take its hook now.
-func (c *Controller) homeWithDataAway(a *app, chosen []*slot) bool {
-	version := a.record.Version
-	return version.Spec.Stateful && !slices.ContainsFunc(chosen, (*slot).hasData) && slices.ContainsFunc(homesOf(a, version), func(home int) bool {
-		s := a.slots[home]
-		return home < len(c.machines) && !c.controls.retired(home) && (!c.machines[home].heard || s != nil && s.hasData())
+func (c *Controller) homeWithDataAway(a *tracked, chosen []*place.Slot) bool {
+	version := a.Record.Version
+	return version.Spec.Stateful && !slices.ContainsFunc(chosen, (*place.Slot).HasData) && slices.ContainsFunc(homesOf(a, version), func(home int) bool {
+		s := a.Slots[home]
+		return home < len(c.machines) && !c.controls.retired(home) && (!c.machines[home].Heard || s != nil && s.HasData())
 	})
 }
 
 // followHook sees an open hook to its end. It reports whether it committed.
-func (c *Controller) followHook(a *app) bool {
-	r := a.record
-	hook, wanted := *r.Hook, a.known.May().Hook == r.Hook.ID
+func (c *Controller) followHook(a *tracked) bool {
+	r := a.Record
+	hook, wanted := *r.Hook, a.Known.May().Hook == r.Hook.ID
 	silent := !c.canAnswerFor(hook.Machine, hook.Incarnation)
 	if c.givenUp(a, hook.Machine, hook.Incarnation) {
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
@@ -70,21 +70,21 @@ func (c *Controller) followHook(a *app) bool {
 	if silent {
 		// The claim stays open, since the machine may only be cut off. So the
 		// generation can fail now, but it cannot go on.
-		if r.Phase == hooking && r.Version.Spec.Hooks.OnUnknown != spec.Continue && c.passed(m.since, c.grace()) {
-			c.change(a, func(r *record) { r.loseHook(fmt.Sprintf("machine %d went silent", hook.Machine), c.now()) })
+		if r.Phase == app.Hooking && r.Version.Spec.Hooks.OnUnknown != spec.Continue && c.passed(m.Since, c.grace()) {
+			c.change(a, func(r *app.Record) { r.LoseHook(fmt.Sprintf("machine %d went silent", hook.Machine), c.now()) })
 		}
 		return a.committing
 	}
 	s := c.slot(a, hook.Machine)
 	switch {
-	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), true):
+	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == app.Hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), true):
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
 	case s.Hook.ID == hook.ID && c.deferForHold(a, s):
 	case s.Hook.ID == hook.ID && wanted:
 		c.permitHook(a, s, r.Version)
 	case s.Hook.State.Open():
-	case m.incarnation != hook.Incarnation:
+	case m.Incarnation != hook.Incarnation:
 		c.closeHook(a, order.HookStatus{State: order.HookLost})
 	case c.claim(a).Generation < r.Generation:
 		c.closeHook(a, order.HookStatus{State: order.HookDeclined})
@@ -100,9 +100,9 @@ func (c *Controller) followHook(a *app) bool {
 
 // deferForHold calls off a hook or a run that has yet to start when the crew's hold comes, and
 // reports whether it is one. Once declined, it is claimed again after the hold.
-func (c *Controller) deferForHold(a *app, s *slot) bool {
-	deferred := s.Hook.State == order.HookPending && c.controls.holds(a.name)
-	if deferred && s.acknowledged() {
+func (c *Controller) deferForHold(a *tracked, s *place.Slot) bool {
+	deferred := s.Hook.State == order.HookPending && c.controls.holds(a.Name)
+	if deferred && s.Acknowledged() {
 		a.deferred = s.Hook.ID
 		c.order(a, s, order.Order{CancelHook: true})
 	}
@@ -110,45 +110,45 @@ func (c *Controller) deferForHold(a *app, s *slot) bool {
 }
 
 // shunDecliner sends the next claim elsewhere, unless a hold has called the last one off. The app's data may be here.
-func (c *Controller) shunDecliner(a *app, s *slot) {
-	if !c.controls.holds(a.name) && a.deferred != s.Hook.ID {
-		s.shunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
+func (c *Controller) shunDecliner(a *tracked, s *place.Slot) {
+	if !c.controls.holds(a.Name) && a.deferred != s.Hook.ID {
+		s.ShunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
 	}
 }
 
 // cancelStrayHooks calls off the hooks that wait for a permit which will not come.
-func (c *Controller) cancelStrayHooks(a *app, slots []*slot) {
+func (c *Controller) cancelStrayHooks(a *tracked, slots []*place.Slot) {
 	for _, s := range slots {
-		if s.Hook.State == order.HookPending && a.known.May().Hook != s.Hook.ID && s.acknowledged() {
+		if s.Hook.State == order.HookPending && a.Known.May().Hook != s.Hook.ID && s.Acknowledged() {
 			c.order(a, s, order.Order{CancelHook: true})
 		}
 	}
 }
 
 // claim is the open hook's.
-func (c *Controller) claim(a *app) known.Claim {
-	return a.known.Claims[slices.IndexFunc(a.known.Claims, func(claim known.Claim) bool { return claim.ID == a.record.Hook.ID })]
+func (c *Controller) claim(a *tracked) known.Claim {
+	return a.Known.Claims[slices.IndexFunc(a.Known.Claims, func(claim known.Claim) bool { return claim.ID == a.Record.Hook.ID })]
 }
 
-func (c *Controller) closeHook(a *app, status order.HookStatus) {
-	c.change(a, func(r *record) {
+func (c *Controller) closeHook(a *tracked, status order.HookStatus) {
+	c.change(a, func(r *app.Record) {
 		machine := r.Hook.Machine
-		r.closed = c.claim(a)
-		if r.closed.State = known.Spent; status.State == order.HookDeclined {
-			r.closed.State = known.Declined
+		r.Closed = c.claim(a)
+		if r.Closed.State = known.Spent; status.State == order.HookDeclined {
+			r.Closed.State = known.Declined
 		}
-		if r.Hook = nil; r.Phase != hooking || r.closed.Generation != r.Generation {
+		if r.Hook = nil; r.Phase != app.Hooking || r.Closed.Generation != r.Generation {
 			return
 		}
 		switch status.State {
 		case order.HookSucceeded:
-			r.Phase = rolling
+			r.Phase = app.Rolling
 		case order.HookFailed:
-			c.fail(r, r.hookName(), machine, status.Failure)
+			c.fail(r, r.HookName(), machine, status.Failure)
 		case order.HookLost:
-			r.loseHook(fmt.Sprintf("machine %d lost track of it", machine), c.now())
+			r.LoseHook(fmt.Sprintf("machine %d lost track of it", machine), c.now())
 		default: // declined, so it can go to another machine
-			if s := a.slots[machine]; s != nil {
+			if s := a.Slots[machine]; s != nil {
 				c.shunDecliner(a, s)
 			}
 		}
@@ -156,17 +156,17 @@ func (c *Controller) closeHook(a *app, status order.HookStatus) {
 }
 
 // fail fails the current generation, and keeps the failure's log for the ground.
-func (c *Controller) fail(r *record, what string, machine int, failure *order.Failure) {
+func (c *Controller) fail(r *app.Record, what string, machine int, failure *order.Failure) {
 	if failure == nil {
 		failure = &order.Failure{Problem: "it failed"}
 	}
 	c.keepLog(r, machine, failure)
-	r.fail(fmt.Sprintf("%s on machine %d: %s", what, machine, failure.Problem), c.now())
+	r.Fail(fmt.Sprintf("%s on machine %d: %s", what, machine, failure.Problem), c.now())
 }
 
-func (c *Controller) keepLog(r *record, machine int, failure *order.Failure) {
+func (c *Controller) keepLog(r *app.Record, machine int, failure *order.Failure) {
 	if failure != nil && len(failure.Tail) > 0 {
-		r.addLog(message.Log{
+		r.AddLog(message.Log{
 			ID: c.loop.Rand().Uint32(), App: r.App, Generation: r.Generation, Machine: machine,
 			Tail: failure.Tail, Dropped: failure.Dropped,
 		})

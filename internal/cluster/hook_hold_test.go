@@ -25,7 +25,7 @@ func TestAHookThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {
 			s.install(stateless(1, 1))
 			m := s.host(0)
 			s.deploy(stateless(2, 1))
-			s.await("the claim", func() bool { return s.leader().apps[web].record.Hook != nil })
+			s.await("the claim", func() bool { return s.leader().apps[web].Record.Hook != nil })
 			m.Pause()
 			s.holdWeb("docking")
 			m.Resume()
@@ -49,14 +49,14 @@ func TestAHookThatRunsWhenAHoldComesIsLeftToEnd(t *testing.T) {
 	s.await("the hook", func() bool { return len(s.hooks) == 2 })
 	s.holdWeb("docking")
 	s.Run(time.Hour)
-	equal(t, "its outcome", s.leader().apps[web].slots[s.hooks[1].machine].Hook.State, order.HookSucceeded)
+	equal(t, "its outcome", s.leader().apps[web].Slots[s.hooks[1].machine].Hook.State, order.HookSucceeded)
 	s.expectRunning("a a a")
 }
 
 func TestARunThatAHoldCalledOffStaysWithItsData(t *testing.T) {
 	s := newSite(t, 1, 3)
 	m := s.machines[s.workOf(job(1, "*/10 * * * *"))]
-	run := func() message.RunState { return s.leader().apps[web].known.Run.Runs.State }
+	run := func() message.RunState { return s.leader().apps[web].Known.Run.Runs.State }
 	s.await("a claim", func() bool { return run() == message.RunOpen })
 	m.Pause()
 	s.holdWeb("docking")
@@ -64,7 +64,7 @@ func TestARunThatAHoldCalledOffStaysWithItsData(t *testing.T) {
 	s.await("its end", func() bool { return run() == message.RunDeclined })
 	s.holdWeb("")
 	s.await("the run", func() bool { return run() == message.RunSucceeded })
-	equal(t, "its machine", s.leader().apps[web].known.Run.Claim.Machine, m.index)
+	equal(t, "its machine", s.leader().apps[web].Known.Run.Claim.Machine, m.index)
 }
 
 func TestAHookStaysWithItsDataThoughTheHoldEndsBeforeItIsDeclined(t *testing.T) {
@@ -73,13 +73,13 @@ func TestAHookStaysWithItsDataThoughTheHoldEndsBeforeItIsDeclined(t *testing.T) 
 	m := s.host(0)
 	s.deploy(stateless(2, 1))
 	a := s.leader().apps[web]
-	s.await("the claim", func() bool { return a.record.Hook != nil })
+	s.await("the claim", func() bool { return a.Record.Hook != nil })
 	m.Pause()
 	s.holdWeb("docking")
 	m.Resume()
-	slot := a.slots[m.index]
-	ordered := slot.sent
-	s.await("its calling off", func() bool { return slot.sent > ordered })
+	slot := a.Slots[m.index]
+	ordered := slot.Sent
+	s.await("its calling off", func() bool { return slot.Sent > ordered })
 	m.Pause()
 	s.holdWeb("")
 	m.Resume()

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 )
 
@@ -17,15 +19,13 @@ import (
 // clockDoubt is how far a run may lie in the future and still be believed.
 const clockDoubt = time.Hour
 
-func scheduled(version *order.Version) bool { return version != nil && version.Spec.Schedule != "" }
-
 // tendJob takes the place of converge.
-func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
+func (c *Controller) tendJob(a *tracked, job *order.Version, slots []*place.Slot) {
 	// While a service still runs, it shows where the data is.
-	if scheduled(job) && c.settleHomes(a, job) {
+	if app.Scheduled(job) && c.settleHomes(a, job) {
 		return
 	}
-	if scheduled(job) && a.record.Phase == rolling && len(c.choose(a, job, slots).chosen) == 0 {
+	if app.Scheduled(job) && a.Record.Phase == app.Rolling && len(c.choose(a, job, slots).chosen) == 0 {
 		c.heal(a, slots)
 		return
 	}
@@ -35,16 +35,16 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}
-	var ready *slot
-	if scheduled(job) && !busy {
+	var ready *place.Slot
+	if app.Scheduled(job) && !busy {
 		ready = c.readyFor(a, job, slots)
 	}
-	switch r := a.record; {
+	switch r := a.Record; {
 	case busy:
-	case r.Phase.inProgress() && (ready != nil || !scheduled(job) || r.Phase == reverting):
+	case r.Phase.InProgress() && (ready != nil || !app.Scheduled(job) || r.Phase == app.Reverting):
 		since := c.inForceSince(a, job)
-		c.change(a, func(r *record) {
-			if r.finish(c.now()); scheduled(job) {
+		c.change(a, func(r *app.Record) {
+			if r.Finish(c.now()); app.Scheduled(job) {
 				r.Scheduled, r.ScheduledBy = since, r.Generation
 				c.noteClock(r)
 			}
@@ -55,7 +55,7 @@ func (c *Controller) tendJob(a *app, job *order.Version, slots []*slot) {
 }
 
 // readyFor has a job's machine get its release, and is nil until it has.
-func (c *Controller) readyFor(a *app, job *order.Version, slots []*slot) (ready *slot) {
+func (c *Controller) readyFor(a *tracked, job *order.Version, slots []*place.Slot) (ready *place.Slot) {
 	for _, s := range c.choose(a, job, slots).chosen {
 		if c.prefetch(a, s, job); s.Fetched {
 			ready = s
@@ -64,16 +64,16 @@ func (c *Controller) readyFor(a *app, job *order.Version, slots []*slot) (ready 
 	return ready
 }
 
-func (c *Controller) runIfDue(a *app, job *order.Version, ready *slot) {
-	if ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.name) && c.due(a, job) && c.needsUp(job.Spec) {
+func (c *Controller) runIfDue(a *tracked, job *order.Version, ready *place.Slot) {
+	if ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.Name) && c.due(a, job) && c.needsUp(job.Spec) {
 		c.claimRun(a, ready)
 	}
 }
 
 // inForceSince is when the schedule of a job that is about to settle came into force.
-func (c *Controller) inForceSince(a *app, job *order.Version) int64 {
-	switch r, runs := a.record, runsOf(a); {
-	case !scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule || c.mayHaveJumped(r):
+func (c *Controller) inForceSince(a *tracked, job *order.Version) int64 {
+	switch r, runs := a.Record, runsOf(a); {
+	case !app.Scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule || c.mayHaveJumped(r):
 	case r.ScheduledBy == r.Generation && r.Version.Spec.Schedule != job.Spec.Schedule: // the crew has reverted another
 	case r.Good != nil && r.ScheduledBy >= r.Proven && r.ScheduledBy > max(r.Removed, r.Purged):
 		return min(r.Scheduled, c.now())
@@ -94,19 +94,19 @@ func (c *Controller) jumpedSince(correction int64) bool {
 	return c.correction()-correction > int64(clockDoubt.Seconds())
 }
 
-func (c *Controller) noteClock(r *record) {
+func (c *Controller) noteClock(r *app.Record) {
 	r.Correction, r.Seconded = c.correction(), c.node.TimeIsSeconded()
 }
 
 // mayHaveJumped is jumpedSince for the record's correction. Where others agreed
 // with the time both then and now, only the leader's own clock has changed.
-func (c *Controller) mayHaveJumped(r *record) bool {
+func (c *Controller) mayHaveJumped(r *app.Record) bool {
 	return c.jumpedSince(r.Correction) && (!r.Seconded || !c.node.TimeIsSeconded())
 }
 
 // runsOf leaves out those from before the app was last removed.
-func runsOf(a *app) message.Runs {
-	if run := a.known.Run; run.Claim.ID == 0 || run.Claim.Generation > max(a.record.Removed, a.record.Purged) {
+func runsOf(a *tracked) message.Runs {
+	if run := a.Known.Run; run.Claim.ID == 0 || run.Claim.Generation > max(a.Record.Removed, a.Record.Purged) {
 		return run.Runs
 	}
 	return message.Runs{}
@@ -114,9 +114,9 @@ func runsOf(a *app) message.Runs {
 
 // due reports whether a time of the schedule has passed since the last run, and while it
 // was in force. However many were missed, one run makes up for them.
-func (c *Controller) due(a *app, job *order.Version) bool {
+func (c *Controller) due(a *tracked, job *order.Version) bool {
 	now, runs := c.node.Now(), runsOf(a)
-	if removed := max(a.record.Removed, a.record.Purged); a.scheduledAt.IsZero() || a.scheduledAt.After(now) || a.scheduledAfter != removed || c.jumpedSince(a.scheduledCorrection) {
+	if removed := max(a.Record.Removed, a.Record.Purged); a.scheduledAt.IsZero() || a.scheduledAt.After(now) || a.scheduledAfter != removed || c.jumpedSince(a.scheduledCorrection) {
 		a.scheduledAt, a.scheduledAfter = now, removed
 	}
 	a.scheduledCorrection = c.correction()
@@ -125,7 +125,7 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 		since = a.scheduledAt
 	}
 	// The first time may have passed under another leader, or none.
-	if from := time.Unix(a.record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.record.ScheduledBy == a.record.Generation) {
+	if from := time.Unix(a.Record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.Record.ScheduledBy == a.Record.Generation) {
 		since = from
 	}
 	// The keepers that the crew gave up may have seen to any time before that.
@@ -137,15 +137,15 @@ func (c *Controller) due(a *app, job *order.Version) bool {
 		return !next.IsZero() && c.reached(next.Unix()+late)
 	}
 	// A time that a jump may have passed over counts only once it would have come without the jump.
-	if c.mayHaveJumped(a.record) && a.scheduledAt.After(since) {
-		return runs.State == message.RunDeclined || passed(a.scheduledAt, 0) || passed(since, c.correction()-a.record.Correction)
+	if c.mayHaveJumped(a.Record) && a.scheduledAt.After(since) {
+		return runs.State == message.RunDeclined || passed(a.scheduledAt, 0) || passed(since, c.correction()-a.Record.Correction)
 	}
 	return runs.State == message.RunDeclined || passed(since, 0)
 }
 
-func (c *Controller) claimRun(a *app, s *slot) {
-	run := known.Run{Declared: max(a.known.Run.Declared, c.keeper.Site().Declared), Number: a.known.Run.Number + 1, Runs: runsOf(a)}
-	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.record.Generation, Machine: s.machine, Incarnation: c.machines[s.machine].incarnation}
+func (c *Controller) claimRun(a *tracked, s *place.Slot) {
+	run := known.Run{Declared: max(a.Known.Run.Declared, c.keeper.Site().Declared), Number: a.Known.Run.Number + 1, Runs: runsOf(a)}
+	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.Record.Generation, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation}
 	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
 	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
 	c.recordValue(a, known.App{Run: run}, func() {})
@@ -153,18 +153,18 @@ func (c *Controller) claimRun(a *app, s *slot) {
 
 // followRun sees an open run to its end, and reports whether there is one. Nothing
 // else happens to the app meanwhile, so no two runs overlap, nor a run and a purge.
-func (c *Controller) followRun(a *app) bool {
-	run, job := a.known.Run, a.record.target()
-	if phase := a.record.Phase; phase == hooking || phase == rolling {
-		job = a.record.Good
+func (c *Controller) followRun(a *tracked) bool {
+	run, job := a.Known.Run, a.Record.Target()
+	if phase := a.Record.Phase; phase == app.Hooking || phase == app.Rolling {
+		job = a.Record.Good
 	}
 	if run.Runs.State != message.RunOpen {
 		return false
 	}
-	claim, wanted := run.Claim, a.known.May().Hook == run.Claim.ID && scheduled(job)
+	claim, wanted := run.Claim, a.Known.May().Hook == run.Claim.ID && app.Scheduled(job)
 	lost := func(why string) { c.closeRun(a, message.RunUnknown, "its outcome is unknown: "+why, nil) }
 	if claim.ID == 0 {
-		if !slices.ContainsFunc(c.present(a), func(s *slot) bool { return s.Hook.State == order.HookRunning }) {
+		if !slices.ContainsFunc(c.present(a), func(s *place.Slot) bool { return s.Hook.State == order.HookRunning }) {
 			lost("two controllers claimed it")
 		}
 		return true
@@ -175,7 +175,7 @@ func (c *Controller) followRun(a *app) bool {
 	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
 		// The run's shim stops it at its timeout, and kills it after its grace period.
-		if job == nil || c.passed(c.machines[claim.Machine].since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.wall(job.Spec.Stop.Period()+hiccup)+c.grace()) {
+		if job == nil || c.passed(c.machines[claim.Machine].Since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.wall(job.Spec.Stop.Period()+hiccup)+c.grace()) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}
 		return true
@@ -187,7 +187,7 @@ func (c *Controller) followRun(a *app) bool {
 			c.closeRun(a, message.RunSucceeded, "", nil)
 		}
 	case s.Hook.ID == claim.ID && state == order.HookFailed && s.Hook.Failure != nil:
-		c.closeRun(a, message.RunFailed, fmt.Sprintf("on machine %d: %s", s.machine, s.Hook.Failure.Problem), s.Hook.Failure)
+		c.closeRun(a, message.RunFailed, fmt.Sprintf("on machine %d: %s", s.Machine, s.Hook.Failure.Problem), s.Hook.Failure)
 	case s.Hook.ID == claim.ID && state == order.HookDeclined:
 		c.shunDecliner(a, s)
 		c.closeRun(a, message.RunDeclined, "", nil)
@@ -195,8 +195,8 @@ func (c *Controller) followRun(a *app) bool {
 	case s.Hook.ID == claim.ID && state.Open() && wanted:
 		c.permitHook(a, s, job)
 	case state.Open():
-		c.cancelStrayHooks(a, []*slot{s})
-	case s.Hook.ID == claim.ID || c.machines[claim.Machine].incarnation != claim.Incarnation || !wanted:
+		c.cancelStrayHooks(a, []*place.Slot{s})
+	case s.Hook.ID == claim.ID || c.machines[claim.Machine].Incarnation != claim.Incarnation || !wanted:
 		lost(fmt.Sprintf("machine %d lost track of it", claim.Machine))
 	default:
 		version := *job
@@ -208,8 +208,8 @@ func (c *Controller) followRun(a *app) bool {
 
 // noteWork has the keepers record where a job has succeeded, before its claim is closed.
 // With no instances, nothing else shows where its latest data is. It reports whether it is recording.
-func (c *Controller) noteWork(a *app, claim known.Claim, once bool) bool {
-	last, now := a.known.Worked, known.Worked{Generation: claim.Generation, Declared: a.known.Run.Declared, Run: a.known.Run.Number, Machine: claim.Machine, Once: once}
+func (c *Controller) noteWork(a *tracked, claim known.Claim, once bool) bool {
+	last, now := a.Known.Worked, known.Worked{Generation: claim.Generation, Declared: a.Known.Run.Declared, Run: a.Known.Run.Number, Machine: claim.Machine, Once: once}
 	if now.Compare(last) > 0 && (now.Generation != last.Generation || now.Machine != last.Machine) {
 		c.recordValue(a, known.App{Worked: now}, func() {})
 	}
@@ -217,20 +217,20 @@ func (c *Controller) noteWork(a *app, claim known.Claim, once bool) bool {
 }
 
 // workedOn reports whether a machine has the data of the job's last success, and no replica has used that since.
-func (a *app) workedOn(machine int) bool {
-	s, last := a.slots[machine], a.known.Worked
-	return s != nil && last.Generation > a.record.Purged && last.Machine == machine && s.DataSince != 0 && s.Replica == 0
+func (a *tracked) workedOn(machine int) bool {
+	s, last := a.Slots[machine], a.Known.Worked
+	return s != nil && last.Generation > a.Record.Purged && last.Machine == machine && s.DataSince != 0 && s.Replica == 0
 }
 
-func (c *Controller) closeRun(a *app, state message.RunState, why string, failure *order.Failure) {
-	run := a.known.Run
+func (c *Controller) closeRun(a *tracked, state message.RunState, why string, failure *order.Failure) {
+	run := a.Known.Run
 	if run.Runs.State = state; why != "" {
-		run.Runs.Failures, run.Runs.Failed, run.Runs.Why = run.Runs.Failures+1, run.Runs.Last, truncate(why, longestNote)
+		run.Runs.Failures, run.Runs.Failed, run.Runs.Why = run.Runs.Failures+1, run.Runs.Last, truncate(why, app.LongestNote)
 	}
 	run.Runs.Failing = why != "" || run.Runs.Failing && state != message.RunSucceeded
 	c.recordValue(a, known.App{Run: run}, func() {
 		// The log also orders reports, so this entry makes the next one news.
-		c.change(a, func(r *record) {
+		c.change(a, func(r *app.Record) {
 			c.noteClock(r)
 			c.keepLog(r, run.Claim.Machine, failure)
 		})

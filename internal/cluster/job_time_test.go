@@ -87,7 +87,7 @@ func TestANewScheduleStartsNoRunThoughTheLogLosesItsSettling(t *testing.T) {
 			s.Run(30*time.Minute - s.Now())
 			s.deploy(job(2, "20 * * * *"))
 			s.await("the keepers' record", func() bool { return s.machines[0].agent.Known(web).Settled.Generation == 2 })
-			equal(t, "what the log has as settled", s.leader().apps[web].record.Settled, 1)
+			equal(t, "what the log has as settled", s.leader().apps[web].Record.Settled, 1)
 			fault(s)
 			s.Run(79*time.Minute - s.Now())
 			equal(t, "the runs before its first time", len(s.runs), 1)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
@@ -25,16 +26,16 @@ type appLog Controller
 func (l *appLog) Load(state disk.Reader) {
 	c := (*Controller)(l)
 	for _, a := range c.sorted {
-		a.record = &record{App: a.name}
+		a.Record = &app.Record{App: a.Name}
 	}
 	state.Scan(appPrefix, func(_ string, value []byte) bool {
-		r, err := order.Decode[record](value)
+		r, err := order.Decode[app.Record](value)
 		if err != nil {
 			c.unreadable(err)
 			return false
 		}
 		c.gather(state, &r, nil)
-		c.app(r.App).record = &r
+		c.app(r.App).Record = &r
 		return true
 	})
 	c.holdings.soon()
@@ -42,13 +43,13 @@ func (l *appLog) Load(state disk.Reader) {
 
 func (l *appLog) Apply(tx replica.Tx, index uint64, command []byte) any {
 	c := (*Controller)(l)
-	next, err := order.Decode[record](command)
+	next, err := order.Decode[app.Record](command)
 	if err != nil {
 		c.unreadable(err)
 		return false
 	}
 	a := c.app(next.App)
-	if next.Revision != a.record.Revision+1 {
+	if next.Revision != a.Record.Revision+1 {
 		return false
 	}
 	for i := range next.Outcomes {
@@ -56,7 +57,7 @@ func (l *appLog) Apply(tx replica.Tx, index uint64, command []byte) any {
 			next.Outcomes[i].Index = index
 		}
 	}
-	previous := a.record
+	previous := a.Record
 	c.store(tx, a, &next)
 	c.recorded(a, previous)
 	return true
@@ -66,14 +67,14 @@ func (l *appLog) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
 	c := (*Controller)(l)
 	for _, floor := range readOwn[message.Epoch](c, note).Floors {
 		a := c.app(floor.App)
-		next := a.record.clone()
+		next := a.Record.Clone()
 		next.Revision++
 		next.Floor = floor
 		next.Waiting = slices.DeleteFunc(next.Waiting, func(w message.Intent) bool { return w.Generation < floor.Generation })
 		for i := range next.Outcomes {
 			next.Outcomes[i].Index = 1 // any report of the new epoch carries it
 		}
-		c.store(tx, a, next.packed(a.record))
+		c.store(tx, a, next.Packed(a.Record))
 	}
 }
 
@@ -85,7 +86,7 @@ func (c *Controller) unreadable(err error) {
 }
 
 // edit changes a record, and reports whether it did.
-type edit func(r *record) (changed bool)
+type edit func(r *app.Record) (changed bool)
 
 // request is an edit from outside, with what to do once it is durable.
 type request struct {
@@ -94,22 +95,22 @@ type request struct {
 }
 
 // request queues an edit for the app's next commit.
-func (c *Controller) request(a *app, e edit, done func()) {
+func (c *Controller) request(a *tracked, e edit, done func()) {
 	a.requests = append(a.requests, request{edit: e, done: done})
 	c.touch(a)
 }
 
 // change commits one decision.
-func (c *Controller) change(a *app, decide func(r *record)) {
-	next := a.record.clone()
+func (c *Controller) change(a *tracked, decide func(r *app.Record)) {
+	next := a.Record.Clone()
 	decide(next)
 	c.commit(a, next, nil)
 }
 
 // serve commits the queued requests, and reports whether they changed anything.
-func (c *Controller) serve(a *app) bool {
+func (c *Controller) serve(a *tracked) bool {
 	count := min(len(a.requests), mostServed)
-	requests, next, changed := a.requests[:count:count], a.record.clone(), false
+	requests, next, changed := a.requests[:count:count], a.Record.Clone(), false
 	if a.requests = a.requests[count:]; len(a.requests) > 0 {
 		c.touch(a)
 	}
@@ -132,16 +133,16 @@ func (c *Controller) serve(a *app) bool {
 
 // commit has the keepers record an app's next record, and then proposes it. The
 // app does nothing until that is over.
-func (c *Controller) commit(a *app, next *record, requests []request) {
+func (c *Controller) commit(a *tracked, next *app.Record, requests []request) {
 	next.Recorded = true
-	decided := next.withHomes(next.extend(a.known), c.keeper.Site())
-	if decided.Equal(a.known) {
+	decided := next.WithHomes(next.Extend(a.Known), c.keeper.Site())
+	if decided.Equal(a.Known) {
 		c.propose(a, next, requests)
 		return
 	}
-	decided = decided.Merge(a.known.Tidy())
+	decided = decided.Merge(a.Known.Tidy())
 	c.recordValue(a, decided, func() {
-		if a.known.Equal(decided) {
+		if a.Known.Equal(decided) {
 			c.propose(a, next, requests)
 		} else { // the keepers knew more than the decision was made on
 			a.requests = append(requests, a.requests...)
@@ -149,17 +150,17 @@ func (c *Controller) commit(a *app, next *record, requests []request) {
 	})
 }
 
-func (c *Controller) propose(a *app, next *record, requests []request) {
+func (c *Controller) propose(a *tracked, next *app.Record, requests []request) {
 	next.Revision++
 	a.committing = true
 	reign := c.reign
-	c.group.Propose(appsTag, order.Encode(next.packed(a.record)), func(result any, err error) {
+	c.group.Propose(appsTag, order.Encode(next.Packed(a.Record)), func(result any, err error) {
 		if reign != c.reign {
 			return
 		}
 		a.committing = false
 		if err != nil {
-			c.loop.Log().Warn("cannot commit", "app", a.name, "error", err)
+			c.loop.Log().Warn("cannot commit", "app", a.Name, "error", err)
 			c.wake.Within(c.wall(commitRetry))
 		} else {
 			c.touch(a)

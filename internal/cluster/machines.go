@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/level"
@@ -26,66 +28,31 @@ const (
 
 // machine is what a controller knows of one agent.
 type machine struct {
-	up bool
-	// since is when it last went down, or 0 if it was never up.
-	since time.Duration
+	Up bool
+	// Since is when it last went down, or 0 if it was never up.
+	Since time.Duration
 	// greeting is the Seq of the Hello that it must answer.
 	greeting uint64
-	// present is true if it has answered in this session, and heard if it has
+	// Present is true if it has answered in this session, and heard if it has
 	// in this reign.
-	present, heard bool
-	incarnation    uint64
-	slots          []*slot
-	host           string
-	labels         map[string]string
-	// level is the last that it told, if told is set.
-	level level.Level
-	told  bool
-	// upgraded is likewise as it last told.
-	upgraded bool
-	// architecture is the last that it told.
-	architecture spec.Architectures
-	// copied is set while its agent runs on data that was last used elsewhere.
-	copied bool
+	Present, Heard bool
+	Incarnation    uint64
+	Slots          []*place.Slot
+	Host           string
+	Labels         map[string]string
+	// Level is the last that it told, if told is set.
+	Level level.Level
+	Told  bool
+	// Upgraded is likewise as it last told.
+	Upgraded bool
+	// Architecture is the last that it told.
+	Architecture spec.Architectures
+	// Copied is set while its agent runs on data that was last used elsewhere.
+	Copied bool
 	// answer gathers an answer to a Hello that takes several messages.
 	answer *order.FromAgent
 	// services holds the addresses that it has been told in this session.
 	services map[string][]string
-}
-
-// slot is one app on one machine.
-type slot struct {
-	order.Slot
-	machine int
-	// sent is the Seq of the last order. Until that is acknowledged, the slot
-	// shows what the order will bring about, and the agent's news is stale.
-	sent uint64
-	// permitted and hookPermitted are the last asks that were answered.
-	permitted, hookPermitted uint64
-	// refused is set if one was refused for the state of the machine, which may pass.
-	refused bool
-	// purged is the last purge that was ordered.
-	purged uint64
-	// withdrawn is the last generation for which it was told to clear Kubernetes.
-	withdrawn uint64
-	// ordered is when the slot was last given a release to get.
-	ordered      time.Duration
-	shunnedUntil time.Duration
-	// asked is when it was last seen to wait for a permit.
-	asked time.Duration
-	// unfit is a good version that failed here while a revert needed it.
-	unfit digest.Short
-	// watched is set if the last version that it had only watches over objects in Kubernetes.
-	watched bool
-	// stopped is when its version was last taken away.
-	stopped time.Duration
-	// clearing is set while the keepers are asked whether its data may be set aside.
-	clearing bool
-	// endedHook is one more than the ID of the hook that was told to stop, at endedHookAt.
-	endedHook   uint64
-	endedHookAt time.Duration
-	// judged is the last order.Order.Judge that was sent.
-	judged uint64
 }
 
 // agents is the controller as the agents' channel sees it.
@@ -96,7 +63,7 @@ func (h *agents) knows(peer lan.Peer) bool { return peer.Machine && peer.Index <
 func (h *agents) Up(peer lan.Peer) {
 	if c := (*Controller)(h); peer.Machine && peer.Index < spec.MaxMachines {
 		c.track(peer.Index + 1)
-		c.machines[peer.Index].up = true
+		c.machines[peer.Index].Up = true
 		if c.role != order.Follower {
 			c.greet(peer.Index)
 		}
@@ -106,7 +73,7 @@ func (h *agents) Up(peer lan.Peer) {
 func (h *agents) Down(peer lan.Peer) {
 	if c := (*Controller)(h); h.knows(peer) {
 		m := &c.machines[peer.Index]
-		m.up, m.present, m.since, m.answer = false, false, c.loop.Elapsed(), nil
+		m.Up, m.Present, m.Since, m.answer = false, false, c.loop.Elapsed(), nil
 		c.machinesChanged()
 	}
 }
@@ -129,20 +96,20 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		return
 	}
 	if c.role != order.Follower && news.Hello == m.greeting {
-		m.present, m.heard, m.incarnation, m.level, m.told = true, true, news.Incarnation, news.Level, true
-		m.architecture, m.copied, m.upgraded = news.Architecture, news.Copied, news.Upgraded
-		for _, s := range m.slots {
-			delete(c.apps[s.App].slots, peer.Index)
+		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
+		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
+		for _, s := range m.Slots {
+			delete(c.apps[s.App].Slots, peer.Index)
 			c.apps[s.App].inOrder = nil
 		}
-		m.slots, m.host, m.labels, m.services = nil, news.Host, news.Labels, nil
+		m.Slots, m.Host, m.Labels, m.services = nil, news.Host, news.Labels, nil
 		c.controls.machineReturned(peer.Index)
 		defer c.machinesChanged() // requests that waited for the machine must find its slots
-	} else if !m.present || news.Hello != 0 {
+	} else if !m.Present || news.Hello != 0 {
 		return
 	}
-	if news.Host != "" && news.Host != m.host {
-		m.host = news.Host
+	if news.Host != "" && news.Host != m.Host {
+		m.Host = news.Host
 		c.machinesChanged()
 	}
 	if news.Tail != nil {
@@ -175,9 +142,9 @@ func (c *Controller) send(index int, m order.ToAgent) {
 	c.net.Send(lan.Machine(index), lan.Agents, order.Encode(m))
 }
 
-func (c *Controller) observe(a *app, index int, status order.Slot) {
+func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	s := c.slot(a, index)
-	if status.Ack < s.sent {
+	if status.Ack < s.Sent {
 		return
 	}
 	if status.Detail == nil && status.Version == s.Version {
@@ -187,9 +154,9 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 	}
 	c.noteProof(a, s, status)
 	if status.Stuck != "" || status.FetchStuck != "" {
-		s.shunnedUntil = c.loop.Elapsed() + shunFor
+		s.ShunnedUntil = c.loop.Elapsed() + shunFor
 	} else if status.Fetched && !s.Fetched {
-		s.shunnedUntil = 0
+		s.ShunnedUntil = 0
 	}
 	if status.Phase == order.Proven && s.Phase != order.Proven {
 		a.awaited = 0
@@ -202,48 +169,48 @@ func (c *Controller) observe(a *app, index int, status order.Slot) {
 		c.reporter.changed(false)
 	}
 	if s.Ask != 0 {
-		s.asked = c.loop.Elapsed()
+		s.Asked = c.loop.Elapsed()
 	}
 	c.notePort(s, status.Detail)
 	if s.Slot = status; s.Detail != nil {
-		s.watched = s.Detail.Spec.Runtime == spec.Kubernetes
+		s.Watched = s.Detail.Spec.Runtime == spec.Kubernetes
 	}
 	c.touch(a)
 }
 
 // notePort wakes the apps if a slot's next version gives up a fixed port, which one may be waiting for.
-func (c *Controller) notePort(s *slot, next *order.Version) {
+func (c *Controller) notePort(s *place.Slot, next *order.Version) {
 	if s.Detail != nil && s.Detail.Spec.Port != 0 && (next == nil || next.Spec.Port != s.Detail.Spec.Port) {
 		c.wake.Within(0)
 	}
 }
 
 // spellOut finds a version that a machine took up without an order from here.
-func (c *Controller) spellOut(a *app, id digest.Short) *order.Version {
-	value := c.keeper.App(a.name)
+func (c *Controller) spellOut(a *tracked, id digest.Short) *order.Version {
+	value := c.keeper.App(a.Name)
 	for _, version := range []*order.Version{value.Begun.Version, value.Verdict.Good} {
-		if version = value.Restarted(version); idOf(version) == id {
+		if version = value.Restarted(version); app.IDOf(version) == id {
 			return version
 		}
 	}
 	return nil
 }
 
-func (c *Controller) slot(a *app, index int) *slot {
-	if a.slots[index] == nil {
-		a.slots[index] = &slot{Slot: order.Slot{App: a.name}, machine: index, ordered: c.loop.Elapsed(), stopped: c.loop.Elapsed()}
-		c.machines[index].slots = append(c.machines[index].slots, a.slots[index])
+func (c *Controller) slot(a *tracked, index int) *place.Slot {
+	if a.Slots[index] == nil {
+		a.Slots[index] = &place.Slot{Slot: order.Slot{App: a.Name}, Machine: index, Ordered: c.loop.Elapsed(), Stopped: c.loop.Elapsed()}
+		c.machines[index].Slots = append(c.machines[index].Slots, a.Slots[index])
 		a.inOrder = nil
 	}
-	return a.slots[index]
+	return a.Slots[index]
 }
 
 // present lists an app's slots on the machines in reach, in order of machine.
-func (c *Controller) present(a *app) []*slot {
+func (c *Controller) present(a *tracked) []*place.Slot {
 	if a.inOrder == nil {
-		a.inOrder = slices.SortedFunc(maps.Values(a.slots), func(x, y *slot) int { return x.machine - y.machine })
+		a.inOrder = slices.SortedFunc(maps.Values(a.Slots), func(x, y *place.Slot) int { return x.Machine - y.Machine })
 	}
-	return slices.DeleteFunc(slices.Clone(a.inOrder), func(s *slot) bool { return !c.machines[s.machine].present })
+	return slices.DeleteFunc(slices.Clone(a.inOrder), func(s *place.Slot) bool { return !c.machines[s.Machine].Present })
 }
 
 // ready reports whether the controller has heard enough of the machines to act.
@@ -251,10 +218,10 @@ func (c *Controller) ready() bool {
 	if c.machinesHeard {
 		return true
 	}
-	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.up && !m.present }) && !c.passed(c.reignBegan, c.wall(hiccup)) {
+	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.Up && !m.Present }) && !c.passed(c.reignBegan, c.wall(hiccup)) {
 		return false
 	}
-	if slices.ContainsFunc(c.machines, func(m machine) bool { return !m.up && m.since == 0 }) && !c.passed(0, c.wall(bootWait)) {
+	if slices.ContainsFunc(c.machines, func(m machine) bool { return !m.Up && m.Since == 0 }) && !c.passed(0, c.wall(bootWait)) {
 		return false
 	}
 	c.machinesHeard = true
@@ -265,11 +232,11 @@ func (c *Controller) ready() bool {
 }
 
 // order sends an order, and amends the slot to what it will bring about.
-func (c *Controller) order(a *app, s *slot, o order.Order) {
+func (c *Controller) order(a *tracked, s *place.Slot, o order.Order) {
 	c.seq++
-	o.App, o.Seq, s.sent = a.name, c.seq, c.seq
+	o.App, o.Seq, s.Sent = a.Name, c.seq, c.seq
 	if o.Run != nil || o.Stop {
-		o.Generation = a.record.Generation
+		o.Generation = a.Record.Generation
 		s.Generation, s.OrderedBy = o.Generation, o.Generation
 		if o.Stop || o.Run.ID != s.Version {
 			c.touchUsers(a)
@@ -278,16 +245,16 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		}
 	}
 	if o.Stop {
-		s.stopped = c.loop.Elapsed()
+		s.Stopped = c.loop.Elapsed()
 	}
 	if o.Run != nil || o.Fetch != nil {
-		s.ordered = c.loop.Elapsed()
+		s.Ordered = c.loop.Elapsed()
 	}
 	if o.Run != nil {
 		s.Version, s.Detail = o.Run.ID, o.Run
 	}
-	if r := a.record; c.awaitsJudging(s, r) {
-		o.Judge, s.judged, s.Failure = r.Generation, r.Generation, nil
+	if r := a.Record; c.awaitsJudging(s, r) {
+		o.Judge, s.Judged, s.Failure = r.Generation, r.Generation, nil
 	}
 	if o.Settled != nil {
 		s.Settled = *o.Settled
@@ -305,13 +272,10 @@ func (c *Controller) order(a *app, s *slot, o order.Order) {
 		s.DataSince, s.Busy = 0, true
 	}
 	s.Busy = s.Busy || o.SetAside
-	c.send(s.machine, order.ToAgent{Order: &o})
+	c.send(s.Machine, order.ToAgent{Order: &o})
 }
 
 // awaitsJudging reports whether the slot has a rollout's version, and a record of it from before.
-func (c *Controller) awaitsJudging(s *slot, r *record) bool {
-	return r.Phase == rolling && s.Version != 0 && s.Version == idOf(r.Version) && s.judged < r.Generation
+func (c *Controller) awaitsJudging(s *place.Slot, r *app.Record) bool {
+	return r.Phase == app.Rolling && s.Version != 0 && s.Version == app.IDOf(r.Version) && s.Judged < r.Generation
 }
-
-// acknowledged reports whether the agent has seen every order for the slot.
-func (s *slot) acknowledged() bool { return s.Ack >= s.sent }

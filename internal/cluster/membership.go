@@ -178,7 +178,7 @@ func (m *membership) likeness(index int, others []int) int {
 	machines := m.c.machines
 	alike, distance := 0, len(machines)
 	for _, other := range others {
-		alike += oneIf(other < len(machines) && maps.Equal(machines[index].labels, machines[other].labels))
+		alike += oneIf(other < len(machines) && maps.Equal(machines[index].Labels, machines[other].Labels))
 		distance = min(distance, max(index-other, other-index))
 	}
 	return alike*(len(machines)+1) - distance

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -25,7 +26,7 @@ func TestARollbackDoesNotMeetANeedForWhatItUndid(t *testing.T) {
 			s.deploy(next)
 			s.Run(10 * time.Minute)
 		}
-		equal(t, "what db has proven", s.leader().apps["db"].record.Proven, 3)
+		equal(t, "what db has proven", s.leader().apps["db"].Record.Proven, 3)
 		s.expectWaiting(1, message.ForNeed)
 		s.deploy(db(4))
 		s.expect(1, message.Running)
@@ -118,13 +119,13 @@ func TestAHookWaitsForWhatItNeedsAlsoOnceItIsClaimed(t *testing.T) {
 	s, user, heal := needingASickService(t)
 	heal()
 	s.deploy(user)
-	for s.leader().apps[web] == nil || s.leader().apps[web].record.Hook == nil {
+	for s.leader().apps[web] == nil || s.leader().apps[web].Record.Hook == nil {
 		s.Run(time.Millisecond)
 	}
 	s.machines[0].events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it is busy"})
 	s.Run(time.Minute)
 	equal(t, "the programs while it has no address", len(s.machines[0].programs), 1)
-	equal(t, "the phase", s.leader().apps[web].record.Phase, hooking)
+	equal(t, "the phase", s.leader().apps[web].Record.Phase, app.Hooking)
 	heal()
 	s.expect(1, message.Running)
 }

@@ -146,7 +146,7 @@ func TestAPurgeForgetsTheFormerSecrets(t *testing.T) {
 	s.install(withSecret(2, "v", "second secret", false))
 	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
 	s.expect(3, message.Removed)
-	equal(t, "the sets that are kept", len(s.leader().apps[web].record.Former), 0)
+	equal(t, "the sets that are kept", len(s.leader().apps[web].Record.Former), 0)
 }
 
 func TestFormerSecretsOutlastTheControllersDisks(t *testing.T) {

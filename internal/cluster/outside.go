@@ -5,8 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/content/digest"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -15,71 +16,47 @@ import (
 
 const awaitsOutside = "no machine that reaches Kubernetes is up"
 
-func runsOutside(version *order.Version) bool {
-	return version != nil && version.Spec.Runtime == spec.Kubernetes
-}
-
-// undoesOutside reports whether a start of the last good version would turn a generation's own back.
-// They have the same objects, so one cannot stand in for a lost instance of the other.
-func undoesOutside(good, own *order.Version) bool {
-	return runsOutside(good) && runsOutside(own) && good.ID != own.ID
-}
-
-// noteOutside comes before a generation takes the record's place.
-func (r *record) noteOutside(generation uint64) {
-	if runsOutside(r.Good) {
-		r.Leaving = r.Good.Release
-	} else if r.Phase != removing {
-		r.Leaving = digest.Sum{}
-	}
-	if runsOutside(r.Version) || runsOutside(r.Good) {
-		r.Outside = generation
-	} else if r.Phase == removed && r.Purged == r.Generation {
-		r.Outside, r.Gap = 0, false
-	}
-}
-
 // leaveOutside takes down what a generation that has settled on another runtime left in Kubernetes.
-func (c *Controller) leaveOutside(a *app) {
-	r, target := a.record, a.record.target()
-	if (r.Phase == running || r.Phase == failed) && target != nil && !runsOutside(target) && (r.Outside == r.Generation || runsOutside(r.Version)) {
+func (c *Controller) leaveOutside(a *tracked) {
+	r, target := a.Record, a.Record.Target()
+	if (r.Phase == app.Running || r.Phase == app.Failed) && target != nil && !app.RunsOutside(target) && (r.Outside == r.Generation || app.RunsOutside(r.Version)) {
 		c.withdraw(a, target)
 	}
 }
 
 // clearedOutside reports whether an app with no instance left has nothing in Kubernetes either.
-func (c *Controller) clearedOutside(a *app) bool {
-	r := a.record
-	ranOutside := r.Outside != 0 || runsOutside(r.Version)
+func (c *Controller) clearedOutside(a *tracked) bool {
+	r := a.Record
+	ranOutside := r.Outside != 0 || app.RunsOutside(r.Version)
 	if !ranOutside && (!r.Gap || r.Purged != r.Generation) {
 		return true
 	}
-	if s := c.withdraw(a, nil); s != nil && !s.acknowledged() {
+	if s := c.withdraw(a, nil); s != nil && !s.Acknowledged() {
 		return false
-	} else if s == nil && r.Phase == removing {
+	} else if s == nil && r.Phase == app.Removing {
 		for index, m := range c.machines {
 			// On a mere doubt, a machine that has not been heard is not waited for. It purges what it has run when it returns.
-			mayReach := m.labels[spec.Kubernetes.Label()] != "" || !m.told && ranOutside
-			if m.present || c.controls.retired(index) || !mayReach {
+			mayReach := m.Labels[spec.Kubernetes.Label()] != "" || !m.Told && ranOutside
+			if m.Present || c.controls.retired(index) || !mayReach {
 				continue
 			}
 			if note := fmt.Sprintf("%s; bring machine %d back, or retire it", awaitsOutside, index); r.Note != note {
-				c.change(a, func(r *record) { r.Note = note })
+				c.change(a, func(r *app.Record) { r.Note = note })
 			}
 			return false
 		}
 	}
 	if strings.HasPrefix(r.Note, awaitsOutside) {
-		c.change(a, func(r *record) { r.Note = "" })
+		c.change(a, func(r *app.Record) { r.Note = "" })
 	}
 	return !a.committing
 }
 
 // outlivedPurge is what a machine says that the generation has had to leave in Kubernetes.
-func (c *Controller) outlivedPurge(a *app) string {
+func (c *Controller) outlivedPurge(a *tracked) string {
 	for _, s := range c.present(a) {
-		if s.Left != "" && s.Generation == a.record.Generation && a.record.Purged == s.Generation {
-			return truncate(s.Left, longestNote)
+		if s.Left != "" && s.Generation == a.Record.Generation && a.Record.Purged == s.Generation {
+			return truncate(s.Left, app.LongestNote)
 		}
 	}
 	return ""
@@ -87,23 +64,23 @@ func (c *Controller) outlivedPurge(a *app) string {
 
 // withdraw sees that a machine in reach has been told to take the app down in this
 // generation, and returns its slot, or nil if none can. That machine may be running target.
-func (c *Controller) withdraw(a *app, target *order.Version) *slot {
-	r, slots := a.record, c.present(a)
-	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.withdrawn == r.Generation }); at >= 0 {
+func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
+	r, slots := a.Record, c.present(a)
+	if at := slices.IndexFunc(slots, func(s *place.Slot) bool { return s.Withdrawn == r.Generation }); at >= 0 {
 		return slots[at]
 	}
 	able := func(index int) bool {
-		m, s := c.machines[index], a.slots[index]
-		return m.present && m.labels[spec.Kubernetes.Label()] != "" && (s == nil || s.Version == 0 || s.Version == idOf(target))
+		m, s := c.machines[index], a.Slots[index]
+		return m.Present && m.Labels[spec.Kubernetes.Label()] != "" && (s == nil || s.Version == 0 || s.Version == app.IDOf(target))
 	}
 	for index := range c.machines {
 		if able(index) {
 			s := c.slot(a, index)
 			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving}
-			if o.WithdrawUndoes = target == nil && r.Phase != removing && r.Phase != removed; !o.Stop {
+			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
 				o.Run = target
 			}
-			s.withdrawn = r.Generation
+			s.Withdrawn = r.Generation
 			c.order(a, s, o)
 			return s
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -47,7 +48,7 @@ func (c *Controller) refuseOverride() error {
 
 func (c *Controller) override(reason string, whole bool, done func(error)) {
 	news := c.givenUpBounds()
-	news.Site.Override = message.Override{Time: max(c.now(), c.keeper.Site().Override.Time+1), Reason: truncate(reason, longestNote)}
+	news.Site.Override = message.Override{Time: max(c.now(), c.keeper.Site().Override.Time+1), Reason: truncate(reason, app.LongestNote)}
 	if !whole || c.keeper.Forgotten() {
 		news.Site.Doubt = known.Doubt{Time: news.Site.Override.Time, Nonce: c.loop.Rand().Uint64() | 1}
 	}
@@ -87,7 +88,7 @@ func (c *Controller) givenUpBounds() known.Value {
 func (c *Controller) addForgotten(apps map[string]known.App, floors []message.Floor) {
 	for _, floor := range floors {
 		if value := c.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
-			apps[floor.App] = apps[floor.App].Extend(declared(floor))
+			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor))
 		}
 	}
 }
@@ -143,5 +144,5 @@ func (c *Controller) endDoubt(doubt known.Doubt, apps map[string]known.App, done
 // reachesMachine counts one that refuses this leader too. An agent that knows a later
 // term does so until a new epoch begins, which may itself need a declaration.
 func (c *Controller) reachesMachine() bool {
-	return slices.ContainsFunc(c.machines, func(m machine) bool { return m.up })
+	return slices.ContainsFunc(c.machines, func(m machine) bool { return m.Up })
 }

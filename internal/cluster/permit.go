@@ -4,9 +4,10 @@ import (
 	"slices"
 	"strconv"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/content/digest"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -14,46 +15,39 @@ import (
 // controller asks the keepers for it, and answers with what their value allows.
 // The log has no say in that, and so no leader is needed.
 
-func idOf(version *order.Version) digest.Short {
-	if version == nil {
-		return 0
-	}
-	return version.ID
-}
-
 // permitRestarts answers every machine that asks. It serves whenever the app
 // cannot be rolled: without a leader, before the hook is over, and on hold.
-func (c *Controller) permitRestarts(a *app, slots []*slot) {
+func (c *Controller) permitRestarts(a *tracked, slots []*place.Slot) {
 	for _, s := range slots {
 		c.permitStart(a, s)
 	}
 }
 
-func (c *Controller) permitStart(a *app, s *slot) {
+func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 	asked, detail := s.Version, s.Detail
-	c.permit(a, s, s.Ask, &s.permitted, func(may known.Starts) (version *order.Version, instead bool) {
+	c.permit(a, s, s.Ask, &s.Permitted, func(may known.Starts) (version *order.Version, instead bool) {
 		for _, version := range []**order.Version{&may.Own, &may.Good} {
 			if *version != nil && (*version).Spec.Job { // it has no instances
 				*version = nil
 			}
 		}
-		value := c.keeper.App(a.name)
+		value := c.keeper.App(a.Name)
 		offer := func(version *order.Version) (*order.Version, bool) {
-			if version != nil && c.misfit(a, version, s.machine) != "" {
+			if version != nil && c.misfit(a, version, s.Machine) != "" {
 				return nil, false
 			}
 			return version, true
 		}
 		switch {
-		case asked == idOf(may.Own):
+		case asked == app.IDOf(may.Own):
 			return may.Own, false
-		case undoesOutside(may.Good, may.Own):
+		case app.UndoesOutside(may.Good, may.Own):
 			return nil, false
-		case asked == idOf(may.Good):
+		case asked == app.IDOf(may.Good):
 			return may.Good, false
-		case may.Good == nil && a.name == spec.SelfApp: // its agent runs anyway, and waits for its turn
+		case may.Good == nil && a.Name == spec.SelfApp: // its agent runs anyway, and waits for its turn
 			return nil, false
-		case may.Leaves(detail) && !undoesOutside(detail, may.Own):
+		case may.Leaves(detail) && !app.UndoesOutside(detail, may.Own):
 			return detail, false
 		case may.Good == nil && !value.Held(): // a held failure may be its hook's
 			return offer(may.Own)
@@ -68,9 +62,9 @@ func (c *Controller) permitStart(a *app, s *slot) {
 	})
 }
 
-func (c *Controller) permitHook(a *app, s *slot, version *order.Version) {
+func (c *Controller) permitHook(a *tracked, s *place.Slot, version *order.Version) {
 	claim := s.Hook.ID
-	c.permit(a, s, s.Hook.Ask, &s.hookPermitted, func(may known.Starts) (*order.Version, bool) {
+	c.permit(a, s, s.Hook.Ask, &s.HookPermitted, func(may known.Starts) (*order.Version, bool) {
 		if may.Hook != claim {
 			return nil, false
 		}
@@ -81,11 +75,11 @@ func (c *Controller) permitHook(a *app, s *slot, version *order.Version) {
 // permit answers an ask with the version that choose picks, if any. The keepers are
 // asked after the agent has asked, so the answer is newer than anything that had
 // begun by then: no generation starts after a later one has.
-func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choose func(known.Starts) (version *order.Version, instead bool)) {
-	if ask == 0 || ask == *answered && !s.refused {
+func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uint64, choose func(known.Starts) (version *order.Version, instead bool)) {
+	if ask == 0 || ask == *answered && !s.Refused {
 		return
 	}
-	*answered, s.refused = ask, false
+	*answered, s.Refused = ask, false
 	c.consult(a, func(value known.App, err error) {
 		may := value.May()
 		switch version, instead := choose(may); {
@@ -94,27 +88,27 @@ func (c *Controller) permit(a *app, s *slot, ask uint64, answered *uint64, choos
 			c.wake.Within(c.wall(commitRetry))
 		case version == nil, ask != s.Ask && ask != s.Hook.Ask:
 		case instead:
-			c.send(s.machine, order.ToAgent{Permit: &order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})
+			c.send(s.Machine, order.ToAgent{Permit: &order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})
 		default:
-			permit := order.Permit{App: a.name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
-			permit.Reverts = value.Failed() && version.ID == idOf(may.Good)
+			permit := order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
+			permit.Reverts = value.Failed() && version.ID == app.IDOf(may.Good)
 			c.grant(a, s, permit, version, value.Homes.Machines)
 		}
 	})
 }
 
 // consult gives a value that is fit for May, unless this controller's role changes first.
-func (c *Controller) consult(a *app, done func(known.App, error)) {
+func (c *Controller) consult(a *tracked, done func(known.App, error)) {
 	reign := c.reign
 	answer := func() {
-		value := c.keeper.App(a.name)
+		value := c.keeper.App(a.Name)
 		switch {
 		case reign != c.reign:
 		case !c.trustsLog():
 			done(value, nil)
 		case c.established && a.agreed != nil:
 			c.group.Barrier(func(err error) {
-				if reign == c.reign && value.Equal(c.keeper.App(a.name)) {
+				if reign == c.reign && value.Equal(c.keeper.App(a.Name)) {
 					done(value, err)
 				} else if reign == c.reign {
 					done(value, ErrNotLeader)
@@ -126,12 +120,12 @@ func (c *Controller) consult(a *app, done func(known.App, error)) {
 	}
 	// A look may find a generation that only one keeper has stored. It must be
 	// recorded before it acts, or a later look could miss it and go back.
-	if !c.keeper.App(a.name).AtRest() {
+	if !c.keeper.App(a.Name).AtRest() {
 		c.keeper.Record(known.Value{}, answer)
 		return
 	}
 	c.keeper.Look(func() {
-		if c.keeper.App(a.name).AtRest() {
+		if c.keeper.App(a.Name).AtRest() {
 			answer()
 		} else {
 			c.keeper.Record(known.Value{}, answer)
@@ -139,28 +133,28 @@ func (c *Controller) consult(a *app, done func(known.App, error)) {
 	})
 }
 
-func (c *Controller) grant(a *app, s *slot, permit order.Permit, version *order.Version, homes []int) {
+func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, version *order.Version, homes []int) {
 	if c.awaitsServices(a, version) {
-		s.refused = true
+		s.Refused = true
 		return
 	}
 	var err error
-	if permit.Env, err = version.Spec.Unseal(a.name, c.config.Unseal); err != nil {
-		c.loop.Log().Error("cannot permit a start", "app", a.name, "error", err)
+	if permit.Env, err = version.Spec.Unseal(a.Name, c.config.Unseal); err != nil {
+		c.loop.Log().Error("cannot permit a start", "app", a.Name, "error", err)
 		return
 	}
 	permit.Earlier = c.earlierSecrets(a, permit.Env)
 	if version.Spec.Stateful {
-		replica := slices.Index(homes, s.machine)
+		replica := slices.Index(homes, s.Machine)
 		// The replica has another home or is about to, or may be running on the original.
-		moved := replica < 0 || c.controls.retired(s.machine) || !c.originalAtHand(s.machine)
-		if moved || s.foreign(replica, permit.Purge) || c.misfit(a, version, s.machine) != "" {
-			s.refused = true
+		moved := replica < 0 || c.controls.retired(s.Machine) || !c.originalAtHand(s.Machine)
+		if moved || s.Foreign(replica, permit.Purge) || c.misfit(a, version, s.Machine) != "" {
+			s.Refused = true
 			return
 		}
 		permit.Env[order.ReplicaVariable] = strconv.Itoa(replica)
 	}
-	c.publish(s.machine, version)
+	c.publish(s.Machine, version)
 	c.addServices(permit.Env, version.Spec)
-	c.send(s.machine, order.ToAgent{Permit: &permit})
+	c.send(s.Machine, order.ToAgent{Permit: &permit})
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
@@ -22,14 +24,14 @@ func (c *Controller) grace() time.Duration { return 2*time.Minute + c.wall(hiccu
 // placement is where a version should run now.
 type placement struct {
 	// chosen are best first. spare are the other slots that hold a version.
-	chosen, spare []*slot
+	chosen, spare []*place.Slot
 	// short is true if there are fewer machines in reach than replicas.
 	short bool
 }
 
 // proven reports whether every chosen machine has proven a version.
 func (p placement) proven(version *order.Version) bool {
-	return !slices.ContainsFunc(p.chosen, func(s *slot) bool { return s.Version != version.ID || s.Phase != order.Proven })
+	return !slices.ContainsFunc(p.chosen, func(s *place.Slot) bool { return s.Version != version.ID || s.Phase != order.Proven })
 }
 
 // How well a machine suits a version, best first.
@@ -43,15 +45,15 @@ const (
 	shunned
 )
 
-func (c *Controller) suitability(s *slot, version *order.Version) int {
+func (c *Controller) suitability(s *place.Slot, version *order.Version) int {
 	switch {
 	case s.Version == version.ID && s.Phase == order.Proven:
 		return provenThere
-	case s.unfit == version.ID && s.Phase < order.Healthy:
+	case s.Unfit == version.ID && s.Phase < order.Healthy:
 		return shunned
 	case s.Version == version.ID && s.Phase != order.Idle:
 		return startedThere
-	case s.shunnedUntil > c.loop.Elapsed() || s.Stuck != "" || s.FetchStuck != "" || c.hung(s):
+	case s.ShunnedUntil > c.loop.Elapsed() || s.Stuck != "" || s.FetchStuck != "" || c.hung(s):
 		return shunned
 	case s.Version == version.ID:
 		return placedThere
@@ -65,12 +67,12 @@ func (c *Controller) suitability(s *slot, version *order.Version) int {
 
 // hung reports whether a machine has neither got a release nor failed to, as
 // one with a dying disk may.
-func (c *Controller) hung(s *slot) bool {
-	return (s.Version != 0 && !s.Ran && s.Ask == 0 || s.Fetch != 0 && !s.Fetched) && c.passed(s.ordered, c.wall(hungAfter))
+func (c *Controller) hung(s *place.Slot) bool {
+	return (s.Version != 0 && !s.Ran && s.Ask == 0 || s.Fetch != 0 && !s.Fetched) && c.passed(s.Ordered, c.wall(hungAfter))
 }
 
 // choose picks the machines for a version.
-func (c *Controller) choose(a *app, version *order.Version, slots []*slot) placement {
+func (c *Controller) choose(a *tracked, version *order.Version, slots []*place.Slot) placement {
 	var machines []int
 	replicas := int(version.Spec.Replicas)
 	switch {
@@ -87,7 +89,7 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 		p.chosen, chosen[index] = append(p.chosen, c.slot(a, index)), true
 	}
 	for _, s := range slots {
-		if s.Version != 0 && !chosen[s.machine] {
+		if s.Version != 0 && !chosen[s.Machine] {
 			p.spare = append(p.spare, s)
 		}
 	}
@@ -95,65 +97,57 @@ func (c *Controller) choose(a *app, version *order.Version, slots []*slot) place
 }
 
 func (c *Controller) atHand(index int) bool {
-	return index < len(c.machines) && c.machines[index].present
+	return index < len(c.machines) && c.machines[index].Present
 }
 
 // eligible reports whether a machine may run a version, as far as is known.
-func (c *Controller) eligible(a *app, version *order.Version, index int) bool {
+func (c *Controller) eligible(a *tracked, version *order.Version, index int) bool {
 	m := &c.machines[index]
 	// An agent is out of service and still runs Lodestar, so it keeps up with the others.
-	inService := !c.controls.excused(index) || version.Spec.Runtime == spec.Self && (m.present || !c.controls.retired(index))
-	return inService && c.understands(a, index) && c.misfit(a, version, index) == "" && (!version.Spec.Stateful || !m.copied)
+	inService := !c.controls.excused(index) || version.Spec.Runtime == spec.Self && (m.Present || !c.controls.retired(index))
+	return inService && c.understands(a, index) && c.misfit(a, version, index) == "" && (!version.Spec.Stateful || !m.Copied)
 }
 
 // understands is false for a machine below the site's level. It would misread the spec,
 // so it gets only the upgrade.
-func (c *Controller) understands(a *app, index int) bool {
+func (c *Controller) understands(a *tracked, index int) bool {
 	m := &c.machines[index]
-	return !m.told || m.level >= max(c.level, level.Previous) || a.name == spec.SelfApp
+	return !m.Told || m.Level >= max(c.level, level.Previous) || a.Name == spec.SelfApp
 }
 
 // misfit says which demand of a version's spec a machine does not meet, if any.
-func (c *Controller) misfit(a *app, version *order.Version, index int) string {
+func (c *Controller) misfit(a *tracked, version *order.Version, index int) string {
 	m, port := &c.machines[index], version.Spec.Port
-	if !spec.Selects(version.Spec.Machines, m.labels) {
+	if !spec.Selects(version.Spec.Machines, m.Labels) {
 		return "lacks the labels under machines"
 	}
 	if port == 0 {
 		return ""
 	}
-	own := a.slots[index]
+	own := a.Slots[index]
 	has := own != nil && own.Detail != nil && own.Detail.Spec.Port == port
-	for _, s := range m.slots {
+	for _, s := range m.Slots {
 		switch {
-		case s.App == a.name || s.Detail == nil:
+		case s.App == a.Name || s.Detail == nil:
 		case s.Detail.Spec.Port == port:
 			return fmt.Sprintf("has given port %d to %s", port, s.App)
-		case !has && c.apps[s.App].record.keptPort() == port:
+		case !has && c.apps[s.App].Record.KeptPort() == port:
 			return fmt.Sprintf("keeps port %d for the last good release of %s", port, s.App)
 		}
 	}
 	return ""
 }
 
-// keptPort is the fixed port that an app's instances may have to go back to, or 0.
-func (r *record) keptPort() int {
-	if r.Good == nil || r.Phase == running {
-		return 0
-	}
-	return r.Good.Spec.Port
-}
-
 // equipped reports whether a machine has said that it has a version's runtime.
 func (m *machine) equipped(version *order.Version) bool {
-	return m.labels[version.Spec.Runtime.Label()] != ""
+	return m.Labels[version.Spec.Runtime.Label()] != ""
 }
 
 // runtimeAway reports whether a machine that is out of reach has a version's runtime,
 // or has not said since this controller started.
 func (c *Controller) runtimeAway(version *order.Version) bool {
 	for index := range c.machines {
-		if m := &c.machines[index]; !m.present && !c.controls.excused(index) && (m.equipped(version) || !m.told) {
+		if m := &c.machines[index]; !m.Present && !c.controls.excused(index) && (m.equipped(version) || !m.Told) {
 			return true
 		}
 	}
@@ -162,34 +156,34 @@ func (c *Controller) runtimeAway(version *order.Version) bool {
 
 // best lists up to count machines in reach, best first. Instances stay where
 // they are, and new ones go where the app's latest data is, or to the emptiest machines.
-func (c *Controller) best(a *app, version *order.Version, count int, except []int) []int {
+func (c *Controller) best(a *tracked, version *order.Version, count int, except []int) []int {
 	type candidate struct {
 		machine, unequipped, suitability, empty, elsewhere, fresh, load int
 		used                                                            order.Use
 	}
 	var candidates []candidate
 	slots := c.present(a)
-	idle := !slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 })
+	idle := !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Version != 0 })
 	// Only a fetch ties a service that has no homes to its hook's machine, so nothing may outrank that.
 	free := version.Spec.Job || version.Spec.Stateful || len(version.Spec.Hooks.BeforeRollout) == 0
-	afterJob := a.record.Good == nil || a.record.Good.Spec.Job
+	afterJob := a.Record.Good == nil || a.Record.Good.Spec.Job
 	lastUsed := func(machine int) bool {
 		return free && afterJob && a.workedOn(machine) && !a.leftForService(machine, slots)
 	}
 	// With no instance anywhere, a job's latest data counts for more than a fetch that began while it was away.
-	suitability := func(s *slot) int {
+	suitability := func(s *place.Slot) int {
 		rank := c.suitability(s, version)
-		if idle && rank != shunned && lastUsed(s.machine) {
+		if idle && rank != shunned && lastUsed(s.Machine) {
 			return placedThere
 		}
 		return rank
 	}
-	consider := func(index int, s *slot) {
-		if c.machines[index].present && c.eligible(a, version, index) && !slices.Contains(except, index) && (s.Version != 0 || c.portPromised(a, version, index) == "") {
+	consider := func(index int, s *place.Slot) {
+		if c.machines[index].Present && c.eligible(a, version, index) && !slices.Contains(except, index) && (s.Version != 0 || c.portPromised(a, version, index) == "") {
 			// Only if no machine has the runtime is one tried that lacks it, and it says so.
 			unequipped := oneIf(!c.machines[index].equipped(version))
 			var used order.Use
-			if !version.Spec.Stateful || len(a.record.Homes) == 0 { // a further home has its data set aside
+			if !version.Spec.Stateful || len(a.Record.Homes) == 0 { // a further home has its data set aside
 				used = a.lastUse(s)
 			}
 			candidates = append(candidates, candidate{index, unequipped, suitability(s), oneIf(s.Version == 0), oneIf(!lastUsed(index)), oneIf(s.DataSince == 0), c.load(index), used})
@@ -197,14 +191,14 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 	}
 	for _, s := range slots {
 		if suitability(s) < nothingThere {
-			consider(s.machine, s)
+			consider(s.Machine, s)
 		}
 	}
 	optional := version.Spec.Runtime == spec.Container || version.Spec.Runtime == spec.Kubernetes
 	if len(candidates) < count || optional && slices.ContainsFunc(candidates, func(m candidate) bool { return m.unequipped > 0 }) {
 		candidates = nil
 		for index := range c.machines {
-			consider(index, cmp.Or(a.slots[index], &slot{}))
+			consider(index, cmp.Or(a.Slots[index], &place.Slot{}))
 		}
 	}
 	if optional && c.runtimeAway(version) {
@@ -222,27 +216,27 @@ func (c *Controller) best(a *app, version *order.Version, count int, except []in
 
 // lastUse is when an instance, a job or this rollout's hook last worked on an empty slot's data.
 // It only breaks ties, so it draws no instance away from the machine that has fetched for its hook.
-func (a *app) lastUse(s *slot) order.Use {
-	if s.Version != 0 || !s.hasData() {
+func (a *tracked) lastUse(s *place.Slot) order.Use {
+	if s.Version != 0 || !s.HasData() {
 		return order.Use{}
 	}
 	used := s.Used
 	if used == (order.Use{}) { // what was moved off may have gone on here, where nothing was noted
 		used = a.lastMove()
 	}
-	switch r, worked := a.record, a.known.Worked; {
+	switch r, worked := a.Record, a.Known.Worked; {
 	// Only a hook gives a slot a number under which nothing was ordered.
-	case r.Phase == rolling && s.Generation == r.Generation && s.OrderedBy < s.Generation && s.Hook.State != order.HookDeclined:
+	case r.Phase == app.Rolling && s.Generation == r.Generation && s.OrderedBy < s.Generation && s.Hook.State != order.HookDeclined:
 		return order.Use{Generation: r.Generation, End: order.FoundRunning}
-	case worked.Machine == s.machine && worked.Generation > used.Generation:
+	case worked.Machine == s.Machine && worked.Generation > used.Generation:
 		return order.Use{Generation: worked.Generation}
 	}
 	return used
 }
 
 // lastMove is the latest note of a version that was moved off a machine.
-func (a *app) lastMove() (last order.Use) {
-	for _, s := range a.slots {
+func (a *tracked) lastMove() (last order.Use) {
+	for _, s := range a.Slots {
 		if s.Used.End == order.MovedOff {
 			last.Generation = max(last.Generation, s.Used.Generation)
 		}
@@ -251,10 +245,10 @@ func (a *app) lastMove() (last order.Use) {
 }
 
 // leftForService reports whether a service has taken the place of the job that last worked on a machine, and has ended elsewhere.
-func (a *app) leftForService(machine int, slots []*slot) bool {
-	own := a.lastUse(a.slots[machine])
-	return (a.record.Good == nil || a.known.Worked.Generation < a.record.Proven) &&
-		slices.ContainsFunc(slots, func(s *slot) bool { return a.lastUse(s).Compare(own) > 0 })
+func (a *tracked) leftForService(machine int, slots []*place.Slot) bool {
+	own := a.lastUse(a.Slots[machine])
+	return (a.Record.Good == nil || a.Known.Worked.Generation < a.Record.Proven) &&
+		slices.ContainsFunc(slots, func(s *place.Slot) bool { return a.lastUse(s).Compare(own) > 0 })
 }
 
 func oneIf(yes bool) int {
@@ -265,14 +259,14 @@ func oneIf(yes bool) int {
 }
 
 func (c *Controller) load(index int) (apps int) {
-	for _, s := range c.machines[index].slots {
+	for _, s := range c.machines[index].Slots {
 		apps += oneIf(s.Version != 0 || s.Fetch != 0 || c.apps[s.App].awaitsReplica(s))
 	}
 	return apps
 }
 
 // missingOf counts the replicas of a version for which no machine in reach has anything.
-func missingOf(version *order.Version, slots []*slot) int {
+func missingOf(version *order.Version, slots []*place.Slot) int {
 	missing := int(version.Spec.Replicas)
 	for _, s := range slots {
 		missing -= oneIf(s.Version != 0)
@@ -282,22 +276,22 @@ func missingOf(version *order.Version, slots []*slot) int {
 
 // noteUnfit has a replica move off a machine on which the good version fails, while the
 // failed one is left elsewhere. It would use up maxUnavailable, and so keep that running.
-func noteUnfit(r *record, slots []*slot) {
-	needed := (r.Phase == reverting || r.Phase == failed) && slices.ContainsFunc(slots, func(s *slot) bool { return s.Version != 0 && s.Version != r.Good.ID })
+func noteUnfit(r *app.Record, slots []*place.Slot) {
+	needed := (r.Phase == app.Reverting || r.Phase == app.Failed) && slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Version != 0 && s.Version != r.Good.ID })
 	for _, s := range slots {
-		if s.Version == s.unfit && s.Phase == order.Proven {
-			s.unfit = 0
+		if s.Version == s.Unfit && s.Phase == order.Proven {
+			s.Unfit = 0
 		} else if needed && s.Version == r.Good.ID && s.Failure != nil {
-			s.unfit = r.Good.ID
+			s.Unfit = r.Good.ID
 		}
 	}
 }
 
 // awaited counts the missing replicas that are not replaced yet, because their
 // machines went down only a moment ago. A rollout waits for none.
-func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int {
+func (c *Controller) awaited(a *tracked, version *order.Version, slots []*place.Slot) int {
 	missing := missingOf(version, slots)
-	if missing <= 0 || a.record.Phase.inProgress() {
+	if missing <= 0 || a.Record.Phase.InProgress() {
 		return 0
 	}
 	return min(missing, c.instancesAway(a))
@@ -306,13 +300,13 @@ func (c *Controller) awaited(a *app, version *order.Version, slots []*slot) int 
 // restarting counts the agents that have lately left with an unproven instance of a
 // version. Taken for lost, each would hand its turn to the next machine, so all would
 // try a broken version, or the rollout would end without it.
-func (c *Controller) restarting(a *app, version *order.Version) (away int) {
-	if version.Spec.Runtime != spec.Self && a.record.Phase != rolling {
+func (c *Controller) restarting(a *tracked, version *order.Version) (away int) {
+	if version.Spec.Runtime != spec.Self && a.Record.Phase != app.Rolling {
 		return 0
 	}
 	for index, m := range c.machines {
-		s := a.slots[index]
-		away += oneIf(!m.present && s != nil && s.Version == version.ID && s.Phase != order.Proven && !c.passed(m.since, c.restartPatience(version)))
+		s := a.Slots[index]
+		away += oneIf(!m.Present && s != nil && s.Version == version.ID && s.Phase != order.Proven && !c.passed(m.Since, c.restartPatience(version)))
 	}
 	return away
 }
@@ -327,7 +321,7 @@ func (c *Controller) restartPatience(version *order.Version) time.Duration {
 
 // unchecked reports whether an instance may only look unhealthy because its agent has
 // just restarted, and has yet to check it.
-func (c *Controller) unchecked(s *slot) bool {
+func (c *Controller) unchecked(s *place.Slot) bool {
 	return s.Phase == order.Unhealthy && s.Unchecked && s.Failure == nil
 }
 
@@ -335,6 +329,6 @@ func (c *Controller) unchecked(s *slot) bool {
 // longer than a hiccup.
 func (c *Controller) absencesCertain() bool {
 	return !slices.ContainsFunc(c.machines, func(m machine) bool {
-		return !m.present && (m.up || !c.passed(m.since, c.wall(hiccup)))
+		return !m.Present && (m.Up || !c.passed(m.Since, c.wall(hiccup)))
 	})
 }

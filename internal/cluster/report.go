@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
@@ -87,7 +88,7 @@ func (r *reporter) post() {
 	case c.role == order.Follower || !c.machinesHeard:
 	case !c.established:
 		c.recovery.requestEpoch(r.poster(nil))
-	case slices.ContainsFunc(c.sorted, (*app).lagging):
+	case slices.ContainsFunc(c.sorted, (*tracked).lagging):
 		r.alarm.Within(urgentDelay)
 	default:
 		// Should the keepers fall silent meanwhile, the report goes without them.
@@ -97,8 +98,8 @@ func (r *reporter) post() {
 }
 
 // lagging reports whether the log has yet to take something that is recorded.
-func (a *app) lagging() bool {
-	return a.record.Generation < a.known.Begun.Generation || a.record.Settled < a.known.Settled.Generation
+func (a *tracked) lagging() bool {
+	return a.Record.Generation < a.Known.Begun.Generation || a.Record.Settled < a.Known.Settled.Generation
 }
 
 // poster says how to post now. A trouble that has come or gone is urgent.
@@ -129,7 +130,7 @@ func (r *reporter) postReport() {
 	c.postSuccesses()
 	logs := map[uint64]message.Log{}
 	for _, a := range c.sorted {
-		for _, log := range a.record.Logs {
+		for _, log := range a.Record.Logs {
 			logs[uint64(log.ID)] = log
 		}
 	}
@@ -173,11 +174,11 @@ func (c *Controller) report() message.Report {
 		report.Override = override
 	}
 	for index, m := range c.machines {
-		if !m.present && !c.controls.retired(index) {
+		if !m.Present && !c.controls.retired(index) {
 			report.Down.Add(index)
 		}
-		if m.told && !c.controls.retired(index) {
-			report.Level, report.Architectures = min(report.Level, m.level), report.Architectures|m.architecture
+		if m.Told && !c.controls.retired(index) {
+			report.Level, report.Architectures = min(report.Level, m.Level), report.Architectures|m.Architecture
 		}
 	}
 	report.Remembers = report.Epoch > replica.FirstEpoch && c.remembers()
@@ -185,13 +186,13 @@ func (c *Controller) report() message.Report {
 	c.describeControllers(&report)
 	report.Equipment = c.equipment()
 	for _, a := range c.sorted {
-		if confirmed := a.record.Confirmed; confirmed.Epoch == report.Epoch {
+		if confirmed := a.Record.Confirmed; confirmed.Epoch == report.Epoch {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
 		}
-		if a.record.listed(c.heard) || a.record.Phase == removed && unpurged(c.present(a)) != "" {
+		if a.Record.Listed(c.heard) || a.Record.Phase == app.Removed && unpurged(c.present(a)) != "" {
 			report.Apps = append(report.Apps, c.status(a))
 		}
-		for _, log := range a.record.Logs {
+		for _, log := range a.Record.Logs {
 			report.Logs = append(report.Logs, log.ID)
 		}
 	}
@@ -201,8 +202,8 @@ func (c *Controller) report() message.Report {
 func (c *Controller) equipment() message.Equipment {
 	var labels []map[string]string
 	for index, m := range c.machines {
-		if m.told && !c.controls.excused(index) {
-			labels = append(labels, m.labels)
+		if m.Told && !c.controls.excused(index) {
+			labels = append(labels, m.Labels)
 		}
 	}
 	return message.EquipmentOf(labels)
@@ -210,7 +211,7 @@ func (c *Controller) equipment() message.Equipment {
 
 // remembers reports whether the keepers have held every app's past without a break.
 func (c *Controller) remembers() bool {
-	return c.established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *app) bool {
-		return c.keeper.App(a.name).Floor.Bars(1) || a.record.Floor.Generation > 0 || a.record.Generation > 0 && !a.record.Recorded
+	return c.established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *tracked) bool {
+		return c.keeper.App(a.Name).Floor.Bars(1) || a.Record.Floor.Generation > 0 || a.Record.Generation > 0 && !a.Record.Recorded
 	})
 }

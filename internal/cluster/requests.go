@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 )
 
@@ -69,7 +71,7 @@ func (d *controls) work() {
 	for _, e := range slices.Clone(d.oneOffs) {
 		var logged uint64
 		if a := d.c.apps[e.App]; a != nil {
-			logged = a.record.Generation
+			logged = a.Record.Generation
 		}
 		switch {
 		case e.begun:
@@ -94,21 +96,21 @@ func (d *controls) begin(e *oneOff) {
 		d.finish(e, mayBeRepeated)
 	case ofMachine:
 		d.assign(e)
-	case a == nil || a.record.Generation == 0:
+	case a == nil || a.Record.Generation == 0:
 		d.finish(e, "the app has never run on this cluster")
 	case e.Action == message.Fetch:
 		d.locate(e, a)
 	case e.Action == message.ReadLogs:
-		e.Hook = e.Hook || a.record.Version != nil && a.record.Version.Spec.Job
+		e.Hook = e.Hook || a.Record.Version != nil && a.Record.Version.Spec.Job
 		d.read(e, a)
-	case a.record.target() != nil && a.record.target().Spec.Job:
+	case a.Record.Target() != nil && a.Record.Target().Spec.Job:
 		d.finish(e, "a job has no instance to restart; deploy it again to run it again")
 	case e.ID <= d.c.keeper.Site().Request:
 		d.finish(e, mayBeRepeated)
-	case a.record.target() == nil || a.record.Phase == held:
+	case a.Record.Target() == nil || a.Record.Phase == app.Held:
 		d.finish(e, "the app is not running a good release")
 	default:
-		d.c.request(a, func(r *record) bool { return r.restart(e.ID) }, func() { e.restarting = true; d.c.touch(a) })
+		d.c.request(a, func(r *app.Record) bool { return r.RequestRestart(e.ID) }, func() { e.restarting = true; d.c.touch(a) })
 	}
 }
 
@@ -144,27 +146,27 @@ func (d *controls) finish(e *oneOff, problem string) {
 
 // read asks machines for their logs. If the budget is too small for all, those
 // in trouble come first.
-func (d *controls) read(e *oneOff, a *app) {
+func (d *controls) read(e *oneOff, a *tracked) {
 	c := d.c
-	slots := slices.DeleteFunc(c.present(a), func(s *slot) bool {
-		return e.Machine != message.AnyMachine && s.machine != e.Machine || s.DataSince == 0 || e.Hook && s.Hook.ID == 0
+	slots := slices.DeleteFunc(c.present(a), func(s *place.Slot) bool {
+		return e.Machine != message.AnyMachine && s.Machine != e.Machine || s.DataSince == 0 || e.Hook && s.Hook.ID == 0
 	})
-	if inUse := slices.DeleteFunc(slices.Clone(slots), func(s *slot) bool { return s.Version == 0 }); len(inUse) > 0 && !e.Hook {
+	if inUse := slices.DeleteFunc(slices.Clone(slots), func(s *place.Slot) bool { return s.Version == 0 }); len(inUse) > 0 && !e.Hook {
 		slots = inUse
 	}
 	if len(slots) == 0 {
 		d.finish(e, "no machine in reach has such a log")
 		return
 	}
-	slices.SortStableFunc(slots, func(x, y *slot) int { return int(x.Phase) - int(y.Phase) })
+	slices.SortStableFunc(slots, func(x, y *place.Slot) int { return int(x.Phase) - int(y.Phase) })
 	budget := min(cmp.Or(max(0, e.Budget), message.DefaultLogBudget), message.MaxLogBudget)
 	if most := max(1, budget/leastShare); len(slots) > most {
 		e.answer.Problem = fmt.Sprintf("the budget covers %d of %d machines", most, len(slots))
 		slots = slots[:most]
 	}
 	for _, s := range slots {
-		e.owing = append(e.owing, s.machine)
-		c.send(s.machine, order.ToAgent{Read: &order.Read{Request: e.ID, App: a.name, Hook: e.Hook, Limit: budget / len(slots)}})
+		e.owing = append(e.owing, s.Machine)
+		c.send(s.Machine, order.ToAgent{Read: &order.Read{Request: e.ID, App: a.Name, Hook: e.Hook, Limit: budget / len(slots)}})
 	}
 	c.loop.After(c.wall(readWait), func() { d.finish(e, fmt.Sprintf("machines %v did not answer", e.owing)) })
 }

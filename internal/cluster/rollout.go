@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -17,7 +19,7 @@ const secondChance = 30 * time.Second
 
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
-func (c *Controller) step(a *app) {
+func (c *Controller) step(a *tracked) {
 	if c.role == order.Follower || c.broken != nil {
 		return
 	}
@@ -35,7 +37,7 @@ func (c *Controller) step(a *app) {
 	if len(a.requests) > 0 && c.serve(a) || !c.ready() {
 		return
 	}
-	r, slots := a.record, c.publishAll(a)
+	r, slots := a.Record, c.publishAll(a)
 	c.endRetiredHooks(a, slots)
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
@@ -44,17 +46,17 @@ func (c *Controller) step(a *app) {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {
-		c.change(a, func(r *record) { c.advance(a, r, intent) })
+		c.change(a, func(r *app.Record) { c.advance(a, r, intent) })
 		return
 	}
-	if r.Phase == unborn || r.behind() || c.recallHomes(a, slots) {
+	if r.Phase == app.Unborn || r.Behind() || c.recallHomes(a, slots) {
 		return
 	}
 	c.stopStrays(a, slots)
 	for _, s := range slots {
 		// While a purge is the newest generation, data of unknown age is older.
-		if s.DataSince != 0 && s.DataSince < r.Purged || r.Phase == removing && r.Purged == r.Generation && s.purged < r.Purged {
-			s.purged = r.Purged
+		if s.DataSince != 0 && s.DataSince < r.Purged || r.Phase == app.Removing && r.Purged == r.Generation && s.Purged < r.Purged {
+			s.Purged = r.Purged
 			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}
 	}
@@ -65,19 +67,19 @@ func (c *Controller) step(a *app) {
 	}
 	c.answerRestarts(a, slots)
 	c.leaveOutside(a)
-	switch target := r.target(); {
+	switch target := r.Target(); {
 	case c.keepFallback(a, slots):
 	// The crew's hold must not keep a broken instance in a good one's place.
-	case r.Phase == rolling && c.failBroken(a, slots):
-	case r.Phase.inProgress() && r.Phase != reverting && c.controls.holds(a.name) && !c.rolledOut(a, slots):
+	case r.Phase == app.Rolling && c.failBroken(a, slots):
+	case r.Phase.InProgress() && r.Phase != app.Reverting && c.controls.holds(a.Name) && !c.rolledOut(a, slots):
 		c.heal(a, slots)
-	case (r.Phase == hooking || r.Phase == rolling) && (c.failUnreadable(a) || c.failMisfit(a) || c.failHomeless(a) || c.failForgotten(a)):
-	case r.Phase == hooking:
+	case (r.Phase == app.Hooking || r.Phase == app.Rolling) && (c.failUnreadable(a) || c.failMisfit(a) || c.failHomeless(a) || c.failForgotten(a)):
+	case r.Phase == app.Hooking:
 		c.heal(a, slots)
 		if r.Hook == nil && !a.committing {
 			c.startHook(a, slots)
 		}
-	case r.Phase == held:
+	case r.Phase == app.Held:
 		c.hold(a, slots)
 	case target == nil:
 		c.empty(a, slots)
@@ -89,11 +91,11 @@ func (c *Controller) step(a *app) {
 }
 
 // publishAll keeps the addresses that an app uses up to date, and returns its slots in reach.
-func (c *Controller) publishAll(a *app) []*slot {
+func (c *Controller) publishAll(a *tracked) []*place.Slot {
 	slots := c.present(a)
 	for _, s := range slots {
-		if c.publish(s.machine, s.Detail); s.Hook.State.Open() {
-			c.publish(s.machine, a.record.target())
+		if c.publish(s.Machine, s.Detail); s.Hook.State.Open() {
+			c.publish(s.Machine, a.Record.Target())
 		}
 	}
 	return slots
@@ -102,16 +104,16 @@ func (c *Controller) publishAll(a *app) []*slot {
 // keepFallback gives an app with no good version the one that a displaced rollout
 // has proven on some machine. Otherwise a failure would stop an instance that has
 // served for hours, and leave nothing. It reports whether it committed.
-func (c *Controller) keepFallback(a *app, slots []*slot) bool {
-	r := a.record
-	if r.Good != nil || r.Phase != hooking && r.Phase != rolling {
+func (c *Controller) keepFallback(a *tracked, slots []*place.Slot) bool {
+	r := a.Record
+	if r.Good != nil || r.Phase != app.Hooking && r.Phase != app.Rolling {
 		return false
 	}
 	for _, s := range slots {
 		// Anything older has failed, or was removed.
-		displaced := s.OrderedBy > max(a.known.Verdict.Generation, r.Purged) && s.OrderedBy < r.Generation
+		displaced := s.OrderedBy > max(a.Known.Verdict.Generation, r.Purged) && s.OrderedBy < r.Generation
 		if displaced && s.Phase == order.Proven && s.Detail != nil {
-			c.change(a, func(r *record) { r.Good, r.Proven = s.Detail, s.OrderedBy })
+			c.change(a, func(r *app.Record) { r.Good, r.Proven = s.Detail, s.OrderedBy })
 			return true
 		}
 	}
@@ -120,28 +122,28 @@ func (c *Controller) keepFallback(a *app, slots []*slot) bool {
 
 // failUnreadable fails a generation whose secrets this cluster cannot open,
 // before anything is stopped for it.
-func (c *Controller) failUnreadable(a *app) bool {
-	_, err := a.record.Version.Spec.Unseal(a.name, c.config.Unseal)
+func (c *Controller) failUnreadable(a *tracked) bool {
+	_, err := a.Record.Version.Spec.Unseal(a.Name, c.config.Unseal)
 	if err != nil {
-		c.change(a, func(r *record) { r.fail(err.Error(), c.now()) })
+		c.change(a, func(r *app.Record) { r.Fail(err.Error(), c.now()) })
 	}
 	return err != nil
 }
 
 // failBroken fails a generation if an instance of its version has failed.
-func (c *Controller) failBroken(a *app, slots []*slot) bool {
-	s := failing(slots, a.record.Version)
+func (c *Controller) failBroken(a *tracked, slots []*place.Slot) bool {
+	s := failing(slots, a.Record.Version)
 	if s != nil {
-		c.change(a, func(r *record) { c.fail(r, "the instance", s.machine, s.Failure) })
-	} else if at := slices.IndexFunc(slots, func(s *slot) bool { return a.relapses[s.machine] >= mostRelapses }); at >= 0 {
+		c.change(a, func(r *app.Record) { c.fail(r, "the instance", s.Machine, s.Failure) })
+	} else if at := slices.IndexFunc(slots, func(s *place.Slot) bool { return a.relapses[s.Machine] >= mostRelapses }); at >= 0 {
 		failure := &order.Failure{Problem: fmt.Sprintf("exited %d times, each after minHealthy had passed", mostRelapses)}
-		c.change(a, func(r *record) { c.fail(r, "the instance", slots[at].machine, failure) })
+		c.change(a, func(r *app.Record) { c.fail(r, "the instance", slots[at].Machine, failure) })
 	}
 	return a.committing
 }
 
-func failing(slots []*slot, version *order.Version) *slot {
-	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.Version == version.ID && s.Failure != nil }); at >= 0 {
+func failing(slots []*place.Slot, version *order.Version) *place.Slot {
+	if at := slices.IndexFunc(slots, func(s *place.Slot) bool { return s.Version == version.ID && s.Failure != nil }); at >= 0 {
 		return slots[at]
 	}
 	return nil
@@ -150,9 +152,9 @@ func failing(slots []*slot, version *order.Version) *slot {
 // rolledOut reports whether a rollout has proven every replica, and has nothing left to
 // start or stop. If the crew's hold kept it from ending, each replica that is lost
 // would come back with the release before, however long the new one had served.
-func (c *Controller) rolledOut(a *app, slots []*slot) bool {
-	r := a.record
-	if r.Phase != rolling || r.Version == nil || r.Version.Spec.Job {
+func (c *Controller) rolledOut(a *tracked, slots []*place.Slot) bool {
+	r := a.Record
+	if r.Phase != app.Rolling || r.Version == nil || r.Version.Spec.Job {
 		return false
 	}
 	p := c.choose(a, r.Version, slots)
@@ -160,11 +162,11 @@ func (c *Controller) rolledOut(a *app, slots []*slot) bool {
 }
 
 // hold leaves each machine with what it has, under the failed generation's number.
-func (c *Controller) hold(a *app, slots []*slot) {
+func (c *Controller) hold(a *tracked, slots []*place.Slot) {
 	for _, s := range slots {
 		if s.Version != 0 && c.replacedWhileAway(a, s, slots) {
 			c.order(a, s, order.Order{Stop: true})
-		} else if s.Detail != nil && s.OrderedBy < a.record.Generation {
+		} else if s.Detail != nil && s.OrderedBy < a.Record.Generation {
 			c.order(a, s, order.Order{Run: s.Detail})
 		}
 	}
@@ -172,10 +174,10 @@ func (c *Controller) hold(a *app, slots []*slot) {
 }
 
 // empty stops every instance.
-func (c *Controller) empty(a *app, slots []*slot) {
-	r := a.record
+func (c *Controller) empty(a *tracked, slots []*place.Slot) {
+	r := a.Record
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: message.Failed, Homes: r.Homes}
-	if r.Phase == removing || r.Phase == removed {
+	if r.Phase == app.Removing || r.Phase == app.Removed {
 		settled.State = message.Removed
 	}
 	for _, s := range slots {
@@ -186,12 +188,12 @@ func (c *Controller) empty(a *app, slots []*slot) {
 	blocked := unpurged(slots)
 	away := c.unpurgedAway(a)
 	switch {
-	case !r.Phase.inProgress():
-	case cmp.Or(blocked, away) != "" && c.passed(a.progressed, c.grace()):
+	case !r.Phase.InProgress():
+	case cmp.Or(blocked, away) != "" && c.passed(a.Progressed, c.grace()):
 		// The machine goes on trying, and starts nothing on the data meanwhile.
-		c.change(a, func(r *record) {
+		c.change(a, func(r *app.Record) {
 			r.Note = cmp.Or(r.Note, blocked, away)
-			r.settle(failed, c.now())
+			r.Settle(app.Failed, c.now())
 		})
 	case away == "" && !slices.ContainsFunc(slots, c.stopping) && c.anyPresent() && c.clearedOutside(a):
 		c.finish(a)
@@ -199,18 +201,18 @@ func (c *Controller) empty(a *app, slots []*slot) {
 }
 
 // unpurged names a machine that cannot delete the app's data, and says why.
-func unpurged(slots []*slot) string {
-	if at := slices.IndexFunc(slots, func(s *slot) bool { return s.PurgeFailed }); at >= 0 {
-		return truncate(fmt.Sprintf("machine %d %s", slots[at].machine, slots[at].Stuck), longestNote)
+func unpurged(slots []*place.Slot) string {
+	if at := slices.IndexFunc(slots, func(s *place.Slot) bool { return s.PurgeFailed }); at >= 0 {
+		return truncate(fmt.Sprintf("machine %d %s", slots[at].Machine, slots[at].Stuck), app.LongestNote)
 	}
 	return ""
 }
 
 // unpurgedAway is the same for the purge under way and a machine that has left since it said so, as in a restart.
-func (c *Controller) unpurgedAway(a *app) string {
-	var away []*slot
+func (c *Controller) unpurgedAway(a *tracked) string {
+	var away []*place.Slot
 	for index, m := range c.machines {
-		if s := a.slots[index]; s != nil && !m.present && !c.controls.retired(index) && a.record.Purged == a.record.Generation {
+		if s := a.Slots[index]; s != nil && !m.Present && !c.controls.retired(index) && a.Record.Purged == a.Record.Generation {
 			away = append(away, s)
 		}
 	}
@@ -218,24 +220,24 @@ func (c *Controller) unpurgedAway(a *app) string {
 }
 
 func (c *Controller) anyPresent() bool {
-	return slices.ContainsFunc(c.machines, func(m machine) bool { return m.present })
+	return slices.ContainsFunc(c.machines, func(m machine) bool { return m.Present })
 }
 
-func (c *Controller) finish(a *app) {
-	left := unreached{Generation: a.record.Generation, Machines: c.unreached(a)}
+func (c *Controller) finish(a *tracked) {
+	left := app.Unreached{Generation: a.Record.Generation, Machines: c.unreached(a)}
 	outlived := c.outlivedPurge(a)
-	c.change(a, func(r *record) {
+	c.change(a, func(r *app.Record) {
 		r.Unreached, r.Note = left, cmp.Or(r.Note, outlived)
-		r.finish(c.now())
+		r.Finish(c.now())
 	})
 }
 
 // converge moves the instances to the target version, a few at a time.
-func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
-	r := a.record
+func (c *Controller) converge(a *tracked, target *order.Version, slots []*place.Slot) {
+	r := a.Record
 	noteUnfit(r, slots)
 	// If the last good one fails too, or is lost, that is the outcome. The revert goes on where it can.
-	if r.Phase == reverting && (failing(slots, target) != nil || stuck(slots) != "" && c.passed(a.progressed, c.grace())) {
+	if r.Phase == app.Reverting && (failing(slots, target) != nil || stuck(slots) != "" && c.passed(a.Progressed, c.grace())) {
 		c.finish(a)
 		return
 	}
@@ -243,34 +245,34 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 		return
 	}
 	p := c.choose(a, target, slots)
-	if len(p.chosen) == 0 && r.Phase == rolling {
+	if len(p.chosen) == 0 && r.Phase == app.Rolling {
 		c.heal(a, slots)
 		return
 	}
-	if r.untried() {
+	if r.NothingTried() {
 		c.prepareTrial(a, p.chosen, slots)
 		return
 	}
 	if c.noteLosses(a, target) {
 		return
 	}
-	provenSomewhere := slices.ContainsFunc(slots, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Proven })
+	provenSomewhere := slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Version == target.ID && s.Phase == order.Proven })
 	suspect, trying := c.suspected(a, target), false
 	switch {
 	case suspect && !provenSomewhere:
 		c.retry(a, target, slots)
 		return
 	case suspect:
-		c.change(a, func(r *record) { r.Passed = true })
+		c.change(a, func(r *app.Record) { r.Passed = true })
 		return
-	case r.Phase != rolling || r.Passed || r.Good == nil || r.Good.Spec.Job || r.Good.ID == target.ID:
+	case r.Phase != app.Rolling || r.Passed || r.Good == nil || r.Good.Spec.Job || r.Good.ID == target.ID:
 		most := len(p.chosen)
 		if !provenSomewhere && !p.short { // a machine that has just left keeps its turn
 			most -= c.restarting(a, target)
 		}
 		c.replace(a, target, p.chosen, slots, most)
 	case provenSomewhere:
-		c.change(a, func(r *record) { r.Passed = true })
+		c.change(a, func(r *app.Record) { r.Passed = true })
 		return
 	default:
 		trying = true
@@ -280,9 +282,9 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 	proven := p.proven(target)
 	surplus, needed := surplusOf(r.Good, slots, p.spare), c.stillNeeded(a, target, p)
 	for _, s := range p.spare {
-		if trying && (surplus < 0 || r.Good.Spec.Replicas == spec.All) && s.Version == r.Good.ID && c.leftBehind(a, s.machine) {
+		if trying && (surplus < 0 || r.Good.Spec.Replicas == spec.All) && s.Version == r.Good.ID && c.leftBehind(a, s.Machine) {
 			c.permitStart(a, s)
-		} else if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != rolling && s.Version != target.ID && !needed[s] {
+		} else if extra := surplus > 0 && s.Version == r.Good.ID; proven || extra || s.Phase < order.Healthy && !c.unchecked(s) || r.Phase != app.Rolling && s.Version != target.ID && !needed[s] {
 			surplus -= oneIf(extra && s.Phase >= order.Healthy)
 			c.order(a, s, order.Order{Stop: true})
 		}
@@ -296,29 +298,29 @@ func (c *Controller) converge(a *app, target *order.Version, slots []*slot) {
 			c.order(a, s, order.Order{Run: target})
 		}
 	}
-	lingering := slices.ContainsFunc(slots, func(s *slot) bool {
-		return s.Version == 0 && s.Busy && !s.PurgeFailed && c.stopping(s) || s.clearing || s.Version != 0 && !s.acknowledged()
+	lingering := slices.ContainsFunc(slots, func(s *place.Slot) bool {
+		return s.Version == 0 && s.Busy && !s.PurgeFailed && c.stopping(s) || s.Clearing || s.Version != 0 && !s.Acknowledged()
 	})
-	if r.Phase.inProgress() && proven && !lingering && c.restarting(a, target) == 0 && (!p.short || c.absencesCertain()) {
+	if r.Phase.InProgress() && proven && !lingering && c.restarting(a, target) == 0 && (!p.short || c.absencesCertain()) {
 		c.finish(a)
 	}
 }
 
 // stillNeeded has the spare instances that serve while a revert or a restart has yet to prove their
 // replacements. A stateful replica stands in for no other, and two releases must not share Kubernetes.
-func (c *Controller) stillNeeded(a *app, target *order.Version, p placement) map[*slot]bool {
-	if a.record.Phase == rolling || len(p.spare) == 0 {
+func (c *Controller) stillNeeded(a *tracked, target *order.Version, p placement) map[*place.Slot]bool {
+	if a.Record.Phase == app.Rolling || len(p.spare) == 0 {
 		return nil
 	}
-	needed, missing := map[*slot]bool{}, len(p.chosen)
+	needed, missing := map[*place.Slot]bool{}, len(p.chosen)
 	for _, s := range p.chosen {
-		missing -= oneIf(s.serves(target))
+		missing -= oneIf(s.Serves(target))
 	}
 	for _, s := range p.spare {
-		if missing <= 0 || s.Detail == nil || s.Failure != nil || runsOutside(s.Detail) || isStateful(s.Detail) && target.Spec.Stateful || !s.serves(target) && !c.unchecked(s) {
+		if missing <= 0 || s.Detail == nil || s.Failure != nil || app.RunsOutside(s.Detail) || app.IsStateful(s.Detail) && target.Spec.Stateful || !s.Serves(target) && !c.unchecked(s) {
 			continue
 		}
-		if id := a.known.Restarted(s.Detail).ID; id == target.ID || id == idOf(a.record.Version) && !c.controls.excused(s.machine) {
+		if id := a.Known.Restarted(s.Detail).ID; id == target.ID || id == app.IDOf(a.Record.Version) && !c.controls.excused(s.Machine) {
 			needed[s] = true
 			missing--
 		}
@@ -326,15 +328,10 @@ func (c *Controller) stillNeeded(a *app, target *order.Version, p placement) map
 	return needed
 }
 
-// serves reports whether an instance counts as available while the app moves to a version.
-func (s *slot) serves(target *order.Version) bool {
-	return s.Phase == order.Proven || s.Phase == order.Healthy && s.Version != target.ID
-}
-
 // surplusOf counts a version's healthy instances beyond its replicas. Restarts with no
 // leader can leave some, which would stay for as long as a rollout is stuck. One that is
 // to take a spare one's place counts only once it is proven.
-func surplusOf(version *order.Version, slots, spare []*slot) (surplus int) {
+func surplusOf(version *order.Version, slots, spare []*place.Slot) (surplus int) {
 	if version == nil || version.Spec.Replicas == spec.All {
 		return 0
 	}
@@ -346,24 +343,24 @@ func surplusOf(version *order.Version, slots, spare []*slot) (surplus int) {
 
 // try gives an unproven version to no more machines than can be spared. Other
 // replicas that are lost meanwhile come back with the last good version.
-func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
+func (c *Controller) try(a *tracked, target *order.Version, chosen, slots []*place.Slot) {
 	away := c.restarting(a, target)
-	good, most := a.record.Good, target.Spec.Rollout.Batch(len(chosen)+away)-away
+	good, most := a.Record.Good, target.Spec.Rollout.Batch(len(chosen)+away)-away
 	c.replace(a, target, chosen, slots, most)
-	proving := slices.ContainsFunc(chosen, func(s *slot) bool { return s.Version == target.ID && s.Phase == order.Healthy })
+	proving := slices.ContainsFunc(chosen, func(s *place.Slot) bool { return s.Version == target.ID && s.Phase == order.Healthy })
 	// A proof that comes soon saves starting the old version once more. A long one must not keep the app down.
-	if proving && !c.passed(a.progressed, c.grace()) {
+	if proving && !c.passed(a.Progressed, c.grace()) {
 		return
 	}
-	anew := target.Spec.Rollout.OnFailure != spec.Hold && !undoesOutside(good, target)
+	anew := target.Spec.Rollout.OnFailure != spec.Hold && !app.UndoesOutside(good, target)
 	missing := missingOf(good, slots)
 	for _, s := range chosen {
 		switch {
-		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(s.ordered, secondChance)):
+		case s.Version == target.ID && (most > 0 || s.Ran && !c.passed(s.Ordered, secondChance)):
 			most--
 		case s.Version == good.ID:
 			c.permitStart(a, s)
-		case anew && s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.mayPlace(a, good, s.machine):
+		case anew && s.Phase < order.Healthy && (s.Version != 0 || missing > 0) && c.mayPlace(a, good, s.Machine):
 			missing -= oneIf(s.Version == 0)
 			c.order(a, s, order.Order{Run: good})
 		}
@@ -372,16 +369,16 @@ func (c *Controller) try(a *app, target *order.Version, chosen, slots []*slot) {
 
 // replace gives the target to as many chosen machines as can be spared, until
 // most of them have it.
-func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slot, most int) {
+func (c *Controller) replace(a *tracked, target *order.Version, chosen, slots []*place.Slot, most int) {
 	away := c.restarting(a, target)
 	spareable := target.Spec.Rollout.Batch(len(chosen)+away) - len(chosen) - away
 	for _, s := range slots {
-		spareable += oneIf(s.serves(target))
+		spareable += oneIf(s.Serves(target))
 		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
 		spareable += oneIf(target.Spec.Runtime == spec.Self && s.Version == target.ID && s.Failure != nil && s.Phase < order.Healthy)
 	}
 	// Even a first upgrade of Lodestar takes an agent down, although its slot was empty.
-	if target.Spec.Runtime == spec.Self && a.record.Phase == rolling {
+	if target.Spec.Runtime == spec.Self && a.Record.Phase == app.Rolling {
 		turns := target.Spec.Rollout.Batch(len(chosen)+away) - away
 		for _, s := range chosen {
 			turns += oneIf(s.Version == target.ID && s.Phase == order.Proven)
@@ -391,9 +388,9 @@ func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slo
 	for _, s := range chosen {
 		most -= oneIf(s.Version == target.ID)
 	}
-	var serving []*slot
+	var serving []*place.Slot
 	// An instance that has only just started may be all that is left, so idle machines go first.
-	for _, s := range slices.SortedStableFunc(slices.Values(chosen), func(x, y *slot) int { return oneIf(x.Phase != order.Idle) - oneIf(y.Phase != order.Idle) }) {
+	for _, s := range slices.SortedStableFunc(slices.Values(chosen), func(x, y *place.Slot) int { return oneIf(x.Phase != order.Idle) - oneIf(y.Phase != order.Idle) }) {
 		switch {
 		case s.Version == target.ID:
 		case s.Phase < order.Healthy && most > 0 && !c.unchecked(s): // nothing is lost by replacing it
@@ -405,8 +402,8 @@ func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slo
 		}
 	}
 	// What a displaced rollout left behind goes before the last good version.
-	if good := a.record.Good; good != nil {
-		slices.SortStableFunc(serving, func(x, y *slot) int { return oneIf(x.Version == good.ID) - oneIf(y.Version == good.ID) })
+	if good := a.Record.Good; good != nil {
+		slices.SortStableFunc(serving, func(x, y *place.Slot) int { return oneIf(x.Version == good.ID) - oneIf(y.Version == good.ID) })
 	}
 	for _, s := range serving {
 		if s.Fetched && spareable > 0 && most > 0 && !c.awaitsServices(a, target) {
@@ -416,7 +413,7 @@ func (c *Controller) replace(a *app, target *order.Version, chosen, slots []*slo
 	}
 }
 
-func (c *Controller) prefetch(a *app, s *slot, version *order.Version) {
+func (c *Controller) prefetch(a *tracked, s *place.Slot, version *order.Version) {
 	if s.Fetch != version.Release.Short() {
 		c.order(a, s, order.Order{Fetch: &order.Fetch{Release: version.Release, Runtime: version.Spec.Runtime}})
 	}
@@ -424,17 +421,17 @@ func (c *Controller) prefetch(a *app, s *slot, version *order.Version) {
 
 // mark tells the machines how the generation settled, and ends needless fetches.
 // It comes before the next generation can begin.
-func (c *Controller) mark(a *app) {
-	r, target, slots := a.record, a.record.target(), c.present(a)
-	if r.Phase != running && r.Phase != failed || target == nil || r.behind() {
+func (c *Controller) mark(a *tracked) {
+	r, target, slots := a.Record, a.Record.Target(), c.present(a)
+	if r.Phase != app.Running && r.Phase != app.Failed || target == nil || r.Behind() {
 		return
 	}
-	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Good: target.ID, Homes: r.Homes}
+	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Good: target.ID, Homes: r.Homes}
 	for _, s := range slots {
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
 		if s.Version == target.ID && !marked {
 			c.order(a, s, order.Order{Run: target, Settled: &settled})
-		} else if s.Version == 0 && s.Fetch != 0 && (!scheduled(target) || s.Fetch != target.Release.Short()) {
+		} else if s.Version == 0 && s.Fetch != 0 && (!app.Scheduled(target) || s.Fetch != target.Release.Short()) {
 			c.order(a, s, order.Order{Stop: true})
 		}
 	}

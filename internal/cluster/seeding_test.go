@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
@@ -13,10 +14,10 @@ import (
 func TestWhatAnOlderLeaderLoggedReachesTheKeepers(t *testing.T) {
 	s := installed(t, 4)
 	leader := s.leader()
-	older := leader.apps[web].record.clone()
-	older.accept(intent(2, "a"), 0)
-	older.begin(intent(2, "a"), 0)
-	older.settle(running, 0)
+	older := leader.apps[web].Record.Clone()
+	older.Accept(intent(2, "a"), 0)
+	older.Begin(intent(2, "a"), 0)
+	older.Settle(app.Running, 0)
 	older.Revision, older.Recorded = older.Revision+1, false
 	leader.group.Propose(appsTag, order.Encode(older), nil)
 	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Hold: &hold{App: web, Reason: "an experiment"}}), nil)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/lan"
@@ -20,14 +21,14 @@ func (m *Member) Settled(app string) (version *order.Version, generation uint64,
 // be trusted yet.
 func (c *Controller) Target(app string) (version *order.Version, generation uint64, ok bool) {
 	a := c.apps[app]
-	if a == nil || a.record.Generation < max(1, c.keeper.App(app).Begun.Generation) || c.group.Status().Phase != replica.Running {
+	if a == nil || a.Record.Generation < max(1, c.keeper.App(app).Begun.Generation) || c.group.Status().Phase != replica.Running {
 		return nil, 0, false
 	}
-	return a.record.target(), a.record.Generation, true
+	return a.Record.Target(), a.Record.Generation, true
 }
 
 // Held reports whether the crew's hold stops an app's rollout.
-func (c *Controller) Held(app string) bool {
-	a := c.apps[app]
-	return a != nil && a.record.Phase.inProgress() && a.record.Phase != reverting && c.controls.holds(app)
+func (c *Controller) Held(name string) bool {
+	a := c.apps[name]
+	return a != nil && a.Record.Phase.InProgress() && a.Record.Phase != app.Reverting && c.controls.holds(name)
 }

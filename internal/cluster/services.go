@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"net"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -17,52 +17,24 @@ import (
 // needsMet reports whether every app that an intent needs has run at its generation.
 func (c *Controller) needsMet(intent message.Intent) bool {
 	for name, generation := range intent.Spec.Needs {
-		if other := c.apps[name]; name != intent.App && (other == nil || !other.record.meets(generation)) {
+		if other := c.apps[name]; name != intent.App && (other == nil || !other.Record.Meets(generation)) {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *record) meets(need uint64) bool {
-	return r.Proven > 0 && message.Meets(r.Proven, r.originOf(r.Proven), need)
-}
-
-// originOf is the deploy that a generation runs, or else the generation itself.
-func (r *record) originOf(generation uint64) uint64 { return cmp.Or(r.Origins[generation], generation) }
-
-// noteOrigin is for an intent that begins.
-func (r *record) noteOrigin(intent message.Intent) {
-	if intent.LastGood {
-		intent.Origin = r.originOf(r.Proven)
-	}
-	origins := map[uint64]uint64{r.Proven: r.Origins[r.Proven], r.PriorProven: r.Origins[r.PriorProven]}
-	origins[intent.Generation] = intent.Origin
-	maps.DeleteFunc(origins, func(_, origin uint64) bool { return origin == 0 })
-	r.Origins = origins
-}
-
-// recallOrigin is for the current generation's intent when it comes again. A leader that
-// died just after it began a rollback has left the log without it.
-func (r *record) recallOrigin(intent message.Intent) bool {
-	if intent.Generation != r.Generation || intent.Hash() != r.Intent || r.Origins[r.Generation] != 0 || intent.LastGood && r.Proven == r.Generation {
-		return false
-	}
-	r.noteOrigin(intent)
-	return r.Origins[r.Generation] != 0
-}
-
 // touchUsers makes the apps that need or discover an app take a step.
-func (c *Controller) touchUsers(used *app) {
+func (c *Controller) touchUsers(used *tracked) {
 	uses := func(version *order.Version) bool {
 		if version == nil || len(version.Spec.Needs)+len(version.Spec.Discover) == 0 {
 			return false
 		}
-		return slices.Contains(version.Spec.Uses(), used.name)
+		return slices.Contains(version.Spec.Uses(), used.Name)
 	}
 	for _, a := range c.sorted {
-		needs := slices.ContainsFunc(a.record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 })
-		if needs || uses(a.record.Version) || uses(a.record.Good) {
+		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 })
+		if needs || uses(a.Record.Version) || uses(a.Record.Good) {
 			c.touch(a)
 		}
 	}
@@ -112,7 +84,7 @@ func (c *Controller) needsUp(user spec.App) bool {
 
 // awaitsServices reports whether a start is to wait for the addresses that it is given. It waits for a needed
 // app as long as that may take to become healthy, and then not again until it has been proven: two may need each other.
-func (c *Controller) awaitsServices(a *app, version *order.Version) (waits bool) {
+func (c *Controller) awaitsServices(a *tracked, version *order.Version) (waits bool) {
 	if version == nil || len(version.Spec.Uses()) == 0 || version.Spec.Runtime == spec.Kubernetes {
 		return false
 	}
@@ -129,14 +101,14 @@ func (c *Controller) awaitsServices(a *app, version *order.Version) (waits bool)
 }
 
 // unserved yields each service that a version needs and that has no healthy instance, with its deadline.
-func (c *Controller) unserved(a *app, version *order.Version) iter.Seq2[*app, time.Duration] {
-	return func(yield func(*app, time.Duration) bool) {
+func (c *Controller) unserved(a *tracked, version *order.Version) iter.Seq2[*tracked, time.Duration] {
+	return func(yield func(*tracked, time.Duration) bool) {
 		if version == nil || version.Spec.Runtime == spec.Kubernetes {
 			return
 		}
 		for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
 			needed, other := c.standing(name), c.apps[name]
-			if needed == nil || other == a || needed.Spec.Job || needed.Spec.Runtime == spec.Kubernetes || needed.Spec.Needs[a.name] != 0 || c.serves(other) {
+			if needed == nil || other == a || needed.Spec.Job || needed.Spec.Runtime == spec.Kubernetes || needed.Spec.Needs[a.Name] != 0 || c.serves(other) {
 				continue
 			}
 			if !yield(other, time.Duration(needed.Spec.Rollout.Deadline)) {
@@ -147,17 +119,17 @@ func (c *Controller) unserved(a *app, version *order.Version) iter.Seq2[*app, ti
 }
 
 // awaitedService says which one a start is waiting for, if any.
-func (c *Controller) awaitedService(a *app, version *order.Version) string {
+func (c *Controller) awaitedService(a *tracked, version *order.Version) string {
 	for other, patience := range c.unserved(a, version) {
 		if other.awaited != 0 && c.loop.Elapsed() < other.awaited+patience {
-			return "it waits for " + other.name + ", which it needs, to be healthy"
+			return "it waits for " + other.Name + ", which it needs, to be healthy"
 		}
 	}
 	return ""
 }
 
-func (c *Controller) serves(a *app) bool {
-	return slices.ContainsFunc(c.present(a), func(s *slot) bool { return s.Phase >= order.Healthy })
+func (c *Controller) serves(a *tracked) bool {
+	return slices.ContainsFunc(c.present(a), func(s *place.Slot) bool { return s.Phase >= order.Healthy })
 }
 
 // needGone names an app that a spec needs and that is no longer here. One that is merely down says so itself.
@@ -173,7 +145,7 @@ func (c *Controller) needGone(user spec.App) string {
 // standing is the version that an app is to run, or holds after a failure.
 func (c *Controller) standing(name string) *order.Version {
 	if a := c.apps[name]; a != nil {
-		return a.record.shown(c.present(a))
+		return shown(a.Record, c.present(a))
 	}
 	return nil
 }
@@ -184,7 +156,7 @@ func (c *Controller) addresses(name string) (addresses []string) {
 	}
 	for _, s := range c.present(c.apps[name]) {
 		if s.Phase >= order.Healthy && s.Port != 0 {
-			addresses = append(addresses, net.JoinHostPort(c.machines[s.machine].host, strconv.Itoa(s.Port)))
+			addresses = append(addresses, net.JoinHostPort(c.machines[s.Machine].Host, strconv.Itoa(s.Port)))
 		}
 	}
 	return addresses

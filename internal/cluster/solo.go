@@ -3,6 +3,7 @@ package cluster
 import (
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
@@ -34,14 +35,14 @@ func versionOf(intent message.Intent) *order.Version {
 	return order.NewVersion(intent.Release, intent.Spec, 0)
 }
 
-func (s *Solo) record() *record {
+func (s *Solo) record() *app.Record {
 	status := s.Status
-	r := &record{App: spec.SelfApp, Good: versionOf(s.Good), Waiting: []message.Intent{s.Current}}
+	r := &app.Record{App: spec.SelfApp, Good: versionOf(s.Good), Waiting: []message.Intent{s.Current}}
 	if status.Generation > 0 {
-		r.begin(s.Current, 0)
+		r.Begin(s.Current, 0)
 	}
 	if status.State.Settled() {
-		r.Phase = map[message.State]phase{message.Running: running, message.Failed: failed, message.Removed: removed}[status.State]
+		r.Phase = map[message.State]app.Phase{message.Running: app.Running, message.Failed: app.Failed, message.Removed: app.Removed}[status.State]
 		r.Settled, r.Note = status.Generation, status.Note
 	}
 	r.Generation, r.Intent, r.Waiting = status.Generation, status.Intent, slices.Clone(s.Waiting)
@@ -52,7 +53,7 @@ func (s *Solo) record() *record {
 func (s *Solo) Accept(intent message.Intent) {
 	r := s.record()
 	r.Floor.Generation = s.Floor
-	r.accept(intent, 0)
+	r.Accept(intent, 0)
 	s.Waiting = r.Waiting
 }
 
@@ -73,13 +74,13 @@ func (s *Solo) Learn(floor message.Floor) {
 }
 
 // Target is the version that the site should run, or nil for the installed program.
-func (s *Solo) Target() *order.Version { return s.record().target() }
+func (s *Solo) Target() *order.Version { return s.record().Target() }
 
 // Advance begins the newest generation that can begin. now is in Unix seconds.
 func (s *Solo) Advance(now int64, has func(digest.Sum) bool) {
 	r := s.record()
 	obstacle := func(intent message.Intent) (message.Reason, bool) {
-		return r.obstacle(intent, has, func(when int64) bool { return when <= now })
+		return r.Obstacle(intent, has, func(when int64) bool { return when <= now })
 	}
 	for _, intent := range slices.Backward(r.Waiting) {
 		if _, waits := obstacle(intent); waits {
@@ -92,9 +93,9 @@ func (s *Solo) Advance(now int64, has func(digest.Sum) bool) {
 			}
 			outcomes = append(slices.Clone(outcomes[max(0, len(outcomes)+1-soloOutcomes):]), message.Outcome{Generation: was.Generation, State: was.State, Time: now, Note: was.Note, Intent: was.Intent})
 		}
-		r.begin(intent, now)
+		r.Begin(intent, now)
 		s.Current, s.Waiting = intent, r.Waiting
-		s.Status = message.AppStatus{Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Outcomes: outcomes}
+		s.Status = message.AppStatus{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Outcomes: outcomes}
 		break
 	}
 	s.Status.App, s.Status.Waiting = spec.SelfApp, nil
@@ -108,13 +109,13 @@ func (s *Solo) Advance(now int64, has func(digest.Sum) bool) {
 func (s *Solo) Finish(failure string) {
 	r := s.record()
 	if failure != "" {
-		r.Phase, r.Note = reverting, failure
+		r.Phase, r.Note = app.Reverting, failure
 	}
-	r.finish(0)
-	s.Status.State, s.Status.Note = r.Phase.state(), r.Note
+	r.Finish(0)
+	s.Status.State, s.Status.Note = r.Phase.State(), r.Note
 	if r.Good == nil {
 		s.Good = message.Intent{}
-	} else if r.Phase == running && !s.Current.LastGood {
+	} else if r.Phase == app.Running && !s.Current.LastGood {
 		s.Good = s.Current
 	}
 }

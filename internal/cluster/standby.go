@@ -106,7 +106,7 @@ func (c *Controller) describeControllers(report *message.Report) {
 		}
 	}
 	// They are about to go back to the installed program, whose level is unknown.
-	if a := c.apps[spec.SelfApp]; a != nil && a.record.target() == nil && c.mayRunUpgrade() {
+	if a := c.apps[spec.SelfApp]; a != nil && a.Record.Target() == nil && c.mayRunUpgrade() {
 		report.Level = min(report.Level, c.level)
 	}
 	for _, number := range c.standbys() {
@@ -122,7 +122,7 @@ func (c *Controller) describeControllers(report *message.Report) {
 // mayRunUpgrade reports whether a voter or an agent may be running another program than its installed one.
 func (c *Controller) mayRunUpgrade() bool {
 	for index, m := range c.machines {
-		if (m.upgraded || !m.told) && !c.controls.retired(index) {
+		if (m.Upgraded || !m.Told) && !c.controls.retired(index) {
 			return true
 		}
 	}

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -19,10 +21,10 @@ import (
 const hashedWaiting = 8
 
 // status is one app in a report.
-func (c *Controller) status(a *app) message.AppStatus {
-	r, slots := a.record, c.present(a)
-	status := message.AppStatus{App: a.name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.state(), Hold: c.controls.current().Holds[a.name], Forgotten: r.Forgotten}
-	target := r.shown(slots)
+func (c *Controller) status(a *tracked) message.AppStatus {
+	r, slots := a.Record, c.present(a)
+	status := message.AppStatus{App: a.Name, Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Hold: c.controls.current().Holds[a.Name], Forgotten: r.Forgotten}
+	target := shown(r, slots)
 	if target != nil {
 		status.Release, status.Replicas = target.Release.Short(), int(target.Spec.Replicas)
 		if target.Spec.Replicas == spec.All {
@@ -33,7 +35,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 		}
 		for _, s := range slots {
 			// One that has yet to be restarted differs in nothing else.
-			same := s.Version == target.ID || !r.Phase.inProgress() && idOf(a.known.Restarted(s.Detail)) == target.ID
+			same := s.Version == target.ID || !r.Phase.InProgress() && app.IDOf(a.Known.Restarted(s.Detail)) == target.ID
 			status.Healthy += oneIf(s.Phase >= order.Healthy && same)
 			status.Old += oneIf(s.Phase >= order.Healthy && !same)
 		}
@@ -41,35 +43,35 @@ func (c *Controller) status(a *app) message.AppStatus {
 	if target != nil && target.Spec.Job {
 		status.Replicas = 0
 	}
-	status.Restarting = slices.ContainsFunc(c.controls.oneOffs, func(e *oneOff) bool { return e.restarting && e.App == a.name })
-	if scheduled(target) {
+	status.Restarting = slices.ContainsFunc(c.controls.oneOffs, func(e *oneOff) bool { return e.restarting && e.App == a.Name })
+	if app.Scheduled(target) {
 		status.Runs = runsOf(a)
 	}
-	if r.Phase.inProgress() {
+	if r.Phase.InProgress() {
 		blocker := c.blocker(a, slots)
 		status.Note, status.Stuck = cmp.Or(blocker, r.Note, c.awaitedService(a, target)), blocker != ""
-		status.Reverting = r.Phase == reverting
+		status.Reverting = r.Phase == app.Reverting
 		if crash := crashing(slots); status.Stuck && crash != "" {
-			status.Note = truncate(status.Note+"; "+crash, longestNote)
+			status.Note = truncate(status.Note+"; "+crash, app.LongestNote)
 		}
-	} else if scheduled(target) && status.Runs.State != message.RunOpen {
+	} else if app.Scheduled(target) && status.Runs.State != message.RunOpen {
 		status.Note = cmp.Or(c.needGone(target.Spec), c.blocker(a, slots))
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
 		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target), c.awaitedPort(a, target, slots))
-		if status.Note != "" && (r.Phase == failed || r.Phase == held && !failsAlone(slots, r.Version)) {
-			status.Note = r.withCause(status.Note)
+		if status.Note != "" && (r.Phase == app.Failed || r.Phase == app.Held && !failsAlone(slots, r.Version)) {
+			status.Note = r.WithCause(status.Note)
 		}
 	}
-	if status.Note == "" && (r.Phase == running || r.Phase == removed) {
+	if status.Note == "" && (r.Phase == app.Running || r.Phase == app.Removed) {
 		status.Note = c.unheard(a)
 	}
-	if r.Phase == removed {
+	if r.Phase == app.Removed {
 		blocked := unpurged(slots)
 		status.Note, status.Stuck = cmp.Or(blocked, status.Note, r.Note), blocked != ""
 	}
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.inProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
-		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), longestNote), true
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
+		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
 	}
 	for at, intent := range r.Waiting {
 		waiting := message.Waiting{Generation: intent.Generation, Revision: intent.Revision, Reason: message.ForRollout}
@@ -80,7 +82,7 @@ func (c *Controller) status(a *app) message.AppStatus {
 			waiting.Reason = reason
 		}
 		if waiting.Reason == message.ForRelease {
-			arrived, total := c.intake.Progress(a.name, intent.Release)
+			arrived, total := c.intake.Progress(a.Name, intent.Release)
 			waiting.Percent = uint8(100 * arrived / max(1, total))
 		}
 		status.Waiting = append(status.Waiting, waiting)
@@ -96,9 +98,9 @@ func (c *Controller) status(a *app) message.AppStatus {
 
 // shown is the version that status names, and whose instances it counts as healthy.
 // A held failure has no target, so it is the one of which most are.
-func (r *record) shown(slots []*slot) *order.Version {
-	if r.Phase != held {
-		return r.target()
+func shown(r *app.Record, slots []*place.Slot) *order.Version {
+	if r.Phase != app.Held {
+		return r.Target()
 	}
 	healthy := map[digest.Short]int{}
 	for _, s := range slots {
@@ -117,87 +119,82 @@ func (r *record) shown(slots []*slot) *order.Version {
 }
 
 // blocker says why a rollout cannot go on by itself, if it cannot.
-func (c *Controller) blocker(a *app, slots []*slot) string {
-	r, target := a.record, a.record.target()
+func (c *Controller) blocker(a *tracked, slots []*place.Slot) string {
+	r, target := a.Record, a.Record.Target()
 	switch {
-	case r.Phase == hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
+	case r.Phase == app.Hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
 		if c.atHand(r.Hook.Machine) {
 			return fmt.Sprintf("machine %d runs on a copy of its data, and the original may still be running the hook; enlist it if that is gone", r.Hook.Machine)
 		}
 		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine)
 	case target == nil:
 	case c.suspected(a, target):
-		return truncate(fmt.Sprintf("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", c.lost(a)), longestNote)
+		return truncate(fmt.Sprintf("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", c.lost(a)), app.LongestNote)
 	case !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:
 		return "no machine in reach has the spec's labels and port free, and its runtime, and is not drained"
 	case target.Spec.Stateful && len(c.atHome(a, target)) == 0 && len(c.best(a, target, 1, r.Homes)) == 0:
 		return cmp.Or(stuck(slots), c.homeless(a, target), c.homeAway(a, target))
 	case target.Spec.Stateful && len(c.atHome(a, target)) == 0,
-		target.Spec.Stateful && r.Phase == hooking && r.Hook == nil && c.homeWithDataAway(a, c.choose(a, target, slots).chosen):
+		target.Spec.Stateful && r.Phase == app.Hooking && r.Hook == nil && c.homeWithDataAway(a, c.choose(a, target, slots).chosen):
 		return cmp.Or(stuck(slots), c.homeAway(a, target))
 	}
 	return cmp.Or(c.felling(a, target, slots), stuck(slots), c.hungOn(a, target, slots))
 }
 
 // hungOn names a machine that a version cannot do without, and that says nothing of why it is so slow.
-func (c *Controller) hungOn(a *app, version *order.Version, slots []*slot) string {
-	overdue := func(s *slot) bool {
-		return c.hung(s) && c.passed(max(s.ordered, s.asked), c.wall(hungAfter+time.Duration(s.Grace)))
+func (c *Controller) hungOn(a *tracked, version *order.Version, slots []*place.Slot) string {
+	overdue := func(s *place.Slot) bool {
+		return c.hung(s) && c.passed(max(s.Ordered, s.Asked), c.wall(hungAfter+time.Duration(s.Grace)))
 	}
 	if version == nil || !slices.ContainsFunc(slots, overdue) {
 		return ""
 	}
 	for _, s := range c.choose(a, version, slots).chosen {
 		if overdue(s) {
-			return fmt.Sprintf("machine %d has not got the release ready in %.0f minutes; its disk may hang", s.machine, hungAfter.Minutes())
+			return fmt.Sprintf("machine %d has not got the release ready in %.0f minutes; its disk may hang", s.Machine, hungAfter.Minutes())
 		}
 	}
 	return ""
 }
 
 // crashing gives the cause, and the last words, of an instance that keeps failing or has fallen sick.
-func crashing(slots []*slot) string {
+func crashing(slots []*place.Slot) string {
 	for _, s := range slots {
 		if f := s.Failure; f != nil && s.Phase < order.Healthy {
-			note := fmt.Sprintf("machine %d: %s", s.machine, f.Problem)
+			note := fmt.Sprintf("machine %d: %s", s.Machine, f.Problem)
 			if tail := bytes.TrimSpace(f.Tail); len(tail) > 0 {
 				note += "; its last line: " + string(tail[bytes.LastIndexByte(tail, '\n')+1:])
 			}
-			return truncate(note, longestNote)
+			return truncate(note, app.LongestNote)
 		} else if s.Sick != "" && s.Phase == order.Unhealthy {
-			return truncate(fmt.Sprintf("machine %d: %s", s.machine, s.Sick), longestNote)
+			return truncate(fmt.Sprintf("machine %d: %s", s.Machine, s.Sick), app.LongestNote)
 		}
 	}
 	return ""
 }
 
 // failsAlone reports whether an instance of a version has failed, and no other ails.
-func failsAlone(slots []*slot, version *order.Version) bool {
+func failsAlone(slots []*place.Slot, version *order.Version) bool {
 	first := failing(slots, version)
-	return first != nil && !slices.ContainsFunc(slots, func(s *slot) bool { return s != first && (s.Failure != nil || s.Sick != "") })
-}
-
-// withCause keeps a later note on a failed generation from hiding why it failed.
-func (r *record) withCause(note string) string {
-	return note + "; the generation failed first: " + r.Note
+	return first != nil && !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s != first && (s.Failure != nil || s.Sick != "") })
 }
 
 // blockedRevert says why a failed generation has not given way to the last good release.
-func blockedRevert(r *record, slots []*slot) string {
+func blockedRevert(r *app.Record, slots []*place.Slot) string {
 	for _, s := range slots {
-		if r.Phase == failed && r.Good != nil && s.Version == r.Good.ID && s.Failure != nil {
-			return truncate(fmt.Sprintf("the revert is blocked on machine %d: %s", s.machine, s.Failure.Problem), longestNote)
+		if r.Phase == app.Failed && r.Good != nil && s.Version == r.Good.ID && s.Failure != nil {
+			return truncate(fmt.Sprintf("the revert is blocked on machine %d: %s", s.Machine, s.Failure.Problem), app.LongestNote)
 		}
 	}
 	return ""
 }
 
-func stuck(slots []*slot) string {
+func stuck(slots []*place.Slot) string {
 	for _, s := range slots {
 		if s.Stuck != "" && s.Version == 0 {
-			return truncate(fmt.Sprintf("machine %d %s", s.machine, s.Stuck), longestNote)
+			return truncate(fmt.Sprintf("machine %d %s", s.Machine, s.Stuck), app.LongestNote)
 		} else if problem := cmp.Or(s.Stuck, s.FetchStuck); problem != "" {
-			return truncate(fmt.Sprintf("machine %d cannot take the release: %s", s.machine, problem), longestNote)
+			return truncate(fmt.Sprintf("machine %d cannot take the release: %s", s.Machine, problem), app.LongestNote)
 		}
 	}
 	return ""

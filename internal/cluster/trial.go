@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -17,14 +19,14 @@ const mostRelapses = 3
 
 // noteProof follows a slot's proofs. Only a machine's first is progress, or a version
 // that proves itself over and over would never be seen to stall.
-func (c *Controller) noteProof(a *app, s *slot, status order.Slot) {
-	if !a.record.Phase.inProgress() || status.Version != idOf(a.record.target()) {
+func (c *Controller) noteProof(a *tracked, s *place.Slot, status order.Slot) {
+	if !a.Record.Phase.InProgress() || status.Version != app.IDOf(a.Record.Target()) {
 		return
 	}
-	relapses, before := a.relapses[s.machine]
+	relapses, before := a.relapses[s.Machine]
 	switch {
 	case status.Phase == order.Proven && !before:
-		a.progressed = c.loop.Elapsed()
+		a.Progressed = c.loop.Elapsed()
 	case status.Phase == order.Idle && s.Phase == order.Proven:
 		relapses++
 	default:
@@ -33,33 +35,33 @@ func (c *Controller) noteProof(a *app, s *slot, status order.Slot) {
 	if a.relapses == nil {
 		a.relapses = map[int]int{}
 	}
-	a.relapses[s.machine] = relapses
+	a.relapses[s.Machine] = relapses
 }
 
 // noteLosses records the machines that have gone silent while they tried a version
 // that none has proven. It reports whether it committed.
-func (c *Controller) noteLosses(a *app, version *order.Version) bool {
-	r := a.record
-	if r.Phase != rolling || r.Passed || idOf(r.Good) == version.ID {
+func (c *Controller) noteLosses(a *tracked, version *order.Version) bool {
+	r := a.Record
+	if r.Phase != app.Rolling || r.Passed || app.IDOf(r.Good) == version.ID {
 		return false
 	}
 	lost := slices.Clone(r.Lost)
 	for index, m := range c.machines {
-		s := a.slots[index]
-		trying := s != nil && s.Version == version.ID && s.Phase != order.Proven && (s.Ran || s.permitted != 0)
-		if trying && !m.present && !slices.Contains(lost, index) && c.passed(m.since, c.restartPatience(version)) {
+		s := a.Slots[index]
+		trying := s != nil && s.Version == version.ID && s.Phase != order.Proven && (s.Ran || s.Permitted != 0)
+		if trying && !m.Present && !slices.Contains(lost, index) && c.passed(m.Since, c.restartPatience(version)) {
 			lost = append(lost, index)
 		}
 	}
 	if len(lost) > len(r.Lost) {
-		c.change(a, func(r *record) { r.Lost = lost })
+		c.change(a, func(r *app.Record) { r.Lost = lost })
 	}
 	return a.committing
 }
 
 // lost lists those of them that are still in service.
-func (c *Controller) lost(a *app) []int {
-	return slices.DeleteFunc(slices.Clone(a.record.Lost), c.controls.retired)
+func (c *Controller) lost(a *tracked) []int {
+	return slices.DeleteFunc(slices.Clone(a.Record.Lost), c.controls.retired)
 }
 
 // turns is how many machines may try a version together.
@@ -74,25 +76,25 @@ func (c *Controller) turns(version *order.Version) int {
 // suspected reports whether a version may be what brought those machines down. One alone
 // may be chance, and so may more: the generation waits, and does not fail. What runs
 // outside does so whichever machine follows it.
-func (c *Controller) suspected(a *app, version *order.Version) bool {
-	return a.record.Phase == rolling && !a.record.Passed && !runsOutside(version) && len(c.lost(a)) >= max(2, c.turns(version))
+func (c *Controller) suspected(a *tracked, version *order.Version) bool {
+	return a.Record.Phase == app.Rolling && !a.Record.Passed && !app.RunsOutside(version) && len(c.lost(a)) >= max(2, c.turns(version))
 }
 
 // retry lets a suspected version start only where it has been before, while the last
 // good one keeps its replicas elsewhere.
-func (c *Controller) retry(a *app, version *order.Version, slots []*slot) {
-	good, turns := a.record.Good, c.turns(version)
+func (c *Controller) retry(a *tracked, version *order.Version, slots []*place.Slot) {
+	good, turns := a.Record.Good, c.turns(version)
 	if good != nil && (good.Spec.Job || version.Spec.Rollout.OnFailure == spec.Hold) {
 		good = nil
 	}
-	back := slices.DeleteFunc(slices.Clone(slots), func(s *slot) bool {
-		return !slices.Contains(a.record.Lost, s.machine) || !c.mayPlace(a, version, s.machine)
+	back := slices.DeleteFunc(slices.Clone(slots), func(s *place.Slot) bool {
+		return !slices.Contains(a.Record.Lost, s.Machine) || !c.mayPlace(a, version, s.Machine)
 	})
-	slices.SortStableFunc(back, func(x, y *slot) int { return c.suitability(x, version) - c.suitability(y, version) })
+	slices.SortStableFunc(back, func(x, y *place.Slot) int { return c.suitability(x, version) - c.suitability(y, version) })
 	for turn, s := range back {
 		if turn < turns && s.Version != version.ID {
 			c.order(a, s, order.Order{Run: version})
-		} else if turn >= turns && s.Version == version.ID && good != nil && c.mayPlace(a, good, s.machine) {
+		} else if turn >= turns && s.Version == version.ID && good != nil && c.mayPlace(a, good, s.Machine) {
 			c.order(a, s, order.Order{Run: good})
 		}
 	}
@@ -108,7 +110,7 @@ func (c *Controller) retry(a *app, version *order.Version, slots []*slot) {
 	}
 }
 
-func (c *Controller) mayPlace(a *app, version *order.Version, index int) bool {
+func (c *Controller) mayPlace(a *tracked, version *order.Version, index int) bool {
 	if version.Spec.Stateful {
 		return slices.Contains(c.atHome(a, version), index)
 	}
@@ -121,11 +123,11 @@ const young = 24 * time.Hour
 
 // felled lists the silent machines that a generation's version may have brought down, and
 // counts the other silent ones.
-func (c *Controller) felled(a *app, version *order.Version) (felled []int, others int) {
+func (c *Controller) felled(a *tracked, version *order.Version) (felled []int, others int) {
 	for index, m := range c.machines {
-		switch s := a.slots[index]; {
-		case m.present || c.controls.retired(index):
-		case slices.Contains(a.record.Lost, index), s != nil && s.Version == version.ID && s.Ran && m.since-s.ordered < young:
+		switch s := a.Slots[index]; {
+		case m.Present || c.controls.retired(index):
+		case slices.Contains(a.Record.Lost, index), s != nil && s.Version == version.ID && s.Ran && m.Since-s.Ordered < young:
 			felled = append(felled, index)
 		default:
 			others++
@@ -137,44 +139,39 @@ func (c *Controller) felled(a *app, version *order.Version) (felled []int, other
 // withheld counts the missing replicas that are not replaced, since the version seems to bring
 // down each machine that it gets. The first losses look just like a rack's, so each replica
 // moves once, or twice if it is the only one, and once more for each unrelated loss.
-func (c *Controller) withheld(a *app, version *order.Version, slots []*slot) int {
+func (c *Controller) withheld(a *tracked, version *order.Version, slots []*place.Slot) int {
 	missing := missingOf(version, slots)
-	if missing <= 0 || !a.record.spreads(version) {
+	if missing <= 0 || !a.Record.Spreads(version) {
 		return 0
 	}
 	felled, others := c.felled(a, version)
 	return min(missing, max(0, len(felled)-others-max(2, int(version.Spec.Replicas))))
 }
 
-// spreads reports whether a version is the generation's own, and its lost replicas move to other machines.
-func (r *record) spreads(version *order.Version) bool {
-	return (r.Phase == rolling || r.Phase == running) && version.ID == idOf(r.Version) && !version.Spec.Stateful && !version.Spec.Job && version.Spec.Replicas != spec.All
-}
-
 // noteFelled records those machines for later leaders, once they are silent for longer than
 // a reboot takes, and forgets those that have returned. It reports whether it committed.
-func (c *Controller) noteFelled(a *app, version *order.Version) bool {
-	r := a.record
+func (c *Controller) noteFelled(a *tracked, version *order.Version) bool {
+	r := a.Record
 	// Until the version has passed, the list is noteLosses'.
-	if !r.spreads(version) || r.Phase == rolling && !r.Passed || !c.canRecord() {
+	if !r.Spreads(version) || r.Phase == app.Rolling && !r.Passed || !c.canRecord() {
 		return false
 	}
 	lost, _ := c.felled(a, version)
 	lost = slices.DeleteFunc(lost, func(index int) bool {
-		return !slices.Contains(r.Lost, index) && !c.passed(c.machines[index].since, c.grace())
+		return !slices.Contains(r.Lost, index) && !c.passed(c.machines[index].Since, c.grace())
 	})
 	// The loss of one replica among several is everyday, and takes no entry in the log.
 	if !slices.Equal(lost, r.Lost) && (len(lost)+len(r.Lost) > 1 || version.Spec.Replicas == 1) {
-		c.change(a, func(r *record) { r.Lost = lost })
+		c.change(a, func(r *app.Record) { r.Lost = lost })
 	}
 	return a.committing
 }
 
 // felling says why replicas are withheld, if any are.
-func (c *Controller) felling(a *app, version *order.Version, slots []*slot) string {
+func (c *Controller) felling(a *tracked, version *order.Version, slots []*place.Slot) string {
 	if version == nil || c.withheld(a, version, slots) == 0 {
 		return ""
 	}
 	felled, _ := c.felled(a, version)
-	return truncate(fmt.Sprintf("machines %v went silent soon after they started this release, so no other gets it; bring them back, retire them, or roll back", felled), longestNote)
+	return truncate(fmt.Sprintf("machines %v went silent soon after they started this release, so no other gets it; bring them back, retire them, or roll back", felled), app.LongestNote)
 }

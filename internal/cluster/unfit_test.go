@@ -55,7 +55,7 @@ func TestAMachineThatWasMendedKeepsItsReplicaThroughACrash(t *testing.T) {
 	delete(s.machines[0].data, web+" is spoilt")
 	s.Run(time.Hour)
 	s.expectRunning("a a a")
-	for _, slot := range s.leader().Controller.apps[web].slots {
-		equal(t, "what is held against a machine", slot.unfit, 0)
+	for _, slot := range s.leader().Controller.apps[web].Slots {
+		equal(t, "what is held against a machine", slot.Unfit, 0)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/protocol/message"
 )
 
@@ -26,7 +27,7 @@ func TestHundredsOfLargeRequiredIntentsWait(t *testing.T) {
 	s.startAll()
 	s.Run(time.Hour)
 	equal(t, "waiting", len(s.status().Waiting), last-1)
-	const kept = 2 * inRecord
+	const kept = 2 * app.InRecord
 	waiver := large(last + 1)
 	waiver.After = kept
 	s.deploy(waiver)
@@ -52,7 +53,7 @@ func TestDeployThatARollbackUndidDoesNotRunWhileThatWaits(t *testing.T) {
 }
 
 func TestAnIntentReplacesALostOneThatWaitsUnderItsNumber(t *testing.T) {
-	for _, waiting := range []uint64{1, 2 * inRecord} {
+	for _, waiting := range []uint64{1, 2 * app.InRecord} {
 		s := installed(t, 3)
 		last := 1 + waiting
 		for generation := uint64(2); generation <= last; generation++ {

@@ -1,4 +1,4 @@
-package cluster
+package app
 
 import (
 	"slices"
@@ -8,11 +8,8 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// The ground orders and withdraws generations by its ledger. For those that
-// the ledger has lost, the cluster applies the same rules itself.
-
 // follows is an intent's After, unless a lost generation has waived that, or a later required one that the ground has lost.
-func (r *record) follows(intent message.Intent) uint64 {
+func (r *Record) follows(intent message.Intent) uint64 {
 	after := intent.After
 	if len(intent.Blank) == 0 {
 		return after
@@ -22,7 +19,7 @@ func (r *record) follows(intent message.Intent) uint64 {
 			after = min(after, w.After)
 		}
 	}
-	if r.Required && r.Phase.inProgress() && intent.Blank.Binds(r.Generation) {
+	if r.Required && r.Phase.InProgress() && intent.Blank.Binds(r.Generation) {
 		after = max(after, r.Generation)
 	}
 	for _, w := range r.Waiting {
@@ -34,15 +31,15 @@ func (r *record) follows(intent message.Intent) uint64 {
 }
 
 // stranded reports whether an intent follows a lost generation that may need the ground in order to begin.
-func (r *record) stranded(intent message.Intent, has func(digest.Sum) bool) bool {
-	return r.after(intent) > intent.After && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
+func (r *Record) stranded(intent message.Intent, has func(digest.Sum) bool) bool {
+	return r.After(intent) > intent.After && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
 		return w.Required && w.Generation < intent.Generation && intent.Blank.Binds(w.Generation) && (w.Paused || !has(w.Release) || !r.knows(w.After))
 	})
 }
 
 // knows reports whether a generation has begun, been passed or arrived.
-func (r *record) knows(generation uint64) bool {
-	_, waiting := slices.BinarySearchFunc(r.Waiting, generation, byGeneration)
+func (r *Record) knows(generation uint64) bool {
+	_, waiting := slices.BinarySearchFunc(r.Waiting, generation, ByGeneration)
 	return waiting || generation <= r.Generation
 }
 
@@ -59,7 +56,7 @@ func withdrawsLost(intent, removal message.Intent) bool {
 }
 
 // noteForgotten keeps what the ground must know before it chooses a release, though later generations replace it.
-func (r *record) noteForgotten(blank message.Blank) {
+func (r *Record) noteForgotten(blank message.Blank) {
 	note := func(generation uint64) {
 		if blank.Has(generation) {
 			r.Forgotten = max(r.Forgotten, generation)
@@ -72,6 +69,6 @@ func (r *record) noteForgotten(blank message.Blank) {
 }
 
 // misguided reports whether a rollback would leave the good release for one that was chosen without knowing of a later generation.
-func (r *record) misguided(intent message.Intent) bool {
-	return intent.Guess != 0 && r.Forgotten > intent.Guess && order.NewVersion(intent.Release, intent.Spec, r.Restart).ID != idOf(r.Good)
+func (r *Record) misguided(intent message.Intent) bool {
+	return intent.Guess != 0 && r.Forgotten > intent.Guess && order.NewVersion(intent.Release, intent.Spec, r.Restart).ID != IDOf(r.Good)
 }

@@ -1,0 +1,396 @@
+// Package app is one app's generations on one site: which wait, which has begun, how
+// far it has come, and what was good before it. Nothing here does anything but compute.
+package app
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// Bounds on a record.
+const (
+	mostWaiting = 128
+	mostRecent  = 8
+	mostLogs    = 4
+	mostLeft    = 32
+	LongestNote = 600
+)
+
+// Record is all that the log holds about one app. Where its instances run is
+// not here: the machines know that, so their flapping costs no log entries.
+type Record struct {
+	App string `cbor:"1,keyasint"`
+	// Revision counts the record's changes. One applies only to the revision
+	// that it was worked out from.
+	Revision uint64 `cbor:"2,keyasint"`
+
+	// Generation is the newest that has begun.
+	Generation uint64       `cbor:"3,keyasint,omitempty"`
+	Intent     digest.Short `cbor:"4,keyasint,omitempty"`
+	Phase      Phase        `cbor:"5,keyasint,omitempty"`
+	Required   bool         `cbor:"6,keyasint,omitempty"`
+	Rollback   bool         `cbor:"7,keyasint,omitempty"`
+	// Protected is true if the generation displaced an unfinished one. After a
+	// burst it may finish, so that a stream of generations cannot starve the app.
+	Protected bool   `cbor:"8,keyasint,omitempty"`
+	Note      string `cbor:"9,keyasint,omitempty"`
+	// Passed is true once any machine has proven the generation's version.
+	Passed bool `cbor:"28,keyasint,omitempty"`
+	// Version is the generation's own. Good is the last that was proven on all
+	// its replicas, or on any if none was.
+	Version *order.Version `cbor:"10,keyasint,omitempty"`
+	Good    *order.Version `cbor:"11,keyasint,omitempty"`
+	// Settled is the newest generation with an outcome other than superseded.
+	Settled       uint64        `cbor:"12,keyasint,omitempty"`
+	SettledIntent digest.Short  `cbor:"26,keyasint,omitempty"`
+	SettledState  message.State `cbor:"27,keyasint,omitempty"`
+	// Hook is set from before a hook may start until it is known to be over.
+	Hook *OpenHook `cbor:"13,keyasint,omitempty"`
+	// Removed is the last removal, and Purged the last that deleted the app's data.
+	Removed uint64 `cbor:"29,keyasint,omitempty"`
+	Purged  uint64 `cbor:"14,keyasint,omitempty"`
+
+	// Waiting holds the newer intents, oldest first.
+	Waiting []message.Intent `cbor:"15,keyasint,omitempty"`
+	// Keep is the newest intent's.
+	Keep []digest.Short `cbor:"16,keyasint,omitempty"`
+	// Recent lists the releases of the latest deploys, newest first.
+	Recent []digest.Short `cbor:"17,keyasint,omitempty"`
+	Floor  message.Floor  `cbor:"18,keyasint,omitzero"`
+
+	// Outcomes and Logs stay until the ground confirms them.
+	Outcomes []Outcome     `cbor:"19,keyasint,omitempty"`
+	Logs     []message.Log `cbor:"20,keyasint,omitempty"`
+
+	// Prior was good before Good, for the crew to revert to. It may differ only in its replicas, or not at all.
+	Prior *order.Version `cbor:"21,keyasint,omitempty"`
+	// Proven and PriorProven are the generations that made Good and Prior good.
+	Proven      uint64 `cbor:"22,keyasint,omitempty"`
+	PriorProven uint64 `cbor:"25,keyasint,omitempty"`
+	// Restart is the last request to restart the app.
+	Restart uint64 `cbor:"23,keyasint,omitempty"`
+	// Homes holds the machine of each stateful replica.
+	Homes []int `cbor:"24,keyasint,omitempty"`
+
+	// Recorded is false if release 7496711 wrote this, without the keepers.
+	Recorded bool `cbor:"30,keyasint,omitempty"`
+	// Unlisted is the ground's epoch in which it confirmed the app's purge.
+	Unlisted uint64 `cbor:"31,keyasint,omitempty"`
+
+	// Apart lists the waiting generations whose intents are stored by themselves, and
+	// Added holds those of them that are new. Both are set only on the way to the log.
+	Apart []uint64         `cbor:"32,keyasint,omitempty"`
+	Added []message.Intent `cbor:"33,keyasint,omitempty"`
+
+	// Confirmed is the last receipt's that dropped an outcome.
+	Confirmed known.Position `cbor:"34,keyasint,omitzero"`
+
+	// Former are the last few sets of sealed secrets of earlier generations, oldest first. The app's data may still hold them.
+	Former []map[string][]byte `cbor:"72,keyasint,omitempty"`
+	// Leaving is the release that was last good in Kubernetes. A removal keeps it for its hooks' images.
+	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
+	// Left has the lineage of each version that earlier generations left unproven and unreverted, oldest first.
+	Left []digest.Short `cbor:"77,keyasint,omitempty"`
+	// Untried is set, before a hook or under onFailure: hold, if nothing later than Good had run when the generation began, and until
+	// a service with no hook may be given to a machine. A lost log clears it, and so does release 7496711.
+	Untried bool `cbor:"140,keyasint,omitempty"`
+	// Lost lists the machines that went silent while they tried the generation's version.
+	Lost []int `cbor:"35,keyasint,omitempty"`
+
+	// Unreached is for later leaders, who know nothing of a machine that they have not heard.
+	Unreached Unreached `cbor:"60,keyasint,omitzero"`
+
+	// Origins has the deploy that each rollback among Generation, Proven and PriorProven returned to.
+	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
+
+	Wave WaveTicket `cbor:"85,keyasint,omitzero"`
+
+	// Outside is the last generation that began while the app may have run in Kubernetes.
+	// It is 0 if none has since the last purge.
+	Outside uint64 `cbor:"70,keyasint,omitempty"`
+	// Gap is set if the log has missed generations since that purge, which may have run there.
+	Gap bool `cbor:"71,keyasint,omitempty"`
+
+	// Scheduled is when a job's schedule last came into force, in Unix seconds, and ScheduledBy the generation then.
+	Scheduled   int64  `cbor:"75,keyasint,omitempty"`
+	ScheduledBy uint64 `cbor:"76,keyasint,omitempty"`
+	// Correction is the leader's, in seconds, when the schedule last settled or ran.
+	Correction int64 `cbor:"78,keyasint,omitempty"`
+	// Seconded is set if another node's clock agreed with the cluster's time then.
+	Seconded bool `cbor:"79,keyasint,omitempty"`
+
+	// Forgotten is the newest generation that came here and that the ground may have lost.
+	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
+
+	// Inline counts the waiting intents that are stored in the record itself.
+	Inline int `cbor:"-"`
+	// replaced lists the waiting generations that this change gives another intent.
+	replaced []uint64
+	// Closed is the claim that this change closes. Only the keepers store it.
+	Closed known.Claim `cbor:"-"`
+}
+
+// OpenHook is an attempt at a hook that may be running.
+type OpenHook struct {
+	ID          uint64 `cbor:"1,keyasint"`
+	Machine     int    `cbor:"2,keyasint"`
+	Incarnation uint64 `cbor:"3,keyasint"`
+	// Generation is 0 for the record's own.
+	Generation uint64 `cbor:"30,keyasint,omitempty"`
+}
+
+// Outcome is a generation's outcome, until the ground confirms it.
+type Outcome struct {
+	Outcome message.Outcome `cbor:"1,keyasint"`
+	// Index is the log entry that recorded it.
+	Index uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Clone returns a copy that may be edited. What its pointers reach is shared,
+// and never changed.
+func (r *Record) Clone() *Record {
+	next := *r
+	next.Waiting, next.Recent = slices.Clone(r.Waiting), slices.Clone(r.Recent)
+	next.Outcomes, next.Logs = slices.Clone(r.Outcomes), slices.Clone(r.Logs)
+	return &next
+}
+
+// Target is the version that the instances should be moving to, or nil.
+func (r *Record) Target() *order.Version {
+	if r.Phase == Reverting || r.Phase == Failed {
+		return r.Good
+	}
+	return r.Version
+}
+
+func (r *Record) newest() uint64 {
+	if len(r.Waiting) > 0 {
+		return r.Waiting[len(r.Waiting)-1].Generation
+	}
+	return r.Generation
+}
+
+func (r *Record) conclude(o message.Outcome) {
+	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(other Outcome) bool { return other.Outcome.Generation == o.Generation })
+	at, _ := slices.BinarySearchFunc(r.Outcomes, o.Generation, func(other Outcome, generation uint64) int {
+		return cmp.Compare(other.Outcome.Generation, generation)
+	})
+	r.Outcomes = slices.Insert(r.Outcomes, at, Outcome{Outcome: o})
+}
+
+// Begin makes a waiting intent the current generation.
+func (r *Record) Begin(intent message.Intent, now int64) {
+	r.noteOutside(intent.Generation)
+	r.noteLeft()
+	untouched := !r.Behind() && (r.Phase == Running || r.Phase == Reverting || r.Phase == Failed || r.NothingTried())
+	r.Protected = r.Phase.InProgress()
+	if r.Phase == Reverting {
+		r.Settle(Failed, now)
+	} else if r.Phase.InProgress() {
+		r.conclude(message.Outcome{Generation: r.Generation, State: message.Superseded, Time: now})
+	}
+	r.skip(now, func(w message.Intent) bool { return w.Generation < intent.Generation })
+	r.Waiting = r.Waiting[1:]
+	r.noteWave(intent, now)
+	r.noteOrigin(intent)
+	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
+	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
+	// After an override, the cluster may have forgotten a purge that the ground no longer
+	// sends. This generation would start on its data. Data made since has a later tag, and stays.
+	if intent.Purged > r.Purged {
+		if r.Purged = intent.Purged; r.Proven <= r.Purged {
+			r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
+		}
+	}
+	switch {
+	case intent.Remove:
+		r.Phase, r.Version, r.Good, r.Prior, r.Proven, r.PriorProven = Removing, nil, nil, nil, 0, 0
+		if len(r.Waiting) == 0 {
+			r.Recent = nil
+		}
+		if intent.Purge {
+			r.Purged, r.Homes = intent.Generation, nil
+		}
+	case intent.LastGood && r.Good == nil:
+		r.Phase, r.Version, r.Note = Reverting, nil, "no release has been good on this cluster"
+	case r.misguided(intent):
+		r.Phase, r.Version = Reverting, r.Good
+		r.Note = fmt.Sprintf("it would go back past generation %d, which the ground has lost; roll back with --to, or deploy again", r.Forgotten)
+	case intent.LastGood:
+		r.roll(r.Good)
+	default:
+		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
+	}
+	r.Untried = untouched && r.Good != nil && (r.Phase == Hooking || r.Version.Spec.Rollout.OnFailure == spec.Hold) && !UndoesOutside(r.Good, r.Version)
+}
+
+// NothingTried reports whether it is certain that no hook or instance later than Good has run.
+func (r *Record) NothingTried() bool {
+	return r.Untried && r.Hook == nil && (r.Phase == Hooking || r.Phase == Rolling && len(r.Version.Spec.Hooks.BeforeRollout) == 0)
+}
+
+// noteLeft comes before a generation takes the record's place.
+func (r *Record) noteLeft() {
+	switch {
+	case r.Phase == Hooking, r.Phase == Rolling && (r.NothingTried() || Scheduled(r.Version)): // its version has reached no machine
+	case r.Version != nil && (r.Phase == Rolling || r.Phase == Held):
+		if lineage := known.Lineage(r.Version); !slices.Contains(r.Left, lineage) {
+			r.Left = append(slices.Clone(r.Left[max(0, len(r.Left)+1-mostLeft):]), lineage)
+		}
+	default:
+		r.Left = nil
+	}
+}
+
+func (r *Record) roll(version *order.Version) {
+	r.Phase, r.Version = Rolling, version
+	if len(version.Spec.Hooks.BeforeRollout) > 0 {
+		r.Phase = Hooking
+	}
+}
+
+// HookName is what notes call the generation's hook.
+func (r *Record) HookName() string {
+	if r.Version.Spec.Job {
+		return "the job"
+	}
+	return message.TheHook
+}
+
+// LoseHook moves on from a hook whose outcome nobody knows.
+func (r *Record) LoseHook(why string, now int64) {
+	note := r.HookName() + "'s outcome is unknown: " + why
+	if r.Version.Spec.Hooks.OnUnknown == spec.Continue {
+		r.Phase, r.Note = Rolling, note
+	} else {
+		r.Fail(note, now)
+	}
+}
+
+// Fail begins the generation's revert, or settles it at once under onFailure: hold.
+func (r *Record) Fail(note string, now int64) {
+	r.Note = order.Truncate(note, LongestNote)
+	if r.Version.Spec.Rollout.OnFailure == spec.Hold {
+		r.Settle(Held, now)
+	} else {
+		r.Phase = Reverting
+	}
+}
+
+// Finish settles a generation whose instances have all reached its target.
+func (r *Record) Finish(now int64) {
+	r.Settle(map[Phase]Phase{Rolling: Running, Reverting: Failed, Removing: Removed}[r.Phase], now)
+}
+
+// Settle gives the generation its outcome. One that runs becomes the last good one.
+func (r *Record) Settle(p Phase, now int64) {
+	r.Phase, r.Settled, r.SettledIntent, r.SettledState = p, r.Generation, r.Intent, p.State()
+	if p == Removed {
+		r.Removed = r.Generation
+	}
+	if p == Running {
+		if r.Good != nil {
+			r.Prior, r.PriorProven = r.Good, r.Proven
+		}
+		r.Good, r.Proven = r.Version, r.Generation
+	}
+	r.conclude(message.Outcome{Generation: r.Generation, State: p.State(), Time: now, Note: r.Note, Intent: r.Intent})
+}
+
+// AddLog keeps a failure's log for the ground, in place of the oldest if there are too many.
+func (r *Record) AddLog(log message.Log) {
+	r.Logs = append(r.Logs[max(0, len(r.Logs)+1-mostLogs):], log)
+}
+
+// Confirm drops what a receipt confirms, and reports whether there was any.
+func (r *Record) Confirm(receipt message.Receipt, epoch, groundEpoch uint64) bool {
+	before := len(r.Outcomes) + len(r.Logs)
+	r.Outcomes = slices.DeleteFunc(r.Outcomes, func(o Outcome) bool {
+		return receipt.Epoch == epoch && o.Index != 0 && o.Index <= receipt.Index
+	})
+	if len(r.Outcomes)+len(r.Logs) < before {
+		r.Confirmed = known.Position{Epoch: epoch, Index: receipt.Index}
+	}
+	r.Logs = slices.DeleteFunc(r.Logs, func(log message.Log) bool { return slices.Contains(receipt.Logs, log.ID) })
+	if receipt.Unlist && r.PurgedForGood() && r.Listed(groundEpoch) {
+		r.Unlisted = max(1, groundEpoch)
+		return true
+	}
+	return len(r.Outcomes)+len(r.Logs) < before
+}
+
+// PurgedForGood reports whether nothing is left of the app, not even news.
+func (r *Record) PurgedForGood() bool {
+	return r.Phase == Removed && r.Purged == r.Generation && len(r.Waiting)+len(r.Outcomes)+len(r.Logs) == 0
+}
+
+// Listed reports whether reports must name the app. A ground that has been
+// restored since it confirmed a purge may have forgotten it.
+func (r *Record) Listed(groundEpoch uint64) bool {
+	return r.newest() > 0 && (!r.PurgedForGood() || r.Unlisted < max(1, groundEpoch))
+}
+
+// RequestRestart makes every instance differ from its version, once for each request.
+func (r *Record) RequestRestart(request uint64) bool {
+	if request <= r.Restart {
+		return false
+	}
+	r.Restart = request
+	for _, version := range []**order.Version{&r.Version, &r.Good, &r.Prior} {
+		if old := *version; old != nil {
+			*version = order.NewVersion(old.Release, old.Spec, request)
+		}
+	}
+	return true
+}
+
+// Behind reports whether the cluster may once have applied a newer generation
+// than the record's, which must then not be acted on.
+func (r *Record) Behind() bool { return r.Generation < r.Floor.Generation }
+
+// WithCause keeps a later note on a failed generation from hiding why it failed.
+func (r *Record) WithCause(note string) string {
+	return note + "; the generation failed first: " + r.Note
+}
+
+// KeptPort is the fixed port that an app's instances may have to go back to, or 0.
+func (r *Record) KeptPort() int {
+	if r.Good == nil || r.Phase == Running {
+		return 0
+	}
+	return r.Good.Spec.Port
+}
+
+// HomePort is the fixed port that an app's replicas need at their homes, or 0.
+func (r *Record) HomePort() int {
+	if target := r.Target(); IsStateful(target) {
+		return target.Spec.Port
+	}
+	return 0
+}
+
+// Spreads reports whether a version is the generation's own, and its lost replicas move to other machines.
+func (r *Record) Spreads(version *order.Version) bool {
+	return (r.Phase == Rolling || r.Phase == Running) && version.ID == IDOf(r.Version) && !version.Spec.Stateful && !version.Spec.Job && version.Spec.Replicas != spec.All
+}
+
+// noteOutside comes before a generation takes the record's place.
+func (r *Record) noteOutside(generation uint64) {
+	if RunsOutside(r.Good) {
+		r.Leaving = r.Good.Release
+	} else if r.Phase != Removing {
+		r.Leaving = digest.Sum{}
+	}
+	if RunsOutside(r.Version) || RunsOutside(r.Good) {
+		r.Outside = generation
+	} else if r.Phase == Removed && r.Purged == r.Generation {
+		r.Outside, r.Gap = 0, false
+	}
+}

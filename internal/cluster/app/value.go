@@ -1,0 +1,161 @@
+package app
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+)
+
+// Extend returns a value that also holds what the record says.
+func (r *Record) Extend(value known.App) known.App {
+	news := Declared(r.Floor)
+	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
+	news.Begun = known.Begun{
+		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
+		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left,
+	}
+	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
+	if r.Proven > r.Settled {
+		verdict.Generation, verdict.Failed = r.Proven, false
+	}
+	if r.Phase != Hooking && r.Phase != Rolling {
+		verdict.Generation, verdict.Failed = r.Generation, r.Phase == Reverting || r.Phase.State() == message.Failed
+	}
+	if verdict.Failed {
+		// Only the crew takes a generation that has settled as failed back to reverting.
+		verdict.Note, verdict.Reverted = r.Note, r.Phase == Reverting && r.Settled == r.Generation && r.SettledState == message.Failed
+	}
+	if r.Good != nil && r.Proven == 0 { // release 7496711 did not always say
+		verdict.Proven = max(verdict.Generation, r.Purged+1)
+	}
+	if verdict.Generation >= news.Verdict.Generation {
+		news.Verdict = verdict
+	}
+	news.Settled = known.Settled{Generation: r.Settled, State: r.SettledState, Intent: r.SettledIntent, Held: r.Phase == Held || verdict.Reverted}
+	news.Settled.Scheduled, news.Settled.ScheduledBy = r.Scheduled, r.ScheduledBy
+	for _, o := range r.Outcomes {
+		if o.Outcome.State != message.Superseded {
+			news.Settled.Outcomes = append(news.Settled.Outcomes, o.Outcome)
+		}
+	}
+	news.Claims, news.Over = r.claims(value.Merge(known.App{Floor: news.Floor}).Floor)
+	news.Shut, news.Staged, news.Followers = r.shut(value.Staged), r.staged(), r.Wave.Tell
+	return value.Extend(news)
+}
+
+// claims says which hooks the record knows to be open or closed.
+func (r *Record) claims(floor known.Floor) (claims []known.Claim, over uint64) {
+	if h := r.Hook; h != nil {
+		claims = append(claims, known.Claim{ID: h.ID, Generation: cmp.Or(h.Generation, r.Generation), Machine: h.Machine, Incarnation: h.Incarnation})
+	}
+	if r.Closed.ID != 0 {
+		claims = append(claims, r.Closed)
+	}
+	// No claim accounts for a hook that release 7496711 saw to, or that a floor forbids.
+	if r.Generation > 0 && (!r.Recorded || floor.Bars(r.Generation) && r.Phase == Rolling) {
+		if over = r.Generation; r.Hook != nil || r.Phase == Hooking {
+			over--
+		}
+	}
+	return claims, over
+}
+
+// WithHomes returns a value that has the record's homes, if those differ.
+func (r *Record) WithHomes(value known.App, site known.Site) known.App {
+	if slices.Equal(r.Homes, value.Homes.Machines) {
+		return value
+	}
+	return value.Merge(known.App{Homes: value.Homes.Revise(site, r.Homes)})
+}
+
+// Declared is what the ground's floor says of an app.
+func Declared(floor message.Floor) known.App {
+	news := known.App{Floor: known.Floor{Generation: floor.Generation, Settled: floor.Settled}, Purge: floor.Purge}
+	if good := floor.Good; good != nil {
+		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0), Proven: good.Generation}
+	}
+	return news
+}
+
+// Learn makes the record say what a recorded value does, and reports whether that changed it.
+func (r *Record) Learn(value known.App, now int64) bool {
+	before, begun, verdict, settled := *r, value.Begun, value.Verdict, value.Settled
+	// A leader that began a generation may have died before the log took what that passed over.
+	passed := func(generation uint64) bool {
+		return max(settled.Generation, value.Floor.Generation) < generation && generation < begun.Generation
+	}
+	if r.skip(now, func(w message.Intent) bool { return passed(w.Generation) }); passed(r.Generation) {
+		r.conclude(message.Outcome{Generation: r.Generation, State: message.Superseded, Time: now})
+	}
+	if begun.Generation != r.Generation || begun.Intent != r.Intent {
+		r.noteOutside(begun.Generation)
+		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
+		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
+	}
+	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
+	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, ByGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
+		r.noteWave(r.Waiting[at], r.Wave.Began)
+		r.noteOrigin(r.Waiting[at])
+	}
+	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool {
+		return w.Generation <= r.Generation || w.Generation < value.Floor.Generation && !w.Purge
+	})
+	r.Version, r.Good, r.Prior = value.Restarted(begun.Version), value.Restarted(verdict.Good), value.Restarted(verdict.Prior)
+	r.Proven, r.PriorProven, r.Purged, r.Restart = verdict.Proven, verdict.PriorProven, value.Purge, value.Restart
+	if r.Proven <= r.Purged {
+		r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
+	}
+	if value.Failed() {
+		r.Note = verdict.Note
+	}
+	if settled.Generation != r.Settled || settled.State != r.SettledState {
+		r.Settled, r.SettledIntent, r.SettledState = settled.Generation, settled.Intent, settled.State
+		for _, o := range settled.Outcomes {
+			r.conclude(o)
+		}
+	}
+	if settled.ScheduledBy != 0 {
+		r.Scheduled, r.ScheduledBy = settled.Scheduled, settled.ScheduledBy
+	}
+	r.Phase, r.Homes, r.Recorded = phaseOf(value), value.Homes.Machines, true
+	r.Floor = message.Floor{Generation: value.Floor.Generation, Settled: value.Floor.Settled}
+	if open := value.OpenClaims(); len(open) == 0 {
+		r.Hook = nil
+	} else if r.Hook == nil || !slices.ContainsFunc(open, func(c known.Claim) bool { return c.ID == r.Hook.ID }) {
+		r.Hook = &OpenHook{ID: open[0].ID, Machine: open[0].Machine, Incarnation: open[0].Incarnation, Generation: open[0].Generation}
+	}
+	return r.summary() != before.summary() || !slices.Equal(r.Homes, before.Homes)
+}
+
+// summary is what learn may change in a record, in a form that compares.
+func (r *Record) summary() [20]any {
+	return [...]any{
+		r.Generation, r.Intent, r.Phase, r.Note, len(r.Waiting), IDOf(r.Version), IDOf(r.Good), IDOf(r.Prior), r.Proven, r.PriorProven,
+		r.Purged, r.Restart, r.Settled, r.SettledState, r.Recorded, r.Floor.Generation, r.Floor.Settled, r.Floor.Good, r.Hook, r.Required,
+	}
+}
+
+func phaseOf(value known.App) Phase {
+	switch state := value.Settled.State; {
+	case value.Begun.Generation == 0:
+		return Unborn
+	case value.Held():
+		return Held
+	case value.AtRest() && state == message.Failed && !value.Settled.Held:
+		return Failed
+	case value.Failed():
+		return Reverting
+	case value.AtRest() && state == message.Removed:
+		return Removed
+	case value.AtRest():
+		return Running
+	case value.Begun.Remove:
+		return Removing
+	case !value.HookOver() || len(value.OpenClaims()) > 0:
+		return Hooking
+	}
+	return Rolling
+}

@@ -1,0 +1,145 @@
+package app
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// ByGeneration compares an intent with a generation, for a search of Record.Waiting.
+func ByGeneration(intent message.Intent, generation uint64) int {
+	return cmp.Compare(intent.Generation, generation)
+}
+
+// Accept files an intent and the purge that it names, and reports whether either was news.
+func (r *Record) Accept(intent message.Intent, now int64) bool {
+	if intent.Generation == r.Generation && r.Unlisted != 0 { // the ground has forgotten it
+		r.Unlisted = 0
+		r.conclude(message.Outcome{Generation: r.Generation, State: r.Phase.State(), Time: now})
+		return true
+	}
+	if intent.Spec.Job && intent.Spec.Schedule == "" {
+		intent.Spec = intent.Spec.AsRun()
+	}
+	news := r.file(intent, now) || r.recallOrigin(intent)
+	// A required generation after the purge comes first, and names it too.
+	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
+		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep, Blank: intent.Blank}
+		named.Revision = intent.PurgeRevision // so that it ends only an earlier pause, and yields to a later one
+		news = r.file(named, now) || news
+		// It was due by the ground's clock.
+		if at, waiting := slices.BinarySearchFunc(r.Waiting, purge, ByGeneration); waiting && !r.Waiting[at].Paused && r.Waiting[at].NotBefore != 0 {
+			r.Waiting[at].NotBefore, r.replaced, news = 0, append(r.replaced, purge), true
+		}
+	}
+	return news
+}
+
+func (r *Record) file(intent message.Intent, now int64) bool {
+	at, filed := slices.BinarySearchFunc(r.Waiting, intent.Generation, ByGeneration)
+	// A ground that has lost an intent may give its number again, and no longer has its
+	// release. If a replay brings the lost one back, the report makes the ground send its own again.
+	if filed && intent.Hash() != r.Waiting[at].Hash() {
+		r.Waiting, r.replaced, filed = slices.Delete(r.Waiting, at, at+1), append(r.replaced, intent.Generation), false
+	}
+	if filed && intent.Revision > r.Waiting[at].Revision {
+		r.Waiting[at] = intent
+		return true
+	}
+	if filed || intent.Generation <= r.Generation || intent.Generation < r.Floor.Generation && !intent.Purge {
+		return false
+	}
+	if intent.Generation > r.newest() {
+		r.Keep = intent.Keep
+	}
+	if !intent.Release.IsZero() && !intent.Rollback {
+		r.Recent = slices.Insert(r.Recent, min(len(r.Waiting)-at, len(r.Recent)), intent.Release.Short())
+		r.Recent = r.Recent[:min(len(r.Recent), mostRecent)]
+	}
+	r.Waiting = slices.Insert(r.Waiting, at, intent)
+	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
+	after := r.follows(newest)
+	r.noteForgotten(newest.Blank)
+	r.skip(now, func(w message.Intent) bool {
+		if withdrawsLost(newest, w) {
+			return true
+		} else if w.Required || w.Purge {
+			return w.Required && after < w.Generation && w.Generation < newest.Generation // abandoned
+		}
+		excess--
+		return excess >= 0 && w.Generation < newest.Generation
+	})
+	return true
+}
+
+// skip records the chosen waiting intents as superseded.
+func (r *Record) skip(now int64, chosen func(message.Intent) bool) {
+	var kept []message.Intent
+	for _, w := range r.Waiting {
+		if chosen(w) {
+			r.conclude(message.Outcome{Generation: w.Generation, State: message.Superseded, Time: now})
+		} else {
+			kept = append(kept, w)
+		}
+	}
+	r.Waiting = kept
+}
+
+// Obstacle is the part that follows from the generations alone, on any site.
+func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reached func(when int64) bool) (reason message.Reason, waits bool) {
+	unsettled := func(required uint64) bool {
+		return required > max(r.Settled, r.Floor.Settled) && required >= r.Generation
+	}
+	forgotten := func(required uint64) bool {
+		return unsettled(required) && required <= r.Floor.Generation && (required != r.Generation || r.Behind())
+	}
+	purgesFirst := func(w message.Intent) bool {
+		return w.Purge && w.Generation < intent.Generation && !w.Paused && reached(w.NotBefore)
+	}
+	// A deploy that a rollback or a removal has taken back does not run while that waits.
+	undoes := func(w message.Intent) bool {
+		return (w.Rollback || w.Remove) && !intent.Rollback && w.Generation > intent.Generation && !w.Paused && reached(w.NotBefore)
+	}
+	after := r.After(intent)
+	switch {
+	case intent.Required && len(intent.Spec.Hooks.BeforeRollout) > 0 && forgotten(intent.Generation):
+		return message.ForDecision, true
+	case forgotten(after) && !r.mayRepeat(after), r.stranded(intent, has):
+		return message.ForDecision, true
+	case unsettled(after) || slices.ContainsFunc(r.Waiting, purgesFirst):
+		return message.ForRequired, true
+	case !intent.Required && !intent.Remove && slices.ContainsFunc(r.Waiting, undoes):
+		return message.ForRollout, true
+	case !intent.Release.IsZero() && !has(intent.Release):
+		return message.ForRelease, true
+	case intent.Paused:
+		return message.ForResume, true
+	case !reached(intent.NotBefore):
+		return message.ForTime, true
+	}
+	return 0, false
+}
+
+// After is the required generation that a waiting intent must follow. Later
+// intents wait for a purge, so what they waive is waived for the purge too.
+func (r *Record) After(intent message.Intent) uint64 {
+	after := r.follows(intent)
+	if !intent.Purge {
+		return after
+	}
+	for _, later := range r.Waiting {
+		if later.Generation > intent.Generation {
+			after = min(after, r.follows(later))
+		}
+	}
+	return after
+}
+
+// mayRepeat reports whether a waiting generation has no hook, so that it does
+// no harm to apply it even if the cluster once did.
+func (r *Record) mayRepeat(generation uint64) bool {
+	at, waiting := slices.BinarySearchFunc(r.Waiting, generation, ByGeneration)
+	return waiting && len(r.Waiting[at].Spec.Hooks.BeforeRollout) == 0
+}
