@@ -37,10 +37,10 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P24 | The hook comes before the release's instances | Rule `hook-first` |
 | P25 | Only a purge whose time has come deletes an app's data | Rule `data-is-kept` |
 | P26 | `--at` holds a generation until its time | Rule `staged-waits` |
-| P27 | A wave waits for the success of those before it | Rule `wave-waits` |
-| P28 | The crew's hold keeps generations from beginning | Rule `hold-holds` |
+| P27 | A wave waits for the success of those before it | Rules `wave-waits`, `failing-job-opens-no-wave` |
+| P28 | The crew's hold keeps generations from beginning | Rules `hold-holds`, `hold-stops-restarts` |
 | P29 | A rollback does not return to a known failure | Rule `rollback-passes-failed` |
-| P30 | A one-off request is carried out once, and no later one displaces it | By hand: a restart and two deploys, queued out of contact |
+| P30 | A one-off request is carried out once, and no later one displaces it | Rule `restart-is-done-once` |
 | P31 | No more than `maxUnavailable` replicas are replaced together | The simulator's finding `available`. Case `agent-restart-keeps-max-unavailable` |
 | P32 | A stateful replica moves only when its machine is retired | Rule `stateful-stays` |
 | P33 | Cut or altered media and backups are refused | Rule `altered-is-refused` |
@@ -107,18 +107,18 @@ From the manual, the changelog, and the rules behind the bugs that were found in
 | P72 | A cancel removes only a first install, and a removal that is taken back in time removes nothing | Rule `regret-removes-nothing` |
 | P73 | A leader that is up but cannot work holds nothing up | Rule `impaired-gives-way` |
 | P74 | A job runs at most once for each generation and cluster | Rule `job-once` |
-| P75 | Scheduled runs never overlap, and one makes up for those that were missed | The simulator's check `jobs` |
+| P75 | Scheduled runs never overlap, and one makes up for those that were missed | Rule `runs-never-overlap`. The simulator's check `jobs` |
 | P76 | A failed read is not damage. A store is set aside only on proof, and is kept | Every rule, in the profile `errors` |
 | P77 | A purge happens exactly once, and one that fails is shown as failed | Cases `purge-takes-effect-twice` and `purge-leaves-data-after-agent-damage` |
 | P78 | A cluster bears the loss of two keepers' disks, or of any number that come back empty, and keeps holds and retirements | The profile `amnesia`. `lab sim --draw` from 2,000,001 |
 | P79 | A standby replaces a dead controller after five minutes, with no ground | Every rule, in the profile `standbys`. `lab sim --draw` from 2,000,001 |
 | P80 | A second computer with a node's keys is kept out, and named | Cases `cloned-machine-is-noticed` and `cloned-replica-crashes-nothing` |
-| P81 | `apply` leaves an unchanged app alone, and saves nothing if any file is wrong | By hand |
-| P82 | `--prune` removes only what its directory applied, and keeps the data | By hand |
-| P83 | `fetch` gives one machine's file as it was at one moment, and none from outside the app's data | The simulator's check `fetches`. By hand |
-| P84 | Each alert is posted, signed, as it begins and ends, in order and at least once | By hand, with the leader killed |
-| P85 | A restart is answered only once its instances are healthy, or with the reason | By hand |
-| P86 | A site on level 1 can go back to 7496711, and is refused by name what it cannot read | The tests that need `LODESTAR_RELEASED` |
+| P81 | `apply` leaves an unchanged app alone, and saves nothing if any file is wrong | Rules `apply-changes-once`, `wrong-file-saves-nothing` |
+| P82 | `--prune` removes only what its directory applied, and keeps the data | Rule `prune-keeps-to-its-set` |
+| P83 | `fetch` gives one machine's file as it was at one moment, and none from outside the app's data | Rule `fetch-is-whole`. The simulator's check `fetches` |
+| P84 | Each alert is posted, signed, as it begins and ends, in order and at least once | Rules `alerts-are-posted`, `posts-are-signed-in-order` |
+| P85 | A restart is answered only once its instances are healthy, or with the reason | Rule `restart-is-done-once` |
+| P86 | A site of the release before upgrades over its links, can go back until it is raised, and is refused by name what it cannot read | Rule `nothing-is-stranded`. The tests that need `LODESTAR_RELEASED` |
 | P87 | After a restore, tokens are suspended, and a ground at new addresses sends nothing | Cases `restore-keeps-revocations` and `restore-drill-spares-the-fleet` |
 | P88 | `fleet apply` retires a site only when told to, and never reuses its number | The profile `growth`. Case `retired-node-number-is-not-reused` |
 | P89 | What the ground keeps for a silent cluster or a purged app is bounded, and a nearly full ground takes urgent deploys | The cases on backlogs |
