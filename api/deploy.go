@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -122,11 +121,6 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 		}
 	}
 	measured, err := try(sizes, earnest)
-	// A replica on 7496711 takes one figure for all targets. The least refuses nothing that fits.
-	if KindOf(err) == Invalid && strings.Contains(err.Error(), "body.added: unexpected property") {
-		sizes[0].Missing, sizes[0].Added = slices.Min(slices.Collect(maps.Values(sizes[0].Added))), nil
-		return try(sizes, earnest)
-	}
 	return measured, err
 }
 

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 	"os"
@@ -57,35 +56,6 @@ func TestADeployUploadsToAnotherReplicaWhenOneLosesItsRelease(t *testing.T) {
 		}
 		if _, err := dial(t, time.Minute, replica(1), replica(2), replica(3)).Deploy(t.Context(), submission, artifact, nil); err != nil {
 			t.Error(err)
-		}
-	})
-}
-
-func TestADryRunThatAnOlderReplicaFinishesIsAnswered(t *testing.T) {
-	nettest.Test(t, func(t *testing.T) {
-		submission, artifact := smallDeploy(t)
-		var trials atomic.Int32
-		mixed := func(w http.ResponseWriter, r *http.Request) {
-			var trial api.Trial
-			_ = json.NewDecoder(r.Body).Decode(&trial)
-			switch operation := path.Base(r.URL.Path); {
-			case operation == "missing":
-				_, _ = w.Write(wire.Encode([]uint32{}))
-			case operation == "added":
-				_, _ = w.Write(wire.Encode(100 * len(r.URL.Query().Get("base"))))
-			case operation != "trials":
-			case trials.Add(1) == 1:
-				_ = json.NewEncoder(w).Encode(api.Saved{Bases: []string{"far-off", "near"}})
-			case trial.Added != nil: // as 7496711 words it
-				w.WriteHeader(http.StatusBadRequest)
-				_ = json.NewEncoder(w).Encode(api.Errorf(api.Invalid, "validation failed; body.added: unexpected property"))
-			default:
-				_ = json.NewEncoder(w).Encode(api.Saved{Clusters: []api.Target{{Forecast: api.Forecast{Bytes: trial.Missing}}}})
-			}
-		}
-		saved, err := dial(t, time.Minute, mixed).TryDeployEach(t.Context(), submission, api.Artifacts{"": artifact})
-		if err != nil || saved.Clusters[0].Forecast.Bytes != 400 {
-			t.Errorf("got %+v, %v", saved, err)
 		}
 	})
 }

@@ -39,8 +39,6 @@ type Cluster struct {
 	Architectures []string `json:"architectures,omitempty"`
 	// Level says which formats it is sent. A ground below level 2 gives none.
 	Level int `json:"level,omitempty"`
-	// Unencrypted is set until its level has been raised.
-	Unencrypted bool `json:"unencrypted,omitempty"`
 	// Recovering is set while the cluster has asked for a new epoch.
 	Recovering bool `json:"recovering,omitempty"`
 	// Problems are those of the whole cluster, in its own words.
@@ -163,9 +161,7 @@ type NewFleet struct {
 	// RevokeKey names sites whose key is replaced although they lack the new one.
 	RevokeKey []string `json:"revokeKey,omitempty"`
 	// MoveGround lets a ground that was restored at other addresses, or under an earlier clock, take the fleet over.
-	MoveGround bool `json:"moveGround,omitempty"`
-	// KeepLevels says that a restore or a vouching has lost the raising of no level.
-	KeepLevels bool   `json:"keepLevels,omitempty"`
+	MoveGround bool   `json:"moveGround,omitempty"`
 	DryRun     bool   `json:"dryRun,omitempty"`
 	RequestID  string `json:"requestId,omitempty"`
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/wait"
 )
 
@@ -117,45 +115,16 @@ func (c *Client) Vouch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	asked, err := chooseVoucher(replicas)
-	if err != nil {
-		return err
+	waiting := slices.IndexFunc(replicas, func(r Replica) bool { return r.Phase == "waiting" })
+	if waiting < 0 || slices.ContainsFunc(replicas, Replica.serving) {
+		return Errorf(Conflict, "the ground is not waiting for anyone to vouch for it; see `lodestar replicas`")
 	}
-	// A load balancer may give the request to an older replica, which would not pass it on. That takes only POST.
-	method := http.MethodPut
-	if asked.Older() {
-		method = http.MethodPost
-	}
-	_, err = exchange[struct{}](ctx, c, asked.route(), method, "/v1/vouch", nil)
-	if _, stray := errors.AsType[strayError](err); stray {
-		return Errorf(Conflict, "the request did not reach replica %d (%v); if another runs an older program, install this version there, or give the replicas' own addresses", asked.Index, err)
-	} else if err != nil {
+	if _, err = exchange[struct{}](ctx, c, replicas[waiting].route(), http.MethodPut, "/v1/vouch", nil); err != nil {
 		return err
 	}
 	_, err = c.Caller(ctx)
 	return err
 }
-
-// chooseVoucher asks an older replica only for a ground that runs that program. An emptied one runs
-// what was installed, and may have met an upgraded survivor that does not yet answer operators.
-func chooseVoucher(replicas []Replica) (Replica, error) {
-	waiting := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return r.Phase != "waiting" })
-	if len(waiting) == 0 || slices.ContainsFunc(replicas, Replica.serving) {
-		return Replica{}, Errorf(Conflict, "the ground is not waiting for anyone to vouch for it; see `lodestar replicas`")
-	}
-	if at := slices.IndexFunc(waiting, func(r Replica) bool { return !r.Older() }); at >= 0 {
-		return waiting[at], nil
-	}
-	older := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return !r.Older() })
-	if len(older) < lan.Replicas && !slices.ContainsFunc(older, func(r Replica) bool { return r.Epoch != 0 }) {
-		return Replica{}, Errorf(Conflict, "the replica at %s is empty, and its older program would suspend no token; "+
-			"install this version there, and start the one that has the ground's state", waiting[0].URL)
-	}
-	return waiting[0], nil
-}
-
-// Older reports whether a replica has answered with a program of the first level, whose vouchings suspend no token.
-func (r Replica) Older() bool { return r.Index >= 0 && r.Digest == "" }
 
 // Backup gives take a backup from the replica that has the most releases. If that
 // replica, or take, fails with Unavailable, it begins again with another.

@@ -30,13 +30,12 @@ func TestTheReleasedVersionAndThisOneMakeOneLedgerOfAMixedLog(t *testing.T) {
 	in, fleet, plan := newInstallationOf(t, released)
 	fleet += clusterLine("lost", 4)
 	in.init(fleet)
-	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.install(everyNode()...)
 	in.reinstall(current, "ground/0")
 	in.reinstall(current, clusterNodes("mars")...)
 	addresses := regexp.MustCompile(`https://[^,\s]+`).FindAllString(strings.Join(environment(in.out), " "), -1)
 	onNew, onOld := "--addr="+addresses[0], "--addr="+addresses[1]
 
-	t.Log("Each step meets a rule or a field that the third format changes.")
 	in.deploy(1, "mars", 1)
 	bad := writeApp(t, 2)
 	write(t, filepath.Join(filepath.Dir(bad), "files", "run.sh"), "exit 1\n")
@@ -55,43 +54,7 @@ func TestTheReleasedVersionAndThisOneMakeOneLedgerOfAMixedLog(t *testing.T) {
 	in.apply(fleet[:strings.Index(fleet, "- {name: lost")], "--retire", "lost", onNew)
 	in.apply(strings.Replace(fleet[:strings.Index(fleet, "- {name: lost")], "quota: 1GB", "quota: 2GB", 1), onOld)
 
+	in.ledgersAgree()
 	in.reinstall(current, "ground/1", "ground/2")
-	in.ledgersAgree()
-}
-
-func TestALedgerThatStoppedTheReleasedVersionOpens(t *testing.T) {
-	t.Parallel()
-	in, _, _ := newInstallationOf(t, releasedProgram(t))
-	in.install(three("ground")...)
-	launch(t, []string{in.program}, environment(in.out), "token", "revoke", "jos\xe9")
-	eventually(t, "a released replica to stop", func() bool {
-		return slices.ContainsFunc(three("ground"), func(replica string) bool { return in.running[replica].Gone() })
-	})
-	in.program = must(os.Executable())
-	for _, replica := range three("ground") {
-		running := in.running[replica].interrupt()
-		eventually(t, replica+" to stop", running.Gone)
-	}
-	for _, replica := range three("ground") {
-		in.start(replica)
-	}
-	if audit := in.operate("audit"); !strings.Contains(audit, "revoke-token") {
-		t.Errorf("the audit log has %s", audit)
-	}
-	in.ledgersAgree()
-}
-
-func TestAnUnraisedGroundHoldsTheWavesBehindARollback(t *testing.T) {
-	t.Parallel()
-	in, fleet, _ := newInstallationOf(t, releasedProgram(t))
-	in.init(fleet + clusterLine("venus", 4))
-	in.install(three("ground")...)
-	in.operate("deploy", "-f", writeApp(t, 1), "--cluster", "mars,venus")
-	in.reinstall(must(os.Executable()), three("ground")...)
-	in.operate("deploy", "-f", writeApp(t, 2), "--cluster", "mars,venus", "--wave", "mars")
-	in.operate("rollback", "hello", "--cluster", "mars")
-	if rows := ask[[]api.Status](in, "status", "hello", "--cluster", "venus"); !rows[0].Paused {
-		t.Errorf("the second wave is %+v", rows[0])
-	}
 	in.ledgersAgree()
 }

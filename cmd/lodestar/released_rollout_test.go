@@ -77,13 +77,6 @@ func TestAReleasedFleetUpgradesAndGoesBackInMidRollout(t *testing.T) {
 		}
 		before := living()
 
-		// The released controllers overlook maxUnavailable while agents restart, so the manual says to hold the app on the way back.
-		crew := func(args ...string) {
-			if mark == "" {
-				in.operate(slices.Concat([]string{"site"}, args, []string{"--config", in.node("cluster/mars/controller/0").Path()})...)
-			}
-		}
-		crew("hold", "hello", "-m", "going back")
 		in.operate(append(args, "--cluster", "ground,orbiter,mars")...)
 		in.operate("wait", "lodestar")
 		for _, node := range nodes {
@@ -96,7 +89,6 @@ func TestAReleasedFleetUpgradesAndGoesBackInMidRollout(t *testing.T) {
 			t.Fatalf("after %v, status shows %+v", args, seen)
 		}
 		open(halfway)
-		crew("release", "hello")
 		settle(next)
 		version = next
 	}

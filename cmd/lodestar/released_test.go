@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"io/fs"
 	"os"
@@ -18,15 +17,20 @@ import (
 	"lodestar/internal/node/config"
 )
 
-// releasedEnv names the program of the last release; .ci/run builds it.
-const releasedEnv = "LODESTAR_RELEASED"
+// releasedProgram is release 25c844c, the one before this.
+func releasedProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_RELEASED") }
 
-func releasedProgram(t *testing.T) string {
-	program := os.Getenv(releasedEnv)
+// programNamedBy reads a variable that .ci/run sets.
+func programNamedBy(t *testing.T, variable string) string {
+	program := os.Getenv(variable)
 	if program == "" {
-		t.Skipf("%s names no program", releasedEnv)
+		t.Skipf("%s names no program", variable)
 	}
 	return program
+}
+
+func everyNode() []string {
+	return slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))
 }
 
 // reinstall starts nodes again from another build, one at a time, on their data.
@@ -44,7 +48,7 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	t.Parallel()
 	released, current := releasedProgram(t), must(os.Executable())
 	in, _, _ := newInstallationOf(t, released)
-	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.install(everyNode()...)
 
 	// Each mixture must carry a byte-level patch, and each command line is used in turn.
 	version := 0
@@ -104,14 +108,14 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	works("a raised ground, which serves released sites")
 	self("new", "deploy", "-f", upgrade, "--cluster", "mars")
 	in.raise("mars")
-	works("ciphertext through a released relay")
+	works("a raised cluster behind a released relay")
 	in.operate("rollback", "hello", "--cluster", "mars")
 	in.operate("wait", "hello")
 
 	in.running["ground/0"].interrupt().exits(0)
 	in.program = released
 	in.start("ground/0")
-	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 3") {
+	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 4") {
 		t.Errorf("a released replica met the newer ledger with: %s", why)
 	}
 }
@@ -144,46 +148,31 @@ func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
 	t.Parallel()
 	released, current := releasedProgram(t), must(os.Executable())
 	in, _, _ := newInstallationOf(t, released)
-	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.install(everyNode()...)
 	self := func(args ...string) {
 		t.Helper()
 		in.operate(append(args, "--cluster", "ground,orbiter,mars")...)
 		in.operate("wait", "lodestar")
 	}
-	// relayReads deploys a version, and says which of its env and its files the relay's disk shows.
 	version := 0
-	relayReads := func() [2]bool {
+	works := func() {
 		t.Helper()
 		version++
-		app, env, filler := writeApp(t, version), rand.Text(), make([]byte, 100_000)
-		rand.Read(filler)
-		write(t, filepath.Join(filepath.Dir(app), "files", "filler"), string(filler))
-		write(t, app, strings.Replace(string(must(os.ReadFile(app))), "spec: {", "spec: {env: {URL: x"+env+"}, ", 1))
-		in.operate("deploy", "-f", app, "--cluster", "mars")
-		in.operate("wait", "hello", "--generation", strconv.Itoa(version))
-		in.awaitInstances(version, 1)
-		relay := in.node("relay/orbiter").Data
-		return [2]bool{holds(relay, env), holds(relay, string(filler[50_000:50_032]))}
+		in.deploy(version, "mars", 1)
 	}
 	upgrade := writeUpgrade(t, "new", "")
 
+	works()
 	self("deploy", "-f", upgrade)
-	if reads := relayReads(); !reads[0] || !reads[1] {
-		t.Fatalf("before the raise, the relay's disk shows only %v", reads)
-	}
+	works()
 	t.Log("Every site goes back, on data that this version wrote, and comes forward again.")
 	self("remove", "lodestar")
-	relayReads()
+	works()
 	self("deploy", "-f", upgrade)
 
 	in.program = current
-	if listed := in.operate("clusters"); !strings.Contains(listed, "not encrypted") {
-		t.Errorf("before the raise, the clusters are listed as: %s", listed)
-	}
 	in.raise("ground", "orbiter", "mars")
-	if reads := relayReads(); reads[0] || reads[1] || ask[[]api.Cluster](in, "clusters")[0].Unencrypted {
-		t.Fatalf("after the raise, the relay's disk shows %v", reads)
-	}
+	works()
 	for _, site := range []string{"ground", "orbiter", "mars"} {
 		in.refusal(3, "cannot go back", "remove", "lodestar", "--cluster", site)
 	}
@@ -191,7 +180,7 @@ func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
 	t.Log("The released program is sent as if it were an upgrade.")
 	in.operate("deploy", "-f", writeUpgrade(t, "old", fmt.Sprintf(`exec %q "$@"`, released)), "--cluster", "orbiter")
 	start(t, environment(in.out), "wait", "lodestar", "--cluster", "orbiter").exits(4)
-	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 1") {
+	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 2") {
 		t.Errorf("the ground says only: %s", why)
 	}
 
@@ -209,9 +198,7 @@ func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
 			eventually(t, node+" to upgrade again", func() bool { return markOf(in.running[node].PID) == "new" && stage.Health(in.node(node)).Ready })
 		}
 	}
-	if reads := relayReads(); reads[0] || reads[1] {
-		t.Fatalf("after the wipes, the relay's disk shows %v", reads)
-	}
+	works()
 }
 
 func TestCustodyThatTheReleasedVersionTookIsDeliveredByThisOne(t *testing.T) {

@@ -1,17 +1,14 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
-	"lodestar/internal/platform/knownbug"
 )
 
 // failUntilGivenUp kills a node at each start, until it says that it tries another program.
@@ -32,7 +29,7 @@ func (in *installation) failUntilGivenUp(target string) {
 func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) {
 	t.Parallel()
 	in, _, _ := newInstallationOf(t, releasedProgram(t))
-	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.install(everyNode()...)
 	runs := func(target, mark string) {
 		t.Helper()
 		eventually(t, target+" to be ready with the program "+mark, func() bool {
@@ -47,36 +44,17 @@ func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) 
 	}
 	in.deploy(1, "mars", 1)
 
-	t.Log("The released program cannot read a raised ledger, so it is not left one.")
+	t.Log("The released program cannot read a raised ledger, so the upgrade gets its turn again.")
 	released := in.program
 	in.program = must(os.Executable())
 	in.raise("ground")
 	in.program = released
 	in.failUntilGivenUp("ground/1")
-	eventually(t, "the verdict", func() bool { return strings.Contains(in.running["ground/1"].printed(), "does no better") })
+	in.startUntilItLasts("ground/1", 1)
 	runs("ground/1", "new")
 }
 
-func TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage(t *testing.T) {
-	t.Parallel()
-	const machine = "cluster/mars/machine/0"
-	in, _, _ := newInstallationOf(t, releasedProgram(t))
-	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
-	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,mars")
-	in.operate("wait", "lodestar")
-	released := in.program
-	in.program = must(os.Executable())
-	in.raise("ground", "mars")
-	in.program = released
-	eventually(t, "the agent to hear of the raise", func() bool { return exists(filepath.Join(in.node(machine).Data, "level-2")) })
-	in.failUntilGivenUp(machine)
-	if said := in.running[machine].printed(); !strings.Contains(said, "no other here can run the node") {
-		t.Fatalf("it tries the released program:\n%s", said)
-	}
-	in.deploy(1, "mars", 1)
-}
-
-func TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept(t *testing.T) {
+func TestUnderTheReleasedPackageAProgramThatDiesAtOnceIsGivenUp(t *testing.T) {
 	t.Parallel()
 	const relay = "relay/orbiter"
 	in, _, _ := newInstallationOf(t, releasedProgram(t))
@@ -86,14 +64,19 @@ func TestKnownBugUnderTheReleasedPackageAProgramThatDiesAtOnceIsKept(t *testing.
 	in.operate("wait", "lodestar")
 	in.running[relay].interrupt().exits(0)
 	write(t, broken, "")
-	knownbug.Shows(t, func() error {
-		for range 25 {
-			in.start(relay)
-			if in.running[relay].awaitListening(in.node(relay)); !in.running[relay].Gone() {
-				return nil
-			}
-			in.running[relay].exits(9)
+	in.start(relay)
+	in.startUntilItLasts(relay, 9)
+}
+
+// startUntilItLasts starts a node again for as long as it exits at once, as its service would.
+func (in *installation) startUntilItLasts(target string, code int) {
+	in.t.Helper()
+	for range 12 {
+		if in.running[target].awaitListening(in.node(target)); !in.running[target].Gone() {
+			return
 		}
-		return errors.New("it has died at 25 starts in a row")
-	})
+		in.running[target].exits(code)
+		in.start(target)
+	}
+	in.t.Fatalf("%s has died at every start", target)
 }

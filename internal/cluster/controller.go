@@ -241,7 +241,7 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
-	c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent.Unveil(), c.now()) }, done)
+	c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {

@@ -21,7 +21,7 @@ func (g *Ground) LeadersView() (status.View, bool) {
 // Alerting is LeadersView for a leader that should note alerts and post them. A
 // drill of a restore must not call people in the name of the real ground.
 func (g *Ground) Alerting() (status.View, bool) {
-	if g.leading == (message.Stamp{}) || !g.ledger.Raised() || g.elsewhere() {
+	if g.leading == (message.Stamp{}) || g.elsewhere() {
 		return status.View{}, false
 	}
 	return g.LeadersView()

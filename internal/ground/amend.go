@@ -37,7 +37,7 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api.Amendment, error)) {
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		now, facts, rival, unconfirmed := g.config.Node.Now(), g.facts(), g.rival(), g.unconfirmed()
-		doubted, checkReplicas := g.doubted(), g.keyCheck()
+		checkReplicas := g.keyCheck()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			members, err := wire.Decode[[]message.Member](input.Members)
 			switch {
@@ -58,9 +58,6 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 				draft.Warnings = append(draft.Warnings, "the ground that was backed up must never run again")
 			} else if err == nil && unconfirmed {
 				draft.Changes = append(draft.Changes, "confirm the fleet after a vouching")
-			}
-			if err == nil {
-				draft.ConfirmLevels(doubted, input.KeepLevels)
 			}
 			return draft, err
 		}
@@ -85,16 +82,6 @@ func (g *Ground) keyCheck() func(version uint32) error {
 		}
 		return nil
 	}
-}
-
-// doubted names the clusters whose levels the ledger cannot be sure of.
-func (g *Ground) doubted() (clusters []string) {
-	for _, site := range g.ledger.Sites() {
-		if g.ledger.Doubts(site) {
-			clusters = append(clusters, site.Name)
-		}
-	}
-	return clusters
 }
 
 func (g *Ground) facts() amend.Facts {
@@ -157,8 +144,7 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				done(next.Amendment, err)
 				return
 			}
-			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks, KeepLevels: next.KeepsLevels}
-			amendment.Silences = g.view.For(caller).Silences()
+			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks}
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
 				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.config.Addresses, reformed, passing
 			}

@@ -21,9 +21,6 @@ func (g *Ground) Compare(caller api.Caller, comparison api.Comparison, done func
 		if len(comparison.Deploys) > api.MaxBatch {
 			return nil, errLargeBatch
 		}
-		if refusal := g.ledger.Allows(ledger.Command{Claims: &api.Claims{}}); refusal != nil {
-			return nil, refusal
-		}
 		differences := []api.Difference{}
 		for _, deploy := range comparison.Deploys {
 			differences = append(differences, g.compare(caller, deploy))
@@ -81,7 +78,7 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 // fingerprints tell whether secrets have changed, which their sealed forms cannot.
 // They are keyed, so that a backup of the ledger does not let anyone test guesses.
 func (g *Ground) fingerprints(deploy api.Submission) map[string]digest.Short {
-	if len(deploy.Secrets) == 0 || !g.ledger.Raised() {
+	if len(deploy.Secrets) == 0 {
 		return nil
 	}
 	prints := map[string]digest.Short{}

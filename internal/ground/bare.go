@@ -2,7 +2,6 @@ package ground
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"lodestar/api"
@@ -23,21 +22,8 @@ const (
 	clockDoubt = 10 * time.Minute
 )
 
-// admit marks an upgrade of relays or the ground, and checks that every replica can record it.
-func (g *Ground) admit(submit ledger.Submit, sites []string, done func(ledger.Submit, error)) {
-	fleet := g.ledger.Fleet()
-	if submit.Bare = slices.ContainsFunc(sites, fleet.IsBare); !submit.Bare {
-		done(submit, nil)
-		return
-	}
-	g.checkPeers(ledger.Command{Submit: &submit}, func(err error) { done(submit, err) })
-}
-
 // reviewRelays records the next relay's status that the ledger lacks.
 func (g *Ground) reviewRelays() {
-	if !g.ledger.Upgraded() {
-		return
-	}
 	for _, use := range g.config.Node.Relays() {
 		site := g.ledger.Site(g.ledger.Fleet().Name(use.Node))
 		report, err := wire.Decode[message.Report](use.Status)

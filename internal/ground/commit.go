@@ -81,8 +81,8 @@ func (g *Ground) read(done func(error)) {
 		switch {
 		case err != nil:
 			done(g.unavailable(err))
-		case g.ledger.Fleet() == nil:
-			g.found(done)
+		case !g.opened():
+			g.open(done)
 		default:
 			g.flush()
 			done(nil)

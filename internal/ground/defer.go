@@ -53,7 +53,7 @@ func (d *demands) deferralOf(pair *ledger.Pair) deferral {
 	if returns := arrives.Add(-preparation); planned && returns.After(now) && (pair.Site().Moment == nil || now.Sub(time.Unix(pair.Site().Moment.Received, 0)) > time.Hour) {
 		return deferral{until: returns, all: true}
 	}
-	if !planned || !d.ledger.Raised() || !pair.Silent() {
+	if !planned || !pair.Silent() {
 		return deferral{}
 	}
 	// While the plan explains the silence, a batch may cost no window.

@@ -12,7 +12,6 @@ import (
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -97,11 +96,8 @@ func (d *demands) hand(key ledger.Change, next told) {
 
 func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
-	if d.ledger.Withholds(pair.Site(), pair.App) {
-		return demand
-	}
-	demand.Encrypted = d.ledger.Fleet().Encrypts(pair.Cluster, pair.App)
-	demand.Format = patchFormat(d.ledger.Fleet().Level(pair.Cluster), version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
+	demand.Encrypted = !message.Public(pair.App)
+	demand.Format = patchFormat(version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
 	courier, doomed := d.ledger.Courier(pair, d.clock), pair.Doomed()
 	d.addIntents(&demand, pair, courier)
 	if courier.Base {
@@ -186,11 +182,10 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 	}
 }
 
-// patchFormat is the newest that a site is sure to read. Until its level is raised
-// it may go back to an older program, whatever it last reported. One that has
-// not reported may run any, unless it must read encrypted patches anyway.
-func patchFormat(at level.Level, reported version.Number, encrypted bool) version.Number {
-	if at < level.Second || reported == version.First || reported == 0 && !encrypted {
+// patchFormat is the newest that a site is sure to read. A wiped relay may run release
+// 7496711, and so may one that has not reported, until it has been upgraded.
+func patchFormat(reported version.Number, encrypted bool) version.Number {
+	if !encrypted && reported <= version.First {
 		return version.First
 	}
 	return version.Second

@@ -22,18 +22,16 @@ import (
 
 func TestASiteThatMayRunTheFirstReleaseGetsItsPatchFormat(t *testing.T) {
 	for _, c := range []struct {
-		at             level.Level
 		reported, want version.Number
 		encrypted      bool
 	}{
-		{level.First, version.First, version.First, false},
-		{level.First, version.Second, version.First, false},
-		{level.Second, version.First, version.First, true},
-		{level.Second, 0, version.First, false},
-		{level.Second, 0, version.Second, true},
-		{level.Second, version.Second, version.Second, false},
+		{version.First, version.First, false},
+		{version.First, version.Second, true},
+		{0, version.First, false},
+		{0, version.Second, true},
+		{version.Second, version.Second, false},
 	} {
-		if got := patchFormat(c.at, c.reported, c.encrypted); got != c.want {
+		if got := patchFormat(c.reported, c.encrypted); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
@@ -79,7 +77,7 @@ func TestASecondRemovalDoesNotBringBackWhatTheFirstDeleted(t *testing.T) {
 	}
 }
 
-func TestAGroundAtTheFirstLevelSendsEachStagedReleaseThatMayRun(t *testing.T) {
+func TestEachReleaseThatWasStagedAtTheFirstLevelAndMayRunIsSent(t *testing.T) {
 	for _, c := range []struct{ hours, needed []int }{{[]int{5, 6, 7}, []int{2, 3, 4}}, {[]int{5, 7, 6}, []int{2, 4}}, {[]int{6, 5}, []int{3}}, {[]int{5, 6, 0}, []int{4}}} {
 		d := lt.NewAt(level.First)
 		d.Submit(lt.Deploy(1, "a"))
@@ -90,6 +88,9 @@ func TestAGroundAtTheFirstLevelSendsEachStagedReleaseThatMayRun(t *testing.T) {
 				deploy.NotBefore = d.Now.Add(time.Duration(hours) * time.Hour)
 			}
 			d.Submit(deploy)
+		}
+		for i, steps := 0, d.Pair("a", lt.App).Steps; i < len(steps); i++ {
+			steps[i].Meanwhile, steps[i].Yields = 0, false
 		}
 		var needed []int
 		for _, intent := range (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents {

@@ -8,9 +8,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -41,15 +39,9 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 		carry := ledger.Carry{Cluster: cluster, Generations: map[string]uint64{}, Until: g.config.Node.Now().Add(journey).Unix()}
 		var cargo Cargo
 		if site := g.ledger.Site(cluster); site != nil && !site.Bare {
-			if g.ledger.Withholds(site, "") && journey > 0 {
-				done(Cargo{}, api.Errorf(api.Conflict, "%s: %s; a file with --journey 0 asks it for a report", cluster, g.ledger.WhyWithheld(site)))
-				return
-			}
 			for _, pair := range site.Pairs() {
 				if caller.May(api.Deployer, pair.App, cluster) {
-					if !g.ledger.Withholds(site, pair.App) {
-						g.addCargo(&cargo, pair)
-					}
+					g.addCargo(&cargo, pair)
 					if journey > 0 || pair.Carried != 0 {
 						carry.Generations[pair.App] = pair.Newest().Generation
 					}
@@ -88,15 +80,11 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 		if step.Revision > 0 {
 			key += "/" + strconv.FormatUint(uint64(step.Revision), 10)
 		}
-		// The same goes for the other form of an intent whose veil may come and go.
-		if pair.App != spec.SelfApp && fleet.Level(pair.Cluster) == level.First && g.ledger.Pair(pair.Cluster, spec.SelfApp) != nil {
-			key += "/veiled=" + strconv.FormatBool(g.ledger.Veils(pair))
-		}
-		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Sent(pair, step)})
+		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Intent(pair, step)})
 	}
 	lost = slices.DeleteFunc(lost, func(id digest.Sum) bool { return slices.Contains(releases, id) })
 	cargo.Releases, cargo.Lost = slices.Concat(cargo.Releases, releases, lost), append(cargo.Lost, lost...)
-	if to := fleet.Node(pair.Cluster); len(releases)+len(lost) > 0 && fleet.Encrypts(pair.Cluster, pair.App) {
+	if to := fleet.Node(pair.Cluster); len(releases)+len(lost) > 0 && !message.Public(pair.App) {
 		cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
 	}
 }

@@ -165,7 +165,7 @@ func TestAnExportHasWhatTheClusterHasLostOfASettledGeneration(t *testing.T) {
 		s.Run(time.Minute)
 		var cargo Cargo
 		g.addCargo(&cargo, g.ledger.Pair("a", lt.App))
-		if !slices.Equal(cargo.Releases, c.want) || (cargo.Seal != nil) != (c.want != nil && g.ledger.Fleet().Encrypts("a", lt.App)) {
+		if !slices.Equal(cargo.Releases, c.want) || (cargo.Seal != nil) != (c.want != nil) {
 			t.Errorf("%s: it has %v, sealed: %v", name, cargo.Releases, cargo.Seal != nil)
 		}
 	}

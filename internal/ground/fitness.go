@@ -13,7 +13,6 @@ import (
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/yamlfile"
-	"lodestar/internal/protocol/level"
 )
 
 // inspect marks a deploy as refused if its release, which is here, cannot run
@@ -23,10 +22,6 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		done(submit, nil)
 		return
 	}
-	clusters, _ := g.ledger.Targets(submit.Submission)
-	old := slices.IndexFunc(clusters, func(name string) bool {
-		return submit.Submission.ReleaseFor(name) == id && g.ledger.Fleet().Level(name) < level.Second
-	})
 	var fault, unread error
 	g.loop.Go(func() {
 		manifest, source, err := g.config.Open(id)
@@ -34,9 +29,6 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if unread = err; err == nil {
 			_, fault = inspect.Release(submit.Submission.Spec, manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
-			if fault == nil && old >= 0 {
-				fault = inspect.FirstLevel(submit.Submission.Spec, manifest, chunks, clusters[old])
-			}
 		}
 		if failure := chunks.failure.Load(); failure != nil {
 			unread = *failure

@@ -97,7 +97,7 @@ type Ground struct {
 
 	// leading is the epoch and term for which the node is active, or zero.
 	leading  message.Stamp
-	founding bool
+	opening  bool
 	changes  map[ledger.Change]bool
 	watchers []*watcher
 	peers    peerNews
@@ -173,9 +173,9 @@ func (g *Ground) note(change ledger.Change) {
 // flush brings the planner, the node and the watchers up to date with the ledger.
 func (g *Ground) flush() {
 	state := g.group.Status()
-	if state.Leading && g.ledger.Fleet() == nil && !g.founding {
-		g.founding = true
-		g.found(func(error) { g.loop.After(loop.Wall(g.loop, retryAfter), func() { g.founding = false; g.flush() }) })
+	if (state.Leading || g.ledger.Strayed()) && !g.opened() && !g.opening {
+		g.opening = true
+		g.open(func(error) { g.loop.After(loop.Wall(g.loop, retryAfter), func() { g.opening = false; g.flush() }) })
 	}
 	changes := g.takeChanges()
 	for _, change := range changes {
@@ -185,8 +185,6 @@ func (g *Ground) flush() {
 	activated := g.lead(state)
 	if activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" }) {
 		g.files.changed()
-	}
-	if g.ledger.Upgraded() && (activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" })) {
 		g.relays.Within(0)
 	}
 	if activated || g.leading != (message.Stamp{}) && slices.Contains(changes, ledger.Change{}) {
@@ -209,12 +207,11 @@ func (g *Ground) flush() {
 // catchUp commits what the ledger lacks, and no operator will ask for. If that
 // fails, the next leader or the next change of the fleet brings another try.
 func (g *Ground) catchUp() {
-	if !g.moved() && len(g.ledger.Overdue()) == 0 {
+	if !g.moved() {
 		return
 	}
 	g.read(func(err error) {
 		if err == nil {
-			g.withdrawOverdue()
 			g.noteMove()
 		}
 	})
@@ -239,7 +236,7 @@ func (g *Ground) stamp(state replica.Status) message.Stamp {
 // has just been activated.
 func (g *Ground) lead(state replica.Status) bool {
 	var leading message.Stamp
-	if state.Leading && g.ledger.Fleet() != nil && !g.elsewhere() {
+	if state.Leading && g.opened() && !g.elsewhere() {
 		leading = g.stamp(state)
 	}
 	if leading == g.leading {

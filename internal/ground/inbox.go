@@ -40,8 +40,7 @@ func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard
 			done()
 			return
 		}
-		encrypted := len(notice.Encrypted) > 0
-		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: !encrypted, Encrypted: encrypted})
+		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: len(notice.Encrypted) == 0})
 		if !news || g.ledger.Site(cluster) == nil {
 			done()
 			return

@@ -39,7 +39,6 @@ type offers struct {
 	list []offer
 	// rewrites is the pair's count when they were.
 	rewrites int
-	veiled   bool
 }
 
 type offer struct {
@@ -66,7 +65,7 @@ type notice struct {
 
 func (o *outbox) update(change ledger.Change) {
 	switch {
-	case change.App != "" && change.App != spec.SelfApp: // an upgrade bears on the site's other apps
+	case change.App != "":
 		o.updatePair(change, false)
 	case change.Cluster != "":
 		if site := o.ledger.Site(change.Cluster); site != nil {
@@ -119,9 +118,6 @@ func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 }
 
 func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
-	if o.ledger.Withholds(site, "") {
-		return nil
-	}
 	for _, request := range site.OneOffs {
 		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request})
 	}
@@ -145,10 +141,10 @@ func (o *outbox) repeatReceipt(cluster string) {
 func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	before, now := o.offers[owner], offers{}
 	var reminders []notice
-	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName && !o.ledger.Withholds(pair.Site(), pair.App) {
+	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
 		unchanged := before.list
-		now.rewrites, now.veiled = pair.Rewrites(), o.ledger.Veils(pair)
-		if afresh || now.rewrites != before.rewrites || now.veiled != before.veiled || pair.Site().Bare {
+		now.rewrites = pair.Rewrites()
+		if afresh || now.rewrites != before.rewrites || pair.Site().Bare {
 			unchanged = nil
 		}
 		now.list = o.postIntents(pair, unchanged)
@@ -161,28 +157,10 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 			o.node.Withdraw(old.kind, old.to, old.key)
 		}
 	}
-	if voided := o.posted[owner]; len(voided) > 0 { // an intent that is offered again takes its slot back
-		o.posted[owner] = slices.DeleteFunc(voided, func(s slot) bool {
-			return slices.ContainsFunc(now.list, func(offered offer) bool { return offered.slot == s })
-		})
-	}
-	o.replace(owner, append(reminders, o.voids(owner)...))
+	o.replace(owner, reminders)
 	if delete(o.offers, owner); len(now.list) > 0 {
 		o.offers[owner] = now
 	}
-}
-
-// voids take the place of some intents on the relays, which keep a slot's last notice.
-// Every version passes over an intent of generation 0.
-func (o *outbox) voids(owner ledger.Change) (voids []notice) {
-	pair := o.ledger.Pair(owner.Cluster, owner.App)
-	if pair == nil {
-		return nil
-	}
-	for _, generation := range o.ledger.Recalled(pair) {
-		voids = append(voids, notice{slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, generation)}, message.Intent{App: pair.App}})
-	}
-	return voids
 }
 
 func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
@@ -203,7 +181,7 @@ func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
 			continue
 		}
 		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, step.Generation)}
-		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Sent(pair, *step)), next.priority)
+		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Intent(pair, *step)), next.priority)
 	}
 	return list
 }
@@ -218,7 +196,7 @@ func findOffer(list []offer, generation uint64) (offer, bool) {
 // intentKey names an intent's slot, which relays can read.
 func (o *outbox) intentKey(pair *ledger.Pair, generation uint64) string {
 	key := pair.App + "/" + strconv.FormatUint(generation, 10)
-	if o.ledger.Fleet().Encrypts(pair.Cluster, pair.App) {
+	if !message.Public(pair.App) {
 		return o.alias(pair.Cluster + "/" + key)
 	}
 	return key

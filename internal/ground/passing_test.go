@@ -52,11 +52,11 @@ func TestADeployThatMetTwoFullDisksIsSavedOnceOneIsFreed(t *testing.T) {
 
 func TestOnlyAReplicaThatIsKnownToBeOlderRefusesANewFormat(t *testing.T) {
 	for want, found := range map[api.Kind]error{api.Unavailable: errors.New("replica 2 does not answer"), api.Conflict: fmt.Errorf("replica 2 %w", level.ErrOlder)} {
-		s := newTrioAt(t, 3, level.First)
+		s := newTrioAt(t, 3, level.Previous)
 		g := s.leader().ground
 		g.config.CheckPeers = func(level.Level) error { return found }
 		var err error
-		g.propose(ledger.Command{Again: true}, func(_ uint64, answer error) { err = answer })
+		g.propose(ledger.Command{Amend: &ledger.Amendment{Charter: new(lt.Charter(level.Top))}}, func(_ uint64, answer error) { err = answer })
 		if s.Run(time.Minute); api.KindOf(err) != want {
 			t.Errorf("%v gave the %s error %v", found, api.KindOf(err), err)
 		}

@@ -3,7 +3,6 @@ package ground
 import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/protocol/spec"
 )
 
 // Steer pauses, resumes or hastens a generation, or opens its next wave.
@@ -26,29 +25,6 @@ func (g *Ground) Steer(caller api.Caller, steering api.Steering, done func(api.S
 		command.Request = request
 		g.propose(command, g.saved(caller, steering.App, done))
 	})
-}
-
-// proposeAfter commits some pauses and then the command that calls for them. They take
-// no rights of its caller's, and one that is refused has only come too late.
-func (g *Ground) proposeAfter(pauses []api.Steering, command ledger.Command, done func(uint64, error)) {
-	if len(pauses) == 0 {
-		g.propose(command, done)
-		return
-	}
-	g.propose(ledger.Command{Caller: new(api.Administrator(command.Caller.Name)), Steer: &pauses[0]}, func(_ uint64, err error) {
-		if api.KindOf(err) == api.Unavailable {
-			done(0, err)
-			return
-		}
-		g.proposeAfter(pauses[1:], command, done)
-	})
-}
-
-// withdrawOverdue pauses the removals that 7496711 left staged although they had been replaced.
-func (g *Ground) withdrawOverdue() {
-	for _, pause := range g.ledger.Overdue() {
-		g.propose(ledger.Command{Caller: new(api.Administrator(spec.GroundName)), Steer: &pause}, func(uint64, error) {})
-	}
 }
 
 // Ask saves a one-off request.

@@ -64,9 +64,7 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 				done(api.Saved{}, err)
 				return
 			}
-			now, answer := g.config.Node.Now().Unix(), g.saved(caller, submission.App, done)
-			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, now))
-			g.proposeAfter(g.ledger.Precautions(caller, submit, now), ledger.Command{Caller: &caller, Request: request, Submit: &submit}, answer)
+			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
 		}
 		if submission.Action != api.Deploy {
 			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)
@@ -117,9 +115,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				done(api.Saved{}, err)
 				return
 			}
-			now := g.config.Node.Now().Unix()
-			submit.Refused = cmp.Or(submit.Refused, g.ledger.Foresee(caller, submit, now))
-			draft, refusal := g.ledger.Draft(caller, submit, now)
+			draft, refusal := g.ledger.Draft(caller, submit, g.config.Node.Now().Unix())
 			switch {
 			case refusal == nil:
 				quoted := g.view.For(caller).Quote(submission.App, draft)
@@ -213,10 +209,7 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		if submission.Reuses() && unnamed == nil {
 			submission, unnamed = g.ledger.Reuse(submission, clusters)
 		}
-		if !g.ledger.Raised() {
-			submission.Sources = nil
-		}
-		submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission)}
+		submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), Bare: slices.ContainsFunc(clusters, g.ledger.Fleet().IsBare)}
 		// The ledger does not check these, since its log may hold deploys from before the rules.
 		submit.Refused = cmp.Or(
 			caller.Check(api.Deployer, submission.App, clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
@@ -240,20 +233,13 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			}
 		}
 		submit.Hearing = g.hearing(submit, clusters)
-		then := func(step func(ledger.Submit)) func(ledger.Submit, error) {
-			return func(submit ledger.Submit, err error) {
-				if err != nil {
-					done(api.Saved{}, err)
-					return
-				}
-				step(submit)
+		g.seal(submit, func(submit ledger.Submit, err error) {
+			if err != nil {
+				done(api.Saved{}, err)
+				return
 			}
-		}
-		g.admit(submit, clusters, then(func(submit ledger.Submit) {
-			g.seal(g.ledger.Slowed(caller, submit, g.config.Node.Now().Unix()), then(func(submit ledger.Submit) {
-				g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
-			}))
-		}))
+			g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
+		})
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/keys"
@@ -44,6 +45,8 @@ type member struct {
 	used int64
 	// keyVersion is the newest that it has from its next start.
 	keyVersion uint32
+	// edit changes its disk at its next start.
+	edit func(disk.KV)
 }
 
 const diskSize = 1 << 40
@@ -99,6 +102,10 @@ func newTrioAt(t *testing.T, started int, at level.Level) *trio {
 		m.host = site.Add(lan.Replica(index), func(p *world.Process) {
 			if m.ground == nil {
 				replica.Init(p.KV())
+			}
+			if m.edit != nil {
+				m.edit(p.KV())
+				m.edit = nil
 			}
 			m.secure = func(_ digest.Sum, done func(error)) { p.Post(func() { done(nil) }) }
 			m.links.Links = radio.Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})

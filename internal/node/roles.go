@@ -20,6 +20,7 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/alerter"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/node/follow"
@@ -43,6 +44,10 @@ func (p *process) startRelay(ctx context.Context) error {
 	}
 	node, err := p.startCustody(installed.Charter, custody.Config{KV: kv})
 	if err != nil {
+		return err
+	}
+	member, _ := node.Charter().Member(p.secrets.Site.Node)
+	if err := p.upgrader.CheckLevels(member); err != nil {
 		return err
 	}
 	depot, err := p.openDepot()
@@ -75,6 +80,10 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 func (p *process) startGround(ctx context.Context) error {
 	installed, parts, err := p.openReplica(ctx)
 	if err != nil {
+		return err
+	}
+	stored, _ := ledger.CharterIn(parts.KV)
+	if err := p.upgrader.CheckLevels(stored.Members...); err != nil {
 		return err
 	}
 	depot, err := ondisk.OpenGround(p.depotConfig())

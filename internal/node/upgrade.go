@@ -12,16 +12,15 @@ import (
 
 func (p *process) programs() upgrade.Dir { return upgrade.Dir(p.dataPath("program")) }
 
-// siteOfProgram has the newest level that the node has kept. The ground keeps
-// no newer charter than it was installed with, but no program starts on a ledger above its level.
 func (p *process) siteOfProgram() upgrade.Site {
-	site := upgrade.Site{Relay: p.Role == config.Relay}
-	if p.Role == config.Agent {
-		site.Level = p.keptLevel()
-	} else if kept, err := config.ReadCharter(p.Dir); err == nil {
-		site.Level = kept.Charter.Level(p.secrets.Site.Node)
+	switch p.Role {
+	case config.Relay:
+		return upgrade.OnRelay
+	case config.Ground:
+		return upgrade.OnGround
+	default:
+		return upgrade.OnCluster
 	}
-	return site
 }
 
 // allowUpgrades connects the upgrader to the running node.

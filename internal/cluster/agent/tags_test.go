@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/disk"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 )
 
@@ -31,21 +29,6 @@ func TestAStartAsksAgainOnceItFindsDataThatNobodyKnewOf(t *testing.T) {
 	if b.run(3); !slices.Contains(b.steps, "start") {
 		t.Errorf("with a second permit, it took the steps %v", b.steps)
 	}
-}
-
-func TestKnownBugAStaleReplicaTagIsBelievedOnceTheStateIsLost(t *testing.T) {
-	b := newBench(t)
-	// Release 7496711 has given the data to another replica, and left only these.
-	b.agent.config.Tags = keptTags{tags: map[string]uint64{"db": 1, replicaTag("db"): 2}}
-	if err := b.agent.loadTags(); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, func() error {
-		if b.agent.slot("db").status().Replica == 2 {
-			return errors.New("the data is called its earlier replica's")
-		}
-		return nil
-	})
 }
 
 func TestAReplicasTagIsDroppedOnlyIfTheReleasedAgentHasHadTheData(t *testing.T) {

@@ -148,9 +148,6 @@ func TestPinnedAndNamedImagesOfAKubernetesReleaseCanBePulled(t *testing.T) {
 	given, inflated := open(t, store, spec.Kubernetes, dir)
 	app := spec.App{Runtime: inflate.Guess(given, store)}
 	must(inspect.Release(app, inflated, store))
-	if inspect.FirstLevel(app, given, store, "moon") != nil || inspect.FirstLevel(app, inflated, store, "moon") == nil {
-		t.Error("the first level must be sent the release as given, and not as inflated")
-	}
 	opened := must(kube.Open(filetree.Release(inflated, store)))
 	if len(opened.Manifests) != 1 || slices.ContainsFunc(opened.Images, (*image.Image).IsCompressed) {
 		t.Fatalf("it opens as %+v", opened)

@@ -2,7 +2,6 @@ package amend
 
 import (
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/protocol/level"
@@ -15,9 +14,9 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 	if input.All == (len(input.Sites) > 0) {
 		return Draft{}, api.Errorf(api.Invalid, "name the sites to raise, or ask for all that are ready")
 	}
-	obstacles := map[string]string{}
+	obstacles, reachable := map[string]string{}, map[string]level.Level{}
 	for _, row := range levels {
-		obstacles[row.Site] = row.Obstacle
+		obstacles[row.Site], reachable[row.Site] = row.Obstacle, min(level.Numbered(row.Programs), level.Top)
 	}
 	for _, name := range input.Sites {
 		if obstacle, known := obstacles[name]; !known {
@@ -35,8 +34,8 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 		case obstacle != "":
 			draft.warn("%s stays at level %v: %s", member.Name, member.Level, obstacle)
 		default:
-			draft.Charter.Members[i].Level = level.Top
-			draft.change("%s: level %v, from %v; it can no longer go back to an older version", member.Name, level.Top, member.Level)
+			draft.Charter.Members[i].Level = reachable[member.Name]
+			draft.change("%s: level %v, from %v; it can no longer go back to an older version", member.Name, reachable[member.Name], member.Level)
 		}
 	}
 	// An older ground replica would drop the levels from the charter.
@@ -44,16 +43,4 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 		return Draft{}, api.Errorf(api.Conflict, "no site can be above the ground's level; raise %s first, or with it", spec.GroundName)
 	}
 	return draft, nil
-}
-
-// ConfirmLevels takes an admin's word for the levels of some doubted clusters, or says that they wait for it.
-func (d *Draft) ConfirmLevels(doubted []string, keep bool) {
-	switch names := strings.Join(doubted, ", "); {
-	case names == "":
-	case keep:
-		d.KeepsLevels = true
-		d.change("keep the level of %s, and send there in the clear", names)
-	default:
-		d.warn("nothing is sent to %s for now, since the raising of a level may be lost; if none was raised, add --keep-levels", names)
-	}
 }

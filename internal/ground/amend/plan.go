@@ -28,8 +28,6 @@ type Draft struct {
 	// Epoch is a new plan's. Whole is set if the fleet was applied, and not only its plan or levels.
 	Epoch time.Time
 	Whole bool
-	// KeepsLevels is set if an admin says that no raising of a level has been lost.
-	KeepsLevels bool
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

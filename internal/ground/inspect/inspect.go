@@ -5,7 +5,6 @@ package inspect
 
 import (
 	"fmt"
-	"slices"
 
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
@@ -32,17 +31,4 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (n
 		return kube.Check(manifest, chunks)
 	}
 	return nil, nil
-}
-
-// FirstLevel refuses a release that is sound, but that a cluster of the first level would misread:
-// it would not find an inflated image by a former name or digest, and would leave its pods to pull from elsewhere.
-func FirstLevel(app spec.App, manifest *release.Manifest, chunks release.Source, cluster string) error {
-	if app.Runtime != spec.Kubernetes {
-		return nil
-	}
-	opened, err := kube.Open(filetree.Release(manifest, chunks))
-	if slices.ContainsFunc(opened.Images, func(i *image.Image) bool { return i.Inflated }) {
-		return fmt.Errorf("its images are stored inflated, which needs level 2; deploy the artifact to %s, or run `lodestar levels raise %[1]s`", cluster)
-	}
-	return err
 }

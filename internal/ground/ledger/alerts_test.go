@@ -9,7 +9,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 )
 
 func TestEachAlertEntersAWebhooksQueueOnceAndLeavesOnlyWhenTaken(t *testing.T) {
@@ -48,12 +47,6 @@ func TestEachAlertEntersAWebhooksQueueOnceAndLeavesOnlyWhenTaken(t *testing.T) {
 		if strings.Contains(key, id) {
 			t.Errorf("%s outlived its webhook", key)
 		}
-	}
-}
-
-func TestAlertsAreNotedOnlyOnceEveryReplicaReadsThem(t *testing.T) {
-	if lt.NewAt(level.First).Allows(ledger.Command{Alerting: &ledger.Alerting{}}) == nil {
-		t.Fatal("a replica of the first level would be sent a command that stops it")
 	}
 }
 

@@ -76,7 +76,7 @@ func (l *Ledger) purged(app *App) (saved int64, ok bool) {
 		}
 		saved = max(saved, step.Saved)
 	}
-	return saved, len(app.pairs) > 0 && l.Raised()
+	return saved, len(app.pairs) > 0
 }
 
 // Expiry is the Unix time from which the ground need keep no release of a purged app.

@@ -11,7 +11,7 @@ func (u *update) audit(entry api.AuditEntry) {
 	u.meta.Audited++
 	u.saveMeta()
 	entry.Number, entry.Time = u.meta.Audited, api.Unix(u.Time)
-	if u.Raised() && entry.Refused != "" {
+	if entry.Refused != "" {
 		// Anyone with a token can be refused, and the log is kept for good.
 		entry.Detail, entry.Refused = api.Excerpt(entry.Detail), api.Excerpt(entry.Refused)
 	}

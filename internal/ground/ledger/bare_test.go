@@ -12,7 +12,7 @@ import (
 )
 
 func withRelay(t *testing.T) *lt.Fixture {
-	d, fleet := lt.NewAt(level.First), lt.Fleet()
+	d, fleet := lt.NewAt(level.Previous), lt.Fleet()
 	fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "orbiter", Node: 9}, Storage: 8 * lt.Size}}
 	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}}), 0)
 	return d
@@ -36,26 +36,8 @@ func TestARelayTakesOnlyUpgradesThatFitItsStorage(t *testing.T) {
 	equal(t, "a retired relay's pair", d.Pair("orbiter", spec.SelfApp), nil)
 }
 
-func TestTheLedgerStaysReadableByOlderReplicasUntilABareSiteIsUpgraded(t *testing.T) {
-	d := withRelay(t)
-	// An older replica refuses this, so every replica must.
-	old := lt.Deploy(1, "orbiter")
-	old.App, old.Spec.Runtime = spec.SelfApp, spec.Self
-	refused(t, d.Submit(old), api.NotFound, "no cluster")
-	old.Targets = lt.On("a")
-	saved(t, d.Submit(old), 1)
-	pause := api.Steering{Verb: api.Pause, App: spec.SelfApp, Targets: lt.On("a", "orbiter")}
-	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Steer: &pause}), api.NotFound, "no cluster")
-	equal(t, "the newer format", d.Upgraded(), false)
-
-	saved(t, upgrade(d, 1, lt.Size, spec.GroundName), 2)
-	saved(t, d.Submit(lt.Deploy(1, "a")), 1)
-	d.Load(d.State)
-	equal(t, "the newer format", d.Upgraded(), true)
-}
-
 func TestTheGroundsStandingFollowsItsReports(t *testing.T) {
-	d := lt.NewAt(level.First)
+	d := lt.NewAt(level.Previous)
 	hear := func(generation uint64, state message.State) {
 		d.Hear(spec.GroundName, message.Report{Apps: []message.AppStatus{{App: spec.SelfApp, Generation: generation, State: state}}})
 	}

@@ -102,9 +102,6 @@ func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *a
 
 // targetSparing is rollbackTarget with some steps that no failure bars.
 func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare func(Step) bool) (Step, bool) {
-	if !l.Raised() {
-		return l.unraisedTarget(pair)
-	}
 	var failed, retreats []Step
 	before, nextRan := false, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
@@ -138,26 +135,6 @@ func (s Step) takenBackBy(retreat Step) bool {
 	return s.Origin > retreat.Origin && (!s.ran() || !retreat.LastGood && retreat.Outcome.State != message.Failed)
 }
 
-// unraisedTarget is rollbackTarget by the rules of the second format.
-func (l *Ledger) unraisedTarget(pair *Pair) (Step, bool) {
-	var failed []Step
-	before := false
-	for step := range l.past(pair) {
-		if step.Outcome.State == message.Failed {
-			failed = append(failed, step)
-		}
-		switch {
-		case !before:
-			before = step.Action == api.Deploy || step.Action == api.Remove
-		case step.Removes():
-			return Step{}, false
-		case !step.LastGood && (!step.deferred() || step.ran()) && !l.hasFailed(pair, step, failed):
-			return step, true
-		}
-	}
-	return Step{}, false
-}
-
 // hasFailed reports whether a step's release is known to be bad with its spec,
 // given the steps that have failed on its cluster since. One that ran there is
 // not barred by an earlier failure.
@@ -168,8 +145,6 @@ func (l *Ledger) hasFailed(pair *Pair, step Step, since []Step) bool {
 	switch {
 	case slices.ContainsFunc(since, func(s Step) bool { return s.Origin == step.Origin }):
 		return true
-	case !l.Raised():
-		return false
 	case step.ran():
 		return slices.ContainsFunc(since, same)
 	}

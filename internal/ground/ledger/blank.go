@@ -10,7 +10,7 @@ import (
 
 // blank is what the ledger may have lost before a pair's next step, less what the cluster is past.
 func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank) {
-	if !l.Raised() || l.meta.Jumped == 0 {
+	if l.meta.Jumped == 0 {
 		return blank
 	}
 	var last Step
@@ -35,7 +35,7 @@ func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank
 func (l *Ledger) Missed(pair *Pair) uint64 {
 	missed, status := pair.Missed, pair.Reported()
 	note := func(generation uint64, same func(Step) bool) {
-		if generation <= missed || generation > believable || l.Raised() && generation > l.meta.Jumped {
+		if generation <= missed || generation > believable || generation > l.meta.Jumped {
 			return
 		}
 		if step, sent := l.Step(pair.Cluster, pair.App, generation); !sent || !same(step) {
@@ -56,8 +56,6 @@ func (l *Ledger) Latest(name string) (latest uint64) {
 	app := l.apps[name]
 	if app == nil {
 		return 0
-	} else if !l.Raised() {
-		return app.Newest
 	}
 	for _, pair := range app.pairs {
 		latest = max(latest, pair.Missed)
@@ -68,8 +66,6 @@ func (l *Ledger) Latest(name string) (latest uint64) {
 // guess is the Intent.Guess of a return to a step that the ledger has chosen.
 func (l *Ledger) guess(target Step) uint64 {
 	switch {
-	case !l.Raised():
-		return 0
 	case target.Guess != 0 && !target.ran():
 		return target.Guess
 	case target.Generation <= l.meta.Jumped:
@@ -80,9 +76,6 @@ func (l *Ledger) guess(target Step) uint64 {
 
 // noteMissed keeps what the latest report shows of orders that the ledger has lost.
 func (u *update) noteMissed(pair *Pair) {
-	if !u.Raised() {
-		return
-	}
 	pair.Missed = u.Missed(pair)
 	for _, waiting := range pair.Reported().Waiting {
 		step := pair.step(waiting.Generation)
@@ -102,7 +95,7 @@ func (u *update) noteMissed(pair *Pair) {
 
 // checkTarget refuses a rollback to what may not be the release before the latest deploy.
 func (l *Ledger) checkTarget(pair *Pair, target Step) *api.Error {
-	if missed := l.Missed(pair); l.Raised() && (target.Generation <= missed || target.misguided(pair) && !target.ran()) {
+	if missed := l.Missed(pair); target.Generation <= missed || target.misguided(pair) && !target.ran() {
 		return api.Errorf(api.Conflict, "%s has had generation %d of %s, which the ground has lost, so what came before is not known; roll back with --to, or deploy again",
 			pair.Cluster, missed, pair.App)
 	}

@@ -38,9 +38,7 @@ func (u *update) carry() Result {
 			continue
 		}
 		pair.Carried, pair.CarriedUntil = pair.Newest().Generation, u.Carry.Until
-		if u.Raised() {
-			pair.CarriedFrom = u.Time
-		}
+		pair.CarriedFrom = u.Time
 		for i, holding := range pair.Holdings {
 			if slices.ContainsFunc(pair.Needed(), func(s *Step) bool { return s.Release == holding.Release }) {
 				pair.Holdings[i].Carried = true

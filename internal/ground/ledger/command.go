@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -41,6 +42,8 @@ type Command struct {
 	Log          *Heard[message.Log]          `cbor:"22,keyasint,omitzero"`
 	EpochRequest *Heard[message.EpochRequest] `cbor:"23,keyasint,omitzero"`
 	Answer       *Heard[message.Answer]       `cbor:"24,keyasint,omitzero"`
+	// Migrate is the Digest of the replica that led when a ledger of the first level was opened.
+	Migrate *digest.Short `cbor:"190,keyasint,omitempty"`
 	// Again has the EpochRequest answered although it was before.
 	Again bool `cbor:"25,keyasint,omitempty"`
 
@@ -85,7 +88,7 @@ func (u *update) operate() Result {
 	}
 	entry.By = u.Caller.Name
 	// The proposer drafts an overtaken command again, and the operator is told only of that.
-	if result.Refusal == nil || !Overtaken(result.Refusal) || !u.Raised() {
+	if result.Refusal == nil || !Overtaken(result.Refusal) {
 		u.audit(entry)
 	}
 	if !u.Request.Key.IsZero() {
@@ -160,6 +163,8 @@ func (u *update) record() {
 	switch {
 	case u.Found != nil:
 		u.found()
+	case u.Migrate != nil:
+		u.migrate()
 	case u.Report != nil:
 		u.report()
 	case u.Log != nil:

@@ -6,7 +6,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/replica"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -70,7 +69,7 @@ func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command
 func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
 	epoch.Floors, epoch.Keepers, epoch.Controls = slices.Clone(epoch.Floors), site.Report.Keepers, site.Report.Controls
-	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public || l.Withholds(site, "")), site.Report.Drained, site.Report.Retired
+	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public), site.Report.Drained, site.Report.Retired
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
 		if pair == nil {
@@ -153,7 +152,6 @@ func (u *update) epochRequest() {
 	}
 	// An epoch request has no place in any log, so only its clock can say that it is news.
 	if _, last := site.Latest(); last == nil || epochRequest.Report.Time > last.Observed {
-		site.Relapsed = site.Relapsed || site.Report.Keepers.Number != 0 && keepsNothing(epochRequest.Report)
 		site.Recovering = &Recovering{Report: tidied(epochRequest.Report), Moment: Moment{Observed: epochRequest.Report.Time, Received: u.Time}}
 		u.saveSite(site)
 	}
@@ -170,7 +168,7 @@ func (u *update) epochRequest() {
 	site.Issued = max(site.Issued, epochRequest.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
 	epoch := message.Epoch{Nonce: epochRequest.Nonce, Epoch: site.Issued, Request: max(u.meta.OneOffs, u.meta.Jumped)}
 	// A controller that was wiped runs its installed program, and may not decrypt.
-	epoch.Public = u.fleet.Level(site.Name) >= level.Second && u.EpochRequest.Clear
+	epoch.Public = u.EpochRequest.Clear
 	room := roomForGood
 	for _, pair := range site.Pairs() {
 		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
@@ -202,14 +200,14 @@ const roomForGood = 32 << 10
 func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 	for i, step := range slices.Backward(pair.Steps) {
 		held := step.Paused && pair.Confirmed(step) && !pair.Begun(step)
-		if step.Removes() && (!l.Raised() || step.Settled() || step.mayHaveBegun(now) && !held) {
+		if step.Removes() && (step.Settled() || step.mayHaveBegun(now) && !held) {
 			break
 		}
 		ran := step
-		if step.LastGood && step.Outcome.State == message.Running && l.Raised() && !pair.site.Bare {
+		if step.LastGood && step.Outcome.State == message.Running && !pair.site.Bare {
 			// It names no release, and the step that brought the one that it kept is no longer in play.
 			ran, _ = l.reportedGood(pair)
-		} else if i == 0 && step.Outcome.State == message.Failed && l.Raised() && !pair.site.Bare {
+		} else if i == 0 && step.Outcome.State == message.Failed && !pair.site.Bare {
 			// It ran until the crew reverted it, so the steps before it are no longer in play.
 			step, _ = l.reportedGood(pair)
 			ran = step

@@ -21,7 +21,7 @@ func offered(site *ledger.Site, nonce uint64) bool {
 }
 
 func TestARepeatedEpochRequestIsAnsweredUnlessItsOfferStands(t *testing.T) {
-	d := lt.NewAt(level.First)
+	d := lt.NewAt(level.Previous)
 	d.Do(epochRequest(d, 100, 1))
 	d.Do(epochRequest(d, 100, 2))
 	equal(t, "offers", len(d.Site("a").Offers), 1)
@@ -32,9 +32,7 @@ func TestARepeatedEpochRequestIsAnsweredUnlessItsOfferStands(t *testing.T) {
 	d.Load(d.State)
 	d.Do(ledger.Command{EpochRequest: epochRequest(d, 100, 3).EpochRequest})
 	equal(t, "an older proposer's command answers it", offered(d.Site("a"), 100), false)
-	equal(t, "older replicas are kept out already", d.Upgraded(), false)
 	d.Do(epochRequest(d, 100, 4))
-	equal(t, "older replicas are kept out", d.Upgraded(), true)
 	equal(t, "it is answered again", offered(d.Site("a"), 100), true)
 }
 
@@ -54,29 +52,6 @@ func TestAReplayedEpochRequestChangesNothing(t *testing.T) {
 	d.Hear("a", message.Report{Epoch: d.Site("a").Issued})
 	hear()
 	equal(t, "offers after the recovery", len(d.Site("a").Offers), 0)
-}
-
-func TestOnlyACommandThatOlderReplicasWouldMisreadKeepsThemOut(t *testing.T) {
-	for _, novel := range []bool{false, true} {
-		grants, machines := []api.Grant{{Role: api.Deployer, Privileged: novel}}, 0
-		if novel {
-			machines = 5
-		}
-		for name, command := range map[string]ledger.Command{
-			"a token":   {Issue: &ledger.Token{Name: "bo", Hash: lt.Release(1), Grants: grants}},
-			"a group":   {Configure: &api.SignOn{Groups: map[string][]api.Grant{"ops": grants}}},
-			"a charter": {Amend: &ledger.Amendment{Fleet: lt.New().Fleet().Spec, Charter: &message.Charter{Members: []message.Member{{Machines: machines}}}}},
-		} {
-			d := lt.NewAt(level.First)
-			command.Caller = &api.Caller{Name: "nobody"}
-			d.Do(command)
-			equal(t, name+" that is refused upgrades the ledger", d.Upgraded(), false)
-			command.Caller = &lt.Admin
-			equal(t, name+" is refused", d.Do(command).Refusal, nil)
-			d.Load(d.State)
-			equal(t, name+" upgrades the ledger", d.Upgraded(), novel)
-		}
-	}
 }
 
 func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {

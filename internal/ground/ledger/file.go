@@ -6,7 +6,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -56,9 +55,6 @@ func (u *update) checkFetch(clusters []string) *api.Error {
 		}
 	}
 	for _, name := range clusters {
-		if has := u.fleet.Level(name); has < level.Second {
-			return api.Errorf(api.Conflict, "fetch needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %[2]s`", level.Second, name, has)
-		}
 		if inFleet > mostFetches || ofCluster[name] >= mostFetchesOfCluster {
 			return api.Errorf(api.OverQuota, "%s cannot send another file yet: at most %d may be on their way from a cluster, and %d from the fleet", name, mostFetchesOfCluster, mostFetches)
 		}

@@ -7,7 +7,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -57,15 +56,13 @@ func TestFilesGoOnceTheClusterHasPurgedTheirApp(t *testing.T) {
 	}
 }
 
-func TestFetchesAreRefusedBelowLevelTwoAndPastTheLimit(t *testing.T) {
-	for at, want := range map[level.Level]string{level.First: "levels raise a", level.Second: "at most 2"} {
-		d := ledgertest.NewAt(at)
-		d.Submit(ledgertest.Deploy(1, "a"))
-		askForFile(d)
-		askForFile(d)
-		if refusal := askForFile(d).Refusal; refusal == nil || !strings.Contains(refusal.Message, want) {
-			t.Errorf("level %v gave %v", at, refusal)
-		}
+func TestFetchesAreRefusedPastTheLimit(t *testing.T) {
+	d := ledgertest.New()
+	d.Submit(ledgertest.Deploy(1, "a"))
+	askForFile(d)
+	askForFile(d)
+	if refusal := askForFile(d).Refusal; refusal == nil || !strings.Contains(refusal.Message, "at most 2") {
+		t.Errorf("got %v", refusal)
 	}
 }
 

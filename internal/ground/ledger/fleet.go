@@ -38,15 +38,6 @@ type Remarks struct {
 	// and AppliedIn the epoch of the last vouching before that.
 	Home      []string `cbor:"47,keyasint,omitempty"`
 	AppliedIn uint64   `cbor:"48,keyasint,omitempty"`
-	// Silences are those that had begun by the last amendment, whose plan may leave out the missed windows.
-	Silences []Silence `cbor:"49,keyasint,omitempty"`
-}
-
-// Silence is a site that has been overdue since some time, after a report. Both are in Unix seconds.
-type Silence struct {
-	Site     string `cbor:"1,keyasint"`
-	Reported int64  `cbor:"2,keyasint"`
-	Since    int64  `cbor:"3,keyasint"`
 }
 
 func (f Fleet) indexed() *Fleet {
@@ -169,8 +160,6 @@ type Amendment struct {
 	// Told is kept for a retry, which would find nothing left to change.
 	Told api.Amendment `cbor:"5,keyasint,omitzero"`
 	Remarks
-	// KeepLevels is an admin's word that no raising of a level has been lost.
-	KeepLevels bool `cbor:"71,keyasint,omitempty"`
 	// Epoch, unless it is zero, is what Passing gave.
 	Epoch uint64 `cbor:"70,keyasint,omitempty"`
 }
@@ -185,10 +174,6 @@ func (u *update) amend() *api.Error {
 			return refusal
 		}
 		next.Charter, next.Chartered = *u.Amend.Charter, true
-	}
-	if u.Amend.KeepLevels {
-		u.meta.LevelsDoubted = false
-		u.saveMeta()
 	}
 	if u.Amend.Epoch > u.meta.Reformed {
 		u.beginEpoch(u.Amend.Epoch)
@@ -221,9 +206,7 @@ func (u *update) saveFleet(fleet Fleet) {
 		}
 	}
 	for _, rollout := range unblocked {
-		if u.Raised() {
-			u.advance(rollout.App, rollout.Generation)
-		}
+		u.advance(rollout.App, rollout.Generation)
 	}
 	u.changed(Change{})
 }

@@ -24,14 +24,13 @@ type Hearing struct {
 func (l *Ledger) Hearing(submit Submit, clusters []string, reaches func(from, to contact.Node) bool) *Hearing {
 	app := submit.Submission.App
 	waves, refusal := l.draftWaves(app, submit.Submission.Waves, clusters)
-	if refusal != nil || waves == nil || waves.Manual || !l.Raised() {
+	if refusal != nil || waves == nil || waves.Manual || message.Public(app) {
 		return nil
 	}
 	hears := map[string][]string{}
 	var earlier []string
 	for _, wave := range waves.Clusters {
-		able := slices.DeleteFunc(slices.Clone(wave), func(cluster string) bool { return !l.fleet.Encrypts(cluster, app) })
-		for _, follower := range able {
+		for _, follower := range wave {
 			var heard []string
 			for _, canary := range earlier {
 				if len(heard) <= mostInGate && reaches(l.fleet.Node(canary), l.fleet.Node(follower)) {
@@ -42,7 +41,7 @@ func (l *Ledger) Hearing(submit Submit, clusters []string, reaches func(from, to
 				hears[follower] = heard
 			}
 		}
-		earlier = append(earlier, able...)
+		earlier = append(earlier, wave...)
 	}
 	if len(hears) == 0 {
 		return nil

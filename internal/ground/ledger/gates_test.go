@@ -7,7 +7,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -53,13 +52,10 @@ func TestAGateNamesEveryEarlierClusterThatHasNotSucceeded(t *testing.T) {
 	equal(t, "once b is retired", gateOf(d, "c"), "a")
 }
 
-func TestThereIsNoGateUnderManualAPauseAFailureOrTheFirstLevel(t *testing.T) {
+func TestThereIsNoGateUnderManualAPauseOrAFailure(t *testing.T) {
 	d := lt.New()
 	gated(t, d, true, everywhere)
 	equal(t, "manual", newest(d, "b").Wave, message.Wave{})
-	d = lt.NewAt(level.First)
-	gated(t, d, false, everywhere)
-	equal(t, "first level", newest(d, "b").Wave, message.Wave{})
 
 	d = lt.New()
 	gated(t, d, false, everywhere)

@@ -53,8 +53,6 @@ type meta struct {
 	Jumped   uint64 `cbor:"4,keyasint,omitempty"`
 	// OneOffs is the ID of the latest one-off.
 	OneOffs uint64 `cbor:"5,keyasint,omitempty"`
-	// LevelsDoubted is set from a vouching that may have lost commands, until an admin keeps the levels.
-	LevelsDoubted bool `cbor:"47,keyasint,omitempty"`
 	// AtHome is the epoch of the last vouching that was made at the ground's own addresses.
 	AtHome uint64 `cbor:"48,keyasint,omitempty"`
 	// Outdone is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
@@ -190,7 +188,4 @@ type update struct {
 
 func (u *update) put(key string, value any) { u.tx.Set(key, wire.Encode(value)) }
 
-func (u *update) saveMeta() {
-	u.meta.Format = max(u.meta.Format, firstFormat)
-	u.put(metaKey, u.meta)
-}
+func (u *update) saveMeta() { u.put(metaKey, u.meta) }

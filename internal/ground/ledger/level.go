@@ -12,17 +12,9 @@ import (
 // Level is a site's.
 func (f *Fleet) Level(site string) level.Level { return f.levels[site] }
 
-// Encrypts reports whether an app's intents and patches for a site are encrypted.
-func (f *Fleet) Encrypts(site, app string) bool {
-	return f.Level(site) >= level.Second && !message.Public(app)
-}
-
 // CheckLevels refuses a deploy that one of its sites would misread, by skipping
-// a field that it does not know, and a removal that may take one below its level.
+// a field that it does not know.
 func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Error {
-	if submission.Action == api.Remove && submission.App == spec.SelfApp {
-		return l.checkLostRaise(sites)
-	}
 	if submission.Action != api.Deploy {
 		return nil
 	}
@@ -34,20 +26,6 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 		}
 		if has := l.fleet.Level(name); needed > max(has, level.Previous) {
 			return api.Errorf(api.Conflict, "%s needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %s`", field, needed, name, has, name)
-		}
-	}
-	return nil
-}
-
-// checkLostRaise stands in for checkRetreat where the ledger has gone back, and lost what that goes by.
-func (l *Ledger) checkLostRaise(sites []string) *api.Error {
-	for _, name := range sites {
-		switch site := l.Site(name); {
-		case site == nil || site.RaisedUnder != 0:
-		case site.Evidence == wasRaised:
-			return api.Errorf(api.Conflict, "%s was raised, and cannot go back to the installed program; deploy another upgrade", name)
-		case l.Doubts(site):
-			return api.Errorf(api.Conflict, "the ground may have lost the raising of %s, which then cannot go back to the installed program; %s", name, keepIf)
 		}
 	}
 	return nil

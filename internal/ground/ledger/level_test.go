@@ -35,7 +35,7 @@ func TestASpecThatASiteWouldMisreadIsRefusedUntilItIsRaised(t *testing.T) {
 }
 
 func TestARaisedSiteCannotGoBackToAnEarlierProgram(t *testing.T) {
-	d := lt.NewAt(level.First)
+	d := lt.NewAt(level.Previous)
 	submit := func(submission api.Submission) ledger.Result {
 		submission.App = spec.SelfApp
 		return d.Submit(submission)
@@ -70,7 +70,7 @@ func TestAClearEpochRequestIsAnsweredInTheClearWithoutSpecs(t *testing.T) {
 	for _, c := range []struct {
 		at                level.Level
 		encrypted, public bool
-	}{{level.First, false, false}, {level.Second, true, false}, {level.Second, false, true}} {
+	}{{level.Second, true, false}, {level.Second, false, true}} {
 		d := lt.NewAt(c.at)
 		d.Report("a", d.Submit(lt.Deploy(1, "a")).Number, message.Running, 1)
 		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}, Clear: !c.encrypted}})

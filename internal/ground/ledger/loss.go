@@ -79,9 +79,6 @@ func (l *Ledger) orphaned(site *Site) (generations []uint64) {
 // noticeLoss returns the apps of which a report knows more than the ledger. Other
 // clusters may too, unheard, so every counter then jumps as after a vouching.
 func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[string]bool) {
-	if !u.Raised() {
-		return nil
-	}
 	forgotten = map[string]bool{}
 	seen := u.noticeLaterEpoch(report)
 	for _, status := range report.Apps {
@@ -117,15 +114,4 @@ func (u *update) outrun(status message.AppStatus) {
 		app.Seen = seen
 		u.saveApp(app)
 	}
-}
-
-// checkUnused refuses a number that a report has named, which only the rules of
-// the second format would give out.
-func (l *Ledger) checkUnused(app string, number uint64) *api.Error {
-	for _, site := range l.Sites() {
-		if seen := newestIn(statusOf(site.Report, app)); seen >= number && seen <= believable {
-			return api.Errorf(api.Conflict, "%s has generation %d of %s, which the ground has lost; raise the ground's level, and its next report mends that", site.Name, seen, app)
-		}
-	}
-	return nil
 }

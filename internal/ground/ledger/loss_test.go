@@ -64,12 +64,6 @@ func TestTheOutcomeOfAForgottenIntentIsNotTakenForAnothers(t *testing.T) {
 	equal(t, "lost", step(d, "a", 2).Lost, true)
 }
 
-func TestAnUnraisedLedgerGivesOutNoNumberThatAReportHasNamed(t *testing.T) {
-	d, forgotten := wentBack(level.First)
-	d.Hear("a", message.Report{Apps: []message.AppStatus{forgotten}})
-	refused(t, ledger.Result{Refusal: d.Foresee(lt.Admin, ledger.Submit{Submission: lt.Deploy(3, "b")}, 0)}, api.Conflict, "has lost")
-}
-
 func TestOnlyAGenerationThatCannotHaveRunIsCalledSuperseded(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		d := lt.New()

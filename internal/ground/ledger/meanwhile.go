@@ -12,7 +12,7 @@ import (
 // meanwhile is the Meanwhile of a step that is about to join the pair. Steps that wait
 // for no more than the last one share its, so that a run of them needs only one release.
 func (l *Ledger) meanwhile(pair *Pair, step Step, needs map[string]uint64) uint64 {
-	if !l.Raised() || len(pair.Steps) == 0 {
+	if len(pair.Steps) == 0 {
 		return 0
 	}
 	last := pair.Newest()
@@ -49,30 +49,6 @@ func (p *Pair) yieldsTo(step *Step) uint64 {
 		return 0
 	}
 	return before
-}
-
-// Shipped is Needed, and the staged steps that may run before a later one which an unraised ledger
-// saved, and which so names none. It is for what is sent. No rule may use it, since 7496711 lacks it.
-func (p *Pair) Shipped() []*Step {
-	needed := p.Needed()
-	if !slices.ContainsFunc(needed, func(s *Step) bool { return !s.Yields && s.NotBefore > p.Newest().Saved }) {
-		return needed
-	}
-	var shipped []*Step
-	// next is the later step that is due soonest.
-	var next *Step
-	for i := range slices.Backward(p.Steps) {
-		step := &p.Steps[i]
-		sooner := !step.HeldBack() && !step.Abandoned && (next == nil || step.NotBefore < next.NotBefore)
-		if step.Among(needed) || sooner && next != nil && !next.Yields && next.NotBefore > p.Newest().Saved && !p.Begun(*next) && !step.Settled() {
-			shipped = append(shipped, step)
-		}
-		if sooner {
-			next = step
-		}
-	}
-	slices.Reverse(shipped)
-	return shipped
 }
 
 // Regains reports whether a step is what the cluster ran, has lost, and must run again while all later ones wait.

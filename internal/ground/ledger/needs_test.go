@@ -7,7 +7,6 @@ import (
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -100,11 +99,4 @@ func TestAStagedDeployIsNeededWhileANewerOneWaitsForItsWave(t *testing.T) {
 	saved(t, d.Submit(waved), 3)
 	equal(t, "queued", d.Pair("a", lt.App).Newest().Queued, true)
 	equal(t, "the first that is needed", d.Pair("a", lt.App).Needed()[0].Generation, 2)
-}
-
-// Replicas on 7496711 apply that rule, so only what the leader sends may go beyond it.
-func TestALedgerAtTheFirstLevelNeedsOnlyTheLastStagedRelease(t *testing.T) {
-	d := lt.NewAt(level.First)
-	play(t, d, "deploy 1, runs, deploy 2 at 5, deploy 3 at 6")
-	equal(t, "the first that is needed", d.Pair("a", lt.App).Needed()[0].Generation, 3)
 }

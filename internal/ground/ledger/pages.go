@@ -32,13 +32,11 @@ func (u *update) savePair(pair *Pair) {
 func (u *update) storePair(pair, stored *Pair) {
 	pair.knownShare = 0
 	record := *pair
-	if u.Raised() {
-		sameStep := func(a, b *Step) bool { return a.Generation == b.Generation }
-		sameHolding := func(a, b *Holding) bool { return *a == *b }
-		record.Steps = storePages(u, pair, "s", &pair.Pages.Steps, pair.Steps, stored.Steps, sameStep)
-		record.Holdings = storePages(u, pair, "h", &pair.Pages.Holdings, pair.Holdings, stored.Holdings, sameHolding)
-		record.Pages = pair.Pages
-	}
+	sameStep := func(a, b *Step) bool { return a.Generation == b.Generation }
+	sameHolding := func(a, b *Holding) bool { return *a == *b }
+	record.Steps = storePages(u, pair, "s", &pair.Pages.Steps, pair.Steps, stored.Steps, sameStep)
+	record.Holdings = storePages(u, pair, "h", &pair.Pages.Holdings, pair.Holdings, stored.Holdings, sameHolding)
+	record.Pages = pair.Pages
 	u.index(pair)
 	u.put(pairPrefix+pair.Cluster+"/"+pair.App, &record)
 	u.changed(Change{pair.Cluster, pair.App})

@@ -58,7 +58,7 @@ type Step struct {
 	Guess uint64        `cbor:"63,keyasint,omitempty"`
 	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
-	// Yields is set if it was saved by a raised ledger. While it is held back, the step before it is then needed.
+	// Yields is set if it was saved above the first level. While it is held back, the step before it is then needed.
 	Yields bool `cbor:"58,keyasint,omitempty"`
 }
 

@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // Until the ground's level is raised, a replica may run release 25c844c, or go back to it.
 // Each replica then applies the log itself, so every command must have the effect that it
 // has in that release. This is the only file that knows of the difference.
@@ -27,3 +29,28 @@ func (l *Ledger) rules() rules {
 func (current) admit(command Command) Command { return command }
 
 func (previous) admit(command Command) Command { return command }
+
+// Shipped is Needed, and the staged steps that may run before a later one that has no Meanwhile
+// because it was saved at the first level. Release 25c844c did not convert those, so neither can
+// a replica beside it. It is for what is sent, and no rule may use it.
+func (p *Pair) Shipped() []*Step {
+	needed := p.Needed()
+	if !slices.ContainsFunc(needed, func(s *Step) bool { return !s.Yields && s.NotBefore > p.Newest().Saved }) {
+		return needed
+	}
+	var shipped []*Step
+	// next is the later step that is due soonest.
+	var next *Step
+	for i := range slices.Backward(p.Steps) {
+		step := &p.Steps[i]
+		sooner := !step.HeldBack() && !step.Abandoned && (next == nil || step.NotBefore < next.NotBefore)
+		if step.Among(needed) || sooner && next != nil && !next.Yields && next.NotBefore > p.Newest().Saved && !p.Begun(*next) && !step.Settled() {
+			shipped = append(shipped, step)
+		}
+		if sooner {
+			next = step
+		}
+	}
+	slices.Reverse(shipped)
+	return shipped
+}

@@ -196,17 +196,10 @@ func (s *Site) unrecorded(next *Pair) int64 {
 // nothing always fits, even under a quota that has been lowered.
 func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 	cluster, _ := l.fleet.Cluster(next.Cluster)
-	share := (*Pair).Share
-	if !l.Raised() {
-		share = func(p *Pair) int64 { return p.share(baseCopies) }
-	}
-	free, more := int64(cluster.Quota), share(next)
-	if l.Raised() {
-		lost := next.site.unrecorded(nil)
-		free, more = free-lost, more-lost+next.site.unrecorded(next)
-	}
+	lost := next.site.unrecorded(nil)
+	free, more := int64(cluster.Quota)-lost, next.Share()-lost+next.site.unrecorded(next)
 	for _, pair := range next.site.pairs {
-		taken := share(pair)
+		taken := pair.Share()
 		if free -= taken; pair.App == next.App {
 			more -= taken
 		}

@@ -15,10 +15,8 @@ type Heard[Body any] struct {
 	Cluster string        `cbor:"1,keyasint"`
 	Stamp   message.Stamp `cbor:"2,keyasint"`
 	Body    Body          `cbor:"3,keyasint"`
-	// Clear is set if it came unencrypted, as from a program of the first level.
+	// Clear is set if it came unencrypted, as from a wiped controller that was installed at the first level.
 	Clear bool `cbor:"21,keyasint,omitempty"`
-	// Encrypted is the opposite. A proposer of the first level sets neither.
-	Encrypted bool `cbor:"46,keyasint,omitempty"`
 }
 
 // IsNews reports whether a report would change anything. After a restore, only
@@ -40,20 +38,18 @@ func (u *update) report() {
 	if site.Recovering != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Recovering.Moment.Observed) {
 		site.Recovering = nil
 	}
-	site.Relapsed = site.Relapsed && (site.Recovering != nil || report.Keepers.Number == 0)
 	previous, newEpoch := site.Moment, report.Epoch != site.Report.Epoch
 	if newEpoch {
 		site.Logs = nil
 	}
-	if at := report.Override.Time; u.Raised() && at != 0 && at != site.Override {
+	if at := report.Override.Time; at != 0 && at != site.Override {
 		site.Override = at
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
 	forgotten := u.noticeLoss(site, report)
-	u.weighLevel(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
-	wentBack := u.Raised() && !newEpoch && report.Confirmed > site.Report.Index
-	gap := wentBack || newEpoch && previous != nil && (!report.Remembers || !u.Raised())
+	wentBack := !newEpoch && report.Confirmed > site.Report.Index
+	gap := wentBack || newEpoch && previous != nil && !report.Remembers
 	site.Report, site.Stamp, site.Moment = report, u.Report.Stamp, &Moment{Observed: report.Time, Received: u.Time}
 	site.Offers = slices.DeleteFunc(site.Offers, func(offer Offer) bool {
 		return report.Epoch >= offer.Epoch.Epoch || u.Time > offer.Made+offerLife
@@ -62,16 +58,14 @@ func (u *update) report() {
 	for _, pair := range site.Pairs() {
 		before := wire.Encode(pair)
 		last := pair.Steps[0]
-		pair.Unlisted = u.Raised() && last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""
+		pair.Unlisted = last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""
 		u.unspill(pair)
 		u.noteMissed(pair)
 		settled := u.settle(pair, gap, forgotten[pair.App])
 		pair.show(previous)
 		pair.takeInventory(u.Time)
-		if u.Raised() {
-			u.reclaim(pair)
-			pair.spill(false)
-		}
+		u.reclaim(pair)
+		pair.spill(false)
 		if !bytes.Equal(before, wire.Encode(pair)) {
 			u.savePair(pair)
 		}
@@ -96,35 +90,35 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		step := &pair.Steps[i]
 		outcome, ok := outcomeOf(*step, status, pair.site.Report.Time)
 		// The crew's revert of a held failure changes only its note.
-		if ok && u.Raised() && outcome.State == message.Failed && step.Outcome.State == message.Failed && !step.Clashed &&
+		if ok && outcome.State == message.Failed && step.Outcome.State == message.Failed && !step.Clashed &&
 			status.Generation == step.Generation && slices.Contains(status.Outcomes, outcome) && outcome.Note != step.Outcome.Note {
 			step.Outcome.Note = outcome.Note
 			u.saveStep(pair, *step)
 		}
-		if !ok || step.Clashed && u.Raised() || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
+		if !ok || step.Clashed || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
 			continue
 		}
 		// No crew reverts a bare site. Only an old disk fails there what had succeeded, and Reminder corrects that.
-		if pair.site.Bare && u.Raised() && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
+		if pair.site.Bare && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
 			continue
 		}
 		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)
 		seen := pair.Shown != nil && pair.Shown.Status.Generation == step.Generation
 		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.Jumped)
 		step.Clashed = step.clashes(status)
-		if u.Raised() && outcome.Intent != 0 && outcome.Intent != step.Hash {
+		if outcome.Intent != 0 && outcome.Intent != step.Hash {
 			outcome.State, outcome.Note, step.Clashed = message.Superseded, anotherIntent, true
 		}
 		outcome.Intent = 0
 		step.Outcome = outcome
-		if outcome.State == message.Failed && u.Raised() {
+		if outcome.State == message.Failed {
 			u.noteFailure(pair, *step)
 		}
 		// A superseded purge may have been carried out for a later intent, unless it was withdrawn.
 		if step.Purge && (outcome.State == message.Removed || outcome.State == message.Superseded && !step.HeldBack()) {
 			u.purgeFiles(pair.site, pair.App, *step)
 		}
-		if step.Purge && outcome.State == message.Removed && !step.Clashed && u.Raised() {
+		if step.Purge && outcome.State == message.Removed && !step.Clashed {
 			pair.Purged = max(pair.Purged, step.Generation)
 		}
 		u.saveStep(pair, *step)
@@ -207,7 +201,7 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 	}
 	// It always stands, so that controllers which revive an earlier epoch, or
 	// which a copy has spoken for, find out.
-	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: l.Raised(), Override: site.Override, Forgotten: l.orphaned(site)}
+	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: true, Override: site.Override, Forgotten: l.orphaned(site)}
 	if site.Stamp.Epoch == site.Report.Epoch {
 		receipt.Term = site.Stamp.Term
 	}

@@ -10,7 +10,7 @@ import (
 // permit gives the priority that a caller may have for a step that is about to join its pair,
 // or refuses the step. origin is the deploy whose spec it runs.
 func (l *Ledger) permit(caller api.Caller, submission api.Submission, pair *Pair, step Step, origin Generation) (message.Priority, *api.Error) {
-	if l.Raised() && step.Action == api.Rollback {
+	if step.Action == api.Rollback {
 		if refusal := caller.CheckPrivilege(pair.App, origin.Spec, []string{pair.Cluster}); refusal != nil {
 			return step.Priority, refusal
 		}
@@ -19,7 +19,7 @@ func (l *Ledger) permit(caller api.Caller, submission api.Submission, pair *Pair
 	// Anyone who may deploy may turn back at once to what the cluster keeps.
 	_, held := pair.Holding(step.Release)
 	switch retreat := step.Action == api.Rollback && (held || step.LastGood || step.Removes()); {
-	case step.Priority != message.Urgent, refusal == nil, retreat && (!l.Raised() || !pair.hastensBytes(step, submission.Abandon)):
+	case step.Priority != message.Urgent, refusal == nil, retreat && !pair.hastensBytes(step, submission.Abandon):
 		return step.Priority, nil
 	case retreat && submission.Priority == nil:
 		return message.Routine, nil
@@ -35,18 +35,4 @@ func (p *Pair) hastensBytes(step Step, abandon bool) bool {
 		return !step.Release.IsZero() && !holding.Whole
 	}
 	return lacking(step) || !abandon && slices.ContainsFunc(p.Steps, func(earlier Step) bool { return earlier.binding() && lacking(earlier) })
-}
-
-// Slowed makes a rollback routine, until the ledger is raised, where the older rules would let it be urgent.
-func (l *Ledger) Slowed(caller api.Caller, submit Submit, now int64) Submit {
-	if l.Raised() || submit.Submission.Action != api.Rollback || submit.Submission.Priority != nil {
-		return submit
-	}
-	raised := *l
-	raised.meta.Format = thirdFormat
-	draft, _ := raised.Draft(caller, submit, now)
-	if slices.ContainsFunc(draft.Pairs, func(pair *Pair) bool { return pair.Newest().Priority != message.Urgent }) {
-		submit.Submission.Priority = new(message.Routine)
-	}
-	return submit
 }

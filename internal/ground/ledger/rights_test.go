@@ -13,15 +13,12 @@ import (
 
 var plainDeployer = api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Deployer}}}
 
-// proposedAs does what a replica does before the log, too.
 func proposedAs(d *lt.Fixture, caller api.Caller, submission api.Submission) ledger.Result {
-	submit := d.Slowed(caller, ledger.Submit{Submission: submission}, d.Now.Unix())
-	submit.Refused = d.Foresee(caller, submit, d.Now.Unix())
-	return d.Do(ledger.Command{Caller: &caller, Submit: &submit})
+	return d.Do(ledger.Command{Caller: &caller, Submit: &ledger.Submit{Submission: submission}})
 }
 
 func TestARollbackSendsNoBytesAsUrgentWithoutThePermission(t *testing.T) {
-	for _, at := range []level.Level{level.First, level.Top} {
+	for _, at := range []level.Level{level.Previous, level.Top} {
 		d := lt.NewAt(at)
 		priority := func(caller api.Caller, submission api.Submission) message.Priority {
 			t.Helper()
@@ -56,7 +53,7 @@ func generationPriority(d *lt.Fixture, number uint64) message.Priority {
 }
 
 func TestARollbackToAPrivilegedSpecNeedsThePermission(t *testing.T) {
-	for _, at := range []level.Level{level.First, level.Top} {
+	for _, at := range []level.Level{level.Previous, level.Top} {
 		d, root := lt.NewAt(at), lt.Deploy(1, "a")
 		root.Spec.Runtime, root.Spec.User = spec.Container, "root"
 		d.Submit(root)

@@ -41,7 +41,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	var ok bool
 	newest := pair.Newest()
 	// A later wave's first install has nothing to go back to, and must not hold up the canary's rollback.
-	unopened := l.Raised() && newest.HeldBack() && l.cancellable(pair)
+	unopened := newest.HeldBack() && l.cancellable(pair)
 	switch {
 	case submission.To != 0:
 		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); !ok || target.Origin == 0 || target.Generation < pair.Since {
@@ -50,7 +50,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	case unopened && l.firstInstall(pair, now) && submission.LastGood:
 		return Step{}, nil
 	case submission.LastGood:
-		if target, ok = l.goodBeforeRemoval(pair, now); !ok || !l.Raised() {
+		if target, ok = l.goodBeforeRemoval(pair, now); !ok {
 			return Step{LastGood: true}, nil
 		}
 	case submission.Action == api.Cancel && !l.cancellable(pair):
@@ -62,11 +62,11 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		} else if target, ok, refusal = l.cancelTarget(pair, now, submission.Abandon); refusal != nil {
 			return Step{}, refusal
 		}
-		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel && l.Raised() {
+		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel {
 			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",
 				pair.Cluster, held, pair.App)
 		}
-		if !ok || l.Raised() && l.forgotten(pair) || l.checkTarget(pair, target) != nil {
+		if !ok || l.forgotten(pair) || l.checkTarget(pair, target) != nil {
 			return l.blindCancellation(pair, now)
 		}
 	default:
@@ -120,7 +120,7 @@ func (l *Ledger) cancellable(pair *Pair) bool {
 	if pair.Shown != nil {
 		shown = max(shown, pair.Shown.Status.Generation)
 	}
-	return newest.Action == api.Deploy && !pair.Begun(newest) && (!l.Raised() || !newest.Settled() && shown < newest.Generation)
+	return newest.Action == api.Deploy && !pair.Begun(newest) && !newest.Settled() && shown < newest.Generation
 }
 
 // forgotten reports whether the cluster has begun a generation that the ledger has lost.
@@ -135,7 +135,7 @@ func (l *Ledger) forgotten(pair *Pair) bool {
 func (l *Ledger) blindCancellation(pair *Pair, now int64) (Step, *api.Error) {
 	reported := pair.Reported()
 	switch {
-	case !l.Raised(), l.firstInstall(pair, now):
+	case l.firstInstall(pair, now):
 		return Step{}, nil
 	case reported.State == message.Failed && reported.Release != 0 && !slices.ContainsFunc(pair.Steps, Step.ran):
 		// With no good release, the cluster would stop the one that it holds.
@@ -187,7 +187,7 @@ const mostKept = 16
 // release that a rollback would ask for.
 func (l *Ledger) keep(pair *Pair) []digest.Short {
 	newest, steps := pair.Newest(), pair.Needed()
-	if l.Raised() && len(steps) > mostKept {
+	if len(steps) > mostKept {
 		steps = slices.Delete(steps, mostKept/2, len(steps)-mostKept/2)
 	}
 	if !newest.Removes() {

@@ -32,20 +32,6 @@ func TestTheQuotaCountsEveryReleaseThatMustWait(t *testing.T) {
 	}
 }
 
-func TestAnUnraisedLedgerKeepsItsOldRulesAndItsProposerRefuses(t *testing.T) {
-	d := lt.NewAt(level.First)
-	for version := range 12 {
-		saved(t, d.SubmitAs(lt.Admin, required(lt.Deploy(version, "a")), lt.Size, lt.Size), uint64(version+1))
-	}
-	submit := ledger.Submit{Submission: required(lt.Deploy(12, "a")), Measure: ledger.Measure{Size: lt.Size}}
-	refused(t, ledger.Result{Refusal: d.Foresee(lt.Admin, submit, 0)}, api.OverQuota, "quota")
-
-	d = badReleaseTwice(level.First)
-	refused(t, ledger.Result{Refusal: d.Foresee(lt.Admin, ledger.Submit{Submission: lt.Act(api.Rollback, "a")}, 0)}, api.Conflict, "has failed")
-	d.Submit(lt.Act(api.Rollback, "a"))
-	equal(t, "the old rule's choice", newest(d, "a").Release, lt.Release(2))
-}
-
 func badReleaseTwice(at level.Level) *lt.Fixture {
 	d := lt.NewAt(at)
 	d.Submit(lt.Deploy(1, "a"))

@@ -44,10 +44,6 @@ type Site struct {
 	RaisedUnder uint64 `cbor:"21,keyasint,omitempty"`
 	// Override is the time of the crew's last one that was audited.
 	Override int64 `cbor:"40,keyasint,omitempty"`
-	// Evidence is a remark.
-	Evidence Evidence `cbor:"46,keyasint,omitempty"`
-	// Relapsed is a remark too: see Ledger.Relapsed.
-	Relapsed bool `cbor:"47,keyasint,omitempty"`
 	// Fetched are its latest files, the oldest first.
 	Fetched []KeptFile `cbor:"96,keyasint,omitempty"`
 

@@ -8,7 +8,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -56,12 +55,12 @@ func TestASilentClustersPileIsBoundedAndWhatMayRunStays(t *testing.T) {
 }
 
 func TestSpillingLeavesTheQuotaAlone(t *testing.T) {
-	raised, old := lt.New(), lt.NewAt(level.First)
-	winter(t, raised, 120, nil)
-	winter(t, old, 120, nil)
-	equal(t, "the steps of a ledger that is not raised", len(old.Pair("a", lt.App).Steps), 120)
-	if steps := len(raised.Pair("a", lt.App).Steps); steps > 65 || raised.Site("a").Used() < old.Site("a").Used() {
-		t.Fatalf("%d steps count for %d, and all of them for %d", steps, raised.Site("a").Used(), old.Site("a").Used())
+	d := lt.New()
+	winter(t, d, 120, nil)
+	// The first release is there. Each other adds a byte, and needs one more to be received.
+	const unspilled = lt.Size + 2*119
+	if steps := len(d.Pair("a", lt.App).Steps); steps > 65 || d.Site("a").Used() < unspilled {
+		t.Fatalf("%d steps count for %d, and all of them for %d", steps, d.Site("a").Used(), unspilled)
 	}
 }
 

@@ -27,7 +27,7 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	case u.mayHaveLostOrders(pair, was) && !opens && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
 		step.Revision, step.Revised = max(step.Revision+1, pair.ReportedRevision(generation)+1, revisionAt(u.Time)), u.Time
 	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
-	case step.HeldBack() != was.HeldBack(), !slices.Equal(step.Wave.Gate, was.Wave.Gate), u.Raised() && step.Purge && step.Paused != was.Paused:
+	case step.HeldBack() != was.HeldBack(), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)
@@ -37,7 +37,7 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 
 // mayHaveLostOrders reports whether the cluster may have a revision of a step that the ledger lacks.
 func (l *Ledger) mayHaveLostOrders(pair *Pair, step Step) bool {
-	return l.Raised() && (step.Generation <= l.meta.Jumped || pair.ReportedRevision(step.Generation) > step.Revision)
+	return (step.Generation <= l.meta.Jumped || pair.ReportedRevision(step.Generation) > step.Revision)
 }
 
 // neverLet reports whether a step waits for its wave, and no posting of it has had leave to begin.
@@ -142,7 +142,7 @@ func (l *Ledger) Pin(caller api.Caller, order api.Steering) (Command, *api.Error
 // aim gives an order the newest generation that waits for its targets. It refuses one that
 // would seem to cover a cluster and not take effect there.
 func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Error {
-	clusters, _ := l.fleet.pick(order.Targets, order.App == spec.SelfApp && l.Upgraded())
+	clusters, _ := l.fleet.pick(order.Targets, order.App == spec.SelfApp)
 	var waiting []*Pair
 	for _, cluster := range clusters {
 		if pair := app.pairs[cluster]; pair != nil && !pair.Begun(pair.Newest()) && !pair.Newest().Settled() && caller.May(api.Viewer, app.Name, cluster) {
@@ -158,18 +158,11 @@ func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Erro
 			}
 		}
 	}
-	for _, pair := range waiting {
-		step := pair.step(cmp.Or(order.Generation, app.Newest))
-		if !l.Raised() && order.Verb != api.Reprioritise && step != nil && pair.ReportedRevision(step.Generation) > step.Revision {
-			return api.Errorf(api.Conflict, "%s has had a pause or a resumption of generation %d that the ground has lost; raise the ground's level, or submit it again", pair.Cluster, step.Generation)
-		}
-	}
 	return nil
 }
 
 func (u *update) steerSteps(order api.Steering, generation Generation) *api.Error {
-	// Until there are bare sites, an older replica may be here, and it refuses their names.
-	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp && u.Upgraded())
+	clusters, refusal := u.fleet.pick(order.Targets, order.App == spec.SelfApp)
 	if refusal != nil {
 		return refusal
 	}

@@ -21,7 +21,7 @@ func actions(d *lt.Fixture) (actions []string) {
 }
 
 func TestALogWithNamesThatAreNotTextApplies(t *testing.T) {
-	d := lt.NewAt(level.First)
+	d := lt.NewAt(level.Previous)
 	d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new("jos\xe9"), Request: ledger.NewRequest(lt.Admin, "id", 0)})
 	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "m\xe4rs"}})
 	d.Load(d.State)
@@ -88,7 +88,7 @@ func FuzzApply(f *testing.F) {
 
 func TestTheDigestFollowsDecisionsAndNotWhatAnOlderReplicaDrops(t *testing.T) {
 	play := func(state message.State, report message.Report, vouching ledger.Vouching) *lt.Fixture {
-		d := lt.NewAt(level.First)
+		d := lt.NewAt(level.Previous)
 		d.Digest()
 		d.NewEpoch(d.State, 2, wire.Encode(vouching))
 		number := d.Submit(lt.Deploy(1, "a")).Number

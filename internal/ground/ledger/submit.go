@@ -114,7 +114,7 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 	clusters, refusal := l.running(submission.App, submission.Targets, submission.Action == api.Remove, func(pair *Pair) bool {
 		return submission.Action != api.Cancel || !pair.Begun(pair.Newest())
 	})
-	if refusal != nil || !l.Raised() || submission.Action == api.Remove || len(submission.Targets.Clusters) > 0 {
+	if refusal != nil || submission.Action == api.Remove || len(submission.Targets.Clusters) > 0 {
 		return clusters, refusal
 	}
 	if clusters = l.reach(submission, clusters); len(clusters) == 0 {
@@ -134,9 +134,9 @@ func (l *Ledger) running(app string, targets api.Targets, evenLost bool, eligibl
 	var found []string
 	for _, cluster := range clusters {
 		switch pair, named := l.Pair(cluster, app), len(targets.Clusters) > 0; {
-		case l.Raised() && l.forgot(cluster, app) && evenLost:
+		case l.forgot(cluster, app) && evenLost:
 			found = append(found, cluster)
-		case l.Raised() && l.forgot(cluster, app) && named:
+		case l.forgot(cluster, app) && named:
 			return nil, api.Errorf(api.NotFound, "the ground has lost its record of %s on %s; deploy it again, or remove it", app, cluster)
 		case pair == nil && named:
 			return nil, api.Errorf(api.NotFound, "%s was never deployed to %s", app, cluster)
@@ -157,7 +157,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if pair = current.clone(); l.expired(l.apps[pair.App], generation.Saved) {
 			pair.forgetReleases()
 		}
-	} else if l.Raised() {
+	} else {
 		pair.Since = generation.Number
 	}
 	step, origin := Step{}, generation
@@ -186,11 +186,11 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, l.Raised() && len(origin.Spec.Needs) > 0
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}
-	step.Meanwhile, step.Yields = l.meanwhile(pair, step, origin.SpecOn(cluster).Needs), l.Raised()
+	step.Meanwhile, step.Yields = l.meanwhile(pair, step, origin.SpecOn(cluster).Needs), true
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
@@ -208,9 +208,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !step.Release.IsZero() {
 		pair.hold(step.Release, submit.Measure)
 	}
-	if l.Raised() {
-		pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
-	}
+	pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
 	quotaLeft, refusal = l.fits(pair)
 	return pair, quotaLeft, refusal
 }
@@ -235,9 +233,6 @@ func (p *Pair) append(step Step, submission api.Submission) *api.Error {
 }
 
 func (u *update) submit() Result {
-	if !u.Raised() {
-		u.Submit.Measure.Guesses = nil
-	}
 	draft, refusal := u.Draft(*u.Caller, *u.Submit, u.Time)
 	if refusal != nil {
 		return Result{Refusal: refusal}
@@ -275,9 +270,7 @@ func (u *update) submit() Result {
 		}
 		u.savePair(pair)
 	}
-	if u.Raised() {
-		u.withdraw(app, draft.Generation)
-	}
+	u.withdraw(app, draft.Generation)
 	u.noteDearest(app.Name, app.Newest, u.Submit.Dearest)
 	return Result{Number: app.Newest}
 }

@@ -78,7 +78,7 @@ func (u *update) revoke() *api.Error {
 	if u.tokens[name] == nil {
 		return api.Errorf(api.NotFound, "there is no token named %s", name)
 	}
-	lasts := func(t *Token) bool { return t.Expires == 0 || u.Raised() && t.Expiry() == 0 }
+	lasts := func(t *Token) bool { return t.Expires == 0 || t.Expiry() == 0 }
 	if !slices.ContainsFunc(u.Tokens(), func(t *Token) bool { return t.Name != name && lasts(t) && t.Caller().CheckAdmin() == nil }) {
 		return api.Errorf(api.Conflict, "%s is the last admin's token that never expires; create another first", name)
 	}
@@ -86,7 +86,7 @@ func (u *update) revoke() *api.Error {
 	resumes := func(t *Token) bool {
 		return t.Name != name && !t.Suspended && (t.Expires == 0 || revoked.Expires != 0 && t.Expires > u.Time) && t.Caller().CheckAdmin() == nil
 	}
-	if u.Raised() && !revoked.Suspended && revoked.Caller().CheckAdmin() == nil && !slices.ContainsFunc(u.Tokens(), resumes) {
+	if !revoked.Suspended && revoked.Caller().CheckAdmin() == nil && !slices.ContainsFunc(u.Tokens(), resumes) {
 		return api.Errorf(api.Conflict, "besides %s, every admin's token is suspended or expires; resume one that never expires first", name)
 	}
 	delete(u.tokens, name)

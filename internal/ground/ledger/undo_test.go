@@ -11,7 +11,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -185,26 +184,6 @@ func TestACancellationSparesWhatARestoredLedgerHasForgotten(t *testing.T) {
 		d.Report("a", 7, message.Running, 7)
 		play(t, d, "deploy 8")
 		equal(t, script, choice(d, d.Submit(order(d, "cancel"))), "last good")
-	}
-}
-
-func TestAnUnraisedLedgersProposerRefusesWhatItWouldGetWrong(t *testing.T) {
-	for _, c := range [][3]string{
-		{"deploy 1, runs, remove at 5, deploy 2", "cancel", "--to 1"},
-		{"deploy 1, pause, deploy 2", "cancel", "--to last-good"},
-		{"deploy 1, runs, deploy 2, rollback last-good, deploy 3", "rollback", "--to 1"},
-		{"deploy 1, runs, remove purge at 5", "deploy 2", "rollout pause nav --generation 2"},
-		{"deploy 1, runs, remove purge at 5, pause", "deploy 2", ""},
-		{"deploy 1, runs, deploy 2", "cancel", ""},
-	} {
-		d := lt.NewAt(level.First)
-		play(t, d, c[0])
-		refusal := d.Foresee(lt.Admin, ledger.Submit{Submission: order(d, c[1])}, d.Now.Unix())
-		if c[2] == "" {
-			equal(t, c[0], refusal, nil)
-		} else {
-			refused(t, ledger.Result{Refusal: refusal}, api.Conflict, c[2])
-		}
 	}
 }
 
@@ -384,25 +363,5 @@ func TestARemovalThatCannotHaveBegunHidesNoGoodReleaseFromANewEpoch(t *testing.T
 		play(t, d, "deploy 1, runs, "+script)
 		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}})
 		equal(t, script, d.Site("a").Offers[0].Epoch.Floors[0].Good != nil, told)
-	}
-}
-
-func TestAnUnraisedLedgersProposerPausesTheWavesThatWouldStillOpen(t *testing.T) {
-	for name, c := range map[string]struct {
-		next api.Submission
-		held []string
-	}{
-		"a rollback of the canary": {lt.Act(api.Rollback, "a"), []string{"b", "c"}},
-		"a fix for the canary":     {lt.Deploy(2, "a"), nil},
-		"a fix for a later wave":   {lt.Deploy(2, "b"), []string{"b"}},
-	} {
-		d := lt.NewAt(level.First)
-		d.Submit(lt.Deploy(0, "a", "b", "c"))
-		d.Submit(inWaves(api.Waves{}, "a"))
-		var held []string
-		for _, pause := range d.Precautions(lt.Admin, ledger.Submit{Submission: c.next}, d.Now.Unix()) {
-			held = append(held, pause.Targets.Clusters...)
-		}
-		equal(t, name, held, c.held)
 	}
 }

@@ -50,7 +50,6 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	u.digest = stateDigest{}
 	if vouching.Suspend {
 		u.suspend(vouching.By)
-		u.doubtLevels()
 	}
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.beginEpoch(max(epoch, u.meta.Reformed+1))

@@ -82,7 +82,7 @@ func (l *Ledger) Progress(app string, generation Generation) Progress {
 				p.TakenBack = append(p.TakenBack, cluster)
 			}
 			pair := l.Pair(cluster, app)
-			if l.Raised() && !step.Settled() && (pair == nil || !pair.awaits(step.Generation)) {
+			if !step.Settled() && (pair == nil || !pair.awaits(step.Generation)) {
 				p.Retired = append(p.Retired, cluster)
 				continue
 			}
@@ -160,9 +160,7 @@ func (u *update) openWave(app string, generation Generation) {
 	generation.Waves.Open++
 	u.put(generationKey(app, generation.Number), generation)
 	// The wave may have been retired whole, or have opened by itself and reported first.
-	if u.Raised() {
-		u.advance(app, generation.Number)
-		generation, _ = get[Generation](u.tx, generationKey(app, generation.Number))
-		u.regate(app, generation, true)
-	}
+	u.advance(app, generation.Number)
+	generation, _ = get[Generation](u.tx, generationKey(app, generation.Number))
+	u.regate(app, generation, true)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lodestar/api"
-	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
 )
 
@@ -28,7 +27,7 @@ func (s Step) Withdraws(earlier Step) bool {
 
 // WithdrawnBy is the generation that keeps a step from ever being let out, or zero.
 func (l *Ledger) WithdrawnBy(pair *Pair, step Step) uint64 {
-	if !l.Raised() || !step.HeldBack() || pair.Begun(step) {
+	if !step.HeldBack() || pair.Begun(step) {
 		return 0
 	}
 	after, _ := slices.BinarySearchFunc(pair.Steps, step.Generation+1, Step.compare)
@@ -108,44 +107,4 @@ func (l *Ledger) takesBack(pair *Pair, generation uint64) bool {
 	step, sent := l.Step(pair.Cluster, pair.App, generation)
 	back := pair.Newest()
 	return sent && back.Action != api.Deploy && (!step.Queued || step.Wave.Ticket != message.Ticket{}) && (back.Origin != step.Origin || back.LastGood != step.LastGood)
-}
-
-// Precautions are the pauses that a proposer commits before a submission, until the ledger
-// is raised. They hold the waves that the newer rules would keep shut.
-func (l *Ledger) Precautions(caller api.Caller, submit Submit, now int64) (pauses []api.Steering) {
-	app := l.apps[submit.Submission.App]
-	if l.Raised() || app == nil {
-		return nil
-	}
-	draft, refusal := l.Draft(caller, submit, now)
-	if refusal != nil {
-		return nil
-	}
-	held := map[uint64][]string{}
-	for _, pair := range sorted.Values(app.pairs) {
-		for _, step := range pair.Steps {
-			if step.Queued && !step.Paused && !pair.Begun(step) && slices.ContainsFunc(draft.Pairs, func(next *Pair) bool {
-				return next.Cluster == pair.Cluster && next.Newest().Withdraws(step) || l.takesBack(next, step.Generation)
-			}) {
-				held[step.Generation] = append(held[step.Generation], pair.Cluster)
-			}
-		}
-	}
-	for _, generation := range slices.Sorted(maps.Keys(held)) {
-		pauses = append(pauses, api.Steering{Verb: api.Pause, App: app.Name, Generation: generation, Targets: api.Targets{Clusters: held[generation]}})
-	}
-	return pauses
-}
-
-// Overdue are the pauses that withdraw the staged removals which were replaced before the ledger was raised.
-func (l *Ledger) Overdue() (pauses []api.Steering) {
-	for _, pair := range l.Touched(Change{}) {
-		for i, step := range pair.Steps {
-			if step.Removes() && !step.HeldBack() && !step.Settled() && !pair.Begun(step) &&
-				slices.ContainsFunc(pair.Steps[i+1:], func(later Step) bool { return later.Withdraws(step) }) {
-				pauses = append(pauses, api.Steering{Verb: api.Pause, App: pair.App, Generation: step.Generation, Targets: api.Targets{Clusters: []string{pair.Cluster}}})
-			}
-		}
-	}
-	return pauses
 }

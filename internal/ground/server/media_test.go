@@ -9,19 +9,17 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-type signer struct {
-	message.Trust
-	encrypts bool
-}
+type signer struct{ message.Trust }
 
-func (s signer) Encrypts(contact.Node) bool                         { return s.encrypts }
 func (signer) Encrypt(contact.Node, []byte, []byte) ([]byte, error) { return []byte("unreadable"), nil }
 func (signer) Sign([]byte) []byte                                   { return []byte("signature") }
 
 func TestAnExportShowsNoSpecOfAnAppThatItsCallerMayNotSee(t *testing.T) {
-	epoch := message.Notice{
-		Slot: message.Slot{Kind: message.KindEpoch, From: 1, To: 2},
-		Body: wire.Encode(message.Epoch{Floors: []message.Floor{{App: "payroll", Good: &message.Intent{App: "payroll"}}}}),
+	epoch := func(public bool) message.Notice {
+		return message.Notice{
+			Slot: message.Slot{Kind: message.KindEpoch, From: 1, To: 2},
+			Body: wire.Encode(message.Epoch{Public: public, Floors: []message.Floor{{App: "payroll", Good: &message.Intent{App: "payroll"}}}}),
+		}
 	}
 	ofOne := api.Grant{Role: api.Deployer, Apps: []string{"nav"}}
 	for name, test := range map[string]struct {
@@ -33,7 +31,7 @@ func TestAnExportShowsNoSpecOfAnAppThatItsCallerMayNotSee(t *testing.T) {
 		"for a viewer of all":             {[]api.Grant{ofOne, {Role: api.Viewer}}, false, true},
 		"for a viewer of another cluster": {[]api.Grant{ofOne, {Role: api.Viewer, Clusters: []string{"moon"}}}, false, false},
 	} {
-		if got := mayCarry(api.Caller{Grants: test.grants}, "mars", message.Sign(epoch, signer{encrypts: test.encrypts})); got != test.carried {
+		if got := mayCarry(api.Caller{Grants: test.grants}, "mars", message.Sign(epoch(!test.encrypts), signer{})); got != test.carried {
 			t.Errorf("%s: carried is %v", name, got)
 		}
 	}

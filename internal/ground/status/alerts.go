@@ -13,7 +13,6 @@ import (
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // nearlyFull is the share of a quota, or of a relay's storage, that raises an alert.
@@ -174,15 +173,8 @@ func (v View) planNotice() time.Duration {
 	return v.memo.notice
 }
 
-// clusterAlerts are those of a cluster's level, of its quota and of its latest report.
+// clusterAlerts are those of a cluster's quota and of its latest report.
 func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
-	if v.Ledger.Withholds(site, "") {
-		kind, subject := api.GroundRestored, site.Name
-		if v.Ledger.Relapsed(site) {
-			kind, subject = api.ClusterRecovering, site.Name+"/"+spec.SelfApp
-		}
-		alerts = append(alerts, api.Alert{Kind: kind, Subject: subject, Cluster: site.Name, Since: v.now, Message: v.Ledger.WhyWithheld(site)})
-	}
 	if limits, _ := v.Ledger.Fleet().Cluster(site.Name); float64(site.Used()) > nearlyFull*float64(limits.Quota) {
 		alerts = append(alerts, api.Alert{
 			Kind: api.QuotaFull, Subject: site.Name, Cluster: site.Name, Since: v.now,

@@ -9,7 +9,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -38,7 +37,6 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 		Problems: slices.Clone(report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.Recovering != nil, Reach: optional(v.outbound(site.Name, v.now)),
 	}
 	cluster.Level, cluster.Architectures = v.Ledger.Fleet().Level(site.Name).Number(), report.Architectures.Names()
-	cluster.Unencrypted = v.Ledger.Fleet().Level(site.Name) < level.Second
 	maps.Copy(cluster.Labels, limits.Labels)
 	cluster.Controllers = controllers(report)
 	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, cluster.Controllers)

@@ -20,7 +20,6 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 	levels := []api.SiteLevel{}
 	for _, member := range v.Ledger.Fleet().Charter.Members {
 		programs, heard := relays[member.Node]
-		wasRaised := false
 		switch member.Role {
 		case message.Ground:
 			programs, heard = level.Top, true
@@ -30,7 +29,7 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 				continue
 			}
 			report, moment := site.Latest()
-			programs, heard, wasRaised = report.Level, moment != nil, v.Ledger.WasRaised(site)
+			programs, heard = report.Level, moment != nil
 		}
 		row := api.SiteLevel{Site: member.Name, Role: member.Role.String(), Level: member.Level.Number()}
 		if heard {
@@ -38,9 +37,9 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 		}
 		switch {
 		case member.Level == level.Top:
-		case !heard && !wasRaised:
+		case !heard:
 			row.Obstacle = "it has not reported yet"
-		case programs < level.Top && !wasRaised:
+		case programs <= member.Level:
 			row.Obstacle = "at its last report, not all of its nodes were known to run this version"
 		case v.Ledger.ChangingProgram(member.Name):
 			row.Obstacle = "its newest generation of lodestar has not settled"

@@ -34,9 +34,6 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	if pair.Begun(step) {
 		return longest
 	}
-	if v.Ledger.Withholds(pair.Site(), pair.App) {
-		return obstacle{reason: v.Ledger.WhyWithheld(pair.Site()), open: true}
-	}
 	reported := pair.Reported()
 	if hold := cmp.Or(reported.Hold, pair.Site().Report.Hold); hold != "" {
 		return obstacle{reason: message.ForCrew.String() + ": " + hold, open: true}

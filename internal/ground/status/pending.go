@@ -24,9 +24,6 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
 		return v.Notice(), true
-	case v.Ledger.Withholds(pair.Site(), pair.App):
-		// Before the cluster has reported, or upgraded again, that may yet end by itself.
-		return v.Ledger.WhyWithheld(pair.Site()), pair.Site().Moment != nil && !v.Ledger.Relapsed(pair.Site())
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):

@@ -79,7 +79,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 	if before.Generation < pair.Since {
 		before = ledger.Step{}
 	}
-	if v.Ledger.Raised() && step.Withdraws(before) && !before.Settled() && !pair.Begun(before) {
+	if step.Withdraws(before) && !before.Settled() && !pair.Begun(before) {
 		target.Withdraws = before.Generation
 	}
 	target.Paused = step.Paused && !pair.Begun(step)

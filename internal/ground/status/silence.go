@@ -41,11 +41,6 @@ func (v View) alertedOf(kind api.AlertKind, site string, last time.Time) (since 
 	if alert.Reported != nil && last.Unix() <= alert.Reported.Unix() {
 		return alert.Since.UTC(), true
 	}
-	for _, silence := range v.Ledger.Fleet().Silences {
-		if silence.Site == site && last.Unix() <= silence.Reported {
-			return api.Unix(silence.Since), true
-		}
-	}
 	return since, false
 }
 
@@ -55,24 +50,6 @@ func (v View) overdueSince(cluster string, last time.Time) time.Time {
 		return since
 	}
 	return v.overdueFrom(cluster, last)
-}
-
-// Silences lists the sites that have reported and are overdue, for a ledger that is not raised, and so notes no alerts.
-func (v View) Silences() (silences []ledger.Silence) {
-	if v.Ledger.Raised() {
-		return nil
-	}
-	for _, site := range v.Ledger.Sites() {
-		if _, moment := site.Latest(); moment != nil && !site.Bare && v.isOverdue(site.Name, *moment) {
-			silences = append(silences, ledger.Silence{Site: site.Name, Reported: taken(*moment).Unix(), Since: v.overdueSince(site.Name, taken(*moment)).Unix()})
-		}
-	}
-	for _, use := range v.Network.Relays() {
-		if since, silent := v.silentRelays()[use.Node]; silent {
-			silences = append(silences, ledger.Silence{Site: v.name(use.Node), Reported: use.AsOf.Unix(), Since: since.Unix()})
-		}
-	}
-	return silences
 }
 
 type reportOf struct {

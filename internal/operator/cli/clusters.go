@@ -50,8 +50,5 @@ func clusterNote(c api.Cluster) string {
 	if c.MachinesRetired > 0 {
 		notes = append(notes, fmt.Sprintf("machines retired: %d", c.MachinesRetired))
 	}
-	if c.Unencrypted {
-		notes = append(notes, "not encrypted; see `lodestar levels`")
-	}
 	return strings.Join(notes, "; ")
 }

@@ -28,7 +28,6 @@ func newFleet(term *terminal) *cobra.Command {
 	// Resumes delivery to clusters of level 1 with no round trip. Off because a cluster that was raised since the
 	// backup would be sent its releases in the clear; use it if you know that none was. Its gain was not measured;
 	// see journal/bugs/restore-lowers-levels.md.
-	apply.Flags().BoolVar(&change.KeepLevels, "keep-levels", false, "after a restore: no level was raised since the backup, so send to clusters of level 1 in the clear")
 	// Lets admins keep separate directories. Off because an older one retires the clusters that it lacks; use it
 	// once a dry run shows only what you mean. Its gain was not measured; see journal/fleet-changes.md.
 	apply.Flags().BoolVar(&change.Overwrite, "overwrite", false, "apply DIR although the fleet was last changed from another directory")

@@ -22,24 +22,20 @@ func init() { register(newInitCommand) }
 
 func newInitCommand(term *terminal) *cobra.Command {
 	var file, out string
-	var newPackage bool
 	cmd := &cobra.Command{
 		Use:     "init -f fleet.yaml --out DIR",
 		Short:   "Write each node's keys and configuration",
 		GroupID: groupNodes,
 		Args:    cobra.NoArgs,
-		RunE:    func(*cobra.Command, []string) error { return runInit(term, file, out, newPackage) },
+		RunE:    func(*cobra.Command, []string) error { return runInit(term, file, out) },
 	}
 	cmd.Flags().StringVarP(&file, "file", "f", "fleet.yaml", "the fleet file")
 	cmd.Flags().StringVar(&out, "out", "", "the directory to write to")
-	// Lets a cluster that began on 7496711 have standbys. Off because that package could not start on its new files;
-	// use it once the cluster has this one. Its gain was not measured; see journal/bugs/standby-stops-the-old-package.md.
-	cmd.Flags().BoolVar(&newPackage, "new-package", false, "every computer of a cluster that gains standbys has had the package of 7496711 replaced")
 	requireFlags(cmd, "out")
 	return cmd
 }
 
-func runInit(term *terminal, file, out string, newPackage bool) error {
+func runInit(term *terminal, file, out string) error {
 	fleet, err := spec.ReadFleet(file)
 	if err != nil {
 		return err
@@ -51,10 +47,6 @@ func runInit(term *terminal, file, out string, newPackage bool) error {
 	earlier, err := config.ReadCharter(out)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	if name := earlier.OlderClusterWithStandbys(fleet); name != "" && !newPackage {
-		return exit.Refused.Errorf("%s may have been installed with release 7496711, which cannot start beside a standby, even after an upgrade over the links; "+
-			"install this version's package on its controllers and machines, and then give --new-package", name)
 	}
 	fleet.Epoch = cmp.Or(fleet.Epoch, earlier.Fleet.Epoch, time.Now().Truncate(time.Second))
 	plan, err := readFirstPlan(term, file, fleet)

@@ -59,10 +59,10 @@ func TestPatchMakeAndApply(t *testing.T) {
 	}
 }
 
-func TestPatchesOfTheFirstFormatPassBothWaysWithTheReleasedProgram(t *testing.T) {
-	program, dir := os.Getenv("LODESTAR_RELEASED"), t.TempDir()
+func TestPatchesOfTheFirstFormatPassBothWaysWithTheFirstRelease(t *testing.T) {
+	program, dir := os.Getenv("LODESTAR_FIRST"), t.TempDir()
 	if program == "" {
-		t.Skip("LODESTAR_RELEASED names no program")
+		t.Skip("LODESTAR_FIRST names no program")
 	}
 	at := func(name string) string { return filepath.Join(dir, name) }
 	released := func(args ...string) (string, bool) {

@@ -31,8 +31,6 @@ func newReplicas(term *terminal) *cobra.Command {
 		}
 		if slices.ContainsFunc(tokens, func(token api.Token) bool { return token.Suspended }) {
 			fmt.Fprintln(term.err, "The other tokens are suspended, since a revocation may have been lost. Check `lodestar token list`, and run `lodestar token resume`.")
-		} else if slices.ContainsFunc(replicas, api.Replica.Older) {
-			fmt.Fprintln(term.err, "No token is suspended, and an older program suspends none. If two disks were lost, so may a revocation be: check `lodestar token list`, and revoke again.")
 		}
 		return showReplicas(term, replicas)
 	}))

@@ -111,15 +111,32 @@ type fetch struct {
 }
 
 func (g *Group) beginFetch(from *peer, l lineage) {
+	var r request
+	if s := g.store; s.Identity.holds(l) {
+		r.Lineage, r.Applied = l, s.at(s.Applied)
+	}
+	g.askForCopy(from, l, r)
+}
+
+// CopyLeader begins to replace the machines' state by the leader's, if another replica leads.
+// Their Load shows that it has, and until then the call may be repeated.
+func (g *Group) CopyLeader() {
+	for _, p := range g.peers {
+		if p.index == g.Status().Leader && g.fetch == nil && !g.stalled {
+			g.stopRaft()
+			g.askForCopy(p, g.store.Identity.Lineage, request{})
+			g.wake()
+		}
+	}
+}
+
+func (g *Group) askForCopy(from *peer, l lineage, r request) {
 	if g.stalled {
 		return
 	}
 	s, random := g.store, g.loop.Rand()
 	g.fetch = &fetch{id: random.Uint64(), from: from, lineage: l, slot: s.Slot + 1 + random.Uint32N(1<<31)}
-	r := request{ID: g.fetch.id, First: true}
-	if s.Identity.holds(l) {
-		r.Lineage, r.Applied = l, s.at(s.Applied)
-	}
+	r.ID, r.First = g.fetch.id, true
 	g.send(from, message{Ask: &r})
 }
 

@@ -40,12 +40,6 @@ func encryptionPublic(signing [32]byte) (*ecdh.PublicKey, error) {
 // Level is this site's, by the adopted charter.
 func (r *Ring) Level() level.Level { return r.known.Load().members[r.private.Node].Level }
 
-// Encrypts reports whether the levels of this site and another allow encryption.
-func (r *Ring) Encrypts(peer contact.Node) bool {
-	members := r.known.Load().members
-	return min(members[r.private.Node].Level, members[peer].Level) >= level.Second
-}
-
 // pairKey is what two sites encrypt under. Its IV is a MAC of the message, as in
 // SIV, so no nonce is stored that an old or empty disk could repeat.
 type pairKey struct {

@@ -49,14 +49,11 @@ func TestOnlyItsAddresseeReadsANotice(t *testing.T) {
 }
 
 func TestWhatAnOlderProgramMustReadIsInTheClear(t *testing.T) {
-	toOld := keys.NewRing(authority.Private(ground), marsAt(level.First, 0))
 	for name, c := range map[string]struct {
 		kind   message.Kind
 		body   any
 		sender *keys.Ring
 	}{
-		"any intent at the first level":       {message.KindIntent, message.Intent{App: "nav"}, toOld},
-		"a shipment at the first level":       {message.KindShipment, message.Shipment{Jobs: []message.Job{{App: "nav"}}}, toOld},
 		"the upgrade":                         {message.KindIntent, message.Intent{App: spec.SelfApp}, ring(ground)},
 		"the upgrade's shipment":              {message.KindShipment, message.Shipment{Jobs: []message.Job{{App: spec.SelfApp}}}, ring(ground)},
 		"the answer to a clear epoch request": {message.KindEpoch, message.Epoch{Public: true}, ring(ground)},

@@ -7,24 +7,16 @@ import (
 	"slices"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/protocol/level"
 )
 
 // Seal encrypts a secret so that only one site can read it, and only under the
 // same label. Its output is random, so it is no part of a replicated command's effect.
-//
-// At the first level it uses the site's exchange key, which is never replaced.
 func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error) {
 	member, err := r.known.Load().member(to)
 	if err != nil {
 		return nil, err
 	}
-	var public *ecdh.PublicKey
-	if member.Level >= level.Second {
-		public, err = encryptionPublic(member.Keys.Signing)
-	} else {
-		public, err = ecdh.X25519().NewPublicKey(member.Keys.Exchange[:])
-	}
+	public, err := encryptionPublic(member.Keys.Signing)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +38,7 @@ func (p Private) Unseal(label string, sealed []byte) ([]byte, error) {
 			return secret, nil
 		}
 	}
-	secret, err := open(exchangeKey(p.Exchange))
+	secret, err := open(exchangeKey(p.Exchange)) // as secrets were sealed at the first level
 	if err != nil {
 		return nil, fmt.Errorf("the secret %q is damaged, or was sealed to a key that is not in this node's keys file: %w", label, err)
 	}

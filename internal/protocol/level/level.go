@@ -36,3 +36,6 @@ func (l Level) String() string { return strconv.Itoa(l.Number()) }
 
 // Number is the level as users see it.
 func (l Level) Number() int { return int(l) + 1 }
+
+// Numbered is the level that users know by a number.
+func Numbered(number int) Level { return Level(max(number, 1) - 1) }

@@ -11,8 +11,6 @@ import (
 
 // Cipher keeps what two sites say to each other from all others.
 type Cipher interface {
-	// Encrypts reports whether the levels of this site and another allow it.
-	Encrypts(peer contact.Node) bool
 	Encrypt(peer contact.Node, context, plain []byte) ([]byte, error)
 	Decrypt(peer contact.Node, context, encrypted []byte) ([]byte, error)
 	// Alias stands for a name where relays must tell names apart.
@@ -33,13 +31,9 @@ func (n Notice) encrypt(cipher Cipher) Notice {
 		return n
 	case KindShipment:
 		shipment, _ := wire.Decode[Shipment](n.Body)
-		// Keys never leave in the clear, even if this node's charter is behind the planner's.
-		if !cipher.Encrypts(n.Slot.To) && len(shipment.keys()) == 0 {
-			return n
-		}
 		public, private = shipment.split(cipher)
 	default:
-		if !cipher.Encrypts(n.Slot.To) || n.isPublic() {
+		if n.isPublic() {
 			return n
 		}
 		private = n.Body

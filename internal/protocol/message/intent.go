@@ -52,20 +52,6 @@ type Intent struct {
 	// Guess is set on a rollback whose release the ground chose across a Blank. It is the generation
 	// that was chosen. If the cluster had a later one that the ground has lost, the choice is wrong.
 	Guess uint64 `cbor:"63,keyasint,omitempty"`
-	// Veiled takes the place of Generation on the way, if a program of the first level must pass the intent over.
-	Veiled uint64 `cbor:"62,keyasint,omitempty"`
-}
-
-// Veil gives the intent in a form that only a later program acts on.
-func (i Intent) Veil() Intent {
-	i.Generation, i.Veiled = 0, i.Generation
-	return i
-}
-
-// Unveil undoes Veil, and leaves any other intent as it is.
-func (i Intent) Unveil() Intent {
-	i.Generation, i.Veiled = max(i.Generation, i.Veiled), 0
-	return i
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"lodestar/internal/protocol/level"
 )
 
 // One program tells the next these through the environment. They are an
@@ -26,15 +24,18 @@ const (
 	trialEnv = "LODESTAR_TRIAL"
 	// countedEnv is set once this start of the node has been counted. It is
 	// countedLate if the installed program did not do that.
-	countedEnv, countedLate = "LODESTAR_COUNTED", "late"
+	countedEnv, countedFirst, countedLate = "LODESTAR_COUNTED", "1", "late"
 )
 
-// Site is what Boot must know of a node's site.
-type Site struct {
-	Relay bool
-	// Level is the newest that the node has kept.
-	Level level.Level
-}
+// Site is the kind of site that a node is part of.
+type Site uint8
+
+// The kinds.
+const (
+	OnCluster Site = iota
+	OnRelay
+	OnGround
+)
 
 // Boot is a node's first step. It holds any trial that is due, and returns only
 // in the program that is to run the node. A candidate's output goes to logs.
@@ -53,11 +54,14 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		}
 	}
 	if os.Getenv(trialEnv) != "" {
+		if err := u.checkAdjacent(site, os.Getenv(countedEnv) == countedFirst); err != nil {
+			return nil, err
+		}
 		const guardPipe = 3
 		syscall.CloseOnExec(guardPipe)
 		return u, errors.Join(u.Stand(os.NewFile(guardPipe, "guard")), os.Unsetenv(trialEnv))
 	}
-	if err := u.countBoot(site); err != nil {
+	if err := u.countBoot(); err != nil {
 		return nil, err
 	}
 	if err := u.become(dir); err != nil {
@@ -68,7 +72,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		return u, nil
 	}
 	output, verdict := guard(ctx, dir.program(judge.trial.Program), judge, logs)
-	if verdict == nil && site.Relay {
+	if verdict == nil && site == OnRelay {
 		output, verdict = startAgain(ctx, dir.program(judge.trial.Program), *judge.trial, logs)
 	}
 	if ctx.Err() != nil { // a stop on purpose is not held against it
@@ -80,18 +84,15 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 }
 
 // countBoot counts this start of the node, unless the program that handed over to this one has.
-func (u *Upgrader) countBoot(site Site) error {
+func (u *Upgrader) countBoot() error {
 	current, handedOver, counted := u.mu.state.Current, os.Getenv(programEnv) != "", os.Getenv(countedEnv)
-	late := counted == countedLate || counted == "" && handedOver
-	// A relay's data is sure to be readable by any program.
-	u.origin = origin{oneWay: late && !site.Relay, level: site.Level}
 	if counted != "" || !handedOver && !current.Steadies && !current.Release.IsZero() {
 		return nil
 	}
-	if u.countStart(); late {
+	if u.countStart(); handedOver {
 		return os.Setenv(countedEnv, countedLate)
 	}
-	return os.Setenv(countedEnv, "1")
+	return os.Setenv(countedEnv, countedFirst)
 }
 
 // startAgain sees that a candidate can start on what it has written. A relay has no

@@ -59,7 +59,6 @@ func (u *Upgrader) AwaitHang(ctx context.Context, post func(func()), probe func(
 	if now, err := Open(u.disk, u.log); err == nil && u.judge == nil {
 		now.mu.state.Ran += running - noted
 		now.mu.state.countHang(running)
-		now.origin = u.origin
 		now.countStart()
 	}
 	return fmt.Errorf("the node has stood still for %v", patience)

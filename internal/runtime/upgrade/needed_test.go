@@ -53,7 +53,7 @@ func TestACandidateWithNoLeaderIsNeededOnlyWhileAMemberIsMissing(t *testing.T) {
 		{"the other survivor is frozen", true, true, true, time.Hour},
 		{"all three answer", true, false, false, time.Hour},
 		{"it was never ready", false, true, false, time.Hour},
-		{"it may be its own network that is broken", true, true, false, rescueWithin},
+		{"it may be its own network that is broken", true, true, false, groupPatience},
 	} {
 		var said strings.Builder
 		ready := c.wasReady

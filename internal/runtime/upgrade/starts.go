@@ -2,11 +2,9 @@ package upgrade
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/level"
 )
 
 // A program can pass its trial and later fail at every start. One that fails its trial can
@@ -17,23 +15,13 @@ const (
 	mostStarts = 10
 	// lasting is how long, in wall time, a node must run for its start to have lasted.
 	lasting = time.Minute
-	// rescueWithin lets a program wait for the rest of its group, which may hang for hours.
-	rescueWithin = 6 * time.Hour
 )
-
-// origin is what decides how a node can leave a program that keeps failing.
-type origin struct {
-	// oneWay is set if the installed program, as release 7496711, counts no starts and would
-	// never hand back. Another program then takes over only by a trial, which shows that it can.
-	oneWay bool
-	level  level.Level
-}
 
 // countStart holds a start against the current program, until Steady or Excuse is called.
 // After too many, it makes the spare program the current one.
 func (u *Upgrader) countStart() {
 	s := &u.mu.state
-	if s.Current == s.Spare || u.origin.oneWay && s.Current.Release.IsZero() { // there is only the installed one
+	if s.Current == s.Spare { // there is only the installed one
 		return
 	}
 	if s.Starts++; s.Starts > mostStarts {
@@ -44,35 +32,10 @@ func (u *Upgrader) countStart() {
 		if !s.Current.Release.IsZero() {
 			s.fail(Failure{Release: s.Current.Release, Generation: s.Generation, Problem: problem})
 		}
-		if s.Starts, s.Relapses = 1, 0; u.origin.oneWay {
-			u.beginRescue()
-		} else {
-			u.log.Error("the program keeps failing, so the other one runs", "release", s.Current.Release.Short(), "other", s.Spare.Release.Short())
-			s.Current, s.Spare = s.Spare, s.Current
-		}
+		u.log.Error("the program keeps failing, so the other one runs", "release", s.Current.Release.Short(), "other", s.Spare.Release.Short())
+		s.Current, s.Spare, s.Starts, s.Relapses = s.Spare, s.Current, 1, 0
 	}
 	u.noteStartsLocked()
-}
-
-// beginRescue calls for a trial of a candidate that may have changed the data, or else of
-// the program before, or the installed one. It passes over those below the site's level.
-func (u *Upgrader) beginRescue() {
-	s := &u.mu.state
-	if s.Trial != nil {
-		return
-	}
-	others := slices.DeleteFunc([]program{s.Spare, s.Previous}, func(p program) bool { return !p.Steadies })
-	if u.origin.level == level.First {
-		others = append(others, program{})
-	}
-	others = slices.DeleteFunc(others, func(p program) bool { return p.Release == s.Current.Release || u.verify(p) != nil })
-	if len(others) == 0 {
-		u.log.Error("the program keeps failing, and no other here can run the node")
-		return
-	}
-	other := others[s.Failure.Repeats%len(others)]
-	u.log.Error("the program keeps failing, so another is tried", "release", s.Current.Release.Short(), "other", other.Release.Short())
-	s.Trial = &trial{Program: other, Generation: s.Generation, Deadline: rescueWithin, Level: u.origin.level, Rescue: true}
 }
 
 // Started tells that the node runs. If it lasts, its program is steady.

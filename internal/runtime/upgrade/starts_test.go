@@ -4,14 +4,12 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/protocol/level"
 )
 
 var upgraded = program{Release: digest.Of([]byte("upgraded")), File: "program", Steadies: true}
@@ -79,18 +77,18 @@ func TestACandidateThatLeftItsNodeUnableToStartRunsIt(t *testing.T) {
 }
 
 func TestAProgramCountsItsOwnStartsWhereTheInstalledProgramDoesNot(t *testing.T) {
-	for _, relay := range []bool{true, false} {
+	for _, site := range []Site{OnRelay, OnCluster} {
 		t.Setenv(installedEnv, "older")
 		t.Setenv(programEnv, upgraded.name())
 		t.Setenv(countedEnv, "")
 		dir := stored(t, state{Current: upgraded})
 		for range 2 { // the second is a restart within the process
-			if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, Site{Relay: relay}); err != nil {
+			if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, site); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if got := reopen(t, dir).mu.state.Starts; got != 1 {
-			t.Errorf("relay is %v, and %d starts are counted", relay, got)
+			t.Errorf("on site %v, %d starts are counted", site, got)
 		}
 	}
 }
@@ -102,63 +100,11 @@ func TestARelaysCandidateMustStartASecondTime(t *testing.T) {
 	candidate := program{Release: upgraded.Release, File: "program", Sum: digest.Of([]byte(text))}
 	dir := stored(t, state{Trial: &trial{Program: candidate, Deadline: time.Minute}})
 	script(t, filepath.Join(dir.Release(candidate.Release), "program"), text)
-	u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, Site{Relay: true})
+	u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, OnRelay)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if status := u.Running(); !status.Release.IsZero() || !strings.Contains(status.Failure.Problem, "at its second start") {
-		t.Errorf("got %+v", status)
-	}
-}
-
-// underReleased starts a node whose installed program is a script that counts nothing, until its
-// program is given up or has been started many times.
-func underReleased(t *testing.T, dir Dir, site Site, installed string) Status {
-	t.Setenv(installedEnv, script(t, filepath.Join(t.TempDir(), "installed"), "#!/bin/sh\n"+installed))
-	for range 4 * mostStarts {
-		t.Setenv(programEnv, upgraded.name())
-		t.Setenv(countedEnv, "")
-		u := reopen(t, dir)
-		if err := u.countBoot(site); err != nil {
-			t.Fatal(err)
-		}
-		if judge := u.BeginTrial(); judge != nil {
-			u.EndTrial(guard(t.Context(), dir.program(judge.trial.Program), judge, io.Discard))
-		}
-		if reopen(t, dir).Running().Release != upgraded.Release {
-			break
-		}
-	}
-	return reopen(t, dir).Running()
-}
-
-func TestUnderTheReleasedPackageAnyNodeGivesUpAProgram(t *testing.T) {
-	status := underReleased(t, stored(t, state{Current: upgraded, Generation: 3}), Site{}, "echo ready >&3")
-	if !status.Release.IsZero() || !status.Settled || !status.Failure.bars(upgraded.Release, 3) {
-		t.Errorf("got %+v", status)
-	}
-}
-
-func TestTheReleasedPackageIsLeftNoNodeThatItCannotRun(t *testing.T) {
-	if status := underReleased(t, stored(t, state{Current: upgraded}), Site{}, "exit 1"); status.Release != upgraded.Release {
-		t.Errorf("it cannot start, and got %+v", status)
-	}
-	ran := filepath.Join(t.TempDir(), "ran")
-	status := underReleased(t, stored(t, state{Current: upgraded}), Site{Level: level.Second}, "mkdir "+ran+"; echo ready >&3")
-	if _, err := os.Stat(ran); err == nil || status.Release != upgraded.Release {
-		t.Errorf("it is below the site's level, and was run: %+v", status)
-	}
-}
-
-func TestUnderTheReleasedPackageARaisedSiteReturnsToTheProgramBefore(t *testing.T) {
-	const text = "#!/bin/sh\necho level 1 >&3; echo ready >&3"
-	before := program{Release: digest.Of([]byte("before")), File: "program", Sum: digest.Of([]byte(text)), Steadies: true}
-	dir := stored(t, state{Current: upgraded, Previous: before, Generation: 3})
-	script(t, dir.program(before), text)
-	u := reopen(t, dir)
-	u.origin.oneWay = true
-	u.sweep()
-	if status := underReleased(t, dir, Site{Level: level.Second}, "exit 1"); status.Release != before.Release || !status.Failure.bars(upgraded.Release, 3) {
 		t.Errorf("got %+v", status)
 	}
 }

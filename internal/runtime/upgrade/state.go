@@ -49,8 +49,6 @@ type trial struct {
 	Attempts int `cbor:"5,keyasint,omitempty"`
 	// Level is the site's. A program below it could not read its next intent.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
-	// Rescue is set where the current program keeps failing. The other need only become ready.
-	Rescue bool `cbor:"22,keyasint,omitempty"`
 }
 
 // Failure is why a release did not work here. It is tried again under a

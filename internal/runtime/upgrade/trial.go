@@ -28,6 +28,8 @@ const (
 	readyWithin = 2 * time.Minute
 	// reprieve is how long a trial lasts, at least, after the candidate was needed.
 	reprieve = time.Minute
+	// groupPatience lets a candidate wait for the rest of its group, which may hang for hours.
+	groupPatience = 6 * time.Hour
 	// mostAttempts gives up a candidate that takes its whole computer down.
 	mostAttempts = 3
 )
@@ -42,14 +44,11 @@ type Judge struct {
 	has     level.Level
 	limit   time.Duration
 	awaited string
-	// again is set for a candidate that need only start: it has proved itself, now or before.
+	// again is set for a candidate that need only start: it has proved itself.
 	again bool
 }
 
 func newJudge(t trial) *Judge {
-	if t.Rescue {
-		return &Judge{trial: &t, limit: t.Deadline, awaited: "ready", again: true}
-	}
 	return &Judge{trial: &t, limit: min(readyWithin, t.Deadline), awaited: "ready"}
 }
 
@@ -120,11 +119,6 @@ func (u *Upgrader) EndTrial(output []byte, verdict error) {
 	s := &u.mu.state
 	t := s.Trial
 	switch s.Trial = nil; {
-	case t.Rescue && (verdict == nil || errors.Is(verdict, errWithdrawn)): // it has heard of something newer, so it works
-		u.log.Info("the other program runs the node", "release", t.Program.Release.Short())
-		s.Current, s.Previous, s.Spare, s.Starts = t.Program, s.Current, program{}, 0
-	case t.Rescue:
-		u.log.Error("the other program does no better", "problem", verdict)
 	case errors.Is(verdict, errWithdrawn):
 		u.log.Info("the trial is withdrawn", "release", t.Program.Release.Short())
 	case verdict != nil:
@@ -171,7 +165,7 @@ func (u *Upgrader) Prove(index int, group *Group, inTouch func() bool) {
 		u.Loop.Go(func() {
 			was := ready
 			if ready = u.Ready(); ready {
-				excusedUntil = u.wall(now) + rescueWithin
+				excusedUntil = u.wall(now) + groupPatience
 			}
 			switch {
 			case !ready:

@@ -32,9 +32,8 @@ type Upgrader struct {
 	disk Disk
 	log  *slog.Logger
 	// judge is set in a candidate.
-	judge  io.Writer
-	origin origin
-	mu     struct {
+	judge io.Writer
+	mu    struct {
 		sync.Mutex
 		state state
 		// failedAt is zero for a failure from before this start.
@@ -258,9 +257,6 @@ func (u *Upgrader) sweep(keep ...digest.Sum) {
 		return
 	}
 	keep = append(slices.Clip(keep), u.mu.state.Current.Release, u.mu.state.Spare.Release)
-	if u.origin.oneWay {
-		keep = append(keep, u.mu.state.Previous.Release)
-	}
 	if err := u.disk.Sweep(keep); err != nil {
 		u.log.Warn("cannot delete an old program", "error", err)
 	}

@@ -1,0 +1,24 @@
+package ground
+
+import "lodestar/api"
+
+// opened reports whether the ledger has been founded, and has this release's form.
+func (g *Ground) opened() bool {
+	_, due := g.ledger.Migration()
+	return g.ledger.Fleet() != nil && !due && !g.ledger.Strayed()
+}
+
+// open takes the next step towards opened.
+func (g *Ground) open(done func(error)) {
+	switch migration, due := g.ledger.Migration(); {
+	case g.ledger.Fleet() == nil:
+		g.found(done)
+	case due && g.group.Status().Leading:
+		g.commit(migration, func(_ uint64, err error) { done(err) })
+	default:
+		if g.ledger.Strayed() {
+			g.group.CopyLeader()
+		}
+		done(api.Errorf(api.Unavailable, "ground replica %d is converting its ledger", g.config.Index))
+	}
+}
