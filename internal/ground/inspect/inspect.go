@@ -28,7 +28,8 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (n
 		images, err := image.Check(filetree.Release(manifest, chunks), app.Command)
 		return noteImages(app, images), err
 	case spec.Kubernetes:
-		return kube.Check(manifest, chunks)
+		notes, err := kube.Check(manifest, chunks)
+		return append(notes, noteReference(app)...), err
 	}
 	return nil, nil
 }

@@ -72,3 +72,11 @@ func noteCapabilities(app spec.App, found *image.Image) (notes []string) {
 	}
 	return notes
 }
+
+// noteReference is for Kubernetes, whose containers get env from a Secret.
+func noteReference(app spec.App) []string {
+	if name, text := app.EnvReference(); name != "" {
+		return []string{fmt.Sprintf("%s in spec.env.%s reaches the containers as typed. To have it filled in, set it in the manifest's own env.", text, name)}
+	}
+	return nil
+}

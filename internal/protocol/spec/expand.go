@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -55,4 +56,45 @@ func (f File) Expand(env map[string]string) string {
 		value, set := env[name]
 		return value, set || isOwnVariable(name)
 	})
+}
+
+// ExpandEnv fills in the references of the app's env among an instance's variables. A variable that
+// refers to itself, as PATH: $(PATH):/opt/bin does, gets its value in defaults. Secrets stay as they are.
+func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string {
+	// Values that refer to each other can double at each step. Linux starts no program with this much.
+	budget := 8 << 20
+	var valueOf func(name string, within ...string) (string, bool)
+	valueOf = func(name string, within ...string) (string, bool) {
+		value, set := variables[name]
+		_, ofEnv := a.Env[name]
+		switch _, secret := a.Sealed[name]; {
+		case slices.Contains(within, name):
+			value, set = defaults[name]
+		case budget < 0 && len(within) > 0:
+			return "", false
+		case ofEnv && !secret:
+			budget -= len(value) + len(within)
+			value = expand(value, func(other string) (string, bool) { return valueOf(other, append(within, name)...) })
+		}
+		budget -= len(value)
+		return value, set || isOwnVariable(name)
+	}
+	expanded := map[string]string{}
+	for name := range variables {
+		expanded[name], _ = valueOf(name)
+	}
+	return expanded
+}
+
+// EnvReference finds a value of env that seems to refer to a variable. A name in
+// lower case that env lacks is taken for a shell's command, as in $(date).
+func (a App) EnvReference() (name, text string) {
+	for _, name := range slices.Sorted(maps.Keys(a.Env)) {
+		for _, match := range reference.FindAllStringSubmatch(a.Env[name], -1) {
+			if _, ofEnv := a.Env[match[1]]; ofEnv || match[1] != strings.ToLower(match[1]) {
+				return name, match[0]
+			}
+		}
+	}
+	return "", ""
 }

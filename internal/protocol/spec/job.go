@@ -39,7 +39,24 @@ func (s Schedule) parse() (cron.Schedule, error) {
 	if strings.Contains(string(s), "=") {
 		return nil, errors.New("a schedule is in UTC, and takes no time zone")
 	}
-	return cronParser.Parse(strings.Join(fields, " "))
+	parsed, err := cronParser.Parse(strings.Join(fields, " "))
+	if days, ok := parsed.(*cron.SpecSchedule); ok && s.stepsOverDays() {
+		const star = 1 << 63 // the library's mark of a field that is *, which it leaves off */2
+		days.Dom |= star
+	}
+	return parsed, err
+}
+
+// stepsOverDays reports whether both the day and the weekday are limited, and one of them as in */2.
+// Cron then needs both to match, where otherwise either will do.
+func (s Schedule) stepsOverDays() bool {
+	fields := strings.Fields(string(s))
+	if len(fields) != 5 {
+		return false
+	}
+	day, weekday := fields[2], fields[4]
+	stepped := strings.HasPrefix(day, "*/") || strings.HasPrefix(weekday, "*/")
+	return stepped && day != "*" && weekday != "*"
 }
 
 // Next is the first time after another at which the job is due. It is zero if none comes within years.

@@ -11,6 +11,7 @@ func TestSchedulesAreReadAsCronReadsThem(t *testing.T) {
 	for schedule, want := range map[Schedule]string{
 		"30 2 * * *": "01-03 02:30", " */15\t* * * * ": "01-02 13:15", "0 0 * * 7": "01-06 00:00", "0 0 * * 6-7": "01-05 00:00", "0 0 * * 1,7": "01-06 00:00",
 		"0 9 * * MON-fri": "01-03 09:00", "0 0 20 * 5": "01-04 00:00", "@daily": "01-03 00:00", "0 0 29 2 *": "02-29 00:00",
+		"0 0 */2 * 1": "01-07 00:00", "0 0 */2 * 5": "01-11 00:00", "0 0 4 * */2": "04-04 00:00", "0 0 1-31/2 * 1": "01-03 00:00", "0 0 */2 * *": "01-03 00:00",
 	} {
 		if got := schedule.Next(wednesday).Format("01-02 15:04"); got != want {
 			t.Errorf("%q is next due at %s, not %s", schedule, got, want)

@@ -46,13 +46,14 @@ func (l Launch) StopSignal(inImage string) unix.Signal {
 }
 
 // Environment adds the launch's variables to some defaults.
-func (l Launch) Environment(env map[string]string) map[string]string {
+func (l Launch) Environment(defaults map[string]string) map[string]string {
+	env := maps.Clone(defaults)
 	maps.Copy(env, l.Env)
 	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(l.Port), l.Data, l.Services
 	if len(l.Spec.Files) > 0 {
 		env[spec.FilesVariable] = l.Config
 	}
-	return env
+	return l.Spec.ExpandEnv(env, defaults)
 }
 
 // Expand fills in a command's references, such as $(PORT).
