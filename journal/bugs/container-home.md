@@ -1,6 +1,6 @@
 # A container's `HOME` is not always its data directory
 
-**Showed** to the tester of the clients: with `USER node`, what an app kept in `$HOME` was gone at its next start. The manual of 7496711 promised that it is kept. **It is open.**
+**Showed** to the tester of the clients: with `USER node`, what an app kept in `$HOME` was gone at its next start. The manual of 7496711 promised that it is kept.
 
 **Cause.** As under Docker, and as in 7496711, `HOME` is the home that the image gives its user. That is in the writable layer.
 
@@ -11,4 +11,6 @@
 
 Only the app's author knows which is meant, and `env: {HOME: /lodestar/data}` says it.
 
-**Test.** `TestKnownBugWhatAContainerWritesInItsUsersHomeIsNotKept`.
+**Fix.** So the author is asked, where it matters: a deploy of a stateful container is refused if `HOME` would lie outside its data and volumes, and its `env` sets none. The ground finds `/etc/passwd` as it verifies the layers. Refusing whenever a user is named would have needed no such reading, but also stops every numeric user that has no home. What runs already, and rollbacks, are untouched.
+
+**Test.** `TestAStatefulContainerWhoseHomeIsNotKeptMustChooseIt`.

@@ -49,6 +49,8 @@ type Image struct {
 	Blobs map[digest.Digest]filetree.File
 	// FileCapabilities has the numbers of the capabilities that programs ask for, by path. Verify fills it in.
 	FileCapabilities map[string][]int
+	// Accounts are those of the last layer that has any. Verify fills them in.
+	Accounts Accounts
 
 	config oci.Descriptor
 	// paths are where the archive has its Blobs.

@@ -53,19 +53,25 @@ func describeLayer(file filetree.File, content digest.Digest) (oci.Descriptor, e
 // Verify reads every layer, and fails as Unpack would on a damaged one, or past the limits.
 func (i *Image) Verify() error {
 	failures, capabilities := make([]error, len(i.Layers)), make([]layerCapabilities, len(i.Layers))
+	accounts := make([]Accounts, len(i.Layers))
 	var total tally
 	var group errgroup.Group
 	group.SetLimit(layersAtOnce())
 	for n := range i.Layers {
 		group.Go(func() error {
 			failures[n] = i.eachEntry(n, func(header *tar.Header, content io.Reader) error {
-				return cmp.Or(total.add(header), capabilities[n].note(header, content))
+				return cmp.Or(total.add(header), capabilities[n].note(header, content), accounts[n].note(header, content))
 			})
 			return nil
 		})
 	}
 	_ = group.Wait() // the lowest layer's failure is told, whichever came first
 	i.FileCapabilities = mergeCapabilities(capabilities)
+	for _, listed := range accounts {
+		if listed != nil {
+			i.Accounts = listed
+		}
+	}
 	return cmp.Or(failures...)
 }
 

@@ -4,6 +4,7 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 
 	"lodestar/internal/content/filetree"
@@ -26,7 +27,7 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (n
 		return noteBytecode(manifest, chunks), checkCommands(app, manifest, chunks)
 	case spec.Container:
 		images, err := image.Check(filetree.Release(manifest, chunks), app.Command)
-		return noteImages(app, images), err
+		return noteImages(app, images), cmp.Or(err, checkHome(app, images))
 	case spec.Kubernetes:
 		notes, err := kube.Check(manifest, chunks)
 		return append(notes, noteReference(app)...), err

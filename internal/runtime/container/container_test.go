@@ -62,7 +62,7 @@ func (r *rig) image(config oci.ImageConfig) string {
 
 func (r *rig) start(image string, app spec.App, script string) string {
 	app.Command = []string{"sh", "-c", script}
-	return r.Start(agent.Instance{App: "web", Spec: app}, image)
+	return r.Start(agent.Instance{App: "web", Spec: app, Env: app.Env}, image)
 }
 
 // prints runs a script to its end.

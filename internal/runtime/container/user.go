@@ -10,6 +10,7 @@ import (
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 
+	"lodestar/internal/content/image"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 )
@@ -46,28 +47,30 @@ func chooseUser(root string, app spec.App, inImage string, fallback user) (user,
 
 // lookUp resolves USER or USER:GROUP, by name or number, in the image's own files.
 func lookUp(root, text string) (found user, err error) {
-	const name, number, primaryGroup, members, home = 0, 2, 3, 3, 5
+	const name, number, members = 0, 2, 3
 	who, group, _ := strings.Cut(text, ":")
-	users, groups := table(root, "etc/passwd", home+1), table(root, "etc/group", members+1)
-	// As in docker, a number that the image does not know is in group 0.
-	entry := []string{number: who, primaryGroup: "0"}
-	if who == "root" {
-		entry[number] = "0"
+	account, known := image.ParseAccounts(textIn(root, "etc/passwd")).Find(who)
+	if !known { // as in docker, a number that the image does not know is in group 0
+		if account = (image.Account{UID: who, GID: "0"}); who == "root" {
+			account.UID = "0"
+		}
 	}
-	if i := slices.IndexFunc(users, func(row []string) bool { return row[name] == who || row[number] == who }); i >= 0 {
-		entry, found.home = users[i], users[i][home]
-	}
-	gid := cmp.Or(group, entry[primaryGroup])
-	for _, row := range groups {
+	found.home = account.Home
+	gid := cmp.Or(group, account.GID)
+	for line := range strings.Lines(textIn(root, "etc/group")) {
+		row := strings.Split(strings.TrimSpace(line), ":")
+		if len(row) <= members || row[name] == "" {
+			continue
+		}
 		if row[name] == group {
 			gid = row[number]
 		}
-		if id, ok := parseID(row[number]); ok && group == "" && entry[name] != "" && slices.Contains(strings.Split(row[members], ","), entry[name]) {
+		if id, ok := parseID(row[number]); ok && group == "" && account.Name != "" && slices.Contains(strings.Split(row[members], ","), account.Name) {
 			found.groups = append(found.groups, id)
 		}
 	}
 	var ok bool
-	if found.uid, ok = parseID(entry[number]); !ok {
+	if found.uid, ok = parseID(account.UID); !ok {
 		return user{}, fmt.Errorf("the image has no user %q", who)
 	}
 	if found.gid, ok = parseID(gid); !ok {
@@ -81,18 +84,12 @@ func parseID(text string) (uint32, bool) {
 	return uint32(id), err == nil
 }
 
-// table reads the rows of a file that have enough fields. An image may have no such file.
-func table(root, name string, fields int) (rows [][]string) {
-	const largest = 4 << 20
+// textIn reads a file of an image, which may have no such file.
+func textIn(root, name string) string {
 	path, err := securejoin.SecureJoin(root, name)
-	if info, absent := os.Lstat(path); err != nil || absent != nil || !info.Mode().IsRegular() || info.Size() > largest {
-		return nil
+	if info, absent := os.Lstat(path); err != nil || absent != nil || !info.Mode().IsRegular() || info.Size() > image.LargestDocument {
+		return ""
 	}
 	data, _ := os.ReadFile(path) // names are then unknown, and the caller says so
-	for line := range strings.Lines(string(data)) {
-		if row := strings.Split(strings.TrimSpace(line), ":"); len(row) >= fields && row[0] != "" {
-			rows = append(rows, row)
-		}
-	}
-	return rows
+	return string(data)
 }

@@ -53,7 +53,11 @@ func (l Launch) Environment(defaults map[string]string) map[string]string {
 	if len(l.Spec.Files) > 0 {
 		env[spec.FilesVariable] = l.Config
 	}
-	return l.Spec.ExpandEnv(env, defaults)
+	expanded := l.Spec.ExpandEnv(l.known(env), defaults)
+	for name := range env {
+		env[name] = expanded[name]
+	}
+	return env
 }
 
 // Expand fills in a command's references, such as $(PORT).
