@@ -2,6 +2,7 @@ package alerter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,59 +34,89 @@ const (
 // A redirect would turn the post into a GET, which would pass for a delivery.
 var client = &http.Client{Timeout: 15 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// due is a webhook's oldest event.
-type due struct {
-	hook  ledger.Webhook
-	event ledger.Event
+// gone is the failure of a webhook that is sent nothing more.
+const gone = "it answered 410 Gone, so nothing more is posted; remove the webhook, or remove it and add it again"
+
+// refusal is an answer other than a success.
+type refusal struct {
+	status int
+	// pause is what its Retry-After asks for.
+	pause time.Duration
 }
 
-// drain posts a webhook's events in order, until it has none or this replica no
-// longer leads. An event leaves the queue only after it was taken.
+func (r refusal) Error() string {
+	return fmt.Sprintf("it answered %d %s", r.status, http.StatusText(r.status))
+}
+
+// mayBeOfEvent reports whether the receiver might take a post with other content.
+func (r refusal) mayBeOfEvent() bool {
+	ofReceiver := []int{
+		http.StatusUnauthorized, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusRequestTimeout, http.StatusGone,
+		http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+	}
+	return r.status >= http.StatusBadRequest && r.pause == 0 && !slices.Contains(ofReceiver, r.status)
+}
+
+// due is a webhook that has events, and the one to post now, if any.
+type due struct {
+	hook  ledger.Webhook
+	event *ledger.Event
+}
+
+// drain posts a webhook's events, until it has none or this replica no longer leads.
 func (a Alerter) drain(ctx context.Context, id string) {
-	for failures := 0; ; {
+	for q := newQueue(); ; {
 		next, _ := loop.Ask(ctx, a.Loop, func(done func(*due, error)) {
 			// After a freeze it may believe that it leads, while another has posted this event and its end.
 			a.Ground.CatchUp(func(err error) {
 				if err != nil {
 					done(nil, err)
 				} else {
-					done(a.nextDue(id), nil)
+					done(a.nextDue(id, q), nil)
 				}
 			})
 		})
 		if next == nil {
 			return
 		}
-		posted := ledger.Posting{Webhook: id, Before: next.hook.First, Failure: next.hook.Failure}
-		err := a.post(ctx, next.hook, next.event)
-		if err == nil {
-			posted.Before, posted.Failure, failures = next.event.Number+1, "", 0
-		} else {
-			// Only the first cause is kept, since one that names a port would differ each time.
-			if failures++; failures > failuresBorne && posted.Failure == "" {
-				posted.Failure = strings.ToValidUTF8(fmt.Sprintf("%.*s", longestFailure, err), "?")
-				a.Log.Warn("a webhook takes no alerts", "webhook", id, "error", posted.Failure)
+		failure := next.hook.Failure
+		if next.event != nil {
+			err := a.post(ctx, next.hook, *next.event)
+			if givenUp := q.record(*next.event, err, time.Now()); givenUp {
+				a.Log.Warn("a webhook refuses an event for good", "webhook", id, "alert", next.event.Alert.Key(), "error", err)
 			}
+			if answer, _ := errors.AsType[refusal](err); answer.status == http.StatusGone {
+				failure = gone
+			} else if err != nil && q.failures[next.event.Number] > failuresBorne {
+				// Only the first cause is kept, since one that names a port would differ each time.
+				failure = cmp.Or(failure, strings.ToValidUTF8(fmt.Sprintf("%.*s", longestFailure, err), "?"))
+			}
+		}
+		posted := ledger.Posting{Webhook: id, Before: q.advance(next.hook.First), Failure: failure}
+		if failure != next.hook.Failure {
+			a.Log.Warn("a webhook takes no alerts", "webhook", id, "error", failure)
+		} else if posted.Before != next.hook.First {
+			posted.Failure = ""
 		}
 		if (posted.Before != next.hook.First || posted.Failure != next.hook.Failure) && a.commit(ctx, ledger.Alerting{Posted: &posted}) != nil {
 			return
 		}
-		if err != nil && !wait.For(ctx, min(firstPause<<min(failures-1, 10), longestPause)) {
+		if next.event == nil && !wait.For(ctx, q.endRound()) {
 			return
 		}
 	}
 }
 
-func (a Alerter) nextDue(id string) *due {
+func (a Alerter) nextDue(id string, q *queue) *due {
 	view, leading := a.Ground.Alerting()
 	if !leading {
 		return nil
 	}
 	hook, _ := view.Ledger.Webhook(id)
-	for event := range view.Ledger.Events(hook) {
-		return &due{hook, event}
+	if hook.First == hook.Next || hook.Failure == gone {
+		return nil
 	}
-	return nil
+	return &due{hook, q.next(view.Ledger.Events(hook))}
 }
 
 func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Event) error {
@@ -121,7 +153,7 @@ func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Eve
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection serves the next
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+		return refusal{status: response.StatusCode, pause: wait.Asked(response.Header)}
 	}
 	return nil
 }
