@@ -1,6 +1,7 @@
 # Alerting rules for Prometheus. Scrape port 7402 of all three ground replicas.
 # Only their leader reports on the fleet, so "max by" hides which one that is,
-# and "max_over_time" bridges a change of leader.
+# and "max_over_time" bridges a change of leader, while none reports. After a change,
+# run: promtool test rules rules_test.yml
 groups:
   - name: lodestar
     rules:
@@ -12,7 +13,10 @@ groups:
           summary: No ground replica leads, so nothing is deployed and no other alert is raised
 
       - alert: LodestarBroken
-        expr: max by (kind, subject, app, cluster) (max_over_time(lodestar_alert{cause="", kind!~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}[2m]))
+        expr: |
+          max by (kind, subject, app, cluster) (
+            lodestar_alert{cause="", kind!~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}
+            or max_over_time(lodestar_alert{cause="", kind!~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}[2m]) and on () absent(lodestar_alerts))
         for: 3m
         labels: {severity: critical}
         annotations:
@@ -20,7 +24,10 @@ groups:
           description: Run `lodestar alerts` for the details.
 
       - alert: LodestarNeedsAPerson
-        expr: max by (kind, subject, app, cluster) (max_over_time(lodestar_alert{cause="", kind=~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}[2m]))
+        expr: |
+          max by (kind, subject, app, cluster) (
+            lodestar_alert{cause="", kind=~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}
+            or max_over_time(lodestar_alert{cause="", kind=~"plan-ending|relay-full|quota-full|cluster-held|rollout-halted"}[2m]) and on () absent(lodestar_alerts))
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -28,7 +35,10 @@ groups:
           description: Run `lodestar alerts` for the details.
 
       - alert: LodestarSymptom
-        expr: max by (kind, subject, app, cluster, cause) (max_over_time(lodestar_alert{cause!=""}[2m]))
+        expr: |
+          max by (kind, subject, app, cluster, cause) (
+            lodestar_alert{cause!=""}
+            or max_over_time(lodestar_alert{cause!=""}[2m]) and on () absent(lodestar_alerts))
         for: 15m
         labels: {severity: warning}
         annotations:
