@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lodestar/internal/runtime/cgroup"
 )
 
 // unitFile reads the settings of one of the package's systemd units.
@@ -46,6 +48,13 @@ func TestPurgingThePackageDeletesItsFolderOnlyIfThatIsEmpty(t *testing.T) {
 		t.Error("it left an empty folder")
 	}
 	purge()
+}
+
+func TestTheAgentIsGivenTheSubtreeOfTheAppsUnit(t *testing.T) {
+	agent, apps := unitFile("lodestar-agent.service"), unitFile("lodestar-apps.service")
+	if agent["Environment"] != cgroup.Variable+"=/system.slice/lodestar-apps.service" || apps["Delegate"] != "yes" || apps["OOMPolicy"] != "continue" {
+		t.Errorf("the units are %v and %v", agent, apps)
+	}
 }
 
 // It plays a shutdown as systemd would: the agent's unit stops, and then the apps' unit.

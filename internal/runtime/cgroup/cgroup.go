@@ -1,8 +1,9 @@
 // Package cgroup gives an instance a control group, on either version.
 //
-// On version 2 they lie under /lodestar. They cannot lie under the agent's own,
-// since a group that divides its memory can hold no process, and systemd would
-// fail to start the agent there again. On version 1 they lie under the agent's.
+// On version 2 they lie in the subtree that systemd delegates to lodestar-apps.service. They
+// cannot lie under the agent's own, since a group that divides its memory can hold no process, and
+// systemd would fail to start the agent there again. With no such subtree they lie under
+// /lodestar. On version 1 they lie under the agent's.
 package cgroup
 
 import (
@@ -18,7 +19,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const root = "/sys/fs/cgroup"
+const (
+	root = "/sys/fs/cgroup"
+	// ownParent is for a machine where nothing is delegated.
+	ownParent = "/lodestar"
+	// Variable names the delegated group, from the root of the hierarchy.
+	Variable = "LODESTAR_CGROUP"
+)
+
+// parentIn is the group that holds the instances' groups, in a hierarchy of version 2.
+// The delegated one is absent until its unit has been started from the present package.
+func parentIn(root string) string {
+	delegated := filepath.Join("/", os.Getenv(Variable))
+	if _, err := os.Stat(filepath.Join(root, delegated)); err != nil || delegated == "/" {
+		return ownParent
+	}
+	return delegated
+}
 
 func isVersion2(dir string) bool {
 	var mount unix.Statfs_t
@@ -31,7 +48,7 @@ func Unified() bool { return isVersion2(root) }
 // Name is an instance's group, as runc takes it.
 func Name(id string) string {
 	if Unified() {
-		return "/lodestar/" + id
+		return filepath.Join(parentIn(root), id)
 	}
 	return "lodestar-" + id
 }
@@ -62,11 +79,7 @@ func (d Dir) Create(limit int64) error {
 	file := "memory.limit_in_bytes"
 	if Unified() {
 		file = "memory.max"
-		parent := Dir(filepath.Dir(string(d)))
-		if err := Dir(root).write("cgroup.subtree_control", "+memory"); err != nil {
-			return err
-		}
-		if err := errors.Join(os.MkdirAll(string(parent), 0o755), parent.write("cgroup.subtree_control", "+memory")); err != nil {
+		if err := Dir(filepath.Dir(string(d))).divideMemory(root); err != nil {
 			return err
 		}
 	}
@@ -77,6 +90,16 @@ func (d Dir) Create(limit int64) error {
 		return errors.Join(err, d.Remove())
 	}
 	return nil
+}
+
+// divideMemory gives a parent's groups the memory controller. It writes nothing above a delegated one.
+func (d Dir) divideMemory(root string) error {
+	if string(d) == filepath.Join(root, ownParent) {
+		if err := errors.Join(Dir(root).write("cgroup.subtree_control", "+memory"), os.MkdirAll(string(d), 0o755)); err != nil {
+			return err
+		}
+	}
+	return d.write("cgroup.subtree_control", "+memory")
 }
 
 func (d Dir) write(name, text string) error {

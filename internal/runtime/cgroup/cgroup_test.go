@@ -1,0 +1,32 @@
+package cgroup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestNothingIsWrittenOutsideADelegatedSubtree(t *testing.T) {
+	const unit = "/system.slice/lodestar-apps.service"
+	groups := []string{"/", ownParent, "/system.slice", unit}
+	for delegated, want := range map[string][]string{unit: {unit}, "": {"/", ownParent}, "/not-started.service": {"/", ownParent}} {
+		root := t.TempDir()
+		control := func(group string) string { return filepath.Join(root, group, "cgroup.subtree_control") }
+		for _, group := range groups {
+			if err := errors.Join(os.MkdirAll(filepath.Join(root, group), 0o755), os.WriteFile(control(group), nil, 0o644)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		t.Setenv(Variable, delegated)
+		err := Dir(filepath.Join(root, parentIn(root))).divideMemory(root)
+		written := slices.DeleteFunc(slices.Clone(groups), func(group string) bool {
+			text, _ := os.ReadFile(control(group))
+			return len(text) == 0
+		})
+		if err != nil || !slices.Equal(written, want) {
+			t.Errorf("with %q, it wrote in %v: %v", delegated, written, err)
+		}
+	}
+}
