@@ -70,6 +70,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An agent in one large binary](agent-footprint.md)
 
 ## Running apps
+- [Where apps' control groups lie](delegated-cgroups.md)
 - [Pulling over bad lines, from any registry](pulling.md)
 - [What users expect of a machine](everyday-on-a-machine.md)
 - [Apps that outlive their agent](process-runtime.md)
@@ -88,6 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Installing, tried as a user would](installing.md)
 
 ## What operators use
+- [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
 - [Fetching a file](fetching-files.md)

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/spec"
+)
+
+// These name the parts of an App and of a Submission, for programs outside this module.
+// The manual's reference of fields says what each means.
+type (
+	AppDocument = spec.AppFile
+	AppHealth   = spec.Health
+	AppRollout  = spec.Rollout
+	Capability  = spec.Capability
+	Digest      = digest.Sum
+	Duration    = spec.Duration
+	ConfigFile  = spec.File
+	Hooks       = spec.Hooks
+	OnFailure   = spec.OnFailure
+	OnUnknown   = spec.OnUnknown
+	Override    = spec.Override
+	Portion     = spec.Portion
+	Replicas    = spec.Replicas
+	Resources   = spec.Resources
+	Runtime     = spec.Runtime
+	JobSchedule = spec.Schedule
+	Secrets     = spec.Secrets
+	Size        = units.Size
+	Stop        = spec.Stop
+	Volume      = spec.Volume
+)
+
+// AllMachines is replicas: all.
+const AllMachines = spec.All
+
+// Percent is a share of the replicas, for AppRollout.MaxUnavailable.
+func Percent(n int) Portion { return spec.Percent(n) }
+
+// ReadApp reads and checks an app file, with its secrets and files, for DeployOf.
+func ReadApp(path string) (AppDocument, error) { return spec.ReadApp(path) }
