@@ -72,7 +72,8 @@ func TestUnderTheReleasedPackageAProgramThatDiesAtOnceIsGivenUp(t *testing.T) {
 func (in *installation) startUntilItLasts(target string, code int) {
 	in.t.Helper()
 	for range 12 {
-		if in.running[target].awaitListening(in.node(target)); !in.running[target].Gone() {
+		eventually(in.t, target+" to be ready or exit", func() bool { return in.running[target].Gone() || stage.Health(in.node(target)).Ready })
+		if !in.running[target].Gone() {
 			return
 		}
 		in.running[target].exits(code)

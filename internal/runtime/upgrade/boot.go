@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"lodestar/internal/protocol/level"
 )
 
 // One program tells the next these through the environment. They are an
@@ -39,7 +41,8 @@ const (
 
 // Boot is a node's first step. It holds any trial that is due, and returns only
 // in the program that is to run the node. A candidate's output goes to logs.
-func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site Site) (*Upgrader, error) {
+// kept is the level that an agent has noted, which an older judge overlooks if it is above its own.
+func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site Site, kept level.Level) (*Upgrader, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -54,7 +57,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		}
 	}
 	if os.Getenv(trialEnv) != "" {
-		if err := u.checkAdjacent(site, os.Getenv(countedEnv) == countedFirst); err != nil {
+		if err := u.checkAdjacent(site, kept, os.Getenv(countedEnv) == countedFirst); err != nil {
 			return nil, err
 		}
 		const guardPipe = 3

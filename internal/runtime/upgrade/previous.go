@@ -10,9 +10,9 @@ import (
 // This program runs beside release 25c844c and no older one. So a candidate that could come to
 // meet 7496711 fails its own trial, before it has changed any data, and its judge takes the site back.
 
+// tooEarly is short, since a judge quotes only the start of a candidate's last line.
 func tooEarly(cause string) error {
-	return fmt.Errorf("this upgrade comes too early: %s. First upgrade every site to release 25c844c, install its package on every computer "+
-		"but the relays and restart their nodes, and run `lodestar levels raise --all`; see docs/upgrade.md", cause)
+	return fmt.Errorf("too early: %s; first install release 25c844c, restart, and run `lodestar levels raise --all`", cause)
 }
 
 // sentAsUpgrade is false for an installed program, since all of a fleet's may be replaced together.
@@ -23,12 +23,12 @@ func (u *Upgrader) sentAsUpgrade() bool {
 
 // checkAdjacent is for a candidate. counts says whether the installed program counts starts, as 7496711 does not.
 // A relay may keep that package, since it has no peers and any program reads its data.
-func (u *Upgrader) checkAdjacent(site Site, counts bool) error {
+func (u *Upgrader) checkAdjacent(site Site, kept level.Level, counts bool) error {
 	switch {
 	case !u.sentAsUpgrade(), site == OnRelay:
 	case !counts:
-		return tooEarly("this node was started by the package of release 7496711")
-	case site == OnCluster && u.mu.state.Trial.Level < level.Previous:
+		return tooEarly("the package is 7496711")
+	case site == OnCluster && max(u.mu.state.Trial.Level, kept) < level.Previous:
 		return tooEarly("this cluster is at level 1")
 	}
 	return nil

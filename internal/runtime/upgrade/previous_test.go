@@ -18,15 +18,18 @@ func TestACandidateThatCouldMeetTheFirstReleaseFailsItsOwnTrial(t *testing.T) {
 	}{
 		"a cluster that is ready":      {OnCluster, trial{Program: upgraded, Level: level.Previous}, true, ""},
 		"a cluster at the first level": {OnCluster, trial{Program: upgraded}, true, "level 1"},
-		"a cluster's old package":      {OnCluster, trial{Program: upgraded, Level: level.Previous}, false, "package of release 7496711"},
-		"the ground's old package":     {OnGround, trial{Program: upgraded, Level: level.Previous}, false, "package of release 7496711"},
+		"a cluster's old package":      {OnCluster, trial{Program: upgraded, Level: level.Previous}, false, "package is 7496711"},
+		"the ground's old package":     {OnGround, trial{Program: upgraded, Level: level.Previous}, false, "package is 7496711"},
 		"a relay's old package":        {OnRelay, trial{Program: upgraded}, false, ""},
 		"the installed program":        {OnCluster, trial{}, false, ""},
 	} {
-		err := reopen(t, stored(t, state{Trial: &c.trial})).checkAdjacent(c.site, c.counts)
+		err := reopen(t, stored(t, state{Trial: &c.trial})).checkAdjacent(c.site, level.First, c.counts)
 		if (err != nil) != (c.cause != "") || err != nil && (!strings.Contains(err.Error(), c.cause) || !strings.Contains(err.Error(), "levels raise --all")) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+	if err := reopen(t, stored(t, state{Trial: &trial{Program: upgraded}})).checkAdjacent(OnCluster, level.Top, true); err != nil {
+		t.Errorf("a wiped agent whose level is above its judge's: %v", err)
 	}
 }
 

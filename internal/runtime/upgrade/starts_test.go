@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
 )
 
 var upgraded = program{Release: digest.Of([]byte("upgraded")), File: "program", Steadies: true}
@@ -83,7 +84,7 @@ func TestAProgramCountsItsOwnStartsWhereTheInstalledProgramDoesNot(t *testing.T)
 		t.Setenv(countedEnv, "")
 		dir := stored(t, state{Current: upgraded})
 		for range 2 { // the second is a restart within the process
-			if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, site); err != nil {
+			if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, site, level.First); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -100,7 +101,7 @@ func TestARelaysCandidateMustStartASecondTime(t *testing.T) {
 	candidate := program{Release: upgraded.Release, File: "program", Sum: digest.Of([]byte(text))}
 	dir := stored(t, state{Trial: &trial{Program: candidate, Deadline: time.Minute}})
 	script(t, filepath.Join(dir.Release(candidate.Release), "program"), text)
-	u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, OnRelay)
+	u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, OnRelay, level.First)
 	if err != nil {
 		t.Fatal(err)
 	}
