@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -44,7 +43,7 @@ func (s Step) misguided(pair *Pair) bool { return s.Guess != 0 && pair.Missed > 
 
 // stoppedInHook reports whether a rollback or a cancellation failed before it touched an instance.
 func (s Step) stoppedInHook() bool {
-	return s.Action != api.Deploy && strings.HasPrefix(s.Outcome.Note, message.TheHook)
+	return s.Action != api.Deploy && s.Outcome.Why() == message.InHook
 }
 
 func (s Step) ran() bool { return s.Outcome.State == message.Running }
@@ -53,7 +52,7 @@ func (s Step) ran() bool { return s.Outcome.State == message.Running }
 func (p *Pair) reverts(step Step) bool {
 	status := p.Reported()
 	return status.Generation == step.Generation && status.State == message.RollingOut && step.Origin != 0 &&
-		(status.Reverting || status.Release != step.Release.Short() || strings.Contains(status.Note, message.ByTheCrew))
+		(status.Reverting || status.Release != step.Release.Short() || status.Why() == message.ByCrew)
 }
 
 // effects yields a pair's steps, newest first, and whether each has come into effect.

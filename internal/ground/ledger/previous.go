@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"lodestar/internal/protocol/message"
+)
 
 // Until the ground's level is raised, a replica may run release 25c844c, or go back to it.
 // Each replica then applies the log itself, so every command must have the effect that it
@@ -28,7 +32,21 @@ func (l *Ledger) rules() rules {
 
 func (current) admit(command Command) Command { return command }
 
-func (previous) admit(command Command) Command { return command }
+func (previous) admit(command Command) Command {
+	if command.Report != nil {
+		dropCauses(command.Report.Body.Apps)
+	}
+	return command
+}
+
+func dropCauses(apps []message.AppStatus) {
+	for i := range apps {
+		apps[i].Cause = 0
+		for j := range apps[i].Outcomes {
+			apps[i].Outcomes[j].Cause = 0
+		}
+	}
+}
 
 // Shipped is Needed, and the staged steps that may run before a later one that has no Meanwhile
 // because it was saved at the first level. Release 25c844c did not convert those, so neither can

@@ -89,10 +89,10 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 	for i := range pair.Steps {
 		step := &pair.Steps[i]
 		outcome, ok := outcomeOf(*step, status, pair.site.Report.Time)
-		// The crew's revert of a held failure changes only its note.
+		// The crew's revert of a held failure changes only its note and its cause.
 		if ok && outcome.State == message.Failed && step.Outcome.State == message.Failed && !step.Clashed &&
 			status.Generation == step.Generation && slices.Contains(status.Outcomes, outcome) && outcome.Note != step.Outcome.Note {
-			step.Outcome.Note = outcome.Note
+			step.Outcome.Note, step.Outcome.Cause = outcome.Note, outcome.Cause
 			u.saveStep(pair, *step)
 		}
 		if !ok || step.Clashed || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
@@ -150,7 +150,7 @@ func outcomeOf(step Step, status message.AppStatus, observed int64) (message.Out
 		return status.Outcomes[at], status.Outcomes[at].State.Settled()
 	}
 	if status.Generation == step.Generation {
-		outcome.State, outcome.Note = status.State, status.Note
+		outcome.State, outcome.Note, outcome.Cause = status.State, status.Note, status.Cause
 		return outcome, status.State.Settled()
 	}
 	if step.binding() {

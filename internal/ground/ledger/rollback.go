@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -96,16 +95,16 @@ func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
 // heldAfter is heldSince for a generation. One that failed in its hook counts if hooks is set.
 func (l *Ledger) heldAfter(pair *Pair, generation uint64, hooks bool) uint64 {
 	for step := range l.past(pair) {
-		switch note := step.Outcome.Note; {
+		switch cause := step.Outcome.Why(); {
 		case step.Generation <= generation, step.ran(), step.Outcome.State == message.Removed:
 			return 0
 		case step.Outcome.State != message.Failed:
-		case strings.HasPrefix(note, message.ByTheCrew), step.Generation == pair.Reported().Generation && strings.Contains(pair.Reported().Note, message.ByTheCrew):
+		case cause == message.ByCrew, step.Generation == pair.Reported().Generation && pair.Reported().Why() == message.ByCrew:
 			return 0
 		default:
 			if origin, ok := l.Generation(pair.App, step.Origin); !ok || origin.SpecOn(pair.Cluster).Rollout.OnFailure != spec.Hold {
 				return 0
-			} else if hooks || !strings.HasPrefix(note, message.TheHook) {
+			} else if hooks || cause != message.InHook {
 				return step.Generation
 			}
 		}

@@ -136,6 +136,8 @@ type AppStatus struct {
 	Unproven bool `cbor:"33,keyasint,omitempty"`
 	// Restarting is true while an operator's restart replaces the instances.
 	Restarting bool `cbor:"152,keyasint,omitempty"`
+	// Cause is that of Generation's failure, from the moment that it begins to be reverted.
+	Cause Cause `cbor:"190,keyasint,omitempty"`
 	// Forgotten is the newest generation that the cluster has had within an intent's Blank.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 }
@@ -216,6 +218,8 @@ type Outcome struct {
 	Note string `cbor:"4,keyasint,omitempty"`
 	// Intent is its Intent.Hash, unless it was superseded or the status names it anyway.
 	Intent digest.Short `cbor:"5,keyasint,omitempty"`
+	// Cause is set if it failed. Decisions go by this, and never by the words of Note.
+	Cause Cause `cbor:"190,keyasint,omitempty"`
 }
 
 func name[T ~uint8](value T, names ...string) string {
@@ -288,9 +292,3 @@ type Receipt struct {
 	// Files are those of which only some parts have arrived.
 	Files []Arrived `cbor:"95,keyasint,omitempty"`
 }
-
-// TheHook begins the note of a generation that failed in its hook, before any instance was replaced.
-const TheHook = "the hook"
-
-// ByTheCrew begins the note of a generation that the crew has reverted.
-const ByTheCrew = "reverted by the crew: "

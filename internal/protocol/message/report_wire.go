@@ -102,16 +102,33 @@ type packer struct {
 func (p *packer) report(r *Report) {
 	list(p, &r.Held, p.hash)
 	list(p, &r.Apps, func(app *AppStatus) { p.app(r, app) })
-	// The intents' hashes come last, since release 7496711 neither writes nor reads so far.
-	if p.reading && len(p.data) == 0 {
-		return
-	}
-	for _, app := range r.Apps {
-		for i := range app.Waiting {
-			number(p, &app.Waiting[i].Intent)
+	// Each release has added a section, which those before it neither write nor read.
+	for _, section := range []func(*AppStatus){p.intents, p.causes} {
+		if p.reading && len(p.data) == 0 {
+			return
 		}
-		for i := range app.Outcomes {
-			number(p, &app.Outcomes[i].Intent)
+		for i := range r.Apps {
+			section(&r.Apps[i])
+		}
+	}
+}
+
+func (p *packer) intents(app *AppStatus) {
+	for i := range app.Waiting {
+		number(p, &app.Waiting[i].Intent)
+	}
+	for i := range app.Outcomes {
+		number(p, &app.Outcomes[i].Intent)
+	}
+}
+
+func (p *packer) causes(app *AppStatus) {
+	if app.State == Failed || app.State == RollingOut {
+		number(p, &app.Cause)
+	}
+	for i := range app.Outcomes {
+		if app.Outcomes[i].State == Failed {
+			number(p, &app.Outcomes[i].Cause)
 		}
 	}
 }

@@ -1,0 +1,34 @@
+package message
+
+import "strings"
+
+// Release 25c844c sends and stores no Cause, and its ground reads one from these words.
+const (
+	// TheHook begins the note of a failure InHook.
+	TheHook = "the hook"
+	// ByTheCrew begins the note of one ByCrew.
+	ByTheCrew = "reverted by the crew: "
+)
+
+// Why is the outcome's Cause, even if release 25c844c made it.
+func (o Outcome) Why() Cause {
+	switch {
+	case o.Cause != 0:
+		return o.Cause
+	case strings.HasPrefix(o.Note, TheHook):
+		return InHook
+	case strings.HasPrefix(o.Note, ByTheCrew):
+		return ByCrew
+	case o.State == Failed:
+		return InRollout
+	}
+	return 0
+}
+
+// Why is the status's Cause, even if release 25c844c made it.
+func (s AppStatus) Why() Cause {
+	if s.Cause == 0 && strings.Contains(s.Note, ByTheCrew) {
+		return ByCrew
+	}
+	return Outcome{State: s.State, Note: s.Note, Cause: s.Cause}.Why()
+}
