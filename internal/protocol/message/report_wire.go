@@ -26,6 +26,8 @@ type wireReport struct {
 	Reverting  map[int]bool    `cbor:"132,keyasint,omitempty"`
 	Restarting Bitmap          `cbor:"152,keyasint,omitempty"`
 	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
+	// Causes is by place in Report.causes.
+	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 }
 
 type rollout struct {
@@ -64,8 +66,15 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 			forgotten[i] = app.Forgotten
 		}
 	}
+	causes := map[int]Cause{}
+	for i, cause := range r.causes() {
+		if *cause != 0 {
+			causes[i] = *cause
+		}
+	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
+		Causes: causes,
 	}), nil
 }
 
@@ -85,7 +94,21 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Forgotten, r.Apps[i].Reverting = read.Forgotten[i], read.Reverting[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 	}
+	for i, cause := range r.causes() {
+		*cause = read.Causes[i]
+	}
 	return nil
+}
+
+// causes lists that of each app, followed by those of its outcomes.
+func (r Report) causes() (causes []*Cause) {
+	for i := range r.Apps {
+		causes = append(causes, &r.Apps[i].Cause)
+		for j := range r.Apps[i].Outcomes {
+			causes = append(causes, &r.Apps[i].Outcomes[j].Cause)
+		}
+	}
+	return causes
 }
 
 // legible is for text that may quote a file's name or an app's output. Release
@@ -102,33 +125,16 @@ type packer struct {
 func (p *packer) report(r *Report) {
 	list(p, &r.Held, p.hash)
 	list(p, &r.Apps, func(app *AppStatus) { p.app(r, app) })
-	// Each release has added a section, which those before it neither write nor read.
-	for _, section := range []func(*AppStatus){p.intents, p.causes} {
-		if p.reading && len(p.data) == 0 {
-			return
+	// The intents' hashes come last, since release 7496711 neither writes nor reads so far.
+	if p.reading && len(p.data) == 0 {
+		return
+	}
+	for _, app := range r.Apps {
+		for i := range app.Waiting {
+			number(p, &app.Waiting[i].Intent)
 		}
-		for i := range r.Apps {
-			section(&r.Apps[i])
-		}
-	}
-}
-
-func (p *packer) intents(app *AppStatus) {
-	for i := range app.Waiting {
-		number(p, &app.Waiting[i].Intent)
-	}
-	for i := range app.Outcomes {
-		number(p, &app.Outcomes[i].Intent)
-	}
-}
-
-func (p *packer) causes(app *AppStatus) {
-	if app.State == Failed || app.State == RollingOut {
-		number(p, &app.Cause)
-	}
-	for i := range app.Outcomes {
-		if app.Outcomes[i].State == Failed {
-			number(p, &app.Outcomes[i].Cause)
+		for i := range app.Outcomes {
+			number(p, &app.Outcomes[i].Intent)
 		}
 	}
 }
