@@ -22,6 +22,10 @@ const (
 	ClusterOverdue    AlertKind = "cluster-overdue"
 	ClusterRecovering AlertKind = "cluster-recovering"
 	ClusterProblem    AlertKind = "cluster-problem"
+	ClusterWentBack   AlertKind = "cluster-went-back"
+	HoldLost          AlertKind = "hold-lost"
+	DataLost          AlertKind = "data-lost"
+	DataInDoubt       AlertKind = "data-in-doubt"
 	ControllerDown    AlertKind = "controller-down"
 	MachineDown       AlertKind = "machine-down"
 	RolloutFailed     AlertKind = "rollout-failed"
@@ -43,7 +47,8 @@ const (
 // it can cause, and what has gone wrong before what is about to.
 var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
-	RelayProblem, RelaySilent, ClusterOverdue, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
+	RelayProblem, RelaySilent, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
+	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }
 

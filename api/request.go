@@ -16,11 +16,11 @@ import (
 // OneOff asks clusters to do something once. It travels like an intent, and no
 // later one replaces it.
 type OneOff struct {
-	Action  string  `json:"action" enum:"logs,restart,drain,retire,enlist,fetch" cbor:"1,keyasint"`
+	Action  string  `json:"action" enum:"logs,restart,drain,retire,enlist,fetch,adopt,discard" cbor:"1,keyasint"`
 	Targets Targets `json:"targets" cbor:"2,keyasint"`
-	// App is for logs, restart and fetch.
+	// App is for all but drain, retire and enlist.
 	App string `json:"app,omitempty" cbor:"3,keyasint,omitempty"`
-	// Machine is for drain, retire and enlist. It may narrow logs and fetch.
+	// Machine is for drain, retire, enlist, adopt and discard. It may narrow logs and fetch.
 	Machine *int `json:"machine,omitempty" cbor:"4,keyasint,omitzero"`
 	// Budget bounds each cluster's logs, in bytes. Hook asks for the latest hook's.
 	Budget    int    `json:"budget,omitempty" cbor:"5,keyasint,omitempty"`
@@ -28,9 +28,11 @@ type OneOff struct {
 	RequestID string `json:"requestId,omitempty" cbor:"7,keyasint,omitempty"`
 	// Path is for fetch, and is relative to the app's data directory.
 	Path string `json:"path,omitempty" cbor:"95,keyasint,omitempty"`
+	// Replica is for adopt, where it is not clear whose data the machine has.
+	Replica *int `json:"replica,omitempty" cbor:"141,keyasint,omitzero"`
 }
 
-var oneOffActions = []message.Action{message.ReadLogs, message.Restart, message.Drain, message.Retire, message.Enlist, message.Fetch}
+var oneOffActions = []message.Action{message.ReadLogs, message.Restart, message.Drain, message.Retire, message.Enlist, message.Fetch, message.Adopt, message.Discard}
 
 // maxPath is Linux's.
 const maxPath = 4096
@@ -39,11 +41,12 @@ const maxPath = 4096
 func (o OneOff) Message() (message.Request, *Error) {
 	at := slices.IndexFunc(oneOffActions, func(a message.Action) bool { return a.String() == o.Action })
 	if at < 0 {
-		return message.Request{}, Errorf(Invalid, "the action must be logs, restart, drain, retire, enlist or fetch")
+		return message.Request{}, Errorf(Invalid, "the action must be logs, restart, drain, retire, enlist, fetch, adopt or discard")
 	}
-	request := message.Request{Action: oneOffActions[at], App: o.App, Budget: o.Budget, Hook: o.Hook, Path: o.Path}
+	request := message.Request{Action: oneOffActions[at], App: o.App, Budget: o.Budget, Hook: o.Hook, Path: o.Path, Replica: o.Replica}
 	fetch, restart := request.Action == message.Fetch, request.Action == message.Restart
 	reads := fetch || request.Action == message.ReadLogs
+	decides := request.Action == message.Adopt || request.Action == message.Discard
 	if o.Machine != nil {
 		request.Machine = *o.Machine
 	} else if reads {
@@ -52,10 +55,14 @@ func (o OneOff) Message() (message.Request, *Error) {
 	switch {
 	case o.Targets.IsZero():
 		return request, ErrNoTargets
-	case (o.App != "") != (reads || restart):
-		return request, Errorf(Invalid, "logs, restart and fetch name an app, and no other action does")
+	case (o.App != "") != (reads || restart || decides):
+		return request, Errorf(Invalid, "logs, restart, fetch, adopt and discard name an app, and no other action does")
 	case !reads && (o.Machine == nil) != restart, o.Machine != nil && *o.Machine < 0:
-		return request, Errorf(Invalid, "drain, retire and enlist need a machine's number, and restart takes none")
+		return request, Errorf(Invalid, "drain, retire, enlist, adopt and discard need a machine's number, and restart takes none")
+	case decides && (len(o.Targets.Clusters) != 1 || len(o.Targets.Labels) > 0):
+		return request, Errorf(Invalid, "adopt and discard name one cluster")
+	case o.Replica != nil && (request.Action != message.Adopt || *o.Replica < 0):
+		return request, Errorf(Invalid, "only adopt takes a replica's number, which counts from 0")
 	case (o.Path != "") != fetch:
 		return request, Errorf(Invalid, "fetch names a path, and no other action does")
 	case fetch && (!filepath.IsLocal(o.Path) || len(o.Path) > maxPath):

@@ -46,12 +46,16 @@ func TestAnAppThatBecomesStatefulWaitsForAMachineThatRestarts(t *testing.T) {
 	}
 }
 
-func TestAnAppBecomesStatefulElsewhereOnceItsMachineIsGivenUp(t *testing.T) {
+func TestAnAppBecomesStatefulElsewhereOnceItsMachineIsRetired(t *testing.T) {
 	s := newSite(t, 1, 5)
 	s.install(stateless(1, 1))
 	s.machines[0].powerOff()
 	s.Run(10 * time.Second)
-	s.install(stateful(2, 1))
+	s.deploy(stateful(2, 1))
+	s.Run(24 * time.Hour)
+	contains(t, s.status().Note, "replica 0 waits for machine 0")
+	s.assign(message.Retire, 0)
+	s.expect(2, message.Running)
 	equal(t, "the replica", s.replicas(), "1=0 ")
 }
 

@@ -124,6 +124,8 @@ type Controller struct {
 	reignBegan time.Duration
 	// established is true once the keepers have recorded that this controller leads.
 	established bool
+	// declared is the declaration under which they did.
+	declared uint64
 	// recording is canRecord as the apps last acted on it.
 	recording bool
 	// machinesHeard is true once every machine in reach has answered in this reign.
@@ -153,6 +155,9 @@ type tracked struct {
 	requests []request
 	// Settling holds the homes that are on their way to the record.
 	Settling []int
+	// decisions are people's words on its data, oldest first. doubts are those that a report was last called for.
+	decisions []*decision
+	doubts    []message.DataDoubt
 	// deferred is the last claim that this leader called off for a hold.
 	deferred uint64
 
@@ -225,7 +230,7 @@ func handle[T any](c *Controller, kind message.Kind, receive func(body T, done f
 		case err != nil || notice.Slot.From != c.config.Ground:
 			c.loop.Log().Warn("dropping a notice", "kind", kind, "from", notice.Slot.From, "error", err)
 			done()
-		case c.established || kind == message.KindEpoch:
+		case c.established || kind == message.KindEpoch || kind == message.KindRequest:
 			if notice.Stamp.Epoch > c.heard {
 				c.heard = notice.Stamp.Epoch
 				c.reporter.changed(c.heard > replica.FirstEpoch)
@@ -247,8 +252,13 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 	// A receipt repeats a stamp, whose term is the group's plus the lift.
 	term := receipt.Term - min(receipt.Term, c.node.Lift())
-	c.recovery.hearOf(known.Position{Epoch: receipt.Epoch, Term: term, Index: receipt.Index})
+	c.recovery.hearFromGround(known.Position{Epoch: receipt.Epoch, Term: term, Index: receipt.Index}, receipt.WentBack)
 	c.reporter.overrideHeard = receipt.Override
+	c.reporter.confirmLosses(receipt.Losses)
+	if receipt.WentBack { // it is not of a report that this log made
+		done()
+		return
+	}
 	open := 1
 	finish := func() {
 		if open--; open == 0 {
@@ -282,7 +292,7 @@ func (c *Controller) watch(status replica.Status) {
 
 // takeOffice is called just as the keepers have recorded every value.
 func (c *Controller) takeOffice() {
-	c.established = true
+	c.established, c.declared = true, c.keeper.Site().Declared
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
 	}
@@ -346,6 +356,7 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.Slots, a.inOrder, a.requests, a.committing, a.Progressed = map[int]*place.Slot{}, nil, nil, false, c.loop.Elapsed()
+		a.decisions = nil
 	}
 	for index := range c.machines {
 		m := &c.machines[index]

@@ -121,7 +121,7 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
-	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: p.recalled(), Declared: p.answer.Epoch}
+	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(*p.answer)}
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
 		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor))
@@ -130,15 +130,15 @@ func (p *epochRequest) declared() known.Value {
 }
 
 // recalled is the controls in the ground's answer.
-func (p *epochRequest) recalled() known.Controls {
+func recalled(answer message.Epoch) known.Controls {
 	duties := map[int]known.Duty{}
-	for _, machine := range p.answer.Drained.Members() {
+	for _, machine := range answer.Drained.Members() {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Drain}
 	}
-	for _, machine := range p.answer.Retired.Members() {
+	for _, machine := range answer.Retired.Members() {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Retire}
 	}
-	return known.Recall(p.answer.Controls, p.answer.Holds, duties)
+	return known.Recall(answer.Controls, answer.Holds, duties)
 }
 
 // fences reports whether some nodes are enough to keep the rest from going on
@@ -174,7 +174,7 @@ func (r *recovery) obey(nonce uint64) {
 		}
 		return
 	}
-	c.keeper.Declare(keeper.Declaration{Roster: c.membership.inReach(), News: r.epochRequest.declared(), Since: r.epochRequest.moment}, func(made bool) {
+	c.keeper.Declare(keeper.Declaration{Roster: c.membership.inReach(), News: r.epochRequest.declared(), Since: r.epochRequest.moment, Number: answer.Epoch}, func(made bool) {
 		c.loop.Log().Warn("the ground has declared a new roster", "stored", made)
 		r.soon()
 	})
@@ -194,7 +194,7 @@ func (r *recovery) endEpochRequest() {
 func (r *recovery) requestEpoch(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
 	c, site := r.c, r.c.keeper.Site()
 	ask := func(nonce uint64) {
-		epoch := max(c.group.Status().HighestEpoch, site.Log.Epoch)
+		epoch := max(c.group.Status().HighestEpoch, site.Log.Epoch, site.Declared)
 		post(message.KindEpochRequest, c.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: c.report()}))
 	}
 	if nonce := r.epochRequest.nonce; nonce != 0 {

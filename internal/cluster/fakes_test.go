@@ -291,7 +291,13 @@ func (r *fakeRuntime) Purge(app string, done func(error)) {
 	r.Process().Post(func() { done(nil) })
 }
 
-func (r *fakeRuntime) All() (map[string]uint64, error) { return r.tags, nil }
+func (r *fakeRuntime) All() (map[string]uint64, error) {
+	all := maps.Clone(r.tags)
+	for app := range r.data {
+		all[app] = r.tags[app]
+	}
+	return all, nil
+}
 
 func (r *fakeRuntime) Set(app string, since uint64) { r.tags[app] = since }
 

@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -123,17 +121,12 @@ func loseAllButARetiredHome(s *site, offWhenRetired bool) (string, int) {
 	return homes, starts
 }
 
-func TestKnownBugAMachineThatMissedItsRetirementHasAReplicaStartEmptyAfterALoss(t *testing.T) {
+func TestAMachineThatMissedItsRetirementHasNoReplicaStartEmptyAfterALoss(t *testing.T) {
 	s := newSite(t, 1, 3)
 	loseAllButARetiredHome(s, true)
 	s.machines[1].Host.Start()
 	s.Run(time.Hour)
-	knownbug.Shows(t, func() error {
-		if now := s.replicas(); now != "1=0 " {
-			return fmt.Errorf("the replicas are %v, and the data is on machine 1", now)
-		}
-		return nil
-	})
+	equal(t, "the replicas", s.replicas(), "1=0 ")
 }
 
 func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // rulesStillBroken are passed over unless HISTORIES is set, since known bugs break them.
-var rulesStillBroken = []string{"nothing starts or stops without a cause"}
+var rulesStillBroken []string
 
 // brokenRule is the first rule that a history broke, and what was seen.
 type brokenRule struct{ rule, seen string }

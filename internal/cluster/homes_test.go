@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -18,6 +19,11 @@ func (r *fakeRuntime) useData(p *program) {
 		p.found = r.writer
 		r.writer = cmp.Or(r.writer, fmt.Sprintf("replica %s since %v", p.Env[order.ReplicaVariable], r.site.Now()))
 	}
+}
+
+func (r *fakeRuntime) Contents(app string) agent.Contents {
+	files, exists := r.data[app]
+	return agent.Contents{Directory: uint32(oneIf(exists)), Files: files}
 }
 
 func (r *fakeRuntime) SetAside(app string, done func(error)) {

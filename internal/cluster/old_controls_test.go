@@ -106,7 +106,7 @@ func TestAMachineThatMissedAHoldsEndDoesNotBringItBack(t *testing.T) {
 	equal(t, "the hold", s.report.Hold, "")
 }
 
-func TestAMachineThatKnowsALaterHoldThanTheGroundKeepsIt(t *testing.T) {
+func TestAMachineThatKnowsALaterHoldThanTheGroundKeepsItOrNamesItAsLost(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		s, outsider := withOldControls(t)
 		s.holdAll("an experiment")
@@ -117,8 +117,12 @@ func TestAMachineThatKnowsALaterHoldThanTheGroundKeepsIt(t *testing.T) {
 		}
 		s.emptyKeepersAfter(heard, outsider, func() {})
 		outsider.Heal()
-		s.Run(time.Hour)
-		equal(t, "the hold", s.report.Hold, "docking")
+		if s.Run(time.Hour); late {
+			equal(t, "the hold", s.report.Hold, "an experiment")
+			contains(t, s.losses(), "(docking) was lost")
+		} else {
+			equal(t, "the hold, and losses", s.report.Hold+s.losses(), "docking")
+		}
 	}
 }
 

@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -98,7 +96,7 @@ func TestAnOldDiskRepeatsNoRunAfterEveryDiskWasLost(t *testing.T) {
 	equal(t, "where it last worked", s.leader().keeper.App(web).Worked, before.Worked)
 }
 
-func TestKnownBugAnOldDiskRepeatsARestartAfterEveryDiskWasLost(t *testing.T) {
+func TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.install(unhooked(stateless(1, 1)))
 	s.ask(message.Request{ID: 1, Action: message.Restart, App: web})
@@ -107,12 +105,7 @@ func TestKnownBugAnOldDiskRepeatsARestartAfterEveryDiskWasLost(t *testing.T) {
 	returnOld()
 	s.Run(time.Hour)
 	s.expectRunning("1")
-	knownbug.Shows(t, func() error {
-		if len(s.starts) > starts {
-			return errors.New("the app has restarted for a request from before the loss")
-		}
-		return nil
-	})
+	equal(t, "the starts", len(s.starts), starts)
 }
 
 func TestARetirementFromBeforeEveryDiskWasLostIsNotRepeated(t *testing.T) {
@@ -129,7 +122,7 @@ func TestARetirementFromBeforeEveryDiskWasLostIsNotRepeated(t *testing.T) {
 	equal(t, "the problem of a new request", s.ask(message.Request{ID: 10, Action: message.Retire, Machine: 2}).Problem, "")
 }
 
-func TestKnownBugAnOldDiskWithUnreportedControlsLiftsALaterHold(t *testing.T) {
+func TestAnOldDiskWithUnreportedControlsLiftsNoLaterHold(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.install(unhooked(stateless(1, 1)))
 	heard := s.report
@@ -142,10 +135,5 @@ func TestKnownBugAnOldDiskWithUnreportedControlsLiftsALaterHold(t *testing.T) {
 	s.holdAll("docking")
 	returnOld()
 	s.Run(time.Hour)
-	knownbug.Shows(t, func() error {
-		if !s.leader().controls.holds(web) {
-			return errors.New("the drains from before the loss have replaced the hold")
-		}
-		return nil
-	})
+	equal(t, "the hold, and the drained machines", fmt.Sprint(s.report.Hold, s.report.Drained.Members()), "docking[]")
 }

@@ -14,7 +14,11 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	if r.Phase == app.Rolling && r.Version.Spec.Job && !app.Scheduled(r.Version) { // its run has succeeded
 		r.Finish(now)
 	}
-	r.Homes = c.followedHomes(a, r)
+	if len(r.Homes) > 0 { // they follow that job before the next generation takes them over
+		view := c.homesView(a, r.Extend(a.Known))
+		view.Good, view.Target = r.Good, r.Target()
+		r.Homes = view.Followed()
+	}
 	before := *r
 	r.Begin(intent, now)
 	r.Former = c.formerSecrets(a, r)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -25,7 +26,7 @@ func (c *Controller) Override(reason string, done func(error)) {
 			} else if c.keeper.Outnumbered() { // the others are not gone, and know more
 				done(ErrNotLeader)
 			} else {
-				c.override(reason, whole, done)
+				c.override(reason, c.givenUpBounds(), whole, done)
 			}
 		})
 	})
@@ -46,13 +47,14 @@ func (c *Controller) refuseOverride() error {
 	return nil
 }
 
-func (c *Controller) override(reason string, whole bool, done func(error)) {
-	news := c.givenUpBounds()
+func (c *Controller) override(reason string, news known.Value, whole bool, done func(error)) {
 	news.Site.Override = message.Override{Time: max(c.now(), c.keeper.Site().Override.Time+1), Reason: truncate(reason, app.LongestNote)}
+	declaration := keeper.Declaration{Roster: c.membership.inReach(), News: news}
 	if !whole || c.keeper.Forgotten() {
-		news.Site.Doubt = known.Doubt{Time: news.Site.Override.Time, Nonce: c.loop.Rand().Uint64() | 1}
+		news.Site.Doubt = known.Doubt{Time: max(news.Site.Override.Time, c.keeper.Site().Doubt.Time+1), Nonce: c.loop.Rand().Uint64() | 1}
+		declaration.Number = max(1, cmp.Or(c.recovery.epochRequest.answer, &message.Epoch{}).Epoch)
 	}
-	c.keeper.Declare(keeper.Declaration{Roster: c.membership.inReach(), News: news}, func(made bool) {
+	c.keeper.Declare(declaration, func(made bool) {
 		if c.recovery.soon(); !made {
 			done(errors.New("too few of the nodes in reach could store the override; free their disks, and try again"))
 			return
@@ -79,7 +81,7 @@ func (c *Controller) givenUpBounds() known.Value {
 	}
 	if request.answer != nil {
 		c.addForgotten(news.Apps, request.answer.Floors)
-		news.Site.Controls = request.recalled()
+		news.Site.Controls = recalled(*request.answer)
 	}
 	return news
 }
@@ -105,7 +107,7 @@ func (c *Controller) resolveDoubt(answer message.Epoch, done func()) {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
 	}
 	c.addForgotten(apps, answer.Floors)
-	c.endDoubt(doubt, apps, done)
+	c.endDoubt(doubt, known.Value{Site: &known.Site{Controls: recalled(answer)}, Apps: apps}, done)
 }
 
 // reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.
@@ -117,7 +119,7 @@ func (r *recovery) reviewDoubt() {
 	r.gathering = true
 	c.keeper.Gather(func(whole bool) {
 		if whole {
-			c.endDoubt(c.keeper.Site().Doubt, nil, func() { c.reporter.changed(true) })
+			c.endDoubt(c.keeper.Site().Doubt, known.Value{}, func() { c.reporter.changed(true) })
 		}
 		c.loop.After(c.wall(hiccup), func() {
 			r.gathering = false
@@ -126,10 +128,10 @@ func (r *recovery) reviewDoubt() {
 	})
 }
 
-func (c *Controller) endDoubt(doubt known.Doubt, apps map[string]known.App, done func()) {
+func (c *Controller) endDoubt(doubt known.Doubt, news known.Value, done func()) {
 	reign := c.reign
 	// Values travel in several messages, so one record could leave a keeper with the answer and without its floors.
-	c.keeper.Record(known.Value{Apps: apps}, func() {
+	c.keeper.Record(news, func() {
 		doubt.Answered = true
 		c.keeper.Record(known.Value{Site: &known.Site{Doubt: doubt}}, func() {
 			c.wake.Within(0)

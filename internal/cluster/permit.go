@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"slices"
 	"strconv"
 
 	"lodestar/internal/cluster/app"
@@ -92,7 +91,7 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 		default:
 			permit := order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
 			permit.Reverts = value.Failed() && version.ID == app.IDOf(may.Good)
-			c.grant(a, s, permit, version, value.Homes.Machines)
+			c.grant(a, s, permit, version, value)
 		}
 	})
 }
@@ -133,7 +132,7 @@ func (c *Controller) consult(a *tracked, done func(known.App, error)) {
 	})
 }
 
-func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, version *order.Version, homes []int) {
+func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, version *order.Version, value known.App) {
 	if c.awaitsServices(a, version) {
 		s.Refused = true
 		return
@@ -145,10 +144,8 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 	}
 	permit.Earlier = c.earlierSecrets(a, permit.Env)
 	if version.Spec.Stateful {
-		replica := slices.Index(homes, s.Machine)
-		// The replica has another home or is about to, or may be running on the original.
-		moved := replica < 0 || c.controls.retired(s.Machine) || !c.originalAtHand(s.Machine)
-		if moved || s.Foreign(replica, permit.Purge) || c.misfit(a, version, s.Machine) != "" {
+		replica, may := c.mayStartReplica(a, s, value)
+		if !may || c.misfit(a, version, s.Machine) != "" {
 			s.Refused = true
 			return
 		}

@@ -40,7 +40,9 @@ func (c *Controller) problems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%s is impaired: %v", nameOf(lan.Replica(c.keeper.Site().Voters.Holder(place))), trouble))
 		}
 	}
-	if c.keeper.Site().Doubt.Open() {
+	if doubt := c.keeper.Site().Doubt; doubt.Open() && doubt.WentBack {
+		problems = append(problems, "no hook runs until the ground has said what the site may have forgotten")
+	} else if doubt.Open() {
 		problems = append(problems, "no hook runs until the ground has answered the crew's override")
 	}
 	if c.canRecord() {

@@ -39,16 +39,20 @@ type recovery struct {
 	epochRequest epochRequest
 	// gathering is set while the keepers that have returned are asked, and for a rest after that.
 	gathering bool
+	// duties has the ground's last request to retire or enlist each machine.
+	duties map[int]message.Request
+	// overriding is set while keepers that are retired are being overridden, and for a rest after that.
+	overriding bool
 }
 
 func newRecovery(c *Controller) *recovery {
-	r := &recovery{c: c}
+	r := &recovery{c: c, duties: map[int]message.Request{}}
 	r.alarm = loop.NewAlarm(c.loop, r.review)
 	handle(c, message.KindEpoch, r.hearAnswer)
 	// A receipt cannot tell of a copy's epoch once the ground has been restored or vouched for.
 	c.node.OnHigherEpoch(func(epoch uint64) {
 		if c.established {
-			r.hearOf(known.Position{Epoch: epoch})
+			r.hearFromGround(known.Position{Epoch: epoch}, false)
 		}
 	})
 	return r
@@ -82,22 +86,45 @@ func (r *recovery) wentBack() bool {
 	return own.Merge(seen) != own || shared
 }
 
-// hearOf takes word from an agent, a peer or the ground of how far a log has come.
+// hearOf takes word from an agent or a peer of how far a log has come.
 func (r *recovery) hearOf(position known.Position) {
 	if seen := r.c.keeper.Site().Log; seen.Merge(position) != seen && r.c.position().Merge(position) != r.c.position() {
 		r.c.keeper.Record(known.Value{Site: &known.Site{Log: position}}, r.soon)
 	}
 }
 
+// hearFromGround is hearOf for the position of a report. The keepers record that before it is sent, so if
+// they have forgotten it, more disks have gone back than they can bear, as when the whole site is
+// put back from images. No hook then runs until the ground has said which generations may have begun.
+func (r *recovery) hearFromGround(reported known.Position, wentBack bool) {
+	c, site := r.c, r.c.keeper.Site()
+	if wentBack = wentBack && reported.Epoch >= site.Log.Epoch; !wentBack && site.Log.Merge(reported) == site.Log {
+		return
+	}
+	news := known.Site{Log: reported}
+	if wentBack { // this log may have come as far again by now, and must still begin a new epoch
+		news.Log.Term = max(reported.Term, site.Log.Term+1)
+	}
+	if !site.Doubt.Open() { // the crew's override has not told of it already
+		const text = "the site has gone back to an earlier state, as from an image, or a copy has spoken for it; " +
+			"a hook may have run again, an older release may have started, and apps' data may be old"
+		news.Doubt = known.Doubt{Time: max(c.now(), site.Doubt.Time+1), Nonce: c.loop.Rand().Uint64() | 1, WentBack: true}
+		news.Losses = site.Losses.With(message.Loss{Kind: message.LostHistory, Text: text, Occasion: reported.Epoch})
+	}
+	c.keeper.Record(known.Value{Site: &news}, r.soon)
+}
+
 func (r *recovery) review() {
 	c, status := r.c, r.c.group.Status()
-	if c.established && r.wentBack() {
+	if c.established && (r.wentBack() || c.declared != c.keeper.Site().Declared) {
 		c.become(order.Leader, c.fence)
 	}
 	sound := c.established || c.role == order.Follower && led(status)
 	// A leader can lose its read quorum in office, to keepers that return empty.
 	read, _ := c.keeper.Quorums()
-	troubled := !sound || c.established && !read && !c.trustsLog() && c.keeper.Fences(c.keeper.Moment())
+	lost, _ := r.lostKeepers()
+	groundCanHelp := len(lost) > 0 || c.keeper.Fences(c.keeper.Moment())
+	troubled := !sound || c.established && !read && !c.trustsLog() && groundCanHelp
 	if r.troubled != troubled {
 		r.troubled, r.since, r.restUntil = troubled, c.loop.Elapsed(), 0
 	}
@@ -106,6 +133,7 @@ func (r *recovery) review() {
 	}
 	r.reviewEpochRequest()
 	r.reviewDoubt()
+	r.reviewLostKeepers()
 	switch {
 	case sound, r.busy, c.broken != nil, !r.passed(r.restUntil):
 	case c.role == order.Leader:

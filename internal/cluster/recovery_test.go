@@ -469,6 +469,7 @@ func TestWordOfACopyOfTheControllersBeginsANewEpoch(t *testing.T) {
 	s := installed(t, 3)
 	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().fence.Term + 3})
 	s.await("a new epoch", func() bool { return s.report.Epoch > 1 })
+	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
 	s.install(intent(2, "b"))
 }
 

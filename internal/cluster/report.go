@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
@@ -37,11 +39,15 @@ type reporter struct {
 	keys uint32
 	// overrideHeard is the time of the last override that the ground has confirmed.
 	overrideHeard int64
+	// losses is the sum of those last seen, and lossesHeard of those that the ground has confirmed.
+	losses, lossesHeard digest.Short
+	lossesShown         *loop.Alarm
 }
 
 func newReporter(c *Controller) *reporter {
 	r := &reporter{c: c}
 	r.alarm = loop.NewAlarm(c.loop, r.post)
+	r.lossesShown = loop.NewAlarm(c.loop, r.dropLosses)
 	c.group.OnTrouble(r.review)
 	c.node.OnContact(func() {
 		r.urgent = true
@@ -76,9 +82,31 @@ func (r *reporter) review() {
 		r.problems = problems
 		r.changed(false)
 	}
+	if losses := message.SumOf(r.c.keeper.Site().Losses.Untold()); losses != r.losses {
+		r.losses = losses
+		r.changed(true)
+	}
 	if keys := r.c.fewestKeys(); keys != r.keys {
 		r.changed(keys > r.keys) // an operator waits for word of a new one
 		r.keys = keys
+	}
+}
+
+// showLossesFor is how long the alert of a loss lasts, from when the ground has heard of it.
+const showLossesFor = 24 * time.Hour
+
+func (r *reporter) confirmLosses(heard digest.Short) {
+	if heard != r.lossesHeard {
+		r.lossesShown.Stop()
+	}
+	if r.lossesHeard = heard; heard != 0 {
+		r.lossesShown.Within(showLossesFor)
+	}
+}
+
+func (r *reporter) dropLosses() {
+	if losses := r.c.keeper.Site().Losses; message.SumOf(losses.Untold()) == r.lossesHeard {
+		r.c.keeper.Record(known.Value{Site: &known.Site{Losses: losses.AllTold()}}, func() {})
 	}
 }
 
@@ -124,6 +152,9 @@ func (r *reporter) postReport() {
 			troubles = append(troubles, status.App)
 		}
 	}
+	for _, doubt := range report.Doubts {
+		troubles = append(troubles, doubt.String())
+	}
 	post := r.poster(troubles)
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
 	c.recovery.requestEpoch(post)
@@ -165,7 +196,7 @@ func (c *Controller) report() message.Report {
 	report := message.Report{
 		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: c.size,
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
-		Keys: c.fewestKeys(), Keepers: c.keepers(), Problems: c.problems(), Level: level.Top,
+		Keys: c.fewestKeys(), Keepers: c.keepers(), Problems: c.problems(), Level: level.Top, Losses: c.keeper.Site().Losses.Untold(),
 	}
 	if c.heard > replica.FirstEpoch && c.config.Stored != nil {
 		report.Stored = c.config.Stored()
@@ -192,6 +223,7 @@ func (c *Controller) report() message.Report {
 		if a.Record.Listed(c.heard) || a.Record.Phase == app.Removed && unpurged(c.present(a)) != "" {
 			report.Apps = append(report.Apps, c.status(a))
 		}
+		report.Doubts = append(report.Doubts, c.doubts(a)...)
 		for _, log := range a.Record.Logs {
 			report.Logs = append(report.Logs, log.ID)
 		}

@@ -39,6 +39,9 @@ type oneOff struct {
 }
 
 func (d *controls) receive(request message.Request, done func()) {
+	if d.c.recovery.hearOfDuty(request); !d.c.established { // the next leader is given it again
+		return
+	}
 	if _, unconfirmed := d.answers[request.ID]; unconfirmed {
 		done()
 		return
@@ -88,7 +91,7 @@ func (d *controls) work() {
 func (d *controls) begin(e *oneOff) {
 	a, ofMachine := d.c.apps[e.App], e.Action >= message.Drain && e.Action <= message.Enlist
 	switch {
-	case e.Action < message.ReadLogs || e.Action > message.Fetch:
+	case e.Action < message.ReadLogs || e.Action > message.Discard:
 		d.finish(e, "this cluster's version does not know that request")
 	case ofMachine && (e.Machine < 0 || e.Machine >= d.c.size):
 		d.finish(e, fmt.Sprintf("the cluster has no machine %d", e.Machine))
@@ -103,10 +106,17 @@ func (d *controls) begin(e *oneOff) {
 	case e.Action == message.ReadLogs:
 		e.Hook = e.Hook || a.Record.Version != nil && a.Record.Version.Spec.Job
 		d.read(e, a)
-	case a.Record.Target() != nil && a.Record.Target().Spec.Job:
-		d.finish(e, "a job has no instance to restart; deploy it again to run it again")
 	case e.ID <= d.c.keeper.Site().Request:
 		d.finish(e, mayBeRepeated)
+	case e.Action == message.Adopt || e.Action == message.Discard:
+		d.c.Decide(e.Request, func(err error) {
+			if err != nil {
+				e.answer.Problem = err.Error()
+			}
+			d.finish(e, "")
+		})
+	case a.Record.Target() != nil && a.Record.Target().Spec.Job:
+		d.finish(e, "a job has no instance to restart; deploy it again to run it again")
 	case a.Record.Target() == nil || a.Record.Phase == app.Held:
 		d.finish(e, "the app is not running a good release")
 	default:

@@ -42,14 +42,14 @@ func (c *Controller) step(a *tracked) {
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
-	if c.cancelStrayHooks(a, slots); c.followInstances(a) {
+	if c.cancelStrayHooks(a, slots); c.trackHomes(a) {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {
 		c.change(a, func(r *app.Record) { c.advance(a, r, intent) })
 		return
 	}
-	if r.Phase == app.Unborn || r.Behind() || c.recallHomes(a, slots) {
+	if r.Phase == app.Unborn || r.Behind() {
 		return
 	}
 	c.stopStrays(a, slots)

@@ -58,7 +58,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		status.Note = cmp.Or(c.needGone(target.Spec), c.blocker(a, slots))
 		status.Stuck = status.Note != ""
 	} else if status.Healthy < status.Replicas {
-		status.Note = cmp.Or(c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target), c.awaitedPort(a, target, slots))
+		status.Note = cmp.Or(c.dataObstacle(a), c.felling(a, target, slots), stuck(slots), blockedRevert(r, slots), crashing(slots), c.homeless(a, target), c.awaitedService(a, target), c.awaitedPort(a, target, slots))
 		if status.Note != "" && (r.Phase == app.Failed || r.Phase == app.Held && !failsAlone(slots, r.Version)) {
 			status.Note = r.WithCause(status.Note)
 		}
@@ -128,6 +128,8 @@ func (c *Controller) blocker(a *tracked, slots []*place.Slot) string {
 		}
 		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine)
 	case target == nil:
+	case c.dataObstacle(a) != "":
+		return c.dataObstacle(a)
 	case c.suspected(a, target):
 		return truncate(fmt.Sprintf("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", c.lost(a)), app.LongestNote)
 	case !target.Spec.Stateful && len(c.best(a, target, 1, nil)) == 0:

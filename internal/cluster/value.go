@@ -17,9 +17,10 @@ func (c *Controller) agree(a *tracked) bool {
 		return false
 	}
 	// Release 7496711 wrote only the log, which is then the first or the newer copy.
-	ahead := r.Extend(value)
+	// The log may be from before a declaration, so its choices do not count.
+	ahead := value.Merge(r.Extend(value).Prohibitions())
 	if !r.Recorded && r.Generation > 0 && r.Generation >= value.Begun.Generation {
-		ahead = r.WithHomes(ahead, c.keeper.Site())
+		ahead = r.WithHomes(r.Extend(value), c.keeper.Site())
 	}
 	if !ahead.Equal(a.Known) {
 		c.recordValue(a, ahead, func() {})
@@ -37,6 +38,9 @@ func (c *Controller) agree(a *tracked) bool {
 func (c *Controller) recordValue(a *tracked, value known.App, done func()) {
 	reign := c.reign
 	a.committing = true
+	if c.declared != c.keeper.Site().Declared { // this leader is about to leave office
+		value = value.Prohibitions()
+	}
 	c.keeper.Record(known.Value{Apps: map[string]known.App{a.Name: value}}, func() {
 		if reign == c.reign {
 			a.committing, a.Known, a.agreed = false, c.keeper.App(a.Name), nil

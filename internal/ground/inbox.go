@@ -18,6 +18,7 @@ func (g *Ground) listen() {
 		if heard.Body.Heard < g.ledger.Reformed() {
 			g.outbox.repeatReceipt(heard.Cluster)
 		}
+		g.outbox.weigh(heard)
 		return ledger.Command{Report: heard}, g.ledger.IsNews(*heard)
 	})
 	handle(g, message.KindLog, func(heard *ledger.Heard[message.Log]) (ledger.Command, bool) {

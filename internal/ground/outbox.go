@@ -32,6 +32,8 @@ type outbox struct {
 	posted map[ledger.Change][]slot
 	// offers holds each pair's intents.
 	offers map[ledger.Change]offers
+	// relapsed holds the stamp of each cluster's stored report, if one signed since has come from earlier in its log.
+	relapsed map[string]message.Stamp
 }
 
 // offers are the intents that are posted for a pair, oldest first.
@@ -50,6 +52,7 @@ type offer struct {
 // forget is for when the node has withdrawn everything.
 func (o *outbox) forget() {
 	o.posted, o.offers = map[ledger.Change][]slot{}, map[ledger.Change]offers{}
+	o.relapsed = map[string]message.Stamp{}
 }
 
 type slot struct {
@@ -106,6 +109,9 @@ func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 	var notices []notice
 	if receipt, wanted := o.ledger.Receipt(site); wanted {
 		receipt.Files = o.arrived(site)
+		if stamp, relapsed := o.relapsed[site.Name]; relapsed && stamp == site.Stamp {
+			receipt.WentBack, receipt.Index = true, site.Report.Index
+		}
 		notices = append(notices, notice{slot: slot{message.KindReceipt, to, ""}, body: receipt})
 	}
 	for _, offer := range site.Offers {
@@ -122,6 +128,15 @@ func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
 		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request})
 	}
 	return notices
+}
+
+// weigh tells a cluster if its log has gone back. Its reports are no news until it begins a new epoch.
+func (o *outbox) weigh(heard *ledger.Heard[message.Report]) {
+	site := o.ledger.Site(heard.Cluster)
+	if site != nil && !site.Bare && heard.Body.Compare(site.Report) < 0 && heard.Stamp.Compare(site.Stamp) > 0 {
+		o.relapsed[site.Name] = site.Stamp
+		o.updateSite(site, false)
+	}
 }
 
 // repeatReceipt has a posted receipt stamped anew, so that every hop takes it for news.

@@ -54,7 +54,7 @@ func (s *slot) stepHook() {
 	if h.launch == nil {
 		h.launch = &launch{files: s.prepare(h.Version.Release, h.runtime)}
 	}
-	if h.launch.files.stuck != "" || h.Generation < s.Generation {
+	if h.launch.files.stuck != "" || h.Generation < s.Generation || h.launch.files.ready && s.lacksData(&h.Version) {
 		s.endHook(order.HookDeclined, nil)
 		return
 	}
@@ -110,6 +110,7 @@ func (s *slot) followHook(id string, age time.Duration) {
 			return
 		}
 		stop(&h.timeout)
+		s.noteEnd()
 		switch {
 		case h.timedOut:
 			s.failHook(fmt.Sprintf("still running after %v", limit))

@@ -16,6 +16,8 @@ type DataTags interface {
 	All() (map[string]uint64, error)
 	// Set takes effect before any later write to the data does. 0 deletes the tag.
 	Set(app string, since uint64)
+	// Contents may be called off the loop.
+	Contents(app string) Contents
 	// SetAside moves the data of an app that has no instance to where only a purge deletes it.
 	SetAside(app string, done func(error))
 }
@@ -39,6 +41,12 @@ func (a *Agent) loadTags() error {
 		if s.DataSince != tags[s.app] {
 			a.config.Tags.Set(s.app, s.DataSince)
 		}
+		if s.replica > 0 {
+			s.data.had = decodeContents(tags[contentsTag(s.app)])
+		}
+		if _, exists := tags[s.app]; exists && s.DataSince == 0 {
+			s.weighContents(a.config.Tags.Contents(s.app), false)
+		}
 		// The purge was done, and the agent ended before it had stored that.
 		s.Purge = s.Purge && s.DataSince < cmp.Or(s.PurgedBy, s.Generation)
 	}
@@ -48,7 +56,7 @@ func (a *Agent) loadTags() error {
 // tag comes before anything that may write the app's data.
 func (s *slot) tag(generation uint64) {
 	if s.DataSince == 0 {
-		s.DataSince, s.edited = generation, true
+		s.DataSince, s.data.doubt, s.edited = generation, 0, true
 		s.agent.config.Tags.Set(s.app, generation)
 	}
 }
@@ -79,6 +87,7 @@ func (s *slot) findsData() bool {
 	}
 	if tags[s.app] != 0 {
 		s.DataSince, s.replica, s.edited = tags[s.app], int(tags[replicaTag(s.app)]), true
+		s.data.had, s.data.doubt = decodeContents(tags[contentsTag(s.app)]), 0
 	}
 	return tags[s.app] != 0
 }
@@ -99,6 +108,7 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 	a := s.agent
 	if len(runtimes) == 0 {
 		s.tagReplica(0)
+		s.data.doubt, s.data.emptied = 0, 0
 		a.config.Tags.Set(s.app, 0)
 		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true
 		s.changed()

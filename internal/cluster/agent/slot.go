@@ -84,6 +84,7 @@ type slot struct {
 	// replica is as in order.Slot.
 	replica int
 	aside   *aside
+	data    data
 	// withdrawing is set during a try, and the rest after a failed one.
 	withdrawing     bool
 	withdrawalStuck string
@@ -125,6 +126,7 @@ func (s *slot) changed() {
 		s.stepHook()
 		s.stepPurge()
 		s.stepAside()
+		s.stepData()
 		s.stepWithdrawal()
 		s.stepConfirmation()
 		s.agent.retain()
@@ -169,6 +171,7 @@ func (s *slot) status() order.Slot {
 	}
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
+		status.Doubt, status.Emptied = s.data.doubt, s.data.emptied
 	}
 	if s.Version != nil {
 		status.Version = s.Version.ID
@@ -254,6 +257,9 @@ func (s *slot) obey(o order.Order) {
 			s.fetch = nil
 		}
 	}
+	if o.Retag != 0 {
+		s.retag(o.Retag, o.Generation)
+	}
 	if o.Judge > s.Judged {
 		s.Judged, s.edited = o.Judge, true
 		s.judgeAfresh()
@@ -310,7 +316,7 @@ func (s *slot) stepInstance() {
 		s.launch = &launch{files: s.prepare(s.Version.Release, s.agent.runtime(s.Version.Spec.Runtime))}
 	}
 	switch {
-	case !s.launch.files.ready:
+	case !s.launch.files.ready, s.lacksData(s.Version):
 	case s.instance != nil:
 		s.stopInstance()
 	case s.awaitsPort():
@@ -422,7 +428,7 @@ func (s *slot) follow(runtime Runtime, id string, version *order.Version, grante
 func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	version := order.NewVersion(survivor.Release, survivor.Spec, survivor.Restart)
 	s.tag(survivor.Generation)
-	s.claimData(version, survivor.Env)
+	s.claimForSurvivor(version, survivor.Env)
 	s.Runtime, s.edited = survivor.Spec.Runtime, true
 	switch {
 	case survivor.Hook:

@@ -70,7 +70,7 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 		}
 		s.changed()
 	}
-	prepared := func(err error) {
+	checkRoom := func(err error) {
 		checker, ok := as[RoomChecker](runtime)
 		if err != nil || !ok {
 			finish(err)
@@ -82,6 +82,13 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 			}
 			finish(err)
 		})
+	}
+	prepared := func(err error) {
+		if err == nil && s.wantsStateful() {
+			s.inspect(func() { checkRoom(nil) })
+		} else {
+			checkRoom(err)
+		}
 	}
 	attempt = func() {
 		if a.config.Depot.Has(release) {

@@ -11,6 +11,8 @@ import (
 	"lodestar/internal/platform/lan"
 )
 
+func (keptTags) Contents(string) Contents { return Contents{} }
+
 type keptTags struct {
 	DataTags
 	tags map[string]uint64

@@ -65,6 +65,9 @@ func (s *slot) hear(event Event) {
 	current := s.current()
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)
+		if s.instance.stopping {
+			s.noteEnd()
+		}
 		s.instance, s.trial.lasted = nil, false
 		s.launch.outdate()
 		if current && event.Refused {

@@ -381,6 +381,16 @@ func (r *Record) Spreads(version *order.Version) bool {
 	return (r.Phase == Rolling || r.Phase == Running) && version.ID == IDOf(r.Version) && !version.Spec.Stateful && !version.Spec.Job && version.Spec.Replicas != spec.All
 }
 
+// Replicated is the stateful version whose replicas should have homes, or nil.
+func (r *Record) Replicated() *order.Version {
+	for _, version := range []*order.Version{r.Target(), r.Good} {
+		if IsStateful(version) {
+			return version
+		}
+	}
+	return nil
+}
+
 // noteOutside comes before a generation takes the record's place.
 func (r *Record) noteOutside(generation uint64) {
 	if RunsOutside(r.Good) {

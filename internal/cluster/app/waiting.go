@@ -116,6 +116,8 @@ func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 		return message.ForRelease, true
 	case intent.Paused:
 		return message.ForResume, true
+	case !reached(intent.NotBefore) && r.Behind():
+		return message.ForTimeAfterLoss, true
 	case !reached(intent.NotBefore):
 		return message.ForTime, true
 	}

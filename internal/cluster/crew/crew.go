@@ -34,6 +34,8 @@ const (
 	Retire   Verb = "retire"
 	Enlist   Verb = "enlist"
 	Override Verb = "override"
+	Adopt    Verb = "adopt"
+	Discard  Verb = "discard"
 )
 
 // Command is one thing that the crew asks. The answer to each is the Status.
@@ -44,6 +46,8 @@ type Command struct {
 	Reason  string `json:"reason,omitempty"`
 	// Generation is the one to revert, or 0 for whichever is current.
 	Generation uint64 `json:"generation,omitempty"`
+	// Replica is the one that adopts a machine's data, or nil if only one can be meant.
+	Replica *int `json:"replica,omitempty"`
 }
 
 // Handler serves a controller's crew commands.
@@ -87,7 +91,7 @@ func Standby() http.Handler {
 }
 
 func obey(controller *cluster.Controller, command Command, done func(error)) {
-	duties := map[Verb]message.Action{Drain: message.Drain, Retire: message.Retire, Enlist: message.Enlist}
+	actions := map[Verb]message.Action{Drain: message.Drain, Retire: message.Retire, Enlist: message.Enlist, Adopt: message.Adopt, Discard: message.Discard}
 	switch command.Verb {
 	case Look:
 		done(nil)
@@ -100,7 +104,9 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 	case Revert:
 		controller.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:
-		controller.Assign(command.Machine, duties[command.Verb], done)
+		controller.Assign(command.Machine, actions[command.Verb], done)
+	case Adopt, Discard:
+		controller.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine, Replica: command.Replica}, done)
 	default:
 		done(fmt.Errorf("this controller's version does not know %q", command.Verb))
 	}

@@ -1,6 +1,7 @@
 package crew
 
 import (
+	"strings"
 	"time"
 
 	"lodestar/internal/cluster"
@@ -57,6 +58,12 @@ func statusOf(controller *cluster.Controller) (Status, error) {
 		Down: report.Down.Members(), Drained: report.Drained.Members(), Retired: report.Retired.Members(), ControllersDown: report.ControllersDown.Members(),
 		Keepers: Keepers{Controllers: report.Keepers.Controllers.Members(), Machines: report.Keepers.Machines.Members()}, Problems: report.Problems,
 		Apps: []App{}, Instances: append([]cluster.Instance{}, instances...),
+	}
+	for _, doubt := range report.Doubts {
+		status.Problems = append(status.Problems, doubt.App+": "+doubt.String())
+	}
+	for _, loss := range report.Losses {
+		status.Problems = append(status.Problems, strings.TrimPrefix(loss.App+": "+loss.Text, ": "))
 	}
 	for _, reported := range report.Apps {
 		app := App{

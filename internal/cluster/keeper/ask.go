@@ -84,7 +84,7 @@ func (k *Keeper) initAsker() {
 func (k *Keeper) Look(done func()) { k.wait(&waiter{goal: looked, done: done}) }
 
 // Record adds news, and calls done once all that this node holds is recorded. The
-// values may by then have grown by what the keepers knew.
+// values may by then have grown by what the keepers knew. News counts as chosen under the present declaration.
 func (k *Keeper) Record(news known.Value, done func()) {
 	k.wait(&waiter{goal: recorded, news: news, done: done})
 }
@@ -121,6 +121,7 @@ func (k *Keeper) Probe(roster known.Roster, done func(answers bool)) {
 func (k *Keeper) Review() { k.wake() }
 
 func (k *Keeper) wait(w *waiter) {
+	w.news.Declared = k.site.Declared
 	k.queued = append(k.queued, w)
 	k.wake()
 }

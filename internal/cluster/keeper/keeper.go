@@ -121,6 +121,8 @@ type packet struct {
 	// Testimony is given while a doubt is open.
 	Testimony testimony `cbor:"10,keyasint,omitzero"`
 	Keys      uint32    `cbor:"11,keyasint,omitempty"`
+	// Dated is false from release 25c844c, which does not set Value.Declared.
+	Dated bool `cbor:"12,keyasint,omitempty"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
@@ -202,11 +204,16 @@ func (k *Keeper) changed(app string) {
 // merge takes in a value, which from holds unless it is nil.
 func (k *Keeper) merge(value known.Value, from *peer) {
 	var batch disk.Batch
-	forAll, testified := false, false
+	forAll, testified := value.Declared > k.site.Declared, false
+	if value.Site != nil {
+		testified = k.testify(k.site.Merge(*value.Site).Doubt, &batch)
+	}
+	if value.Declared != k.site.Declared {
+		value = k.align(value, &batch)
+	}
 	if value.Site != nil {
 		if merged := k.site.Merge(*value.Site); !merged.Equal(k.site) {
-			testified = k.testify(merged.Doubt, &batch)
-			forAll, k.site = !merged.SameMembers(k.site) || merged.Controls.Sum != k.site.Controls.Sum, merged
+			forAll, k.site = forAll || !merged.SameMembers(k.site) || merged.Controls.Sum != k.site.Controls.Sum, merged
 			batch.Set(siteKey, order.Encode(merged))
 			for _, p := range k.peers {
 				p.hasSite = false
@@ -246,6 +253,34 @@ func (k *Keeper) merge(value known.Value, from *peer) {
 			}
 		}
 	}
+}
+
+// align brings this node's value and another under the later of their declarations, and returns the other.
+func (k *Keeper) align(other known.Value, batch *disk.Batch) known.Value {
+	site := *cmp.Or(other.Site, &known.Site{})
+	if lost := append(k.site.LostHolds(site), site.LostHolds(k.site)...); len(lost) > 0 {
+		site.Losses = site.Losses.Merge(k.site.Losses).With(lost...)
+		other.Site = &site
+	}
+	if other.Declared < k.site.Declared {
+		return other.Under(k.site.Declared)
+	}
+	own := k.value().Under(other.Declared)
+	k.site, k.apps = *own.Site, own.Apps
+	batch.Set(siteKey, order.Encode(k.site))
+	k.changed("")
+	for _, name := range k.Apps() {
+		batch.Set(appPrefix+name, order.Encode(k.apps[name]))
+		k.changed(name)
+	}
+	for _, p := range k.peers { // each drops its own choices too
+		p.hasSite, p.has, p.lacks = false, nil, true
+	}
+	return other
+}
+
+func (k *Keeper) value() known.Value {
+	return known.Value{Site: &k.site, Apps: k.apps, Declared: k.site.Declared}
 }
 
 func (p *peer) holds(app string) {
@@ -308,7 +343,7 @@ func (k *Keeper) send(to *peer, m packet) {
 		k.loop.Post(func() { k.receive(to, m) })
 		return
 	}
-	if !to.hasSite {
+	if m.Value.Declared, m.Dated = k.site.Declared, true; !to.hasSite {
 		m.Value.Site, to.hasSite = &k.site, true
 	}
 	k.config.Net.Send(to.node, lan.Keepers, order.Encode(m))
@@ -340,6 +375,9 @@ func (k *Keeper) sendAll(to *peer, m packet) {
 }
 
 func (k *Keeper) receive(from *peer, m packet) {
+	if !m.Dated {
+		m.Value.Declared = cmp.Or(m.Value.Site, &k.site).Declared
+	}
 	k.merge(m.Value, from)
 	from.voterless, from.hears, from.keys = m.Voterless, m.Hears, m.Keys
 	if !from.speaks || from.trust != m.Trust {

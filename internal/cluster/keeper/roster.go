@@ -136,6 +136,9 @@ type Declaration struct {
 	// sessions as old as that Moment. They hold whatever was recorded since, and
 	// once they have stored the declaration the rest can neither look nor record.
 	Since uint64
+	// Number, unless 0, ends the choices that only the silent keepers know. It takes effect
+	// once the declaration is made, since the rest may go on if that fails.
+	Number uint64
 
 	made bool
 }
@@ -158,6 +161,7 @@ func (k *Keeper) fences(rosters []known.Roster, since uint64, answer func(lan.Pe
 
 // Declare makes a declaration, and says whether enough nodes stored it.
 func (k *Keeper) Declare(d Declaration, done func(made bool)) {
+	d.News.Declared = k.site.Declared
 	k.merge(d.News, nil)
 	d.Roster = k.propose(d.Roster)
 	k.startOver()
@@ -173,7 +177,11 @@ func (k *Keeper) conclude(a *asking) {
 		}
 		if d.made = d.Since == 0 || k.fences(k.site.Rosters[:len(k.site.Rosters)-1], d.Since, a.answer); d.made {
 			d.Roster.Done = true
-			k.merge(rosterValue(d.Roster), nil)
+			value := k.value()
+			if value.Site = new(k.site.Merge(*rosterValue(d.Roster).Site)); d.Number != 0 {
+				value = value.Declare(d.Number, d.Since == 0)
+			}
+			k.merge(value, nil)
 			k.assure(a)
 		}
 	}

@@ -49,7 +49,7 @@ func (k *Keeper) Gather(done func(whole bool)) {
 }
 
 func (k *Keeper) returned(counts func(lan.Peer) bool) bool {
-	if !k.site.Doubt.Open() {
+	if !k.site.Doubt.Open() || k.site.Doubt.WentBack {
 		return false
 	}
 	var before known.Site

@@ -123,20 +123,6 @@ const (
 	Spent
 )
 
-// Homes holds the machine of each stateful replica. Revision counts its changes, and begins
-// again if it is forgotten, so the site's Declared and the log's Epoch at the last change come first.
-type Homes struct {
-	Declared uint64 `cbor:"3,keyasint,omitempty"`
-	Epoch    uint64 `cbor:"4,keyasint,omitempty"`
-	Revision uint64 `cbor:"1,keyasint"`
-	Machines []int  `cbor:"2,keyasint,omitempty"`
-}
-
-// Revise returns the homes that follow these at a site.
-func (h Homes) Revise(site Site, machines []int) Homes {
-	return Homes{Declared: max(h.Declared, site.Declared), Epoch: max(h.Epoch, site.Log.Epoch), Revision: h.Revision + 1, Machines: machines}
-}
-
 // Worked is the machine on which a job last succeeded, and the first run to do so there under that generation.
 type Worked struct {
 	Generation uint64 `cbor:"1,keyasint"`
@@ -180,11 +166,6 @@ func (s Settled) rank(o Settled) int {
 }
 
 func (s Settled) compare(o Settled) int { return cmp.Or(s.rank(o), cmp.Compare(s.Sum, o.Sum)) }
-
-// Compare orders homes, oldest first.
-func (h Homes) Compare(o Homes) int {
-	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision), slices.Compare(h.Machines, o.Machines))
-}
 
 func oneIf(yes bool) int {
 	if yes {

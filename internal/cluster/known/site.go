@@ -22,9 +22,10 @@ type Site struct {
 	Override message.Override `cbor:"6,keyasint,omitzero"`
 	Voters   Voters           `cbor:"7,keyasint,omitzero"`
 	Doubt    Doubt            `cbor:"8,keyasint,omitzero"`
-	// Declared is the last epoch that the ground gave to keepers that had forgotten too much.
-	// Their counts may then have begun again, below those on a disk that is away.
-	Declared uint64 `cbor:"20,keyasint,omitempty"`
+	// Declared is where a keeper stores Value.Declared. The ground's declarations bear its epochs.
+	Declared    uint64      `cbor:"20,keyasint,omitempty"`
+	Declaration Declaration `cbor:"21,keyasint,omitzero"`
+	Losses      Losses      `cbor:"22,keyasint,omitempty"`
 }
 
 // Doubt is the last override that may have given up the record of a hook. No hook
@@ -36,13 +37,15 @@ type Doubt struct {
 	Nonce uint64 `cbor:"2,keyasint"`
 	// Answered is set once the answer's floors are recorded, or all that those keepers knew.
 	Answered bool `cbor:"3,keyasint,omitempty"`
+	// WentBack is set if there was no override, and the keepers themselves have forgotten. Only the ground can answer then.
+	WentBack bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Open reports whether the ground's answer is still owed.
 func (d Doubt) Open() bool { return d.Nonce != 0 && !d.Answered }
 
 func (d Doubt) compare(o Doubt) int {
-	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered))
+	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack))
 }
 
 // Voters says which controllers hold the three places in the Raft group. At
@@ -147,8 +150,13 @@ func Recall(last message.Change, holds map[string]string, duties map[int]Duty) (
 	return recalled
 }
 
+// Change names their last change.
+func (d Controls) Change() message.Change {
+	return message.Change{Epoch: d.Epoch, Revision: d.Revision}
+}
+
 func (d Controls) compare(o Controls) int {
-	return cmp.Or(cmp.Compare(d.Epoch, o.Epoch), cmp.Compare(d.Revision, o.Revision), oneIf(o.Recalled)-oneIf(d.Recalled), cmp.Compare(d.Sum, o.Sum))
+	return cmp.Or(d.Change().Compare(o.Change()), oneIf(o.Recalled)-oneIf(d.Recalled), cmp.Compare(d.Sum, o.Sum))
 }
 
 // Size is how many machines one of the ground's charters gives the cluster.
@@ -178,13 +186,16 @@ func (s Site) Merge(o Site) Site {
 	return Site{
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
-		Declared: max(s.Declared, o.Declared),
+		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
 	}
 }
 
 // Equal reports whether two values know the same.
 func (s Site) Equal(o Site) bool {
-	return s.SameMembers(o) && s.Log == o.Log && s.Controls.compare(o.Controls) == 0 && s.Size == o.Size && s.Request == o.Request && s.Override == o.Override && s.Doubt == o.Doubt && s.Declared == o.Declared
+	plain := func(s Site) [7]any {
+		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration}
+	}
+	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 && slices.Equal(s.Losses, o.Losses)
 }
 
 // SameMembers reports whether both have the same voters and rosters.
@@ -203,10 +214,4 @@ func (s Site) Newest() Roster {
 		return Roster{}
 	}
 	return s.Rosters[len(s.Rosters)-1]
-}
-
-// Value is a site's value and those of some apps.
-type Value struct {
-	Site *Site          `cbor:"1,keyasint,omitempty"`
-	Apps map[string]App `cbor:"2,keyasint,omitempty"`
 }

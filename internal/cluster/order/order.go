@@ -125,7 +125,7 @@ type Hello struct {
 type Order struct {
 	App string `cbor:"1,keyasint"`
 	Seq uint64 `cbor:"2,keyasint"`
-	// Generation is the app's, for Run and Stop.
+	// Generation is the app's, for Run, Stop and Retag.
 	Generation uint64 `cbor:"3,keyasint,omitempty"`
 	// Run is what the slot should run. Settled may come with it, or with Stop.
 	Run     *Version `cbor:"4,keyasint,omitempty"`
@@ -150,6 +150,8 @@ type Order struct {
 	WithdrawRelease digest.Sum `cbor:"110,keyasint,omitzero"`
 	// SetAside, with Stop, moves the app's data out of use, so that the next start finds none.
 	SetAside bool `cbor:"40,keyasint,omitempty"`
+	// Retag, unless 0, is the slot's next Replica. What the machine has then counts as that replica's data, or as Stale.
+	Retag int `cbor:"42,keyasint,omitempty"`
 	// StopHook ends a hook that is running. Its outcome is then unknown.
 	StopHook bool `cbor:"41,keyasint,omitempty"`
 	// Judge is the generation that rolls the slot's version out. What that version did here
@@ -183,9 +185,6 @@ type Hook struct {
 	Previous   digest.Sum `cbor:"4,keyasint,omitzero"`
 	Rollback   bool       `cbor:"5,keyasint,omitempty"`
 }
-
-// SetAside is a Slot's Replica while all its data is out of use.
-const SetAside = -1
 
 // ReplicaVariable gives a stateful replica its number.
 const ReplicaVariable = "LODESTAR_REPLICA"
@@ -297,8 +296,11 @@ type Slot struct {
 	// Left says what data may have outlived Generation's purge, outside the machine.
 	Left string `cbor:"120,keyasint,omitempty"`
 	// Replica is one more than the number of the stateful replica that has written the
-	// app's data here, 0 if none is known to have, or SetAside.
-	Replica int `cbor:"40,keyasint,omitempty"`
+	// app's data here, 0 if none is known to have, SetAside or Stale.
+	Replica int   `cbor:"40,keyasint,omitempty"`
+	Doubt   Doubt `cbor:"42,keyasint,omitempty"`
+	// Emptied is drawn each time that a replica's own directory is found to have lost all its files.
+	Emptied uint64 `cbor:"43,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Unchecked is true from when the agent adopts an instance until its first check has ended.

@@ -43,23 +43,6 @@ type Slot struct {
 	Judged uint64
 }
 
-// Owner is the replica that a machine's data belongs to, if it says.
-func (s *Slot) Owner(purge uint64) (replica int, known bool) {
-	return s.Replica - 1, s.Replica > 0 && s.DataSince != 0 && s.DataSince >= purge
-}
-
-// Foreign reports whether a machine's data belongs to another replica than this one.
-func (s *Slot) Foreign(replica int, purge uint64) bool {
-	owner, known := s.Owner(purge)
-	return known && owner != replica
-}
-
-func (s *Slot) Vacant() bool {
-	return (s.DataSince == 0 || s.Replica == order.SetAside) && s.Version == 0 && !s.Busy && !s.Hook.State.Open()
-}
-
-func (s *Slot) HasData() bool { return s.DataSince != 0 && s.Replica != order.SetAside }
-
 // Acknowledged reports whether the agent has seen every order for the slot.
 func (s *Slot) Acknowledged() bool { return s.Ack >= s.Sent }
 

@@ -76,7 +76,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 			continue
 		}
 		epoch.Floors[i].Purge = cmp.Or(l.lastPurge(pair), floor.Purge)
-		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation, offer.Made), 0
+		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
 				epoch.Floors[i].Settled = step.Generation
@@ -125,18 +125,13 @@ func (l *Ledger) lastPurge(pair *Pair) (generation uint64) {
 
 // lastReleased lowers a floor past the steps that the cluster has never had leave
 // to begin, so that they keep their hooks. A restore may have forgotten that an
-// older one was opened. A staged one has had none if its time lay ahead by both
-// clocks, the cluster's when it asked and the ground's when it answered.
-func (l *Ledger) lastReleased(pair *Pair, floor uint64, answered int64) uint64 {
+// older one was opened. A staged one counts, since the cluster's clock may have been ahead.
+func (l *Ledger) lastReleased(pair *Pair, floor uint64) uint64 {
 	if pair.Shown != nil && pair.Shown.Status.Generation >= floor {
 		return floor
 	}
 	for step := range l.past(pair) {
-		early := pair.site.Recovering != nil && step.NotBefore > max(answered, pair.site.Recovering.Moment.Observed) &&
-			(pair.Shown == nil || pair.Shown.Status.Generation < step.Generation) && pair.ShownBefore < step.Generation
-		// Only a report since a restore shows that no later generation was lost with it.
-		sinceRestore := step.Generation > l.meta.Jumped
-		unreleased := early && (sinceRestore || pair.Shown != nil) || sinceRestore && step.neverLet()
+		unreleased := step.Generation > l.meta.Jumped && step.neverLet()
 		if step.Generation <= floor && !unreleased {
 			return step.Generation
 		}
@@ -218,4 +213,17 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 		}
 	}
 	return nil
+}
+
+// wentBack reports whether a cluster that knows of no gap in its memory has reported less than it once did.
+func (s *Site) wentBack() bool {
+	if s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers {
+		return false
+	}
+	for _, pair := range s.pairs {
+		if shown := pair.Shown; shown != nil && shown.Moment != nil && (shown.Status.State != message.Removed || pair.Reported().Generation > 0) {
+			return true
+		}
+	}
+	return false
 }

@@ -43,6 +43,9 @@ func (c Command) Needs() Need {
 	if c.Level() >= level.Third {
 		return Need{fourthFormat, "raising the ground's level"}
 	}
+	if ask := c.Ask; ask != nil && (ask.Action == message.Adopt.String() || ask.Action == message.Discard.String() || ask.Replica != nil) {
+		return Need{fourthFormat, "adopting or discarding data"}
+	}
 	return Need{Format: thirdFormat}
 }
 

@@ -95,10 +95,10 @@ func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
 		{"remove purge waved, pause, resume", 0, 1},
 		{"remove purge waved, deploy 2 waved", 0, 1},
 		{"remove purge waved, vouch, pause", 0, 2},
-		{"deploy 2 at 50", 0, 1},
+		{"deploy 2 at 50", 0, 2},
 		{"deploy 2 at 50, vouch", 0, 2},
-		{"deploy 2 at 50, vouch, reported", 0, 1},
-		{"remove at 50", 0, 1},
+		{"deploy 2 at 50, vouch, reported", 0, 2},
+		{"remove at 50", 0, 2},
 		{"deploy 2 at 5, a day", -48 * time.Hour, 2},
 		{"deploy 2 at 5", 6 * time.Hour, 2},
 	} {

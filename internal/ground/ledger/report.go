@@ -202,6 +202,7 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 	// It always stands, so that controllers which revive an earlier epoch, or
 	// which a copy has spoken for, find out.
 	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: true, Override: site.Override, Forgotten: l.orphaned(site)}
+	receipt.Losses, receipt.WentBack = message.SumOf(site.Report.Losses), site.wentBack()
 	if site.Stamp.Epoch == site.Report.Epoch {
 		receipt.Term = site.Stamp.Term
 	}

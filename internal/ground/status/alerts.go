@@ -51,7 +51,7 @@ func (v View) findAlerts(troubles [lan.Replicas]replica.Trouble) []api.Alert {
 	for _, site := range v.Ledger.Sites() {
 		var own []api.Alert
 		if !site.Bare {
-			own = slices.Concat(v.contactAlerts(site), v.clusterAlerts(site))
+			own = slices.Concat(v.contactAlerts(site), v.clusterAlerts(site), lossAlerts(site))
 		}
 		alerts = append(alerts, own...)
 		for _, pair := range site.Pairs() {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/agent/datatag"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
@@ -37,6 +38,15 @@ func (r *runtime) All() (map[string]uint64, error) {
 func (r *runtime) Set(app string, since uint64) {
 	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: tagPrefix + app, Value: []byte(datatag.Encode(since)), Delete: since == 0}}})
 	r.data().Sync(func() {})
+}
+
+// Contents implements agent.DataTags. The model loses a directory only with its tag.
+func (r *runtime) Contents(app string) (found agent.Contents) {
+	_, found.Files = r.data().Get(dataPrefix + app)
+	if _, tagged := r.data().Get(tagPrefix + app); tagged || found.Files {
+		found.Directory = 1
+	}
+	return found
 }
 
 // SetAside implements agent.DataTags. The model keeps only the data that is in use.

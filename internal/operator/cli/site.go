@@ -36,6 +36,8 @@ func newSite(term *terminal) *cobra.Command {
 		{crew.Drain, "MACHINE", "Move a machine's instances away, except stateful ones", cobra.ExactArgs(1)},
 		{crew.Retire, "MACHINE", "Give a machine up, with its data", cobra.ExactArgs(1)},
 		{crew.Enlist, "MACHINE", "Return a drained, retired or copied machine to service", cobra.ExactArgs(1)},
+		{crew.Adopt, "APP --machine N", adoptShort, cobra.ExactArgs(1)},
+		{crew.Discard, "APP --machine N", discardShort, cobra.ExactArgs(1)},
 		{crew.Override, "-m WHY", "Go on without the keepers that are silent, giving up what only they know", cobra.NoArgs},
 	} {
 		asked := crew.Command{Verb: c.verb}
@@ -45,6 +47,10 @@ func newSite(term *terminal) *cobra.Command {
 		}
 		if c.verb == crew.Override {
 			requireFlags(command, "message")
+		}
+		if c.verb == crew.Adopt || c.verb == crew.Discard {
+			replica := bindData(command, &asked.Machine, c.verb == crew.Adopt)
+			command.PreRun = func(*cobra.Command, []string) { asked.Replica = replica() }
 		}
 		command.RunE = func(cmd *cobra.Command, args []string) (err error) {
 			if c.args == "MACHINE" {

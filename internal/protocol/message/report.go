@@ -64,6 +64,9 @@ type Report struct {
 	Problems []string `cbor:"31,keyasint,omitempty"`
 	// Override is the crew's last, until a Receipt confirms it.
 	Override Override `cbor:"32,keyasint,omitzero"`
+	// Losses are listed until a day after a Receipt has confirmed them.
+	Losses []Loss      `cbor:"141,keyasint,omitempty"`
+	Doubts []DataDoubt `cbor:"142,keyasint,omitempty"`
 	// Nonce asks the ground for an Epoch with what it knows of a relay's upgrades.
 	Nonce uint64 `cbor:"80,keyasint,omitempty"`
 	// Version is that of the reporter's program.
@@ -78,6 +81,11 @@ type Report struct {
 type Change struct {
 	Epoch    uint64 `cbor:"1,keyasint,omitempty"`
 	Revision uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Compare orders changes, oldest first.
+func (c Change) Compare(other Change) int {
+	return cmp.Or(cmp.Compare(c.Epoch, other.Epoch), cmp.Compare(c.Revision, other.Revision))
 }
 
 // Keepers names the nodes whose disks hold what a cluster has done.
@@ -191,6 +199,7 @@ const (
 	ForCrew
 	ForNeed
 	ForGround
+	ForTimeAfterLoss
 )
 
 func (r Reason) String() string {
@@ -204,7 +213,8 @@ func (r Reason) String() string {
 		"it is staged, and its time has not come",
 		"the crew has put it on hold",
 		"an app that it needs has not reached its generation",
-		"it has a hook, and the ground has yet to answer the crew's override")
+		"it has a hook, and the ground has yet to say whether that may have run",
+		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again")
 }
 
 // Outcome is how one generation ended. The crew's revert turns one that was
@@ -289,6 +299,10 @@ type Receipt struct {
 	// Forgotten are the generations that the report shows rolling out without their
 	// releases, which the ground will never send.
 	Forgotten []uint64 `cbor:"40,keyasint,omitempty"`
+	// Losses is the SumOf the report's.
+	Losses digest.Short `cbor:"141,keyasint,omitempty"`
+	// WentBack says that the cluster has reported less than it once did, and does not seem to know that it has forgotten.
+	WentBack bool `cbor:"142,keyasint,omitempty"`
 	// Files are those of which only some parts have arrived.
 	Files []Arrived `cbor:"95,keyasint,omitempty"`
 }

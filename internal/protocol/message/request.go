@@ -19,10 +19,14 @@ const (
 	Enlist
 	// Fetch asks for a file of an app's data directory, from level 2.
 	Fetch
+	// Adopt has a stateful replica run on the data that a machine has now, from level 3.
+	Adopt
+	// Discard gives up a machine's data that is in doubt, from level 3.
+	Discard
 )
 
 func (a Action) String() string {
-	return name(a, "unknown", "logs", "restart", "drain", "retire", "enlist", "fetch")
+	return name(a, "unknown", "logs", "restart", "drain", "retire", "enlist", "fetch", "adopt", "discard")
 }
 
 // The bytes of logs in one answer.
@@ -40,7 +44,7 @@ type Request struct {
 	// ID is above that of every earlier request to the cluster.
 	ID     uint64 `cbor:"1,keyasint"`
 	Action Action `cbor:"2,keyasint"`
-	// App is for ReadLogs, Restart and Fetch. Machine is for all but Restart.
+	// App is for all but Drain, Retire and Enlist. Machine is for all but Restart.
 	App     string `cbor:"3,keyasint,omitempty"`
 	Machine int    `cbor:"4,keyasint,omitempty"`
 	// Budget is shared by the machines' logs. 0 is DefaultLogBudget.
@@ -49,6 +53,8 @@ type Request struct {
 	Hook bool `cbor:"6,keyasint,omitempty"`
 	// Path is for Fetch.
 	Path string `cbor:"95,keyasint,omitempty"`
+	// Replica is for Adopt. Without it, the cluster must know which is meant.
+	Replica *int `cbor:"141,keyasint,omitzero"`
 }
 
 // Answer says what came of a request. Each has its own key, and is posted until

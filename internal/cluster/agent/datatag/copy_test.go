@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/loop/looptest"
 )
 
@@ -78,7 +77,7 @@ func TestDataBringsItsTagsBackToItsOwnClusterOnly(t *testing.T) {
 	expect("data that was kept out of a purge's way", tags, 0, 0)
 }
 
-func TestKnownBugDataOnADiskWithoutAttributesLosesItsTagsWithTheSystemDisk(t *testing.T) {
+func TestDataOnADiskWithoutAttributesIsFoundWithoutItsTags(t *testing.T) {
 	dir := t.TempDir()
 	data := filepath.Join(dir, "data", "db")
 	if err := errors.Join(os.MkdirAll(data, 0o700), unix.Mount("plain", data, "ramfs", 0, "")); err != nil {
@@ -97,12 +96,9 @@ func TestKnownBugDataOnADiskWithoutAttributesLosesItsTagsWithTheSystemDisk(t *te
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, func() error {
-		if all["db"] != 3 {
-			return errors.New("the data counts as none")
-		}
-		return nil
-	})
+	if since, listed := all["db"]; since != 0 || !listed || !tags.Contents("db").Files {
+		t.Errorf("the data counts as none: %v, %+v", all, tags.Contents("db"))
+	}
 }
 
 // deferred keeps its blocking work for the test to do.

@@ -7,6 +7,7 @@ package datatag
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"os"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop"
 )
@@ -118,6 +120,20 @@ func (d *Dir) Set(name string, since uint64) {
 }
 
 func (d *Dir) sync(dir string) { d.loop.Go(func() { d.warn(files.SyncDir(dir)) }, func() {}) }
+
+// Contents looks at an app's data directory and volumes. What cannot be read is not taken for gone.
+func (d *Dir) Contents(app string) (found agent.Contents) {
+	data := filepath.Join(d.data, app)
+	if heading, err := d.heading(data); !errors.Is(err, fs.ErrNotExist) {
+		found.Directory = crc32.ChecksumIEEE([]byte(heading)) | 1
+	}
+	for _, dir := range []string{data, filepath.Join(d.dir, "volumes", app)} {
+		_, err := os.Stat(dir)
+		found.Files = found.Files || !errors.Is(err, fs.ErrNotExist) && !isEmpty(dir)
+	}
+	found.Purged = d.wasPurged(app)
+	return found
+}
 
 // SetAside moves an app's data directory and volumes into a new directory under aside/APP.
 func (d *Dir) SetAside(app string, done func(error)) {

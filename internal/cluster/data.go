@@ -1,0 +1,209 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/homes"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/protocol/message"
+)
+
+// Package homes decides where each stateful replica's data is, and whether it may be used.
+// The controller records those decisions, and gives the orders.
+
+func (c *Controller) homesView(a *tracked, value known.App) homes.View {
+	r, site := a.Record, c.keeper.Site()
+	view := homes.View{
+		App: a.Name, Value: value, Machines: make([]homes.Machine, len(c.machines)), Good: r.Good, Target: r.Target(),
+		Rolling: r.Phase.InProgress(), Removed: r.Removed, Declared: site.Declared, ByHand: site.Declaration.ByHand, Booting: !c.passed(0, c.wall(hiccup)),
+		Rank: func(version *order.Version) []int { return c.best(a, version, len(c.machines), nil) },
+	}
+	var empty order.Slot
+	for index := range c.machines {
+		m := &c.machines[index]
+		seen := homes.Machine{
+			Slot: &empty, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Retags: m.retags(), Drained: c.controls.excused(index), Retired: c.controls.retired(index),
+			Restarting: !m.Present && !c.passed(m.Since, c.wall(hiccup)), Rebooting: !m.Present && !c.passed(m.Since, c.grace()),
+		}
+		if s := a.Slots[index]; s != nil {
+			seen.Slot, seen.Stopping = &s.Slot, c.stopping(s)
+		}
+		view.Machines[index] = seen
+	}
+	return view
+}
+
+// trackHomes keeps the homes level with what the machines have, in any phase. It reports whether it is recording.
+func (c *Controller) trackHomes(a *tracked) bool {
+	if a.Record.Replicated() == nil && len(a.Known.Homes.Machines)+len(a.decisions) == 0 && !a.Known.HomesForgotten() {
+		return false
+	}
+	if doubts := c.doubts(a); !slices.Equal(doubts, a.doubts) {
+		a.doubts = doubts
+		c.reporter.changed(true)
+	}
+	view := c.homesView(a, a.Known)
+	if !c.canRecord() || c.stepDecision(a, view) {
+		return a.committing
+	}
+	if recalled, losses, changed := view.Recall(); changed {
+		c.recordLosses(losses)
+		c.recordHomes(a, recalled)
+	} else if followed := view.Followed(); !slices.Equal(followed, a.Known.Homes.Machines) {
+		c.recordHomes(a, a.Known.Homes.Moved(followed))
+	} else if written, changed := view.Written(); changed {
+		c.recordHomes(a, written)
+	} else {
+		c.recordLosses(view.Losses())
+		for _, machine := range view.Outdated() {
+			c.orderIfHomesStand(a, a.Slots[machine], order.Order{Retag: order.Stale})
+		}
+	}
+	return a.committing
+}
+
+func (c *Controller) recordHomes(a *tracked, next known.Homes) {
+	a.Settling = next.Machines
+	for _, home := range next.Machines {
+		if c.atHand(home) {
+			c.slot(a, home) // by which other apps find it
+		}
+	}
+	c.recordValue(a, known.App{Homes: next.Revise(c.keeper.Site(), next.Machines)}, func() { c.agree(a) })
+}
+
+func (c *Controller) recordLosses(losses []message.Loss) {
+	if noted := c.keeper.Site().Losses; !slices.Equal(noted.With(losses...), noted) {
+		c.keeper.Record(known.Value{Site: &known.Site{Losses: noted.With(losses...)}}, func() {})
+	}
+}
+
+// settleHomes gives a home to each replica that has none. It reports whether it is recording, or the version must wait.
+func (c *Controller) settleHomes(a *tracked, version *order.Version) bool {
+	if !version.Spec.Stateful && !app.IsStateful(a.Record.Target()) {
+		return false
+	}
+	view := c.homesView(a, a.Known)
+	// The last good version waits too. Healed on another machine, it would draw the home there.
+	if _, waits := view.Awaited(); waits {
+		c.permitRestarts(a, c.present(a))
+		return true
+	}
+	if !version.Spec.Stateful {
+		return false
+	}
+	machines, setAside := view.Settle(version)
+	for _, machine := range setAside {
+		c.orderIfHomesStand(a, c.slot(a, machine), order.Order{Stop: true, SetAside: true})
+	}
+	if a.Settling = nil; !slices.Equal(machines, a.Known.Homes.Machines) {
+		c.recordHomes(a, a.Known.Homes.Moved(machines))
+	}
+	// A hook or a run that is claimed, and then cannot start, would keep every later generation waiting.
+	claims := version.Spec.Job || a.Record.Phase == app.Hooking && version == a.Record.Version
+	return a.committing || claims && len(view.Doubts(version)) > 0
+}
+
+// orderIfHomesStand asks the keepers before it has a machine give up the app's data, since
+// a leader that was deposed unawares would take a replica's new home for a machine to clear.
+func (c *Controller) orderIfHomesStand(a *tracked, s *place.Slot, o order.Order) {
+	if s.Clearing || s.Version == 0 && s.Busy || !s.Acknowledged() {
+		return
+	}
+	s.Clearing = true
+	decidedOn := a.Known.Homes
+	c.consult(a, func(value known.App, err error) {
+		if s.Clearing = false; err == nil && value.Homes.Compare(decidedOn) == 0 && a.Slots[s.Machine] == s && c.atHand(s.Machine) {
+			c.order(a, s, o)
+		} else {
+			c.wake.Within(c.wall(commitRetry))
+		}
+	})
+}
+
+// mayStartReplica gives the number of the replica that a machine may start. If a doubt has come up
+// since a hook was claimed there, that is called off.
+func (c *Controller) mayStartReplica(a *tracked, s *place.Slot, value known.App) (replica int, may bool) {
+	view := c.homesView(a, value)
+	if c.established && view.InDoubt(s.Machine) && s.Hook.State == order.HookPending && s.Acknowledged() {
+		c.order(a, s, order.Order{CancelHook: true})
+	}
+	return view.MayStart(s.Machine)
+}
+
+func (c *Controller) doubts(a *tracked) []message.DataDoubt {
+	if version := a.Record.Replicated(); version != nil {
+		return c.homesView(a, c.keeper.App(a.Name)).Doubts(version)
+	}
+	return nil
+}
+
+// dataObstacle says what the app's stateful replicas wait for on account of their data, if anything.
+func (c *Controller) dataObstacle(a *tracked) string {
+	if target := a.Record.Target(); app.IsStateful(target) {
+		return c.homesView(a, c.keeper.App(a.Name)).Obstacle(target)
+	}
+	return ""
+}
+
+// decision is a request to adopt or discard a machine's data.
+type decision struct {
+	message.Request
+	done func(error)
+	// recorded is set once its homes are, and retag is cleared once that has been ordered.
+	recorded bool
+	retag    int
+}
+
+// Decide adopts or discards what a machine has of an app's data. done is not called if
+// this controller stops leading first.
+func (c *Controller) Decide(request message.Request, done func(error)) {
+	switch a := c.apps[request.App]; {
+	case !c.established:
+		done(c.notEstablished())
+	case a == nil:
+		done(fmt.Errorf("this cluster has no app %q", request.App))
+	case request.Machine < 0 || request.Machine >= c.size:
+		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
+	default:
+		a.decisions = append(a.decisions, &decision{Request: request, done: done})
+		c.touch(a)
+	}
+}
+
+// stepDecision takes the oldest decision one step, and reports whether there is one.
+func (c *Controller) stepDecision(a *tracked, view homes.View) bool {
+	if len(a.decisions) == 0 {
+		return false
+	}
+	d := a.decisions[0]
+	finish := func(err error) {
+		a.decisions = a.decisions[1:]
+		c.touch(a)
+		d.done(err)
+	}
+	switch {
+	case !d.recorded:
+		decided, err := view.Discard(d.Machine)
+		if d.Action == message.Adopt {
+			decided, err = view.Adopt(d.Machine, d.Replica)
+		}
+		if d.recorded, d.retag = true, decided.Retag; err != nil {
+			finish(err)
+		} else {
+			c.recordHomes(a, decided.Homes)
+		}
+	case !c.atHand(d.Machine):
+		finish(fmt.Errorf("machine %d went out of reach meanwhile; see the app's status before you ask again", d.Machine))
+	case d.retag != 0:
+		c.order(a, c.slot(a, d.Machine), order.Order{Retag: d.retag, Generation: max(a.Record.Generation, a.Known.Floor.Generation)})
+		d.retag = 0
+	case c.slot(a, d.Machine).Acknowledged():
+		finish(nil)
+	}
+	return true
+}

@@ -1,0 +1,277 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+func (s *site) losses() (text string) {
+	for _, loss := range s.report.Losses {
+		text += loss.Text + "; "
+	}
+	return text
+}
+
+// doubts lists REPLICA@MACHINE KIND for each that the ground has heard of.
+func (s *site) doubts() (text string) {
+	for _, doubt := range s.report.Doubts {
+		text += fmt.Sprintf("%d@%d %v; ", doubt.Replica, doubt.Machine, doubt.Kind)
+	}
+	return text
+}
+
+// decide asks from the ground, and returns the answer's problem.
+func (s *site) decide(action message.Action, machine int, replica *int) string {
+	s.t.Helper()
+	defer s.runOnce(time.Hour)
+	return s.ask(message.Request{ID: uint64(100 + len(s.answers)), Action: action, App: web, Machine: machine, Replica: replica}).Problem
+}
+
+// reinstall empties a machine's system disk. The app's data goes too, unless it has a disk of its own.
+func (r *fakeRuntime) reinstall(ownDisk bool) {
+	r.powerOff()
+	r.wipe()
+	if clear(r.tags); !ownDisk {
+		r.loseData()
+	}
+	r.Host.Start()
+}
+
+func (r *fakeRuntime) loseData() {
+	clear(r.data)
+	r.writer = ""
+}
+
+func (r *fakeRuntime) crashAll() {
+	for id := range r.programs {
+		r.exit(id, 0, "killed")
+	}
+}
+
+var dataLosses = map[string]func(*fakeRuntime){
+	"a new disk":               func(m *fakeRuntime) { m.reinstall(false) },
+	"a disk that is unmounted": func(m *fakeRuntime) { m.powerOff(); m.loseData(); m.Host.Start() },
+	"a deletion as it runs":    func(m *fakeRuntime) { m.loseData(); m.crashAll() },
+	"a new disk as it runs": func(m *fakeRuntime) {
+		m.wipe()
+		clear(m.tags)
+		m.loseData()
+		m.Host.Start()
+		m.site.Run(time.Minute)
+		m.crashAll()
+	},
+	"a new disk, and lost logs": func(m *fakeRuntime) {
+		m.powerOff()
+		m.site.Run(time.Hour)
+		m.reinstall(false)
+		m.site.Run(time.Hour)
+		m.site.wipeControllers()
+	},
+}
+
+func TestAReplicaThatLostItsDataWaitsForADecision(t *testing.T) {
+	for how, lose := range dataLosses {
+		for kind, first := range map[string]message.Intent{"a service": stateful(1, 1), "a job": statefulJob(1, "*/30 * * * *")} {
+			for _, action := range []message.Action{message.Adopt, message.Discard, message.Retire} {
+				t.Run(fmt.Sprint(kind, ", ", how, ", ", action), func(t *testing.T) {
+					s := newSite(t, 1, 4)
+					s.install(first)
+					s.Run(70 * time.Minute)
+					starts := len(s.starts) + len(s.runs)
+					lose(s.machines[0])
+					s.build(first.Release)
+					s.Run(3 * time.Hour)
+					equal(t, "starts and runs", len(s.starts)+len(s.runs), starts)
+					equal(t, "the doubts", s.doubts(), "0@0 missing; ")
+					contains(t, s.status().Note, "machine 0 has lost its data")
+					equal(t, "the problem", s.decide(action, 0, nil), "")
+					equal(t, "it goes on", len(s.starts)+len(s.runs) > starts, true)
+					equal(t, "the doubts and the note", s.doubts()+s.status().Note, "")
+				})
+			}
+		}
+	}
+}
+
+func TestAReplicaStartsOnceItsDiskIsMountedAndALateDiscardSparesIt(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	home, writer := s.machines[0], s.machines[0].writer
+	dataLosses["a disk that is unmounted"](home)
+	s.Run(time.Hour)
+	home.data[web], home.writer = true, writer
+	s.Run(5 * time.Minute)
+	contains(t, s.decide(message.Discard, 0, nil), "not in doubt")
+	equal(t, "what it found", s.instances(web)[0].found, writer)
+}
+
+func TestNoHookRunsOnLostDataAndAPurgeEndsTheDoubt(t *testing.T) {
+	for how, lose := range dataLosses {
+		t.Run(how, func(t *testing.T) {
+			s := newSite(t, 1, 4)
+			s.install(stateful(1, 1))
+			s.send(message.Intent{App: web, Generation: 2, Remove: true})
+			s.expect(2, message.Removed)
+			lose(s.machines[0])
+			s.deploy(stateful(3, 1))
+			s.Run(time.Hour)
+			equal(t, "hooks, stuck and doubts", fmt.Sprint(len(s.hooks), s.status().Stuck, s.doubts()), "1 true0@0 missing; ")
+			s.send(message.Intent{App: web, Generation: 4, Remove: true, Purge: true})
+			s.expect(4, message.Removed)
+			s.install(stateful(5, 1))
+		})
+	}
+}
+
+func TestAReplicaWhoseDirectoryWasEmptiedStartsAndTheGroundIsToldForADay(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	s.machines[0].data[web] = false
+	s.machines[0].crashAll()
+	s.Run(3 * showLossesFor)
+	equal(t, "the replicas", s.replicas(), "0=0 ")
+	contains(t, s.losses(), "replica 0 found its data directory on machine 0 empty")
+	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Losses: message.SumOf(s.report.Losses)})
+	s.Run(showLossesFor / 2)
+	equal(t, "the losses after half a day", len(s.report.Losses), 1)
+	s.Run(showLossesFor)
+	equal(t, "the losses after more", s.losses(), "")
+}
+
+func TestDataWithoutTagsWaitsForADecision(t *testing.T) {
+	for _, purged := range []bool{false, true} {
+		for _, action := range []message.Action{message.Adopt, message.Discard} {
+			s := newSite(t, 1, 1)
+			s.install(stateful(1, 1))
+			home, writer := s.machines[0], s.machines[0].writer
+			if home.powerOff(); purged {
+				s.Run(time.Hour)
+				next := stateful(3, 1)
+				next.Purged = 2
+				s.deploy(next)
+			}
+			home.reinstall(true)
+			s.Run(time.Hour)
+			equal(t, "the replicas and doubts", s.replicas()+s.doubts(), "0@0 untagged; ")
+			equal(t, "the problem", s.decide(action, 0, nil), "")
+			equal(t, "it found the data", s.instances(web)[0].found == writer, action == message.Adopt)
+			equal(t, "it was set aside", len(home.aside) == 1, action == message.Discard)
+		}
+	}
+}
+
+func TestNoOtherReplicaStartsOnDataWithoutTags(t *testing.T) {
+	s := vacated(t)
+	s.machines[0].reinstall(true)
+	s.assign(message.Retire, 1)
+	s.runOnce(time.Hour)
+	equal(t, "the replicas and doubts", s.replicas()+s.doubts(), "2=0 1@0 untagged; ")
+	contains(t, s.decide(message.Adopt, 0, nil), "--replica")
+	equal(t, "the problem", s.decide(message.Discard, 0, nil), "")
+	equal(t, "the replicas, and what the new one found", s.replicas()+s.instances(web)[0].found, "0=1 2=0 ")
+}
+
+func TestFilesThatAwaitAnAppsFirstStartAreNotInDoubt(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.machines[0].data[web], s.machines[0].writer = true, "a person"
+	s.install(stateful(1, 1))
+	equal(t, "what it found", s.instances(web)[0].found, "a person")
+}
+
+func TestAdoptingTakesAReplicaBackToTheMachineThatWasRetiredByMistake(t *testing.T) {
+	s := vacated(t)
+	left := s.machines[0].writer
+	contains(t, s.decide(message.Adopt, 1, new(0)), "is the home of replica 1")
+	s.tell(message.KindRequest, message.Request{ID: 200, Action: message.Adopt, App: web, Replica: new(0)})
+	s.runOnce(time.Hour)
+	equal(t, "the replicas, and what number 0 found", s.replicas()+s.instances(web)[0].found, "0=0 1=1 "+left)
+}
+
+// forgetAll empties every system disk, and keeps the data and its tags. The ground last heard some report.
+func (s *site) forgetAll(heard message.Report, current message.Intent, off ...int) {
+	s.t.Helper()
+	s.powerCut()
+	for _, m := range s.members {
+		m.wipe()
+	}
+	s.startAll()
+	for _, machine := range off {
+		s.machines[machine].powerOff()
+	}
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	answer, generation := answerAfter(heard), current.Generation
+	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: generation, Reported: generation, Settled: generation, Good: &current}}
+	s.tell(message.KindEpoch, answer)
+	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+	s.deploy(current)
+	s.Run(time.Hour)
+}
+
+func TestAfterALossNoReplicaIsGuessedToBeAtAHomeThatItLeft(t *testing.T) {
+	s, one := newSite(t, 1, 3), unhooked(stateful(1, 1))
+	s.install(one)
+	heard := s.report
+	s.machines[0].powerOff()
+	s.assign(message.Retire, 0)
+	s.Run(time.Hour)
+	latest := s.machines[1].writer
+	s.forgetAll(heard, one, 1)
+	equal(t, "the replicas", s.replicas(), "")
+	contains(t, s.status().Note, "waits for machine 1")
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the replicas and doubts", s.replicas()+s.doubts(), "0@0 rival; 0@1 rival; ")
+	equal(t, "the problem", s.decide(message.Adopt, 1, nil), "")
+	equal(t, "the replica, what it found, and what is amiss", s.replicas()+s.instances(web)[0].found+s.doubts()+s.losses(), "1=0 "+latest)
+}
+
+func TestAfterALossDataThatAReplicaWasSeenToLeaveRaisesNoDoubt(t *testing.T) {
+	s := vacated(t)
+	s.install(unhooked(stateful(2, 2)))
+	s.forgetAll(s.report, unhooked(stateful(2, 2)))
+	equal(t, "the replicas, and what is amiss", s.replicas()+s.doubts()+s.losses(), "1=1 2=0 ")
+}
+
+func TestAReplicaThatStartsEmptyAfterEveryDiskWasLostIsNamed(t *testing.T) {
+	s, one := newSite(t, 1, 3), unhooked(stateful(1, 2))
+	s.install(one)
+	s.powerCut()
+	clear(s.machines[0].tags)
+	s.machines[0].loseData()
+	s.forgetAll(s.report, one)
+	equal(t, "the replicas", s.replicas(), "0=0 1=1 ")
+	contains(t, s.losses(), "the data of replicas [0], so they start empty")
+}
+
+func TestAnAppThatBecomesStatefulWaitsForItsDataHoweverLong(t *testing.T) {
+	for name, next := range map[string]message.Intent{"with a hook": stateful(3, 1), "with none": unhooked(stateful(3, 1))} {
+		for _, removed := range []bool{false, true} {
+			for _, newLeader := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, removed, newLeader), func(t *testing.T) {
+					s := newSite(t, 1, 5)
+					s.install(stateless(1, 1))
+					s.moveOff(0)
+					before := s.data()
+					if removed {
+						s.send(message.Intent{App: web, Generation: 2, Remove: true})
+						s.expect(2, message.Removed)
+					}
+					if s.machines[1].powerOff(); newLeader {
+						leader := s.leader()
+						leader.Kill()
+						leader.Start()
+					}
+					s.Run(10 * time.Second)
+					s.deploy(next)
+					s.Run(24 * time.Hour)
+					s.machines[1].Host.Start()
+					s.expect(3, message.Running)
+					equal(t, "its data", s.data(), before)
+				})
+			}
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package homes
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/protocol/message"
+)
+
+// claimants lists the machines in service whose data bears a replica's tag, but for other replicas' homes.
+func (v View) claimants(replica int) []int {
+	return v.where(func(index int, m Machine) bool {
+		owner, known := m.Owner(v.Value.Purge)
+		free := !slices.Contains(v.homes(), index)
+		return m.inService() && free && known && owner == replica
+	})
+}
+
+// statelessSince reports whether the app has been proven without homes since the last that were forgotten.
+func (v View) statelessSince() bool {
+	return v.Good != nil && !stateful(v.Good) && v.Value.Verdict.Proven >= max(v.Value.Floor.Generation, v.Value.Homes.Forgotten)
+}
+
+// silent lists the machines out of reach that may be forgotten homes.
+func (v View) silent() []int {
+	if !v.Value.HomesForgotten() || v.statelessSince() {
+		return nil
+	}
+	return v.where(func(_ int, m Machine) bool { return m.away() && (!m.Heard || m.HasData() || v.untagged(m)) })
+}
+
+// Recall takes forgotten homes from the tags of the machines' data, and reports whether it has news.
+//
+// A machine that missed its retirement still has its replica's tag. So while any machine is
+// silent, a lone claimant is believed only if the replica runs there, or a person has given the
+// silent ones up. A replica is given up for lost only when no machine could have its data.
+func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
+	if !v.Value.HomesForgotten() {
+		return next, nil, false
+	}
+	homes, allHeard := v.homes(), len(v.silent()) == 0
+	decided := allHeard
+	for index, m := range v.Machines {
+		replica, known := m.Owner(v.Value.Purge)
+		switch {
+		case !m.inService() || slices.Contains(homes, index):
+		case v.untagged(m):
+			_, wanted := v.unhoused(v.Target)
+			decided = decided && !wanted && stateful(v.Target)
+		case !known || v.Value.Homes.Of(replica) < len(v.Machines):
+		case len(v.claimants(replica)) > 1:
+			decided = false
+		case allHeard || v.ByHand || m.Busy && stateful(m.Detail):
+			homes = with(homes, replica, index)
+		}
+	}
+	// Most apps have never had a home, and need no record of that.
+	matters := stateful(v.Target) || stateful(v.Good) || len(homes) > 0
+	if next = v.Value.Homes.Moved(homes); decided && matters {
+		next.Forgotten = 0
+		return next, v.lost(next), true
+	}
+	return next, nil, !slices.Equal(homes, v.homes())
+}
+
+// lost names the replicas that are known to have run, and of which no machine has any data.
+func (v View) lost(found known.Homes) []message.Loss {
+	ran := v.Good
+	if ran == nil && v.Value.Floor.Settled > v.Value.Purge {
+		ran = v.Target
+	}
+	var replicas []int
+	for replica := range replicasOf(ran) {
+		if found.Of(replica) == known.NoHome {
+			replicas = append(replicas, replica)
+		}
+	}
+	if len(replicas) == 0 {
+		return nil
+	}
+	text := fmt.Sprintf("since the cluster lost its disks, no machine in service has the data of replicas %v, so they start empty", replicas)
+	return []message.Loss{{Kind: message.LostData, App: v.App, Text: text, Occasion: v.Declared}}
+}

@@ -1,0 +1,72 @@
+package known
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestar/internal/protocol/spec"
+)
+
+// NoHome stands for the home of a replica that has none, below one that has. No machine
+// has that number, so it reads like a home that has left the cluster.
+const NoHome = spec.MaxMachines
+
+// Homes holds the machine of each stateful replica.
+type Homes struct {
+	// Declared repeats the value's, for release 25c844c, which orders homes by it.
+	Declared uint64 `cbor:"3,keyasint,omitempty"`
+	// Epoch, and then Revision, order the changes.
+	Epoch    uint64 `cbor:"4,keyasint,omitempty"`
+	Revision uint64 `cbor:"1,keyasint"`
+	Machines []int  `cbor:"2,keyasint,omitempty"`
+	// Written has, for each replica that has been seen with data at its home, the generation that first wrote that.
+	Written []uint64 `cbor:"5,keyasint,omitempty"`
+	// Forgotten is the newest generation that may have had homes which are still to be found.
+	Forgotten uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Of is a replica's home, or NoHome.
+func (h Homes) Of(replica int) int {
+	if replica >= len(h.Machines) {
+		return NoHome
+	}
+	return h.Machines[replica]
+}
+
+// HadData reports whether a replica has had data at its home since a purge.
+func (h Homes) HadData(replica int, purge uint64) bool {
+	return replica < len(h.Written) && h.Written[replica] >= max(1, purge)
+}
+
+// Revise returns the homes that follow these at a site. A replica that has moved has written nothing yet.
+func (h Homes) Revise(site Site, machines []int) Homes {
+	next := h.Moved(machines)
+	next.Declared, next.Epoch, next.Revision = max(h.Declared, site.Declared), max(h.Epoch, site.Log.Epoch), h.Revision+1
+	return next
+}
+
+// Moved returns a copy with other machines, whose Written may be edited.
+func (h Homes) Moved(machines []int) Homes {
+	written := make([]uint64, len(machines))
+	for replica, machine := range machines {
+		if h.HadData(replica, 0) && h.Of(replica) == machine {
+			written[replica] = h.Written[replica]
+		}
+	}
+	h.Machines, h.Written = machines, written
+	return h
+}
+
+// Compare orders homes, oldest first.
+func (h Homes) Compare(o Homes) int {
+	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
+		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten))
+}
+
+// HomesForgotten reports whether the app may have had homes that the keepers no longer know.
+func (a App) HomesForgotten() bool {
+	if a.Homes.Revision == 0 {
+		return a.Floor.Generation > a.Purge
+	}
+	return a.Homes.Forgotten > a.Purge
+}

@@ -1,0 +1,40 @@
+package order
+
+// What a Slot's Replica is when the data is no replica's to use.
+const (
+	// SetAside data has been moved out of the app's directory.
+	SetAside = -1
+	// Stale data is still in it, but its replica has gone on elsewhere, or a person has discarded it.
+	Stale = -2
+)
+
+// Doubt is what an agent finds amiss with an app's data directory.
+type Doubt uint8
+
+// The doubts. Their numbers are sent.
+const (
+	// Gone means that the directory which a replica used is missing, or that an empty one is in its place.
+	Gone Doubt = iota + 1
+	// Untagged files are of unknown age, and may be any replica's.
+	Untagged
+)
+
+// HasData reports whether the app's directory may hold what an instance or a hook has written.
+func (s *Slot) HasData() bool { return s.DataSince != 0 && s.Replica != SetAside }
+
+// Owner is the replica whose data the machine has, if that is newer than a purge.
+func (s *Slot) Owner(purge uint64) (replica int, known bool) {
+	return s.Replica - 1, s.Replica > 0 && s.DataSince != 0 && s.DataSince >= purge
+}
+
+// Foreign reports whether the machine's data must be set aside before a replica starts there.
+func (s *Slot) Foreign(replica int, purge uint64) bool {
+	owner, known := s.Owner(purge)
+	return known && owner != replica || s.Replica == Stale
+}
+
+// Vacant reports whether the machine holds nothing of the app.
+func (s *Slot) Vacant() bool { return !s.HasData() && s.AtRest() }
+
+// AtRest reports whether nothing of the app runs on the machine, or is about to.
+func (s *Slot) AtRest() bool { return s.Version == 0 && !s.Busy && !s.Hook.State.Open() }

@@ -1,0 +1,38 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/message"
+)
+
+var lossKinds = map[message.LossKind]api.AlertKind{message.LostHistory: api.ClusterWentBack, message.LostHold: api.HoldLost, message.LostData: api.DataLost}
+
+// lossAlerts are those of what a cluster has gone on without, and of the data that waits for a decision.
+func lossAlerts(site *ledger.Site) (alerts []api.Alert) {
+	report, moment := site.Latest()
+	add := func(kind api.AlertKind, app, text string) {
+		alert := api.Alert{Kind: kind, Subject: site.Name, App: app, Cluster: site.Name, Since: taken(*moment), Reported: new(taken(*moment)), Message: text}
+		if app != "" {
+			alert.Subject = pairName(app, site.Name)
+		}
+		if at := slices.IndexFunc(alerts, func(other api.Alert) bool { return other.Key() == alert.Key() }); at < 0 {
+			alerts = append(alerts, alert)
+		} else if !strings.Contains(alerts[at].Message, text) {
+			alerts[at].Message = fmt.Sprintf("%s. Also, %s", alerts[at].Message, text)
+		}
+	}
+	for _, loss := range report.Losses {
+		if kind, known := lossKinds[loss.Kind]; known {
+			add(kind, loss.App, loss.Text)
+		}
+	}
+	for _, doubt := range report.Doubts {
+		add(api.DataInDoubt, doubt.App, doubt.String())
+	}
+	return alerts
+}

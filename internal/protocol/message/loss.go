@@ -1,0 +1,71 @@
+package message
+
+import (
+	"fmt"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/wire"
+)
+
+// Loss is something that a cluster has lost, and has gone on without.
+type Loss struct {
+	Kind LossKind `cbor:"1,keyasint"`
+	// App is empty if it concerns the whole cluster.
+	App  string `cbor:"2,keyasint,omitempty"`
+	Text string `cbor:"3,keyasint"`
+	// Occasion tells it from another loss in the same words.
+	Occasion uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// LossKind says what was lost.
+type LossKind uint8
+
+// The kinds. Their numbers are part of the wire format.
+const (
+	// LostHistory is of a cluster that was put back to an earlier state.
+	LostHistory LossKind = iota + 1
+	LostHold
+	LostData
+)
+
+// SumOf is how a Receipt names a report's losses. It is 0 for none.
+func SumOf(losses []Loss) digest.Short {
+	if len(losses) == 0 {
+		return 0
+	}
+	return digest.Of(wire.Encode(losses)).Short()
+}
+
+// DataDoubt keeps a stateful replica from starting, until a person adopts or discards
+// what the machine has, or retires it.
+type DataDoubt struct {
+	App     string    `cbor:"1,keyasint"`
+	Replica int       `cbor:"2,keyasint,omitempty"`
+	Machine int       `cbor:"3,keyasint,omitempty"`
+	Kind    DoubtKind `cbor:"4,keyasint"`
+}
+
+// DoubtKind says what is wrong with a machine's data.
+type DoubtKind uint8
+
+// The kinds. Their numbers are part of the wire format.
+const (
+	// DataMissing is of a home that no longer has what its replica wrote.
+	DataMissing DoubtKind = iota + 1
+	// DataUntagged is of files that may be any replica's, or older than a purge.
+	DataUntagged
+	// DataRival is of each of several machines that have data of one replica whose home is forgotten.
+	DataRival
+)
+
+func (k DoubtKind) String() string { return name(k, "unknown", "missing", "untagged", "rival") }
+
+// String gives the trouble and its remedies.
+func (d DataDoubt) String() string {
+	trouble := map[DoubtKind]string{
+		DataMissing:  "has lost its data; mount it, or restore it and run `data adopt`, or run `data discard` to start empty",
+		DataUntagged: "has data of unknown age and owner; run `data adopt` to use it, or `data discard`",
+		DataRival:    "is one of several with data of it; run `data adopt` for the right one",
+	}[d.Kind]
+	return fmt.Sprintf("replica %d waits, since machine %d %s", d.Replica, d.Machine, trouble)
+}
