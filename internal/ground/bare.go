@@ -24,6 +24,9 @@ const (
 
 // reviewRelays records the next relay's status that the ledger lacks.
 func (g *Ground) reviewRelays() {
+	if g.ledger.Fleet() == nil { // this replica is empty
+		return
+	}
 	for _, use := range g.config.Node.Relays() {
 		site := g.ledger.Site(g.ledger.Fleet().Name(use.Node))
 		report, err := wire.Decode[message.Report](use.Status)
