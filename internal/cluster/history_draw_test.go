@@ -66,7 +66,7 @@ var storyThemes = []string{
 	"deploy deploy remove purge off on retire enlist blackout",
 	"deploy job job cron cron last-good off on drain hold release leader remove",
 	"deploy off off on retire enlist lose-disks",
-	"unheard empty-controllers drain hold restart lose-disks old-disk",
+	"unheard empty-controllers empty-controllers drain drain hold restart lose-disks old-disk old-disk",
 	"deploy scale last-good remove purge off on hold release restart unheard heard empty-controllers lose-disks image old-disk",
 }
 
@@ -94,7 +94,7 @@ func drawStory(seed uint64) story {
 	replicas := func() string { return "replicas=" + oneOf(r, "1", "1", "2", "2", "3", "3", "all") }
 
 	s := story{{"deploy", words(replicas(), stateful(), oneOf(r, "", "", "on=odd")), oneOf(r, 3*time.Minute, 3*time.Minute, oneOf(r, pauses...))}}
-	for range 3 + r.IntN(12) {
+	for range 3 + r.IntN(oneOf(r, 12, 12, 30)) {
 		a := act{verb: oneOf(r, verbs...), then: oneOf(r, pauses...)}
 		switch a.verb {
 		case "deploy":

@@ -28,8 +28,10 @@ type Case struct {
 // drawer writes a scenario as text, which then gets a user's checks.
 type drawer struct {
 	*rand.Rand
-	files         scenario.Files
-	duration      time.Duration
+	files           scenario.Files
+	duration, drain time.Duration
+	// near makes every link always open, with a short delay.
+	near          bool
 	relays        []string
 	clusters      []cluster
 	opTimes       []time.Duration
@@ -43,17 +45,48 @@ type drawer struct {
 type cluster struct {
 	name     string
 	machines int
+	node     int
 }
 
 // New draws the case of a seed.
 func New(seed uint64) (*Case, error) {
 	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}, wider: seed >= FirstWider, widest: seed >= FirstWidest}
-	d.duration = d.span(3*time.Hour, 9*time.Hour)
 	name := fmt.Sprint("drawn-", seed)
-	d.line(scenario.HeaderFile, "name: %s\nseed: %d\nduration: %v\ndrain: %v\nrough: true", name, seed, d.duration, drain)
-	d.drawFleet()
+	if seed >= FirstWithCommands && seed%2 == 1 {
+		return d.drawCommandCase(name, seed)
+	}
+	d.duration, d.drain = d.span(3*time.Hour, 9*time.Hour), drain
+	d.drawFleet(name, seed)
 	apps := d.drawApps()
 	d.drawOps(apps)
+	return d.drawTrouble(name, seed, apps)
+}
+
+// drawCommandCase draws a case whose apps are those of package usage.
+func (d *drawer) drawCommandCase(name string, seed uint64) (c *Case, err error) {
+	theme := pick(d, themes...)
+	d.near, d.drain = d.chance(0.6), 2*drain // it comes to rest twice
+	d.drawTimes()
+	d.drawFleet(name, seed)
+	commands := d.drawCommands(theme)
+	if theme.quiet || d.chance(0.4) {
+		c = &Case{Files: d.files, Script: sim.Script{Seed: seed, Near: d.near, Restore: pick(d, nil, nil, nil, d.drawRestore(nil))}}
+		c.Scenario, err = d.parse(name)
+	} else if c, err = d.drawTrouble(name, seed, nil); err != nil {
+		return nil, err
+	}
+	c.Commands, c.Holds, c.Jobs = commands, nil, nil
+	if d.near { // a plan that missed a link's only contact would never be replaced
+		c.Plans = nil
+	}
+	if c.Restore != nil && len(c.Upgrades) == 0 {
+		c.Restore.Loses = pick(d, 0, 100)
+	}
+	return c, err
+}
+
+// drawTrouble draws the faults, and what administrators do meanwhile.
+func (d *drawer) drawTrouble(name string, seed uint64, apps []*app) (*Case, error) {
 	d.drawFaults()
 	s, err := d.parse(name)
 	if err != nil {

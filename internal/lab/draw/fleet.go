@@ -10,7 +10,8 @@ import (
 // quota is ample for the drawn apps, but one that must be refused.
 const quota = 2_000_000_000
 
-func (d *drawer) drawFleet() {
+func (d *drawer) drawFleet(name string, seed uint64) {
+	d.line(scenario.HeaderFile, "name: %s\nseed: %d\nduration: %v\ndrain: %v\nrough: true", name, seed, d.duration, d.drain)
 	numbers := d.Perm(50) // node numbers must carry no meaning
 	next := func() int {
 		numbers = numbers[1:]
@@ -35,9 +36,9 @@ func (d *drawer) drawFleet() {
 	}
 	d.line(scenario.FleetFile, "clusters:")
 	for i := range d.between(1, 3) {
-		c, node := cluster{fmt.Sprint("c", i), d.between(3, 6)}, next()
-		d.line(scenario.FleetFile, "  - {name: %s, node: %d, machines: %d, quota: %d}", c.name, node, c.machines, quota)
-		d.attach(node, forwarders[pick(d, 0, 1, 1, 1):], failing)
+		c := cluster{fmt.Sprint("c", i), d.between(3, 6), next()}
+		d.line(scenario.FleetFile, "  - {name: %s, node: %d, machines: %d, quota: %d}", c.name, c.node, c.machines, quota)
+		d.attach(c.node, forwarders[pick(d, 0, 1, 1, 1):], failing)
 		d.clusters = append(d.clusters, c)
 	}
 }
@@ -62,7 +63,14 @@ func (d *drawer) connect(from, to int, bothWays bool, failing float64) {
 	if bothWays {
 		ways = append(ways, [2]int{to, from})
 	}
-	for slot := time.Duration(0); slot < d.duration+drain; slot += period {
+	if d.near {
+		for _, way := range ways {
+			where := fmt.Sprintf("+0 +%.0f %d %d", (d.duration + d.drain).Seconds(), way[0], way[1])
+			d.line(scenario.ContactsFile, "a contact %s 100000\na range %s 3", where, where)
+		}
+		return
+	}
+	for slot := time.Duration(0); slot < d.duration+d.drain; slot += period {
 		length := d.span(10*time.Minute, 30*time.Minute)
 		start := slot + d.span(time.Second, period-length-time.Second)
 		end := start + length

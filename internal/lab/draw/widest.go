@@ -20,7 +20,7 @@ func (d *drawer) drawWidest(script *sim.Script, apps []*app) {
 	if d.chance(0.3) {
 		d.drawJobs(script)
 	}
-	for range pick(d, 0, 0, 0, 1, 2) {
+	for range pick(d, 0, 0, 0, 1, 2) * min(1, len(apps)) {
 		script.Fetches = append(script.Fetches, sim.Fetch{
 			At: d.moment(), Cluster: pick(d, d.clusters...).name, App: pick(d, apps...).name, Size: int(d.scale(100, 1e6)), Again: d.span(time.Minute, 6*time.Hour),
 		})

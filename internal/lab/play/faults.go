@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -93,7 +94,7 @@ func (p *Faults) Play(faults []scenario.Fault) {
 			p.Clock.At(f.At, func() { p.begin(f, nil) })
 			continue
 		}
-		p.Clock.At(f.At-p.Age(f), func() {
+		p.Clock.At(f.At-cmp.Or(f.By, p.Age(f)), func() {
 			copies := map[scenario.Target]diskCopy{}
 			for _, target := range f.Target.Candidates(p.Standbys[f.Target.Site]) {
 				p.with(target, func(v *afflicted) {

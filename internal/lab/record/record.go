@@ -40,6 +40,7 @@ const (
 	Voters   Kind = "voters"   // T, Cluster, Name (the controllers that vote from now on, as in a roster)
 	Seated   Kind = "seated"   // T, Cluster, Machine: that controller restarts, to take or leave a voter's place
 	Damaged  Kind = "damaged"  // T, Cluster, Machine: a bit has flipped in that machine's copy of a release
+	Retired  Kind = "retired"  // T, Cluster, Machine: the crew has first seen that machine retired
 	Backup   Kind = "backup"   // T: when the one that the ground is restored from was asked for
 	Outcome  Kind = "outcome"  // T, Cluster, App, Generation, State: the ground's history, in the end
 
@@ -142,7 +143,7 @@ func (e Event) fields() []any {
 		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name, "state", e.State}
 	case Voters:
 		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name}
-	case Seated, Damaged:
+	case Seated, Damaged, Retired:
 		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine}
 	case Backup:
 		return []any{"t", e.T}

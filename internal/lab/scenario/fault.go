@@ -41,7 +41,7 @@ type Fault struct {
 	Kind   FaultKind     `yaml:"fault"`
 	Target Target        `yaml:"target"`
 	For    time.Duration `yaml:"for"`
-	By     time.Duration `yaml:"by"` // for SkewClock and SlowDisk
+	By     time.Duration `yaml:"by"` // for SkewClock and SlowDisk; and the age of a StaleDisk, which is otherwise drawn
 }
 
 // String is the fault's line.
@@ -66,8 +66,10 @@ func (f Fault) Validate() error {
 		return yamlfile.Field("for", "it cannot be negative")
 	case f.Kind == SlowDisk && f.By <= 0:
 		return yamlfile.Field("by", "it must say how long a sync takes")
-	case f.Kind != SkewClock && f.Kind != SlowDisk && f.By != 0:
-		return yamlfile.Field("by", "only skew-clock and slow-disk have it")
+	case f.Kind != SkewClock && f.Kind != SlowDisk && f.Kind != StaleDisk && f.By != 0:
+		return yamlfile.Field("by", "only skew-clock, slow-disk and stale-disk have it")
+	case f.Kind == StaleDisk && f.By < 0:
+		return yamlfile.Field("by", "a disk's age cannot be negative")
 	}
 	return nil
 }

@@ -246,6 +246,9 @@ func (k *keepers) overdue(t float64) string {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(k.nodes)) {
+		if retired, ok := k.retired[name]; ok && retired <= t+noticing {
+			continue
+		}
 		faults := k.nodes[name].faults
 		over := slices.ContainsFunc(faults, func(f scenario.Fault) bool { return during(f).to <= since })
 		recent := slices.ContainsFunc(faults, func(f scenario.Fault) bool { return during(f).from <= t && since < during(f).to })

@@ -38,6 +38,8 @@ type site struct {
 	holds []stretch
 	// overrides are when the crew gave up the silent keepers.
 	overrides []float64
+	// retired has when each machine was first retired, by its target.
+	retired map[string]float64
 	// damaged are when a bit flipped in a machine's copy of a release.
 	damaged []float64
 	// givenUp are the stretches from an override that left no keeper with its disk, until one is back.
@@ -62,7 +64,7 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 	cluster := c.scenario.Fleet.Clusters[index]
 	s := &site{
 		network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, standbys: c.scenario.Standbys[cluster.Name],
-		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{},
+		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{}, retired: map[string]float64{},
 		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}},
 	}
 	var own []record.Event
@@ -75,6 +77,8 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 			s.holds = append(s.holds, stretch{e.Asked, e.T})
 		case e.Kind == record.Override:
 			s.overrides = append(s.overrides, e.T)
+		case e.Kind == record.Retired:
+			s.retired[scenario.Target{Role: scenario.Machine, Site: e.Cluster, Index: e.Machine}.String()] = e.T
 		case e.Kind == record.Damaged:
 			s.damaged = append(s.damaged, e.T)
 		case e.Kind == record.Voters:

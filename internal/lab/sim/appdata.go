@@ -51,6 +51,7 @@ func (r *runtime) Contents(app string) (found agent.Contents) {
 
 // SetAside implements agent.DataTags. The model keeps only the data that is in use.
 func (r *runtime) SetAside(app string, done func(error)) {
+	r.witnessDeletion(app, true)
 	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Delete: true}}})
 	r.data().Sync(func() { done(nil) })
 }
@@ -89,12 +90,16 @@ func (r *runtime) useData(app string, generation uint64) {
 
 // deleteData calls done once the deletion is on disk.
 func (r *runtime) deleteData(app string, done func()) {
-	_, newest, exists := r.writers(app)
-	if !exists {
+	if _, exists := r.data().Get(dataPrefix + app); !exists {
 		r.process.Post(done)
 		return
 	}
-	r.dataEvent(record.Purged, app, 0, newest)
+	if r.run.isCommanded(app) {
+		r.witnessDeletion(app, false)
+	} else {
+		_, newest, _ := r.writers(app)
+		r.dataEvent(record.Purged, app, 0, newest)
+	}
 	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Delete: true}}})
 	r.data().Sync(done)
 }
@@ -105,7 +110,7 @@ func (r *run) leftData() (events []record.Event) {
 	for _, c := range r.scenario.Fleet.Clusters {
 		for index := range c.Machines {
 			n := r.nodes[scenario.Target{Role: scenario.Machine, Site: c.Name, Index: index}]
-			if !n.host.Reachable() {
+			if !n.host.Reachable() || r.commanded {
 				continue
 			}
 			n.runtime.data().Scan(dataPrefix, func(key string, _ []byte) bool {

@@ -6,10 +6,11 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/usage"
 	"lodestar/internal/protocol/spec"
 )
 
-// scriptAppSize is that of the apps that a script deploys: the program and the job.
+// scriptAppSize is that of the apps that a script deploys.
 const scriptAppSize = 200_000
 
 // withScriptApps is a scenario whose catalog has their releases too.
@@ -26,6 +27,11 @@ func withScriptApps(s *scenario.Scenario, script Script) *scenario.Scenario {
 	}
 	add(spec.SelfApp, len(script.Upgrades))
 	add(jobApp, len(script.Jobs))
+	for _, app := range []string{usage.Web, usage.DB} {
+		if last := lastDeploy(script.Commands, app); last.Version > 0 {
+			add(app, last.Version+1) // the operator on call deploys one more
+		}
+	}
 	return &more
 }
 

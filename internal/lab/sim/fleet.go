@@ -216,10 +216,14 @@ func (r *run) addMachines(cluster string, first, end int) {
 			apps.attach(p, n.depot)
 			runtimes := map[spec.Runtime]agent.Runtime{spec.Process: apps}
 			r.upgradeAgent(n, p, runtimes)
-			n.agent, err = agent.New(agent.Config{
+			config := agent.Config{
 				Loop: p, KV: p.KV(), Known: p.Volume(knownVolume), Tags: apps, Freezes: n.host.Freezes, Net: p.Net(), Depot: n.depot, Cluster: cluster, Machine: index, Files: cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})),
 				Runtimes: runtimes, OnVoters: n.setVoters,
-			})
+			}
+			if r.commanded {
+				apps.equip(&config)
+			}
+			n.agent, err = agent.New(config)
 			return err
 		})
 	}

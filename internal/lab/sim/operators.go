@@ -145,7 +145,7 @@ func (rd *reader) ask(wanted row) {
 }
 
 func (rd *reader) note(status api.Status, asked time.Duration) {
-	if asked < 0 {
+	if asked < 0 || rd.run.isCommanded(status.App) {
 		return
 	}
 	if status.App == spec.SelfApp {

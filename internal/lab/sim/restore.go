@@ -53,13 +53,13 @@ func (r *run) backUp(restore Restore) {
 	var state bytes.Buffer
 	var releases []digest.Sum
 	taken, submissions, asked := false, r.history.submissions, r.now()
-	if n := r.anyReplica(); n != nil && n.ground.Health().Healthy && len(r.history.called) == 0 {
+	if n := r.anyReplica(); n != nil && n.ground.Health().Healthy && !r.awaitsAnswer() {
 		n.ground.Backup(administrator, &state, func(held media.Label, err error) {
 			releases, taken = held.Releases, err == nil && n.ground.Health().Healthy
 		})
 	}
 	r.world.After(restore.Age, func() {
-		if !taken || r.history.submissions > submissions+restore.Loses || len(r.history.called) > 0 {
+		if !taken || r.history.submissions > submissions+restore.Loses || r.awaitsAnswer() {
 			restore.Age = max(stride, restore.Age*3/4)
 			r.backUp(restore)
 			return
@@ -104,4 +104,9 @@ func (r *run) awaitsVouchAfterRestore() bool {
 		}
 	}
 	return r.restorer.stage == vouching
+}
+
+// awaitsAnswer reports whether an op or a command may be saved under a number that its operator does not know yet.
+func (r *run) awaitsAnswer() bool {
+	return len(r.history.called) > 0 || r.commanded && len(r.commander.queue) > 0
 }

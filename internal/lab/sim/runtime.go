@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/simdepot"
+	"lodestar/internal/lab/usage"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/loop"
 )
@@ -41,6 +42,9 @@ type instance struct {
 	unreadable bool          // its record is damaged, so the next agent ends it
 	run        *score.JobRun // nil unless it is a job's
 	witnessed  string        // its id in the record; a hook has none
+	// process and conduct are set for the apps of a script's Commands.
+	process *usage.Process
+	conduct usage.Conduct
 }
 
 func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
@@ -69,9 +73,12 @@ func (r *runtime) Prepare(_ string, release digest.Sum, done func(error)) {
 func (r *runtime) Start(wanted agent.Instance) {
 	in := &instance{Instance: wanted}
 	r.instances = append(r.instances, in)
-	if in.Spec.Job {
+	switch {
+	case r.run.isCommanded(in.App):
+		r.startCommanded(in)
+	case in.Spec.Job:
 		r.witnessRun(in)
-	} else {
+	default:
 		r.witness(in)
 	}
 	r.useData(in.App, in.Generation)
@@ -80,7 +87,11 @@ func (r *runtime) Start(wanted agent.Instance) {
 
 // follow tells the agent how an instance turns out.
 func (r *runtime) follow(in *instance) {
-	in.stopping = false
+	if in.stopping = false; in.process != nil {
+		in.process.Stopped = usage.Never
+		r.followCommanded(in)
+		return
+	}
 	takes := readyTime
 	if in.run != nil {
 		takes = in.run.To - r.run.now()
@@ -115,7 +126,9 @@ func (r *runtime) witness(in *instance) {
 func (r *runtime) Stop(id string) {
 	for _, in := range r.instances {
 		if in.ID == id && !in.stopping {
-			in.stopping = true
+			if in.stopping = true; in.process != nil {
+				in.process.Stopped = r.run.now()
+			}
 			in.next.Stop()
 			r.process.After(stopTime, func() { r.exit(in, "terminated") })
 		}
@@ -137,6 +150,9 @@ func (r *runtime) die() {
 }
 
 func (r *runtime) witnessStop(in *instance) {
+	if in.process != nil {
+		in.process.To = r.run.now()
+	}
 	if in.run != nil && r.run.now() < in.run.To {
 		in.run.To, in.run.Cut = r.run.now(), true
 	}

@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/simdepot"
+	"lodestar/internal/lab/usage"
 	"lodestar/internal/lab/world"
 )
 
@@ -53,6 +54,9 @@ type Script struct {
 	Overrides []Override `json:",omitempty"`
 	Jobs      []Job      `json:",omitempty"`
 	Fetches   []Fetch    `json:",omitempty"`
+	// Commands are in order of time. Near says that every link towards a cluster is always open.
+	Commands []usage.Command `json:",omitempty"`
+	Near     bool            `json:",omitempty"`
 	// Rescues lets a crew override keepers of its own accord.
 	Rescues bool `json:",omitempty"`
 	// Standbys, if set, replaces the scenario's.
@@ -84,6 +88,8 @@ type Outcome struct {
 	Unsettled []string
 	Callbacks uint64
 	Programs  score.Programs
+	// Usage is nil unless the script has commands.
+	Usage *usage.Log
 }
 
 // run is one simulation.
@@ -109,6 +115,10 @@ type run struct {
 	etas, cautious map[opTarget]float64
 	watch          watch
 	storage        map[string]*weighedBlobs // by relay
+
+	// commanded is set if the script has commands. commander gives them from time zero on.
+	commanded, near bool
+	commander       *commander
 
 	jobs        score.Jobs
 	plannedJobs []Job
@@ -154,6 +164,7 @@ func (r *run) schedule(script Script) {
 	r.playUpgrades()
 	r.playFlips(script.Flips)
 	r.playJobs()
+	r.playCommands(script.Commands)
 	for _, fetch := range script.Fetches {
 		r.fetch(fetch)
 	}
@@ -186,7 +197,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	}
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
-	r.rescues = options.Rescues
+	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.spareKeys = uint32(len(options.Rotations))
 	r.board = play.NewBoard(&r.log)
 	return r
@@ -215,6 +226,9 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		r.rescue()
 		r.compareLedgers()
 		r.noteKept()
+		if r.commanded {
+			r.commander.watchCommands()
+		}
 		if operators.Done() {
 			r.decide(operators)
 		}
@@ -222,7 +236,7 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 			busy = r.now()
 		}
 	}
-	if r.over = true; !r.scenario.Rough {
+	if r.over = true; !r.scenario.Rough || r.commanded {
 		return nil
 	}
 	if r.readOutcomes(); r.check().Err() != nil {
@@ -260,6 +274,9 @@ func (r *run) finish() *Outcome {
 	r.history.forgetUnanswered(outcome.LostAt)
 	outcome.Programs = r.programs()
 	outcome.Broken = slices.Concat(outcome.Broken, r.history.check(), score.CheckPrograms(outcome.Programs), score.CheckJobs(r.jobsSoFar()), r.findings)
+	if r.commanded {
+		outcome.Broken, outcome.Usage = append(outcome.Broken, r.commander.verdict()...), r.commander.soFar()
+	}
 	outcome.Delays, outcome.Traffic, outcome.Kept = r.delays(outcome.Result), r.traffic(), r.kept
 	outcome.Forecasts = r.forecasts(outcome.Delays)
 	outcome.Unsettled = r.unsettled()

@@ -92,6 +92,9 @@ func (o *labSimOptions) run(ctx context.Context, term *terminal, args []string) 
 		err := errors.Join(
 			record.WriteFile(filepath.Join(o.out, record.FileName), outcome.Events),
 			os.WriteFile(filepath.Join(o.out, "pairs.csv"), outcome.Table(), 0o644))
+		if outcome.Usage != nil {
+			err = errors.Join(err, os.WriteFile(filepath.Join(o.out, "commands.txt"), []byte(outcome.Usage.Trace()), 0o644))
+		}
 		if err != nil {
 			return err
 		}

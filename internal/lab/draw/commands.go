@@ -1,0 +1,224 @@
+package draw
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/usage"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+// FirstWithCommands is the first seed from which the odd ones draw commands, in place of ops.
+const FirstWithCommands = 100_000_001
+
+// theme is the few things that happen in one run. A fault that takes five given steps is all but
+// never drawn from forty kinds of step, and often from six.
+type theme struct {
+	// steps are cases of commandDrawer.step, and keys cases of commandDrawer.change.
+	steps, keys string
+	// quiet is set if no other faults are drawn, since the steps are faults enough, or test what needs none.
+	quiet bool
+}
+
+const everyKey = "replicas replicas stateful zone port flaw flaw hook hook onUnknown onFailure maxUnavailable minHealthy kind secret needs discover kubernetes override furnished"
+
+var themes = []theme{
+	{
+		steps: "deploy deploy deploy deploy gated required scale reuse rollback cancel remove staged-removal pause resume promote hurry restart logs fetch drain retire enlist hold release revert off",
+		keys:  everyKey,
+	},
+	{steps: "deploy deploy deploy scale reuse rollback rollback cancel revert restart crash", keys: "replicas zone flaw flaw hook onFailure maxUnavailable minHealthy secret override"},
+	{steps: "deploy gated gated gated required rollback cancel remove staged-removal pause resume promote hurry", keys: "flaw hook kind needs onFailure"},
+	{steps: "deploy deploy scale restart drain retire enlist hold release revert off cut", keys: "replicas stateful stateful zone port flaw hook onFailure kubernetes"},
+	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind stateful zone flaw hook needs needs discover port"},
+	{steps: "deploy scale remove off off retire enlist wipe", keys: "replicas replicas hook zone kind"},
+	{steps: "deploy remove remove rollback mute", keys: "flaw", quiet: true},
+	{steps: "off off retire lose-disks", keys: "replicas", quiet: true},
+	{steps: "empty-controllers empty-controllers drain drain hold restart lose-disks old-disk old-disk", keys: "replicas", quiet: true},
+	{steps: "deploy deploy gated rollback staged-removal lose-disks", keys: "flaw flaw hook kind", quiet: true},
+}
+
+// commandDrawer draws a theme's steps, one at each of some times.
+type commandDrawer struct {
+	*drawer
+	theme
+	apps     []string
+	commands []usage.Command
+	// last is each app's latest deploy.
+	last map[string]usage.Command
+	// now is the time of the step being drawn, and later has those of the steps that follow.
+	now   time.Duration
+	later []time.Duration
+	// lost is when the first cluster last lost its disks.
+	lost time.Duration
+}
+
+// drawTimes sets the duration too. Commands come in bursts, which meet rollouts under way, and far
+// enough apart for a report to have come.
+func (d *drawer) drawTimes() {
+	longest := pick(d, 20*time.Minute, time.Hour)
+	if !d.near {
+		longest = pick(d, time.Hour, 6*time.Hour)
+	}
+	at := time.Minute
+	for range d.between(5, 20) {
+		d.opTimes = append(d.opTimes, at)
+		at += pick(d, d.span(time.Second, time.Minute), d.span(time.Minute, longest), d.span(longest/4, longest))
+	}
+	d.duration = at + time.Hour
+}
+
+func (d *drawer) drawCommands(theme theme) []usage.Command {
+	c := &commandDrawer{drawer: d, theme: theme, apps: []string{usage.Web}, last: map[string]usage.Command{}}
+	if strings.Contains(theme.keys, "needs") || strings.Contains(theme.keys, "port") {
+		c.apps = pick(d, c.apps, []string{usage.DB, usage.Web}, []string{usage.DB, usage.Web})
+	}
+	for i, at := range d.opTimes {
+		if c.now, c.later = at, d.opTimes[i+1:]; i < len(c.apps) {
+			c.install(c.apps[i])
+		} else {
+			c.step(pick(d, strings.Fields(theme.steps)...), pick(d, c.apps...))
+		}
+	}
+	return c.commands
+}
+
+func (c *commandDrawer) add(command usage.Command) {
+	if command.At = c.now; command.Verb == usage.Deploy {
+		c.last[command.App] = command
+	}
+	c.commands = append(c.commands, command)
+}
+
+// targets always has the first cluster, where the crew and the faults are, so that steps meet.
+func (c *commandDrawer) targets() []string {
+	return slices.Compact(append([]string{c.clusters[0].name}, c.someClusters(0.8)...))
+}
+
+func (c *commandDrawer) install(app string) {
+	settings := usage.Settings{Replicas: c.between(1, 3), Stateful: c.chance(0.3) || strings.Contains(c.steps, "off off")}
+	c.add(usage.Command{Verb: usage.Deploy, App: app, Clusters: c.targets(), Version: 1, Settings: settings, Priority: message.Routine})
+}
+
+func (c *commandDrawer) step(kind, app string) {
+	d, home := c.drawer, c.clusters[0]
+	command := usage.Command{Verb: usage.Verb(kind), App: app, Clusters: c.targets(), Priority: pick(d, message.Urgent, message.Routine, message.Routine, message.Bulk)}
+	local := usage.Command{Verb: usage.Verb(kind), App: app, Clusters: []string{home.name}, Machine: pick(d, usage.Host, usage.Host, d.IntN(home.machines))}
+	switch kind {
+	case "deploy", "gated", "required", "scale", "reuse":
+		c.deploy(kind, command)
+	case "rollback":
+		command.Abandon = d.chance(0.2)
+		if command.LastGood = d.chance(0.3); !command.LastGood {
+			command.Back = pick(d, 0, 0, d.between(1, 4))
+		}
+		c.add(pick(d, command, command, command, c.gate(command)))
+	case "cancel":
+		command.Abandon, command.Clusters = d.chance(0.2), pick(d, nil, command.Clusters)
+		c.add(command)
+	case "remove":
+		command.Purge, command.Abandon = d.chance(0.5), d.chance(0.2)
+		c.add(command)
+	case "staged-removal":
+		command.Verb, command.Purge = usage.Remove, d.chance(0.5)
+		c.add(c.gate(command))
+	case "pause", "resume", "promote", "hurry":
+		verbs := map[string]usage.Verb{"pause": usage.Pause, "resume": usage.Resume, "promote": usage.NextWave, "hurry": usage.Reprioritise}
+		command.Verb, command.Clusters = verbs[kind], nil
+		c.add(command)
+	case "restart", "logs", "fetch":
+		command.Clusters = pick(d, local.Clusters, command.Clusters)
+		c.add(command)
+	case "drain", "retire", "enlist":
+		local.Crew = d.chance(0.7)
+		local.Machine = map[string]int{"drain": local.Machine, "retire": pick(d, usage.Away, usage.Away, local.Machine), "enlist": d.IntN(home.machines)}[kind]
+		c.add(local)
+	case "hold", "release":
+		c.add(usage.Command{Verb: local.Verb, App: pick(d, "", app), Clusters: local.Clusters, Crew: true})
+	case "revert":
+		c.add(usage.Command{Verb: local.Verb, App: app, Clusters: local.Clusters, Crew: true})
+	default:
+		c.fault(kind, local)
+	}
+}
+
+// lasting draws how long a fault lasts: often until just before a later step.
+func (c *commandDrawer) lasting() time.Duration {
+	if len(c.later) == 0 || c.chance(0.3) {
+		return c.span(time.Second, 2*time.Hour)
+	}
+	return pick(c.drawer, c.later...) - c.now
+}
+
+func (c *commandDrawer) fault(kind string, local usage.Command) {
+	d, home := c.drawer, c.clusters[0]
+	controllers := scenario.Target{Role: scenario.Controller, Site: home.name}
+	switch kind {
+	case "mute":
+		c.mute(c.now, c.now+pick(d, c.lasting(), d.span(4*time.Hour, 12*time.Hour)))
+	case "empty-controllers":
+		for index := range lan.Replicas {
+			d.at(c.now, scenario.Fault{Kind: scenario.Wipe, Target: member(controllers, index), For: d.span(time.Second, 20*time.Second)})
+		}
+	case "old-disk":
+		d.at(c.now, scenario.Fault{Kind: scenario.StaleDisk, Target: member(controllers, d.IntN(lan.Replicas)), For: time.Second, By: c.now - c.lost + time.Second})
+	case "lose-disks":
+		local.Machine, local.For, c.lost = 0, d.span(time.Second, 2*time.Minute), c.now
+		if c.add(local); d.chance(0.5) { // the ground has not heard what came before
+			c.mute(pick(d, c.commands...).At, c.now+time.Second)
+		}
+	default:
+		kinds := map[string]scenario.FaultKind{"off": scenario.PowerOff, "cut": scenario.Partition, "wipe": scenario.Wipe, "crash": scenario.CrashApps}
+		if local.Verb, local.Fault = usage.Strike, kinds[kind]; kind != "crash" {
+			local.For = c.lasting()
+		}
+		c.add(local)
+	}
+}
+
+// mute lets the first cluster hear, and not be heard.
+func (c *commandDrawer) mute(from, until time.Duration) {
+	c.line(scenario.WeatherFile, "  - {from: %d, to: '*', start: %v, end: %v}", c.clusters[0].node, from, until)
+}
+
+func (c *commandDrawer) deploy(kind string, command usage.Command) {
+	last := c.last[command.App]
+	command.Verb, command.Version, command.Settings = usage.Deploy, last.Version, last.Settings
+	if kind == "scale" {
+		c.change(&command.Settings, pick(c.drawer, "replicas", "replicas", "zone"))
+	} else {
+		command.Version++
+		command.Settings = c.nextSettings(last.Settings)
+	}
+	command.Settings, command.Abandon = validated(command.Settings), c.chance(0.1)
+	switch kind {
+	case "gated":
+		command = c.gate(command)
+	case "required":
+		command.Required = true
+	case "reuse":
+		if command.Running = c.chance(0.5); !command.Running {
+			command.Back = c.between(1, 3)
+		}
+	}
+	c.add(command)
+}
+
+// gate stages a generation, perhaps for after the run, or gives it waves.
+func (c *commandDrawer) gate(command usage.Command) usage.Command {
+	d, targets := c.drawer, command.Clusters
+	if len(targets) < 2 || d.chance(0.5) {
+		command.Staged = pick(d, d.span(time.Minute, 5*time.Hour), d.span(time.Minute, 5*time.Hour), 1000*time.Hour)
+		return command
+	}
+	for _, index := range d.Perm(len(targets))[:d.between(1, len(targets)-1)] {
+		command.Canaries = append(command.Canaries, targets[index])
+	}
+	if command.Manual = d.chance(0.3); !command.Manual {
+		command.Tolerate = pick(d, 0, 0, len(command.Canaries)-1)
+	}
+	return command
+}

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/usage"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/protocol/spec"
+)
+
+// The apps of a script's Commands: their specs, and what their processes do and witness.
+
+const (
+	zoneLabel = "zone"
+	// overrideEnv is set only by an override, to its cluster's name.
+	overrideEnv = "LAB_OVERRIDE"
+)
+
+func (r *run) isCommanded(app string) bool { return r.commander != nil && usage.Other(app) != "" }
+
+func inZone(zone string) map[string]string {
+	if zone == "" {
+		return nil
+	}
+	return map[string]string{zoneLabel: zone}
+}
+
+func specOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
+	s := deploy.Settings
+	app = spec.DefaultApp()
+	app.Env = map[string]string{play.VersionEnv: strconv.Itoa(deploy.Version)}
+	app.Replicas, app.Stateful, app.Machines, app.Port = spec.Replicas(cmp.Or(s.Replicas, 1)), s.Stateful, inZone(s.Zone), s.Port
+	app.Rollout.MaxUnavailable = spec.Portion(cmp.Or(s.MaxUnavailable, 1))
+	app.Rollout.MinHealthy = cmp.Or(spec.Duration(s.MinHealthy), app.Rollout.MinHealthy)
+	switch {
+	case s.Kubernetes:
+		app.Runtime = spec.Kubernetes
+	case s.Job:
+		app.Job, app.Command, app.Timeout = true, appProgram.Command, spec.Duration(2*usage.SlowTime)
+	default:
+		app.Command, app.Health = appProgram.Command, appProgram.Health
+	}
+	if s.Every > 0 {
+		app.Schedule = spec.Schedule(fmt.Sprintf("*/%d * * * *", s.Every))
+	}
+	if s.Hook != "" {
+		app.Hooks.BeforeRollout = appProgram.Hook
+	}
+	if s.Hook != "" && !s.FailsOnUnknown {
+		app.Hooks.OnUnknown = spec.Continue
+	}
+	if s.HoldsOnFailure {
+		app.Rollout.OnFailure = spec.Hold
+	}
+	if deploy.Needed != 0 {
+		app.Needs = map[string]uint64{usage.Other(deploy.App): deploy.Needed}
+	}
+	if s.Discover {
+		app.Discover = []string{deploy.App, usage.Other(deploy.App)}
+	}
+	if o := s.Override; o.Cluster != "" {
+		app.Overrides = []spec.Override{{
+			Clusters: []string{o.Cluster}, Env: map[string]string{overrideEnv: o.Cluster}, Replicas: spec.Replicas(o.Replicas), Machines: inZone(o.Zone),
+		}}
+	}
+	if s.Furnished {
+		app.Team, app.Files = "science", map[string]spec.File{"app.conf": {Text: "version $(" + play.VersionEnv + ")\n"}}
+		app.Resources, app.Stop = spec.Resources{Memory: 512 << 20, CPU: 0.5}, spec.Stop{Signal: "SIGINT", Grace: spec.Duration(time.Minute)}
+		app.Volumes, app.Devices, app.Capabilities = []spec.Volume{{Host: "/srv/samples"}}, []string{"/dev/ttyUSB0"}, []spec.Capability{"NET_RAW"}
+	}
+	if s.Secret {
+		secrets = spec.Secrets{play.SecretEnv: play.Secret(deploy.App, deploy.Version)}
+	}
+	return app, secrets
+}
+
+// startCommanded puts a process in the log, with the data that it finds or makes.
+func (r *runtime) startCommanded(in *instance) {
+	c := r.run.commander
+	version, _ := strconv.Atoi(in.Env[play.VersionEnv]) // the lab wrote it
+	in.process = &usage.Process{
+		Cluster: r.cluster, App: in.App, Machine: r.machine, Generation: in.Generation, Version: version, Release: in.Release.Short().String(),
+		Once: in.Hook, Replica: in.Env[order.ReplicaVariable], From: c.now(), Good: usage.Never, Stopped: usage.Never, To: usage.Never,
+	}
+	c.Processes = append(c.Processes, in.process)
+	in.process.Flaw = "a release that no deploy of its version gave this cluster"
+	for _, deploy := range c.Given {
+		gave := func(t api.Target) bool {
+			return t.Name == r.cluster && strings.HasPrefix(t.Release, in.Release.String())
+		}
+		if deploy.Verb == usage.Deploy && deploy.App == in.App && deploy.Version == version && (deploy.To == usage.Never || slices.ContainsFunc(deploy.Targets, gave)) {
+			in.process.Flaw, in.conduct = r.flawOf(in, deploy), deploy.Settings.Program
+			if in.Hook && !in.Spec.Job {
+				in.conduct = deploy.Settings.Hook
+			}
+		}
+	}
+	if in.process.Data, in.process.Found = r.directory(in.App); !in.process.Found {
+		c.directories++
+		in.process.Data = c.directories
+		r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + in.App, Value: binary.BigEndian.AppendUint64(nil, uint64(c.directories))}}})
+		r.data().Sync(func() {})
+	}
+}
+
+func (r *runtime) flawOf(in *instance, deploy *usage.Given) string {
+	switch {
+	case !r.depot.Intact(in.Release):
+		return "missing or damaged files"
+	case deploy.Settings.Secret != (in.Env[play.SecretEnv] == play.Secret(in.App, deploy.Version)):
+		return "the wrong secret"
+	case (deploy.Settings.Override.Cluster == r.cluster) != (in.Env[overrideEnv] != ""):
+		return "the wrong override"
+	}
+	return ""
+}
+
+// directory identifies the content of a commanded app's data directory.
+func (r *runtime) directory(app string) (id int, exists bool) {
+	value, exists := r.data().Get(dataPrefix + app)
+	if !exists {
+		return 0, false
+	}
+	return int(binary.BigEndian.Uint64(value)), true
+}
+
+func (r *runtime) witnessDeletion(app string, setAside bool) {
+	if id, exists := r.directory(app); exists && r.run.isCommanded(app) {
+		c := r.run.commander
+		c.Deletions = append(c.Deletions, usage.Deletion{At: c.now(), Cluster: r.cluster, App: app, Data: id, SetAside: setAside})
+	}
+}
+
+// followCommanded tells the agent how a process turns out.
+func (r *runtime) followCommanded(in *instance) {
+	takes := readyTime
+	if in.Hook && in.conduct == usage.Slow {
+		takes = max(takes, in.process.From+usage.SlowTime-r.run.now())
+	}
+	in.next = r.process.After(takes, func() {
+		switch in.conduct {
+		case usage.Fails:
+			r.exit(in, "exit status 1")
+		case usage.Sick:
+			r.events(agent.Event{ID: in.ID, Problem: "the health check failed"})
+		default:
+			if in.process.Good = min(in.process.Good, r.run.now()); in.Hook {
+				r.exit(in, "")
+			} else {
+				r.events(agent.Event{ID: in.ID, Healthy: true, Port: cmp.Or(in.Spec.Port, 20000+r.machine)})
+			}
+		}
+	})
+}
+
+// kubernetes is a runtime whose instances stand for applied manifests. They are the machine's own runtime's to follow.
+type kubernetes struct{ *runtime }
+
+func (kubernetes) Watch(func(agent.Event)) []agent.Instance { return nil }
+func (kubernetes) Confirm(string)                           {}
+func (kubernetes) Retain([]digest.Sum)                      {}
+
+func (k kubernetes) Purge(_ string, done func(error)) { k.process.Post(func() { done(nil) }) }
+
+func (k kubernetes) Withdraw(_ string, _ uint64, _, _ bool, done func(string, error)) {
+	k.process.After(readyTime, func() { done("", nil) })
+}
+
+var _ agent.Withdrawer = kubernetes{}
+
+// equip gives an agent what commanded apps ask of their machines.
+func (r *runtime) equip(config *agent.Config) {
+	config.Labels = inZone(usage.ZoneOf(r.machine))
+	config.Host = func() string { return fmt.Sprint("m", r.machine) }
+	config.Publish = func(string, []string) {}
+	if usage.ZoneOf(r.machine) == "odd" {
+		config.Runtimes[spec.Kubernetes], config.Labels[spec.Kubernetes.Label()] = kubernetes{r}, "true"
+	}
+}

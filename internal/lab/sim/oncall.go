@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/lab/usage"
+	"lodestar/internal/protocol/message"
+)
+
+// roundEvery is how often the operator on call looks at the fleet.
+const roundEvery = 30 * time.Minute
+
+// onCall is the operator who takes over once the commands and the faults have ended. They lift
+// holds, return machines to service, and wait for everything to come to rest. Then they deploy a
+// plain version of each app, which must run whatever came before.
+type onCall struct {
+	// since is when the present wait began, and rounds counts those in a row that found nothing amiss.
+	since            time.Duration
+	rounds           int
+	redeployed, done bool
+	unfinished       []score.Finding
+}
+
+// watchCommands is called at each stride.
+func (c *commander) watchCommands() {
+	for _, cluster := range c.scenario.Fleet.Clusters {
+		c.look(cluster.Name)
+	}
+	o := &c.onCall
+	quiet := c.now() > max(c.calmAfter, c.planned[len(c.planned)-1].At) && len(c.queue) == 0 && c.restorer.stage == idle
+	if !quiet || o.done || c.now()%roundEvery != 0 {
+		return
+	}
+	o.since = cmp.Or(o.since, c.now())
+	mended := c.mend()
+	if o.unfinished = usage.Unfinished(c.soFar()); mended || len(o.unfinished) > 0 {
+		o.rounds = 0
+	} else {
+		o.rounds++
+	}
+	c.readGround()
+	switch overdue := c.now() > o.since+(c.scenario.End()-o.since)/2; {
+	case o.rounds >= 2 && !o.redeployed:
+		o.redeployed, o.rounds = true, 0
+		c.redeploy()
+	case o.rounds >= 2, overdue && !o.redeployed:
+		o.done = true
+		c.unfinished--
+	}
+}
+
+func (c *commander) look(cluster string) {
+	looks := c.Looks[cluster]
+	if leader, report := c.leading(cluster); leader != nil {
+		look := usage.Look{From: c.now(), To: c.now(), Report: report}
+		if last := len(looks) - 1; last >= 0 && looks[last].To >= c.now()-stride && looks[last].String() == look.String() {
+			looks[last].To = c.now()
+		} else {
+			c.witnessRetirements(cluster, look)
+			looks = append(looks, look)
+		}
+	}
+	c.Looks[cluster] = looks
+}
+
+// witnessRetirements tells the check of the rosters which machines are rightly no keepers.
+func (c *commander) witnessRetirements(cluster string, look usage.Look) {
+	for _, machine := range look.Report.Retired.Members() {
+		if !slices.ContainsFunc(c.Looks[cluster], func(earlier usage.Look) bool { return earlier.Report.Retired.Has(machine) }) {
+			c.witness(record.Event{Kind: record.Retired, T: record.Seconds(c.now()), Cluster: cluster, Machine: machine})
+		}
+	}
+}
+
+// mend has each crew undo what holds its cluster back, and reports whether anything did.
+func (c *commander) mend() (mended bool) {
+	for _, cluster := range c.scenario.Fleet.Clusters {
+		leader, report := c.leading(cluster.Name)
+		if leader == nil {
+			continue
+		}
+		give := func(command usage.Command) {
+			command.At, command.Crew, command.Clusters, mended = c.now(), true, []string{cluster.Name}, true
+			c.give(command)
+		}
+		if report.Hold != "" {
+			give(usage.Command{Verb: usage.Release})
+		}
+		for _, app := range report.Apps {
+			if app.Hold != "" {
+				give(usage.Command{Verb: usage.Release, App: app.App})
+			}
+		}
+		for index, n := range c.machinesOf(cluster.Name)[:report.Machines] {
+			switch alive, retired := n.host.Reachable(), report.Retired.Has(index); {
+			case alive && (retired || report.Drained.Has(index)):
+				give(usage.Command{Verb: usage.Enlist, Machine: index})
+			case !alive && !retired:
+				give(usage.Command{Verb: usage.Retire, Machine: index})
+			}
+		}
+	}
+	return mended
+}
+
+func (c *commander) redeploy() {
+	var clusters []string
+	for _, cluster := range c.scenario.Fleet.Clusters {
+		clusters = append(clusters, cluster.Name)
+	}
+	for _, app := range []string{usage.DB, usage.Web} {
+		if last := lastDeploy(c.planned, app); last.Version > 0 {
+			c.give(usage.Command{
+				At: c.now(), Verb: usage.Deploy, App: app, Clusters: clusters, Abandon: true, Priority: message.Routine,
+				Version: last.Version + 1, Settings: usage.Settings{Replicas: 2, Stateful: last.Settings.Stateful},
+			})
+		}
+	}
+}
+
+func lastDeploy(commands []usage.Command, app string) (last usage.Command) {
+	for _, command := range commands {
+		if command.App == app && command.Verb == usage.Deploy {
+			last = command
+		}
+	}
+	return last
+}
+
+// readGround asks for all that the rules compare with what was witnessed.
+func (c *commander) readGround() {
+	n := c.anyReplica()
+	if n == nil {
+		return
+	}
+	ground.Read(n.ground, administrator, func(view status.View) (seen usage.Ground, err error) {
+		seen = usage.Ground{History: map[string][]api.Generation{}, Requests: map[uint64]api.Request{}}
+		for _, app := range []string{usage.Web, usage.DB} {
+			seen.History[app], _ = view.History(app, api.Page{}) // it may never have been deployed
+		}
+		for _, given := range c.Given {
+			if given.Request != 0 {
+				seen.Requests[given.Request] = view.Request(given.Request)
+			}
+		}
+		seen.Rows, err = view.Status(api.Query{NoForecast: true})
+		return seen, err
+	}, func(seen usage.Ground, err error) {
+		if err == nil {
+			c.Ground = seen
+		}
+	})
+}
+
+// soFar completes the log with what the rest of the simulator knows.
+func (c *commander) soFar() *usage.Log {
+	c.Now, c.Faults, c.Near, c.Upgraded = c.now(), c.played, c.near, len(c.upgrades.planned) > 0
+	c.Backup, c.Restored = c.restorer.taken, c.restorer.lost
+	c.Overrides = map[string][]time.Duration{}
+	for _, e := range c.log.Events() {
+		if e.Kind == record.Override {
+			c.Overrides[e.Cluster] = append(c.Overrides[e.Cluster], time.Duration(e.T*float64(time.Second)))
+		}
+	}
+	return &c.Log
+}
+
+func (c *commander) verdict() []score.Finding {
+	findings := append(usage.Check(c.soFar()), c.onCall.unfinished...)
+	if len(findings) == 0 && c.onCall.rounds < 2 {
+		return []score.Finding{{Promise: score.NeverDropped, Text: "the commands were never all answered and carried out"}}
+	}
+	return findings
+}

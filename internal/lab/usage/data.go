@@ -1,0 +1,106 @@
+package usage
+
+import (
+	"slices"
+	"strconv"
+
+	"lodestar/api"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// checkReplicas checks that a stateful replica runs once, and on the data that it last had.
+func (p *placement) checkReplicas() {
+	last, owners := map[string]*Process{}, map[int]*Process{}
+	for _, process := range p.processes {
+		if process.Once && !p.settingsOf(process).Job {
+			continue
+		}
+		if process.Replica == "" { // the data is nobody's from now on
+			clear(last)
+			clear(owners)
+			continue
+		}
+		before, owner, t := last[process.Replica], owners[process.Data], process.From
+		// A machine that has missed its retirement restarts its replica, which has another home by then.
+		if before != nil && before.Machine != process.Machine && p.predecessor(process) != nil && p.suffered(process.Machine, t-lookEvery, t, scenario.CrashApps) {
+			continue
+		}
+		last[process.Replica], owners[process.Data] = process, process
+		if owner != nil && owner.Replica != process.Replica && !p.wasStateless(owner, process) && !p.suffered(process.Machine, owner.From, t, scenario.StaleDisk) {
+			p.broke(score.Whole, t, "%v started on the data of replica %s", process, owner.Replica)
+		}
+		switch {
+		case before == nil || p.gaveUp(before, process):
+		case before.runsAt(t) && !process.Once:
+			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
+		case before.Data != process.Data:
+			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
+		}
+	}
+}
+
+// gaveUp reports whether someone gave up the data of a replica's process before its next one, or was told of its loss.
+func (p *placement) gaveUp(before, next *Process) bool {
+	number, _ := strconv.Atoi(before.Replica) // the agent wrote it
+	purged := slices.ContainsFunc(p.intents, func(in *intent) bool {
+		return in.Purge && before.Generation < in.Generation && in.Generation < next.Generation
+	})
+	// Lowering replicas leaves the higher numbers' data only until a lower one needs the machine.
+	lowered := slices.ContainsFunc(p.intents, func(in *intent) bool {
+		return in.Verb == Deploy && in.From < next.From && in.settings.Replicas <= number
+	})
+	setAside := slices.ContainsFunc(p.log.Deletions, func(d Deletion) bool { return d.Data == before.Data && d.SetAside })
+	// A power cut just after its first start takes a directory that was not yet synced.
+	unsynced := !before.Found && p.suffered(before.Machine, before.From, before.From+lookEvery)
+	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
+	return purged || lowered && setAside || unsynced || wiped || p.wasStateless(before, next) || p.mayHaveRetired(before.Machine, before.From, next.From)
+}
+
+// wasStateless reports whether the app may have gone to a spec that is not stateful between two
+// processes, by a new generation or by a revert, although no instance of that started.
+func (p *placement) wasStateless(before, next *Process) bool {
+	proven := p.firstShown(func(s message.AppStatus) bool {
+		return s.State == message.Running && s.Release.String() == before.Release
+	}) < next.From
+	mayRevert := !proven || len(p.given(next.From, Revert)) > 0
+	return slices.ContainsFunc(p.intents, func(in *intent) bool {
+		between := in.Generation < next.Generation && (mayRevert || before.Generation < in.Generation)
+		return between && in.origin != nil && !in.origin.settings.Stateful && p.outcome(in.Generation).State != api.StateSuperseded
+	})
+}
+
+// checkPurges checks that a purge deletes all data from before it, and that nothing else deletes any.
+func (p *placement) checkPurges() {
+	makers, newest := map[int]*Process{}, map[int]uint64{}
+	for _, process := range p.processes {
+		if makers[process.Data] == nil {
+			makers[process.Data] = process
+		}
+		newest[process.Data] = max(newest[process.Data], process.Generation)
+		purge := first(p.intents, func(in *intent) bool {
+			between := makers[process.Data].Generation < in.Generation && in.Generation < process.Generation
+			return in.Purge && between && (p.outcome(in.Generation).State == api.StateRemoved || p.unconditional(in))
+		})
+		if purge != nil {
+			p.broke(score.Ordered, process.From, "%v found data that generation %d had purged", process, purge.Generation)
+		}
+	}
+	for _, d := range p.log.Deletions {
+		if d.Cluster != p.cluster || d.App != p.app || d.SetAside {
+			continue
+		}
+		if !slices.ContainsFunc(p.intents, func(in *intent) bool {
+			due := in.At+in.Staged-lookEvery <= d.At || p.skewed()
+			return in.Purge && in.Generation > newest[d.Data] && in.From <= d.At && due
+		}) {
+			p.broke(score.Ordered, d.At, "data of generation %d was deleted, which nobody had purged", newest[d.Data])
+		}
+	}
+}
+
+// unconditional reports whether nothing could hold a generation back, so that no later one could withdraw it.
+func (p *placement) unconditional(in *intent) bool {
+	return in.Staged == 0 && in.wave <= 1 && !p.steered(in, Pause, Never) && !p.lost(in.Given)
+}

@@ -1,0 +1,128 @@
+package usage
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// checkStarts checks that each process is of its generation's own version, or of one that was good here.
+func (p *placement) checkStarts() {
+	for _, process := range p.processes {
+		in := p.intent(process.Generation)
+		switch {
+		case process.Flaw != "":
+			p.broke(score.Whole, process.From, "%v started with %s", process, process.Flaw)
+		case in == nil:
+			p.broke(score.Saved, process.From, "%v started, which was never saved for this cluster", process)
+		case in.origin != nil && in.origin.Version == process.Version:
+		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil:
+			p.broke(score.Whole, process.From, "%v started, which is neither intended nor was ever good", process)
+		}
+	}
+}
+
+// mayBeGood reports whether a version had worked here by some time. A schedule needs only to have been set.
+func (p *placement) mayBeGood(version int, by time.Duration) bool {
+	return slices.ContainsFunc(p.processes, func(process *Process) bool { return process.Version == version && process.Good <= by }) ||
+		slices.ContainsFunc(p.deploysOf(version), func(in *intent) bool { return in.settings.Every > 0 })
+}
+
+// predecessor is the instance that a process only starts again, after a crash or a boot.
+func (p *placement) predecessor(process *Process) (last *Process) {
+	for _, earlier := range p.processes {
+		if earlier == process {
+			break
+		}
+		// An old disk brings back any version that the machine once had.
+		sameVersion := earlier.Version == process.Version
+		if earlier.Machine == process.Machine && !earlier.Once && (sameVersion || !p.suffered(process.Machine, earlier.From, process.From, scenario.StaleDisk)) {
+			last = earlier
+		}
+	}
+	if process.Once || last == nil || last.Version != process.Version {
+		return nil
+	}
+	return last
+}
+
+func (p *placement) checkOrder() {
+	for i, process := range p.processes {
+		scheduled := process.Once && p.settingsOf(process).Every > 0
+		for _, earlier := range p.processes[:i] {
+			switch {
+			case !process.Once:
+			case earlier.Once && earlier.runsAt(process.From) && !p.mayBeGivenUp(earlier, process.From):
+				p.broke(score.Ordered, process.From, "%v began while %v ran", process, earlier)
+			case scheduled:
+			case earlier.Once && earlier.Generation == process.Generation && earlier.Version == process.Version:
+				p.broke(score.Ordered, process.From, "%v ran twice", process)
+			case earlier.Generation > process.Generation && !p.mayBeGivenUp(process, process.From):
+				p.broke(score.Ordered, process.From, "%v ran after generation %d had acted", process, earlier.Generation)
+			}
+		}
+		passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > process.Generation && s.State.Settled() })
+		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
+		alone := p.predecessor(process) != nil && p.disturbed(process.From, process.From) || p.startedLate(process)
+		if passed < process.From && !alone && len(p.log.Overrides[p.cluster]) == 0 {
+			p.broke(score.Ordered, process.From, "%v started after a newer generation had settled", process)
+		}
+	}
+}
+
+// mayBeGivenUp reports whether the cluster may rightly have stopped waiting for a process by some time.
+func (p *placement) mayBeGivenUp(process *Process, by time.Duration) bool {
+	return p.mayHaveRetired(process.Machine, process.From, by) || p.mayHaveForgotten(process.From, by)
+}
+
+// startedLate reports whether a process's machine may have stood still between its permit and its start.
+func (p *placement) startedLate(process *Process) bool {
+	return p.suffered(process.Machine, process.From-lookEvery, process.From, scenario.Pause, scenario.SlowDisk, scenario.FillDisk)
+}
+
+// checkOutcomes checks the ground's history, by which `wait` succeeds or fails.
+func (p *placement) checkOutcomes() {
+	for _, in := range p.intents {
+		waived := slices.ContainsFunc(p.intents, func(later *intent) bool { return later.Generation > in.Generation && later.Abandon })
+		switch outcome := p.outcome(in.Generation); {
+		case outcome.State == api.StateSuperseded && in.Required && !waived:
+			p.broke(score.Ordered, p.log.Now, "required generation %d was skipped", in.Generation)
+		case outcome.State == api.StateSuperseded && p.shownAs(in, message.Running) != Never && !p.mayHaveForgotten(in.From, p.log.Now):
+			p.broke(score.Honest, p.log.Now, "history calls generation %d superseded, but it ran", in.Generation)
+		case outcome.State == api.StateRemoved && !in.mayRemove(), outcome.State == api.StateRunning && in.Verb == Remove:
+			p.broke(score.Honest, p.log.Now, "history says that the %s of generation %d is %s", in.Verb, in.Generation, outcome.State)
+		case in.origin == nil:
+		case outcome.State == api.StateRunning && in.Verb == Deploy && !p.mayBeGood(in.Version, p.log.Now):
+			p.broke(score.Honest, p.log.Now, "history says that generation %d is running, which never worked", in.Generation)
+		case outcome.State == api.StateFailed && !p.mayFail(in):
+			p.broke(score.Honest, p.log.Now, "generation %d failed with no cause: %s", in.Generation, outcome.Reason)
+		}
+	}
+}
+
+func (p *placement) shownAs(in *intent, state message.State) time.Duration {
+	return p.firstShown(func(s message.AppStatus) bool { return s.Generation == in.Generation && s.State == state })
+}
+
+func (p *placement) mayFail(in *intent) bool {
+	settings := in.origin.settings
+	over := min(p.log.Now, p.shownAs(in, message.Failed))
+	flawed := !settings.works() || settings.Hook == Fails
+	// A stateful replica keeps its machine, which may lack the label or the port.
+	misplaced := settings.Stateful && (settings.Zone != "" || settings.Port != 0 || len(p.site.given(over, Retire)) > 0)
+	// A restored ground may have chosen the wrong release to go back to.
+	guessed := in.Verb != Deploy && p.log.Restored != 0
+	// A hook whose machine was retired, or that a cluster may have run and forgotten, has an unknown outcome.
+	unknown := (settings.Job || settings.Hook != "") && (p.mayHaveForgotten(0, over) || len(p.site.given(over, Retire)) > 0 || p.changedEpoch(in.From, over))
+	return flawed || misplaced || guessed || unknown || p.disturbed(in.From, over) || len(p.given(over, Revert)) > 0
+}
+
+// changedEpoch reports whether the cluster's epoch changed in some time.
+func (s *site) changedEpoch(from, to time.Duration) bool {
+	looks := s.looksAround(from, to)
+	return len(looks) == 0 || looks[0].Report.Epoch != looks[len(looks)-1].Report.Epoch
+}

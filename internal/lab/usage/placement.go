@@ -1,0 +1,118 @@
+package usage
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// checkMachines checks that each process starts on a machine that has its labels and its port, and is in service.
+func (p *placement) checkMachines() {
+	other := p.apps[Other(p.app)]
+	for _, process := range p.processes {
+		settings, t := p.settingsOf(process), process.From
+		if !slices.ContainsFunc(p.deploysOf(process.Version), func(in *intent) bool { return in.settings.fits(process.Machine) }) {
+			p.broke(score.Whole, t, "%v started without its labels", process)
+		}
+		if p.predecessor(process) != nil || p.disturbed(t, t) {
+			continue
+		}
+		excused := func(l Look) bool {
+			return l.Report.Retired.Has(process.Machine) || l.Report.Drained.Has(process.Machine) && !settings.Stateful
+		}
+		looks := p.looksAround(t-lookEvery, t)
+		enlisted := slices.ContainsFunc(p.site.given(t, Enlist), func(g *Given) bool { return g.Machine == process.Machine && (!g.Crew || g.To > t-2*lookEvery) })
+		if len(looks) > 0 && looks[0].From < t-orderTime && len(only(looks, excused)) == len(looks) && !enlisted {
+			p.broke(score.Ordered, t, "%v started, which is drained or retired", process)
+		}
+		sharesPort := func(o *Process) bool {
+			return !o.Once && o.Machine == process.Machine && o.From <= t && t < min(o.Stopped, o.To) && other.settingsOf(o).Port == settings.Port
+		}
+		if !process.Once && settings.Port != 0 && slices.ContainsFunc(other.processes, sharesPort) {
+			p.broke(score.Available, t, "%v started, where %s has its port", process, other.app)
+		}
+	}
+}
+
+// room is how many replicas have a machine that is in service throughout some looks.
+func room(settings Settings, looks ...Look) (count int) {
+	for machine := range looks[0].Report.Machines {
+		out := func(l Look) bool {
+			return l.Report.Down.Has(machine) || l.Report.Drained.Has(machine) || l.Report.Retired.Has(machine)
+		}
+		if settings.fits(machine) && !slices.ContainsFunc(looks, out) {
+			count++
+		}
+	}
+	if settings.Replicas == All {
+		return count
+	}
+	return min(count, settings.Replicas)
+}
+
+// checkAvailability checks that, with no fault, no stop leaves fewer healthy instances than maxUnavailable allows.
+func (p *placement) checkAvailability() {
+	for _, process := range p.processes {
+		t := process.Stopped
+		if t == Never || !process.servesAt(t-1) || p.disturbed(t, t) || len(p.site.given(t, Drain, Retire)) > 0 {
+			continue
+		}
+		if needed := p.mustServe(t); p.serving(t) < needed {
+			p.broke(score.Available, t, "%v was stopped, which leaves %d where %d must serve", process, p.serving(t), needed)
+		}
+	}
+}
+
+func (p *placement) serving(t time.Duration) int {
+	return len(only(p.processes, func(process *Process) bool { return process.servesAt(t) }))
+}
+
+// mustServe goes by the least demanding generation since the last that was shown running.
+func (p *placement) mustServe(t time.Duration) int {
+	var good *intent
+	for _, look := range p.looks {
+		if s := look.app(p.app); look.From < t && s.State == message.Running {
+			good = p.intent(s.Generation)
+		}
+	}
+	if good == nil {
+		return 0
+	}
+	reverted := len(p.given(t, Revert)) > 0
+	replicas, spareable := p.looks[0].Report.Machines, 0
+	for _, in := range p.intents {
+		switch {
+		case in.From > t, in.Generation < good.Generation && !reverted:
+		case in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0:
+			return 0
+		default:
+			replicas = min(replicas, room(in.origin.settings, p.looksAround(t-mending, t)...))
+			spareable = max(spareable, in.origin.settings.MaxUnavailable)
+		}
+	}
+	return replicas - spareable
+}
+
+// checkRestarts checks that a settled generation's instance is replaced in place only once for each request.
+func (p *placement) checkRestarts() {
+	replaced := map[int]int{}
+	for _, process := range p.processes {
+		old, t := p.predecessor(process), process.From
+		if old == nil || old.Stopped == Never || !old.servesAt(old.Stopped-1) || t-old.Stopped > orderTime || p.machinesDisturbed(t, t) {
+			continue
+		}
+		looks := p.looksAround(old.Stopped, t)
+		changing := func(l Look) bool {
+			s := l.app(p.app)
+			return s.Generation != process.Generation || s.State != message.Running
+		}
+		if len(looks) == 0 || slices.ContainsFunc(looks, changing) {
+			continue
+		}
+		if replaced[process.Machine]++; replaced[process.Machine] > len(p.given(t, Restart)) {
+			p.broke(score.Ordered, t, "%v is restart number %d there, and fewer were asked for", process, replaced[process.Machine])
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package usage
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// Unfinished says what has yet to end. It is for a time when the commands and faults are over,
+// the holds lifted, and the machines back in service. It must then come to be empty.
+func Unfinished(log *Log) []score.Finding {
+	return judge(log, []func(*site){(*site).checkLeads, (*site).checkAnswered}, []func(*placement){(*placement).checkAtRest})
+}
+
+func (s *site) checkLeads() {
+	if _, ok := s.steadyLook(s.log.Now, s.log.Now); !ok {
+		s.broke(score.Available, s.log.Now, "no controller leads")
+	}
+}
+
+func (s *site) checkAnswered() {
+	for _, g := range s.log.Given {
+		unanswered := func(a api.Answer) bool { return a.Name == s.cluster && a.Time == nil }
+		if g.Request != 0 && !s.lost(g) && slices.ContainsFunc(s.log.Ground.Requests[g.Request].Clusters, unanswered) && !s.awaitsRollout(g) {
+			s.broke(score.NeverDropped, s.log.Now, "request %d, to %s, was never answered", g.Request, g.Verb)
+		}
+	}
+}
+
+// awaitsRollout reports whether a request is a restart, which is answered only once a rollout has ended.
+func (s *site) awaitsRollout(g *Given) bool {
+	look, _ := s.steadyLook(s.log.Now, s.log.Now)
+	return g.Verb == Restart && !look.app(g.App).State.Settled()
+}
+
+func (p *placement) checkAtRest() {
+	look, leads := p.steadyLook(p.log.Now, p.log.Now)
+	if !leads || len(p.intents) == 0 {
+		return
+	}
+	status := look.app(p.app)
+	if newest := p.intents[len(p.intents)-1]; status.App == "" && newest.Purge && p.outcome(newest.Generation).State == api.StateRemoved {
+		return // a purged app leaves the reports
+	}
+	for _, problem := range []string{p.undelivered(look, status), p.misrun(look, status), p.misreported(status)} {
+		if problem != "" {
+			p.broke(score.NeverDropped, p.log.Now, "%s; %s", problem, describe(status))
+			return
+		}
+	}
+}
+
+// undelivered says why the newest generation should have come further than it has.
+func (p *placement) undelivered(look Look, status message.AppStatus) string {
+	if slices.ContainsFunc(p.log.Given, func(g *Given) bool { return g.App == p.app && p.lost(g) }) {
+		return "" // the manual says to deploy it again
+	}
+	newest := p.intents[len(p.intents)-1]
+	if status.Generation != newest.Generation && !slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation == newest.Generation }) {
+		return "the newest generation has not arrived"
+	}
+	for _, w := range slices.Backward(status.Waiting) {
+		if in := p.intent(w.Generation); in == nil || !p.mayWait(in, w.Reason, look, status) {
+			return "a generation waits with no cause"
+		}
+		if w.Reason != message.ForTime { // only a staged one lets an older one run meanwhile for certain
+			break
+		}
+	}
+	if status.State == message.RollingOut && (!status.Stuck || !p.mayStick(look, status)) {
+		return "its rollout has not ended"
+	}
+	return ""
+}
+
+func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status message.AppStatus) bool {
+	if in.At+in.Staged > p.log.Now+farOff {
+		return true
+	}
+	switch reason {
+	case message.ForResume:
+		withdrawn := in != p.intents[len(p.intents)-1] && in.Verb == Remove
+		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || !p.succeededOnCanaries(in))
+	case message.ForNeed:
+		needed := p.apps[Other(p.app)]
+		runs := needed.intent(look.app(needed.app).Generation)
+		met := runs != nil && runs.Verb == Deploy && in.origin != nil && runs.Generation >= in.origin.Needed && look.app(needed.app).State == message.Running
+		return !met
+	case message.ForRequired, message.ForRollout:
+		return status.State == message.RollingOut || len(status.Waiting) > 1
+	case message.ForDecision:
+		return p.changedEpoch(0, p.log.Now) || p.log.Restored != 0
+	}
+	return false
+}
+
+// farOff is later than any run lasts.
+const farOff = 500 * time.Hour
+
+// succeededOnCanaries reports whether a generation is the app's newest anywhere, and has settled well on every earlier wave.
+func (p *placement) succeededOnCanaries(in *intent) bool {
+	overtaken := slices.ContainsFunc(p.log.Given, func(g *Given) bool { return g.App == p.app && g.Generation > in.Generation })
+	return !overtaken && !slices.ContainsFunc(in.Canaries[:in.wave-1], func(canary string) bool {
+		look, _ := newSite(p.log, canary).steadyLook(p.log.Now, p.log.Now)
+		s := look.app(p.app)
+		works := in.origin == nil || in.origin.settings.works()
+		return s.Generation != in.Generation || s.State != message.Running && s.State != message.Removed || s.Healthy < s.Replicas || !works
+	})
+}
+
+// mayStick reports whether some generation so far asks for what no machine may be able to give.
+func (p *placement) mayStick(look Look, status message.AppStatus) bool {
+	current := p.intent(status.Generation)
+	return slices.ContainsFunc(p.intents, func(in *intent) bool {
+		matters := in.Verb == Deploy && (current == nil || current.origin == nil || current.origin == in || status.Reverting)
+		s := in.settings
+		return matters && (room(s, look) == 0 || s.Port != 0 || s.Stateful && s.Zone != "" || s.Needs)
+	})
+}
+
+// misrun says how what runs differs from what the cluster's status names.
+func (p *placement) misrun(look Look, status message.AppStatus) string {
+	now, current := p.log.Now, p.intent(status.Generation)
+	live := only(p.processes, func(process *Process) bool { return !process.Once && process.runsAt(now) })
+	leftInPlace := status.State == message.Failed && (current == nil || current.origin == nil || current.origin.settings.HoldsOnFailure)
+	if !status.State.Settled() || leftInPlace || current == nil {
+		return ""
+	}
+	explained := status.Note != "" && status.State == message.Running
+	if slices.ContainsFunc(live, func(process *Process) bool { return process.Release != status.Release.String() }) && status.State != message.Failed {
+		return "another release runs than status names"
+	}
+	if status.State != message.Running || current.origin == nil {
+		return p.misreverted(look, status)
+	}
+	settings := current.origin.settings
+	switch wanted := room(settings, look); {
+	case settings.Job && len(live) > 0:
+		return "an instance runs beside a job"
+	case settings.Every > 0 && !explained && !p.ranSince(current.origin.Version, now-time.Duration(settings.Every)*time.Minute-mending):
+		return "its schedule does not run"
+	case settings.Job:
+	case slices.ContainsFunc(live, func(process *Process) bool { return process.Version != current.origin.Version }):
+		return "another version runs than the generation names"
+	case status.Healthy != p.serving(now):
+		return "status does not count what serves"
+	case len(live) > wanted:
+		return "it has too many instances"
+	case p.serving(now) < wanted && (!explained || settings.Port == 0 && !settings.Stateful && !p.disturbed(0, now)):
+		return "it lacks replicas"
+	}
+	return ""
+}
+
+// misreverted is misrun for a cluster that has chosen its own release.
+func (p *placement) misreverted(look Look, status message.AppStatus) string {
+	wanted, found := look.Report.Machines, false
+	for _, process := range only(p.processes, func(process *Process) bool { return process.Release == status.Release.String() }) {
+		for _, in := range p.deploysOf(process.Version) {
+			if s := in.settings; s.Job || s.Port != 0 || s.Stateful && s.Zone != "" || !s.works() {
+				return ""
+			}
+			wanted, found = min(wanted, room(in.settings, look)), true
+		}
+	}
+	if found && wanted > 0 && p.serving(p.log.Now) == 0 {
+		return "its good release does not run"
+	}
+	return ""
+}
+
+func (p *placement) ranSince(version int, t time.Duration) bool {
+	return slices.ContainsFunc(p.processes, func(process *Process) bool { return process.Version == version && process.From >= t })
+}
+
+// misreported says how the ground's status differs from the cluster's own.
+func (p *placement) misreported(status message.AppStatus) string {
+	seen := first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
+	switch {
+	case status.Generation == 0, seen == nil && status.State == message.Removed && p.log.Restored != 0:
+	case seen != nil && seen.Generation > status.Generation && p.mayHaveForgotten(0, p.log.Now):
+	case seen == nil || seen.Generation != status.Generation || seen.State != status.State.String():
+		return "the ground shows another generation or state"
+	case seen.Healthy != status.Healthy || seen.Old != status.Old:
+		return "the ground counts other instances"
+	}
+	return ""
+}

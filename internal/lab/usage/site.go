@@ -1,0 +1,122 @@
+package usage
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+)
+
+const (
+	// lookEvery is how often the simulator looks at a cluster's status.
+	lookEvery = time.Minute
+	// orderTime is how long after a decision the start that it permits can come, on a sound machine.
+	orderTime = 15 * time.Second
+	// mending is how long a fault can have effects after its end: a silent machine is replaced,
+	// and the new instances are proven.
+	mending = 20 * time.Minute
+)
+
+// site is one cluster, and what may excuse it.
+type site struct {
+	log      *Log
+	cluster  string
+	looks    []Look
+	faults   []scenario.Fault
+	apps     map[string]*placement
+	findings []score.Finding
+}
+
+func newSite(log *Log, cluster string) *site {
+	s := &site{log: log, cluster: cluster, looks: log.Looks[cluster]}
+	s.faults = only(log.Faults, func(f scenario.Fault) bool { return f.Target.Site == cluster })
+	s.apps = map[string]*placement{Web: newPlacement(s, Web), DB: newPlacement(s, DB)}
+	return s
+}
+
+func (s *site) broke(promise score.Promise, t time.Duration, format string, args ...any) {
+	text := fmt.Sprintf("on %s at %.0f s: %s", s.cluster, t.Seconds(), fmt.Sprintf(format, args...))
+	s.findings = append(s.findings, score.Finding{Promise: promise, Text: text})
+}
+
+// given lists the commands that may have reached this cluster by some time.
+func (s *site) given(by time.Duration, verbs ...Verb) []*Given {
+	return only(s.log.Given, func(g *Given) bool {
+		here := len(g.Clusters) == 0 || slices.Contains(g.Clusters, s.cluster)
+		return here && g.From <= by && g.Refusal == "" && slices.Contains(verbs, g.Verb)
+	})
+}
+
+func touches(f scenario.Fault, from, to time.Duration) bool { return f.At <= to && from <= f.At+f.For }
+
+// disturbed reports whether any of the cluster's nodes suffered a fault, or its effects, in some time.
+func (s *site) disturbed(from, to time.Duration) bool {
+	return s.log.Upgraded || slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return touches(f, from-mending, to) })
+}
+
+// machinesDisturbed is disturbed for the machines alone. It leaves out what ended before their replicas were replaced.
+func (s *site) machinesDisturbed(from, to time.Duration) bool {
+	const replacing = 5 * time.Minute
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool {
+		return f.Target.Role == scenario.Machine && touches(f, from-replacing, to)
+	})
+}
+
+// suffered reports whether a machine had a fault in some time, of any kind unless some are given.
+func (s *site) suffered(machine int, from, to time.Duration, kinds ...scenario.FaultKind) bool {
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool {
+		onMachine := f.Target.Role == scenario.Machine && f.Target.Index == machine
+		return onMachine && touches(f, from, to) && (len(kinds) == 0 || slices.Contains(kinds, f.Kind))
+	})
+}
+
+var losingDisk = []scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}
+
+// mayHaveForgotten reports whether more disks were lost in some time than the promises assume,
+// or the crew gave up those that were silent.
+func (s *site) mayHaveForgotten(from, to time.Duration) bool {
+	const borne = 2
+	lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, from, to) })
+	return len(lost) > borne || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+}
+
+// skewed counts every node's clock, since sites set theirs by their neighbours'.
+func (s *site) skewed() bool {
+	return slices.ContainsFunc(s.log.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.SkewClock && f.Target.Role != scenario.Machine })
+}
+
+// lost reports whether the ground has been restored from a backup that may lack a command.
+func (s *site) lost(g *Given) bool {
+	return !g.Crew && s.log.Restored != 0 && s.log.Backup <= g.To && g.From <= s.log.Restored
+}
+
+// steadyLook is what the crew was shown throughout some time, if that did not change.
+func (s *site) steadyLook(from, to time.Duration) (Look, bool) {
+	look := first(s.looks, func(l Look) bool { return l.From <= from && to <= l.To })
+	return look, look.To != 0
+}
+
+// looksAround has the looks in some time, and the nearest on each side of it.
+func (s *site) looksAround(from, to time.Duration) []Look {
+	begin, end := 0, len(s.looks)
+	for i, look := range s.looks {
+		if look.From <= from {
+			begin = i
+		}
+		if look.To >= to {
+			end = i + 1
+			break
+		}
+	}
+	return s.looks[begin:end]
+}
+
+// mayHaveRetired reports whether a machine may have been retired at any moment of some time.
+func (s *site) mayHaveRetired(machine int, from, to time.Duration) bool {
+	// The ground's request arrives at a time that nobody witnesses.
+	asked := func(g *Given) bool { return g.Machine == machine && (!g.Crew || g.To >= from) }
+	return slices.ContainsFunc(s.given(to, Retire), asked) ||
+		slices.ContainsFunc(s.looksAround(from, to), func(l Look) bool { return l.Report.Retired.Has(machine) })
+}
