@@ -31,6 +31,8 @@ type Difference struct {
 	Differing []string `json:"differing,omitempty"`
 	// TurnedBack are those of Differing whose newest generation is a rollback or a cancellation.
 	TurnedBack []string `json:"turnedBack,omitempty"`
+	// Warnings are those of the spec itself, which hold even if nothing differs.
+	Warnings Warnings `json:"warnings,omitempty"`
 	// Refusal is what the deploy would meet, whatever its release holds.
 	Refusal *Error `json:"refusal,omitempty"`
 }

@@ -198,6 +198,8 @@ type Saved struct {
 	Release  string   `json:"release"`
 	Version  string   `json:"version,omitempty"`
 	Clusters []Target `json:"clusters"`
+	// Warnings say what is known not to work as asked. None keeps a submission from being saved.
+	Warnings Warnings `json:"warnings,omitempty"`
 }
 
 // Target is what a submission means for one cluster.

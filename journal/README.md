@@ -30,6 +30,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A cluster that is silent against the plan](outages.md)
 - [Packing the report](report-size.md)
 - [A relay's speed, and its restart](relay-speed.md)
+- [Warnings at submission](warnings.md)
 - [Waves with no round trip](waves.md)
 - [Carried media](carried-media.md)
 

@@ -17,13 +17,17 @@ var errLargeBatch = api.Errorf(api.Invalid, "one request may name %d apps", api.
 
 // Compare says where each of some deploys would change what is wanted. Their releases need not be here.
 func (g *Ground) Compare(caller api.Caller, comparison api.Comparison, done func([]api.Difference, error)) {
-	Read(g, caller, func(status.View) ([]api.Difference, error) {
+	Read(g, caller, func(view status.View) ([]api.Difference, error) {
 		if len(comparison.Deploys) > api.MaxBatch {
 			return nil, errLargeBatch
 		}
 		differences := []api.Difference{}
 		for _, deploy := range comparison.Deploys {
-			differences = append(differences, g.compare(caller, deploy))
+			difference := g.compare(caller, deploy)
+			if difference.Refusal == nil {
+				difference.Warnings = view.SpecWarnings(deploy.Spec)
+			}
+			differences = append(differences, difference)
 		}
 		return differences, nil
 	}, done)

@@ -48,7 +48,7 @@ func (v View) plannedEnd(pair *ledger.Pair, step ledger.Step, app spec.App, fore
 func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) (time.Time, bool) {
 	arrives, known := v.arrival(pair, step, forecast)
 	wait := v.obstacleOf(pair, step, app)
-	heldBack := step.HeldBack() && !pair.Begun(step)
+	heldBack := !pair.Begun(step) && (step.HeldBack() || v.misfit(pair, step, app) != "")
 	return slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore)}, time.Time.Compare), known && !wait.open && !heldBack
 }
 
@@ -78,10 +78,7 @@ func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Dur
 		return 0
 	}
 	each := time.Duration(app.Rollout.MinHealthy)
-	replicas, healthy := v.fitting(pair, app), 0
-	if app.Replicas != spec.All {
-		replicas = min(replicas, int(app.Replicas))
-	}
+	replicas, healthy := v.placeable(pair, app), 0
 	reported := pair.Reported()
 	if reported.Generation == step.Generation {
 		replicas, healthy = min(replicas, reported.Replicas), reported.Healthy

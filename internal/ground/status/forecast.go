@@ -119,6 +119,9 @@ func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, boo
 
 // arrival is when a step's intent and bytes should be on its cluster, by link or by hand.
 func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) (time.Time, bool) {
+	if step.Release.IsZero() && step.After == 0 {
+		forecast = planner.Forecast{} // it waits for no earlier step's bytes
+	}
 	arrives, known := v.intentArrival(pair, step)
 	if forecast.Arrives.After(arrives) {
 		arrives = forecast.Arrives

@@ -19,6 +19,8 @@ type obstacle struct {
 	// until is when it should end, unless nobody can tell and open is set.
 	until time.Time
 	open  bool
+	// need is the other app that it waits for, if any.
+	need string
 }
 
 // or gives the one that lasts longer.
@@ -85,7 +87,7 @@ func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 		if name == pair.App || other != nil && other.Provides(app.Needs[name]) {
 			continue
 		}
-		need := obstacle{reason: fmt.Sprintf("it needs generation %d of %s", app.Needs[name], name), open: true}
+		need := obstacle{reason: fmt.Sprintf("it needs generation %d of %s", app.Needs[name], name), open: true, need: name}
 		if step, hopeless := provider(other, app.Needs[name]); hopeless != "" {
 			need.reason += ", which " + hopeless
 		} else if eta := v.etaOfNeeded(other, step); eta != nil {

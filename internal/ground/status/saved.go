@@ -14,39 +14,46 @@ import (
 // Saved describes a generation that is in the ledger.
 func (v View) Saved(app string, number uint64) api.Saved {
 	generation, _ := v.Ledger.Generation(app, number)
-	saved := api.Saved{App: app, Generation: number, Clusters: []api.Target{}}
+	saved := api.Saved{App: app, Generation: number, Clusters: []api.Target{}, Warnings: v.SpecWarnings(generation.Spec)}
 	for _, cluster := range generation.Clusters {
 		pair := v.Ledger.Pair(cluster, app)
 		if pair == nil {
 			continue
 		}
 		step, _ := v.Ledger.Step(cluster, app, number)
-		target := v.target(pair, step, generation)
+		var forecast planner.Forecast
 		if pair.Open(step) {
-			forecast := v.forecast(pair)
-			ends := v.plannedEnd(pair, step, v.specOf(pair, step, generation), forecast)
-			target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
+			forecast = v.forecast(pair)
 		}
 		limits, _ := v.Ledger.Fleet().Cluster(cluster)
-		target.QuotaLeft = int64(limits.Quota) - pair.Site().Used()
-		saved.Clusters = append(saved.Clusters, target)
+		v.addTarget(&saved, pair, step, generation, forecast, int64(limits.Quota)-pair.Site().Used())
 	}
 	return withRelease(saved)
 }
 
 // Quote describes a generation that is not saved.
 func (v View) Quote(app string, draft ledger.Draft) api.Saved {
-	saved := api.Saved{App: app, Generation: draft.Generation.Number, Follows: new(v.Ledger.Latest(app))}
+	saved := api.Saved{App: app, Generation: draft.Generation.Number, Follows: new(v.Ledger.Latest(app)), Warnings: v.SpecWarnings(draft.Generation.Spec)}
 	forecasts := v.guessDrafts(draft.Pairs)
 	for i, pair := range draft.Pairs {
-		step := pair.Newest()
-		target := v.target(pair, step, draft.Generation)
-		forecast := forecasts[guessKeyOf(pair)]
-		ends := v.plannedEnd(pair, step, v.specOf(pair, step, draft.Generation), forecast)
-		target.ETA, target.Forecast, target.QuotaLeft = v.notPast(ends), v.describe(pair, step, ends, forecast), draft.QuotaLeft[i]
-		saved.Clusters = append(saved.Clusters, target)
+		v.addTarget(&saved, pair, pair.Newest(), draft.Generation, forecasts[guessKeyOf(pair)], draft.QuotaLeft[i])
 	}
 	return withRelease(saved)
+}
+
+// addTarget adds what a generation means for one cluster, alike whether or not it is saved.
+func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, generation ledger.Generation, forecast planner.Forecast, quotaLeft int64) {
+	target, app := v.target(pair, step, generation), v.specOf(pair, step, generation)
+	if target.QuotaLeft = quotaLeft; pair.Open(step) {
+		ends := v.plannedEnd(pair, step, app, forecast)
+		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
+	}
+	if !pair.Begun(step) {
+		for _, warning := range v.warnings(pair, step, app, target, forecast) {
+			saved.Warnings.Add(warning, pair.Cluster)
+		}
+	}
+	saved.Clusters = append(saved.Clusters, target)
 }
 
 // guessDrafts books nothing for a step that would join others whose patches are put off.

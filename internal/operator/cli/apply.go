@@ -28,6 +28,7 @@ type applied struct {
 	Action     string       `json:"action"`
 	Generation uint64       `json:"generation"`
 	Clusters   []api.Target `json:"clusters,omitempty"`
+	Warnings   api.Warnings `json:"warnings,omitempty"`
 }
 
 const actionSaved, actionUnchanged, actionRemoved = "saved", "unchanged", "removed"
@@ -129,6 +130,7 @@ func (a *applier) run(ctx context.Context) error {
 			failures = append(failures, err)
 		}
 	}
+	a.dropMended(results, changes)
 	return apply.Join(append(failures, a.term.print(results, func(w io.Writer) { a.print(w, results) })))
 }
 
@@ -279,9 +281,9 @@ func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (appl
 		if err == nil && len(c.TurnedBack) > 0 {
 			fmt.Fprintf(a.term.err, "%s was rolled back on %s, and %s undoes that.\n", c.App, strings.Join(c.TurnedBack, ","), plain(c.file.Path))
 		}
-		return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters}, err
+		return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings}, err
 	}
-	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation}, nil
+	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation, Warnings: c.Warnings}, nil
 }
 
 // savedNeeds leaves out those of some apps that the ground has never had.
@@ -314,7 +316,7 @@ func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, re
 			return false
 		}
 		results = slices.DeleteFunc(results, func(r applied) bool { return r.App == app && r.Action == actionUnchanged })
-		results = append(results, applied{App: app, Action: actionRemoved, Generation: saved.Generation, Clusters: saved.Clusters})
+		results = append(results, applied{App: app, Action: actionRemoved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings})
 		return true
 	}
 	for _, c := range changes {
@@ -342,8 +344,11 @@ func (a *applier) print(w io.Writer, results []applied) {
 	for _, result := range results {
 		if count[result.Action]++; result.Action != actionUnchanged {
 			fmt.Fprintf(w, "%s, generation %d:\n", result.App, result.Generation)
-			printTargets(w, api.Saved{Clusters: result.Clusters})
+			printTargets(w, api.Saved{App: result.App, Clusters: result.Clusters, Warnings: result.Warnings})
 			fmt.Fprintln(w)
+		} else if len(result.Warnings) > 0 {
+			fmt.Fprintf(w, "%s is unchanged.\n", result.App)
+			printWarnings(w, result.Warnings)
 		}
 	}
 	summary := "%d saved, %d removed, %d unchanged.\n"

@@ -28,7 +28,8 @@ func printTargets(w io.Writer, saved api.Saved) {
 		if target.Restores != 0 && target.Forecast.Bytes > 0 {
 			fmt.Fprintf(w, "%s is not known to hold that release, so %s must travel first. --to last-good needs no bytes.\n", target.Name, bytesToSend(target.Forecast))
 		}
-		if target.Waits != "" {
+		blocked := func(w api.Warning) bool { return w.Kind == api.WarnBlocked && slices.Contains(w.Clusters, target.Name) }
+		if target.Waits != "" && !slices.ContainsFunc(saved.Warnings, blocked) {
 			fmt.Fprintf(w, "On %s it will wait: %s.\n", target.Name, plain(target.Waits))
 		}
 		if target.Withdraws != 0 {
@@ -37,12 +38,6 @@ func printTargets(w io.Writer, saved api.Saved) {
 		if target.Forecast.Earlier > 0 {
 			fmt.Fprintf(w, "On %s it waits behind %s of earlier versions.\n", target.Name, size(target.Forecast.Earlier))
 		}
-		if target.FailedBefore {
-			fmt.Fprintf(w, "Generation %d is known to have failed on %s.\n", target.Restores, target.Name)
-		}
-		for _, relay := range target.Forecast.Silent {
-			fmt.Fprintf(w, "Relay %s is silent, so there is no time for %s.\n", relay, target.Name)
-		}
 		for _, delay := range target.Forecast.Delays {
 			fmt.Fprintf(w, "Sending it delays %s on %s by %s.\n", delay.App, delay.Cluster, span(delay.Seconds))
 		}
@@ -50,6 +45,17 @@ func printTargets(w io.Writer, saved api.Saved) {
 	if len(saved.Clusters) > 0 {
 		dearest := slices.MaxFunc(saved.Clusters, func(a, b api.Target) int { return cmp.Compare(a.Forecast.Bytes, b.Forecast.Bytes) })
 		printDearest(w, dearest.Forecast)
+	}
+	printWarnings(w, saved.Warnings)
+}
+
+func printWarnings(w io.Writer, warnings api.Warnings) {
+	for _, warning := range warnings {
+		where := ""
+		if len(warning.Clusters) > 0 {
+			where = "on " + strings.Join(warning.Clusters, ",") + ", "
+		}
+		fmt.Fprintf(w, "Warning: %s%s.\n", where, plain(warning.Message))
 	}
 }
 

@@ -1,0 +1,47 @@
+package api
+
+import "slices"
+
+// WarningKind says why a submission may not do what was meant.
+type WarningKind string
+
+// The kinds of warning.
+const (
+	// WarnNoMachine and WarnFewMachines go by the machines, labels and runtimes that were last reported.
+	WarnNoMachine   WarningKind = "no-machine"
+	WarnFewMachines WarningKind = "too-few-machines"
+	// WarnOverride is of an override whose labels no cluster has.
+	WarnOverride WarningKind = "override-unmatched"
+	// WarnNeeded is of a removal or a rollback that takes away what another app uses.
+	WarnNeeded WarningKind = "needed"
+	// WarnLate is of a staged generation that cannot begin at its time.
+	WarnLate WarningKind = "late"
+	// WarnBlocked is of a wait whose end nobody can tell.
+	WarnBlocked WarningKind = "blocked"
+	// WarnNoRoute is of a silent relay, or of a plan whose contacts cannot bring the generation.
+	WarnNoRoute WarningKind = "no-route"
+	// WarnFailedBefore is of a return to a generation that is known to have failed.
+	WarnFailedBefore WarningKind = "failed-before"
+)
+
+// Warning is something that the ground knows at submission, and a cluster would take a round trip to report.
+type Warning struct {
+	Kind WarningKind `json:"kind"`
+	// Clusters is empty for one that is about the spec itself.
+	Clusters []string `json:"clusters,omitempty"`
+	// App is the other app that it is about, if there is one and the caller may see it.
+	App     string `json:"app,omitempty"`
+	Message string `json:"message"`
+}
+
+// Warnings has each once, with all its clusters.
+type Warnings []Warning
+
+// Add notes that a warning holds for some clusters.
+func (w *Warnings) Add(warning Warning, clusters ...string) {
+	at := slices.IndexFunc(*w, func(known Warning) bool { return known.Kind == warning.Kind && known.Message == warning.Message })
+	if at < 0 {
+		at, *w = len(*w), append(*w, warning)
+	}
+	(*w)[at].Clusters = slices.Compact(append((*w)[at].Clusters, clusters...))
+}
