@@ -33,7 +33,7 @@ type Status struct {
 	Desired Desired `json:"desired"`
 	// Observed is null until a report shows that a generation has begun.
 	Observed *Observed `json:"observed"`
-	// Reported is set in its place if the cluster's latest report has the app's first generations waiting.
+	// Reported is set in its place from the cluster's last report, if a first generation waits or that report is overdue.
 	Reported *Sighting `json:"reported,omitempty"`
 	// ETA is when the desired generation should be running. It is null if it
 	// has settled, if no contact is planned, or if a relay on the way is silent.
@@ -42,6 +42,8 @@ type Status struct {
 	Waiting []Waiting `json:"waiting,omitempty"`
 	// Pending says what the desired generation waits for, until it has begun.
 	Pending string `json:"pending,omitempty"`
+	// Behind is the required generation that must settle first, unless it is waived.
+	Behind uint64 `json:"behind,omitempty"`
 	// Hold is the crew's reason, while they hold the app or the whole cluster.
 	Hold string `json:"hold,omitempty"`
 	// Halted is set if it will not begin until someone acts.

@@ -144,12 +144,14 @@ const (
 	Resume       Verb = "resume"
 	NextWave     Verb = "next-wave"
 	Reprioritise Verb = "reprioritise"
+	// Waive does for a saved generation what Submission.Abandon does for a new one.
+	Waive Verb = "waive"
 )
 
 // Steering changes when a saved generation begins, on the clusters where no
 // report has shown it to have begun.
 type Steering struct {
-	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise" cbor:"1,keyasint"`
+	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise,waive" cbor:"1,keyasint"`
 	App  string `json:"app" cbor:"2,keyasint"`
 	// Generation defaults to the one that waits for Targets, or else the app's newest. Targets default to all of its own.
 	Generation uint64            `json:"generation,omitempty" cbor:"3,keyasint,omitempty"`
@@ -213,6 +215,8 @@ type Target struct {
 	// Waits says what, besides the links, is known to hold it back.
 	Waits  string `json:"waits,omitempty"`
 	Paused bool   `json:"paused,omitempty"`
+	// Behind is the required generation that must settle first, unless it is waived.
+	Behind uint64 `json:"behind,omitempty"`
 	// Withdraws is the staged removal or unopened wave that it replaces.
 	Withdraws uint64 `json:"withdraws,omitempty"`
 	// Restores is the generation whose release and spec a rollback brings back.

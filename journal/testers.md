@@ -66,7 +66,6 @@ Most come from reading the code.
 **The ground**
 - A cancellation may install a superseded release, or run a superseded job, that never ran.
 - After a restore, `--tolerate` with a skipped canary may open a wave over a lost pause.
-- `promote` on a wave that was paused after a restore does not say that it needs `resume` too.
 - On a cluster that is not heard, one urgent rollback behind several deploys took 10 minutes.
 - A cluster's clock that is centuries ahead may overflow the timer for a fetched file.
 - An exported release may cross the links too.

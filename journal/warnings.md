@@ -22,3 +22,10 @@ described counts as fitting, so ignorance never warns.
 ## `apply`
 It judges one app at a time. Pruning an app with its user, or a dry run of a new app with what it needs, would warn falsely, so a warning names the other
 app and `apply` drops those that it mends itself. An override that matches nothing changes nothing, so the file is `unchanged` and is never submitted: comparisons carry that warning too.
+
+## Behind a required generation
+A required rollout that never gets healthy is not stuck, since its deadline will end it, perhaps in two days. What followed it had the ETA of its own bytes.
+It now has none until an instance is healthy, and is halted once the required one is 15 minutes past its forecast, or past its hook's timeout too.
+
+The only waiver was a new generation with `--abandon`. `rollback --to N --abandon` could have served the console's button, but it sets `LODESTAR_ROLLBACK`
+for the hook, and halts the generation's other waves. So `waive` revises the waiting intent, as a pause does, which 25c844c's clusters already accept.

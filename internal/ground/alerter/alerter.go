@@ -14,8 +14,6 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/wait"
-	"lodestar/internal/protocol/level"
-	"lodestar/internal/protocol/spec"
 )
 
 // These are wall time.
@@ -77,7 +75,7 @@ func (a Alerter) look() finding {
 		return finding{}
 	}
 	found := finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
-	found.canChange = view.Ledger.Fleet().Level(spec.GroundName) > level.Second
+	found.canChange = view.Ledger.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
 	found.alerts, _ = view.Alerts()
 	for alert := range view.Ledger.NotedAlerts() {
 		found.noted[alert.Key()] = alert

@@ -40,8 +40,13 @@ type Need struct {
 
 // Needs gives what the command needs.
 func (c Command) Needs() Need {
-	if c.Level() >= level.Third {
+	switch {
+	case c.Level() >= level.Third:
 		return Need{fourthFormat, "raising the ground's level"}
+	case c.Steer != nil && c.Steer.Verb == api.Waive:
+		return Need{fourthFormat, "a waiver other than --abandon"}
+	case c.Alerting != nil && len(c.Alerting.Changed) > 0:
+		return Need{fourthFormat, "a change to an alert"}
 	}
 	if ask := c.Ask; ask != nil && (ask.Action == message.Adopt.String() || ask.Action == message.Discard.String() || ask.Replica != nil) {
 		return Need{fourthFormat, "adopting or discarding data"}

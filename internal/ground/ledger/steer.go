@@ -27,7 +27,7 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	case u.mayHaveLostOrders(pair, was) && !opens && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
 		step.Revision, step.Revised = max(step.Revision+1, pair.ReportedRevision(generation)+1, revisionAt(u.Time)), u.Time
 	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
-	case step.HeldBack() != was.HeldBack(), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
+	case step.HeldBack() != was.HeldBack(), step.After != was.After, !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)
@@ -169,6 +169,9 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !slices.Contains(generation.Clusters, c) })
 	if refusal := u.Caller.Check(api.Deployer, order.App, clusters); refusal != nil {
 		return refusal
+	}
+	if order.Verb == api.Waive {
+		return u.waive(order.App, generation.Number, clusters)
 	}
 	change := func(step *Step) { step.Paused = order.Verb == api.Pause }
 	if order.Verb == api.Reprioritise {

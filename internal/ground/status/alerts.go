@@ -245,7 +245,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		alerts = append(alerts, alert)
 	}
 	// Nothing else can halt it, and most steps that wait are merely on their way.
-	if pair.Begun(step) || !step.HeldBack() && len(pair.Reported().Waiting) == 0 {
+	if pair.Begun(step) || !step.HeldBack() && step.After == 0 && len(pair.Reported().Waiting) == 0 {
 		return alerts
 	}
 	if reason, halted := v.pending(pair, step); halted {
@@ -257,6 +257,8 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 			cause = v.failedCanary(pair, step)
 		} else if pair.Site().Report.Hold != "" && !step.Paused {
 			cause = pair.Cluster
+		} else if step.After != 0 && hasTrouble(pair, api.RolloutStuck) {
+			cause = blank.Subject
 		}
 		alert := blank
 		alert.Kind, alert.Since, alert.Message, alert.Cause = api.RolloutHalted, since, fmt.Sprintf("generation %d: %s", step.Generation, reason), cause

@@ -19,13 +19,15 @@ type obstacle struct {
 	// until is when it should end, unless nobody can tell and open is set.
 	until time.Time
 	open  bool
+	// halted is set if it will not end until someone acts.
+	halted bool
 	// need is the other app that it waits for, if any.
 	need string
 }
 
 // or gives the one that lasts longer.
 func (o obstacle) or(other obstacle) obstacle {
-	if !o.open && (other.open || other.until.After(o.until)) {
+	if other.halted && !o.halted || !o.open && (other.open || other.until.After(o.until)) {
 		return other
 	}
 	return o
@@ -48,32 +50,13 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	if v.Ledger.Courier(pair, v.Network).Holds(step) {
 		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
 	}
-	longest = longest.or(v.needsOf(pair, app))
-	for _, earlier := range pair.Steps {
-		if earlier.Generation <= step.After && earlier.Required && !earlier.Abandoned && !earlier.Settled() {
-			longest = longest.or(v.behind(pair, earlier))
-		}
+	need := v.needsOf(pair, app)
+	need.halted = false // what it needs may be the next thing to be deployed, so only a report halts it
+	longest = longest.or(need)
+	for i, required := range requiredBefore(pair, step) {
+		longest = longest.or(v.behind(pair, required, i == 0))
 	}
 	return longest
-}
-
-// behind is what a required step means for those that follow it.
-func (v View) behind(pair *ledger.Pair, required ledger.Step) (wait obstacle) {
-	switch {
-	case pair.Begun(required):
-		wait = obstacle{reason: "its rollout is stuck", open: hasTrouble(pair, api.RolloutStuck)}
-	case required.HeldBack():
-		wait = obstacle{reason: "it is held back", open: true}
-	case required.NotBefore > v.now.Unix():
-		wait = obstacle{reason: stagedUntil(required), until: api.Unix(required.NotBefore)}
-	}
-	if required.Needs && !pair.Begun(required) {
-		wait = wait.or(v.needsOf(pair, v.specOf(pair, required, ledger.Generation{})))
-	}
-	if wait.open || !wait.until.IsZero() {
-		wait.reason = fmt.Sprintf("behind required generation %d, unless --abandon waives that: %s", required.Generation, wait.reason)
-	}
-	return wait
 }
 
 func stagedUntil(step ledger.Step) string {
@@ -89,7 +72,7 @@ func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 		}
 		need := obstacle{reason: fmt.Sprintf("it needs generation %d of %s", app.Needs[name], name), open: true, need: name}
 		if step, hopeless := provider(other, app.Needs[name]); hopeless != "" {
-			need.reason += ", which " + hopeless
+			need.reason, need.halted = need.reason+", which "+hopeless, true
 		} else if eta := v.etaOfNeeded(other, step); eta != nil {
 			need.until, need.open = *eta, false
 		}

@@ -56,8 +56,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if v.Ledger.BehindLost(pair, step, waiting.Reason) {
 				return "a required generation that the ground has lost must settle first, unless --abandon waives it", false
 			}
-			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
-				return wait.reason, false
+			if wait.halted || wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
+				return wait.reason, wait.halted
 			}
 			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {
 				return waitingReason(waiting) + "; " + silenceText(silent), false
@@ -66,7 +66,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		}
 	}
 	if wait.open || wait.until.After(v.now) || v.Ledger.Courier(pair, v.Network).Holds(step) {
-		return wait.reason, false
+		return wait.reason, wait.halted
 	}
 	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {
 		return silenceText(silent), false

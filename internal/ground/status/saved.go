@@ -91,7 +91,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 	}
 	target.Paused = step.Paused && !pair.Begun(step)
 	if wait := v.obstacleOf(pair, step, v.specOf(pair, step, generation)); !step.Settled() {
-		target.Waits = wait.reason
+		target.Waits, target.Behind = wait.reason, firstRequired(pair, step)
 	}
 	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
 	if step.LastGood && !v.Ledger.HasGood(pair) {

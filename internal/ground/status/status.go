@@ -87,12 +87,15 @@ func (v View) row(pair *ledger.Pair) api.Status {
 	for _, waiting := range pair.Reported().Waiting {
 		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})
 	}
-	if row.Observed == nil && len(row.Waiting) > 0 && pair.Reported().Generation == 0 {
-		row.Reported = v.sightingAt(pair.Cluster, pair.Site().Moment)
+	if row.Observed == nil && pair.Reported().Generation == 0 {
+		deferred := step.NotBefore != 0 || step.Needs || step.HeldBack()
+		if last := v.sightingAt(pair.Cluster, pair.Site().Moment); last != nil && (len(row.Waiting) > 0 || deferred || last.Overdue) {
+			row.Reported = last
+		}
 	}
 	if !pair.Begun(step) {
 		row.Pending, row.Halted = v.pending(pair, step)
-		row.Paused, row.Queued = step.Paused, step.Queued
+		row.Paused, row.Queued, row.Behind = step.Paused, step.Queued, firstRequired(pair, step)
 	}
 	row.PauseMissed = pauseMissed(pair, step)
 	return row

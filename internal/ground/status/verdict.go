@@ -27,7 +27,7 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 		verdict.Observed, verdict.Cause = observedState(pair.Shown.Status, row.Observed)
 	}
 	if verdict.State = verdict.Observed; waits(row) {
-		verdict.State, verdict.Cause = waitingState(pair, row), row.Pending
+		verdict.State, verdict.Cause = v.waitingState(pair, row), row.Pending
 	}
 	causes := []string{verdict.Cause}
 	if row.PauseMissed {
@@ -75,14 +75,16 @@ func observedState(reported message.AppStatus, seen *api.Observed) (state, cause
 	return seen.Condition(), cmp.Or(seen.Reason, seen.Ailment())
 }
 
-func waitingState(pair *ledger.Pair, row api.Status) string {
+func (v View) waitingState(pair *ledger.Pair, row api.Status) string {
 	arrived := func(waiting message.Waiting) bool {
 		return waiting.Generation == row.Desired.Generation && waiting.Reason != message.ForRelease
 	}
+	step := pair.Newest()
 	switch {
 	case row.Halted:
 		return api.StateHalted
-	case slices.ContainsFunc(pair.Reported().Waiting, arrived):
+	case slices.ContainsFunc(pair.Reported().Waiting, arrived), step.NotBefore > v.now.Unix(),
+		step.Needs && v.needsOf(pair, v.specOf(pair, step, ledger.Generation{})).reason != "":
 		return api.StateWaiting
 	}
 	return api.StatePending
@@ -107,6 +109,7 @@ func (v View) actions(row api.Status) (actions []string) {
 		{string(api.Resume), open && row.Paused},
 		{string(api.NextWave), open && row.Queued},
 		{string(api.Reprioritise), open},
+		{string(api.Waive), row.Behind != 0},
 		{message.ReadLogs.String(), begun},
 		{message.Fetch.String(), begun},
 		{message.Restart.String(), begun && ownInstances && row.Observed.Release != ""},

@@ -47,6 +47,9 @@ func printTargets(w io.Writer, saved api.Saved) {
 		printDearest(w, dearest.Forecast)
 	}
 	printWarnings(w, saved.Warnings)
+	if slices.ContainsFunc(saved.Clusters, func(t api.Target) bool { return t.Behind != 0 && t.Waits != "" }) {
+		fmt.Fprintf(w, "To pass a required generation, submit with --abandon, or later run `lodestar rollout waive %s`.\n", saved.App)
+	}
 }
 
 func printWarnings(w io.Writer, warnings api.Warnings) {

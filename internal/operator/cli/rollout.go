@@ -14,11 +14,12 @@ import (
 func init() { register(newRollout) }
 
 func newRollout(term *terminal) *cobra.Command {
-	command := &cobra.Command{Use: "rollout", Short: "Pause or resume a generation, or open its next wave", GroupID: groupApps}
+	command := &cobra.Command{Use: "rollout", Short: "Pause or resume a generation, open its next wave, or waive what it waits behind", GroupID: groupApps}
 	command.AddCommand(
 		steerCommand(term, api.Steering{Verb: api.Pause}, "pause", "Keep a generation from beginning, on the clusters that this reaches in time"),
 		steerCommand(term, api.Steering{Verb: api.Resume}, "resume", "Let a paused generation begin"),
 		steerCommand(term, api.Steering{Verb: api.NextWave}, "promote", "Open the next wave now, whatever the earlier ones have reported"),
+		steerCommand(term, api.Steering{Verb: api.Waive}, "waive", "Let a generation pass the required ones before it"),
 	)
 	return command
 }
@@ -42,6 +43,11 @@ func steerCommand(term *terminal, steering api.Steering, name, short string) *co
 		return term.print(saved, func(w io.Writer) {
 			fmt.Fprintf(w, "Saved the change to generation %d of %s.\n", saved.Generation, saved.App)
 			printTargets(w, saved)
+			for _, target := range saved.Clusters {
+				if target.Paused && steering.Verb != api.Pause {
+					fmt.Fprintf(w, "On %s it stays paused until `lodestar rollout resume %s`.\n", target.Name, saved.App)
+				}
+			}
 			if steering.Verb == api.Pause {
 				fmt.Fprintln(w, "The pause is on its way. It races the release, and any wave that opens without the ground; status says when it has arrived.")
 				printUnpaused(w, steering.Targets, saved)

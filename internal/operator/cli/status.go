@@ -166,6 +166,9 @@ func statusNotes(row api.Status) (notes []string) {
 	if row.Pending != "" {
 		notes = append(notes, fmt.Sprintf("generation %d: %s", row.Desired.Generation, row.Pending))
 	}
+	if row.Behind != 0 {
+		notes = append(notes, fmt.Sprintf("'rollout waive', or --abandon, passes required generation %d", row.Behind))
+	}
 	if row.PauseMissed {
 		notes = append(notes, "its pause came too late")
 	}

@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/api"
+)
+
+// waive lets a saved generation pass the required ones before it, on some of its clusters.
+func (u *update) waive(app string, generation uint64, clusters []string) *api.Error {
+	waived := false
+	for _, cluster := range clusters {
+		if pair := u.Pair(cluster, app); pair != nil {
+			waived = u.waiveOn(pair, generation) || waived
+		}
+	}
+	if !waived {
+		return api.Errorf(api.Conflict, "generation %d of %s waits behind no required one on those clusters", generation, app)
+	}
+	return nil
+}
+
+func (u *update) waiveOn(pair *Pair, generation uint64) bool {
+	holdsUp := func(s Step) bool { return s.binding() && s.Generation < generation }
+	if step := pair.step(generation); step == nil || pair.Begun(*step) || !slices.ContainsFunc(pair.Steps, holdsUp) {
+		return false
+	}
+	for i := range pair.Steps {
+		if step := &pair.Steps[i]; holdsUp(*step) {
+			step.Abandoned = true
+			u.saveStep(pair, *step)
+		}
+	}
+	// A cluster goes by its newest intent, so each later one must carry the waiver too.
+	for _, step := range pair.Steps {
+		if step.Generation >= generation && step.After < generation {
+			u.revise(pair, step.Generation, func(step *Step) { step.After = 0 })
+		}
+	}
+	return true
+}

@@ -1,0 +1,77 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+)
+
+// requiredBefore lists the steps that must settle before one may begin.
+func requiredBefore(pair *ledger.Pair, step ledger.Step) (required []*ledger.Step) {
+	for i := range pair.Steps {
+		if earlier := &pair.Steps[i]; earlier.Generation <= step.After && earlier.Required && !earlier.Abandoned && !earlier.Settled() {
+			required = append(required, earlier)
+		}
+	}
+	return required
+}
+
+// firstRequired is the generation that a waiver would let a step pass, or zero.
+func firstRequired(pair *ledger.Pair, step ledger.Step) uint64 {
+	if required := requiredBefore(pair, step); len(required) > 0 && !pair.Begun(step) {
+		return required[0].Generation
+	}
+	return 0
+}
+
+// behind is what a required step means for those that follow it. next is set if none is before it.
+func (v View) behind(pair *ledger.Pair, required *ledger.Step, next bool) (wait obstacle) {
+	switch {
+	case pair.Begun(*required):
+		wait = v.underWay(pair, *required)
+	case required.HeldBack():
+		wait.open = true
+		wait.reason, wait.halted = v.pending(pair, *required)
+	case required.NotBefore > v.now.Unix():
+		wait = obstacle{reason: stagedUntil(*required), until: api.Unix(required.NotBefore)}
+	}
+	// Hundreds may be piled up, and each spec is read from the disk.
+	if (next || required.Needs) && !pair.Begun(*required) {
+		app := v.specOf(pair, *required, ledger.Generation{})
+		wait = wait.or(v.needsOf(pair, app))
+		if why := v.misfit(pair, *required, app); why != "" {
+			wait = wait.or(obstacle{reason: why, open: true, halted: true})
+		}
+	}
+	if wait.open || !wait.until.IsZero() {
+		wait.reason = fmt.Sprintf("behind required generation %d: %s", required.Generation, wait.reason)
+	}
+	return wait
+}
+
+// underWay is the wait for a rollout that has begun to settle.
+func (v View) underWay(pair *ledger.Pair, step ledger.Step) obstacle {
+	reported, app := pair.Reported(), v.specOf(pair, step, ledger.Generation{})
+	ends := v.lastAdvance(pair).Add(v.trials(pair, step, app))
+	switch {
+	case hasTrouble(pair, api.RolloutStuck):
+		return obstacle{reason: "its rollout is stuck: " + cmp.Or(reported.Note, "it gives no cause"), open: true, halted: true}
+	case reported.Reverting:
+		return obstacle{reason: "it has failed, and is being reverted", open: true}
+	case app.Job:
+		return obstacle{reason: "its run has not ended", open: true}
+	}
+	wait := obstacle{reason: fmt.Sprintf("its rollout has %d of %d healthy", reported.Healthy, reported.Replicas), until: ends}
+	// Until one is healthy, nothing says that it will be before the deadline.
+	if wait.open = reported.Healthy == 0; wait.open && len(app.Hooks.BeforeRollout) > 0 {
+		ends = ends.Add(time.Duration(app.Hooks.Timeout))
+	}
+	if v.unconfirmed(pair, ends) {
+		wait.open, wait.halted = true, true
+		wait.reason += fmt.Sprintf(", and has not got on since %s; each instance may take %v", v.lastAdvance(pair).Format(time.RFC3339), time.Duration(app.Rollout.Deadline))
+	}
+	return wait
+}
