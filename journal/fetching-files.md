@@ -19,7 +19,7 @@ The machine's snapshot is the only copy that counts until two ground replicas ha
 
 A part is signed and encrypted as a notice, but has a bundle service of its own, so that a relay of release 7496711 never floods it. It goes to the first neighbour that takes custody. A relay keeps it on disk, in at most a quarter of its room. The leader holds 128 parts, 16 MiB, that no neighbour has yet accepted. So the pace is set by the first hop's round trip, which to an orbiter is seconds. A cluster that talks straight to a distant ground moves only those 16 MiB in each round trip; keeping unaccepted parts on the controller's disk would mend that. A shortcut did not: taking the oldest part for accepted once 96 were on the air. It also cancels that part's repair on the link, so each loss waits for the end-to-end resend. In one simulated run (40 MB, 20 minutes one way, 10% loss, an hourly contact good for 60 MB) the file took 3 h 52 min with it and 2 h 52 min without, and it was never committed.
 
-The ground's copy goes when the cluster reports the purge, not when the purge is saved. An operator who fetches a last dump and removes the app in one breath should not lose both.
+An operator who fetches a last dump and purges the app in one breath should not lose both. At first the ground's copy went when the cluster reported the purge, which was no protection: that report is urgent, and overtakes the file. Making the cluster wait was rejected, since the purge can arrive before the fetch. So the ground refuses a purge while a fetch is unanswered. That alone would still lose a file that had come and not been downloaded, so a purge no longer touches the ground's copies. They expire, or are discarded.
 
 ## Measurements
 

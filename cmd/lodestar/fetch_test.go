@@ -69,5 +69,12 @@ func TestAFileIsFetchedFromTheCommandLineAndTheConsole(t *testing.T) {
 		t.Fatal("the ground's disks do not show the file")
 	}
 	o.settles(2, 0, "remove", "camera", "--purge")
-	eventually(t, "the end of the ground's copies and the snapshots", func() bool { return !kept() && len(o.find("fetched/camera")) == 0 })
+	eventually(t, "the end of the snapshots", func() bool { return len(o.find("fetched/camera")) == 0 })
+	if !kept() {
+		t.Fatal("the purge took the ground's copies")
+	}
+	for _, request := range []string{"2", "5"} {
+		o.says(0, "Discarded", "requests", request, "--discard")
+	}
+	eventually(t, "the end of the ground's copies", func() bool { return !kept() })
 }

@@ -78,14 +78,25 @@ func (u *update) takeFile() {
 	u.answer(site, answer)
 }
 
-// purgeFiles ends the fetches, finished or not, that were asked for before a purge
-// which the cluster has carried out. Until then the purge may yet be cancelled.
-func (u *update) purgeFiles(site *Site, app string, purge Step) {
-	u.dropFiles(site, "the app was purged", func(id uint64) bool {
-		asked, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(id))
-		return asked.Request.App == app && asked.Saved <= purge.Saved
-	})
+// CheckPurge refuses a purge while a file of its app is on the way, since that may be the last copy.
+// A cluster cannot be left to wait: the purge may reach it before the fetch does.
+func (l *Ledger) CheckPurge(submission api.Submission, clusters []string) *api.Error {
+	for _, cluster := range clusters {
+		site := l.sites[cluster]
+		if site == nil || !submission.Purge {
+			continue
+		}
+		for _, request := range site.OneOffs {
+			if request.Action == message.Fetch && request.App == submission.App {
+				return api.Errorf(api.Conflict, "request %d is still fetching %q from %s, and a purge would lose it; wait for it, or discard it", request.ID, request.Path, cluster)
+			}
+		}
+	}
+	return nil
 }
+
+// purged leaves the fetched files, which their operator may have yet to download.
+func (current) purged(*update, *Pair, Step) {}
 
 // discardFiles ends a fetch on all its clusters, finished or not.
 func (u *update) discardFiles() (Result, api.AuditEntry) {

@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -38,8 +39,27 @@ func TestOnlyTheLastFilesAreKeptAndOnlyForAWeek(t *testing.T) {
 	}
 }
 
-func TestFilesGoOnceTheClusterHasPurgedTheirApp(t *testing.T) {
-	d := ledgertest.New()
+func TestAPurgeSparesTheFilesThatWereAskedForBeforeIt(t *testing.T) {
+	d, purge := ledgertest.New(), ledgertest.Act(api.Remove, "a")
+	d.Submit(ledgertest.Deploy(1, "a", "b"))
+	id := askForFile(d).Number
+	plain, other := purge, purge
+	purge.Purge, other.Purge, other.App = true, true, "other"
+	a, b := []string{"a"}, []string{"b"}
+	if d.CheckPurge(purge, append(b, a...)) == nil || d.CheckPurge(purge, b) != nil || d.CheckPurge(plain, a) != nil || d.CheckPurge(other, a) != nil {
+		t.Error("just the purge of that app on that cluster must be refused")
+	}
+	if takeFile(d, id); d.CheckPurge(purge, a) != nil {
+		t.Error("it is refused although the file has come")
+	}
+	d.Report("a", d.Submit(purge).Number, message.Removed)
+	if _, kept := d.Site("a").KeptFile(id, 0); !kept {
+		t.Error("the purge took the ground's copy")
+	}
+}
+
+func TestUntilTheGroundIsRaisedFilesGoOnceTheClusterHasPurgedTheirApp(t *testing.T) {
+	d := ledgertest.NewAt(level.Previous)
 	d.Submit(ledgertest.Deploy(1, "a"))
 	whole, open := askForFile(d).Number, askForFile(d).Number
 	takeFile(d, whole)

@@ -15,6 +15,8 @@ import (
 type rules interface {
 	// admit takes out of a command what these rules do not act on.
 	admit(Command) Command
+	// purged is called once a cluster has carried out a purge.
+	purged(u *update, pair *Pair, purge Step)
 }
 
 // current has this release's rules. Each method is in the file of its subject.
@@ -71,4 +73,12 @@ func (p *Pair) Shipped() []*Step {
 	}
 	slices.Reverse(shipped)
 	return shipped
+}
+
+// purged ends the fetches, finished or not, that were asked for before the purge.
+func (previous) purged(u *update, pair *Pair, purge Step) {
+	u.dropFiles(pair.site, "the app was purged", func(id uint64) bool {
+		asked, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(id))
+		return asked.Request.App == pair.App && asked.Saved <= purge.Saved
+	})
 }

@@ -116,7 +116,7 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		}
 		// A superseded purge may have been carried out for a later intent, unless it was withdrawn.
 		if step.Purge && (outcome.State == message.Removed || outcome.State == message.Superseded && !step.HeldBack()) {
-			u.purgeFiles(pair.site, pair.App, *step)
+			u.rules().purged(u, pair, *step)
 		}
 		if step.Purge && outcome.State == message.Removed && !step.Clashed {
 			pair.Purged = max(pair.Purged, step.Generation)
