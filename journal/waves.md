@@ -35,3 +35,12 @@ one simulated run of four fell back to the ground's times, and none began a wave
 - A gated release is kept, and counted in the quota, like a staged one. It stops counting once a failure has halted it, or every halted rollout would take a copy's room.
 
 We first expected the canary to start in every run with a lying relay. In one, the release never got through before the rollback, which is a delay and no fault.
+
+## A canary that succeeded and then died
+Waves went by outcomes. A report that said "running, 0 of 1 healthy" opened the next one, and a canary in mid-revert had no outcome yet, so `--tolerate` took it for silent.
+
+Reading health from the latest report, with nothing stored, was the first plan. It fails when an operator mends the canary: the report then speaks of the
+newer generation, the old outcome is `running` again, and the next report from another canary lets the broken release out. So each step of a generation with waves keeps a `Doubt`
+from the last report that showed it.
+
+Demanding every replica healthy was rejected: with `replicas: all` and one dead machine, no wave would ever open. Missing replicas count only beyond the machines that are down, and with a note.

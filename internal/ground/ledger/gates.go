@@ -112,7 +112,7 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 		}
 		// A wave that opened by itself can fail before the ground has opened it.
 		so := u.Progress(app, Generation{Number: generation.Number, Waves: &Waves{Clusters: [][]string{wave}, Open: 1, TakenBack: waves.TakenBack}})
-		unproven, halted = append(unproven, so.Silent...), halted || len(so.Failed)+len(so.Skipped)+len(so.TakenBack) > 0
+		unproven, halted = append(unproven, so.Silent...), halted || so.halts() || len(so.Skipped) > 0
 	}
 }
 

@@ -40,6 +40,8 @@ type Step struct {
 	// Wave is its intent's. Follows is set while it has a gate, or may yet be given one.
 	Wave    message.Wave `cbor:"86,keyasint,omitzero"`
 	Follows bool         `cbor:"87,keyasint,omitempty"`
+	// Doubt is kept only for a generation with waves.
+	Doubt Doubt `cbor:"150,keyasint,omitempty"`
 
 	Team string `cbor:"21,keyasint,omitempty"`
 	// Version is its Origin's.

@@ -15,6 +15,8 @@ import (
 type rules interface {
 	// admit takes out of a command what these rules do not act on.
 	admit(Command) Command
+	// reviewCanary notes what a report says against a step's opening a wave.
+	reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) (changed bool)
 	// purged is called once a cluster has carried out a purge.
 	purged(u *update, pair *Pair, purge Step)
 }
@@ -82,3 +84,6 @@ func (previous) purged(u *update, pair *Pair, purge Step) {
 		return asked.Request.App == pair.App && asked.Saved <= purge.Saved
 	})
 }
+
+// reviewCanary leaves waves to go by outcomes alone.
+func (previous) reviewCanary(*update, *Pair, *Step, bool) bool { return false }

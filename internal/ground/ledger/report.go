@@ -79,7 +79,7 @@ func (u *update) report() {
 }
 
 // settle records the outcomes that the latest report gives or implies, and
-// returns their generations. gap is set if either side may have lost outcomes.
+// returns the generations of which a wave has news. gap is set if either side may have lost outcomes.
 // If the ledger has forgotten generations, they may be those of other intents.
 func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) {
 	status := pair.Reported()
@@ -125,7 +125,11 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		generations = append(generations, step.Generation)
 	}
 	for i := range pair.Steps {
-		u.noticeOpening(pair, &pair.Steps[i])
+		step := &pair.Steps[i]
+		u.noticeOpening(pair, step)
+		if settled := slices.Contains(generations, step.Generation); u.rules().reviewCanary(u, pair, step, settled) && !settled {
+			generations = append(generations, step.Generation)
+		}
 	}
 	for i, step := range slices.Backward(pair.Steps) {
 		if step.Outcome.State == message.Running || step.Outcome.State == message.Removed {

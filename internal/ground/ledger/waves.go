@@ -62,6 +62,10 @@ type Progress struct {
 	Failed, Silent []string
 	// Skipped are the silent ones that never will, having passed the generation.
 	Skipped []string
+	// Ailing are those where it succeeded, and was last seen down, crashing or failing its runs.
+	Ailing []string
+	// Unproven are the silent ones where it is installed, and has yet to be seen working.
+	Unproven []string
 	// TakenBack are those on which an operator has undone it.
 	TakenBack []string
 	// Retired are those that left the fleet before they reported, and hold up nothing.
@@ -69,6 +73,9 @@ type Progress struct {
 	// Proven is set once a cluster of the latest open wave has succeeded.
 	Proven bool
 }
+
+// halts reports whether a cluster has said something that no tolerance of silence may pass over.
+func (p Progress) halts() bool { return len(p.Failed)+len(p.Ailing)+len(p.TakenBack) > 0 }
 
 // Progress reads the outcomes of a generation that has waves.
 func (l *Ledger) Progress(app string, generation Generation) Progress {
@@ -82,20 +89,25 @@ func (l *Ledger) Progress(app string, generation Generation) Progress {
 				p.TakenBack = append(p.TakenBack, cluster)
 			}
 			pair := l.Pair(cluster, app)
-			if !step.Settled() && (pair == nil || !pair.awaits(step.Generation)) {
+			if gone := pair == nil || !pair.awaits(step.Generation); gone && !step.Settled() && step.Doubt == 0 {
 				p.Retired = append(p.Retired, cluster)
 				continue
 			}
 			if step.Queued && !step.Settled() && l.WithdrawnBy(pair, step) != 0 {
 				step.Outcome.State = message.Superseded
 			}
-			switch heard = true; step.Outcome.State {
-			case message.Running, message.Removed:
-				p.Proven = true
-			case message.Failed:
+			replaced := pair == nil || pair.Reported().Generation > step.Generation
+			switch heard = true; {
+			case step.Outcome.State == message.Failed, step.Doubt == reverting:
 				p.Failed = append(p.Failed, cluster)
-			case message.Superseded:
+			case step.Doubt == ailing:
+				p.Ailing = append(p.Ailing, cluster)
+			case step.Outcome.State == message.Superseded, step.Doubt == unproven && replaced:
 				p.Silent, p.Skipped = append(p.Silent, cluster), append(p.Skipped, cluster)
+			case step.Doubt == unproven:
+				p.Silent, p.Unproven = append(p.Silent, cluster), append(p.Unproven, cluster)
+			case step.Settled():
+				p.Proven = true
 			default:
 				p.Silent = append(p.Silent, cluster)
 			}
@@ -136,7 +148,7 @@ func (u *update) advance(app string, number uint64) {
 		return
 	}
 	so := u.Progress(app, generation)
-	if so.Proven && len(so.Failed)+len(so.TakenBack) == 0 && len(so.Silent) <= waves.Tolerate {
+	if so.Proven && !so.halts() && len(so.Silent) <= waves.Tolerate {
 		u.openWave(app, generation)
 		return
 	}

@@ -318,8 +318,9 @@ func pairName(app, cluster string) string { return app + " on " + cluster }
 // failedCanary is the subject of a failure that halts a step's wave, if there is one.
 func (v View) failedCanary(pair *ledger.Pair, step ledger.Step) string {
 	generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-	for _, cluster := range v.Ledger.Progress(pair.App, generation).Failed {
-		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && hasTrouble(canary, api.RolloutFailed) {
+	progress := v.Ledger.Progress(pair.App, generation)
+	for _, cluster := range slices.Concat(progress.Failed, progress.Ailing) {
+		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && (hasTrouble(canary, api.RolloutFailed) || v.lacksInstances(canary) || v.jobFails(canary)) {
 			return pairName(pair.App, cluster)
 		}
 	}

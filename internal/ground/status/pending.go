@@ -128,6 +128,8 @@ func waveReason(generation ledger.Generation, progress ledger.Progress) (reason 
 	switch waves := generation.Waves; {
 	case len(progress.Failed) > 0:
 		return api.HaltedWave + "it failed on " + strings.Join(progress.Failed, ", "), true
+	case len(progress.Ailing) > 0 && len(progress.TakenBack) == 0:
+		return api.HaltedWave + "it was last seen unhealthy on " + strings.Join(progress.Ailing, ", "), true
 	case len(progress.TakenBack) > 0:
 		return api.HaltedWave + "an operator took it back on " + strings.Join(progress.TakenBack, ", "), true
 	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
@@ -136,6 +138,8 @@ func waveReason(generation ledger.Generation, progress ledger.Progress) (reason 
 		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", strings.Join(progress.Retired, ", "), waves.Open+1), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
+	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent):
+		return "it waits for a successful run on " + strings.Join(progress.Unproven, ", "), false
 	}
 	return "an earlier wave has not reported success on " + strings.Join(progress.Silent, ", "), false
 }

@@ -1,0 +1,59 @@
+package ledger
+
+import "lodestar/internal/protocol/message"
+
+// Doubt is why a step opens no wave although its outcome is no failure. It is from the last report
+// that showed the step, so replacing a dead canary's release does not turn that into a success.
+type Doubt uint8
+
+// The doubts. Their numbers are stored.
+const (
+	// unproven may end by itself: a scheduled job has yet to run, or an instance is being restarted.
+	unproven Doubt = iota + 1
+	// ailing has succeeded, and is now down, crashing or failing its runs.
+	ailing
+	// reverting has failed, and has no outcome only because the revert goes on.
+	reverting
+)
+
+// reviewCanary brings a step's Doubt up to the latest report, and reports whether it changed.
+func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) bool {
+	status, doubt := pair.Reported(), step.Doubt
+	unseen := justSettled && step.Outcome.State == message.Running && status.Generation > step.Generation
+	if status.Generation == step.Generation && !step.clashes(status) {
+		doubt = doubtOf(*step, status, pair.site.Report)
+	}
+	if doubt == step.Doubt && !unseen {
+		return false
+	}
+	if generation, _ := u.Generation(pair.App, step.Generation); generation.Waves == nil {
+		return false
+	}
+	// A scheduled job's outcome says only that it was installed.
+	if origin, _ := u.Generation(pair.App, step.Origin); unseen && origin.Spec.Schedule != "" {
+		doubt = unproven
+	}
+	step.Doubt = doubt
+	u.saveStep(pair, *step)
+	return true
+}
+
+func doubtOf(step Step, status message.AppStatus, report message.Report) Doubt {
+	switch {
+	case status.Reverting:
+		return reverting
+	case status.State != message.Running:
+		return 0
+	}
+	// Replicas that lack a machine say nothing against the release.
+	missing := min(status.Replicas, report.Machines) - status.Healthy - len(report.Down.Members())
+	down, crashing := status.Replicas > 0 && status.Healthy == 0, missing > 0 && status.Note != ""
+	runsFail := status.Runs.Failing && status.Runs.Failed >= step.Outcome.Time || status.Stuck && status.Replicas == 0
+	switch restarted := status.Restarting && status.Note == ""; {
+	case down && !restarted, crashing, runsFail:
+		return ailing
+	case down, status.Unproven, status.Runs.Failing:
+		return unproven
+	}
+	return 0
+}
