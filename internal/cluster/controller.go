@@ -3,8 +3,9 @@
 //
 // The keepers hold what is known to have happened to each app (value.go), and
 // that alone says what may start (permit.go). The log holds the leader's working
-// copy, with what waits (record.go). The agents say what is so (machines.go).
-// Whenever any of these changes, the leader takes that app one step (rollout.go).
+// copy, with what waits (package app). The agents say what is so (machines.go).
+// Whenever any of these changes, the leader takes that app one step (rollout.go)
+// towards what package place wants for it.
 //
 // It runs on one loop, starts no process itself, and shares only messages with the ground.
 package cluster
@@ -102,9 +103,12 @@ type Controller struct {
 	// level is the site's.
 	level level.Level
 
-	apps     map[string]*tracked
-	sorted   []*tracked // by name
-	machines []machine
+	apps   map[string]*tracked
+	sorted []*tracked // by name
+	// placed has the same apps, as a place.Site lists them.
+	placed   map[string]*place.App
+	machines []place.Machine
+	sessions []session
 	// size counts the machines that belong to the cluster. chartered is the newest size heard here.
 	size      int
 	chartered known.Size
@@ -133,6 +137,8 @@ type Controller struct {
 	dirty         []*tracked
 	// wake makes every app take a step. An app that waits for a time sets it.
 	wake *loop.Alarm
+	// clock is that of every view.
+	clock place.Clock
 
 	holdings   *holdings
 	reporter   *reporter
@@ -143,18 +149,10 @@ type Controller struct {
 
 // tracked is one app's record, and what the leader knows besides.
 type tracked struct {
-	Name   string
-	Record *app.Record
-	// Known is the app's value as it was last recorded in this reign. agreed is the
-	// record that was last found level with it.
-	Known  known.App
-	agreed *app.Record
-	// Slots holds what each machine last said, amended by the orders since.
-	Slots    map[int]*place.Slot
-	inOrder  []*place.Slot // the same, by machine, or nil once they have changed
+	place.App
+	// agreed is the record that was last found level with Known.
+	agreed   *app.Record
 	requests []request
-	// Settling holds the homes that are on their way to the record.
-	Settling []int
 	// decisions are people's words on its data, oldest first. doubts are those that a report was last called for.
 	decisions []*decision
 	doubts    []message.DataDoubt
@@ -162,9 +160,7 @@ type tracked struct {
 	deferred uint64
 
 	dirty, committing bool
-	// Progressed is when the generation began, or last proved an instance on a further machine.
-	Progressed time.Duration
-	// relapses has each machine that has proven the target since then, and counts how
+	// relapses has each machine that has proven the target in this phase, and counts how
 	// often its proven instance has exited.
 	relapses map[int]int
 	// scheduledAt is when this leader first looked at a job's schedule, since the removal scheduledAfter.
@@ -194,8 +190,10 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	}
 	c := &Controller{
 		config: config, loop: config.Loop, group: group, node: node, keeper: member.keeper, net: member.net, place: member.place, copies: map[string]sighting{},
-		apps: map[string]*tracked{}, machines: make([]machine, config.Machines), size: config.Machines, successes: map[contact.Node][]message.Ticket{},
+		apps: map[string]*tracked{}, placed: map[string]*place.App{}, clock: place.Clock{Speed: config.Loop.Speed()},
+		size: config.Machines, successes: map[contact.Node][]message.Ticket{},
 	}
+	c.track(config.Machines)
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)
 	c.membership = newMembership(c)
@@ -355,12 +353,13 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 	c.membership.soon()
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
-		a.Slots, a.inOrder, a.requests, a.committing, a.Progressed = map[int]*place.Slot{}, nil, nil, false, c.loop.Elapsed()
+		a.ForgetAll()
+		a.requests, a.committing, a.Progressed = nil, false, c.loop.Elapsed()
 		a.decisions = nil
 	}
 	for index := range c.machines {
 		m := &c.machines[index]
-		m.Heard, m.Present, m.Slots, m.services = false, false, nil, nil
+		m.Heard, m.Present, m.Slots, c.sessions[index].services = false, false, nil, nil
 		if m.Up {
 			c.greet(index)
 		}
@@ -370,7 +369,8 @@ func (c *Controller) become(role order.Role, fence order.Fence) {
 
 func (c *Controller) app(name string) *tracked {
 	if c.apps[name] == nil {
-		a := &tracked{Name: name, Record: &app.Record{App: name}, Slots: map[int]*place.Slot{}}
+		a := &tracked{App: place.App{Name: name, Record: &app.Record{App: name}}}
+		c.placed[name] = &a.App
 		at, _ := slices.BinarySearchFunc(c.sorted, name, func(a *tracked, name string) int { return cmp.Compare(a.Name, name) })
 		c.apps[name], c.sorted = a, slices.Insert(c.sorted, at, a)
 	}
@@ -417,6 +417,8 @@ func (c *Controller) touch(a *tracked) {
 				c.step(a)
 			}
 			c.controls.answerDrains()
+			c.wakeAt(c.clock.NextChange)
+			c.clock.NextChange = 0
 		})
 	}
 }
@@ -439,6 +441,15 @@ func (c *Controller) passed(since, d time.Duration) bool {
 	}
 	return left <= 0
 }
+
+// wakeAt has the apps take another step at a moment, unless that is 0.
+func (c *Controller) wakeAt(moment time.Duration) {
+	if moment != 0 {
+		c.wake.Within(max(0, moment-c.loop.Elapsed()))
+	}
+}
+
+func (c *Controller) grace() time.Duration { return c.clock.Grace() }
 
 func (c *Controller) wall(d time.Duration) time.Duration { return loop.Wall(c.loop, d) }
 

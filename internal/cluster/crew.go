@@ -152,13 +152,13 @@ func (c *Controller) Revert(name string, generation uint64, reason string, done 
 // cannotReturn says why a revert to a version would start nothing. It may wait for a machine
 // that is away or drained only if the app does not work meanwhile anyway.
 func (c *Controller) cannotReturn(a *tracked, good *order.Version) string {
-	if why := c.misfitEverywhere(a, good); why != "" {
+	if why := c.view(a).MisfitEverywhere(good); why != "" {
 		return why
 	}
 	target, once := a.Record.Target(), good.Spec.Job && !app.Scheduled(good)
-	works := app.Scheduled(target) && c.placeable(a, target) ||
-		slices.ContainsFunc(c.present(a), func(s *place.Slot) bool { return s.Phase >= order.Healthy || c.unchecked(s) })
-	if works && !once && !c.placeable(a, good) {
+	works := app.Scheduled(target) && c.view(a).Placeable(target) ||
+		slices.ContainsFunc(c.present(a), func(s *place.Slot) bool { return s.Up() })
+	if works && !once && !c.view(a).Placeable(good) {
 		return "no machine fits it that is in reach and not drained, and what works now would stop; bring its machine back, or enlist it"
 	}
 	return ""

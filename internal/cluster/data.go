@@ -16,21 +16,21 @@ import (
 // The controller records those decisions, and gives the orders.
 
 func (c *Controller) homesView(a *tracked, value known.App) homes.View {
-	r, site := a.Record, c.keeper.Site()
+	r, site, v := a.Record, c.keeper.Site(), c.view(a)
 	view := homes.View{
 		App: a.Name, Value: value, Machines: make([]homes.Machine, len(c.machines)), Good: r.Good, Target: r.Target(),
-		Rolling: r.Phase.InProgress(), Removed: r.Removed, Declared: site.Declared, ByHand: site.Declaration.ByHand, Booting: !c.passed(0, c.wall(hiccup)),
-		Rank: func(version *order.Version) []int { return c.best(a, version, len(c.machines), nil) },
+		Rolling: r.Phase.InProgress(), Removed: r.Removed, Declared: site.Declared, ByHand: site.Declaration.ByHand, Booting: !c.passed(0, c.wall(place.Hiccup)),
+		Rank: func(version *order.Version) []int { return v.Best(version, len(c.machines), nil) },
 	}
 	var empty order.Slot
 	for index := range c.machines {
 		m := &c.machines[index]
 		seen := homes.Machine{
-			Slot: &empty, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Retags: m.retags(), Drained: c.controls.excused(index), Retired: c.controls.retired(index),
-			Restarting: !m.Present && !c.passed(m.Since, c.wall(hiccup)), Rebooting: !m.Present && !c.passed(m.Since, c.grace()),
+			Slot: &empty, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Retags: retags(m), Drained: c.controls.excused(index), Retired: c.controls.retired(index),
+			Restarting: !m.Present && !c.passed(m.Since, c.wall(place.Hiccup)), Rebooting: !m.Present && !c.passed(m.Since, c.grace()),
 		}
 		if s := a.Slots[index]; s != nil {
-			seen.Slot, seen.Stopping = &s.Slot, c.stopping(s)
+			seen.Slot, seen.Stopping = &s.Slot, v.Stopping(s)
 		}
 		view.Machines[index] = seen
 	}

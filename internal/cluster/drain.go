@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
@@ -85,7 +84,7 @@ func (c *Controller) stayingOn(index int) string {
 	for _, a := range c.sorted {
 		s, target := a.Slots[index], a.Record.Target()
 		// A scheduled job has a home, and no instance.
-		if s != nil && s.Version != 0 && app.IsStateful(s.Detail) || app.Scheduled(target) && app.IsStateful(target) && slices.Contains(homesOf(a, target), index) {
+		if s != nil && s.Version != 0 && app.IsStateful(s.Detail) || app.Scheduled(target) && app.IsStateful(target) && slices.Contains(a.HomesOf(target), index) {
 			apps = append(apps, a.Name)
 		}
 	}
@@ -99,17 +98,6 @@ func (c *Controller) stayingOn(index int) string {
 func (a *tracked) hasClaimOn(machine int) bool {
 	hook, run := a.Record.Hook, a.Known.Run
 	return hook != nil && hook.Machine == machine || run.Runs.State == message.RunOpen && run.Claim.ID != 0 && run.Claim.Machine == machine
-}
-
-// stopping reports whether a slot that was emptied has yet to be. An instance that cannot
-// be killed would hold its app for good, so retiring its machine gives it up.
-func (c *Controller) stopping(s *place.Slot) bool {
-	return (s.Busy || !s.Acknowledged()) && (!c.controls.retired(s.Machine) || !c.passed(s.Stopped, c.stopWithin(s)))
-}
-
-// stopWithin is how long after it was told to stop a slot's process is taken for one that cannot be killed.
-func (c *Controller) stopWithin(s *place.Slot) time.Duration {
-	return c.wall(time.Duration(s.Grace)) + c.grace()
 }
 
 // endRetiredHooks stops the hooks and runs on retired machines.
@@ -130,5 +118,5 @@ func (c *Controller) givenUp(a *tracked, machine int, incarnation uint64) bool {
 }
 
 func (c *Controller) unstoppable(s *place.Slot) bool {
-	return s.Hook.State.Open() && s.EndedHook == s.Hook.ID+1 && c.controls.retired(s.Machine) && c.passed(s.EndedHookAt, c.stopWithin(s))
+	return s.Hook.State.Open() && s.EndedHook == s.Hook.ID+1 && c.controls.retired(s.Machine) && c.passed(s.EndedHookAt, c.clock.StopWithin(s))
 }

@@ -61,9 +61,9 @@ func TestReplayedIntentDoesNothing(t *testing.T) {
 func TestLeadersOfTwoEpochsDoNotNumberTheirOrdersAlike(t *testing.T) {
 	s := installed(t, 3)
 	for range 3 {
-		last := s.leader().machines[0].greeting
+		last := s.leader().sessions[0].greeting
 		s.wipeControllers()
-		next := s.leader().machines[0].greeting
+		next := s.leader().sessions[0].greeting
 		equal(t, "their numbers are far apart", max(last, next)-min(last, next) > 1000, true)
 	}
 }

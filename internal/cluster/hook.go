@@ -12,10 +12,9 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// startHook fetches the release on every chosen machine, and claims the hook
-// for one of them. Only then may the hook start. The keepers hold the claim first,
-// so a later leader that finds no claim knows that the hook has not run.
-func (c *Controller) startHook(a *tracked, slots []*place.Slot) {
+// claimHook claims the hook for a slot, if one is ready. Only then may it start. The keepers
+// hold the claim first, so a later leader that finds no claim knows that the hook has not run.
+func (c *Controller) claimHook(a *tracked, s *place.Slot) {
 	r := a.Record
 	if a.Known.Floor.Bars(r.Generation) {
 		c.change(a, func(r *app.Record) {
@@ -27,34 +26,10 @@ func (c *Controller) startHook(a *tracked, slots []*place.Slot) {
 		})
 		return
 	}
-	if c.keeper.Site().Doubt.Open() || c.settleHomes(a, r.Version) {
-		return
+	if s != nil && !c.awaitsServices(a, r.Version) {
+		hook := &app.OpenHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation, Generation: r.Generation}
+		c.change(a, func(r *app.Record) { r.Hook = hook })
 	}
-	chosen := c.choose(a, r.Version, slots).chosen
-	for _, s := range chosen {
-		c.prefetch(a, s, r.Version)
-	}
-	// The hook goes where the app's data is, if any chosen machine has some.
-	withData := slices.ContainsFunc(chosen, (*place.Slot).HasData)
-	if c.homeWithDataAway(a, chosen) || c.awaitsServices(a, r.Version) {
-		return
-	}
-	for _, s := range chosen {
-		if s.Fetched && !s.Hook.State.Open() && s.HasData() == withData {
-			hook := &app.OpenHook{ID: c.loop.Rand().Uint64() | 1, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation, Generation: r.Generation}
-			c.change(a, func(r *app.Record) { r.Hook = hook })
-			return
-		}
-	}
-}
-
-// homeWithDataAway reports whether a stateful app may have data only at homes that cannot take its hook now.
-func (c *Controller) homeWithDataAway(a *tracked, chosen []*place.Slot) bool {
-	version := a.Record.Version
-	return version.Spec.Stateful && !slices.ContainsFunc(chosen, (*place.Slot).HasData) && slices.ContainsFunc(homesOf(a, version), func(home int) bool {
-		s := a.Slots[home]
-		return home < len(c.machines) && !c.controls.retired(home) && (!c.machines[home].Heard || s != nil && s.HasData())
-	})
 }
 
 // followHook sees an open hook to its end. It reports whether it committed.

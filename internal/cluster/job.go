@@ -19,55 +19,13 @@ import (
 // clockDoubt is how far a run may lie in the future and still be believed.
 const clockDoubt = time.Hour
 
-// tendJob takes the place of converge.
-func (c *Controller) tendJob(a *tracked, job *order.Version, slots []*place.Slot) {
-	// While a service still runs, it shows where the data is.
-	if app.Scheduled(job) && c.settleHomes(a, job) {
-		return
+// runIfDue reports whether it has claimed a run for a slot.
+func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {
+	free := !s.Hook.State.Open() && !c.controls.holds(a.Name)
+	if free && c.due(a, job) && c.needsUp(job.Spec) {
+		c.claimRun(a, s)
 	}
-	if app.Scheduled(job) && a.Record.Phase == app.Rolling && len(c.choose(a, job, slots).chosen) == 0 {
-		c.heal(a, slots)
-		return
-	}
-	busy := false
-	for _, s := range slots {
-		if busy = busy || s.Busy || s.Version != 0; s.Version != 0 { // the app was a service before
-			c.order(a, s, order.Order{Stop: true})
-		}
-	}
-	var ready *place.Slot
-	if app.Scheduled(job) && !busy {
-		ready = c.readyFor(a, job, slots)
-	}
-	switch r := a.Record; {
-	case busy:
-	case r.Phase.InProgress() && (ready != nil || !app.Scheduled(job) || r.Phase == app.Reverting):
-		since := c.inForceSince(a, job)
-		c.change(a, func(r *app.Record) {
-			if r.Finish(c.now()); app.Scheduled(job) {
-				r.Scheduled, r.ScheduledBy = since, r.Generation
-				c.noteClock(r)
-			}
-		})
-	default:
-		c.runIfDue(a, job, ready)
-	}
-}
-
-// readyFor has a job's machine get its release, and is nil until it has.
-func (c *Controller) readyFor(a *tracked, job *order.Version, slots []*place.Slot) (ready *place.Slot) {
-	for _, s := range c.choose(a, job, slots).chosen {
-		if c.prefetch(a, s, job); s.Fetched {
-			ready = s
-		}
-	}
-	return ready
-}
-
-func (c *Controller) runIfDue(a *tracked, job *order.Version, ready *place.Slot) {
-	if ready != nil && !ready.Hook.State.Open() && !c.controls.holds(a.Name) && c.due(a, job) && c.needsUp(job.Spec) {
-		c.claimRun(a, ready)
-	}
+	return a.committing
 }
 
 // inForceSince is when the schedule of a job that is about to settle came into force.
@@ -175,7 +133,7 @@ func (c *Controller) followRun(a *tracked) bool {
 	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
 		// The run's shim stops it at its timeout, and kills it after its grace period.
-		if job == nil || c.passed(c.machines[claim.Machine].Since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.wall(job.Spec.Stop.Period()+hiccup)+c.grace()) {
+		if job == nil || c.passed(c.machines[claim.Machine].Since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.wall(job.Spec.Stop.Period()+place.Hiccup)+c.grace()) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}
 		return true
@@ -214,12 +172,6 @@ func (c *Controller) noteWork(a *tracked, claim known.Claim, once bool) bool {
 		c.recordValue(a, known.App{Worked: now}, func() {})
 	}
 	return a.committing
-}
-
-// workedOn reports whether a machine has the data of the job's last success, and no replica has used that since.
-func (a *tracked) workedOn(machine int) bool {
-	s, last := a.Slots[machine], a.Known.Worked
-	return s != nil && last.Generation > a.Record.Purged && last.Machine == machine && s.DataSince != 0 && s.Replica == 0
 }
 
 func (c *Controller) closeRun(a *tracked, state message.RunState, why string, failure *order.Failure) {

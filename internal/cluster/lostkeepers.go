@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
@@ -64,7 +65,7 @@ func (r *recovery) reviewLostKeepers() {
 	}
 	r.overriding = true
 	rest := func(error) {
-		c.loop.After(c.wall(hiccup), func() {
+		c.loop.After(c.wall(place.Hiccup), func() {
 			r.overriding = false
 			r.soon()
 		})

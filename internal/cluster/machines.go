@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -21,37 +19,15 @@ const (
 	bootWait = 5 * time.Second
 	// shunFor is how long a machine that could not get a release is chosen last.
 	shunFor = 10 * time.Minute
-	// hungAfter is how long, in wall time, a machine may take to get a release
-	// before it is chosen last too.
-	hungAfter = 30 * time.Minute
 )
 
-// machine is what a controller knows of one agent.
-type machine struct {
-	Up bool
-	// Since is when it last went down, or 0 if it was never up.
-	Since time.Duration
-	// greeting is the Seq of the Hello that it must answer.
+// session is what a controller and one agent have said since they connected.
+type session struct {
+	// greeting is the Seq of the Hello that the agent must answer.
 	greeting uint64
-	// Present is true if it has answered in this session, and heard if it has
-	// in this reign.
-	Present, Heard bool
-	Incarnation    uint64
-	Slots          []*place.Slot
-	Host           string
-	Labels         map[string]string
-	// Level is the last that it told, if told is set.
-	Level level.Level
-	Told  bool
-	// Upgraded is likewise as it last told.
-	Upgraded bool
-	// Architecture is the last that it told.
-	Architecture spec.Architectures
-	// Copied is set while its agent runs on data that was last used elsewhere.
-	Copied bool
 	// answer gathers an answer to a Hello that takes several messages.
 	answer *order.FromAgent
-	// services holds the addresses that it has been told in this session.
+	// services holds the addresses that it has been told.
 	services map[string][]string
 }
 
@@ -63,7 +39,11 @@ func (h *agents) knows(peer lan.Peer) bool { return peer.Machine && peer.Index <
 func (h *agents) Up(peer lan.Peer) {
 	if c := (*Controller)(h); peer.Machine && peer.Index < spec.MaxMachines {
 		c.track(peer.Index + 1)
-		c.machines[peer.Index].Up = true
+		m := &c.machines[peer.Index]
+		if now := c.loop.Elapsed(); !m.Up && now-m.Since > c.grace() {
+			m.Rejoined = now
+		}
+		m.Up = true
 		if c.role != order.Follower {
 			c.greet(peer.Index)
 		}
@@ -73,7 +53,7 @@ func (h *agents) Up(peer lan.Peer) {
 func (h *agents) Down(peer lan.Peer) {
 	if c := (*Controller)(h); h.knows(peer) {
 		m := &c.machines[peer.Index]
-		m.Up, m.Present, m.Since, m.answer = false, false, c.loop.Elapsed(), nil
+		m.Up, m.Present, m.Since, c.sessions[peer.Index].answer = false, false, c.loop.Elapsed(), nil
 		c.machinesChanged()
 	}
 }
@@ -86,23 +66,22 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		return
 	}
 	c.recovery.hearOf(known.Position{Epoch: news.Epoch, Term: news.Term})
-	m := &c.machines[peer.Index]
-	if first := m.answer; first != nil {
+	m, session := &c.machines[peer.Index], &c.sessions[peer.Index]
+	if first := session.answer; first != nil {
 		first.Slots, first.More = append(first.Slots, news.Slots...), news.More
-		news, m.answer = *first, nil
+		news, session.answer = *first, nil
 	}
 	if news.More {
-		m.answer = &news
+		session.answer = &news
 		return
 	}
-	if c.role != order.Follower && news.Hello == m.greeting {
+	if c.role != order.Follower && news.Hello == session.greeting {
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
-			delete(c.apps[s.App].Slots, peer.Index)
-			c.apps[s.App].inOrder = nil
+			c.apps[s.App].Forget(peer.Index)
 		}
-		m.Slots, m.Host, m.Labels, m.services = nil, news.Host, news.Labels, nil
+		m.Slots, m.Host, m.Labels, session.services = nil, news.Host, news.Labels, nil
 		c.controls.machineReturned(peer.Index)
 		defer c.machinesChanged() // requests that waited for the machine must find its slots
 	} else if !m.Present || news.Hello != 0 {
@@ -134,7 +113,7 @@ func (c *Controller) machinesChanged() {
 
 func (c *Controller) greet(index int) {
 	c.seq++
-	c.machines[index].greeting = c.seq
+	c.sessions[index].greeting = c.seq
 	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.role, Fence: c.fence, Seq: c.seq, Level: c.level}})
 }
 
@@ -152,7 +131,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	} else if status.Detail == nil && status.Version != 0 {
 		status.Detail = c.spellOut(a, status.Version)
 	}
-	c.noteProof(a, s, status)
+	a.noteProof(s, status, c.loop.Elapsed())
 	if status.Stuck != "" || status.FetchStuck != "" {
 		s.ShunnedUntil = c.loop.Elapsed() + shunFor
 	} else if status.Fetched && !s.Fetched {
@@ -171,6 +150,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	if s.Ask != 0 {
 		s.Asked = c.loop.Elapsed()
 	}
+	s.Newcomer = s.Newcomer && !status.Ran
 	c.notePort(s, status.Detail)
 	if s.Slot = status; s.Detail != nil {
 		s.Watched = s.Detail.Spec.Runtime == spec.Kubernetes
@@ -198,30 +178,24 @@ func (c *Controller) spellOut(a *tracked, id digest.Short) *order.Version {
 
 func (c *Controller) slot(a *tracked, index int) *place.Slot {
 	if a.Slots[index] == nil {
-		a.Slots[index] = &place.Slot{Slot: order.Slot{App: a.Name}, Machine: index, Ordered: c.loop.Elapsed(), Stopped: c.loop.Elapsed()}
+		a.Open(&place.Slot{Slot: order.Slot{App: a.Name}, Machine: index, Ordered: c.loop.Elapsed(), Stopped: c.loop.Elapsed()})
 		c.machines[index].Slots = append(c.machines[index].Slots, a.Slots[index])
-		a.inOrder = nil
 	}
 	return a.Slots[index]
 }
 
 // present lists an app's slots on the machines in reach, in order of machine.
-func (c *Controller) present(a *tracked) []*place.Slot {
-	if a.inOrder == nil {
-		a.inOrder = slices.SortedFunc(maps.Values(a.Slots), func(x, y *place.Slot) int { return x.Machine - y.Machine })
-	}
-	return slices.DeleteFunc(slices.Clone(a.inOrder), func(s *place.Slot) bool { return !c.machines[s.Machine].Present })
-}
+func (c *Controller) present(a *tracked) []*place.Slot { return c.view(a).Present() }
 
 // ready reports whether the controller has heard enough of the machines to act.
 func (c *Controller) ready() bool {
 	if c.machinesHeard {
 		return true
 	}
-	if slices.ContainsFunc(c.machines, func(m machine) bool { return m.Up && !m.Present }) && !c.passed(c.reignBegan, c.wall(hiccup)) {
+	if slices.ContainsFunc(c.machines, func(m place.Machine) bool { return m.Up && !m.Present }) && !c.passed(c.reignBegan, c.wall(place.Hiccup)) {
 		return false
 	}
-	if slices.ContainsFunc(c.machines, func(m machine) bool { return !m.Up && m.Since == 0 }) && !c.passed(0, c.wall(bootWait)) {
+	if slices.ContainsFunc(c.machines, func(m place.Machine) bool { return !m.Up && m.Since == 0 }) && !c.passed(0, c.wall(bootWait)) {
 		return false
 	}
 	c.machinesHeard = true
@@ -234,48 +208,35 @@ func (c *Controller) ready() bool {
 // order sends an order, and amends the slot to what it will bring about.
 func (c *Controller) order(a *tracked, s *place.Slot, o order.Order) {
 	c.seq++
-	o.App, o.Seq, s.Sent = a.Name, c.seq, c.seq
+	o.App, o.Seq = a.Name, c.seq
 	if o.Run != nil || o.Stop {
 		o.Generation = a.Record.Generation
-		s.Generation, s.OrderedBy = o.Generation, o.Generation
-		if o.Stop || o.Run.ID != s.Version {
-			c.touchUsers(a)
-			c.notePort(s, o.Run)
-			s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
+	}
+	if s.ChangedBy(o) {
+		c.touchUsers(a)
+		c.notePort(s, o.Run)
+		if s.Up() {
+			c.reporter.changed(false)
 		}
 	}
-	if o.Stop {
-		s.Stopped = c.loop.Elapsed()
+	if s.Amend(o, c.loop.Elapsed()); awaitsJudging(s, a.Record) {
+		o.Judge, s.Judged, s.Failure = a.Record.Generation, a.Record.Generation, nil
 	}
-	if o.Run != nil || o.Fetch != nil {
-		s.Ordered = c.loop.Elapsed()
-	}
-	if o.Run != nil {
-		s.Version, s.Detail = o.Run.ID, o.Run
-	}
-	if r := a.Record; c.awaitsJudging(s, r) {
-		o.Judge, s.Judged, s.Failure = r.Generation, r.Generation, nil
-	}
-	if o.Settled != nil {
-		s.Settled = *o.Settled
-	}
-	if o.Stop || o.Settled != nil || o.Fetch != nil {
-		s.Fetch, s.Fetched, s.FetchStuck = 0, false, ""
-	}
-	if o.Fetch != nil {
-		s.Fetch = o.Fetch.Release.Short()
-	}
-	if o.Hook != nil {
-		s.Hook = order.HookStatus{ID: o.Hook.ID, State: order.HookPending}
-	}
-	if o.Purge {
-		s.DataSince, s.Busy = 0, true
-	}
-	s.Busy = s.Busy || o.SetAside
 	c.send(s.Machine, order.ToAgent{Order: &o})
 }
 
 // awaitsJudging reports whether the slot has a rollout's version, and a record of it from before.
-func (c *Controller) awaitsJudging(s *place.Slot, r *app.Record) bool {
+func awaitsJudging(s *place.Slot, r *app.Record) bool {
 	return r.Phase == app.Rolling && s.Version != 0 && s.Version == app.IDOf(r.Version) && s.Judged < r.Generation
+}
+
+func (c *Controller) atHand(index int) bool {
+	return index < len(c.machines) && c.machines[index].Present
+}
+
+func oneIf(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
 }

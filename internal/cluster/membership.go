@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -119,7 +120,7 @@ func (m *membership) changeIfAnswered(current, next known.Roster) {
 			m.change(next)
 			return
 		}
-		c.loop.After(c.wall(hiccup), func() {
+		c.loop.After(c.wall(place.Hiccup), func() {
 			m.changing = false
 			m.soon()
 		})

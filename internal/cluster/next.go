@@ -91,7 +91,7 @@ func (c *Controller) yields(a *tracked, r *app.Record, intent message.Intent, sl
 func (c *Controller) nearlyDone(a *tracked, slots []*place.Slot) bool {
 	version := a.Record.Version
 	left := func(s *place.Slot) bool {
-		return s.Phase != order.Idle && (s.Version != version.ID || c.misfit(a, version, s.Machine) != "")
+		return s.Phase != order.Idle && (s.Version != version.ID || c.view(a).Misfit(version, s.Machine) != "")
 	}
 	return !slices.ContainsFunc(slots, left) && slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Phase >= order.Healthy })
 }

@@ -9,7 +9,7 @@ func TestALeaderNumbersItsOrdersAboveTheLastLeaders(t *testing.T) {
 	used := old.seq
 	old.Kill()
 	s.await("another leader", func() bool { return s.leader() != nil && s.leader() != old })
-	if greeting := s.leader().machines[0].greeting; greeting <= used {
+	if greeting := s.leader().sessions[0].greeting; greeting <= used {
 		t.Errorf("it begins at %d, and the last had come to %d", greeting, used)
 	}
 }

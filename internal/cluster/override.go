@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 )
 
@@ -121,7 +122,7 @@ func (r *recovery) reviewDoubt() {
 		if whole {
 			c.endDoubt(c.keeper.Site().Doubt, known.Value{}, func() { c.reporter.changed(true) })
 		}
-		c.loop.After(c.wall(hiccup), func() {
+		c.loop.After(c.wall(place.Hiccup), func() {
 			r.gathering = false
 			r.soon()
 		})
@@ -146,5 +147,5 @@ func (c *Controller) endDoubt(doubt known.Doubt, news known.Value, done func()) 
 // reachesMachine counts one that refuses this leader too. An agent that knows a later
 // term does so until a new epoch begins, which may itself need a declaration.
 func (c *Controller) reachesMachine() bool {
-	return slices.ContainsFunc(c.machines, func(m machine) bool { return m.Up })
+	return slices.ContainsFunc(c.machines, func(m place.Machine) bool { return m.Up })
 }

@@ -32,7 +32,7 @@ func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 		}
 		value := c.keeper.App(a.Name)
 		offer := func(version *order.Version) (*order.Version, bool) {
-			if version != nil && c.misfit(a, version, s.Machine) != "" {
+			if version != nil && !c.view(a).MayOffer(version, s.Machine) {
 				return nil, false
 			}
 			return version, true
@@ -145,7 +145,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 	permit.Earlier = c.earlierSecrets(a, permit.Env)
 	if version.Spec.Stateful {
 		replica, may := c.mayStartReplica(a, s, value)
-		if !may || c.misfit(a, version, s.Machine) != "" {
+		if !may || c.view(a).Misfit(version, s.Machine) != "" {
 			s.Refused = true
 			return
 		}

@@ -1,6 +1,9 @@
 package cluster
 
-import "lodestar/internal/cluster/known"
+import (
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
+)
 
 // Resize takes up a charter's count of machines. A lower one counts from the
 // next start, and only down to Config.Machines.
@@ -31,5 +34,6 @@ func (c *Controller) grow(machines int) {
 // track makes room for so many machines. Those beyond the count are as if retired: one may
 // have been started before the ground's word came, or still run what it had before a lower count.
 func (c *Controller) track(machines int) {
-	c.machines = append(c.machines, make([]machine, max(0, machines-len(c.machines)))...)
+	c.machines = append(c.machines, make([]place.Machine, max(0, machines-len(c.machines)))...)
+	c.sessions = append(c.sessions, make([]session, len(c.machines)-len(c.sessions))...)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 )
 
@@ -44,7 +45,7 @@ func TestARestartOutlastsAHiccupOfEveryMachine(t *testing.T) {
 		for _, m := range s.machines {
 			m.Kill()
 		}
-		s.Run(hiccup / 2)
+		s.Run(place.Hiccup / 2)
 		for _, m := range s.machines {
 			if returns {
 				m.Host.Start()

@@ -40,12 +40,23 @@ func (c *Controller) touchUsers(used *tracked) {
 	}
 }
 
+// publishAll keeps the addresses that an app uses up to date, and returns its slots in reach.
+func (c *Controller) publishAll(a *tracked) []*place.Slot {
+	slots := c.present(a)
+	for _, s := range slots {
+		if c.publish(s.Machine, s.Detail); s.Hook.State.Open() {
+			c.publish(s.Machine, a.Record.Target())
+		}
+	}
+	return slots
+}
+
 // publish brings a machine's lists of the addresses that a version uses up to date.
 func (c *Controller) publish(index int, version *order.Version) {
 	if version == nil || !c.machinesHeard { // a list would lack the machines that have yet to answer
 		return
 	}
-	m := &c.machines[index]
+	m := &c.sessions[index]
 	for _, name := range version.Spec.Uses() {
 		addresses := c.addresses(name)
 		if told, ok := m.services[name]; ok && slices.Equal(told, addresses) {
@@ -145,7 +156,7 @@ func (c *Controller) needGone(user spec.App) string {
 // standing is the version that an app is to run, or holds after a failure.
 func (c *Controller) standing(name string) *order.Version {
 	if a := c.apps[name]; a != nil {
-		return shown(a.Record, c.present(a))
+		return c.view(a).Shown()
 	}
 	return nil
 }

@@ -37,3 +37,9 @@ func (p Phase) State() message.State {
 
 // InProgress reports whether the generation has yet to settle.
 func (p Phase) InProgress() bool { return p.State() == message.RollingOut }
+
+// Undecided reports whether a deploy or a rollback has begun, and has neither worked nor failed yet.
+func (p Phase) Undecided() bool { return p == Hooking || p == Rolling }
+
+// TurnedBack reports whether the generation has failed, and gives way to the last good version.
+func (p Phase) TurnedBack() bool { return p == Reverting || p == Failed }

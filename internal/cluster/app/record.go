@@ -164,10 +164,20 @@ func (r *Record) Clone() *Record {
 
 // Target is the version that the instances should be moving to, or nil.
 func (r *Record) Target() *order.Version {
-	if r.Phase == Reverting || r.Phase == Failed {
+	if r.Phase.TurnedBack() {
 		return r.Good
 	}
 	return r.Version
+}
+
+// SeeksMachines reports whether the target is to be placed. A failure that is held is
+// not, nor is a job whose one run is over.
+func (r *Record) SeeksMachines() bool {
+	target := r.Target()
+	if target == nil || r.Phase == Held {
+		return false
+	}
+	return !target.Spec.Job || Scheduled(target) || r.Phase == Hooking
 }
 
 func (r *Record) newest() uint64 {

@@ -1,0 +1,114 @@
+package place
+
+import (
+	"time"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// A machine out of reach may be dead, or its agent may only be restarting.
+
+// missingOf counts the replicas of a version for which no machine in reach has anything.
+func missingOf(version *order.Version, slots []*Slot) int {
+	return int(version.Spec.Replicas) - count(slots, (*Slot).occupied)
+}
+
+// mayBeRebooting reports whether a machine in service has been out of reach for less than Grace.
+func (v *View) mayBeRebooting(machine int) bool {
+	m := &v.Machines[machine]
+	return !m.Present && !v.Excused(machine) && !v.passed(m.Since, v.Grace())
+}
+
+func (v *View) rebooting() bool {
+	for machine := range v.Machines {
+		if v.mayBeRebooting(machine) {
+			return true
+		}
+	}
+	return false
+}
+
+// instancesAway counts the machines that may have an instance, and may only be rebooting.
+func (v *View) instancesAway() (away int) {
+	for machine := range v.Machines {
+		if m := &v.Machines[machine]; !m.Present {
+			away += oneIf((!m.Heard || v.slot(machine).occupied()) && v.mayBeRebooting(machine))
+		}
+	}
+	return away
+}
+
+// awaited counts the missing replicas that are not replaced yet, because their
+// machines went down only a moment ago. A rollout's target waits for none.
+func (v *View) awaited(version *order.Version, slots []*Slot) int {
+	missing := missingOf(version, slots)
+	if missing <= 0 || v.Record.Phase.InProgress() {
+		return 0
+	}
+	return min(missing, v.instancesAway())
+}
+
+// restarting counts the agents that have lately left with an unproven instance of a
+// version. Taken for lost, each would hand its turn to the next machine, so all would
+// try a broken version, or the rollout would end without it.
+func (v *View) restarting(version *order.Version) int {
+	if version.Spec.Runtime != spec.Self && v.Record.Phase != app.Rolling {
+		return 0
+	}
+	return count(v.inOrder, func(s *Slot) bool {
+		m, trying := &v.Machines[s.Machine], s.Version == version.ID && s.Phase != order.Proven
+		return trying && !m.Present && !v.passed(m.Since, v.restartPatience(version))
+	})
+}
+
+// restartPatience is longer for a version of Lodestar itself, which restarts its agents.
+func (v *View) restartPatience(version *order.Version) time.Duration {
+	if version.Spec.Runtime == spec.Self {
+		return v.Grace()
+	}
+	return v.wall(Hiccup)
+}
+
+// absencesCertain reports whether every machine out of reach has been so for longer than a Hiccup.
+func (v *View) absencesCertain() bool {
+	for machine := range v.Machines {
+		if m := &v.Machines[machine]; !m.Present && (m.Up || !v.passed(m.Since, v.wall(Hiccup))) {
+			return false
+		}
+	}
+	return true
+}
+
+// Unreached lists the machines out of reach that the generation has yet to take effect on.
+func (v *View) Unreached() (machines []int) {
+	r := v.Record
+	for machine := range v.Machines {
+		m := &v.Machines[machine]
+		if m.Present || v.Retired(machine) {
+			continue
+		}
+		s := v.slot(machine)
+		oldInstance := s.Version != 0 && s.Version != app.IDOf(r.Version) || s.Version == 0 && s.Busy
+		oldData := s.DataSince != 0 && s.DataSince < r.Purged
+		unknown := !m.Heard && r.MayHaveMissed(machine)
+		// What was set going in Kubernetes is within any machine's reach.
+		if !s.Watched && (oldInstance || oldData || unknown) {
+			machines = append(machines, machine)
+		}
+	}
+	return machines
+}
+
+// Stopping reports whether a slot that was emptied has yet to be. An instance that cannot
+// be killed would hold up its app for good, so retiring its machine gives it up.
+func (v *View) Stopping(s *Slot) bool {
+	unfinished := s.Busy || !s.Acknowledged()
+	return unfinished && (!v.Retired(s.Machine) || !v.passed(s.Stopped, v.StopWithin(s)))
+}
+
+// StopWithin is how long after it was told to stop a slot's process is taken for one that cannot be killed.
+func (c *Clock) StopWithin(s *Slot) time.Duration {
+	return c.wall(time.Duration(s.Grace)) + c.Grace()
+}

@@ -1,0 +1,29 @@
+package place
+
+import "slices"
+
+// hookSeat is the seat on which the generation's hook should run now, or nil if it must
+// wait. It goes where the app's data is, if any seat has some.
+func (v *View) hookSeat(seats []*Slot) *Slot {
+	if v.dataAway(seats) {
+		return nil
+	}
+	withData := slices.ContainsFunc(seats, (*Slot).HasData)
+	for _, s := range seats {
+		if s.has(v.Record.Version) && !s.Hook.State.Open() && s.HasData() == withData {
+			return s
+		}
+	}
+	return nil
+}
+
+// dataAway reports whether a stateful app may have data only at homes that are not among its seats.
+func (v *View) dataAway(seats []*Slot) bool {
+	version := v.Record.Version
+	if !version.Spec.Stateful || slices.ContainsFunc(seats, (*Slot).HasData) {
+		return false
+	}
+	return slices.ContainsFunc(v.HomesOf(version), func(home int) bool {
+		return !v.Retired(home) && (!v.Machines[home].Heard || v.slot(home).HasData())
+	})
+}

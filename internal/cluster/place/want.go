@@ -1,0 +1,318 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// secondChance is how long a surplus instance of an unproven version, as a power
+// cut can leave, has to prove it.
+const secondChance = 30 * time.Second
+
+// Plan is what should run where.
+type Plan struct {
+	Places []Place
+	Budget Budget
+	// HookSeat is where the generation's hook can run now, or nil.
+	HookSeat *Slot
+	// Fallback is the last good version, while it may start on further machines.
+	Fallback *order.Version
+	// Job is the version whose schedule is in force, if Runner is ready to run it.
+	Job    *order.Version
+	Runner *Slot
+	// Reached is what the record should now take up.
+	Reached Milestone
+	Reason  Reason
+	// WakeAt is when the plan may change with no news, or 0.
+	WakeAt time.Duration
+}
+
+// Milestone is a step of a rollout that is recorded before anything follows from it.
+type Milestone uint8
+
+// The milestones.
+const (
+	// Ready is that a machine can start a version which has yet to run anywhere.
+	Ready Milestone = iota + 1
+	// Passed is that a machine has proven the version.
+	Passed
+	// Done is that the instances are as near the target as they will get.
+	Done
+)
+
+// pace is how many of its seats the target may take.
+type pace uint8
+
+const (
+	// paused is none that it has not already.
+	paused pace = iota
+	// onTrial is maxUnavailable of them, until one has proven it.
+	onTrial
+	// free is all of them.
+	free
+)
+
+// draft is a Plan in the making.
+type draft struct {
+	*View
+	Plan
+	slots  []*Slot
+	target *order.Version
+	// seats are the machines that the target has or will get, best first. short is true if it has more replicas.
+	seats []*Slot
+	short bool
+	pace  pace
+	// healing is true if the Fallback has a seat, so that it can make up for other instances.
+	healing bool
+	// left is as leftVersions has it.
+	left []*order.Version
+	// placed has the index in Places of each machine there.
+	placed map[int]int
+}
+
+// Want says what each machine in reach should have. The target takes as many of its seats
+// as its pace allows. While that is not all, the last good version makes up its own count
+// of replicas. Any other instance stays for as long as nothing has taken its place.
+func Want(v View) Plan {
+	v.Clock = &Clock{Now: v.Now, Speed: v.Speed}
+	d := &draft{View: &v, slots: v.Present(), target: v.Record.Target(), placed: map[int]int{}}
+	if v.Record.SeeksMachines() {
+		d.seats, d.short = v.chooseSeats(d.target, d.slots)
+	}
+	switch d.pace = d.choosePace(); {
+	case d.pace == paused:
+		d.prepare()
+	case d.target == nil:
+		d.reach(Done, true)
+	case d.target.Spec.Job:
+		d.installJob()
+	default:
+		d.advance()
+	}
+	if d.pace != free && v.Record.Phase.Undecided() {
+		d.fallBack()
+	}
+	d.placeOthers()
+	for at, p := range d.Places {
+		d.Places[at].Serves = d.serves(v.slot(p.Machine))
+	}
+	d.Reason = d.reason()
+	d.WakeAt = v.NextChange
+	return d.Plan
+}
+
+func (d *draft) choosePace() pace {
+	r := d.Record
+	switch {
+	case r.Phase == app.Held, r.Phase == app.Hooking, slices.Contains(d.Waiting, d.target):
+		return paused
+	case r.Phase == app.Removing && d.OnHold():
+		return paused
+	case r.Phase != app.Rolling:
+		return free
+	case d.OnHold() && !d.rolledOut(), r.SeeksMachines() && len(d.seats) == 0:
+		return paused
+	case d.target.Spec.Job:
+		return free
+	case r.NothingTried():
+		return paused
+	}
+	replacesService := r.Good != nil && !r.Good.Spec.Job && r.Good.ID != d.target.ID
+	if replacesService && !r.Passed || d.suspected() {
+		return onTrial
+	}
+	return free
+}
+
+// rolledOut reports whether a rollout has proven every replica, and has nothing left to
+// start or stop. If the crew's hold kept it from ending, each replica that is lost
+// would come back with the release before, however long the new one had served.
+func (d *draft) rolledOut() bool {
+	return len(d.seats) > 0 && !d.short && d.onlyProven()
+}
+
+// seatsProven reports whether the target is proven on all its seats.
+func (d *draft) seatsProven() bool {
+	return !slices.ContainsFunc(d.seats, func(s *Slot) bool { return !s.proves(d.target) })
+}
+
+// onlyProven is seatsProven with no instance besides.
+func (d *draft) onlyProven() bool {
+	return d.seatsProven() && count(d.slots, (*Slot).occupied) == len(d.seats)
+}
+
+// place is a machine's entry in the plan. It is valid until another is added.
+func (d *draft) place(s *Slot) *Place {
+	at, found := d.placed[s.Machine]
+	if !found {
+		at, d.Places = len(d.Places), append(d.Places, Place{Machine: s.Machine})
+		d.placed[s.Machine] = at
+	}
+	return &d.Places[at]
+}
+
+// taken reports whether the plan has given a slot something to run.
+func (d *draft) taken(s *Slot) bool {
+	at, found := d.placed[s.Machine]
+	return found && d.Places[at].Run != nil
+}
+
+// reach notes the first milestone that a generation in progress has come to.
+func (d *draft) reach(milestone Milestone, reached bool) {
+	if reached && d.Record.Phase.InProgress() {
+		d.Reached = cmp.Or(d.Reached, milestone)
+	}
+}
+
+// preparing reports whether a paused target, or its hook, waits only for a machine to be ready.
+func (d *draft) preparing() bool {
+	return !d.OnHold() && d.Record.Hook == nil && !slices.Contains(d.Waiting, d.target)
+}
+
+// prepare has the seats of such a target get its release.
+func (d *draft) prepare() {
+	if !d.preparing() {
+		return
+	}
+	for _, s := range d.seats {
+		d.place(s).Next = d.target
+		d.reach(Ready, d.Record.Phase == app.Rolling && (s.Version == d.target.ID || s.has(d.target)))
+	}
+	if d.Record.Phase == app.Hooking && !d.InDoubt {
+		d.HookSeat = d.hookSeat(d.seats)
+	}
+}
+
+// advance gives a service its turns.
+func (d *draft) advance() {
+	r, target, seats := d.Record, d.target, d.seats
+	away := d.restarting(target)
+	batch := target.Spec.Rollout.Batch(len(seats) + away)
+	// A replica whose machine has only just left has no seat, and is unavailable all the same.
+	d.Budget = Budget{Available: len(seats) + away + d.awaited(target, d.slots) - batch, Enough: len(seats)}
+	if target.Spec.Runtime == spec.Self {
+		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
+		d.Budget.Available -= count(d.slots, func(s *Slot) bool { return s.fails(target) && s.Phase < order.Healthy })
+	}
+	passed := slices.ContainsFunc(d.slots, d.passes)
+	turns := d.turns(batch, away, passed)
+	if d.suspected() {
+		seats = d.returnedSeats(target, d.slots)
+		turns = len(seats)
+	}
+	for turn, s := range d.inTurn(seats) {
+		has := s.Version == target.ID
+		if turn < turns || has && d.mayOverstay(s) {
+			p := d.place(s)
+			// An instance that can stay counts only once its machine has answered.
+			p.Run, p.Adopt = target, has && s.Generation < r.Generation
+		} else {
+			d.place(s).Next = target
+		}
+	}
+	d.reach(Passed, d.pace == onTrial && passed)
+	d.reach(Done, r.Phase == app.Reverting && d.revertBlocked())
+	d.reach(Done, away == 0 && d.arrived())
+}
+
+// turns is how many seats may have the target. A machine that has just left keeps its turn.
+func (d *draft) turns(batch, away int, passed bool) int {
+	turns := len(d.seats)
+	if d.pace == onTrial {
+		turns = batch - away
+	} else if !passed && !d.short {
+		turns -= away
+	}
+	// Even a first upgrade of Lodestar takes an agent down, although its slot was empty.
+	if d.target.Spec.Runtime == spec.Self && d.Record.Phase == app.Rolling {
+		turns = min(turns, batch-away+count(d.seats, d.passes))
+	}
+	return turns
+}
+
+// inTurn orders seats by how little is lost in giving them the target.
+func (d *draft) inTurn(seats []*Slot) []*Slot {
+	loss := func(s *Slot) int {
+		switch {
+		case s.Version == d.target.ID:
+			return 0
+		case s.Phase == order.Idle:
+			return 1
+		case !s.Up(): // it may only just have started, and be all that is left
+			return 2
+		case !s.has(d.target):
+			return 5
+		case s.Version != app.IDOf(d.Record.Good): // a displaced rollout left it
+			return 3
+		}
+		return 4
+	}
+	return slices.SortedStableFunc(slices.Values(seats), func(x, y *Slot) int { return loss(x) - loss(y) })
+}
+
+// mayOverstay reports whether a seat keeps the target although it has no turn.
+func (d *draft) mayOverstay(s *Slot) bool {
+	return d.pace == free || s.Up() || s.Ran && !d.passed(s.Ordered, secondChance)
+}
+
+// arrived reports whether only the target runs, proven, and every machine has confirmed its orders.
+func (d *draft) arrived() bool {
+	unconfirmed := func(s *Slot) bool {
+		if s.occupied() {
+			return s.Clearing || !s.Acknowledged() || s.Generation < d.Record.Generation
+		}
+		return s.Clearing || s.Busy && !s.PurgeFailed && d.Stopping(s)
+	}
+	if !d.Record.Phase.InProgress() || !d.onlyProven() || slices.ContainsFunc(d.slots, unconfirmed) {
+		return false
+	}
+	return !d.short || d.absencesCertain()
+}
+
+// revertBlocked reports whether the last good version fails too, or is lost. That is then
+// the generation's outcome, and the revert goes on where it can.
+func (d *draft) revertBlocked() bool {
+	return Failing(d.slots, d.target) != nil || stuck(d.slots) != "" && d.passed(d.Progressed, d.Grace())
+}
+
+// passes reports whether a slot has the target, and the next may get it.
+func (d *draft) passes(s *Slot) bool { return s.proves(d.target) }
+
+// serves reports whether an instance counts as available. One of a version that is
+// taking the place of others must have earned that.
+func (d *draft) serves(s *Slot) bool {
+	switch s.Version {
+	case 0:
+		return false
+	case app.IDOf(d.target):
+		return d.passes(s)
+	case app.IDOf(d.Fallback):
+		return s.Phase == order.Proven || s.Phase == order.Healthy && d.pace != paused
+	}
+	return s.Phase >= order.Healthy
+}
+
+// installJob ends the service that a job may replace, and gets a machine ready for a schedule.
+func (d *draft) installJob() {
+	if slices.ContainsFunc(d.slots, (*Slot).inUse) {
+		return
+	}
+	scheduled := app.Scheduled(d.target)
+	if scheduled {
+		d.schedule(d.target, d.seats)
+	}
+	d.reach(Done, d.Runner != nil || !scheduled || d.Record.Phase == app.Reverting)
+}
+
+func (d *draft) schedule(job *order.Version, seats []*Slot) {
+	for _, s := range seats {
+		if d.place(s).Next = job; s.has(job) {
+			d.Job, d.Runner = job, s
+		}
+	}
+}
