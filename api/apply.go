@@ -33,6 +33,10 @@ type Difference struct {
 	TurnedBack []string `json:"turnedBack,omitempty"`
 	// Warnings are those of the spec itself, which hold even if nothing differs.
 	Warnings Warnings `json:"warnings,omitempty"`
+	// Retired are the clusters that the targets name and that have left the fleet. They are not among Targeted.
+	Retired []string `json:"retired,omitempty"`
+	// Vacant is set beside Refusal if the only fault is that the targets pick no cluster now.
+	Vacant bool `json:"vacant,omitempty"`
 	// Refusal is what the deploy would meet, whatever its release holds.
 	Refusal *Error `json:"refusal,omitempty"`
 }

@@ -69,6 +69,8 @@ type Submission struct {
 	// Sources identifies the artifact or image of each target whose release was derived from one.
 	// A Comparison may give that in place of the release, which is dearer to make.
 	Sources map[string]digest.Sum `json:"sources,omitempty" cbor:"87,keyasint,omitempty"`
+	// Claim is saved with a deploy, so that an apply which is cut short leaves nothing outside its set. Below level 3 it is ignored.
+	Claim *Claim `json:"claim,omitempty" cbor:"170,keyasint,omitzero"`
 	// Secrets are a deploy's, in the clear. The ground keeps them only sealed.
 	Secrets spec.Secrets `json:"secrets,omitempty" cbor:"-"`
 

@@ -36,6 +36,7 @@ func (s Submission) Validate() error {
 		{s.EffectivePriority() > message.Bulk, "the priority must be urgent, routine or bulk"},
 		{(s.Release.IsZero() && !s.Reuses()) == (s.Action == Deploy), "a deploy names a release, and no other action does"},
 		{s.Reuses() && !s.Release.IsZero() || s.ReleaseOf != 0 && s.Running, "a deploy has only one of release, releaseOf and running"},
+		{s.Claim != nil && (s.Action != Deploy || s.Claim.App != s.App), "only a deploy has a claim, and to its own app"},
 		{s.Required && s.Action != Deploy, "only a deploy can be required"},
 		{len(s.Releases) > 0 && (s.Action != Deploy || s.App == spec.SelfApp || !slices.Contains(slices.Collect(maps.Values(s.Releases)), s.Release)),
 			"only an app's deploy has releases, and its release must be one of them"},

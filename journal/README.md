@@ -90,6 +90,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Installing, tried as a user would](installing.md)
 
 ## What operators use
+- [One commit, one release](one-commit-one-release.md)
 - [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -17,13 +18,33 @@ var errLargeBatch = api.Errorf(api.Invalid, "one request may name %d apps", api.
 
 // Compare says where each of some deploys would change what is wanted. Their releases need not be here.
 func (g *Ground) Compare(caller api.Caller, comparison api.Comparison, done func([]api.Difference, error)) {
+	var doubtful []checkouts
+	note := func(pair checkouts) bool {
+		if !slices.Contains(doubtful, pair) {
+			doubtful = append(doubtful, pair)
+		}
+		return false
+	}
+	// Manifests are read off the loop, so a first pass finds out which are needed.
+	g.compareAll(caller, comparison, note, func(differences []api.Difference, err error) {
+		g.sameCommits(doubtful, func(same []checkouts) {
+			if len(same) == 0 {
+				done(differences, err)
+			} else {
+				g.compareAll(caller, comparison, func(pair checkouts) bool { return slices.Contains(same, pair) }, done)
+			}
+		})
+	})
+}
+
+func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCommit func(checkouts) bool, done func([]api.Difference, error)) {
 	Read(g, caller, func(view status.View) ([]api.Difference, error) {
 		if len(comparison.Deploys) > api.MaxBatch {
 			return nil, errLargeBatch
 		}
 		differences := []api.Difference{}
 		for _, deploy := range comparison.Deploys {
-			difference := g.compare(caller, deploy)
+			difference := g.compare(caller, deploy, sameCommit)
 			if difference.Refusal == nil {
 				difference.Warnings = view.SpecWarnings(deploy.Spec)
 			}
@@ -33,11 +54,20 @@ func (g *Ground) Compare(caller api.Caller, comparison api.Comparison, done func
 	}, done)
 }
 
-func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Difference {
+func (g *Ground) compare(caller api.Caller, deploy api.Submission, sameCommit func(checkouts) bool) api.Difference {
 	difference := api.Difference{App: deploy.App, Targeted: []string{}}
 	deploy.Action = api.Deploy
 	if err := deploy.Validate(); err != nil {
 		difference.Refusal = api.Errorf(api.Invalid, "%v", err)
+		return difference
+	}
+	if deploy.Targets.Clusters, difference.Retired = g.ledger.SplitRetired(deploy.Targets.Clusters); g.picksNone(deploy.Targets, difference.Retired) {
+		// The empty name refuses one who may deploy the app nowhere.
+		if refusal := caller.Check(api.Deployer, deploy.App, []string{""}); refusal != nil {
+			return api.Difference{App: deploy.App, Targeted: []string{}, Refusal: refusal}
+		}
+		difference.Vacant, difference.Newest = true, g.ledger.Latest(deploy.App)
+		difference.Refusal = api.Errorf(api.NotFound, "no cluster has those labels or names; `lodestar clusters` lists them")
 		return difference
 	}
 	// Only a deployer may ask, since the answer tells whether a guess at a secret is right.
@@ -67,8 +97,9 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 		release := deploy.ReleaseFor(cluster)
 		sameRelease := release == step.Release || !release.IsZero() && release == origin.Sources[cluster]
 		difference.Generation = max(difference.Generation, step.Generation)
-		if step.Origin != 0 && sameSecrets && sameRelease && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
-			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels))) {
+		sameSettings := sameSecrets && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
+			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels)))
+		if step.Origin != 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release})) {
 			continue
 		}
 		if difference.Differing = append(difference.Differing, cluster); step.Action == api.Rollback || step.Action == api.Cancel {
@@ -77,6 +108,16 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission) api.Differenc
 	}
 	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), g.ledger.CheckLevels(deploy, difference.Differing))
 	return difference
+}
+
+// picksNone reports whether targets are left with no cluster by the loss of labels, or by the retirement of all that they named.
+func (g *Ground) picksNone(targets api.Targets, retired []string) bool {
+	if len(retired) > 0 && len(targets.Clusters) == 0 {
+		return true
+	}
+	_, unknownName := g.ledger.Fleet().Select(api.Targets{Clusters: targets.Clusters})
+	_, unpicked := g.ledger.Fleet().Select(targets)
+	return unknownName == nil && unpicked != nil
 }
 
 // fingerprints tell whether secrets have changed, which their sealed forms cannot.

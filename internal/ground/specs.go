@@ -71,7 +71,8 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 
 func (g *Ground) checkOverrides(submission api.Submission) *api.Error {
 	for _, override := range submission.Spec.Overrides {
-		if _, refusal := g.ledger.Fleet().SelectFor(submission.App, api.Targets{Clusters: override.Clusters}); refusal != nil {
+		named, _ := g.ledger.SplitRetired(override.Clusters)
+		if _, refusal := g.ledger.Fleet().SelectFor(submission.App, api.Targets{Clusters: named}); refusal != nil {
 			return api.Errorf(api.Invalid, "spec.overrides: %v", refusal)
 		}
 	}

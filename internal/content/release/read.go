@@ -18,18 +18,18 @@ import (
 // Read turns the artifact at a path into a manifest, giving its chunks to sink.
 // The artifact is a directory, a zip, or a tar that is plain or compressed with
 // gzip, zstd, xz or bzip2. An image archive is the tar that it is.
+// Version control's own files are left out, and a directory in a checkout loses that checkout's umask.
 func Read(ctx context.Context, artifact string, sink Sink) (*Manifest, error) {
-	return read(ctx, artifact, func(chunk Chunk, data []byte, _ origin) error { return sink.Put(chunk, data) })
+	return read(ctx, artifact, newTree(), func(chunk Chunk, data []byte, _ origin) error { return sink.Put(chunk, data) })
 }
 
-func read(ctx context.Context, artifact string, put putFunc) (*Manifest, error) {
+func read(ctx context.Context, artifact string, files *tree, put putFunc) (*Manifest, error) {
 	info, err := os.Stat(artifact)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, invalid("%s does not exist", artifact)
 	} else if err != nil {
 		return nil, err
 	}
-	files := newTree()
 	hashers, ctx := startHashers(ctx, put)
 	if info.IsDir() {
 		err = readDir(ctx, artifact, files, hashers)
@@ -106,7 +106,13 @@ func walk(root string, visit func(name string, info fs.FileInfo) error) error {
 func readDir(ctx context.Context, root string, files *tree, hashers *hashers) error {
 	var pending []pendingFile
 	seen := map[inode]string{}
+	umask, inCheckout := checkoutUmask(root)
 	err := walk(root, func(name string, info fs.FileInfo) error {
+		if leftOut := files.leavesOut(name); leftOut && info.IsDir() {
+			return filepath.SkipDir
+		} else if leftOut {
+			return nil
+		}
 		full := filepath.Join(root, name)
 		if first, ok := seen[inodeOf(info)]; ok {
 			return files.link(name, first)
@@ -119,6 +125,9 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 			}
 		}
 		node, err := files.add(name, info.Mode(), info.Size(), target)
+		if err == nil && inCheckout && !files.verbatim {
+			node.mode = usualMode(node.kind, node.mode, umask)
+		}
 		if err == nil && node.kind == File {
 			seen[inodeOf(info)] = name
 			pending = append(pending, pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}})
@@ -150,12 +159,23 @@ func NewArtifact() (*Artifact, error) {
 
 // Open reads an artifact as Read does. The caller must Close it.
 func Open(ctx context.Context, artifact string) (*Artifact, error) {
+	return open(ctx, artifact, newTree())
+}
+
+// OpenVerbatim is Open with every file and mode as it is, in a checkout too.
+func OpenVerbatim(ctx context.Context, artifact string) (*Artifact, error) {
+	files := newTree()
+	files.verbatim = true
+	return open(ctx, artifact, files)
+}
+
+func open(ctx context.Context, artifact string, files *tree) (*Artifact, error) {
 	a, err := NewArtifact()
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
-	a.Manifest, err = read(ctx, artifact, func(chunk Chunk, data []byte, at origin) error {
+	a.Manifest, err = read(ctx, artifact, files, func(chunk Chunk, data []byte, at origin) error {
 		if at.path == "" {
 			return a.spool.Put(chunk, data)
 		}

@@ -36,6 +36,8 @@ type tree struct {
 	count int
 	// names is the bytes of all paths and links.
 	names int
+	// verbatim keeps what differs between checkouts.
+	verbatim bool
 }
 
 func newTree() *tree { return &tree{nodes: map[string]*node{}} }
@@ -111,7 +113,10 @@ func cleanPath(name string) (string, error) {
 	return name, checkPath(name)
 }
 
+func (t *tree) leavesOut(name string) bool { return !t.verbatim && ofVersionControl(name) }
+
 func (t *tree) manifest() (*Manifest, error) {
+	maps.DeleteFunc(t.nodes, func(name string, _ *node) bool { return t.leavesOut(name) })
 	if len(t.nodes) == 0 {
 		return nil, invalid("it holds no files")
 	}

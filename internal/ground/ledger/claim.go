@@ -80,23 +80,59 @@ func (p *Pair) removedBy(now int64) bool {
 	return p.removed() || newest.Removes() && !newest.HeldBack() && newest.NotBefore <= now
 }
 
+// SplitRetired sets apart the names of clusters that were deployed to, and have left the fleet since.
+// Unlike a misspelt name, such a one is no mistake in the file that still has it.
+func (l *Ledger) SplitRetired(names []string) (others, retired []string) {
+	for _, name := range names {
+		if _, present := l.fleet.Cluster(name); !present && l.hasHistory(name) {
+			retired = append(retired, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	return others, retired
+}
+
+func (l *Ledger) hasHistory(cluster string) bool {
+	for _, app := range slices.Sorted(maps.Keys(l.apps)) {
+		for range scan[Step](l.state, stepsOf(cluster, app), "") {
+			return true
+		}
+	}
+	return false
+}
+
 func (u *update) claim() (Result, api.AuditEntry) {
-	var claims []claim
 	var names []string
 	for _, asked := range u.Command.Claims.Claims {
-		claims, names = append(claims, claim{Claim: asked}), append(names, asked.App)
+		names = append(names, asked.App)
 	}
 	entry := api.AuditEntry{Action: "apply", Detail: api.Excerpt(fmt.Sprintf("the files of %s", strings.Join(names, ", ")))}
 	if len(names) == 1 {
 		entry.App = api.Excerpt(names[0])
 	}
+	return Result{Refusal: u.takeClaims(u.Command.Claims.Claims...)}, entry
+}
+
+// claimDeployed takes the claim that came with a deploy which was just saved.
+// If the fleet has changed so that it is refused, apply hears of that when it claims again at its end.
+func (u *update) claimDeployed(submission api.Submission) {
+	if submission.Claim != nil {
+		_ = u.takeClaims(*submission.Claim)
+	}
+}
+
+// takeClaims takes all or none.
+func (u *update) takeClaims(asked ...api.Claim) *api.Error {
+	claims := make([]claim, len(asked))
 	for i := range claims {
 		claim := &claims[i]
+		claim.Claim = asked[i]
 		var targeted []string
 		if !claim.Targets.IsZero() {
 			var refusal *api.Error
 			if targeted, refusal = u.fleet.SelectFor(claim.App, claim.Targets); refusal != nil {
-				return Result{Refusal: refusal}, entry
+				return refusal
 			}
 		}
 		clusters := targeted
@@ -110,13 +146,13 @@ func (u *update) claim() (Result, api.AuditEntry) {
 		*claim = u.trimmed(*claim)
 		// The empty name refuses one who may deploy the app nowhere.
 		if refusal := u.Caller.Check(api.Deployer, claim.App, slices.Concat(targeted, claim.Clusters, []string{""})); refusal != nil {
-			return Result{Refusal: refusal}, entry
+			return refusal
 		}
 	}
 	for _, claim := range claims {
 		u.putClaim(claim)
 	}
-	return Result{}, entry
+	return nil
 }
 
 // putClaim takes a claim's clusters from the other sets, whose claims end if that leaves them none.

@@ -109,6 +109,9 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		u.trimClaims(submission.App, 0) // a staged removal may have come due
 		result := u.submit()
 		u.trimClaims(submission.App, result.Number)
+		if result.Refusal == nil {
+			u.claimDeployed(submission)
+		}
 		return result, api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
 	case u.Steer != nil:
 		entry := api.AuditEntry{Action: string(u.Steer.Verb), App: u.Steer.App, Clusters: u.Steer.Targets.Clusters}

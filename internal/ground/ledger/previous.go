@@ -37,6 +37,10 @@ func (l *Ledger) rules() rules {
 func (current) admit(command Command) Command { return command }
 
 func (previous) admit(command Command) Command {
+	if command.Submit != nil && command.Submit.Submission.Claim != nil {
+		command.Submit = new(*command.Submit)
+		command.Submit.Submission.Claim = nil
+	}
 	if command.Report != nil {
 		dropCauses(command.Report.Body.Apps)
 	}

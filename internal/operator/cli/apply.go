@@ -36,6 +36,9 @@ const actionSaved, actionUnchanged, actionRemoved = "saved", "unchanged", "remov
 type applier struct {
 	term   *terminal
 	client *api.Client
+	// clusters are those that the caller sees.
+	clusters    []api.Cluster
+	takesClaims bool
 
 	path, setName, message string
 	prune, dryRun          bool
@@ -91,11 +94,13 @@ func (a *applier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	clusters, err := a.client.Clusters(ctx, api.Targets{})
-	if err != nil {
+	if a.clusters, err = a.client.Clusters(ctx, api.Targets{}); err != nil {
 		return err
 	}
-	set := dir.Set(a.setName, claims, clusters)
+	if a.takesClaims, err = takesClaims(ctx, a.client); err != nil {
+		return err
+	}
+	set := dir.Set(a.setName, claims, a.clusters)
 	if err := set.CheckPrune(); a.prune && err != nil {
 		return err
 	}
@@ -108,7 +113,10 @@ func (a *applier) run(ctx context.Context) error {
 	if set.Resembles != "" {
 		fmt.Fprintf(a.term.err, "These files begin a set of their own. If they are those of an earlier one, add --set %q, or what that has dropped is never pruned.\n", set.Resembles)
 	}
-	changes, err := a.compare(ctx, dir.Files, set.Identities(ctx, a.identify))
+	changes, err := a.compare(ctx, dir.Files, set)
+	if err == nil {
+		err = a.spareVerbatim(ctx, changes, set)
+	}
 	if err != nil {
 		return err
 	}
@@ -140,19 +148,22 @@ type change struct {
 	// deploy has the identities in place of its releases, so it serves only to compare.
 	deploy     api.Submission
 	identities []apply.Identity
+	// claim is saved with the deploy.
+	claim api.Claim
 	api.Difference
 	failed bool
 }
 
 // compare finds what differs, and the mistakes that show without a look into an artifact.
-func (a *applier) compare(ctx context.Context, files []apply.File, identities apply.Identities) ([]*change, error) {
+func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set) ([]*change, error) {
+	identities := set.Identities(ctx, a.identify)
 	changes, deploys, mistakes := make([]*change, len(files)), make([]api.Submission, len(files)), make([]error, len(files))
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, file := range files {
 		changes[i] = &change{file: file}
 		readers.Go(func() error {
-			if err := a.describe(ctx, changes[i], identities); err != nil {
+			if err := a.describe(changes[i], identities); err != nil {
 				mistakes[i] = fmt.Errorf("%s: %w", file.Path, err)
 			}
 			deploys[i] = changes[i].deploy
@@ -170,15 +181,17 @@ func (a *applier) compare(ctx context.Context, files []apply.File, identities ap
 		return nil, err
 	}
 	for i, difference := range differences {
-		if changes[i].Difference = difference; difference.Refusal != nil {
+		changes[i].Difference = difference
+		if a.allowForFleet(changes[i], set); changes[i].Refusal != nil {
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", files[i].Path, difference.Refusal))
 		}
+		changes[i].claim, _ = set.Claim(changes[i].file, difference.Targeted, nil)
 	}
 	return changes, apply.Join(mistakes)
 }
 
 // describe fills in a change's deploy and identities.
-func (a *applier) describe(ctx context.Context, c *change, identities apply.Identities) error {
+func (a *applier) describe(c *change, identities apply.Identities) error {
 	if c.deploy = api.DeployOf(c.file.AppFile); !c.deploy.Release.IsZero() {
 		return nil
 	}
@@ -190,9 +203,9 @@ func (a *applier) describe(ctx context.Context, c *change, identities apply.Iden
 	if c.file.Spec.Artifact != "" {
 		return identify(c.file.Spec.Artifact)
 	}
-	clusters, err := a.client.Clusters(ctx, c.deploy.Targets)
-	if err != nil {
-		return err
+	clusters := slices.DeleteFunc(slices.Clone(a.clusters), func(cluster api.Cluster) bool { return !c.deploy.Targets.Picks(cluster.Name, cluster.Labels) })
+	if len(clusters) == 0 { // any of the artifacts will do for the ground to say why
+		return identify(slices.Min(slices.Collect(maps.Values(c.file.Spec.Artifacts))))
 	}
 	c.deploy.Releases = map[string]digest.Sum{}
 	for _, cluster := range clusters {
@@ -260,6 +273,9 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (applied, error) {
 	for len(c.Differing) > 0 {
 		deploy := api.DeployOf(c.file.AppFile)
+		if a.takesClaims {
+			deploy.Claim = &c.claim
+		}
 		deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
 		if a.dryRun && len(needed) > 0 {
 			// The ground would refuse it for needing apps that this trial has not saved.
@@ -321,6 +337,10 @@ func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, re
 	}
 	for _, c := range changes {
 		if c.failed {
+			continue
+		}
+		if c.Vacant { // its claim stays as it is, and loses each cluster with the removal
+			remove(c.App, set.Untargeted(c.App, nil))
 			continue
 		}
 		if len(c.Differing) > 0 {

@@ -130,7 +130,7 @@ func makePatch(ctx context.Context, oldPath, newPath, file string, o patch.MakeO
 	reading, readCtx := errgroup.WithContext(ctx)
 	for i, path := range []string{oldPath, newPath} {
 		reading.Go(func() (err error) {
-			if artifacts[i], err = release.Open(readCtx, path); err == nil && !exact {
+			if artifacts[i], err = release.OpenVerbatim(readCtx, path); err == nil && !exact {
 				err = inflateAnyImages(readCtx, artifacts[i])
 			}
 			return err
@@ -217,7 +217,7 @@ func applyPatch(ctx context.Context, oldPath, file, dir string) (result patchRes
 		return result, exit.BadInput.Errorf("%s is a directory; the arguments are OLD FILE DIR", file)
 	}
 	heaplimit.Start()
-	old, err := release.Open(ctx, oldPath)
+	old, err := release.OpenVerbatim(ctx, oldPath)
 	if err != nil {
 		return result, err
 	}

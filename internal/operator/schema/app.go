@@ -10,7 +10,7 @@ var appKeys = map[string]string{
 	"spec.artifact": "A directory, tar, zip or image archive, relative to this file; or `docker://IMAGE`.\n\n" +
 		"A tar may be under gzip, zstd, xz or bzip2, and a zip's entries under Deflate, bzip2, LZMA, xz or zstd. The first bytes tell which. " +
 		"A release keeps paths, bytes, empty directories, modes, hard links and symbolic links. " +
-		"It drops order, owners, times, extended attributes and set-id bits. " +
+		"It drops order, owners, times, extended attributes, set-id bits, a checkout's umask, and all that is named `.git`, `.hg`, `.svn`, `.bzr`, `.jj`, `.pijul`, `_darcs` or `.fslckout`. " +
 		"A directory that an archive only implies gets mode 0755, as do the entries of a zip with no Unix modes. Of two entries with one name, the later wins.\n\n" +
 		"These are refused: a damaged or empty archive; an encrypted zip; Deflate64, PPMd, xz's ARM64 and RISC-V filters and zstd dictionaries; " +
 		"a path that is absolute, has `..`, passes through a symbolic link or is over 4,000 bytes; a device, pipe or socket; " +

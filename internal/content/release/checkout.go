@@ -1,0 +1,87 @@
+package release
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lodestar/internal/content/digest"
+)
+
+// versionControl has the names under which such programs keep their own files.
+// Those differ in every checkout, and hold its history and often a login.
+var versionControl = []string{".git", ".hg", ".svn", ".bzr", ".jj", ".pijul", "_darcs", ".fslckout"}
+
+func ofVersionControl(path string) bool {
+	for name := range strings.SplitSeq(path, "/") {
+		if slices.Contains(versionControl, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// usualUmask gives the modes that a checkout's files have in a release.
+const usualUmask = 0o022
+
+// checkoutUmask is the umask under which the checkout that holds a directory was made, if one does.
+func checkoutUmask(dir string) (umask uint32, found bool) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	for below := ""; err == nil && dir != below; below, dir = dir, filepath.Dir(dir) {
+		for _, name := range versionControl {
+			if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
+				allowed := uint32(info.Mode() & fs.ModePerm)
+				return 0o077 &^ (allowed | allowed&0o044>>2), true // a worktree's .git is a file
+			}
+		}
+	}
+	return 0, false
+}
+
+// remasked is the mode that a file which was made under one umask would have under another.
+// A mode that the first does not explain was chosen, as 0600 is for a key, and stays.
+func remasked(mode, from, to uint32) uint32 {
+	for _, asked := range []uint32{0o666, 0o777} {
+		if mode == asked&^from {
+			return asked &^ to
+		}
+	}
+	return mode
+}
+
+// usualMode takes out of a mode what differs between checkouts: the umask, and what a shared directory passes on.
+func usualMode(kind Kind, mode, umask uint32) uint32 {
+	const setGroupID = 0o2000
+	if kind == Dir {
+		mode &^= setGroupID
+	}
+	return remasked(mode&^usualUmask, umask|usualUmask, usualUmask)
+}
+
+// DiffersOnlyByCheckout reports whether an id is that of the same files under another umask,
+// and without version control's own. Archives keep their umask, and so do older releases.
+func (m *Manifest) DiffersOnlyByCheckout(id digest.Sum) bool {
+	entries := slices.DeleteFunc(slices.Clone(m.entries), func(e Entry) bool { return ofVersionControl(e.Path) })
+	matches := func() bool { return digest.Of((&Manifest{entries: entries, chunks: m.chunks}).Encode()) == id }
+	if matches() {
+		return true
+	}
+	umask, usual := uint32(0o077), make([]uint32, len(entries))
+	for _, entry := range entries {
+		umask &^= entry.Mode
+	}
+	for i, entry := range entries {
+		usual[i] = usualMode(entry.Kind, entry.Mode, umask)
+	}
+	return slices.ContainsFunc([]uint32{usualUmask, 0o002, 0o027, 0o007, 0o077, 0}, func(other uint32) bool {
+		for i := range entries {
+			entries[i].Mode = remasked(usual[i], usualUmask, other)
+		}
+		return matches()
+	})
+}

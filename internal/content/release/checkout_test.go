@@ -1,0 +1,97 @@
+package release_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"lodestar/internal/content/release"
+)
+
+var umasks = []fs.FileMode{0o022, 0o002, 0o027, 0o007, 0o077, 0}
+
+// checkOut writes one commit's files under a umask, and a login in version control's file, if one is named.
+func checkOut(t *testing.T, umask fs.FileMode, own string) string {
+	t.Helper()
+	dir := t.TempDir()
+	files := map[string]string{"app/run": "#!/bin/sh", "app/site/index.html": "hello"}
+	if own != "" {
+		files[own] = "the login of " + dir
+	}
+	var err error
+	for name, text := range files {
+		path := filepath.Join(dir, name)
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600))
+	}
+	err = errors.Join(err, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
+		if entry.IsDir() || entry.Name() == "run" {
+			return os.Chmod(path, 0o777&^umask)
+		}
+		return os.Chmod(path, 0o666&^umask)
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func manifestAt(t *testing.T, path string) *release.Manifest {
+	t.Helper()
+	m, err := release.Read(t.Context(), path, release.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestOneCommitIsOneReleaseFromAnyCheckout(t *testing.T) {
+	exported := checkOut(t, 0o022, "")
+	for _, own := range []string{".git/config", ".git", ".hg/hgrc", ".svn/wc.db"} {
+		for _, umask := range umasks {
+			for _, artifact := range []string{".", "app"} {
+				if got := manifestAt(t, filepath.Join(checkOut(t, umask, own), artifact)); got.ID() != manifestAt(t, filepath.Join(exported, artifact)).ID() {
+					t.Errorf("%s beside %s under umask %03o has %+v", artifact, own, umask, got.Entries())
+				}
+			}
+		}
+	}
+	archive := filepath.Join(t.TempDir(), "all.tar")
+	if err := exec.Command("tar", "-cf", archive, "-C", checkOut(t, 0o022, "app/.git/config"), ".").Run(); err != nil {
+		t.Fatal(err)
+	}
+	if got := manifestAt(t, archive); got.ID() != manifestAt(t, exported).ID() {
+		t.Errorf("a checkout's archive has %+v", got.Entries())
+	}
+}
+
+func TestAChosenModeIsKeptAndIsAChange(t *testing.T) {
+	before := manifestAt(t, checkOut(t, 0o002, ".git/config"))
+	for _, mode := range []fs.FileMode{0o600, 0o755, 0o444} {
+		dir := checkOut(t, 0o002, ".git/config")
+		if err := os.Chmod(dir+"/app/site/index.html", mode); err != nil {
+			t.Fatal(err)
+		}
+		after := manifestAt(t, dir)
+		if entry, _ := after.Find("app/site/index.html"); entry.Mode != uint32(mode) || before.DiffersOnlyByCheckout(after.ID()) || after.DiffersOnlyByCheckout(before.ID()) {
+			t.Errorf("mode %o is read as %o, or taken for a umask's", mode, entry.Mode)
+		}
+	}
+}
+
+func TestAReleaseThatKeptItsCheckoutIsKnownInAnyOther(t *testing.T) {
+	for _, first := range umasks {
+		stored, err := release.OpenVerbatim(t.Context(), checkOut(t, first, ".git/config"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stored.Close()
+		for _, second := range umasks {
+			if _, kept := stored.Find(".git/config"); !kept || !stored.DiffersOnlyByCheckout(manifestAt(t, checkOut(t, second, "")).ID()) {
+				t.Errorf("from umask %03o to %03o, it differs", first, second)
+			}
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/operator/apply"
+)
+
+// allowForFleet takes retired clusters out of a file's targets, and lifts the refusal of
+// one that the fleet has left with none, so that it holds up no other file.
+func (a *applier) allowForFleet(c *change, set apply.Set) {
+	targets := &c.file.Spec.Targets
+	if len(c.Retired) > 0 {
+		fmt.Fprintf(a.term.err, "%s names %s, which has left the fleet.\n", plain(c.file.Path), strings.Join(c.Retired, ","))
+		targets.Clusters = slices.DeleteFunc(slices.Clone(targets.Clusters), func(name string) bool { return slices.Contains(c.Retired, name) })
+	}
+	if c.Vacant && c.Newest > 0 && !set.Retargeted(c.file) {
+		fmt.Fprintf(a.term.err, "The targets of %s pick no cluster now.\n", plain(c.file.Path))
+		c.Refusal = nil
+	}
+}
+
+// spareVerbatim finds the differing directories that are wanted with every file and mode as
+// they lie here, which is how release 25c844c read them. The ground cannot tell that of one
+// whose images it stores inflated.
+func (a *applier) spareVerbatim(ctx context.Context, changes []*change, set apply.Set) error {
+	identities := set.Identities(ctx, func(ctx context.Context, name string) (digest.Sum, error) {
+		if !isDirectory(name) {
+			return a.identify(ctx, name)
+		}
+		artifact, err := release.OpenVerbatim(ctx, name)
+		if err != nil {
+			return digest.Sum{}, err
+		}
+		return artifact.ID(), artifact.Close()
+	})
+	for _, c := range changes {
+		names := slices.AppendSeq([]string{c.file.Spec.Artifact}, maps.Values(c.file.Spec.Artifacts))
+		if len(c.Differing) == 0 || c.Generation == 0 || !slices.ContainsFunc(names, isDirectory) {
+			continue
+		}
+		// What cannot be read so, such as a socket under .git, was not applied so either.
+		verbatim := &change{file: c.file}
+		if a.describe(verbatim, identities) != nil || slices.Equal(verbatim.identities, c.identities) {
+			continue
+		}
+		differences, err := a.client.Compare(ctx, []api.Submission{verbatim.deploy})
+		if err != nil {
+			return err
+		}
+		if again := differences[0]; again.Refusal == nil {
+			c.Differing = slices.DeleteFunc(c.Differing, func(cluster string) bool { return !slices.Contains(again.Differing, cluster) })
+		}
+	}
+	return nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
