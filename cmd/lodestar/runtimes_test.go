@@ -260,7 +260,7 @@ func TestAKubernetesAppsWholeLife(t *testing.T) {
 	first := runs("1")
 
 	o.restartAgents()
-	o.logs("applied Deployment default/web")
+	o.logs("every object is ready")
 	if runs("1") != first {
 		t.Error("the pods did not outlive the agent")
 	}

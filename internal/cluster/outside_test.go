@@ -22,6 +22,8 @@ type outside struct {
 	confirmed []uint64
 	// held counts the releases that the machine had at the end of each withdrawal.
 	held []int
+	// played is set where the test sends the result of each check.
+	played bool
 }
 
 type fakeWithdrawer struct{ *fakeRuntime }
@@ -29,17 +31,19 @@ type fakeWithdrawer struct{ *fakeRuntime }
 // Watch leaves events to the runtime that it shares its programs with.
 func (fakeWithdrawer) Watch(func(agent.Event)) []agent.Instance { return nil }
 
-func (r fakeWithdrawer) Withdraw(_ string, generation uint64, data, undoes bool, done func(string, error)) {
-	r.site.outside.undoes = append(r.site.outside.undoes, undoes)
+func (r fakeWithdrawer) Withdraw(w agent.Withdrawal, done func(string, error)) {
+	r.site.outside.undoes = append(r.site.outside.undoes, w.Undoes)
 	err, o := errors.New("the API is down"), &r.site.outside
 	if !o.down {
-		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(generation, data))
+		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(w.Generation, w.Data))
 	}
 	r.Process().Post(func() {
 		o.held = append(o.held, len(r.whole))
 		done(o.left, err)
 	})
 }
+
+func (r fakeWithdrawer) TellsEveryCheck() bool { return r.site.outside.played }
 
 func (r fakeWithdrawer) Confirm(id string) {
 	if p := r.programs[id]; p != nil {
@@ -262,6 +266,34 @@ func TestTheDeadlineStandsStillWhileAnInstanceCannotBeChecked(t *testing.T) {
 		}
 		s.Run(4 * time.Minute)
 		equal(t, "the state past the deadline", s.status().State, map[bool]message.State{true: message.Running, false: message.Failed}[recovers])
+	}
+}
+
+func TestAServerThatHangsOverTheDeadlineFailsNoRelease(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(manifests(1, "a"))
+	next := manifests(2, "b", "APP=sick")
+	next.Spec.Rollout.Deadline = spec.Duration(10 * time.Minute)
+	s.outside.played = true
+	s.deploy(next)
+	s.Run(12 * time.Minute)
+	m, id := s.machines[1], s.instances(web)[0].ID
+	for _, c := range []struct {
+		when  string
+		check agent.Event
+		want  message.State
+	}{
+		{"after a check that began before the deadline", agent.Event{Took: 6 * time.Minute}, message.RollingOut},
+		{"after one that hung from five minutes before it", agent.Event{Took: 9 * time.Minute, Refused: true}, message.RollingOut},
+		{"as the server returns", agent.Event{}, message.RollingOut},
+		{"two minutes later", agent.Event{}, message.RollingOut},
+		{"four minutes later", agent.Event{}, message.RollingOut},
+		{"six minutes later", agent.Event{}, message.Failed},
+	} {
+		c.check.ID, c.check.Problem = id, "a pod is not ready"
+		m.events(c.check)
+		s.Run(2 * time.Minute)
+		equal(t, "the state "+c.when, s.status().State, c.want)
 	}
 }
 

@@ -27,6 +27,8 @@ type Instance struct {
 	Rollback bool `cbor:"-"`
 	// Reverts is as in order.Permit.
 	Reverts bool `cbor:"-"`
+	// Abandon is set if the generation was submitted with --abandon.
+	Abandon bool `cbor:"-"`
 	// Good is set if its version is already the last good one.
 	Good bool `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
@@ -57,6 +59,8 @@ type Event struct {
 	// of the machine such as a full disk, or a check that could not be made. It is
 	// not held against the release.
 	Refused bool
+	// Took is how long ago a check that failed began, if its runtime is a RemoteChecker.
+	Took time.Duration
 	// Port is where the instance listens, if anywhere.
 	Port int
 }

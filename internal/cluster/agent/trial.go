@@ -29,7 +29,9 @@ type trial struct {
 	// It had run for spent before it was last set going, at resumed.
 	blind          bool
 	spent, resumed time.Duration
-	crashes        int
+	// due is when it became overdue, and checkBegan when the last check that has ended did begin.
+	due, checkBegan time.Duration
+	crashes         int
 	// checked is the last verdict's Checked. Such an instance has lasted once minHealthy
 	// has passed, and its next check proves it: the one that is under way may hang.
 	checked, lasted bool
@@ -95,6 +97,7 @@ func (s *slot) hear(event Event) {
 		s.instance.phase = order.Healthy
 	}
 	if current {
+		s.trial.checkBegan = s.agent.loop.Elapsed() - event.Took
 		if s.trial.note(event); s.trial.lasted {
 			s.prove()
 		}
@@ -108,10 +111,10 @@ func (s *slot) judge() {
 	switch s.instance.phase {
 	case order.Unhealthy:
 		if stop(&t.proof); t.blind {
-			if t.deadline != nil {
-				t.spent += now - t.resumed
-			}
-			stop(&t.deadline)
+			t.standStill(s.agent.limit(rollout.Deadline))
+			return
+		}
+		if t.overdue && s.awaitsCheck() {
 			return
 		}
 		if t.overdue && t.lapsed {
@@ -129,6 +132,31 @@ func (s *slot) judge() {
 		}
 	case order.Idle, order.Proven:
 	}
+}
+
+// RemoteChecker is a Runtime whose checks go through a server that is no part of the release.
+type RemoteChecker interface {
+	Runtime
+	// TellsEveryCheck reports whether each check that fails is an event, with its Took.
+	TellsEveryCheck() bool
+}
+
+// awaitsCheck reports whether an overdue version is still to be judged by a check that began after its
+// deadline. Until one has ended, a server that hangs looks like a release that is slow.
+func (s *slot) awaitsCheck() bool {
+	runtime, isRemote := as[RemoteChecker](s.instance.runtime)
+	isStale := s.trial.checkBegan < s.trial.due && !s.trial.proved
+	return isRemote && runtime.TellsEveryCheck() && isStale
+}
+
+// standStill stops the deadline as of the start of the check that could not be made.
+func (t *trial) standStill(limit time.Duration) {
+	if t.overdue && t.checkBegan < t.due {
+		t.overdue, t.spent = false, max(0, limit-(t.due-t.checkBegan))
+	} else if t.deadline != nil {
+		t.spent += max(0, t.checkBegan-t.resumed)
+	}
+	stop(&t.deadline)
 }
 
 // last follows minHealthy of good health.
@@ -171,6 +199,9 @@ func (s *slot) missDeadline() {
 	if s.current() && s.instance.inherited && s.instance.phase == order.Unhealthy {
 		s.stopInstance()
 		return
+	}
+	if !s.trial.overdue {
+		s.trial.due = s.agent.loop.Elapsed()
 	}
 	s.trial.overdue, s.trial.spent = true, 0
 	if !s.current() {

@@ -13,14 +13,24 @@ import (
 // which outlive them.
 type Withdrawer interface {
 	Runtime
-	// Withdraw takes down what an app with no instance here left, unless a later
-	// generation has taken it over. What holds data stays, unless data is set.
-	// undoes is set if that is no removal, but the end of an install that never was good.
-	// left says what data may have outlived a purge.
-	Withdraw(app string, generation uint64, data, undoes bool, done func(left string, err error))
+	// Withdraw takes down what an app with no instance here left, unless a later generation has
+	// taken it over. After an error it is called again. left says what may have outlived it.
+	Withdraw(w Withdrawal, done func(left string, err error))
 	// Confirm says, perhaps again, that an instance's version is the last good one,
 	// so that no failure will need what earlier ones left.
 	Confirm(id string)
+}
+
+// Withdrawal is what Withdraw is to do.
+type Withdrawal struct {
+	App        string
+	Generation uint64
+	// Data has it delete what holds data too.
+	Data bool
+	// Undoes is set if it is no removal, but the end of an install that never was good.
+	Undoes bool
+	// Abandon has it go on without the app's hooks.
+	Abandon bool
 }
 
 func (s *slot) stepConfirmation() {
@@ -126,7 +136,7 @@ func (s *slot) stepWithdrawal() {
 	}
 	s.withdrawing = true
 	if able {
-		runtime.Withdraw(s.app, w.Generation, w.Data, w.Undoes, done)
+		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes}, done)
 	} else { // the machine is no longer set up for it
 		done("", nil)
 	}

@@ -173,7 +173,7 @@ func (kubernetes) Retain([]digest.Sum)                      {}
 
 func (k kubernetes) Purge(_ string, done func(error)) { k.process.Post(func() { done(nil) }) }
 
-func (k kubernetes) Withdraw(_ string, _ uint64, _, _ bool, done func(string, error)) {
+func (k kubernetes) Withdraw(_ agent.Withdrawal, done func(string, error)) {
 	k.process.After(readyTime, func() { done("", nil) })
 }
 

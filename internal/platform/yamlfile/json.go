@@ -2,7 +2,9 @@ package yamlfile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -18,6 +20,9 @@ func AsJSON(data []byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if isJSON(text) {
+		text = yamlBreaks.Replace(text)
+	}
 	// kubectl ends the last line, which shows in a block of text.
 	tops, err := documents(strings.TrimSuffix(text, "\n") + "\n")
 	texts, reader := make([][]byte, len(tops)), untyped{aliasesOf(data)}
@@ -27,6 +32,18 @@ func AsJSON(data []byte) ([][]byte, error) {
 		}
 	}
 	return texts, err
+}
+
+// yamlBreaks escapes the characters that are plain text to JSON, and line breaks to YAML, which drops the spaces around them.
+var yamlBreaks = strings.NewReplacer("\u2028", `\u2028`, "\u2029", `\u2029`)
+
+// isJSON reports whether a text is nothing but JSON values.
+func isJSON(text string) bool {
+	for decoder := json.NewDecoder(strings.NewReader(text)); ; {
+		if err := decoder.Decode(new(json.RawMessage)); err != nil {
+			return errors.Is(err, io.EOF)
+		}
+	}
 }
 
 // DecodeAsJSON decodes a file's first document by the json tags of what target points at.

@@ -80,3 +80,11 @@ func objectsIn(t *testing.T, stream []byte) (objects []any) {
 	}
 	return objects
 }
+
+func TestJSONKeepsTheSpacesAroundWhatYAMLTakesForALineBreak(t *testing.T) {
+	const want = "a b \u2028 c \u2029 d"
+	var got struct{ Text string }
+	if err := yamlfile.DecodeAsJSON([]byte(`{"text": "`+want+`"}`), &got); err != nil || got.Text != want {
+		t.Errorf("got %q: %v", got.Text, err)
+	}
+}

@@ -27,6 +27,16 @@ type Blind struct{ Cause error }
 
 func (b Blind) Error() string { return b.Cause.Error() }
 
+// Timed is the error of a check that is reported even if the last one said the same, with how long it took in the fleet's time.
+type Timed struct {
+	Cause error
+	Took  time.Duration
+}
+
+func (t Timed) Error() string { return t.Cause.Error() }
+
+func (t Timed) Unwrap() error { return t.Cause }
+
 // Watch reports changes of health, and each check that passes, until ctx ends. Checks
 // start quick and slow down with age, so a start is noticed within an eighth of the time that it took.
 // With a nil check, the instance is healthy at once.
@@ -37,7 +47,8 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 		if err != nil {
 			event.Problem = strings.ToValidUTF8(err.Error(), "?")
 		}
-		if (event != last || event.Checked) && ctx.Err() == nil {
+		timed, isTimed := errors.AsType[Timed](err)
+		if event.Took = timed.Took; (event != last || event.Checked || isTimed) && ctx.Err() == nil {
 			last = event
 			emit(event)
 		}

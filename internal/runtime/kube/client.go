@@ -21,6 +21,8 @@ const (
 	largestAnswer  = 64 << 20
 	// FieldManager is whom the API server records as the author of the fields that are applied.
 	FieldManager = "lodestar"
+	// ScaleManager has the replicas that no manifest names. Under FieldManager, the next apply would drop them.
+	ScaleManager = FieldManager + "-scale"
 )
 
 // Client talks to one API server. It is safe for concurrent use.
@@ -66,9 +68,10 @@ func (c *Client) send(ctx context.Context, method, path string, body any) (Objec
 		return nil, err
 	}
 	var sent []byte
-	if body != nil {
-		// A write is seen through, lest it land after the one that follows it.
-		ctx = context.WithoutCancel(ctx)
+	accept := "application/json"
+	if _, partial := body.(onlyMetadata); partial {
+		accept = "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1," + accept
+	} else if body != nil {
 		if sent, err = json.Marshal(body); err != nil {
 			return nil, err
 		}
@@ -77,7 +80,7 @@ func (c *Client) send(ctx context.Context, method, path string, body any) (Objec
 	if err != nil {
 		return nil, err
 	}
-	request.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {FieldManager}}
+	request.Header = http.Header{"Accept": {accept}, "Content-Type": {"application/json"}, "User-Agent": {FieldManager}}
 	if _, merges := body.(mergePatch); merges {
 		request.Header.Set("Content-Type", "application/merge-patch+json")
 	} else if method == http.MethodPatch {
@@ -119,24 +122,10 @@ func (c *connection) exchange(request *http.Request) (answer Object, err error) 
 	return answer, nil
 }
 
-// Place gives an object the namespace that it will have, or none.
-func (c *Client) Place(ctx context.Context, object Object) error {
-	r, err := c.resource(ctx, object.Ref())
-	if err != nil {
-		return err
-	}
-	return c.PlaceAs(object, r.namespaced)
-}
-
-// PlaceAs is Place for a kind whose scope is known.
-func (c *Client) PlaceAs(object Object, namespaced bool) error {
-	if !namespaced {
-		delete(object.Map("metadata"), "namespace")
-		return nil
-	}
-	usual, err := c.Namespace()
-	object.Set(cmp.Or(object.Ref().Namespace, usual), "metadata", "namespace")
-	return err
+// Namespaced reports whether objects of a kind are in namespaces.
+func (c *Client) Namespaced(ctx context.Context, kind Ref) (bool, error) {
+	r, err := c.resource(ctx, kind)
+	return r.namespaced, err
 }
 
 // call acts on an object, or with no name on its collection.
@@ -182,79 +171,14 @@ func (c *Client) Any(ctx context.Context, kind Ref) (bool, error) {
 	return len(list.List("items")) > 0, err
 }
 
-// Apply is a server-side apply that wins any conflict, and refuses unknown fields.
-func (c *Client) Apply(ctx context.Context, object Object) (Object, error) {
-	return c.ApplyAs(ctx, FieldManager, object)
-}
-
-// ApplyAs is Apply under another manager's name, which leaves the fields of the rest.
-func (c *Client) ApplyAs(ctx context.Context, manager string, object Object) (Object, error) {
-	return c.call(ctx, http.MethodPatch, object.Ref(), applying+url.QueryEscape(manager), object)
-}
-
-const applying = "force=true&fieldValidation=Strict&fieldManager="
-
-// WouldApply is what Apply would make of an object.
-func (c *Client) WouldApply(ctx context.Context, object Object) (Object, error) {
-	return c.call(ctx, http.MethodPatch, object.Ref(), applying+FieldManager+"&dryRun=All", object)
-}
-
-type mergePatch Object
-
-// Patch sets one field of an object that was read, unless that has changed since.
-func (c *Client) Patch(ctx context.Context, object Object, value any, path ...string) (Object, error) {
-	patch := Object{}
-	patch.Set(object.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
-	patch.Set(value, path...)
-	return c.call(ctx, http.MethodPatch, object.Ref(), "", mergePatch(patch))
-}
-
-// Label gives a label to an object that was read, and not to a later one of the same name.
-func (c *Client) Label(ctx context.Context, object Object, key, value string) error {
-	patch := mergePatch{"metadata": Object{"uid": object.Text("metadata", "uid"), "labels": Object{key: value}}}
-	_, err := c.call(ctx, http.MethodPatch, object.Ref(), "", patch)
-	return err
-}
-
-// CouldCreate says why the server would refuse an object, were its name free.
-func (c *Client) CouldCreate(ctx context.Context, object Object) error {
-	ref := object.Ref()
-	ref.Name = ""
-	// The name is looked at last.
-	if _, err := c.call(ctx, http.MethodPost, ref, "dryRun=All", object); !errors.Is(err, ErrConflict) {
-		return err
+// Version is an object's resourceVersion, or empty if it is absent. Only its metadata travels.
+func (c *Client) Version(ctx context.Context, ref Ref) (string, error) {
+	object, err := c.call(ctx, http.MethodGet, ref, "", onlyMetadata{})
+	if errors.Is(err, ErrNotFound) {
+		return "", nil
 	}
-	return nil
+	return object.Text("metadata", "resourceVersion"), err
 }
 
-// Save creates an object or, if it has a resourceVersion, replaces that version.
-func (c *Client) Save(ctx context.Context, object Object) (Object, error) {
-	ref, method := object.Ref(), http.MethodPut
-	if object.Text("metadata", "resourceVersion") == "" {
-		ref.Name, method = "", http.MethodPost
-	}
-	return c.call(ctx, method, ref, "", object)
-}
-
-// Delete deletes an object that was read, and not a later one of the same name.
-func (c *Client) Delete(ctx context.Context, object Object) error {
-	return c.delete(ctx, object, "Background", "uid")
-}
-
-// DeleteUnchanged is Delete, but fails if the object has been written since it was read.
-func (c *Client) DeleteUnchanged(ctx context.Context, object Object) error {
-	return c.delete(ctx, object, "Background", "resourceVersion")
-}
-
-// DeleteAlone is Delete, but leaves what the object has made.
-func (c *Client) DeleteAlone(ctx context.Context, object Object) error {
-	return c.delete(ctx, object, "Orphan", "uid")
-}
-
-func (c *Client) delete(ctx context.Context, object Object, propagation, same string) error {
-	options := Object{"propagationPolicy": propagation, "preconditions": Object{same: object.Text("metadata", same)}}
-	if _, err := c.call(ctx, http.MethodDelete, object.Ref(), "", options); !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	return nil
-}
+// onlyMetadata stands for the body of such a read.
+type onlyMetadata struct{}

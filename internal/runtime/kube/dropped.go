@@ -3,7 +3,6 @@ package kube
 import (
 	"reflect"
 	"slices"
-	"strings"
 )
 
 // The API server forgets who had a field once an apply has dropped it. So whoever is
@@ -56,32 +55,4 @@ func inside(sets []Object, key string) (within []Object) {
 		}
 	}
 	return within
-}
-
-// member is the part of a value that a key of managed fields names, or nil: a field,
-// or an item of a list by its value or by some of its fields.
-func member(value any, key string) any {
-	fields, _ := value.(map[string]any)
-	items, _ := value.([]any)
-	kind, name, _ := strings.Cut(key, ":")
-	if kind == "f" {
-		return fields[name]
-	}
-	var wanted any
-	if Decode([]byte(name), &wanted) != nil {
-		return nil
-	}
-	at := slices.IndexFunc(items, func(item any) bool {
-		keys, isKeyed := wanted.(map[string]any)
-		for field, want := range keys {
-			if !reflect.DeepEqual(member(item, "f:"+field), want) {
-				return false
-			}
-		}
-		return isKeyed || reflect.DeepEqual(item, wanted)
-	})
-	if at < 0 {
-		return nil
-	}
-	return items[at]
 }

@@ -22,6 +22,8 @@ var (
 	ErrInvalid = errors.New("invalid")
 	// ErrUnfit is that, unless the rule is a policy's or a webhook's, which nothing may get round.
 	ErrUnfit = errors.New("unfit")
+	// ErrMalformed is for a manifest with a field that its kind lacks, or of the wrong type.
+	ErrMalformed = errors.New("malformed")
 	// ErrNotYet marks a refusal that may end by itself, or be the release's fault.
 	ErrNotYet = errors.New("not yet")
 
@@ -83,6 +85,8 @@ func (r refusal) Is(target error) bool {
 		return r.code == http.StatusUnprocessableEntity && !passing.MatchString(r.message)
 	case ErrUnfit:
 		return r.Is(ErrInvalid) && !denied.MatchString(r.message)
+	case ErrMalformed:
+		return malformed.MatchString(r.message)
 	case ErrNotYet:
 		return r.code == http.StatusConflict || passing.MatchString(r.message) ||
 			r.code == http.StatusInternalServerError && !malformed.MatchString(r.message)

@@ -1,11 +1,8 @@
 package kube
 
 import (
-	"context"
 	"fmt"
 	"maps"
-	"net/http"
-	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,8 +10,9 @@ import (
 
 // Own makes FieldManager the only manager of the fields that it has applied. A
 // field that it shares, as with whoever first made the object, stays when a
-// release drops it. Autoscalers and status writers keep theirs.
-func (c *Client) Own(ctx context.Context, live Object) error {
+// release drops it. Autoscalers and status writers keep theirs. Without fromOthers, so do
+// all but Lodestar's other managers. There is no write if nothing would change.
+func Own(live Object, fromOthers bool) []Write {
 	entries := live.Clone().List("metadata", "managedFields")
 	at := slices.IndexFunc(entries, isApplied)
 	if at < 0 {
@@ -26,15 +24,15 @@ func (c *Client) Own(ctx context.Context, live Object) error {
 	}
 	delete(ours, "f:stringData")
 	for i, entry := range entries {
-		if i != at && entry.Text("subresource") == "" {
+		yields := fromOthers || entry.Text("manager") == FieldManager || entry.Text("manager") == ScaleManager
+		if i != at && yields && entry.Text("subresource") == "" {
 			subtract(entry.Map("fieldsV1"), ours)
 		}
 	}
 	if reflect.DeepEqual(entries, live.List("metadata", "managedFields")) {
 		return nil
 	}
-	_, err := c.Patch(ctx, live, entries, "metadata", "managedFields")
-	return err
+	return []Write{Patch(live, entries, "metadata", "managedFields")}
 }
 
 func isApplied(entry Object) bool {
@@ -43,11 +41,11 @@ func isApplied(entry Object) bool {
 
 // Disown gives what FieldManager has applied to another manager, if someone has
 // since changed the label that says for whom. The next apply then leaves those fields.
-func (c *Client) Disown(ctx context.Context, live Object, label string) (Object, error) {
+func Disown(live Object, label string) []Write {
 	if !slices.ContainsFunc(live.List("metadata", "managedFields"), isApplied) || appliedWith(live, label) != nil {
-		return live, nil
+		return nil
 	}
-	return c.Patch(ctx, live, disowned(live, label), "metadata", "managedFields")
+	return []Write{Patch(live, disowned(live, label), "metadata", "managedFields")}
 }
 
 func formerManager(live Object, label string) string {
@@ -122,23 +120,43 @@ func OthersWrote(live Object) bool {
 }
 
 // Restore gives the fields that FieldManager has applied the values that an earlier copy has,
-// and disowns them. It leaves what others have written elsewhere. A list is one field.
+// and disowns them. It leaves what others have written elsewhere.
 // It does the same for those that were ever applied, unless someone else has set them since.
-// It does nothing if the last apply was for another value of the label.
-func (c *Client) Restore(ctx context.Context, live, earlier, ever Object, label string) error {
+// There is no write if the last apply was for another value of the label.
+func Restore(live, earlier, ever Object, label string) ([]Write, error) {
 	ours := appliedWith(live, label)
 	if ours == nil {
-		return nil
+		return nil, nil
 	}
 	if was := earlier.Ref().APIVersion; was != live.Ref().APIVersion {
-		return fmt.Errorf("its copy is of %s, whose fields may differ", was)
+		return nil, fmt.Errorf("its copy is of %s, whose fields may differ", was)
 	}
 	theirs := othersFields(live)
-	patch := undoing(union(ours, returnable(ever, theirs, map[string]any(live), map[string]any(earlier))), theirs, live, earlier, false)
+	undone := union(ours, returnable(ever, theirs, map[string]any(live), map[string]any(earlier)))
+	patch := undoing(undone, theirs, live, withOthersItems(earlier, live, ours), false)
 	patch.Set(live.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
 	patch.Set(disowned(live, label), "metadata", "managedFields")
-	_, err := c.call(ctx, http.MethodPatch, live.Ref(), "fieldManager="+url.QueryEscape(formerManager(live, label)), mergePatch(patch))
-	return err
+	return []Write{{Merging, live.Ref(), formerManager(live, label), patch}}, nil
+}
+
+// withOthersItems adds to an earlier copy what others have set in its lists, since a merge patch replaces a list whole.
+// It leaves out their changes to what only the app brought, such as a container's image: that would not stand alone.
+func withOthersItems(earlier, live, ours Object) Object {
+	merged := earlier.Clone()
+	for _, field := range OthersFields(live) {
+		inList, inOurs := false, false
+		for depth := 1; depth < len(field); depth++ {
+			above := field[:depth]
+			_, isList := above.In(live).([]any)
+			broughtByApp := ours.Map(above...) != nil && above.In(earlier) == nil
+			inOurs = inOurs || inList && !isList && broughtByApp
+			inList = inList || isList
+		}
+		if inList && !inOurs && ours.Map(field...) == nil {
+			field.Set(merged, field.In(live))
+		}
+	}
+	return merged
 }
 
 // appliedWith gives the fields that FieldManager has applied, if a label is still among them.
@@ -193,7 +211,7 @@ func undoing(ours Object, theirs []Object, live, earlier Object, inSpec bool) Ob
 
 // Overwrite makes some keys of a live spec exactly a manifest's, whoever set what was there.
 // The manifest's plain values go too, since they may decide what those keys can hold.
-func (c *Client) Overwrite(ctx context.Context, live, manifest Object, keys []string) (Object, error) {
+func Overwrite(live, manifest Object, keys []string) Write {
 	spec := Object{}
 	maps.Copy(spec, manifest.Map("spec"))
 	maps.DeleteFunc(spec, func(key string, value any) bool {
@@ -202,7 +220,7 @@ func (c *Client) Overwrite(ctx context.Context, live, manifest Object, keys []st
 	for _, key := range keys {
 		spec[key] = replacing(live.Get("spec", key), manifest.Get("spec", key))
 	}
-	return c.Patch(ctx, live, spec, "spec")
+	return Patch(live, spec, "spec")
 }
 
 // replacing is the merge patch that turns one value into another.

@@ -72,6 +72,15 @@ func (o Object) Clone() (clone Object) {
 // Deleting reports whether the object has been deleted, and waits for its finalizers.
 func (o Object) Deleting() bool { return o.Get("metadata", "deletionTimestamp") != nil }
 
+// UID tells the object from earlier and later ones of its name.
+func (o Object) UID() string { return o.Text("metadata", "uid") }
+
+// Annotation returns one of the object's, or "".
+func (o Object) Annotation(key string) string { return o.Text("metadata", "annotations", key) }
+
+// Annotate gives the object an annotation.
+func (o Object) Annotate(key, value string) { o.Set(value, "metadata", "annotations", key) }
+
 // Ref names an object.
 type Ref struct {
 	APIVersion string `json:"apiVersion"`
@@ -83,6 +92,15 @@ type Ref struct {
 // Ref names the object as its own fields do.
 func (o Object) Ref() Ref {
 	return Ref{o.Text("apiVersion"), o.Text("kind"), o.Text("metadata", "namespace"), o.Text("metadata", "name")}
+}
+
+// Object is a manifest with nothing but the name.
+func (r Ref) Object() Object {
+	object := Object{"apiVersion": r.APIVersion, "kind": r.Kind, "metadata": map[string]any{"name": r.Name}}
+	if r.Namespace != "" {
+		object.Set(r.Namespace, "metadata", "namespace")
+	}
+	return object
 }
 
 // Type is the kind, after its API group if it has one: Service, or apps/Deployment.

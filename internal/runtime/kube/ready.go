@@ -14,6 +14,7 @@ import (
 // Types that more than one rule names.
 const (
 	Claim       = "PersistentVolumeClaim"
+	CronJob     = "batch/CronJob"
 	Definition  = "apiextensions.k8s.io/CustomResourceDefinition"
 	Job         = "batch/Job"
 	StatefulSet = "apps/StatefulSet"

@@ -1,11 +1,10 @@
 package kubernetes
 
 import (
-	"io"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -13,7 +12,7 @@ import (
 func TestAnAggregatedAPIThatIsDown(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"own": aReleaseThatBreaksItsOwnAPIIsTurnedBack, "dropping": aReleaseThatDropsAnUnservedObjectIsApplied,
-		"stranger": aClaimWhoseOwnerIsUnknownIsNeitherLostNorTaken, "twice": eachFailureToReadAnOwnerHasTheWholeTime,
+		"stranger": aClaimWhoseOwnerIsUnknownIsNeitherLostNorTaken, "unread": anObjectThatCannotBeReadHoldsUpNeitherHealthNorARemoval,
 	})
 }
 
@@ -68,9 +67,9 @@ func aReleaseThatDropsAnUnservedObjectIsApplied(m *machine) {
 	id := m.start(2, workload("Deployment", "d", "two", ""))
 	m.Confirm(id)
 	m.awaitArgument(1, "two")
-	up()
 	m.Healthy(id)
-	m.are(false, "dropping.example/widgets/w")
+	up()
+	m.k.Await("the pruning", func() bool { return !m.alive("dropping.example/widgets/w") })
 }
 
 func aClaimWhoseOwnerIsUnknownIsNeitherLostNorTaken(m *machine) {
@@ -84,46 +83,25 @@ func aClaimWhoseOwnerIsUnknownIsNeitherLostNorTaken(m *machine) {
 	m.k.Send(http.MethodPatch, m.path(claim), kube.Object{"metadata": kube.Object{"ownerReferences": owners}})
 	down()
 
-	in := m.driven(2, io.Discard)
-	in.ID, in.purges, in.log = "", true, freezing(func(string) { in.spendWaits() })
-	if err := in.prune(m.t.Context(), must(loadInventory(m.t.Context(), m.client, m.app)), func(kube.Object) bool { return true }); err != nil {
-		m.t.Fatal(err)
-	}
+	purge := m.removal(2, true).waits("PersistentVolumeClaim stranger/ledger")
+	m.are(true, "ours.example/widgets/w")
+	m.equal("what the purge says", purge.skip(deadline).ends().Left, mayBeLeft+"stranger/ledger")
 	m.are(false, "ours.example/widgets/w", "configmaps/own")
-	m.equal("what the purge says", m.withdraw(2, true), mayBeLeft+"stranger/ledger")
 	live := m.get(claim)
 	m.equal("whether it is there, whether it is its own owner, and its label", []any{m.alive(claim), kube.Owns(live, live), owner(live)}, "[true true ]")
 }
 
-// spendWaits ends the time of all that the instance waits for.
-func (in *instance) spendWaits() {
-	for ref := range in.waiting {
-		in.waiting[ref] = time.Now().Add(-in.deadline())
-	}
-}
-
-func eachFailureToReadAnOwnerHasTheWholeTime(m *machine) {
-	ref, down, up := m.widgets("twice.example")
-	m.settle(1, object(ref.APIVersion, ref.Kind, ref.Name, ""))
-	in := m.driven(1, freezing(func(string) { up() }))
-	in.ID, in.Spec.Rollout.Deadline = "", 100*in.Spec.Rollout.Deadline
-	for range 2 {
-		down()
-		if live, _, err := in.readOwner(m.t.Context(), ref); live == nil {
-			m.t.Fatalf("the owner was passed over: %v", err)
-		}
-		in.spendWaits()
-	}
-}
-
-func TestKnownBugAnObjectThatCannotBeReadKeepsTheReleaseThatDropsItUnhealthy(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"unread": func(m *machine) {
-		ref, down, _ := m.widgets("unread.example")
-		m.settle(1, configMap("own"))
-		m.other().tries(2, configMap("own"), object(ref.APIVersion, ref.Kind, ref.Name, ""))
-		down()
-		in := m.driven(2, io.Discard)
-		must(0, in.rollOut(m.t.Context()))
-		m.shows(in.settle(m.t.Context()) != nil, "the revert is applied, and does not count as healthy")
-	}})
+func anObjectThatCannotBeReadHoldsUpNeitherHealthNorARemoval(m *machine) {
+	ref, down, up := m.widgets("unread.example")
+	m.settle(1, configMap("own"))
+	m.tries(2, configMap("own"), object(ref.APIVersion, ref.Kind, ref.Name, ""), workload("Deployment", "d", "one", ""))
+	down()
+	last := m.driven(2, configMap("own")).lastGood().until("a verdict", isFinal)
+	m.equal("the revert's health, and whether it names the object", []any{last.Verdict, strings.Contains(fmt.Sprint(last.Untidy), ref.String())}, "[<nil> true]")
+	m.are(false, "apps/deployments/web")
+	m.equal("what a removal says", m.removal(3, false).waits(ref.String()).skip(deadline).ends().Left, "Kubernetes could not yet delete Widget unread/w")
+	m.are(false, "configmaps/own")
+	up()
+	m.withdraw(4, false)
+	m.are(false, "unread.example/widgets/w", "configmaps/lodestar.unread")
 }

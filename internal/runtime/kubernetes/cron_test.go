@@ -1,9 +1,9 @@
 package kubernetes
 
 import (
-	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -15,25 +15,31 @@ func TestARunThatWasScheduledWhileItsMachineWasDownPullsFromTheNext(t *testing.T
 			m.strandsARun(cron)
 			other := m.other()
 			other.Healthy(other.start(1, cron))
-			image := containers(podOf(m.get(backupPath)))[0].Text("image")
-			m.awaitPods(1, func(pod kube.Object) bool { return containers(pod)[0].Text("image") == image })
+			image := kube.Containers(kube.PodOf(m.get(backupPath)))[0].Text("image")
+			m.awaitPods(1, func(pod kube.Object) bool { return kube.Containers(pod)[0].Text("image") == image })
 		}
 	}
 	inNamespaces(t, map[string]func(*machine){"awaited": test(""), "unawaited": test("lodestar/wait: 'false'")})
 }
 
-func TestKnownBugARunOfAnEarlierImageStaysStranded(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"stranded": func(m *machine) {
-		m.strandsARun(backup("", "web"))
-		stuck := m.get("pods").List("items")[0]
-		other := m.other()
-		other.settle(2, backup("", "a.example/next"))
-		in := other.driven(2, io.Discard)
-		must(0, in.rollOut(m.t.Context()))
-		must(0, in.redirectRuns(m.t.Context(), m.get(backupPath)))
-		left := m.get("pods/" + stuck.Ref().Name)
-		m.shows(left != nil && containers(left)[0].Text("image") == containers(stuck)[0].Text("image"), "the run still waits for the machine that has gone")
-	}})
+func TestARunWhoseImageIsNoLongerServedMakesWayForTheNext(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){
+		"kept": func(m *machine) {
+			m.strandsARun(backup("", "web"))
+			other := m.other()
+			other.settle(2, backup("", "a.example/next"))
+			m.awaitPods(1, func(pod kube.Object) bool { return m.k.Pull(kube.Containers(pod)[0].Text("image")) == nil })
+		},
+		"lost": func(m *machine) {
+			m.strandsARun(backup("", "web"))
+			next := m.other().driven(2, backup("", "a.example/next"))
+			next.desired.Images = nil
+			next.ends()
+			m.are(true, "batch/jobs/run")
+			next.skip(time.Minute).ends()
+			m.are(false, "batch/jobs/run")
+		},
+	})
 }
 
 const backupPath = "batch/cronjobs/backup"

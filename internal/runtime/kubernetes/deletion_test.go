@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func TestWhatIsDeletedAndWhatIsSpared(t *testing.T) {
@@ -188,7 +188,7 @@ func workInMidRunOutlivesItsMachine(m *machine) {
 		object("v1", "Pod", "once", "spec: {restartPolicy: Never, containers: [{name: a, image: web, args: ["+kubetest.Endless+"]}]}"),
 	}
 	m.stalls("it has not completed", 1, release...)
-	m.awaitPods(2, isUnderWay)
+	m.awaitPods(2, kube.IsUnderWay)
 	state := func() string {
 		return m.uid("batch/jobs/migrate") + m.get("pods/once").List("spec", "containers")[0].Text("image")
 	}
@@ -200,7 +200,7 @@ func workInMidRunOutlivesItsMachine(m *machine) {
 func aSparedJobsNextPodPullsFromTheNewMachine(m *machine) {
 	release := []string{job("first", kubetest.Endless, "", ""), job("second", kubetest.Endless, "", "completions: 2")}
 	m.stalls("it has not completed", 1, release...)
-	m.awaitPods(2, isUnderWay)
+	m.awaitPods(2, kube.IsUnderWay)
 	m.Do(func(done func(error)) { m.Retain(nil); done(nil) }) // it serves the image no more
 	other := m.other()
 	other.start(1, release...)
@@ -208,11 +208,11 @@ func aSparedJobsNextPodPullsFromTheNewMachine(m *machine) {
 	m.k.Send(http.MethodPatch, m.path("batch/jobs/second"), kube.Object{"spec": kube.Object{"parallelism": 2}})
 	from := func(on *machine) func(kube.Object) bool {
 		return func(pod kube.Object) bool {
-			return strings.HasPrefix(containers(pod)[0].Text("image"), on.config.Registry.String()+"/")
+			return strings.HasPrefix(kube.Containers(pod)[0].Text("image"), on.config.Registry.String()+"/")
 		}
 	}
 	m.awaitPods(1, func(pod kube.Object) bool {
-		return from(other)(pod) && m.k.Pull(containers(pod)[0].Text("image")) == nil
+		return from(other)(pod) && m.k.Pull(kube.Containers(pod)[0].Text("image")) == nil
 	})
 	m.awaitPods(2, from(m))
 }
@@ -370,14 +370,15 @@ func aPurgeSparesTheVolumeOfAClaimThatStays(m *machine) {
 }
 
 func pruningStopsWhenOvertaken(m *machine) {
-	m.settle(1, configMap("web"))
-	ctx := context.Background()
-	stale := must(loadInventory(ctx, m.client, m.app))
-	m.settle(2, configMap("web"))
-	late := &instance{runtime: m.Runtime, client: m.client, log: m.t.Output()}
-	late.App = m.app
-	if err := late.prune(ctx, stale, func(kube.Object) bool { return true }); err == nil {
-		m.t.Error("it pruned by an old inventory")
+	all := []string{configMap("web"), configMap("first")}
+	m.settle(1, all...)
+	late := m.driven(2, configMap("next")).lastGood()
+	late.before = func(write kube.Write) {
+		if write.Ref.Name == "first" {
+			m.other().settle(3, all...)
+		}
 	}
-	m.are(true, "configmaps/web")
+	uid := m.uid("configmaps/web")
+	m.equal("its end", late.until("its end", isFinal).Verdict, plan.ErrOvertaken.Error())
+	m.equal("the next object", m.uid("configmaps/web"), uid)
 }

@@ -66,7 +66,7 @@ func aWorkloadsDroppedFieldsReturn(m *machine) {
 	m.settle(2, withPod("nodeSelector: {disk: slow}, volumes: [{name: cache, emptyDir: {}}], tolerations: [{operator: Exists}]", "replicas: 3, strategy: {type: Recreate}"),
 		object("v1", "Service", "web", "spec: {sessionAffinity: ClientIP, selector: {app: e}}"))
 	m.settle(3, workload("Deployment", "d", "one", ""), object("v1", "Service", "web", ""))
-	m.equal("what is dropped", []any{podOf(m.get(web)).Get("spec", "nodeSelector"), m.get("services/web").Get("spec", "sessionAffinity")}, "[<nil> None]")
+	m.equal("what is dropped", []any{kube.PodOf(m.get(web)).Get("spec", "nodeSelector"), m.get("services/web").Get("spec", "sessionAffinity")}, "[<nil> None]")
 	m.settle(4, configMap("own"))
 	m.equal("after the rollback", state(), before)
 }
@@ -96,5 +96,5 @@ func aDroppedListThatOthersHaveFilledStays(m *machine) {
 	m.settle(3, workload("Deployment", "d", "one", ""))
 	pullWith("new")
 	m.settle(4, configMap("own"))
-	m.equal("after the rollback", []any{m.argument(web), podOf(m.get(web)).Get("spec", "imagePullSecrets")}, "[[theirs] [map[name:new]]]")
+	m.equal("after the rollback", []any{m.argument(web), kube.PodOf(m.get(web)).Get("spec", "imagePullSecrets")}, "[[theirs] [map[name:new]]]")
 }

@@ -1,16 +1,14 @@
 package kubernetes
 
 import (
+	"encoding/json"
 	"errors"
-	"io"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"lodestar/internal/cluster/agent"
-	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func TestAnInstanceThatWasOvertaken(t *testing.T) {
@@ -23,7 +21,7 @@ func TestAnInstanceThatWasOvertaken(t *testing.T) {
 
 func (m *machine) isOvertaken(id string) {
 	m.t.Helper()
-	if exit := m.Exit(id); !exit.Refused || !strings.Contains(exit.Problem, errOvertaken.Error()) {
+	if exit := m.Exit(id); !exit.Refused || !strings.Contains(exit.Problem, plan.ErrOvertaken.Error()) {
 		m.t.Errorf("got %+v", exit)
 	}
 }
@@ -39,139 +37,103 @@ func provesNoOtherVersion(m *machine) {
 	m.isOvertaken(id)
 }
 
-// driven is an instance of the machine's only release, which the test runs itself.
-func (m *machine) driven(generation uint64, log io.Writer) (in *instance) {
-	for release := range m.Installed {
-		in = newInstance(m.Runtime, agent.Instance{ID: "driven", App: m.app, Generation: generation, Release: release, Spec: spec.DefaultApp()}, log)
-	}
-	in.confirmed = func() bool { return false }
-	return in
-}
-
 func takesItsOwnVersionBackOnceItIsTheLastGoodOne(m *machine) {
-	m.settle(1, versioned("one")...)
 	for _, confirmed := range []bool{false, true} {
-		in := m.driven(1, io.Discard)
-		in.confirmed = func() bool { return confirmed }
-		verdict := func() (err error) {
-			m.k.Await("a verdict", func() bool { // a read that runs out of time is none
-				err = in.mayFollow(m.t.Context())
-				return !isUnanswered(err)
-			})
-			return err
-		}
-		first := verdict()
-		in.followsSince = in.followsSince.Add(-in.deadline() - time.Second)
-		if later := verdict(); first != nil || errors.Is(later, errOvertaken) != confirmed {
+		d := m.driven(1, versioned("one")...)
+		d.desired.LastGood = confirmed
+		d.ends()
+		m.other().settle(1, versioned("one")...)
+		first := d.until("a verdict", isFinal).Verdict
+		if later := d.skip(deadline+time.Second).until("a verdict", isFinal).Verdict; first != nil || errors.Is(later, plan.ErrOvertaken) != confirmed {
 			m.t.Errorf("confirmed is %v: got %v at first, and %v after the deadline", confirmed, first, later)
 		}
 	}
 }
 
-// freezing is a log that holds its instance up at a line.
-type freezing func(line string)
-
-func (f freezing) Write(line []byte) (int, error) {
-	f(string(line))
-	return len(line), nil
-}
-
+// The machine dies with its late write, so only the rightful instance can mend that.
 func hasWhatItOverwroteAppliedAgain(m *machine) {
-	// A claim that cannot shrink is logged just before it is written.
-	m.byHand("persistentvolumeclaims", "data", kube.Object{ownerLabel: m.app}, claimFields())
-	release := func(version string) []string {
-		claim := object("v1", "PersistentVolumeClaim", "data, annotations: {v: "+version+"}", "spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Mi}}}")
-		return append([]string{claim}, versioned(version)...)
-	}
 	state := func() []any {
-		return []any{m.get("persistentvolumeclaims/data").Get("metadata", "annotations", "v"), m.get("configmaps/a").Get("data", "v")}
+		return []any{m.get("configmaps/a").Get("data", "v"), m.get("configmaps/b").Get("data", "v")}
 	}
-	m.settle(1, release("old")...)
-	other, newer := m.other(), ""
-	err := m.driven(1, freezing(func(line string) {
-		if strings.Contains(line, "cannot shrink") {
-			newer = other.start(2, release("new")...)
-			other.Healthy(newer)
-		}
-	})).run(m.t.Context())
-	m.equal("whether it ends as overtaken", errors.Is(err, errOvertaken), "true")
+	newer := m.other().driven(2, versioned("new")...)
+	late := m.driven(1, versioned("old")...).writesLate("a", func() { newer.ends() })
 	m.equal("the object under way, and the next", state(), "[old new]")
-	other.isOvertaken(newer)
-	other.settle(2, release("new")...)
-	m.equal("after the next start", state(), "[new new]")
-}
-
-// meanwhile is an empty map that holds its instance up as it is first copied, which is just before it is written.
-type meanwhile func()
-
-func (f meanwhile) MarshalJSON() ([]byte, error) {
-	f()
-	return []byte("{}"), nil
-}
-
-// writesLate has an instance of the machine's only release write a ConfigMap, after something else has happened.
-func (m *machine) writesLate(name string, happens func()) *instance {
-	return m.appliesLate(name, kube.Object{"apiVersion": "v1", "kind": "ConfigMap", "data": kube.Object{"v": "late"}}, happens)
-}
-
-func (m *machine) appliesLate(name string, late kube.Object, happens func()) *instance {
-	in := m.driven(1, io.Discard)
-	must(0, in.begin(m.t.Context(), nil))
-	late["metadata"] = map[string]any{"name": name, "namespace": m.app, "labels": kube.Object{ownerLabel: m.app}, "annotations": meanwhile(sync.OnceFunc(happens))}
-	if err := in.applyAll(m.t.Context(), []kube.Object{late}); err != nil && !errors.Is(err, errOvertaken) {
-		m.t.Fatal(err)
-	}
-	return in
+	newer.ends()
+	m.equal("after the next check", state(), "[new new]")
+	m.equal("its end, had it lived", late.until("its end", isFinal).Verdict, plan.ErrOvertaken.Error())
+	m.equal("after that", state(), "[new new]")
 }
 
 func whatIsMadeAfterItsPruningGoesAgain(m *machine) {
-	m.settle(1, configMap("a"), configMap("b"))
-	other := m.other()
-	m.writesLate("b", func() { other.settle(2, configMap("a")) }).ownUp(m.t.Context())
-	other.settle(2, configMap("a"))
+	m.driven(1, configMap("a"), configMap("b")).writesLate("b", func() { m.other().settle(2, configMap("a")) }).until("its end", isFinal)
 	m.are(false, "configmaps/b")
+	m.are(true, "configmaps/a")
 }
 
 func whatIsMadeAfterARemovalGoesAgain(m *machine) {
-	m.settle(1, configMap("a"), configMap("b"))
-	m.writesLate("b", func() { m.other().withdraw(2, false) }).ownUp(m.t.Context())
-	m.are(false, "configmaps/b", "configmaps/lodestar.removed")
+	for _, stopped := range []bool{false, true} {
+		late := m.driven(1, configMap("a"), configMap("b")).writesLate("b", func() { m.other().withdraw(2, false) })
+		m.are(true, "configmaps/b")
+		late.desired.Stopped = stopped
+		late.until("the object to go", func(plan.Plan) bool { return !m.alive("configmaps/b") })
+		m.are(false, "configmaps/a", "configmaps/lodestar.removed")
+	}
 
 	// What someone else has made by then is not its own to delete.
-	m.settle(1, configMap("a"), configMap("b"))
-	m.writesLate("b", func() {
+	m.driven(1, configMap("a"), configMap("b")).writesLate("b", func() {
 		m.other().withdraw(2, false)
 		m.byHand("configmaps", "b", nil, kube.Object{"data": kube.Object{"theirs": "a"}})
-	}).ownUp(m.t.Context())
+	}).waits("it has been deleted")
 	m.are(true, "configmaps/b")
 }
 
-func TestAPurgeTakesAHandedOverClaimAfterALateWriteIsUndone(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"late-purge": func(m *machine) {
-		const claim = "persistentvolumeclaims/data"
-		m.byHand("persistentvolumeclaims", "data", kube.Object{ownerLabel: m.app}, kube.Object{"spec": kube.Object{
-			"accessModes": []string{"ReadWriteOnce"}, "storageClassName": "growing", "resources": kube.Object{"requests": kube.Object{"storage": "1Gi"}},
-		}})
-		m.settle(1, object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), configMap("b"))
-		m.writesLate("b", func() { m.other().withdraw(2, false) }).ownUp(m.t.Context())
-		m.are(false, "configmaps/b")
-		m.are(true, claim)
-		m.withdraw(3, true)
-		m.are(false, claim)
-	}})
+func TestAPurgeTakesAClaimThatWasHandedOver(t *testing.T) {
+	after := func(happens func(m *machine, release []string)) func(*machine) {
+		return func(m *machine) {
+			const claim = "persistentvolumeclaims/data"
+			m.byHand("persistentvolumeclaims", "data", kube.Object{ownerLabel: m.app}, kube.Object{"spec": kube.Object{
+				"accessModes": []string{"ReadWriteOnce"}, "storageClassName": "growing", "resources": kube.Object{"requests": kube.Object{"storage": "1Gi"}},
+			}})
+			release := []string{object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), configMap("b")}
+			m.settle(1, release...)
+			happens(m, release)
+			m.are(false, "configmaps/b")
+			m.are(true, claim)
+			m.withdraw(4, true)
+			m.are(false, claim)
+		}
+	}
+	inNamespaces(t, map[string]func(*machine){
+		"late-write": after(func(m *machine, release []string) {
+			m.restart = 1
+			m.driven(1, release...).writesLate("b", func() { m.other().withdraw(2, false) }).until("its end", isFinal)
+		}),
+		"failed-install": after(func(m *machine, release []string) {
+			m.withdraw(2, false)
+			m.tries(3, release...)
+			m.withdraw(3, false)
+		}),
+		// 25c844c left that mark if it died while it undid a late write.
+		"marked": after(func(m *machine, _ []string) {
+			m.withdraw(2, false)
+			stored := m.inventory()
+			stored["handedOver"] = stored["objects"]
+			stored.Set(true, "change", "back")
+			m.edit("configmaps/lodestar."+m.app, kube.Object{"data": kube.Object{inventoryKey: string(must(json.Marshal(stored)))}})
+		}),
+	})
 }
 
 func aSetThatIsMadeAfterARemovalGoesWithoutItsClaims(m *machine) {
 	const web = "apps/statefulsets/web"
 	m.settle(1, storing(1))
-	uid, set := m.uid(firstClaim), kube.Object{"apiVersion": "apps/v1", "kind": "StatefulSet", "spec": m.get(web)["spec"]}
-	set.Set("Delete", whenDeletedPath...)
-	in := m.appliesLate("web", set, func() {
-		m.other().withdraw(2, false)
+	uid := m.uid(firstClaim)
+	late := m.driven(2, strings.Replace(storing(1), "replicas:", "persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}, replicas:", 1)).writesLate("web", func() {
+		m.other().withdraw(3, false)
 		m.k.Await("its pod to go", func() bool { return m.get("pods/web-0") == nil })
 	})
 	m.k.Await("the set to own the claim", func() bool { return kube.Owns(m.get(web), m.get(firstClaim)) })
-	in.ownUp(m.t.Context())
+	late.until("its end", isFinal)
 	m.are(false, web)
 	m.equal("the claim, whether it stays, and its owners", []any{m.uid(firstClaim), m.alive(firstClaim), m.get(firstClaim).Get("metadata", "ownerReferences")}, "["+uid+" true <nil>]")
 }

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -14,7 +15,7 @@ func (m *machine) workloadByHand(collection, label string) {
 	lender := m.other()
 	lender.app = "lender"
 	lender.settle(1, object("v1", "Pod", "lender", "spec: {containers: [{name: a, image: web}]}"))
-	labels, image := kube.Object{"app": label}, containers(m.get("pods/lender"))[0].Text("image")
+	labels, image := kube.Object{"app": label}, kube.Containers(m.get("pods/lender"))[0].Text("image")
 	m.byHand(collection, "web", kube.Object{ownerLabel: m.app}, kube.Object{"spec": kube.Object{
 		"selector": kube.Object{"matchLabels": labels}, "template": kube.Object{
 			"metadata": kube.Object{"labels": labels}, "spec": kube.Object{"containers": []any{kube.Object{"name": "web", "image": image, "args": []any{"theirs"}}}},
@@ -56,7 +57,7 @@ func aRestoredSetLosesItsBrokenPod(m *machine) {
 	m.withdraw(1, false)
 	m.k.Await("the pod as it was", func() bool {
 		pod := m.get("pods/web-0")
-		return pod.Is("Ready") && fmt.Sprint(containers(pod)[0]["args"]) == "[theirs]"
+		return pod.Is("Ready") && fmt.Sprint(kube.Containers(pod)[0]["args"]) == "[theirs]"
 	})
 }
 
@@ -86,7 +87,7 @@ func aFailedTakeoverTakesNoField(m *machine) {
 	m.workloadByHand("apps/deployments/", "d")
 	pod := m.get(web).Map("spec", "template")
 	pod.Set(kube.Object{"disk": "fast"}, "spec", "nodeSelector")
-	containers(pod)[0]["readinessProbe"] = kube.Object{"tcpSocket": kube.Object{"port": 80}}
+	kube.Containers(pod)[0]["readinessProbe"] = kube.Object{"tcpSocket": kube.Object{"port": 80}}
 	m.k.Send(http.MethodPatch, m.path(web), kube.Object{"spec": kube.Object{"replicas": 2, "template": pod}})
 	before := fmt.Sprint(m.get(web)["spec"])
 	for i, unfit := range []string{
@@ -105,23 +106,22 @@ func aFailedTakeoverTakesNoField(m *machine) {
 }
 
 func aHandoverToTheReleasedVersionIsKnown(m *machine) {
-	ctx := m.t.Context()
+	m.settle(1, configMap("first"))
 	for _, applies := range []int{0, 2} { // before the rollback, by this version
 		// As 7496711 left them: applied, and in an inventory with no other list.
-		v := must(loadInventory(ctx, m.client, m.app))
 		given, own := fmt.Sprint("given", applies), fmt.Sprint("own", applies)
 		m.byHand("configmaps", given, kube.Object{ownerLabel: m.app}, kube.Object{})
+		var refs []string
 		for _, name := range []string{given, own} {
-			v.add(must(m.client.Apply(ctx, kube.Object{"apiVersion": "v1", "kind": "ConfigMap", "metadata": map[string]any{
-				"name": name, "namespace": m.app, "labels": map[string]any{ownerLabel: m.app},
-			}})).Ref())
+			applied := kube.Ref{APIVersion: "v1", Kind: "ConfigMap", Namespace: m.app, Name: name}.Object()
+			applied.Set(m.app, "metadata", "labels", ownerLabel)
+			refs = append(refs, string(must(json.Marshal(must(m.client.Write(m.t.Context(), kube.Apply(applied))).Ref()))))
 		}
-		v.Generation, v.Holder, v.Change, v.Good = v.Generation+1, "released", change{}, nil
-		must(0, v.save(ctx))
+		m.inherit(strings.Join(refs, ","))
 		for range applies {
-			m.settle(v.Generation, configMap(given), configMap(own))
+			m.settle(1, configMap(given), configMap(own))
 		}
-		m.rollback = v.Generation + 1
+		m.rollback = 2
 		m.prunes(m.path("configmaps/"+own), m.rollback, configMap("earlier"))
 		m.are(true, "configmaps/"+given)
 		m.equal("whether it is given back", strings.Contains(m.Log(m.app), given+", which was there before"), "true")

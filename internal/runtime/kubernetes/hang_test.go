@@ -3,44 +3,61 @@ package kubernetes
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net"
-	"path/filepath"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
-	"lodestar/internal/cluster/agent"
-	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/runtime/kube"
 )
 
-// The deadline runs until a look is over, so its waits for a server that hangs must not follow each other.
-func TestAServerThatHangsIsWaitedForOnce(t *testing.T) {
-	server := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	defer server.Close()
-	var calls atomic.Int32
-	go func() { // it says nothing to the first caller, and hangs up once there is another
-		var first net.Conn
-		for {
-			conn, err := server.Accept()
-			if err != nil {
-				return
-			}
-			if calls.Add(1) == 1 {
-				first = conn
-			} else {
-				_, _ = first.Close(), conn.Close()
+// hanging never answers some reads.
+type hanging struct {
+	server
+	hangs func(kube.Ref) bool
+}
+
+func (h hanging) Get(ctx context.Context, ref kube.Ref) (kube.Object, error) {
+	if h.hangs(ref) {
+		<-ctx.Done()
+		return nil, errors.Join(kube.ErrUnavailable, ctx.Err())
+	}
+	return h.server.Get(ctx, ref)
+}
+
+func (h hanging) Version(ctx context.Context, ref kube.Ref) (string, error) {
+	if _, err := h.Get(ctx, ref); errors.Is(err, kube.ErrUnavailable) {
+		return "", err
+	}
+	return h.server.Version(ctx, ref)
+}
+
+// refusing turns reads of one object away at once, as a balancer may.
+type refusing struct{ server }
+
+func (r refusing) Get(ctx context.Context, ref kube.Ref) (kube.Object, error) {
+	if ref.Name == "web" {
+		return nil, kube.ErrUnavailable
+	}
+	return r.server.Get(ctx, ref)
+}
+
+func TestOnlyAHangOfItsOwnObjectsIsHeldAgainstARelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, hung := newFake(), false
+		c := f.converger(step{generation: 1, manifests: []string{configMap("web")}}.desired())
+		must(0, c.check(t.Context()).Verdict)
+		for name, test := range map[string]struct {
+			server server
+			outage bool
+		}{
+			"one object":                {hanging{f, func(ref kube.Ref) bool { return ref.Name == "web" }}, false},
+			"every request":             {hanging{f, func(kube.Ref) bool { return true }}, true},
+			"all from a check's middle": {hanging{f, func(ref kube.Ref) bool { hung = hung || ref.Name == "web"; return hung }}, true},
+			"a prompt refusal":          {refusing{f}, true},
+		} {
+			c.server = test.server
+			if err := c.check(t.Context()).Verdict; errors.Is(err, kube.ErrUnavailable) != test.outage || errors.Is(err, kube.ErrNotYet) == test.outage {
+				t.Errorf("%s: got %v", name, err)
 			}
 		}
-	}()
-	config := fmt.Appendf(nil, `{current-context: a, contexts: [{name: a, context: {cluster: a, user: a}}], users: [{name: a, user: {token: a}}],
-  clusters: [{name: a, cluster: {server: 'https://%v'}}]}`, server.Addr())
-	client := kube.NewClient(filepath.Join(it.Files{"config": config}.Write(t.TempDir()), "config"))
-	in := newInstance(&Runtime{client: client}, agent.Instance{App: "web"}, io.Discard)
-	in.followed = []*followed{{Ref: kube.Ref{APIVersion: "apps/v1", Kind: "Deployment", Namespace: "default", Name: "web"}}}
-	_, err := in.look(t.Context(), t.Context())
-	if !errors.Is(err, kube.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) || calls.Load() != 2 {
-		t.Errorf("after %d calls: %v", calls.Load(), err)
-	}
+	})
 }

@@ -2,16 +2,11 @@ package kubernetes
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"lodestar/internal/cluster/agent"
-	"lodestar/internal/platform/loop/looptest"
-	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
 )
@@ -46,7 +41,7 @@ func (m *machine) playState(ready string, state kube.Object, ordinals ...int) {
 func (m *machine) awaitArgument(count int, argument string) {
 	m.t.Helper()
 	m.awaitPods(count, func(pod kube.Object) bool {
-		return pod.Is("Ready") && fmt.Sprint(containers(pod)[0]["args"]) == "["+argument+"]"
+		return pod.Is("Ready") && fmt.Sprint(kube.Containers(pod)[0]["args"]) == "["+argument+"]"
 	})
 }
 
@@ -144,30 +139,14 @@ func aRevertIsAppliedBeforeASetHasGoneBack(m *machine) {
 }
 
 func aSetThatIsGivenBackHasTimeForEachPod(m *machine) {
-	good := workload("StatefulSet", "s", "one", "replicas: 5")
-	m.settle(1, good)
-	m.tries(2, workload("StatefulSet", "s", "two", "replicas: 5, updateStrategy: {rollingUpdate: {partition: 1}}"))
+	m.workloadByHand("apps/statefulsets/", "s")
+	m.edit("apps/statefulsets/web", kube.Object{"spec": kube.Object{"replicas": 5}})
+	m.awaitArgument(5, "theirs")
+	m.tries(1, workload("StatefulSet", "s", "two", "replicas: 5, updateStrategy: {rollingUpdate: {partition: 1}}"))
 	m.play("False", 1, 2, 3, 4)
-	m.tries(3, strings.Replace(good, "name: web}", "name: web, annotations: {lodestar/wait: 'false'}}", 1))
-	// As in a withdrawal. Three of the pods must stand still for 10 s each.
-	v, in := must(loadInventory(m.t.Context(), m.client, m.app)), m.driven(3, io.Discard)
-	v.Holder, in.ID, in.Spec.Rollout.Deadline = "", "", spec.Duration(time.Minute)
-	must(0, v.save(m.t.Context()))
-	in.freeSet(m.t.Context(), m.get("apps/statefulsets/web").Ref())
-	m.awaitArgument(5, "one")
-}
-
-func TestEachChangeInASetGivesItsPodsMoreTime(t *testing.T) {
-	in := newInstance(&Runtime{config: Config{Loop: looptest.New(t, 1)}}, agent.Instance{Spec: spec.DefaultApp()}, io.Discard)
-	synctest.Test(t, func(t *testing.T) {
-		var got []bool
-		for _, state := range []string{"a", "a", "b", "b", "b"} {
-			got = append(got, in.stoodStill(kube.Ref{Name: "db"}, state))
-			in.stoodStill(kube.Ref{Name: "another"}, "c")
-			time.Sleep(longestStandstill / 2)
-		}
-		if fmt.Sprint(got) != "[false false false false true]" {
-			t.Errorf("whether it has stood still: %v", got)
-		}
-	})
+	// Three of the pods must stand still for 10 s each.
+	undoing := m.removal(1, false)
+	undoing.now, undoing.desired.Deadline = time.Now, time.Minute
+	undoing.ends()
+	m.awaitArgument(5, "theirs")
 }

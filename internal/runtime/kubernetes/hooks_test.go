@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube/kubetest"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func job(name, argument, annotations, more string) string {
@@ -20,7 +22,7 @@ func hook(name, events, annotations string) string {
 func TestHooksAndJobs(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"life": hooksRunAtTheirEventsOnce, "failing": aFailedHookStopsAnUpgradeButNoRevert, "expiring": aJobThatExpiresRunsOnce, "repeated": aRepeatedVariableIsTheLastOne,
-		"elsewhere": aDeleteHookPullsFromTheMachineThatRemovesTheApp,
+		"elsewhere": aDeleteHookPullsFromTheMachineThatRemovesTheApp, "backup": aRemovalWaitsForItsHook, "imageless": aRemovalWaitsForItsHooksImage,
 	})
 }
 
@@ -68,9 +70,36 @@ func aFailedHookStopsAnUpgradeButNoRevert(m *machine) {
 	}
 	m.equal("the workload", m.argument("apps/deployments/web"), "[one]")
 	m.settle(2, good...)
-	m.withdraw(3, false)
-	m.has(false, m.path("apps/deployments/web"))
-	m.equal("what ran", m.k.Ran(m.app), "[web migrate undo undo]")
+	m.equal("what ran", m.k.Ran(m.app), "[web migrate undo]")
+}
+
+func aRemovalWaitsForItsHook(m *machine) {
+	const web, claim = "apps/deployments/web", "persistentvolumeclaims/data"
+	chart := []string{
+		workload("Deployment", "d", "one", ""), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")),
+		hook("setup", "pre-install,pre-upgrade,pre-rollback", ""), job("backup", kubetest.Broken, "helm.sh/hook: pre-delete", ""),
+	}
+	m.settle(1, chart...)
+	purge := m.removal(2, true).waits("the pre-delete hook Job backup/backup: it failed")
+	purge.skip(deadline+time.Second).until("another try", func(plan.Plan) bool { return len(m.k.Ran(m.app)) == 4 })
+	purge.waits("it failed")
+	m.are(true, web, claim)
+	m.settle(3, chart...)
+	m.removal(4, true).abandoning().ends()
+	m.are(false, web, claim, "configmaps/lodestar.backup")
+	m.equal("what ran", m.k.Ran(m.app), "[setup web backup backup]")
+}
+
+func aRemovalWaitsForItsHooksImage(m *machine) {
+	m.settle(1, object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), hook("backup", "pre-delete", ""))
+	m.stalls("out of reach", 2, object("v1", "Pod", "next", "spec: {containers: [{name: a, image: absent}]}")) // which has no such hook
+	m.Retain(nil)
+	m.removal(3, true).waits("ErrImagePull").skip(10 * deadline).waits("remove --abandon")
+	m.are(true, "persistentvolumeclaims/data")
+	other := m.other()
+	other.Lay(m.app, other.release(configMap("any")))
+	other.withdraw(3, true)
+	m.are(false, "persistentvolumeclaims/data")
 }
 
 func aJobThatExpiresRunsOnce(m *machine) {

@@ -4,6 +4,8 @@
 // deletes nothing, so the app runs on through an upgrade, a move to another
 // machine or a restart of the agent. What the app owns is listed in the
 // Kubernetes cluster itself, where any machine can take it over.
+//
+// Package plan makes every decision. This one reads for it, and writes what it says.
 package kubernetes
 
 import (
@@ -47,6 +49,8 @@ type Runtime struct {
 	client  *kube.Client
 	events  func(agent.Event)
 	running map[string]*running
+	// withdrawing has each removal that is to be tried again, so that its waits go on.
+	withdrawing map[string]*converger
 
 	mu struct {
 		sync.Mutex
@@ -64,7 +68,7 @@ var _ agent.Withdrawer = (*Runtime)(nil)
 
 // New starts serving the installed releases' images. Its work ends with ctx.
 func New(ctx context.Context, config Config) (_ *Runtime, err error) {
-	r := &Runtime{ctx: ctx, config: config, client: kube.NewClient(config.Kubeconfig), running: map[string]*running{}}
+	r := &Runtime{ctx: ctx, config: config, client: kube.NewClient(config.Kubeconfig), running: map[string]*running{}, withdrawing: map[string]*converger{}}
 	r.mu.served = map[digest.Sum][]*image.Image{}
 	install := func(id digest.Sum, dir string) error { return config.Install(id, dir, -1, -1) }
 	if r.Tree, err = appdir.Open(config.Loop, config.Dir, string(spec.Kubernetes), install); err != nil {
@@ -137,7 +141,7 @@ func (r *Runtime) Retain(releases []digest.Sum) {
 }
 
 // Watch implements agent.Runtime. No instance survives the agent: the next one
-// applies the same objects again, which changes nothing.
+// finds the objects as desired, and writes none.
 func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 	r.events = events
 	return nil
@@ -154,9 +158,7 @@ func (r *Runtime) Start(started agent.Instance) {
 		if log, err := r.CreateLog(started.App, started.Hook); err != nil {
 			exit.Problem, exit.Refused = err.Error(), true
 		} else {
-			in := newInstance(r, started, log)
-			in.confirmed = handle.confirmed.Load
-			if err := in.run(ctx); err != nil {
+			if err := r.follow(ctx, started, handle.confirmed.Load, log); err != nil {
 				exit.Problem, exit.Refused = strings.ToValidUTF8(err.Error(), "?"), interrupts(err)
 			}
 			log.Close()
@@ -185,20 +187,12 @@ func (r *Runtime) Stop(id string) {
 	}
 }
 
+// TellsEveryCheck implements agent.RemoteChecker.
+func (r *Runtime) TellsEveryCheck() bool { return true }
+
 // Confirm implements agent.Withdrawer.
 func (r *Runtime) Confirm(id string) {
 	if handle := r.running[id]; handle != nil {
 		handle.confirmed.Store(true)
 	}
-}
-
-// Withdraw implements agent.Withdrawer.
-func (r *Runtime) Withdraw(app string, generation uint64, data, undoes bool, done func(string, error)) {
-	go func() {
-		left, err := "", r.withdraw(app, generation, data, undoes)
-		if err == nil && data {
-			left, err = leftovers(r.ctx, r.client, app)
-		}
-		r.config.Loop.Post(func() { done(left, err) })
-	}()
 }

@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -30,7 +31,7 @@ const configMaps = "/api/v1/namespaces/default/configmaps/"
 type machine struct {
 	*agenttest.Rig
 	*Runtime
-	t   *testing.T
+	t   testing.TB
 	k   *kubetest.Cluster
 	app string
 	// releases has a directory for each, so that the same manifests are the same release.
@@ -43,7 +44,7 @@ type machine struct {
 	sealed     map[string][]byte
 }
 
-func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
+func newMachine(t testing.TB, k *kubetest.Cluster, kubeconfig string) *machine {
 	m := &machine{t: t, k: k, app: filepath.Base(t.Name()), releases: t.TempDir(), kubeconfig: kubeconfig}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel) // after the rig's, which needs the runtime
@@ -53,6 +54,11 @@ func newMachine(t *testing.T, k *kubetest.Cluster, kubeconfig string) *machine {
 	must(0, config.Registry.UnmarshalText([]byte(k.Address())))
 	m.Runtime = must(New(ctx, config))
 	m.Use(m.Runtime)
+	t.Cleanup(func() {
+		if text, _ := os.ReadFile(m.LogPath(m.app, false)); t.Failed() {
+			t.Logf("the log of %s:\n%s", m.app, text)
+		}
+	})
 	return m
 }
 
@@ -63,10 +69,14 @@ func (m *machine) release(manifests ...string) string {
 	return files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String()))
 }
 
-func (m *machine) start(generation uint64, manifests ...string) string {
+func (m *machine) instance(generation uint64) agent.Instance {
 	started := agent.Instance{App: m.app, Generation: generation, Env: m.env, Rollback: generation == m.rollback, Reverts: generation == m.revert, Restart: m.restart}
 	started.Spec.Env, started.Spec.Sealed = m.env, m.sealed
-	return m.Rig.Start(started, m.release(manifests...))
+	return started
+}
+
+func (m *machine) start(generation uint64, manifests ...string) string {
+	return m.Rig.Start(m.instance(generation), m.release(manifests...))
 }
 
 // settle runs a version until it is healthy. It is the last good one, so its trial spares nothing.
@@ -74,15 +84,21 @@ func (m *machine) settle(generation uint64, manifests ...string) {
 	m.t.Helper()
 	id := m.start(generation, manifests...)
 	m.Confirm(id)
-	m.Healthy(id)
-	m.Rig.Stop(id)
+	m.stopAtRest(id)
 }
 
 // tries runs a version until it is healthy, and ends it before its proof.
 func (m *machine) tries(generation uint64, manifests ...string) {
 	m.t.Helper()
 	id := m.start(generation, manifests...)
+	m.stopAtRest(id)
+}
+
+// stopAtRest stops an instance once it is healthy, and has pruned what it can.
+func (m *machine) stopAtRest(id string) {
+	m.t.Helper()
 	m.Healthy(id)
+	m.Loop.Await(func() bool { return strings.Contains(m.Log(m.app), allReady+"\n") })
 	m.Rig.Stop(id)
 }
 
@@ -105,11 +121,18 @@ func (m *machine) fails(want string, generation uint64, manifests ...string) {
 }
 
 func (m *machine) withdraw(generation uint64, data bool) (left string) {
-	m.Do(func(done func(error)) {
-		m.Withdraw(m.app, generation, data, generation == m.rollback, func(note string, err error) {
-			left = note
-			done(err)
+	m.t.Helper()
+	m.k.Await("the removal", func() (over bool) { // as the agent does, it asks again while that waits
+		m.Do(func(done func(error)) {
+			m.Withdraw(agent.Withdrawal{App: m.app, Generation: generation, Data: data, Undoes: generation == m.rollback}, func(note string, err error) {
+				if left, over = note, !errors.Is(err, kube.ErrNotYet); !over {
+					m.t.Log(err)
+					err = nil
+				}
+				done(err)
+			})
 		})
+		return over
 	})
 	return left
 }

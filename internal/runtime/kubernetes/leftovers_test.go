@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -29,5 +30,17 @@ func TestAPurgeNamesTheClaimsThatMayBeLeft(t *testing.T) {
 		m.equal("one that sees only its namespace", m.limited("near", "* configmaps,persistentvolumeclaims,pods").withdraw(6, true), want)
 		m.equal("whether one that sees none says so", strings.HasPrefix(m.limited("blind", "* configmaps").withdraw(7, true), "cannot tell"), "true")
 		m.are(true, claims+"/data-gone-0", claims+"/kept")
+	}})
+}
+
+func TestAPurgeNamesAndSparesAClaimThatNoInventoryLists(t *testing.T) {
+	inNamespaces(t, map[string]func(*machine){"unlisted": func(m *machine) {
+		m.settle(1, storing(1))
+		m.withdraw(2, false)
+		// 7496711 gave the claim no label, and left no inventory.
+		m.edit(firstClaim, kube.Object{"metadata": kube.Object{"labels": kube.Object{ownerLabel: nil}}})
+		m.k.Send(http.MethodDelete, m.path("configmaps/lodestar.unlisted"), kube.Object{})
+		m.equal("what the purge says", m.withdraw(3, true), mayBeLeft+"unlisted/data-web-0")
+		m.are(true, firstClaim)
 	}})
 }

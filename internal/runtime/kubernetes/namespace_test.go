@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 
@@ -99,19 +98,4 @@ func undoingARollbackBringsItsLabelsBack(m *machine) {
 	m.stalls("it is not ready", m.revert, pod)
 	m.tries(11, configMap("next"))
 	m.hasLabels("after a deploy that displaces a revert", "map[a:ours]")
-}
-
-func TestTheHistoryOfNamespacesIsBounded(t *testing.T) {
-	history := marks{}.ready("first")
-	for _, versions := range []int{2, 1000} {
-		for i := range 1000 {
-			history = history.with(mark{Namespace: "n", Key: "a", Was: i}).ready(fmt.Sprint(i % versions))
-		}
-		if len(history) > 2*(min(versions, mostGood)+1) {
-			t.Errorf("%d versions leave %d marks", versions, len(history))
-		}
-	}
-	if undo := history.undoing("990", nil); len(undo) != 1 || undo[0].Was != 991 {
-		t.Errorf("got %v", undo)
-	}
 }

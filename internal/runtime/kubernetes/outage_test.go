@@ -1,31 +1,14 @@
 package kubernetes
 
 import (
-	"context"
-	"errors"
-	"io"
 	"net/http"
 	"testing"
 
-	"lodestar/internal/runtime/health"
 	"lodestar/internal/runtime/kube"
 )
 
 func TestAnObjectThatCannotBeRead(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"slow": aCheckThatRunsOutOfTimeIsNoOutage, "converted": aRevertReachesTheOperatorOfAnUnreadableObject})
-}
-
-func aCheckThatRunsOutOfTimeIsNoOutage(m *machine) {
-	m.settle(1, workload("Deployment", "d", "one", ""))
-	in := m.driven(1, io.Discard)
-	in.followed = []*followed{{Ref: m.get("apps/deployments/web").Ref()}}
-	m.equal("whether a prompt refusal is an outage", errors.Is(in.unlessOutage(m.t.Context(), kube.ErrUnavailable), kube.ErrUnavailable), "true")
-	spent, cancel := context.WithTimeout(m.t.Context(), 0)
-	defer cancel()
-	m.k.Await("a check that counts against the release", func() bool {
-		err := in.check(m.t.Context(), spent)
-		return err != nil && !errors.As(err, new(health.Blind))
-	})
+	inNamespaces(t, map[string]func(*machine){"converted": aRevertReachesTheOperatorOfAnUnreadableObject})
 }
 
 func aRevertReachesTheOperatorOfAnUnreadableObject(m *machine) {
@@ -46,12 +29,6 @@ func aRevertReachesTheOperatorOfAnUnreadableObject(m *machine) {
 	// Nothing listens there.
 	convert(kube.Object{"strategy": "Webhook", "webhook": kube.Object{"conversionReviewVersions": []any{"v1"}, "clientConfig": kube.Object{"url": "https://" + m.k.Address()}}})
 	m.k.Await("the webhook", func() bool { return m.k.Get(widget) == nil })
-	// As the owner of a claim, it is waited for until its time is up.
-	in, ref := m.driven(2, io.Discard), kube.Ref{APIVersion: group + "/v2", Kind: "Widget", Namespace: m.app, Name: "w"}
-	in.ID, in.log = "", freezing(func(string) { in.spendWaits() })
-	live, unknown, err := in.readOwner(m.t.Context(), ref)
-	m.equal("what is read of it, and how many kinds were waited for", []any{live == nil, unknown, err, len(in.waiting)}, "[true true <nil> 1]")
-
 	id := m.start(2, release("one")...)
 	m.awaitArgument(1, "one")
 	convert(kube.Object{"strategy": "None", "webhook": nil})

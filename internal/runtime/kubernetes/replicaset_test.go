@@ -22,14 +22,14 @@ func TestASetThatNoControllerRolls(t *testing.T) {
 			})
 		},
 		"given": aBareSetIsGivenBackWithItsOwnPods, "unchanged": anUnchangedSetNeedsNoRightsToItsPods, "unawaited": aSetThatIsNotWaitedForRollsToo,
-		"hung": aRestartRollsAnInheritedSetThatIsNotReady,
+		"hung": aRestartRollsAnInheritedSetThatIsNotReady, "edited": aSetThatWasEditedByHandStillRolls,
 	})
 }
 
 // arguments are those of all the namespace's pods, in order.
 func (m *machine) arguments() (all []string) {
 	for _, pod := range m.get("pods").List("items") {
-		all = append(all, fmt.Sprint(containers(pod)[0]["args"]))
+		all = append(all, fmt.Sprint(kube.Containers(pod)[0]["args"]))
 	}
 	return slices.Sorted(slices.Values(all))
 }
@@ -38,7 +38,9 @@ func aBareSetsPodsFollowItsTemplate(m *machine, set func(argument string) string
 	m.settle(1, set("one"))
 	m.stalls(kubetest.LastWords, 2, set(kubetest.Broken))
 	m.equal("the pods of a broken release", m.arguments(), "[[broken] [one]]")
+	ran := len(m.k.Ran(m.app))
 	m.settle(2, set("one"))
+	m.equal("the pods that its revert makes", len(m.k.Ran(m.app))-ran, "1")
 	m.equal("after its revert", m.arguments(), "[[one] [one]]")
 	m.settle(3, set("two"))
 	m.equal("after an upgrade", m.arguments(), "[[two] [two]]")
@@ -59,12 +61,11 @@ func aBareSetIsGivenBackWithItsOwnPods(m *machine) {
 	m.equal("the lender's pod, and the set's", m.arguments(), "[<nil> [theirs]]")
 }
 
-// Such a set is as 7496711 leaves it.
 func anUnchangedSetNeedsNoRightsToItsPods(m *machine) {
 	narrow, set := m.limited("narrow", "* configmaps,replicasets"), workload("ReplicaSet", "r", "one", "")
 	narrow.settle(1, set)
 	narrow.settle(2, set, configMap("more"))
-	m.equal("its template's digest", templateOf(podOf(m.get("apps/replicasets/web"))), "")
+	m.equal("its template's digest", kube.PodOf(m.get("apps/replicasets/web")).Annotation(templateAnnotation), "")
 	m.equal("what ran", m.k.Ran(m.app), "[web]")
 }
 
@@ -81,9 +82,18 @@ func aRestartRollsAnInheritedSetThatIsNotReady(m *machine) {
 	m.stalls(kubetest.LastWords, 1, set)
 	m.k.Send(http.MethodPatch, m.path("configmaps/lodestar."+m.app), kube.Object{"data": kube.Object{inventoryKey: `{"format":1,"generation":1,"holder":"a"}`}})
 	m.stalls(kubetest.LastWords, 1, set)
-	m.equal("its template's digest before the restart", templateOf(podOf(m.get("apps/replicasets/web"))), "")
+	m.equal("its template's digest before the restart", kube.PodOf(m.get("apps/replicasets/web")).Annotation(templateAnnotation), "")
 	m.restart = 1
 	id := m.start(1, set)
 	m.awaitPods(1, func(pod kube.Object) bool { return pod.Text("metadata", "annotations", restartAnnotation) == "1" })
 	m.Rig.Stop(id)
+}
+
+func aSetThatWasEditedByHandStillRolls(m *machine) {
+	m.settle(1, workload("ReplicaSet", "r", "one", ""))
+	pod := kube.PodOf(m.get("apps/replicasets/web"))
+	kube.Containers(pod)[0]["args"] = []any{"two"}
+	m.edit("apps/replicasets/web", kube.Object{"spec": kube.Object{"template": pod}})
+	m.settle(2, workload("ReplicaSet", "r", "two", ""))
+	m.equal("the pods", m.arguments(), "[[two]]")
 }

@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -32,7 +31,7 @@ func (m *machine) limited(account string, rights ...string) *machine {
 	limited.releases = m.releases
 	// The server learns of rights from a cache, which lags.
 	m.k.Await("the rights of "+account, func() bool {
-		_, err := loadInventory(context.Background(), limited.client, m.app)
+		_, err := limited.client.Version(m.t.Context(), kube.Ref{APIVersion: "v1", Kind: "ConfigMap", Namespace: m.app, Name: "any"})
 		return err == nil
 	})
 	return limited
@@ -43,9 +42,10 @@ func aRefusalIsNeverTakenForAbsence(m *machine) {
 	m.settle(1, configMap("web"), secret)
 	blind := m.limited("blind", "* configmaps")
 	blind.fails(`secrets "web" is forbidden`, 2, configMap("web"), secret)
-	blind.fails(`secrets "web" is forbidden`, 3, configMap("web"))
+	last := blind.driven(3, configMap("web")).lastGood().until("a verdict", isFinal)
+	m.equal("the health of a version that cannot prune, and whether it says so", []any{last.Verdict, errors.Is(last.Untidy, kube.ErrForbidden)}, "[<nil> true]")
 	for _, on := range []*machine{blind, m.limited("keeping", "* configmaps", "get secrets")} {
-		if err := on.Runtime.withdraw(m.app, 4, true, false); !errors.Is(err, kube.ErrForbidden) {
+		if err := on.removal(4, true).until("a verdict", isFinal).Verdict; !errors.Is(err, kube.ErrForbidden) {
 			m.t.Errorf("a purge that may not delete: %v", err)
 		}
 	}

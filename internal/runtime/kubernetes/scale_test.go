@@ -21,7 +21,7 @@ func aWorkloadKeepsTheReplicasThatOthersGaveIt(m *machine) {
 	for _, name := range []string{set, deployment} {
 		m.k.Send(http.MethodPatch, m.path(name)+"/scale", kube.Object{"spec": kube.Object{"replicas": 2}})
 	}
-	m.awaitPods(4, isUnderWay)
+	m.awaitPods(4, kube.IsUnderWay)
 	m.bind("persistentvolumeclaims/data-web-0")
 	m.bind("persistentvolumeclaims/data-web-1")
 	state := func() []any {
@@ -63,7 +63,7 @@ func aRevertKeepsTheClaimsOfASetThatOthersScaled(m *machine) {
 	}
 	m.settle(1, release("one", ""))
 	m.scale(set, 2)
-	m.awaitPods(2, isUnderWay)
+	m.awaitPods(2, kube.IsUnderWay)
 	want := "[2 " + m.uid(claim) + " true]"
 	for i, replicas := range []string{"replicas: 2, ", "replicas: 3, "} {
 		m.stalls(kubetest.LastWords, uint64(i+2), release(kubetest.Broken, replicas))

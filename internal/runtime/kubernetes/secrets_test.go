@@ -34,7 +34,7 @@ func ownSecretsAreMasked(m *machine) {
 
 func settleWithBrokenRemoval(m *machine) {
 	m.sealLastWords()
-	m.settle(1, workload("Deployment", "d", "one", ""), job("undo", kubetest.Broken, "helm.sh/hook: pre-delete", ""))
+	m.settle(1, workload("Deployment", "d", "one", ""), job("undo", kubetest.Broken, "helm.sh/hook: post-delete", ""))
 }
 
 func aRemovalsHookIsMasked(m *machine) {

@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func TestWhatUndoingAFailureLeaves(t *testing.T) {
@@ -15,6 +16,7 @@ func TestWhatUndoingAFailureLeaves(t *testing.T) {
 		"policy": aFailedReleasesPolicyDeletesNoClaim, "rescaled": aPrunedWorkloadReturnsAtItsScale, "placeholder": aRestoreLeavesWhatOthersDidSince,
 		"operator": anOperatorIsNotPrunedBeforeItsObject, "addresses": aServiceAndAnAccountOutlastTheTrial,
 		"two-steps": anOperatorOutlastsAnObjectThatAnEarlierVersionDropped, "held": aRollbackOfAnInstallGivesBack, "sick": aSoundReleaseReachesABrokenSet,
+		"finalizer": aFinalizerKeepsOnlyWhatMayRunIt, "hook-settings": aRevertRestoresAnUpgradeHooksSettings,
 	})
 }
 
@@ -53,7 +55,7 @@ func aPrunedWorkloadReturnsAtItsScale(m *machine) {
 	id := m.start(3, configMap("proven"))
 	m.Healthy(id)
 	m.Confirm(id)
-	m.k.Await("the scale to be forgotten", func() bool { return must(loadInventory(m.t.Context(), m.client, m.app)).Scales == nil })
+	m.k.Await("the scale to be forgotten", func() bool { return m.inventory()["scales"] == nil })
 }
 
 func aRestoreLeavesWhatOthersDidSince(m *machine) {
@@ -70,7 +72,7 @@ func aRestoreLeavesWhatOthersDidSince(m *machine) {
 	template(kube.Object{"metadata": kube.Object{"annotations": kube.Object{"theirs": "a"}}, "spec": kube.Object{"nodeSelector": nil}})
 	m.withdraw(1, false)
 	m.equal("the keys", m.get("configmaps/keys")["data"], "map[a:rotated b:second]")
-	pod := podOf(m.get(web))
+	pod := kube.PodOf(m.get(web))
 	m.equal("the template", []any{pod.Get("metadata", "annotations"), pod.Get("spec", "nodeSelector"), m.argument(web)}, "[map[theirs:a] <nil> [theirs]]")
 }
 
@@ -138,5 +140,45 @@ func aRollbackOfAnInstallGivesBack(m *machine) {
 func aSoundReleaseReachesABrokenSet(m *machine) {
 	m.stalls(kubetest.LastWords, 1, workload("StatefulSet", "s", kubetest.Broken, ""))
 	m.settle(2, workload("StatefulSet", "s", "one", ""))
-	m.equal("the pod", containers(m.get("pods/web-0"))[0]["args"], "[one]")
+	m.equal("the pod", kube.Containers(m.get("pods/web-0"))[0]["args"], "[one]")
+}
+
+func aFinalizerKeepsOnlyWhatMayRunIt(m *machine) {
+	const widget = "slow.example/widgets/w"
+	named := func(name string) string {
+		return strings.NewReplacer("{name: web}", "{name: "+name+"}", "app: d", "app: "+name).Replace(withPod("serviceAccountName: "+name, ""))
+	}
+	m.settle(1, configMap("own"))
+	m.tries(2, definition("slow.example", served("v1", "storage: true")), configMap("own"), object("slow.example/v1", "Widget", "w, finalizers: [a.example/slow]", ""),
+		workload("Deployment", "d", "one", ""), named("front"), named("operator"), object("networking.k8s.io/v1", "NetworkPolicy", "deny", "spec: {podSelector: {}}"),
+		object(rbac+"/v1", "Role", "operator", "rules: [{apiGroups: [slow.example], resources: [widgets], verbs: [patch]}]"),
+		object(rbac+"/v1", "RoleBinding", "operator", "roleRef: {apiGroup: "+rbac+", kind: Role, name: operator}, subjects: [{kind: ServiceAccount, name: operator}]"))
+	revert := m.driven(2, configMap("own")).lastGood()
+	revert.until("readiness", func(p plan.Plan) bool { return p.Verdict == nil })
+	m.are(false, widget, "apps/deployments/web", "apps/deployments/front", "networking.k8s.io/networkpolicies/deny")
+	m.are(true, "apps/deployments/operator", rbac+"/rolebindings/operator")
+	revert.skip(deadline).ends()
+	m.are(false, "apps/deployments/operator", rbac+"/rolebindings/operator")
+	removal := m.removal(3, false).waits("it is being deleted")
+	m.equal("what a removal says", removal.skip(deadline).ends().Left, "Kubernetes could not yet delete Widget finalizer/w")
+}
+
+func aRevertRestoresAnUpgradeHooksSettings(m *machine) {
+	release := func(version, later string) (hooks []string) {
+		for _, hook := range [][]string{{"before", "pre-install,pre-upgrade"}, {"after", "post-install,post-upgrade"}, {"both", "pre-upgrade,pre-rollback"}, {"password", "pre-install"}, {"changed", "pre-install" + later}} {
+			hooks = append(hooks, object("v1", "ConfigMap", hook[0]+", annotations: {helm.sh/hook: '"+hook[1]+"'}", "data: {v: "+version+"}"))
+		}
+		return hooks
+	}
+	state := func(names ...string) (values []any) {
+		for _, name := range names {
+			values = append(values, m.get("configmaps/"+name).Get("data", "v"))
+		}
+		return values
+	}
+	m.settle(1, release("first", "")...)
+	m.settle(2, release("good", "")...)
+	m.tries(3, release("bad", ",pre-upgrade")...)
+	m.settle(3, release("good", "")...)
+	m.equal("after the revert", state("before", "after", "both", "password", "changed"), "[good good good first good]")
 }

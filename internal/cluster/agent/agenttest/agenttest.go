@@ -22,13 +22,13 @@ type Rig struct {
 	// Last is each instance's newest event.
 	Last map[string]agent.Event
 
-	t        *testing.T
+	t        testing.TB
 	runtime  agent.Runtime
 	releases sync.Map
 }
 
 // New returns a rig that has no runtime yet.
-func New(t *testing.T) *Rig {
+func New(t testing.TB) *Rig {
 	r := &Rig{t: t, Dir: filepath.Join(t.TempDir(), "a,b:c"), Loop: looptest.New(t, 1), Last: map[string]agent.Event{}}
 	t.Cleanup(func() {
 		for id := range r.Last {

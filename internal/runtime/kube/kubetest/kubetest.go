@@ -57,7 +57,7 @@ type Cluster struct {
 	// Certificate and Key are the API server's, which are good for Host.
 	Host, Certificate, Key string
 
-	t                  *testing.T
+	t                  testing.TB
 	run                Run
 	dir, server, token string
 	skopeo             string
@@ -77,7 +77,7 @@ func must[T any](value T, err error) T {
 }
 
 // Start starts etcd, kube-apiserver and kube-controller-manager.
-func Start(t *testing.T, run Run) *Cluster {
+func Start(t testing.TB, run Run) *Cluster {
 	t.Helper()
 	etcd, apiserver, manager := tooltest.Path(t, "etcd"), tooltest.Path(t, "kube-apiserver"), tooltest.Path(t, "kube-controller-manager")
 	c := &Cluster{t: t, run: run, dir: t.TempDir(), token: rand.Text(), skopeo: tooltest.Path(t, "skopeo")}
@@ -248,7 +248,7 @@ func (c *Cluster) runPod(pod kube.Object) kube.Object {
 	phase, ready, state := "Running", "False", kube.Object{}
 	switch err := c.Pull(container.Text("image")); {
 	case err != nil:
-		state["waiting"] = kube.Object{"reason": "ErrImagePull", "message": err.Error()}
+		phase, state["waiting"] = "Pending", kube.Object{"reason": "ErrImagePull", "message": err.Error()}
 	case strings.Contains(fmt.Sprint(container["args"]), Broken):
 		state["terminated"] = kube.Object{"exitCode": 2, "reason": "Error", "message": LastWords}
 		if pod.Text("spec", "restartPolicy") == "Never" {

@@ -1,8 +1,7 @@
-package kubernetes
+package plan
 
 import (
-	"context"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -88,20 +87,34 @@ func (ms marks) undoing(version string, namespaces []kube.Object) (undo marks) {
 }
 
 // namespaceManager is the app's own, or it would take the other apps' labels away.
-func (in *instance) namespaceManager() string { return kube.FieldManager + "." + in.App }
+func (d Desired) namespaceManager() string { return kube.FieldManager + "." + d.App }
 
-// noteMarks comes before Namespaces are applied.
-func (in *instance) noteMarks(ctx context.Context, namespaces []kube.Object) error {
-	for _, namespace := range namespaces {
-		live, err := in.client.Get(ctx, namespace.Ref())
-		if err == nil || errors.Is(err, kube.ErrNotFound) {
-			err = in.record(ctx, func(v *inventory) { v.Marks = v.Marks.withChanges(namespace, live, in.namespaceManager()) })
+// putNamespaces applies each once for an instance. Several apps may share one, so it has no stamp.
+func (p *planner) putNamespaces() error {
+	err := each(p.want.namespaces, func(namespace kube.Object) error {
+		ref, write := namespace.Ref(), kube.ApplyAs(p.namespaceManager(), namespace)
+		if p.was.Settled[ref] {
+			return nil
 		}
-		if err := in.lasting(err, "cannot be copied, so no revert will restore it", namespace); err != nil {
+		live, unread := p.get(ref)
+		_, refusal := p.try(write, "apply")
+		if err := sum(refusal, p.unlessLasting(unread, fmt.Sprint(ref, " cannot be copied, so no revert will restore it"))); err != nil {
 			return err
 		}
+		if unread == nil {
+			p.inv.Marks = p.inv.Marks.withChanges(namespace, live, p.namespaceManager())
+		}
+		p.out.Actions = append(p.out.Actions, Action{Write: write, Settles: true})
+		return errApplying
+	})
+	if err == nil {
+		err = p.restoreMarks()
 	}
-	return nil
+	// A deploy that displaces the revert must not bring back the marks of the version that failed.
+	if err == nil && p.Reverts {
+		p.inv.Marks = p.inv.Marks.ready(p.Version)
+	}
+	return err
 }
 
 // withChanges adds what a manager's apply of a Namespace will change.
@@ -119,40 +132,20 @@ func (ms marks) withChanges(namespace, live kube.Object, manager string) marks {
 }
 
 // restoreMarks follows the apply of a version's Namespaces. It leaves what someone else has set since.
-func (in *instance) restoreMarks(ctx context.Context, namespaces []kube.Object) error {
-	v, err := in.held(ctx)
-	if err != nil {
-		return err
-	}
-	for _, m := range v.Marks.undoing(v.Change.Version, namespaces) {
-		namespace := kube.Object{"apiVersion": "v1", "kind": "Namespace", "metadata": map[string]any{"name": m.Namespace}}
-		if err := in.lasting(in.restoreMark(ctx, namespace.Ref(), m), "does not get back its "+m.Key, namespace); err != nil {
+func (p *planner) restoreMarks() error {
+	isOthers := func(manager string) bool { return manager != p.namespaceManager() && manager != kube.FieldManager }
+	for _, m := range p.inv.Marks.undoing(p.Version, p.want.namespaces) {
+		ref := kube.Ref{APIVersion: "v1", Kind: "Namespace", Name: m.Namespace}
+		otherwise := fmt.Sprintf("%v does not get back %s among its %s", ref, m.Key, m.Field)
+		live, err := p.get(ref)
+		if live != nil && live.Get(m.path()...) != m.Was && !slices.ContainsFunc(kube.Managers(live, m.path()...), isOthers) {
+			err = p.optional(kube.Patch(live, m.Was, m.path()...), fmt.Sprintf("restored %s of %v", m.Key, ref), otherwise)
+			m.Was = live.Get(m.path()...)
+			p.inv.Marks = p.inv.Marks.with(m)
+		}
+		if err := p.unlessLasting(err, otherwise); err != nil {
 			return err
 		}
 	}
-	if !in.Reverts {
-		return nil
-	}
-	// A deploy that displaces the revert must not bring back those of the version that failed.
-	return in.record(ctx, func(v *inventory) { v.Marks = v.Marks.ready(v.Change.Version) })
-}
-
-func (in *instance) restoreMark(ctx context.Context, ref kube.Ref, m mark) error {
-	live, err := in.client.Get(ctx, ref)
-	if isGone(err) {
-		return nil
-	}
-	isOthers := func(manager string) bool { return manager != in.namespaceManager() && manager != kube.FieldManager }
-	if err != nil || live.Get(m.path()...) == m.Was || slices.ContainsFunc(kube.Managers(live, m.path()...), isOthers) {
-		return err
-	}
-	change := m
-	change.Was = live.Get(m.path()...)
-	if err := in.record(ctx, func(v *inventory) { v.Marks = v.Marks.with(change) }); err != nil {
-		return err
-	}
-	if _, err = in.client.Patch(ctx, live, m.Was, m.path()...); err == nil {
-		in.say("restored %s of %v", m.Key, ref)
-	}
-	return err
+	return nil
 }

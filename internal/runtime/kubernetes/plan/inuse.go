@@ -1,7 +1,7 @@
-package kubernetes
+package plan
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -64,82 +64,51 @@ var workloadKinds = []kube.Ref{
 	{APIVersion: "batch/v1", Kind: "CronJob"}, {APIVersion: "batch/v1", Kind: "Job"}, {APIVersion: "apps/v1", Kind: "ReplicaSet"}, {APIVersion: "v1", Kind: "Pod"},
 }
 
-// users finds who needs an object, whoever's they are. It lists each namespace once.
-type users struct {
-	client *kube.Client
-	listed map[string][]kube.Object
-}
-
-// of finds one that needs an object.
-func (u *users) of(ctx context.Context, live kube.Object) (user kube.Ref, found bool, err error) {
+// userOf finds one that needs an object, whoever's that is.
+func (r *reader) userOf(live kube.Object) (user kube.Ref, found bool, err error) {
 	if live.Ref().Type() == kube.Claim {
 		for _, above := range ownersOf(live) {
-			if found, err = u.stays(ctx, above.Ref, above.uid, mostOwners); found || err != nil {
+			if found, err = r.stays(above.Ref, above.uid, mostOwners); found || err != nil {
 				return above.Ref, found, err
 			}
 		}
 	}
 	switch claim := live.Map("spec", "claimRef"); {
 	case layerOf(live.Ref()) == belowPods:
-		return u.workloadOf(ctx, live.Ref())
+		return r.workloadOf(live.Ref())
 	case layerOf(live.Ref()) == belowClaims && claim != nil:
 		user = kube.Ref{APIVersion: "v1", Kind: kube.Claim, Namespace: claim.Text("namespace"), Name: claim.Text("name")}
-		found, err = u.stays(ctx, user, claim.Text("uid"), mostOwners)
+		found, err = r.stays(user, claim.Text("uid"), mostOwners)
 	}
 	return user, found, err
 }
 
 // workloadOf finds a pod that needs an object, or a workload that may yet make one.
-func (u *users) workloadOf(ctx context.Context, ref kube.Ref) (user kube.Ref, found bool, err error) {
-	workloads, err := u.list(ctx, ref.Namespace)
-	if err != nil {
-		return user, false, err
-	}
-	for _, workload := range workloads {
-		needs, err := u.needs(ctx, workload, ref)
-		if needs && err == nil {
-			needs, err = u.stays(ctx, workload.Ref(), workload.Text("metadata", "uid"), mostOwners)
-		}
-		if needs || err != nil {
-			return workload.Ref(), needs, err
-		}
-	}
-	return user, false, nil
-}
-
-func (u *users) list(ctx context.Context, namespace string) ([]kube.Object, error) {
-	all, listed := u.listed[namespace]
-	if listed {
-		return all, nil
-	}
+func (r *reader) workloadOf(ref kube.Ref) (user kube.Ref, found bool, failure error) {
 	for _, kind := range workloadKinds {
-		kind.Namespace = namespace
 		// An account that is kept from a kind has made none of it.
-		some, err := u.client.List(ctx, kind, "")
-		if err != nil && !errors.Is(err, kube.ErrForbidden) {
-			return nil, err
+		workloads, err := r.list(kind, ref.Namespace, "")
+		if !errors.Is(err, kube.ErrForbidden) {
+			failure = cmp.Or(failure, err)
 		}
-		all = append(all, slices.DeleteFunc(some, isOver)...)
+		for _, workload := range workloads {
+			needs, err := r.needs(workload, ref)
+			if needs && err == nil {
+				needs, err = r.stays(workload.Ref(), workload.UID(), mostOwners)
+			}
+			if failure = cmp.Or(failure, err); needs {
+				return workload.Ref(), true, nil
+			}
+		}
 	}
-	u.listed[namespace] = all
-	return all, nil
+	return user, false, failure
 }
 
-// isOver reports whether a workload will start no more containers.
-func isOver(workload kube.Object) bool {
-	switch workload.Ref().Type() {
-	case "Pod":
-		return slices.Contains([]string{"Succeeded", "Failed"}, workload.Text("status", "phase"))
-	case kube.Job:
-		return workload.Is("Complete") || workload.Is("Failed")
-	case "apps/ReplicaSet":
-		return workload.Number("spec", "replicas") == 0
+func (r *reader) needs(workload kube.Object, ref kube.Ref) (bool, error) {
+	if kube.IsOver(workload) {
+		return false, nil
 	}
-	return false
-}
-
-func (u *users) needs(ctx context.Context, workload kube.Object, ref kube.Ref) (bool, error) {
-	if names("spec", podOf(workload).Get("spec"), ref) || makesClaim(workload, ref) != nil {
+	if names("spec", kube.PodOf(workload).Get("spec"), ref) || makesClaim(workload, ref) != nil {
 		return true, nil
 	}
 	current := workload.Text("status", "currentRevision")
@@ -147,8 +116,8 @@ func (u *users) needs(ctx context.Context, workload kube.Object, ref kube.Ref) (
 		return false, nil
 	}
 	// A pod below the partition comes back as it was, and may be away just now.
-	revision, err := u.client.Get(ctx, kube.Ref{APIVersion: "apps/v1", Kind: "ControllerRevision", Namespace: ref.Namespace, Name: current})
-	if errors.Is(err, kube.ErrNotFound) || errors.Is(err, kube.ErrForbidden) {
+	revision, err := r.get(kube.Ref{APIVersion: "apps/v1", Kind: "ControllerRevision", Namespace: ref.Namespace, Name: current})
+	if errors.Is(err, kube.ErrForbidden) {
 		return false, nil
 	}
 	return names("spec", revision.Get("data", "spec", "template", "spec"), ref), err
@@ -158,14 +127,12 @@ func (u *users) needs(ctx context.Context, workload kube.Object, ref kube.Ref) (
 const mostOwners = 8
 
 // stays reports whether an object is not on its way out, by itself or with its owners.
-func (u *users) stays(ctx context.Context, ref kube.Ref, uid string, depth int) (bool, error) {
-	live, err := u.client.Get(ctx, ref)
+func (r *reader) stays(ref kube.Ref, uid string, depth int) (bool, error) {
+	live, err := r.get(ref)
 	switch {
 	case errors.Is(err, kube.ErrForbidden):
 		return true, nil
-	case isGone(err):
-		return false, nil
-	case err != nil || live.Deleting() || live.Text("metadata", "uid") != uid:
+	case live == nil || live.Deleting() || live.UID() != uid:
 		return false, err
 	}
 	owners := ownersOf(live)
@@ -173,7 +140,7 @@ func (u *users) stays(ctx context.Context, ref kube.Ref, uid string, depth int) 
 		return true, nil
 	}
 	for _, above := range owners {
-		if stays, err := u.stays(ctx, above.Ref, above.uid, depth-1); stays || err != nil {
+		if stays, err := r.stays(above.Ref, above.uid, depth-1); stays || err != nil {
 			return stays, err
 		}
 	}

@@ -1,4 +1,4 @@
-package kubernetes
+package plan
 
 import (
 	"fmt"
@@ -8,12 +8,14 @@ import (
 	"lodestar/internal/runtime/kube"
 )
 
+const ranks = 5
+
 // rank orders objects so that each comes after what it may need.
 func rank(object kube.Object) int {
 	switch ref := object.Ref(); {
 	case isAdmission(ref): // a webhook could refuse its own server
 		return 4
-	case podOf(object) != nil:
+	case kube.PodOf(object) != nil:
 		return 2
 	case isCustom(ref):
 		return 3
@@ -23,8 +25,12 @@ func rank(object kube.Object) int {
 	return 0
 }
 
+func groupOf(ref kube.Ref) string {
+	return strings.TrimSuffix(strings.TrimSuffix(ref.Type(), ref.Kind), "/")
+}
+
 func isAdmission(ref kube.Ref) bool {
-	return strings.HasPrefix(ref.Type(), "admissionregistration.k8s.io/")
+	return groupOf(ref) == "admissionregistration.k8s.io"
 }
 
 // builtIn are the groups under k8s.io that the API server itself serves. Others, as the Gateway API's, come from definitions.
@@ -90,7 +96,7 @@ func exclusives(object kube.Object) (names []string) {
 			}
 		}
 	}
-	pod := podOf(object)
+	pod := kube.PodOf(object)
 	if !strings.HasPrefix(object.Ref().Type(), "apps/") && object.Ref().Type() != "Pod" {
 		return names // a Job shares a claim only for a while
 	}
@@ -106,3 +112,5 @@ func exclusives(object kube.Object) (names []string) {
 	}
 	return names
 }
+
+func runsOnce(ref kube.Ref) bool { return ref.Type() == kube.Job || ref.Type() == "Pod" }

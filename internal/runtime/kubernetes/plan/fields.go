@@ -1,0 +1,118 @@
+package plan
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/runtime/kube"
+)
+
+// An apply takes over each field that it names, and the next one drops those that it does not name.
+// So a revert could not give back a value that the failed version took from someone else.
+
+const (
+	// takeAnnotation, if it is "true" in a manifest, lets that take or drop others' fields.
+	takeAnnotation = "lodestar/take-fields"
+	// fieldsAnnotation has a short hash of each field that the last manifest named. The server
+	// forgets one as soon as someone changes it by hand, and the next version is to put that right.
+	fieldsAnnotation = "lodestar/fields"
+	fieldHashLength  = 6
+	// mostFields keeps that well within the room for annotations.
+	mostFields = 8192
+)
+
+var errOthersField = errors.New("which someone else has set")
+
+// passingFields are bookkeeping, which Kubernetes and its tools write again or do not need.
+var passingFields = regexp.MustCompile(`^spec\.replicas$|^metadata\.(finalizers|ownerReferences|labels\.lodestar/)|annotations\.(lodestar/|deprecated\.|(kubectl|deployment)\.kubernetes\.io/)`)
+
+func fieldHash(field kube.Field) string {
+	sum := digest.Of([]byte(strings.Join(field, "\n")))
+	return base64.RawURLEncoding.EncodeToString(sum[:])[:fieldHashLength]
+}
+
+// noteFields goes by a dry run of the manifest, since only the server knows what tells a list's items apart.
+func noteFields(manifest, would kube.Object) {
+	var hashes []string
+	for _, field := range kube.AppliedFields(would) {
+		if !passingFields.MatchString(field.String()) {
+			hashes = append(hashes, fieldHash(field))
+		}
+	}
+	if would != nil && len(hashes) <= mostFields && !runsOnce(manifest.Ref()) {
+		manifest.Annotate(fieldsAnnotation, strings.Join(hashes, " "))
+	}
+}
+
+// writer is the version that last applied an object.
+func writer(live kube.Object) string {
+	version, _, _ := strings.Cut(live.Annotation(stampAnnotation), " ")
+	return version
+}
+
+// spareOthersFields refuses a new version's write that would change a field which someone else has set, and the last manifest
+// did not name. Where handoverAllows, the values that an object had when it was handed over are the app's to change.
+func (p *planner) spareOthersFields(manifest, live, would kube.Object, handoverAllows bool) error {
+	if live == nil || would == nil || runsOnce(live.Ref()) || p.inv.isAdopted(live.Ref()) || manifest.Annotation(takeAnnotation) == "true" {
+		return nil
+	}
+	hashes, isKnown := live.Get("metadata", "annotations", fieldsAnnotation).(string)
+	named := strings.Fields(hashes)
+	for _, field := range kube.OthersFields(live) {
+		value, after := field.In(live), field.In(would)
+		wasNamed := slices.Contains(named, fieldHash(field)) || !isKnown && after != nil
+		if reflect.DeepEqual(value, after) || wasNamed || passingFields.MatchString(field.String()) {
+			continue
+		}
+		if handoverAllows && p.inv.wasHandedOver(live) {
+			kept, err := p.copyOf(live)
+			if errors.Is(err, kube.ErrNotYet) {
+				return err
+			} else if kept.original == nil || reflect.DeepEqual(value, field.In(kept.original)) {
+				continue
+			}
+		}
+		if goesForward := p.inv.Change.isNew() && !p.inv.Change.Back && !p.Reverts; goesForward && !p.inv.Change.Ready {
+			return fmt.Errorf(`it would lose %v, %w; to allow that, give its manifest the annotation %s: "true"`, field, errOthersField, takeAnnotation)
+		}
+		p.note("%v loses %v, %v", live.Ref(), field, errOthersField)
+	}
+	return nil
+}
+
+// returnFields comes before a revert's apply to an object that was handed over. What a later
+// version took from its maker gets the value in the copy, where the apply would drop it.
+func (p *planner) returnFields(live, would kube.Object) []kube.Write {
+	if live == nil || would == nil || p.inv.Change.Event != rollback || !lists(p.inv.HandedOver, live.Ref()) {
+		return nil
+	}
+	kept, _ := p.copyOf(live) // noteHandover has waited for it
+	returned, stays, count := live.Ref().Object(), kube.AppliedFields(would), 0
+	for _, field := range kube.AppliedFields(live) {
+		item := field // the innermost item of a list that holds it, which must not come back by halves
+		for len(item) > 0 && strings.HasPrefix(item[len(item)-1], "f:") {
+			item = item[:len(item)-1]
+		}
+		isDropped := !slices.ContainsFunc(stays, func(other kube.Field) bool { return slices.Equal(field, other) })
+		if was := field.In(kept.original); was != nil && isDropped && item.In(would) != nil && !reflect.DeepEqual(was, field.In(would)) {
+			field.Set(returned, was)
+			count++
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	// Each return has a manager of its own, or it would drop what the last one returned.
+	write := kube.ApplyAs("before-"+writer(live), returned)
+	if _, err := p.try(write, "return"); err != nil {
+		p.note("%v does not get back the fields that a later version took: %v", live.Ref(), err)
+		return nil
+	}
+	return []kube.Write{write}
+}

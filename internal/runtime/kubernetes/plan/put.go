@@ -1,0 +1,251 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/runtime/kube"
+)
+
+// stampAnnotation has the version that last applied an object and, except on a hook, a hash of all else that its manifest depends on.
+// An object is applied when that differs, which also mends a late write by a machine that was frozen.
+const stampAnnotation = "lodestar/applied"
+
+var (
+	errApplying = kube.NotYet(errors.New("it is being applied"))
+	errLeaving  = kube.NotYet(errors.New("waiting for the one before it to be deleted"))
+)
+
+func (d Desired) stamp() string {
+	return fmt.Sprintf("%s %.8s", d.Version, digest.Of(fmt.Appendln(nil, d.Restart, d.Registry)).String())
+}
+
+// stamped is a copy of a manifest, for change to edit.
+func (d Desired) stamped(object kube.Object) kube.Object {
+	manifest := object.Clone()
+	if manifest.Ref().Type() == kube.Job {
+		d.markJob(manifest)
+	}
+	manifest.Annotate(stampAnnotation, d.stamp())
+	return manifest
+}
+
+// put is nil once an object is as its manifest says, but for what others have changed by hand since.
+func (p *planner) put(object kube.Object) error {
+	ref := object.Ref()
+	live, err := p.get(ref)
+	stamp, settled := live.Annotation(stampAnnotation), p.was.Settled[ref]
+	stampedByApp := slices.Contains(kube.Managers(live, "metadata", "annotations", stampAnnotation), kube.FieldManager)
+	switch {
+	case settled && err != nil:
+		return nil // examine reports that, if the object is waited for
+	case settled && live == nil && (!replaceable(ref) || runsOnce(ref)):
+		return nil // to make it anew would hide the loss of its data, or repeat its work, so the app is unready instead
+	case settled && live != nil && (owner(live) != p.App || !stampedByApp || stamp == p.Version):
+		return nil // it has been given away, or rewritten by a hook of its name or by someone else, as by kubectl rollout undo
+	}
+	if live, err = p.own(ref); err != nil {
+		return err
+	} else if !lists(p.inv.Objects, ref) {
+		return errApplying
+	}
+	if stamp != p.stamp() || live.Deleting() || ref.Type() == kube.Job {
+		err = p.change(p.stamped(object), live)
+	}
+	// One that someone is deleting stays settled, so that its absence is judged above.
+	p.out.Memory.Settled[ref] = err == nil || settled && live.Deleting()
+	return err
+}
+
+// change plans the writes that take a live object, or nil, to a manifest, which it may edit. It is nil if none is needed.
+func (p *planner) change(manifest, live kube.Object) error {
+	switch kind := manifest.Ref().Type(); {
+	case live.Deleting():
+		return errLeaving
+	case kind == kube.Job:
+		return p.changeJob(manifest, live)
+	case kind == "Pod":
+		return p.changePod(manifest, live)
+	case neverRolls(kind):
+		return p.changeBareSet(manifest, live)
+	}
+	return p.apply(manifest, live)
+}
+
+// apply takes the gentlest means that a dry run shows the server to accept.
+func (p *planner) apply(manifest, live kube.Object) error {
+	ref := manifest.Ref()
+	var owning []kube.Write
+	if live == nil {
+		p.inv.forgetHandover(ref)
+	} else {
+		// All apps apply under one name, so what another app set would be taken for dropped.
+		if writes := kube.Disown(live, OwnerLabel); writes != nil {
+			p.do("", writes...)
+			return errApplying
+		}
+		if err := p.noteHandover(live); err != nil {
+			return err
+		}
+		// A revert leaves others the fields that they share with the failed version.
+		if p.keepOneWayChanges(manifest, live); !holdsData(ref) {
+			owning = kube.Own(live, p.inv.Change.Event != rollback && writer(live) != p.Version)
+		}
+	}
+	would, err := p.try(kube.Apply(manifest), "apply "+manifest.Annotation(stampAnnotation))
+	switch {
+	case errors.Is(err, kube.ErrUnknownKind) && p.definitionOf(ref) != nil && p.waited("the kind", ref.Type()) < p.patience():
+		return kube.NotYet(err)
+	case errors.Is(err, kube.ErrUnfit) && owning != nil: // what does not fit may be a field that it shares
+		p.do("", owning...)
+		return errApplying
+	case errors.Is(err, kube.ErrUnfit) && live != nil && replaceable(ref):
+		return p.refit(manifest, live, err)
+	case err != nil:
+		return err
+	}
+	if err := p.spareOthersFields(manifest, live, would, true); err != nil {
+		return err
+	}
+	noteFields(manifest, would)
+	p.do("", slices.Concat(owning, p.returnFields(live, would), p.passScale(manifest, live))...)
+	p.out.Actions = append(p.out.Actions, Action{Write: kube.Apply(manifest), Says: fmt.Sprint("applied ", ref), Settles: !isHook(manifest), Over: live.UID()})
+	return errApplying
+}
+
+// refit follows an apply that the server finds invalid. It makes the parts of the spec that were refused exactly the
+// manifest's, since the server's defaults there may not fit the rest, as rollingUpdate does not fit Recreate. If that
+// would not do, a field is immutable, and the object is replaced.
+func (p *planner) refit(manifest, live kube.Object, refusal error) error {
+	// Nothing is given up for a manifest that is wrong in itself.
+	fresh, err := p.try(kube.Save(beside(manifest)), "afresh")
+	if errors.Is(err, kube.ErrUnfit) { // it names the trial object
+		return refusal
+	} else if err != nil {
+		return err
+	}
+	parts := kube.RefusedParts(refusal)
+	// In an object that was handed over, nothing tells the defaults from what its maker gave its pods.
+	ofPods := slices.Contains(parts, "template") || slices.Contains(parts, "jobTemplate")
+	if len(parts) > 0 && !runsOnce(live.Ref()) && (!ofPods || !p.inv.isAdopted(live.Ref())) {
+		overwrite := kube.Overwrite(live, manifest, parts)
+		would, err := p.try(overwrite, "overwrite")
+		if err == nil {
+			if err = p.spareOthersFields(manifest, live, would, !ofPods); err == nil {
+				p.passScale(manifest, live) // for its note, since this write sets the replicas too
+				p.do("", overwrite)
+				return errApplying
+			}
+		}
+		if refusal = err; !errors.Is(err, kube.ErrUnfit) {
+			return err
+		}
+	}
+	return p.replace(manifest, live, fresh, refusal)
+}
+
+// beside is a manifest that does not collide with the object that it would replace.
+func beside(manifest kube.Object) kube.Object {
+	object := manifest.Clone()
+	object.Set(fmt.Sprintf("t%.16s", digest.Of([]byte(manifest.Ref().Name)).String()), "metadata", "name")
+	if object.Ref().Type() == "Service" {
+		for _, port := range object.List("spec", "ports") {
+			delete(port, "nodePort")
+		}
+		delete(object.Map("spec"), "healthCheckNodePort")
+		if object.Text("spec", "clusterIP") != "None" {
+			delete(object.Map("spec"), "clusterIP")
+			delete(object.Map("spec"), "clusterIPs")
+		}
+	}
+	return object
+}
+
+// replace deletes an object that cannot be changed, unless data would go with it. fresh is what would take its place.
+func (p *planner) replace(manifest, live, fresh kube.Object, refusal error) error {
+	isSet := live.Ref().Type() == kube.StatefulSet
+	keepsPods := isSet && podsFit(manifest, live)
+	switch {
+	case p.inv.isAdopted(live.Ref()):
+		return fmt.Errorf("%w; it is not replaced, since it has only just been handed over", refusal)
+	case live.Kept() && manifest.Kept():
+		return fmt.Errorf("%w; it is not replaced, since it is marked to be kept", refusal)
+	case kube.OthersWrote(live):
+		return fmt.Errorf("%w; it is not replaced, since it holds keys that others wrote", refusal)
+	case isSet && !keepsPods && deletesClaims(live) && !p.inv.Change.goesBack():
+		return fmt.Errorf("%w; it is not replaced, since its claims would be deleted with it", refusal)
+	}
+	if err := p.spareOthersFields(manifest, live, fresh, false); err != nil {
+		return err
+	}
+	if err := sum(p.listClaims(live), p.growClaims(manifest)); err != nil {
+		return err
+	}
+	p.inv.keepScale(live)
+	why := fmt.Sprint("to replace it: ", refusal)
+	if !keepsPods {
+		return p.discard(live, why)
+	}
+	p.do(fmt.Sprintf("deleted %v, %s", live.Ref(), why), kube.DeleteAlone(live))
+	return errLeaving
+}
+
+// discard deletes an object to make room, and leaves every claim. It is never nil: the next plan sees the object gone.
+func (p *planner) discard(live kube.Object, why string) error {
+	if err := sum(p.awaitHook(live), p.keepOwnedClaims(live), p.detachClaims(live)); err != nil {
+		return err
+	}
+	p.do(fmt.Sprintf("deleted %v, %s", live.Ref(), why), deletion(live))
+	return errLeaving
+}
+
+// deletion fails for a Job or a Pod that has changed since it was read, which may have begun its work.
+func deletion(live kube.Object) kube.Write {
+	if runsOnce(live.Ref()) {
+		return kube.DeleteUnchanged(live)
+	}
+	return kube.Delete(live)
+}
+
+// podsFit reports whether a StatefulSet can take over the running pods of another.
+func podsFit(set, old kube.Object) bool {
+	sameName := func(x, y kube.Object) bool { return x.Ref().Name == y.Ref().Name }
+	return reflect.DeepEqual(set.Get("spec", "selector"), old.Get("spec", "selector")) && set.Text("spec", "serviceName") == old.Text("spec", "serviceName") &&
+		slices.EqualFunc(set.List("spec", "volumeClaimTemplates"), old.List("spec", "volumeClaimTemplates"), sameName)
+}
+
+var storagePath = []string{"spec", "resources", "requests", "storage"}
+
+// keepOneWayChanges puts in a manifest what Kubernetes cannot take back, so that
+// an earlier release can be applied after a later one.
+func (p *planner) keepOneWayChanges(object, live kube.Object) {
+	switch object.Ref().Type() {
+	case "Pod":
+		keepRunningImages(object, live)
+	case kube.Claim:
+		if kube.Storage(object) < kube.Storage(live) {
+			p.note("%v stays at %v, since a claim cannot shrink", object.Ref(), live.Get(storagePath...))
+			object.Set(live.Get(storagePath...), storagePath...)
+		}
+		for _, field := range []string{"storageClassName", "volumeName"} {
+			if object.Get("spec", field) == nil && live.Get("spec", field) != nil {
+				object.Set(live.Get("spec", field), "spec", field)
+			}
+		}
+	case kube.Definition:
+		stored, _ := live.Get("status", "storedVersions").([]any)
+		for _, version := range live.List("spec", "versions") {
+			listed := slices.ContainsFunc(object.List("spec", "versions"), func(v kube.Object) bool { return v.Text("name") == version.Text("name") })
+			if !listed && slices.Contains(stored, version["name"]) {
+				p.note("%v keeps version %s, in which objects may be stored", object.Ref(), version.Text("name"))
+				version = version.Clone()
+				version["storage"] = false
+				versions, _ := object.Get("spec", "versions").([]any)
+				object.Set(append(versions, map[string]any(version)), "spec", "versions")
+			}
+		}
+	}
+}

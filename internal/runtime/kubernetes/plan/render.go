@@ -1,0 +1,135 @@
+package plan
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/image"
+	"lodestar/internal/protocol/wire"
+	"lodestar/internal/runtime/kube"
+)
+
+const restartAnnotation = "lodestar/restart"
+
+// Render is what an instance desires: its release's objects, as they run from a machine's registry.
+func Render(in agent.Instance, opened kube.Release, registry string) (Desired, error) {
+	d := Desired{
+		App: in.App, Generation: in.Generation, Holder: in.ID, Environment: environment(in), Variables: in.Spec.Env, Restart: in.Restart,
+		LastGood: in.Good || in.Reverts, Rollback: in.Rollback, Reverts: in.Reverts, Abandon: in.Abandon,
+		Deadline: time.Duration(in.Spec.Rollout.Deadline), Registry: registry, Secrets: in.Mask(),
+	}
+	// That tells apart what Helm would call revisions. A restart is no new one.
+	d.Version = digest.Of(wire.Encode([]any{in.Release, d.Environment.Ref().Name})).String()[:16]
+	objects, err := opened.Objects()
+	d.Objects = slices.DeleteFunc(objects, kube.Object.IsTest)
+	for n, object := range d.Objects {
+		if object.Ref().Name == "" { // each version gets a name of its own, on whichever machine
+			name := fmt.Sprintf("%.58s%.5s", object.Text("metadata", "generateName"), digest.Of(wire.Encode([]any{d.Version, n})).String())
+			object.Set(name, "metadata", "name")
+		}
+		if object.Ref().Type() == "Secret" {
+			encodeStringData(object)
+		}
+		// A chart writes that for a value that is not given. Applied, it would scale to one.
+		if isScalable(object.Ref()) && object.Get("spec", "replicas") == nil {
+			delete(object.Map("spec"), "replicas")
+		}
+		// What kubectl get writes would pin an object to one that is long gone.
+		for _, field := range []string{"uid", "resourceVersion", "managedFields"} {
+			delete(object.Map("metadata"), field)
+		}
+		kube.EachImage(object, func(holder kube.Object) {
+			found, findErr := opened.Find(holder.Text("image"), runtime.GOARCH)
+			if err = cmp.Or(err, findErr); found != nil {
+				holder["image"] = registry + "/" + Pinned(in.App, found)
+				if holder["imagePullPolicy"] == "Never" { // no node has it under that name
+					holder["imagePullPolicy"] = "IfNotPresent"
+				}
+			}
+		})
+		if pod := kube.PodOf(object); pod != nil {
+			d.adapt(object.Ref().Type(), pod)
+		}
+	}
+	return d, err
+}
+
+// Pinned is how one of an app's images is named after the registry's address.
+func Pinned(app string, own *image.Image) string { return fmt.Sprintf("%s@%s", app, own.Digests[0]) }
+
+// encodeStringData does what the server would. There, a key that a later release
+// drops from stringData would stay in data, since nobody had applied it there.
+func encodeStringData(secret kube.Object) {
+	for key := range secret.Map("stringData") {
+		secret.Set(base64.StdEncoding.EncodeToString([]byte(secret.Text("stringData", key))), "data", key)
+	}
+	if secret.Map("stringData") != nil {
+		delete(secret, "stringData")
+	}
+}
+
+// dropOverridden keeps the last of a container's variables of one name, which is
+// the one that counts. Charts repeat them, and a server-side apply refuses that.
+func dropOverridden(container kube.Object) {
+	variables := container.List("env")
+	var kept []any
+	for i, variable := range variables {
+		name := variable.Text("name")
+		// A later value may be built on this one.
+		later := variables[i+1:]
+		used := slices.ContainsFunc(later, func(v kube.Object) bool { return strings.Contains(v.Text("value"), "$("+name+")") })
+		if used || !slices.ContainsFunc(later, func(v kube.Object) bool { return v.Text("name") == name }) {
+			kept = append(kept, map[string]any(variable))
+		}
+	}
+	if len(kept) < len(variables) {
+		container["env"] = kept
+	}
+}
+
+// adapt adds nothing that differs between generations or machines, since any
+// change to a template restarts its pods.
+func (d Desired) adapt(kind string, pod kube.Object) {
+	pod.Set(d.App, "metadata", "labels", OwnerLabel)
+	if d.Restart != 0 && (strings.HasPrefix(kind, "apps/") || neverRolls(kind)) {
+		pod.Set(strconv.FormatUint(d.Restart, 10), "metadata", "annotations", restartAnnotation)
+	}
+	for _, container := range kube.Containers(pod) {
+		dropOverridden(container)
+		if container["terminationMessagePolicy"] == nil { // it puts a failure's last lines in the pod's status
+			container["terminationMessagePolicy"] = "FallbackToLogsOnError"
+		}
+		if name := d.Environment.Ref().Name; name != "" {
+			sources, _ := container["envFrom"].([]any)
+			container["envFrom"] = append(sources, map[string]any{"secretRef": map[string]any{"name": name}})
+		}
+	}
+}
+
+func environmentPrefix(app string) string { return "lodestar." + app + "." }
+
+// environment is the Secret with the app's variables, if it has any. Its name changes with them, so pods
+// restart, and old pods keep the old values. That comes from the sealed secrets, so it gives none away.
+func environment(in agent.Instance) kube.Object {
+	if len(in.Spec.Env)+len(in.Spec.Sealed) == 0 {
+		return nil
+	}
+	name := fmt.Sprintf("%s%.12s", environmentPrefix(in.App), digest.Of(wire.Encode([]any{in.Spec.Env, in.Spec.Sealed})).String())
+	secret := kube.Ref{APIVersion: "v1", Kind: "Secret", Name: name}.Object()
+	secret.Annotate(sealedAnnotation, strings.Join(slices.Sorted(maps.Keys(in.Spec.Sealed)), " "))
+	for key, value := range in.Env {
+		if key != "LODESTAR_GENERATION" && key != "LODESTAR_MACHINE" {
+			secret.Set(base64.StdEncoding.EncodeToString([]byte(value)), "data", key)
+		}
+	}
+	return secret
+}

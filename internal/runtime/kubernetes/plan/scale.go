@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// A workload whose manifest has no replicas is scaled by someone else. Made again from that alone,
+// or applied after a manifest that had them, it would have one, and a StatefulSet may delete the claims of the others.
+
+func isScalable(ref kube.Ref) bool {
+	return slices.Contains([]string{"apps/Deployment", "apps/ReplicaSet", kube.StatefulSet}, ref.Type())
+}
+
+func scaledByManifest(live kube.Object) bool {
+	return slices.Contains(kube.Managers(live, "spec", "replicas"), kube.FieldManager)
+}
+
+// keepScale comes before a workload is deleted. The one that is made next may be
+// another version's, so it does not go by this one's manifest.
+func (v *inventory) keepScale(live kube.Object) {
+	if isScalable(live.Ref()) {
+		v.Scales[live.Ref().String()] = v.scaleOf(live)
+	}
+}
+
+// scaleOf is the replicas that a workload is to have if its manifest gives none.
+// A manifest's zero is not passed on: no autoscaler would raise it, and no pod would prove the version.
+func (v *inventory) scaleOf(live kube.Object) int64 {
+	now := live.Number("spec", "replicas")
+	if !scaledByManifest(live) {
+		return now
+	}
+	if before, taken := v.Taken[live.Ref().String()]; taken && v.Change.goesBack() {
+		return before
+	} else if now == 0 {
+		now = before
+	}
+	return max(now, 1)
+}
+
+// passScale comes before an apply that takes a workload's replicas over, gives them up, or makes the workload again.
+func (p *planner) passScale(manifest, live kube.Object) []kube.Write {
+	ref := manifest.Ref()
+	if !isScalable(ref) {
+		return nil
+	}
+	replicas, areOthers := p.inv.Scales[ref.String()]
+	if live != nil {
+		replicas, areOthers = p.inv.scaleOf(live), !scaledByManifest(live)
+	}
+	if manifest.Get("spec", "replicas") != nil {
+		// The first note stands, even if someone scales the workload between two manifests that name them.
+		if _, noted := p.inv.Taken[ref.String()]; areOthers && !noted {
+			p.inv.Taken[ref.String()] = replicas
+		}
+		return nil
+	}
+	// They change together with the rest, so that the pods and the policy of another version have no part in it.
+	// With no stamp, the next plan does not take that for the whole change.
+	whole, alone := manifest.Clone(), ref.Object()
+	delete(whole.Map("metadata", "annotations"), stampAnnotation)
+	whole.Set(replicas, "spec", "replicas")
+	alone.Set(replicas, "spec", "replicas")
+	switch {
+	case live == nil && areOthers:
+		return []kube.Write{kube.ApplyAs(kube.ScaleManager, whole)}
+	case live != nil && !areOthers:
+		return []kube.Write{kube.Apply(whole), kube.ApplyAs(kube.ScaleManager, alone)}
+	}
+	return nil
+}
+
+// forgetScales follows a version's becoming ready. Until it is the last good one, a revert may need those of what it pruned.
+func (p *planner) forgetScales() {
+	for _, ref := range p.want.refs {
+		delete(p.inv.Scales, ref.String())
+	}
+	if p.LastGood {
+		clear(p.inv.Scales)
+		maps.DeleteFunc(p.inv.Taken, func(name string, _ int64) bool {
+			return !slices.ContainsFunc(p.inv.Objects, func(ref kube.Ref) bool { return ref.String() == name })
+		})
+	}
+}

@@ -1,0 +1,78 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// vet refuses a new version before its first write, for any fault that none of its own writes could mend.
+// The server's other refusals may be about a namespace, a definition or an account that is yet to come.
+func (p *planner) vet() error {
+	if p.want.twin != (kube.Ref{}) {
+		return fmt.Errorf("%v is there twice, since an object that names no namespace goes to %s", p.want.twin, p.Namespace)
+	}
+	errs := []error{p.want.unplaced, p.vetSelectors()}
+	for _, object := range p.want.owned() {
+		errs = append(errs, about(object.Ref(), p.vetObject(object)))
+	}
+	if at := slices.IndexFunc(errs, isLasting); at >= 0 {
+		return errs[at]
+	}
+	return cmp.Or(errs...)
+}
+
+func (p *planner) vetObject(object kube.Object) error {
+	ref := object.Ref()
+	live, err := p.own(ref)
+	switch {
+	case errors.Is(err, kube.ErrNotYet) && lists(p.inv.Objects, ref): // the release's workloads may mend what serves it
+		return nil
+	case err != nil:
+		return err
+	case isCustom(ref) && p.definitionOf(ref) != nil, isHook(object) && (live != nil || !p.willRun(object)):
+		return nil
+	}
+	_, err = p.apart(func() error { return p.change(p.stamped(object), live) })
+	isOwnFault := errors.Is(err, kube.ErrUnfit) || errors.Is(err, kube.ErrMalformed) || errors.Is(err, errOthersField)
+	if isOwnFault || errors.Is(err, kube.ErrConflict) { // a dry run that someone's write has crossed shows nothing
+		return err
+	}
+	return nil
+}
+
+// vetSelectors refuses a workload that would adopt another of the app's objects, or be adopted by one.
+// It would pass its trial on pods that are not its own, and whichever was pruned would take the other along.
+func (p *planner) vetSelectors() error {
+	all := those(p.want.objects, func(object kube.Object) bool { return kube.PodOf(object) != nil })
+	wanted := len(all)
+	for _, ref := range p.inv.Objects {
+		if !isCustom(ref) && !lists(p.want.refs, ref) {
+			// What cannot be read is reported when it is pruned.
+			if live, _ := p.own(ref); kube.PodOf(live) != nil && !live.Deleting() {
+				all = append(all, live)
+			}
+		}
+	}
+	for i, object := range all {
+		if kind := object.Ref().Type(); kind != "Pod" && kind != "apps/ReplicaSet" || i >= wanted && kind == "Pod" && kube.IsOver(object) {
+			continue
+		}
+		for j, workload := range all {
+			if min(i, j) < wanted && kube.Adopts(workload, object) && (max(i, j) >= wanted || !p.hasAdopted(workload, object)) {
+				return fmt.Errorf("the selector of %v matches the labels of %v, which it would adopt; give one of them other labels", workload.Ref(), object.Ref())
+			}
+		}
+	}
+	return nil
+}
+
+// hasAdopted reports whether an app already runs so. If a release keeps both objects, that changes nothing.
+func (p *planner) hasAdopted(workload, object kube.Object) bool {
+	above, _ := p.get(workload.Ref())
+	below, _ := p.get(object.Ref())
+	return above != nil && kube.Owns(above, below)
+}
