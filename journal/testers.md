@@ -70,7 +70,6 @@ Most come from reading the code.
 - A cluster's clock that is centuries ahead may overflow the timer for a fetched file.
 - An exported release may cross the links too.
 - An intent's list of what it also undoes has no bound.
-- A held failure on a cluster of 7496711 may be called degraded while its old instances serve.
 - After the replicas restarted, one `deploy` said that it waited behind 4 MB when 3 kB were queued.
 
 **Kubernetes**

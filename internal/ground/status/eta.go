@@ -49,7 +49,7 @@ func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, fo
 	arrives, known := v.arrival(pair, step, forecast)
 	wait := v.obstacleOf(pair, step, app)
 	heldBack := !pair.Begun(step) && (step.HeldBack() || v.misfit(pair, step, app) != "")
-	return slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore)}, time.Time.Compare), known && !wait.open && !heldBack
+	return slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare), known && !wait.open && !heldBack
 }
 
 // unconfirmed reports whether word of something that was planned for a time is overdue.

@@ -93,3 +93,16 @@ func TestASmallEarlierPatchDoesNotShrinkALargeChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAForecastCountsTheRequiredRolloutsBeforeIt(t *testing.T) {
+	r := installed(t)
+	for version := 2; version <= 4; version++ {
+		required := slow(version)
+		required.Required = true
+		r.Submit(required)
+	}
+	r.Submit(slow(5))
+	if got := r.row("a").ETA.Sub(r.Fixture.Now); got != 2*time.Minute+4*30*time.Minute {
+		t.Errorf("four upgrades of half an hour take %v", got)
+	}
+}

@@ -3,11 +3,43 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 )
+
+const (
+	// waivedStall is how long a cluster lets a waived rollout go without proving an instance, besides its trial.
+	waivedStall = 15 * time.Minute
+	// mostTimed bounds the specs that one forecast reads of the required steps before it.
+	mostTimed = 8
+)
+
+// requiredEnd is the earliest that the required rollouts before a step can be out of its way.
+func (v View) requiredEnd(pair *ledger.Pair, step ledger.Step) (ends time.Time) {
+	if pair.Begun(step) {
+		return ends
+	}
+	current := pair.Reported().Generation
+	for i := range pair.Steps {
+		if waived := &pair.Steps[i]; waived.Generation == current && waived.Abandoned && !waived.Settled() {
+			app := v.specOf(pair, *waived, ledger.Generation{})
+			ends = v.lastAdvance(pair).Add(waivedStall + time.Duration(app.Rollout.MinHealthy))
+		}
+	}
+	required := requiredBefore(pair, step)
+	for _, earlier := range required[:min(len(required), mostTimed)] {
+		begins, _ := v.intentArrival(pair, *earlier)
+		if pair.Begun(*earlier) {
+			begins = v.lastAdvance(pair)
+		}
+		begins = slices.MaxFunc([]time.Time{begins, ends, api.Unix(earlier.NotBefore)}, time.Time.Compare)
+		ends = begins.Add(v.trials(pair, *earlier, v.specOf(pair, *earlier, ledger.Generation{})))
+	}
+	return ends
+}
 
 // requiredBefore lists the steps that must settle before one may begin.
 func requiredBefore(pair *ledger.Pair, step ledger.Step) (required []*ledger.Step) {

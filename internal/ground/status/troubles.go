@@ -63,7 +63,7 @@ func (v View) lacksInstances(pair *ledger.Pair) bool {
 		unplanned = !v.restartTakes(pair, missing)
 	// With `replicas: all`, none are wanted if no machine fits.
 	case shown.State == message.RollingOut && (missing > 0 || shown.Healthy+shown.Old == 0):
-		unplanned = shown.Stuck && v.hasServed(pair)
+		unplanned = (shown.Stuck || shown.Healthy+shown.Old == 0 && !v.rolloutTakesAll(pair)) && v.hasServed(pair)
 	default:
 		return false
 	}
@@ -76,6 +76,19 @@ func (v View) lacksInstances(pair *ledger.Pair) bool {
 func (v View) restartTakes(pair *ledger.Pair, missing int) bool {
 	shown := pair.Shown.Status
 	return shown.Restarting && shown.Note == "" && missing <= v.servingSpec(pair).Rollout.Batch(shown.Replicas)
+}
+
+// rolloutTakesAll reports whether the rollout under way accounts for an app with no healthy instance:
+// it may replace them all at once, and has not been long about it.
+func (v View) rolloutTakesAll(pair *ledger.Pair) bool {
+	shown := pair.Shown.Status
+	step, _ := v.Ledger.Step(pair.Cluster, pair.App, shown.Generation)
+	serving, next := v.servingSpec(pair), v.specOf(pair, step, ledger.Generation{})
+	if next.Job {
+		return true
+	}
+	atOnce := min(v.placeable(pair, serving), shown.Replicas) <= next.Rollout.Batch(shown.Replicas)
+	return atOnce && taken(*pair.Site().Moment).Sub(v.lastAdvance(pair)) <= overdueAfter
 }
 
 // hasServed reports whether an app has had instances that should still be up.

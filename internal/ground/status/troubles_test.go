@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 const degraded, jobFailed = "app-degraded/nav on a", "job-failed/nav on a"
@@ -199,5 +200,24 @@ func TestEachGenerationThatTheGroundHasLostIsAlertedUntilItIsReplaced(t *testing
 		if alerts, _ := r.view(lt.Admin).Alerts(); slices.ContainsFunc(alerts, func(a api.Alert) bool { return a.Kind == api.GenerationLost }) {
 			t.Errorf("%+v", alerts)
 		}
+	}
+}
+
+func TestARolloutThatIsNotStuckExcusesOnlyTheOutageThatItNeeds(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		r := newRelayed(t)
+		for version := range 2 {
+			r.Submit(deployWith(lt.App, func(a *spec.App) { a.Replicas = spec.Replicas(replicas) }))
+			if version == 0 {
+				r.later(message.Report{}, serving(3, ""))
+			}
+		}
+		down := message.AppStatus{Generation: 2, State: message.RollingOut, Replicas: replicas}
+		if r.later(message.Report{}, down); replicas == 1 {
+			r.want()
+			r.Fixture.Now = r.Fixture.Now.Add(20 * time.Minute)
+			r.later(message.Report{}, down)
+		}
+		r.want(degraded)
 	}
 }

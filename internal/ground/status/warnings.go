@@ -106,7 +106,7 @@ func (v View) wantedSpec(pair *ledger.Pair) spec.App {
 func (v View) timeWarnings(pair *ledger.Pair, step ledger.Step, app spec.App, target api.Target, forecast planner.Forecast) []api.Warning {
 	wait, staged := v.obstacleOf(pair, step, app), api.Unix(step.NotBefore)
 	arrives, routed := v.arrival(pair, step, forecast)
-	begins := slices.MaxFunc([]time.Time{arrives, wait.until}, time.Time.Compare)
+	begins := slices.MaxFunc([]time.Time{arrives, wait.until, v.requiredEnd(pair, step)}, time.Time.Compare)
 	switch {
 	case wait.open:
 		return []api.Warning{{Kind: api.WarnBlocked, App: wait.need, Message: "it will wait: " + wait.reason}}
