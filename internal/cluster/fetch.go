@@ -83,7 +83,7 @@ func (d *controls) locate(e *oneOff, a *tracked) {
 		return
 	}
 	for _, s := range c.present(a) {
-		if s.DataSince != 0 && (e.Machine == message.AnyMachine || s.Machine == e.Machine) {
+		if named := s.Machine == e.Machine; (named || e.Machine == message.AnyMachine) && s.MayBeRead(a.Record.Purged, named) {
 			e.owing = append(e.owing, s.Machine)
 			d.askMachine(e, s.Machine, order.ReadFile{Step: order.LookForFile})
 		}

@@ -31,3 +31,20 @@ func TestAFetchDoubtsAnUnheardMachineThoughTheAppWasOnceStateful(t *testing.T) {
 	s.Run(time.Hour)
 	contains(t, s.ask(message.Request{ID: 1, Action: message.Fetch, App: web, Machine: message.AnyMachine, Path: "rows"}).Problem, "machines [2] are out of reach")
 }
+
+func TestAFetchReadsNoDataThatAPurgeHasMissedOrAReplicaHasLeft(t *testing.T) {
+	fetch := message.Request{ID: 1, Action: message.Fetch, App: web, Machine: message.AnyMachine, Path: "rows"}
+	s := installed(t, 3)
+	s.machines[0].powerOff()
+	s.Run(time.Second)
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.expect(2, message.Removed)
+	s.After(10*time.Second, s.machines[0].Host.Start)
+	contains(t, s.ask(fetch).Problem, "no machine that was asked")
+
+	s = vacated(t)
+	s.machines[1].reinstall(false)
+	s.machines[2].reinstall(false)
+	s.Run(time.Hour)
+	contains(t, s.ask(fetch).Problem, "no machine that was asked")
+}

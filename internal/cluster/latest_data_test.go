@@ -221,3 +221,31 @@ func TestARedeployReturnsToAMachineThatWasDrainedWithNowhereToGo(t *testing.T) {
 	s.install(stateless(4, 1))
 	equal(t, "its machine and data", s.data(), latest)
 }
+
+func TestOfTwoMachinesThatMissedARemovalAlikeTheLastToServeHasTheLatestData(t *testing.T) {
+	for _, firstReturns := range []bool{false, true} {
+		s := newSite(t, 1, 3)
+		s.assign(message.Drain, 2)
+		s.install(stateless(1, 1))
+		last := 1
+		for _, m := range s.machines[:2] {
+			m.Partition()
+			s.Run(time.Hour)
+		}
+		if firstReturns {
+			last = 0
+			s.machines[0].Heal()
+			s.Run(time.Hour)
+			s.machines[0].Partition()
+			s.Run(time.Hour)
+		}
+		s.send(message.Intent{App: web, Generation: 2, Remove: true})
+		s.expect(2, message.Removed)
+		for _, m := range s.machines[:2] {
+			m.Heal()
+			s.Run(time.Hour)
+		}
+		s.install(stateless(3, 1))
+		equal(t, "its machine", s.host(0).index, last)
+	}
+}

@@ -159,3 +159,15 @@ func TestAnOverrideRepeatsNoScheduledRun(t *testing.T) {
 	s.Run(4 * time.Hour)
 	equal(t, "the runs after the next time", len(s.runs), 3)
 }
+
+func TestStatusSaysWhyNothingHealsBelowAFloor(t *testing.T) {
+	s, _ := overriddenOnAnOldDisk(t)
+	s.answerOverride(message.Floor{Generation: 3, Reported: 2, Settled: 2})
+	staged := intent(3, "c")
+	staged.NotBefore = s.leader().now() + 7*24*3600
+	s.deploy(staged)
+	s.machines[0].crashAll()
+	s.expectWaiting(3, message.ForTimeAfterLoss)
+	s.expectRunning("")
+	contains(t, s.status().Note, "nothing starts until generation 3")
+}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -221,7 +222,7 @@ func (c *Controller) report() message.Report {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
 		}
 		if a.Record.Listed(c.heard) || a.Record.Phase == app.Removed && unpurged(c.present(a)) != "" {
-			report.Apps = append(report.Apps, c.status(a))
+			report.Apps = append(report.Apps, withFloor(c.status(a), a.Record))
 		}
 		report.Doubts = append(report.Doubts, c.doubts(a)...)
 		for _, log := range a.Record.Logs {
@@ -246,4 +247,13 @@ func (c *Controller) remembers() bool {
 	return c.established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *tracked) bool {
 		return c.keeper.App(a.Name).Floor.Bars(1) || a.Record.Floor.Generation > 0 || a.Record.Generation > 0 && !a.Record.Recorded
 	})
+}
+
+// withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
+func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
+	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && r.Target() != nil {
+		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
+			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
+	}
+	return status
 }

@@ -296,6 +296,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 			return
 		}
 		a.fence = hello.Fence
+		a.noteGreeting(hello)
 		for index := range a.sessions {
 			if a.sessions[index].role == order.Leader {
 				a.sessions[index].role = order.Follower

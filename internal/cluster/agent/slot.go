@@ -52,6 +52,8 @@ type stored struct {
 	KeepsTags bool `cbor:"52,keyasint,omitempty"`
 	// Used is as in order.Slot.
 	Used order.Use `cbor:"60,keyasint,omitzero"`
+	// Wanted is when a leader last ordered Version, or saw it and let it stay.
+	Wanted order.Moment `cbor:"61,keyasint,omitzero"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -236,6 +238,7 @@ func (s *slot) obey(o order.Order) {
 			s.Left = ""
 		}
 		s.noteUse(o.Generation, o.Run)
+		s.Wanted = order.Moment{Fence: s.agent.fence, Seq: o.Seq}
 		s.Generation, s.OrderedBy, s.edited = o.Generation, o.Generation, true
 		if o.Purge {
 			s.askPurge(o.PurgedBy)

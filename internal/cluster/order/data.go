@@ -38,3 +38,12 @@ func (s *Slot) Vacant() bool { return !s.HasData() && s.AtRest() }
 
 // AtRest reports whether nothing of the app runs on the machine, or is about to.
 func (s *Slot) AtRest() bool { return s.Version == 0 && !s.Busy && !s.Hook.State.Open() }
+
+// MayBeRead reports whether a fetch may read the machine's data. What a purge has missed is as good as
+// deleted. What is stale or untagged is read only from a machine that was named, as to decide about it.
+func (s *Slot) MayBeRead(purge uint64, named bool) bool {
+	if s.Doubt == Untagged {
+		return named
+	}
+	return s.DataSince >= max(1, purge) && (named || s.Replica != Stale)
+}

@@ -315,6 +315,19 @@ type Slot struct {
 type Use struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	End        End    `cbor:"2,keyasint,omitempty"`
+	// Wanted tells apart machines that missed the end alike, as when each was cut off in its turn.
+	Wanted Moment `cbor:"3,keyasint,omitzero"`
+}
+
+// Moment is a leader's greeting or order. It orders events on different machines without a clock.
+type Moment struct {
+	Fence Fence  `cbor:"1,keyasint"`
+	Seq   uint64 `cbor:"2,keyasint"`
+}
+
+// Compare orders moments, oldest first.
+func (m Moment) Compare(o Moment) int {
+	return cmp.Or(m.Fence.Compare(o.Fence), cmp.Compare(m.Seq, o.Seq))
 }
 
 // End is how a version left a machine.
@@ -330,7 +343,7 @@ const (
 
 // Compare orders uses, oldest first.
 func (u Use) Compare(o Use) int {
-	return cmp.Or(cmp.Compare(u.Generation, o.Generation), cmp.Compare(u.End, o.End))
+	return cmp.Or(cmp.Compare(u.Generation, o.Generation), cmp.Compare(u.End, o.End), u.Wanted.Compare(o.Wanted))
 }
 
 // Displaced reports whether a later generation's hook has run over a version

@@ -1,0 +1,61 @@
+package ground
+
+import (
+	"strings"
+	"testing"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// receipts keeps the last that was posted.
+type receipts struct {
+	board
+	last message.Receipt
+}
+
+func (r *receipts) Post(kind message.Kind, _ contact.Node, _ string, body []byte) {
+	if kind == message.KindReceipt {
+		r.last, _ = wire.Decode[message.Receipt](body)
+	}
+}
+
+func TestAClusterIsToldOnlyIfItHasGoneBackUnawares(t *testing.T) {
+	running := func(generation uint64) []message.AppStatus {
+		return []message.AppStatus{{App: lt.App, Generation: generation, State: message.Running}}
+	}
+	for name, c := range map[string]struct {
+		report message.Report
+		term   uint64
+		told   bool
+	}{
+		"an earlier report that comes late":     {message.Report{Epoch: 1, Index: 5, Apps: running(1)}, 1, false},
+		"a later report":                        {message.Report{Epoch: 1, Index: 15, Apps: running(2)}, 3, false},
+		"a new leader with a shorter log":       {message.Report{Epoch: 1, Index: 5, Apps: running(2)}, 3, true},
+		"a log that has grown past its old end": {message.Report{Epoch: 1, Index: 15, Apps: running(1)}, 3, true},
+		"a new epoch that claims to remember":   {message.Report{Epoch: 2, Remembers: true}, 3, true},
+		"a new epoch after a declaration":       {message.Report{Epoch: 2}, 3, false},
+	} {
+		d, posted := lt.New(), &receipts{board: board{}}
+		out := outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: posted, alias: strings.ToUpper}
+		out.forget()
+		hear := func(term uint64, report message.Report) {
+			heard := &ledger.Heard[message.Report]{Cluster: "a", Stamp: message.Stamp{Epoch: report.Epoch, Term: term}, Body: report}
+			out.weigh(heard)
+			d.Do(ledger.Command{Report: heard})
+			out.update(ledger.Change{})
+		}
+		d.Submit(lt.Deploy(1, "a"))
+		d.Submit(lt.Deploy(2, "a"))
+		hear(2, message.Report{Epoch: 1, Index: 10, Apps: running(2)})
+		if hear(c.term, c.report); posted.last.WentBack != c.told {
+			t.Errorf("after %s, the receipt is %+v", name, posted.last)
+		}
+		if hear(1, message.Report{Epoch: 3, Apps: running(1)}); posted.last.WentBack {
+			t.Errorf("after %s, it is still told once it has begun an epoch", name)
+		}
+	}
+}
