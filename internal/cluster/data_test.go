@@ -275,3 +275,16 @@ func TestAnAppThatBecomesStatefulWaitsForItsDataHoweverLong(t *testing.T) {
 		}
 	}
 }
+
+func TestDataThatGoesJustAfterASlowFirstStartIsMissed(t *testing.T) {
+	s := newSite(t, 1, 1)
+	home := s.machines[0]
+	home.full = true
+	s.After(time.Hour, func() { home.full = false })
+	s.deploy(unhooked(stateful(1, 1)))
+	s.await("a start", func() bool { return len(s.starts) == 1 })
+	s.Run(time.Second)
+	dataLosses["a deletion as it runs"](home)
+	s.Run(time.Hour)
+	equal(t, "the doubts", s.doubts(), "0@0 missing; ")
+}

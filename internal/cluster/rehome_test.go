@@ -228,3 +228,14 @@ func TestADeadMachineIsNotWhereAJobLastRan(t *testing.T) {
 	s.Run(2 * time.Hour)
 	equal(t, "the job's machine", s.leader().keeper.App(web).Run.Claim.Machine, 1)
 }
+
+func TestAnAppThatWasHealedAtAHigherReplicasHomeStaysThere(t *testing.T) {
+	s := newSite(t, 1, 2)
+	s.install(stateful(1, 2))
+	s.install(stateless(2, 1))
+	s.machines[0].powerOff()
+	s.Run(time.Hour)
+	s.After(time.Hour, s.machines[0].Host.Start)
+	s.install(stateful(3, 1))
+	equal(t, "replicas", s.replicas(), "1=0 ")
+}

@@ -12,6 +12,6 @@ The next tester found that an export still left that release out, which is mende
 
 **Still open.** That tester also found that the last row's app stays down if its last deploy had failed, or it had returned to its last good release. The cluster then waits for a release that is not the first step's. It did so before too, and no fix was built. `TestKnownBugALostReleaseIsNotSentBehindAFailureWhileARemovalWaits` shows the first form.
 
-**Cost.** A cluster that began a staged generation early under a wrong clock, never reported it, had that clock set back, and then lost every keeper's disk, can start the release before.
+**Cost.** A cluster that began a staged generation early under a wrong clock, never reported it, had that clock set back, and then lost every keeper's disk, can start the release before. So the second row was [taken back](../after-a-loss.md#floors).
 
 **Tests.** `TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun`, `TestALostReleaseIsSentWhileARemovalWaits`.

@@ -19,6 +19,8 @@ A tester of this fix found that stale data with a note always beat the latest on
 
 **Limits.** An app that is not stateful waits for no machine, so one that is deployed while its latest data is out of reach starts elsewhere. Two machines rank alike if both missed the removal in the same state, or neither has a note, as when 7496711 stopped the app. If it stopped the app on the last machine only, which was then upgraded, one that a rollout had left earlier ranks first.
 
+**Later.** The tie was reproduced: two machines that are cut off in turn both find the removal running, and the first one won. The note now also has the last greeting or order under which a leader left the version in place (`order.Moment`). The order alone was not enough, since a machine that returns and serves again is given none. An app that is redeployed as stateful now waits for the machine that it last ran on. One that is not stateful still waits for none, which is what that key means.
+
 **Cost.** One small field in an agent's slot and its news, which 7496711 skips.
 
 **Tests.** `cluster/latest_data_test.go`. `TestARedeployStartsWhereItsHookRanThoughItsFormerMachineReturns` and `TestADeadMachineIsNotWhereAJobLastRan` are from the first attempt.

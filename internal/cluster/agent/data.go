@@ -50,6 +50,12 @@ type data struct {
 	pause time.Duration
 }
 
+// inspectAfresh ends the pauses that have grown during a wait.
+func (d *data) inspectAfresh() {
+	stop(&d.next)
+	d.pause = 0
+}
+
 // inspect looks at the directory off the loop, since the app's disk may hang.
 func (s *slot) inspect(done func()) {
 	a, replica, since, ended := s.agent, s.replica, s.DataSince, s.data.ended
@@ -110,8 +116,7 @@ func (s *slot) stepData() {
 	unwritten := stateful && s.instance != nil && !d.had.Files
 	unmounted := d.doubt != 0 || stateful && s.DataSince == 0
 	if !unwritten && !unmounted {
-		stop(&d.next)
-		d.pause = 0
+		d.inspectAfresh()
 		return
 	}
 	longest := lastInspection

@@ -20,6 +20,7 @@ func (s *slot) claimData(version *order.Version, env map[string]string) {
 	} else if err == nil {
 		s.tagReplica(number + 1)
 	}
+	s.data.inspectAfresh()
 }
 
 // claimForSurvivor is claimData for what an earlier agent started. That was given a directory, so if

@@ -173,6 +173,9 @@ func (s *slot) prove() {
 	s.trial.end()
 	s.trial = trial{proved: true, round: s.trial.round + 1}
 	s.instance.phase, s.instance.inherited = order.Proven, false
+	if s.replica > 0 {
+		s.inspect(func() {})
+	}
 	s.Proved, s.edited = s.Version.ID, s.edited || s.Proved != s.Version.ID
 	s.changed()
 }

@@ -45,9 +45,12 @@ func (v View) inUse(version *order.Version) []int {
 		used := v.runsGood(v.machine(home)) || v.Good.Spec.Job && v.workedOn(home)
 		return !v.machine(home).Present || !used
 	})
+	instances := len(v.where(func(_ int, m Machine) bool { return m.Present && v.runsGood(m) }))
+	whole := v.Good.Spec.Job || v.Good.Spec.Replicas != spec.All && instances >= int(v.Good.Spec.Replicas)
 	for replica, home := range homes {
 		m := v.machine(home)
-		if left := m.Heard && m.Version == 0 && (m.Fetch == 0 || v.Good.Spec.Job); left && len(running) > 0 {
+		left, replaced := m.Heard && m.Version == 0 && (m.Fetch == 0 || v.Good.Spec.Job), !m.Present && whole && !v.workedOn(home)
+		if (left || replaced) && len(running) > 0 {
 			homes[replica], running, higher = running[0], running[1:], nil
 		}
 	}

@@ -1,0 +1,68 @@
+# After a loss, nothing is guessed
+
+## The problem
+
+Five known bugs had one root. Once too many keepers had lost their disks, the cluster filled each gap with its best guess.
+
+| Guess | What went wrong |
+|---|---|
+| The homes are those that some machine remembers | A machine that was off at its retirement remembered itself. That home was retired, so the replica started empty elsewhere |
+| Data with no tag is no data | Another replica started on it, and a purge missed it |
+| The controls with the highest count are the latest | An old disk's drains replaced a later hold |
+| The highest restart has yet to be done | An old disk restarted an app once more |
+| A staged generation has not begun if two clocks say so | Under a clock that had been ahead, the release before could start after it |
+
+Each earlier fix had given one more field its own epoch. And a case showed a sixth guess that needs no declaration: a home that came back with an empty disk looked like one that was never used, so its replica started empty without a word.
+
+## Old knowledge only forbids
+
+`known.Value` has one `Declared`. Generations, hooks, floors and purges bear the ground's numbers, which no loss resets, so they merge from any disk. Homes, runs, restarts, controls, voters and rosters are counted by the cluster, and a value from before the declaration loses them (`Value.Under`).
+
+| Option | Result |
+|---|---|
+| Drop every choice at the declaration | Rejected on paper. The last restart is part of a version's ID, so every restarted app that had survived would restart again. A machine in reach may also know a later hold than the ground |
+| The declarer restates what those in reach know, but for the homes | Chosen (`Value.Declare`) |
+| Raise `Declared` when the declaration is proposed, as 25c844c did | Unsafe once it drops anything. If the declaration fails and the others go on, their rosters would be dropped when the two sides meet. It is now raised only with the roster's `Done` |
+| Keep an old disk's controls if nothing has changed since | It would have kept one more hold. But an old retirement that arrives late would move a replica that has since been given that machine. The hold is dropped, and `hold-lost` names it |
+
+Two paths would have laundered old choices, and neither is in the keepers: the log of a returning controller, and the leader's own copy of a value. The first now gives only prohibitions, and a leader takes office afresh after a declaration.
+
+The fields' own `Declared` could not be deleted. A keeper on 25c844c orders homes and runs by them, and would acknowledge a record that it had ignored. They only repeat the value's, and can go with the next level.
+
+## Homes come from the data's tags
+
+Package `homes` is pure. Three things were needed beyond the design.
+
+- **A lone claimant is a guess too.** If the crew retires a machine that is off, and nobody in reach remembers that, its tag is the only one in sight. So an idle replica waits until every machine has answered or is retired. It does not wait if it is running, or if the crew has said that the silent machines are gone.
+- **Data that a replica has left is tagged stale** as soon as the leader sees it, and the replica has data at its new home. Without that, every retirement in a site's past would raise a doubt after a loss.
+- **Homes may have gaps.** With a dense list, replica 0's dead machine would have stopped replicas 1 and 2. `NoHome` is a number beyond any cluster's machines, which 25c844c already reads as a home that has left. The obvious -1 would make it panic.
+
+## Data that has gone
+
+The keepers record which replicas have written at their homes. That catches a new disk. The agent tags the directory's identity and whether it held files, which catches a disk that is not mounted while the tags are intact.
+
+| The directory is | Option | Choice |
+|---|---|---|
+| Missing, or an empty one is in its place | Start, and tell the ground | No. A database would serve as empty for a round trip, and a disk that is mounted late would be hidden |
+| | Wait for `data adopt` or `data discard` | Yes. It also ends by itself if the same directory returns |
+| The same one, emptied | Wait | No. A queue empties its own directory, and nothing tells that from `rm`. A power cut would then keep a sound app down at a site with no crew |
+| | Start, and tell the ground | Yes |
+
+My first version let the replica start as soon as files appeared. That would have started it five seconds into a restore. Only the directory that it had ends the wait by itself.
+
+`discard` is refused once the data is no longer in doubt, since the disk may be mounted while the request travels.
+
+## Floors
+
+No clock lowers a floor. The price is that after a declaration, an app with a staged generation stays down until that is due or someone replaces it. Status says so. Drawn seed 100002397 showed that any floor above the running generation had kept an app down with no note at all.
+
+## Checks
+
+- `known/value_test.go`: the merge laws across declarations, on 2,000 drawn triples.
+- `homes/homes_test.go`: 5,000 drawn states each. No replica starts on other data, or empty without a word, and either decision ends any doubt.
+- `cluster/data_test.go`: five ways to lose data, for a service and a job, with each of three remedies.
+- 4,000 drawn histories, which had found three of these bugs, found none of this kind afterwards.
+
+## Cost
+
+One more record of the keepers, and one log entry, when a replica first starts at a home. Nothing is added to a report unless something is lost or in doubt.
