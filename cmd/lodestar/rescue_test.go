@@ -50,7 +50,7 @@ func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) 
 	in.raise("ground")
 	in.program = released
 	in.failUntilGivenUp("ground/1")
-	in.startUntilItLasts("ground/1", 1)
+	in.startUntilItLasts("ground/1")
 	runs("ground/1", "new")
 }
 
@@ -65,18 +65,17 @@ func TestUnderTheReleasedPackageAProgramThatDiesAtOnceIsGivenUp(t *testing.T) {
 	in.running[relay].interrupt().exits(0)
 	write(t, broken, "")
 	in.start(relay)
-	in.startUntilItLasts(relay, 9)
+	in.startUntilItLasts(relay)
 }
 
 // startUntilItLasts starts a node again for as long as it exits at once, as its service would.
-func (in *installation) startUntilItLasts(target string, code int) {
+func (in *installation) startUntilItLasts(target string) {
 	in.t.Helper()
 	for range 12 {
 		eventually(in.t, target+" to be ready or exit", func() bool { return in.running[target].Gone() || stage.Health(in.node(target)).Ready })
 		if !in.running[target].Gone() {
 			return
 		}
-		in.running[target].exits(code)
 		in.start(target)
 	}
 	in.t.Fatalf("%s has died at every start", target)
