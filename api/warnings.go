@@ -22,6 +22,10 @@ const (
 	WarnNoRoute WarningKind = "no-route"
 	// WarnFailedBefore is of a return to a generation that is known to have failed.
 	WarnFailedBefore WarningKind = "failed-before"
+	// WarnFailedElsewhere is of a release, or a change to its settings, that has failed on another cluster.
+	WarnFailedElsewhere WarningKind = "failed-elsewhere"
+	// WarnReleaseStays is of a rollback that leaves, or may leave, the same release running.
+	WarnReleaseStays WarningKind = "release-stays"
 )
 
 // Warning is something that the ground knows at submission, and a cluster would take a round trip to report.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/platform/knownbug"
 )
 
 const onMoon, onMars = "{clusters: [moon]}", "{clusters: [mars]}"
@@ -251,7 +250,7 @@ func TestFilesThatNeedEachOthersNewGenerationsSaveNothing(t *testing.T) {
 	s.run("apply -f "+dir, 0)
 }
 
-func TestKnownBugApplySavesPartOfACircleThatPassesThroughASavedGeneration(t *testing.T) {
+func TestApplySavesNoPartOfACircleThatPassesThroughASavedGeneration(t *testing.T) {
 	t.Parallel()
 	s, dir := newStation(t), t.TempDir()
 	writeApplied(t, dir, "a", onMoon, "")
@@ -260,13 +259,11 @@ func TestKnownBugApplySavesPartOfACircleThatPassesThroughASavedGeneration(t *tes
 	s.run("apply -f "+dir, 0)
 	writeNeeding(t, dir, "a", "b: 2")
 	writeNeeding(t, dir, "b", "c: 1")
+	s.run("apply --dry-run -f "+dir, 3, "neither could begin")
 	s.run("apply -f "+dir, 3, "neither could begin")
-	knownbug.Shows(t, func() error {
-		for _, row := range must(s.client().Status(t.Context(), api.Query{})) {
-			if row.Desired.Generation != 1 {
-				return fmt.Errorf("generation %d of %s was saved", row.Desired.Generation, row.App)
-			}
+	for _, row := range must(s.client().Status(t.Context(), api.Query{})) {
+		if row.Desired.Generation != 1 {
+			t.Errorf("generation %d of %s was saved", row.Desired.Generation, row.App)
 		}
-		return nil
-	})
+	}
 }

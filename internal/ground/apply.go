@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"lodestar/api"
@@ -43,15 +44,33 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 			return nil, errLargeBatch
 		}
 		differences := []api.Difference{}
+		var batch []ledger.Proposal
 		for _, deploy := range comparison.Deploys {
 			difference := g.compare(caller, deploy, sameCommit)
 			if difference.Refusal == nil {
-				difference.Warnings = view.SpecWarnings(deploy.Spec)
+				difference.Warnings = g.warningsOf(view, deploy, difference.Differing)
+				batch = append(batch, ledger.Proposal{App: deploy.App, Spec: deploy.Spec, Clusters: difference.Differing})
 			}
 			differences = append(differences, difference)
 		}
+		if app, refusal := g.ledger.CheckTogether(batch); refusal != nil {
+			differences[slices.IndexFunc(differences, func(d api.Difference) bool { return d.App == app })].Refusal = refusal
+		}
 		return differences, nil
 	}, done)
+}
+
+func (g *Ground) warningsOf(view status.View, deploy api.Submission, clusters []string) api.Warnings {
+	warnings := view.SpecWarnings(deploy.Spec)
+	next := ledger.Generation{Number: math.MaxUint64, Fingerprints: g.fingerprints(deploy)}
+	for _, cluster := range clusters {
+		site, _ := g.ledger.Fleet().Cluster(cluster)
+		next.Spec = deploy.Spec.For(cluster, site.Labels)
+		for _, warning := range view.SpreadWarnings(cluster, deploy.App, deploy.ReleaseFor(cluster), next) {
+			warnings.Add(warning, cluster)
+		}
+	}
+	return warnings
 }
 
 func (g *Ground) compare(caller api.Caller, deploy api.Submission, sameCommit func(checkouts) bool) api.Difference {

@@ -21,7 +21,11 @@ const rememberedFailures = 64
 // brought them. Secrets with no fingerprints are not known to be any other generation's.
 func (l *Ledger) content(app string, step Step) digest.Short {
 	origin, _ := l.Generation(app, step.Origin)
-	parts := []any{step.Release, origin.Spec}
+	return contentOf(step.Release, origin)
+}
+
+func contentOf(release digest.Sum, origin Generation) digest.Short {
+	parts := []any{release, origin.Spec}
 	if len(origin.Fingerprints) > 0 {
 		parts = append(parts, origin.Fingerprints)
 	} else if slices.ContainsFunc(origin.Clusters, func(cluster string) bool { return len(origin.SpecOn(cluster).Sealed) > 0 }) {
@@ -73,18 +77,22 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 	}
 }
 
+func never(Step) bool { return false }
+
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed or was taken back. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetSparing(pair, now, waive, func(Step) bool { return false })
+	return l.targetSparing(pair, now, waive, never, never)
 }
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
 // it passes over nothing that runs, or may run, for the failure of another try or another cluster.
 // It is false if the cluster should choose.
 func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *api.Error) {
-	target, ok := l.rollbackTarget(pair, now, waive)
-	switch spared, found := l.targetSparing(pair, now, waive, func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }); {
+	skipped := func(step Step) bool { return l.rules().skipped(pair, step) }
+	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
+	target, ok := l.targetSparing(pair, now, waive, never, skipped)
+	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped); {
 	case !found, spared.Origin == target.Origin:
 		return target, ok, nil
 	case spared.ran():
@@ -99,11 +107,25 @@ func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *a
 	}
 }
 
-// targetSparing is rollbackTarget with some steps that no failure bars.
-func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare func(Step) bool) (Step, bool) {
+// skipped reports whether a cluster has passed over a step, which so left nothing for a cancellation to
+// return to. One whose outcome was lost may have succeeded, and the cluster then reports its release.
+func (current) skipped(pair *Pair, step Step) bool {
+	// A superseded purge is carried out all the same.
+	if step.Outcome.State != message.Superseded || step.Purge {
+		return false
+	}
+	if step.Removes() {
+		return pair.Reported().Release != 0
+	}
+	return !step.Lost || !step.LastGood && pair.Reported().Release != step.Release.Short()
+}
+
+// targetSparing is rollbackTarget with some steps that no failure bars, and some that do not count at all.
+func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit func(Step) bool) (Step, bool) {
 	var failed, retreats []Step
 	before, nextRan := false, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
+		inEffect = inEffect && !omit(step)
 		if step.Outcome.State == message.Failed || pair.reverts(step) {
 			failed = append(failed, step)
 		} else if step.ran() {
@@ -168,7 +190,7 @@ func (l *Ledger) firstInstall(pair *Pair, now int64) bool {
 			removal = step.Generation
 			break
 		}
-		if !step.Removes() && (step.ran() || step.Lost || step.mayHaveBegun(now)) {
+		if !step.Removes() && (step.ran() || step.Lost || step.MayHaveBegun(now)) {
 			return false
 		}
 	}
@@ -180,8 +202,8 @@ func (l *Ledger) firstInstall(pair *Pair, now int64) bool {
 	return reported.Release == 0 || reported.Generation <= removal
 }
 
-// mayHaveBegun is for a step with no outcome. A pause, like the word that shuts a gate, can come too late.
-func (s Step) mayHaveBegun(now int64) bool {
+// MayHaveBegun is for a step with no outcome. A pause, like the word that shuts a gate, can come too late.
+func (s Step) MayHaveBegun(now int64) bool {
 	return !s.Settled() && s.NotBefore <= now && !s.neverLet()
 }
 
@@ -196,7 +218,7 @@ func (l *Ledger) goodBeforeRemoval(pair *Pair, now int64) (Step, bool) {
 		case step.LastGood:
 		case step.ran():
 			return step, removed
-		case !removed && (step.Lost || step.mayHaveBegun(now)):
+		case !removed && (step.Lost || step.MayHaveBegun(now)):
 			return Step{}, false
 		}
 	}

@@ -195,16 +195,16 @@ const roomForGood = 32 << 10
 func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 	for i, step := range slices.Backward(pair.Steps) {
 		held := step.Paused && pair.Confirmed(step) && !pair.Begun(step)
-		if step.Removes() && (step.Settled() || step.mayHaveBegun(now) && !held) {
+		if step.Removes() && (step.Settled() || step.MayHaveBegun(now) && !held) {
 			break
 		}
 		ran := step
 		if step.LastGood && step.Outcome.State == message.Running && !pair.site.Bare {
 			// It names no release, and the step that brought the one that it kept is no longer in play.
-			ran, _ = l.reportedGood(pair)
+			ran, _ = l.ReportedGood(pair)
 		} else if i == 0 && step.Outcome.State == message.Failed && !pair.site.Bare {
 			// It ran until the crew reverted it, so the steps before it are no longer in play.
-			step, _ = l.reportedGood(pair)
+			step, _ = l.ReportedGood(pair)
 			ran = step
 		}
 		if step.Outcome.State == message.Running && !ran.Release.IsZero() {

@@ -11,11 +11,7 @@ import (
 
 const (
 	// Files under way take room on the ground's disks, and on a cluster's machines.
-	mostFetches          = 8
 	mostFetchesOfCluster = 2
-	// staleFetch is the age in seconds from which a fetch counts only against its own
-	// cluster, so that silent ones do not take every turn for good.
-	staleFetch = 3 * 24 * 60 * 60
 	// The ground keeps KeptFiles of each cluster's fetched files, each for KeptDays.
 	KeptFiles, KeptDays = 4, 7
 )
@@ -41,22 +37,17 @@ func (s *Site) KeptFile(id uint64, now int64) (KeptFile, bool) {
 	return KeptFile{}, false
 }
 
-func (u *update) checkFetch(clusters []string) *api.Error {
-	inFleet, ofCluster := len(clusters), map[string]int{}
-	for _, site := range u.Sites() {
-		for _, request := range site.OneOffs {
-			if request.Action != message.Fetch {
-				continue
-			}
-			ofCluster[site.Name]++
-			if oneOff, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(request.ID)); u.Time-oneOff.Saved < staleFetch {
-				inFleet++
+func (current) checkFetch(u *update, clusters []string) *api.Error {
+	for _, name := range clusters {
+		var open []uint64
+		for _, request := range u.sites[name].OneOffs {
+			if request.Action == message.Fetch {
+				open = append(open, request.ID)
 			}
 		}
-	}
-	for _, name := range clusters {
-		if inFleet > mostFetches || ofCluster[name] >= mostFetchesOfCluster {
-			return api.Errorf(api.OverQuota, "%s cannot send another file yet: at most %d may be on their way from a cluster, and %d from the fleet", name, mostFetchesOfCluster, mostFetches)
+		if len(open) >= mostFetchesOfCluster {
+			return api.Errorf(api.OverQuota, "%s cannot send another file yet: at most %d may be on their way from a cluster; wait for request %d, or discard it",
+				name, mostFetchesOfCluster, open[0])
 		}
 	}
 	return nil

@@ -1,14 +1,17 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func askForFile(d *ledgertest.Fixture) ledger.Result {
@@ -115,5 +118,19 @@ func TestALeadersSlowClockDoesNotShortenAFilesWeek(t *testing.T) {
 		if kept, _ := d.Site("a").KeptFile(id, 0); kept.Expires != right.Unix()+week {
 			t.Errorf("slow when asked: %v; the file is kept for %d s", slowWhenAsked, kept.Expires-right.Unix())
 		}
+	}
+}
+
+func TestAFetchMayGoToEveryCluster(t *testing.T) {
+	d, fleet := ledgertest.New(), ledgertest.Fleet()
+	field := api.Targets{Labels: map[string]string{"ring": "field"}}
+	for node := range contact.Node(20) {
+		fleet.Clusters = append(fleet.Clusters, spec.Cluster{Site: spec.Site{Name: fmt.Sprint("s", node), Node: 10 + node}, Machines: 1, Quota: ledgertest.Quota, Labels: field.Labels})
+	}
+	d.Do(ledger.Command{Caller: &ledgertest.Admin, Amend: &ledger.Amendment{Fleet: fleet}})
+	d.Submit(ledgertest.Deploy(1))
+	fetch := api.OneOff{Action: message.Fetch.String(), App: ledgertest.App, Targets: field, Path: "reading"}
+	if result := d.Do(ledger.Command{Caller: &ledgertest.Admin, Ask: &fetch}); result.Refusal != nil || !d.Site("s19").AwaitsFile(result.Number) {
+		t.Errorf("got %+v", result)
 	}
 }

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Meets reports whether an app that needs a generation of this one may begin once the step has run.
@@ -30,7 +33,7 @@ func (l *Ledger) lacksNeed(pair *Pair, step Step, now int64) bool {
 		if app == pair.App || other != nil && l.everMet(other, need) {
 			continue
 		}
-		if other == nil || step.Settled() && !step.Lost || !slices.ContainsFunc(other.Steps, func(s Step) bool { return s.mayHaveBegun(now) && s.Meets(need) }) {
+		if other == nil || step.Settled() && !step.Lost || !slices.ContainsFunc(other.Steps, func(s Step) bool { return s.MayHaveBegun(now) && s.Meets(need) }) {
 			return true
 		}
 	}
@@ -50,25 +53,101 @@ func (l *Ledger) everMet(pair *Pair, need uint64) bool {
 // checkCircle refuses a deploy that would wait for another app's, which waits for it in turn.
 // pair ends with its step.
 func (l *Ledger) checkCircle(pair *Pair, needs map[string]uint64) *api.Error {
-	circle := circle{Ledger: l, drafted: pair, blocked: map[Rollout]bool{}}
-	for _, app := range slices.Sorted(maps.Keys(needs)) {
-		if app != pair.App && circle.waits(app, needs[app]) {
-			return api.Errorf(api.Conflict, "spec.needs: generation %d of %s waits for this generation of %s on %s, so neither could begin", needs[app], app, pair.App, pair.Cluster)
+	return circle{Ledger: l, drafted: pair, blocked: map[Rollout]bool{}}.check(needs)
+}
+
+// Proposal is a deploy that is about to be saved, for some clusters.
+type Proposal struct {
+	App      string
+	Spec     spec.App
+	Clusters []string
+}
+
+// draftedPair ends with the step of a Proposal, which has these needs.
+type draftedPair struct {
+	*Pair
+	needs map[string]uint64
+}
+
+// CheckTogether drafts several deploys at once, and names one that would close a circle of needs.
+// Saved one by one, only the last of them would be refused.
+func (l *Ledger) CheckTogether(batch []Proposal) (app string, refusal *api.Error) {
+	drafts := map[string]map[string]draftedPair{}
+	for _, proposal := range batch {
+		for _, cluster := range proposal.Clusters {
+			if drafts[cluster] == nil {
+				drafts[cluster] = map[string]draftedPair{}
+			}
+			drafts[cluster][proposal.App] = l.draftNeeds(proposal, cluster)
 		}
 	}
-	return nil
+	for _, together := range sorted.Values(drafts) {
+		for _, draft := range sorted.Values(together) {
+			c := circle{Ledger: l, drafted: draft.Pair, others: together, blocked: map[Rollout]bool{}}
+			if refusal := c.check(draft.needs); refusal != nil {
+				if !c.passesSaved() {
+					refusal.Kind = api.Invalid
+				}
+				return draft.App, refusal
+			}
+		}
+	}
+	return "", nil
+}
+
+func (l *Ledger) draftNeeds(proposal Proposal, cluster string) draftedPair {
+	pair := &Pair{Cluster: cluster, App: proposal.App, site: l.siteFor(cluster)}
+	if saved := l.Pair(cluster, proposal.App); saved != nil {
+		pair = saved.clone()
+	}
+	number := l.nextGeneration(proposal.App)
+	// It fails behind a required step that is held, and so will the deploy.
+	if pair.append(Step{Generation: number, Origin: number, Action: api.Deploy}, api.Submission{}) != nil {
+		return draftedPair{Pair: pair}
+	}
+	site, _ := l.fleet.Cluster(cluster)
+	return draftedPair{pair, proposal.Spec.For(cluster, site.Labels).Needs}
 }
 
 // circle finds what cannot happen on a cluster until a drafted step has run.
 type circle struct {
 	*Ledger
 	drafted *Pair
+	// others are drafted with it, by app.
+	others  map[string]draftedPair
 	blocked map[Rollout]bool
+}
+
+func (c circle) check(needs map[string]uint64) *api.Error {
+	for _, app := range slices.Sorted(maps.Keys(needs)) {
+		if app != c.drafted.App && c.waits(app, needs[app]) {
+			return api.Errorf(api.Conflict, "spec.needs: generation %d of %s waits for this generation of %s on %s, so neither could begin",
+				needs[app], app, c.drafted.App, c.drafted.Cluster)
+		}
+	}
+	return nil
+}
+
+// passesSaved reports whether check has found a saved generation blocked.
+func (c circle) passesSaved() bool {
+	for rollout, blocked := range c.blocked {
+		if blocked && rollout.Generation < c.nextGeneration(rollout.App) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c circle) needsOf(pair *Pair, step Step) map[string]uint64 {
+	if origin, saved := c.Generation(pair.App, step.Origin); saved {
+		return origin.SpecOn(pair.Cluster).Needs
+	}
+	return c.others[pair.App].needs
 }
 
 // waits reports whether there are steps that could meet a need, and all are blocked.
 func (c circle) waits(app string, need uint64) bool {
-	pair := c.Pair(c.drafted.Cluster, app)
+	pair := cmp.Or(c.others[app].Pair, c.Pair(c.drafted.Cluster, app))
 	if app == c.drafted.App {
 		pair = c.drafted
 	}
@@ -98,8 +177,7 @@ func (c circle) blocks(pair *Pair, step Step) bool {
 		blocked = c.blocks(pair, *required)
 	}
 	if !blocked && step.Origin != 0 {
-		origin, _ := c.Generation(pair.App, step.Origin)
-		needs := origin.SpecOn(pair.Cluster).Needs
+		needs := c.needsOf(pair, step)
 		blocked = slices.ContainsFunc(slices.Sorted(maps.Keys(needs)), func(app string) bool { return app != pair.App && c.waits(app, needs[app]) })
 	}
 	c.blocked[key] = blocked

@@ -80,7 +80,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 		}
 	}
 	if request.Action == message.Fetch {
-		return clusters, u.checkFetch(clusters)
+		return clusters, u.rules().checkFetch(u, clusters)
 	}
 	return clusters, nil
 }

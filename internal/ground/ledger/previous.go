@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"lodestar/api"
 	"lodestar/internal/protocol/message"
 )
 
@@ -19,6 +20,10 @@ type rules interface {
 	reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) (changed bool)
 	// purged is called once a cluster has carried out a purge.
 	purged(u *update, pair *Pair, purge Step)
+	// skipped reports whether a cancellation passes over a step.
+	skipped(pair *Pair, step Step) bool
+	// checkFetch refuses a fetch for which there is no room.
+	checkFetch(u *update, clusters []string) *api.Error
 }
 
 // current has this release's rules. Each method is in the file of its subject.
@@ -91,3 +96,42 @@ func (previous) purged(u *update, pair *Pair, purge Step) {
 
 // reviewCanary leaves waves to go by outcomes alone.
 func (previous) reviewCanary(*update, *Pair, *Step, bool) bool { return false }
+
+func (previous) skipped(*Pair, Step) bool { return false }
+
+// CheckCancellation refuses one that these rules would make start what a cluster has skipped.
+func (l *Ledger) CheckCancellation(submission api.Submission, clusters []string, now int64) *api.Error {
+	if submission.Action != api.Cancel || l.Format() >= fourthFormat {
+		return nil
+	}
+	for _, cluster := range clusters {
+		pair := l.Pair(cluster, submission.App)
+		if target, ok, _ := l.cancelTarget(pair, now, submission.Abandon); ok && (current{}).skipped(pair, target) {
+			return api.Errorf(api.Conflict, "until the ground's level is raised, this would start generation %d of %s, which %s has skipped; roll back with --to",
+				target.Generation, pair.App, cluster)
+		}
+	}
+	return nil
+}
+
+func (previous) checkFetch(u *update, clusters []string) *api.Error {
+	const mostFetches, staleFetch = 8, 3 * 24 * 60 * 60
+	inFleet, ofCluster := len(clusters), map[string]int{}
+	for _, site := range u.Sites() {
+		for _, request := range site.OneOffs {
+			if request.Action != message.Fetch {
+				continue
+			}
+			ofCluster[site.Name]++
+			if oneOff, _ := get[OneOff](u.state, oneOffPrefix+newestFirst(request.ID)); u.Time-oneOff.Saved < staleFetch {
+				inFleet++
+			}
+		}
+	}
+	for _, name := range clusters {
+		if inFleet > mostFetches || ofCluster[name] >= mostFetchesOfCluster {
+			return api.Errorf(api.OverQuota, "%s cannot send another file yet: at most %d may be on their way from a cluster, and %d from the fleet", name, mostFetchesOfCluster, mostFetches)
+		}
+	}
+	return nil
+}

@@ -45,7 +45,7 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *api.Error) {
 	if deploy.Running {
 		pair := l.Pair(cluster, deploy.App)
-		if step, ok := l.reportedGood(pair); ok {
+		if step, ok := l.ReportedGood(pair); ok {
 			return step, cluster, cmp.Or(l.checkRunning(pair, step), l.checkLeft(pair, step, deploy.Abandon))
 		}
 		return Step{}, "", api.Errorf(api.Conflict, "%s has reported no release of %s as running; name a generation, or give the artifact", cluster, deploy.App)
@@ -114,12 +114,12 @@ func (l *Ledger) sameArchitectures(a, b string) bool {
 
 // HasGood reports whether a cluster is known to have a good release to go back to.
 func (l *Ledger) HasGood(pair *Pair) bool {
-	_, ok := l.reportedGood(pair)
+	_, ok := l.ReportedGood(pair)
 	return ok
 }
 
-// reportedGood is the newest step that its cluster reported running, unless the app was removed since.
-func (l *Ledger) reportedGood(pair *Pair) (Step, bool) {
+// ReportedGood is the newest step that its cluster reported running, unless the app was removed since.
+func (l *Ledger) ReportedGood(pair *Pair) (Step, bool) {
 	if pair == nil {
 		return Step{}, false
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/api"
@@ -74,15 +75,11 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if refusal := l.checkBare(submit, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
-	var app App
-	if known := l.apps[submission.App]; known != nil {
-		app = *known
-	}
 	if want := submission.IfGeneration; want != nil && *want != l.Latest(submission.App) {
 		return Draft{}, api.Errorf(api.Conflict, "the newest generation of %s is %d, not %d", submission.App, l.Latest(submission.App), *want)
 	}
 	draft := Draft{Generation: Generation{
-		Number: max(app.Newest, app.Seen, l.meta.Jumped) + 1, Action: submission.Action, By: caller.Name, Saved: now,
+		Number: l.nextGeneration(submission.App), Action: submission.Action, By: caller.Name, Saved: now,
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
 		Fingerprints: submit.Fingerprints, Sources: submission.Sources,
@@ -104,6 +101,11 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		draft.Generation.Priority = draft.Pairs[0].Newest().Priority
 	}
 	return draft, nil
+}
+
+func (l *Ledger) nextGeneration(name string) uint64 {
+	app := cmp.Or(l.apps[name], &App{})
+	return max(app.Newest, app.Seen, l.meta.Jumped) + 1
 }
 
 // Targets names a submission's clusters.

@@ -11,6 +11,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -145,6 +146,16 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, vouch", "cancel", "refused"},
 		{"vouch, deploy 1", "cancel", "last good"},
 
+		{"deploy 1, runs, deploy 2, deploy 3, is held, deploy 4", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, deploy 3, is held, deploy 4", "rollback", "generation 2"},
+		{"deploy 1, runs, deploy 2, deploy 3, reverts, deploy 4", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, begins, deploy 3, is held, deploy 4", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, deploy 3, runs, the crew reverts, deploy 4", "cancel", "generation 1"},
+		{"deploy 1, runs, remove, deploy 3, is held, deploy 4", "cancel", "generation 1"},
+		{"deploy 2, runs, deploy 1, runs, rollback, deploy 4, is held, deploy 5", "cancel", "generation 2"},
+		{"deploy 2, runs, deploy 1, begins, deploy 3, is held, deploy 4", "cancel", "generation 2"},
+		{"deploy 1, deploy 2, fails, deploy 3", "cancel", "removal"},
+
 		{"deploy 1, runs, deploy 2 at 5, a day, deploy 3", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2 at 5, deploy 3, a day", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 2 at 5, deploy 3 at 50, a day", "cancel", "generation 2"},
@@ -175,6 +186,14 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 			equal(t, "it returns to", choice(d, d.Submit(order(d, c[1]))), c[2])
 		})
 	}
+}
+
+func TestBelowTheTopLevelACancellationThatWouldStartASkippedReleaseIsRefused(t *testing.T) {
+	d := lt.NewAt(level.Previous)
+	play(t, d, "deploy 1, runs, deploy 2")
+	equal(t, "a plain one", d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix()), nil)
+	play(t, d, "deploy 3, is held, deploy 4")
+	refused(t, ledger.Result{Refusal: d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix())}, api.Conflict, "has skipped")
 }
 
 func TestACancellationSparesWhatARestoredLedgerHasForgotten(t *testing.T) {

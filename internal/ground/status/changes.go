@@ -25,27 +25,33 @@ func changes(cluster string, before, after ledger.Step, from, to ledger.Generati
 		return []string{"release"}
 	}
 	var changed []string
-	was, is := from.SpecOn(cluster), to.SpecOn(cluster)
 	if before.Release != after.Release {
 		changed = append(changed, "release")
 	}
 	if before.Version != after.Version {
 		changed = append(changed, "version")
 	}
+	changed = append(changed, settingChanges(cluster, from, to)...)
+	sealed := len(from.SpecOn(cluster).Sealed)+len(to.SpecOn(cluster).Sealed) > 0
+	if sealed && before.Origin != after.Origin && maps.Equal(from.Fingerprints, to.Fingerprints) {
+		changed = append(changed, "secrets (sealed afresh)")
+	}
+	return changed
+}
+
+// settingChanges names the variables, secrets and other keys in which two deploys differ on a cluster.
+func settingChanges(cluster string, from, to ledger.Generation) (changed []string) {
+	was, is := from.SpecOn(cluster), to.SpecOn(cluster)
 	for _, name := range slices.Sorted(maps.Keys(union(was.Env, is.Env))) {
 		old, had := was.Env[name]
 		if now, has := is.Env[name]; had != has || old != now {
 			changed = append(changed, "env."+name)
 		}
 	}
-	others := len(changed)
 	for _, name := range slices.Sorted(maps.Keys(union(from.Fingerprints, to.Fingerprints))) {
 		if from.Fingerprints[name] != to.Fingerprints[name] {
 			changed = append(changed, "secrets."+name)
 		}
-	}
-	if len(changed) == others && len(was.Sealed)+len(is.Sealed) > 0 && before.Origin != after.Origin {
-		changed = append(changed, "secrets (sealed afresh)")
 	}
 	was.Env, is.Env, was.Sealed, is.Sealed = nil, nil, nil, nil
 	old, now := reflect.ValueOf(was), reflect.ValueOf(is)

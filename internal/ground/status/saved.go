@@ -49,7 +49,11 @@ func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, g
 		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
 	}
 	if !pair.Begun(step) {
-		for _, warning := range v.warnings(pair, step, app, target, forecast) {
+		warnings := v.warnings(pair, step, app, target, forecast)
+		if step.Action == api.Deploy && !step.Queued {
+			warnings = append(warnings, v.SpreadWarnings(pair.Cluster, pair.App, step.Release, generation)...)
+		}
+		for _, warning := range warnings {
 			saved.Warnings.Add(warning, pair.Cluster)
 		}
 	}

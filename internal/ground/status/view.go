@@ -71,8 +71,9 @@ type View struct {
 
 // memo remembers the route searches of one answer.
 type memo struct {
-	overdue map[reportOf]bool
-	silent  map[contact.Node]time.Time
+	overdue  map[reportOf]bool
+	failures map[releaseOf]*ledger.Failure
+	silent   map[contact.Node]time.Time
 	// routes are the ground's, and detours those that go round the silent relays.
 	routes  *contact.Routes
 	detours contact.Routes
@@ -89,7 +90,7 @@ func (v *View) For(caller api.Caller) View {
 	}
 	v.shared = v.shared.at(v.now)
 	view := *v
-	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}, needed: map[guessKey]*time.Time{}}
+	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}}
 	return view
 }
 

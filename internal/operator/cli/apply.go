@@ -41,7 +41,7 @@ type applier struct {
 	takesClaims bool
 
 	path, setName, message string
-	prune, dryRun          bool
+	prune, dryRun, again   bool
 	priority               message.Priority
 }
 
@@ -63,6 +63,9 @@ func newApply(term *terminal) *cobra.Command {
 	// Shows what a commit would deploy. Off because the command is there to save; use it when a change is
 	// reviewed. Its gain was not measured; see journal/apply.md.
 	flags.BoolVar(&a.dryRun, "dry-run", false, "show the differences and their forecast, and save nothing")
+	// Lets a release that failed on one cluster go to others. Off because any later commit would then undo what its canary
+	// was for; use it when the failure was that cluster's own. Its gain was not measured; see journal/going-back.md.
+	flags.BoolVar(&a.again, "again", false, "send what has failed on one cluster to others too")
 	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default the host and path)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
 	priorityFlag(command, &a.priority)
@@ -118,9 +121,6 @@ func (a *applier) run(ctx context.Context) error {
 		err = a.spareVerbatim(ctx, changes, set)
 	}
 	if err != nil {
-		return err
-	}
-	if err := checkCircles(changes); err != nil {
 		return err
 	}
 	if err := a.rehearse(ctx, changes); err != nil {
@@ -271,6 +271,10 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 
 // saveOne takes the apps that this one needs among those that are being saved.
 func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (applied, error) {
+	if at := slices.IndexFunc(c.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnFailedElsewhere }); at >= 0 && !a.again {
+		return applied{}, api.Errorf(api.Conflict, "%s, so it is not sent to %s; deploy it there until it succeeds, or give --again",
+			c.Warnings[at].Message, strings.Join(c.Warnings[at].Clusters, ","))
+	}
 	for len(c.Differing) > 0 {
 		deploy := api.DeployOf(c.file.AppFile)
 		if a.takesClaims {

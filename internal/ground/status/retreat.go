@@ -1,0 +1,74 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/message"
+)
+
+// stayWarnings says where a rollback leaves in place the release that it seems to undo.
+func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Target) []api.Warning {
+	if step.Action != api.Rollback {
+		return nil
+	}
+	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	good, hasGood := v.Ledger.ReportedGood(pair)
+	if before.LastGood && hasGood {
+		before = good
+	}
+	const advice = "to leave it, give --to an earlier generation; `lodestar history` lists them"
+	switch release := releaseName(before.Release); {
+	case before.Origin == 0, before.Action != api.Deploy && before.Outcome.State == message.Failed:
+	case step.LastGood && before.Outcome.State == message.Running && !pair.Reported().Reverting && !pair.Reported().Unproven:
+		return warning(api.WarnReleaseStays, "generation %d is already the last good one, so release %.12s stays; %s", before.Generation, release, advice)
+	case step.LastGood && before.Action == api.Deploy && before.MayHaveBegun(max(v.now.Unix(), step.NotBefore)) && !pair.Reported().Reverting:
+		return warning(api.WarnReleaseStays, "if generation %d succeeds before this arrives, its release %.12s stays", before.Generation, release)
+	case step.Origin == before.Origin:
+		return warning(api.WarnReleaseStays, "nothing changes, and release %.12s stays; %s", release, advice)
+	case step.Release == before.Release:
+		settings := slices.DeleteFunc(slices.Clone(target.Changes), func(change string) bool { return change == "release" })
+		return warning(api.WarnReleaseStays, "release %.12s stays, and only its settings go back (%s); %s", release, cmp.Or(strings.Join(settings, ", "), "none differ"), advice)
+	}
+	return nil
+}
+
+type releaseOf struct {
+	app     string
+	release digest.Sum
+}
+
+// SpreadWarnings says if a deploy takes to a cluster what has failed on another. Its generation need not be saved.
+func (v View) SpreadWarnings(cluster, app string, release digest.Sum, deploy ledger.Generation) []api.Warning {
+	failure, known := v.memo.failures[releaseOf{app, release}]
+	if !known {
+		if found, ok := v.Ledger.FailureOf(app, release); ok {
+			failure = &found
+		}
+		v.memo.failures[releaseOf{app, release}] = failure
+	}
+	if failure == nil || failure.Generation >= deploy.Number || !v.Ledger.Spared(cluster, app, *failure, deploy.Number) {
+		return nil
+	}
+	what := fmt.Sprintf("release %.12s", releaseName(failure.Release))
+	// Where that release runs well, only the settings that came with the failure are in doubt.
+	if good, _ := v.Ledger.ReportedGood(v.Ledger.Pair(cluster, app)); good.Release == failure.Release {
+		proven, _ := v.Ledger.Generation(app, good.Origin)
+		failed, _ := v.Ledger.Generation(app, failure.Origin)
+		doubted, mended := settingChanges(cluster, proven, failed), settingChanges(cluster, failed, deploy)
+		if doubted = slices.DeleteFunc(doubted, func(name string) bool { return slices.Contains(mended, name) }); len(doubted) == 0 {
+			return nil
+		}
+		what = "this change to " + strings.Join(doubted, ", ")
+	}
+	where := "another cluster"
+	if v.sees(app, failure.Cluster) {
+		where = failure.Cluster
+	}
+	return warning(api.WarnFailedElsewhere, "%s failed on %s, as generation %d", what, where, failure.Generation)
+}

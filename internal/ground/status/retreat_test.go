@@ -1,0 +1,88 @@
+package status_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lodestar/api"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+// tell plays lines such as "deploy a 2 GAIN=3", "rollback a" and "fails a", and gives one kind of the last one's warnings.
+func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
+	d, generation := lt.New(), uint64(0)
+	for line := range strings.SplitSeq("deploy a,b 1, runs a, runs b, "+script, ", ") {
+		words := strings.Fields(line)
+		submission := lt.Act(api.Rollback, strings.Split(words[1], ",")...)
+		switch words[0] {
+		case "runs", "fails":
+			d.Report(words[1], generation, map[string]message.State{"runs": message.Running, "fails": message.Failed}[words[0]])
+			continue
+		case "last-good":
+			submission.LastGood = true
+		case "deploy", "canary":
+			submission = lt.Deploy(int(words[2][0]-'0'), submission.Targets.Clusters...)
+			submission.Spec.Env = map[string]string{}
+			for _, setting := range words[3:] {
+				name, value, _ := strings.Cut(setting, "=")
+				submission.Spec.Env[name] = value
+			}
+			if words[0] == "canary" {
+				submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
+			}
+		}
+		result := d.Submit(submission)
+		if generation = result.Number; result.Refusal != nil {
+			t.Fatalf("%s: %v", line, result.Refusal)
+		}
+	}
+	for _, warning := range view(d, lt.Admin).Saved(lt.App, generation).Warnings {
+		if warning.Kind == kind {
+			said += fmt.Sprint(warning.Clusters, " ", warning.Message)
+		}
+	}
+	return said
+}
+
+func expectWarnings(t *testing.T, kind api.WarningKind, scripts map[string]string) {
+	for script, want := range scripts {
+		if got := tell(t, script, kind); !strings.HasPrefix(got, want) || (got == "") != (want == "") {
+			t.Errorf("%s: got %q, want %q", script, got, want)
+		}
+	}
+}
+
+func TestARollbackSaysWhereTheReleaseStays(t *testing.T) {
+	release := "release " + lt.Release(2).String()[:12]
+	expectWarnings(t, api.WarnReleaseStays, map[string]string{
+		"deploy a,b 2, deploy b 2 GAIN=3, rollback a,b":        "[b] " + release + " stays, and only its settings go back (env.GAIN)",
+		"deploy a 2, deploy a 2, rollback a":                   "[a] " + release + " stays",
+		"deploy a 2, deploy a 3, rollback a, rollback a":       "[a] nothing changes",
+		"deploy a 2, runs a, last-good a":                      "[a] generation 2 is already the last good one",
+		"deploy a 2, runs a, last-good a, runs a, last-good a": "[a] generation 2 is already the last good one",
+		"deploy a,b 2, fails a, runs b, last-good a,b":         "[b] generation 2 is already",
+		"deploy a 2, last-good a":                              "[a] if generation 2 succeeds",
+		"deploy a 2, runs a, rollback a":                       "",
+		"deploy a 2, fails a, last-good a":                     "",
+	})
+}
+
+func TestADeploySaysThatItSpreadsAFailure(t *testing.T) {
+	release := "[b] release " + lt.Release(2).String()[:12] + " failed on a, as generation 2"
+	expectWarnings(t, api.WarnFailedElsewhere, map[string]string{
+		"canary a,b 2, fails a, deploy a,b 2 LOG=debug":                     release,
+		"deploy a 2, fails a, deploy b 2":                                   release,
+		"canary a,b 2, fails a, rollback a,b, runs a, deploy a,b 2 LOG=1":   release,
+		"canary a,b 1 GAIN=9, fails a, deploy a,b 1 GAIN=9 LOG=debug":       "[b] this change to env.GAIN failed on a",
+		"deploy a 1 GAIN=9, fails a, rollback a, runs a, deploy b 1 GAIN=9": "[b] this change to env.GAIN failed on a",
+
+		"canary a,b 1 GAIN=9, fails a, deploy a,b 1 GAIN=2":                 "",
+		"canary a,b 1 GAIN=9, fails a, deploy a,b 1":                        "",
+		"canary a,b 2, fails a, deploy a,b 3":                               "",
+		"canary a,b 2, fails a, canary a,b 2 LOG=debug":                     "",
+		"canary a,b 2, fails a, deploy a 2 FIX=1, runs a, deploy b 2 FIX=1": "",
+		"deploy a,b 2, fails a, deploy a,b 2 FIX=1":                         "",
+	})
+}
