@@ -30,10 +30,12 @@ const architectureLabel = "architecture"
 type artifactSources struct {
 	one            string
 	byArchitecture map[string]string
+	// notes are the app file's, and are printed if it is deployed.
+	notes []string
 }
 
 func sourcesOf(file spec.AppFile) artifactSources {
-	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts}
+	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts, notes: file.Notes}
 }
 
 // identify tells one artifact or image from another, at less cost than making its release.

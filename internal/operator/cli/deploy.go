@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"strconv"
 	"sync"
 
@@ -104,6 +105,9 @@ type preparedDeploy struct {
 }
 
 func prepareDeploy(ctx context.Context, term *terminal, client *api.Client, submission api.Submission, sources artifactSources) (_ *preparedDeploy, err error) {
+	for _, note := range sources.notes {
+		fmt.Fprintln(term.err, note)
+	}
 	deploy := &preparedDeploy{artifactOpener: artifactOpener{ctx: ctx, term: term, client: client, submission: submission}}
 	if submission.Reuses() || !submission.Release.IsZero() {
 		return deploy, nil

@@ -54,6 +54,8 @@ type AppFile struct {
 	Secrets Secrets `yaml:"-"`
 	// Sources are the paths that ReadApp found in the file.
 	Sources []string `yaml:"-"`
+	// Notes are what ReadApp found that may be a mistake.
+	Notes []string `yaml:"-"`
 }
 
 // Targets picks clusters by name, or by having all the given labels.
@@ -93,7 +95,7 @@ func ReadApp(path string) (AppFile, error) {
 	for architecture, artifact := range file.Spec.Artifacts {
 		file.Spec.Artifacts[architecture] = artifactBeside(path, artifact)
 	}
-	file.Sources = file.sources(path)
+	file.Sources, file.Notes = file.sources(path), noteModes(path, file.Spec.Files)
 	if err := cmp.Or(readFiles(path, file.Spec.Files), file.Validate()); err != nil {
 		return AppFile{}, source.Locate(err)
 	}

@@ -2,6 +2,7 @@ package spec
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -23,6 +24,20 @@ type File struct {
 // IsScript reports whether the file is made executable. That goes by its text, and not by
 // its source's mode, so it is the same from any checkout, and from the console.
 func (f File) IsScript() bool { return strings.HasPrefix(f.Text, "#!") }
+
+// noteModes names the sources that are executable, and whose copies will not be.
+func noteModes(appFile string, files map[string]File) (notes []string) {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		source := Beside(appFile, files[name].Source)
+		if info, err := os.Stat(source); err != nil || !info.Mode().IsRegular() || info.Mode()&0o100 == 0 {
+			continue
+		}
+		if text, err := readText(source); err == nil && !(File{Text: text}).IsScript() {
+			notes = append(notes, fmt.Sprintf("%q will not be executable where spec.files puts it, since it has no #! line.", source))
+		}
+	}
+	return notes
+}
 
 // readFiles gives each file that has a source its text.
 func readFiles(appFile string, files map[string]File) error {
