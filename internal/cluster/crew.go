@@ -143,7 +143,7 @@ func (c *Controller) Revert(name string, generation uint64, reason string, done 
 			if r.Phase == app.Held {
 				note = r.WithCause(note)
 			}
-			r.Phase, r.Note = app.Reverting, truncate(note, app.LongestNote)
+			r.Phase, r.Cause, r.Note = app.Reverting, message.ByCrew, truncate(note, app.LongestNote)
 		}
 		return refusal == nil
 	}, func() { done(refusal) })

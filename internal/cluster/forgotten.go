@@ -25,7 +25,7 @@ func (c *Controller) failForgotten(a *tracked) bool {
 	r := a.Record
 	if slices.Contains(c.forgotten, r.Generation) && c.holdings.absent(r.Version.Release) {
 		c.change(a, func(r *app.Record) {
-			r.Fail("the cluster has lost its release, and the ground has lost the generation; deploy it again", c.now())
+			r.Fail(message.Untried, "the cluster has lost its release, and the ground has lost the generation; deploy it again", c.now())
 		})
 	}
 	return a.committing

@@ -119,7 +119,7 @@ func (c *Controller) closeHook(a *tracked, status order.HookStatus) {
 		case order.HookSucceeded:
 			r.Phase = app.Rolling
 		case order.HookFailed:
-			c.fail(r, r.HookName(), machine, status.Failure)
+			c.fail(r, r.HookCause(), r.HookName(), machine, status.Failure)
 		case order.HookLost:
 			r.LoseHook(fmt.Sprintf("machine %d lost track of it", machine), c.now())
 		default: // declined, so it can go to another machine
@@ -131,12 +131,12 @@ func (c *Controller) closeHook(a *tracked, status order.HookStatus) {
 }
 
 // fail fails the current generation, and keeps the failure's log for the ground.
-func (c *Controller) fail(r *app.Record, what string, machine int, failure *order.Failure) {
+func (c *Controller) fail(r *app.Record, cause message.Cause, what string, machine int, failure *order.Failure) {
 	if failure == nil {
 		failure = &order.Failure{Problem: "it failed"}
 	}
 	c.keepLog(r, machine, failure)
-	r.Fail(fmt.Sprintf("%s on machine %d: %s", what, machine, failure.Problem), c.now())
+	r.Fail(cause, fmt.Sprintf("%s on machine %d: %s", what, machine, failure.Problem), c.now())
 }
 
 func (c *Controller) keepLog(r *app.Record, machine int, failure *order.Failure) {

@@ -32,6 +32,6 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	case r.Version.ID == app.IDOf(before.Good):
 		r.Settle(app.Running, now)
 	case r.Version.ID == app.IDOf(before.Version) && before.Phase != app.Hooking: // under that, its run has yet to start
-		r.Fail(fmt.Sprintf("the job of generation %d did not succeed here; deploy it to run it again", intent.Origin), now)
+		r.Fail(message.Untried, fmt.Sprintf("the job of generation %d did not succeed here; deploy it to run it again", intent.Origin), now)
 	}
 }

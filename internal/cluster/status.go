@@ -28,7 +28,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	if app.Scheduled(target) {
 		status.Runs = runsOf(a)
 	}
-	status.Reverting = r.Phase == app.Reverting
+	status.Reverting, status.Cause = r.Phase == app.Reverting, r.Cause
 	status.Note, status.Stuck = c.explain(a, tally)
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true

@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/protocol/message"
 )
 
 // mostRelapses is how often a proven instance may exit during its rollout. No agent
@@ -40,11 +41,15 @@ func (c *Controller) judge(a *tracked, slots []*place.Slot) bool {
 	if s := a.displacedProof(slots); s != nil {
 		c.change(a, func(r *app.Record) { r.Good, r.Proven = s.Detail, s.OrderedBy })
 	} else if machine, failure := a.brokenInstance(slots); failure != nil {
-		c.change(a, func(r *app.Record) { c.fail(r, "the instance", machine, failure) })
+		c.change(a, func(r *app.Record) { c.fail(r, message.InRollout, "the instance", machine, failure) })
 	} else if c.controls.holds(a.Name) {
 		return false
 	} else if why := c.unworkable(a); why != "" {
-		c.change(a, func(r *app.Record) { r.Fail(why, c.now()) })
+		cause := message.InRollout
+		if a.Record.NothingTried() {
+			cause = message.Untried
+		}
+		c.change(a, func(r *app.Record) { r.Fail(cause, why, c.now()) })
 	}
 	return a.committing || c.failForgotten(a)
 }

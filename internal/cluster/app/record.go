@@ -41,6 +41,8 @@ type Record struct {
 	// burst it may finish, so that a stream of generations cannot starve the app.
 	Protected bool   `cbor:"8,keyasint,omitempty"`
 	Note      string `cbor:"9,keyasint,omitempty"`
+	// Cause is why the generation failed, if it did.
+	Cause message.Cause `cbor:"130,keyasint,omitempty"`
 	// Passed is true once any machine has proven the generation's version.
 	Passed bool `cbor:"28,keyasint,omitempty"`
 	// Version is the generation's own. Good is the last that was proven on all
@@ -210,7 +212,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.Waiting = r.Waiting[1:]
 	r.noteWave(intent, now)
 	r.noteOrigin(intent)
-	r.Generation, r.Intent, r.Note, r.Unlisted = intent.Generation, intent.Hash(), "", 0
+	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, intent.Hash(), "", 0, 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
@@ -229,9 +231,9 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 			r.Purged, r.Homes = intent.Generation, nil
 		}
 	case intent.LastGood && r.Good == nil:
-		r.Phase, r.Version, r.Note = Reverting, nil, "no release has been good on this cluster"
+		r.Phase, r.Version, r.Cause, r.Note = Reverting, nil, message.Untried, "no release has been good on this cluster"
 	case r.misguided(intent):
-		r.Phase, r.Version = Reverting, r.Good
+		r.Phase, r.Version, r.Cause = Reverting, r.Good, message.Untried
 		r.Note = fmt.Sprintf("it would go back past generation %d, which the ground has lost; roll back with --to, or deploy again", r.Forgotten)
 	case intent.LastGood:
 		r.roll(r.Good)
@@ -274,19 +276,27 @@ func (r *Record) HookName() string {
 	return message.TheHook
 }
 
+// HookCause is the cause of that hook's failure. A job's one run is the release itself.
+func (r *Record) HookCause() message.Cause {
+	if r.Version.Spec.Job {
+		return message.InRollout
+	}
+	return message.InHook
+}
+
 // LoseHook moves on from a hook whose outcome nobody knows.
 func (r *Record) LoseHook(why string, now int64) {
 	note := r.HookName() + "'s outcome is unknown: " + why
 	if r.Version.Spec.Hooks.OnUnknown == spec.Continue {
 		r.Phase, r.Note = Rolling, note
 	} else {
-		r.Fail(note, now)
+		r.Fail(r.HookCause(), note, now)
 	}
 }
 
 // Fail begins the generation's revert, or settles it at once under onFailure: hold.
-func (r *Record) Fail(note string, now int64) {
-	r.Note = order.Truncate(note, LongestNote)
+func (r *Record) Fail(cause message.Cause, note string, now int64) {
+	r.Cause, r.Note = cause, order.Truncate(note, LongestNote)
 	if r.Version.Spec.Rollout.OnFailure == spec.Hold {
 		r.Settle(Held, now)
 	} else {
@@ -311,7 +321,7 @@ func (r *Record) Settle(p Phase, now int64) {
 		}
 		r.Good, r.Proven = r.Version, r.Generation
 	}
-	r.conclude(message.Outcome{Generation: r.Generation, State: p.State(), Time: now, Note: r.Note, Intent: r.Intent})
+	r.conclude(message.Outcome{Generation: r.Generation, State: p.State(), Time: now, Note: r.Note, Cause: r.Cause, Intent: r.Intent})
 }
 
 // AddLog keeps a failure's log for the ground, in place of the oldest if there are too many.

@@ -25,6 +25,7 @@ func (r *Record) Extend(value known.App) known.App {
 		verdict.Generation, verdict.Failed = r.Generation, r.Phase == Reverting || r.Phase.State() == message.Failed
 	}
 	if verdict.Failed {
+		verdict.Cause = r.Cause
 		// Only the crew takes a generation that has settled as failed back to reverting.
 		verdict.Note, verdict.Reverted = r.Note, r.Phase == Reverting && r.Settled == r.Generation && r.SettledState == message.Failed
 	}
@@ -92,6 +93,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
+		r.Cause = 0
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
 	}
@@ -109,7 +111,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
 	}
 	if value.Failed() {
-		r.Note = verdict.Note
+		r.Note, r.Cause = verdict.Note, verdict.Cause
 	}
 	if settled.Generation != r.Settled || settled.State != r.SettledState {
 		r.Settled, r.SettledIntent, r.SettledState = settled.Generation, settled.Intent, settled.State

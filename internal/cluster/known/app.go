@@ -83,6 +83,8 @@ type Verdict struct {
 	Sum         digest.Short   `cbor:"8,keyasint,omitempty"`
 	// Reverted is the crew's word that a failure is to be held no longer.
 	Reverted bool `cbor:"9,keyasint,omitempty"`
+	// Cause goes with Failed.
+	Cause message.Cause `cbor:"130,keyasint,omitempty"`
 }
 
 // Settled is the newest generation whose outcome is final, short of the crew's revert.
