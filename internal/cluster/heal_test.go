@@ -1,14 +1,12 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"lodestar/internal/cluster/app"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -246,13 +244,8 @@ func TestUnderHoldAnEarlierHookThatNeverRanStopsNoHealing(t *testing.T) {
 	loseMachineBehind(t, stateless(2, 1)).expectRunning("1")
 }
 
-func TestKnownBugUnderHoldAnEarlierUpgradeWithNoHookStopsHealingThoughItNeverRan(t *testing.T) {
+func TestUnderHoldAnEarlierUpgradeThatNeverRanStopsNoHealing(t *testing.T) {
 	s := loseMachineBehind(t, unhooked(stateless(2, 1)))
 	equal(t, "the starts of the second release", s.startsOf("2"), 0)
-	knownbug.Shows(t, func() error {
-		if s.running() != "1" {
-			return errors.New("the last good release is down, though nothing later has run")
-		}
-		return nil
-	})
+	s.expectRunning("1")
 }

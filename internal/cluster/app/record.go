@@ -100,8 +100,8 @@ type Record struct {
 	Leaving digest.Sum `cbor:"110,keyasint,omitzero"`
 	// Left has the lineage of each version that earlier generations left unproven and unreverted, oldest first.
 	Left []digest.Short `cbor:"77,keyasint,omitempty"`
-	// Untried is set, before a hook or under onFailure: hold, if nothing later than Good had run when the generation began, and until
-	// a service with no hook may be given to a machine. A lost log clears it, and so does release 7496711.
+	// Untried is set if nothing later than Good had run when the generation began, and until a
+	// service with no hook is first given to a machine. A lost log clears it. Read it through NothingTried.
 	Untried bool `cbor:"140,keyasint,omitempty"`
 	// Lost lists the machines that went silent while they tried the generation's version.
 	Lost []int `cbor:"35,keyasint,omitempty"`
@@ -201,7 +201,7 @@ func (r *Record) conclude(o message.Outcome) {
 func (r *Record) Begin(intent message.Intent, now int64) {
 	r.noteOutside(intent.Generation)
 	r.noteLeft()
-	untouched := !r.Behind() && (r.Phase == Running || r.Phase == Reverting || r.Phase == Failed || r.NothingTried())
+	untouched := !r.Behind() && (r.Phase == Running || r.Phase.TurnedBack() || r.NothingTried())
 	r.Protected = r.Phase.InProgress()
 	if r.Phase == Reverting {
 		r.Settle(Failed, now)
@@ -240,7 +240,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	default:
 		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
 	}
-	r.Untried = untouched && r.Good != nil && (r.Phase == Hooking || r.Version.Spec.Rollout.OnFailure == spec.Hold) && !UndoesOutside(r.Good, r.Version)
+	r.Untried = untouched && r.Good != nil && !UndoesOutside(r.Good, r.Version)
 }
 
 // NothingTried reports whether it is certain that no hook or instance later than Good has run.
