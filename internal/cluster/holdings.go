@@ -282,7 +282,7 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		r := a.Record
 		versions := []*order.Version{r.Target(), r.Good}
 		if value := h.c.keeper.App(a.Name); value.Begun.Generation > r.Generation { // the log has yet to catch up
-			versions = append(versions, value.Begun.Version, value.Verdict.Good)
+			versions = append(versions, value.Begun.Version, value.LastVerdict().Good)
 		}
 		for _, version := range versions {
 			if version != nil {

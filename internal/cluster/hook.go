@@ -52,7 +52,7 @@ func (c *Controller) followHook(a *tracked) bool {
 	}
 	s := c.slot(a, hook.Machine)
 	switch {
-	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == app.Hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), true):
+	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == app.Hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), r.Version):
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
 	case s.Hook.ID == hook.ID && c.deferForHold(a, s):

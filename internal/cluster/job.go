@@ -141,7 +141,7 @@ func (c *Controller) followRun(a *tracked) bool {
 	s := c.slot(a, claim.Machine)
 	switch state := s.Hook.State; {
 	case s.Hook.ID == claim.ID && state == order.HookSucceeded:
-		if !c.noteWork(a, claim, false) {
+		if !c.noteWork(a, claim, job) {
 			c.closeRun(a, message.RunSucceeded, "", nil)
 		}
 	case s.Hook.ID == claim.ID && state == order.HookFailed && s.Hook.Failure != nil:
@@ -166,10 +166,15 @@ func (c *Controller) followRun(a *tracked) bool {
 
 // noteWork has the keepers record where a job has succeeded, before its claim is closed.
 // With no instances, nothing else shows where its latest data is. It reports whether it is recording.
-func (c *Controller) noteWork(a *tracked, claim known.Claim, once bool) bool {
-	last, now := a.Known.Worked, known.Worked{Generation: claim.Generation, Declared: a.Known.Run.Declared, Run: a.Known.Run.Number, Machine: claim.Machine, Once: once}
-	if now.Compare(last) > 0 && (now.Generation != last.Generation || now.Machine != last.Machine) {
-		c.recordValue(a, known.App{Worked: now}, func() {})
+func (c *Controller) noteWork(a *tracked, claim known.Claim, job *order.Version) bool {
+	last, run := a.Known.Worked, a.Known.Run
+	now := known.Worked{Generation: claim.Generation, Declared: run.Declared, Run: run.Number, Machine: claim.Machine, Once: claim.ID != run.Claim.ID}
+	if job != nil {
+		now.Lineage = known.Lineage(job)
+	}
+	news := now.Generation != last.Generation || now.Machine != last.Machine || now.Lineage != last.Lineage
+	if news && now.Compare(last) > 0 {
+		c.recordValue(a, known.App{Worked: now}, func() { c.reporter.changed(true) }) // a wave may be waiting
 	}
 	return a.committing
 }

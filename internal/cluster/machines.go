@@ -168,7 +168,7 @@ func (c *Controller) notePort(s *place.Slot, next *order.Version) {
 // spellOut finds a version that a machine took up without an order from here.
 func (c *Controller) spellOut(a *tracked, id digest.Short) *order.Version {
 	value := c.keeper.App(a.Name)
-	for _, version := range []*order.Version{value.Begun.Version, value.Verdict.Good} {
+	for _, version := range []*order.Version{value.Begun.Version, value.LastVerdict().Good} {
 		if version = value.Restarted(version); app.IDOf(version) == id {
 			return version
 		}

@@ -20,6 +20,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		r.Homes = view.Followed()
 	}
 	before := *r
+	r.ReviewGood(a.Known.Worked)
 	r.Begin(intent, now)
 	r.Former = c.formerSecrets(a, r)
 	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.

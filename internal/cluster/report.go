@@ -159,7 +159,7 @@ func (r *reporter) postReport() {
 	post := r.poster(troubles)
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
 	c.recovery.requestEpoch(post)
-	c.postSuccesses()
+	c.postSuccesses(report)
 	logs := map[uint64]message.Log{}
 	for _, a := range c.sorted {
 		for _, log := range a.Record.Logs {

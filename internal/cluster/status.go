@@ -26,7 +26,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	}
 	status.Restarting = slices.ContainsFunc(c.controls.oneOffs, func(e *oneOff) bool { return e.restarting && e.App == a.Name })
 	if app.Scheduled(target) {
-		status.Runs = runsOf(a)
+		status.Runs, status.Unproven = runsOf(a), r.Unproven(a.Known.Worked)
 	}
 	status.Reverting, status.Cause = r.Phase == app.Reverting, r.Cause
 	status.Note, status.Stuck = c.explain(a, tally)

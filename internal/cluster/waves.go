@@ -23,8 +23,13 @@ func (a *tracked) succeeded(generation uint64) bool {
 	return r.Generation == generation && (r.Phase == app.Running || r.Phase == app.Removed) && !r.TakesBack(generation) && a.Known.Begun.Generation == generation && !a.Known.Failed()
 }
 
-// postSuccesses tells each cluster that follows this one which generations run here.
-func (c *Controller) postSuccesses() {
+// postSuccesses tells each cluster that follows this one which generations run here, and are sound.
+func (c *Controller) postSuccesses(report message.Report) {
+	ailing := map[string]bool{}
+	for _, status := range report.Apps {
+		jobAils := status.Unproven || status.Runs.Failing || status.Stuck
+		ailing[status.App] = status.Down() || report.Crashing(status) || jobAils
+	}
 	ticketed := slices.DeleteFunc(slices.Clone(c.sorted), func(a *tracked) bool { return len(a.Known.Followers) == 0 })
 	slices.SortStableFunc(ticketed, func(a, b *tracked) int { return cmp.Compare(b.Record.Wave.Began, a.Record.Wave.Began) })
 	told := map[contact.Node][]message.Ticket{}
@@ -32,7 +37,7 @@ func (c *Controller) postSuccesses() {
 		h := a.Record.Wave
 		for _, follower := range a.Known.Followers {
 			tickets := told[follower]
-			if a.succeeded(h.Generation) && len(tickets) < mostTickets {
+			if a.succeeded(h.Generation) && !ailing[a.Name] && len(tickets) < mostTickets {
 				tickets = append(tickets, h.Ticket)
 			}
 			told[follower] = tickets

@@ -76,6 +76,10 @@ type Record struct {
 	// Proven and PriorProven are the generations that made Good and Prior good.
 	Proven      uint64 `cbor:"22,keyasint,omitempty"`
 	PriorProven uint64 `cbor:"25,keyasint,omitempty"`
+	// NeverGood is as in known.Begun.
+	NeverGood uint64 `cbor:"131,keyasint,omitempty"`
+	// Served has the lineage of each of the last versions that were good here, oldest first.
+	Served []digest.Short `cbor:"132,keyasint,omitempty"`
 	// Restart is the last request to restart the app.
 	Restart uint64 `cbor:"23,keyasint,omitempty"`
 	// Homes holds the machine of each stateful replica.

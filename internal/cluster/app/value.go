@@ -15,7 +15,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
-		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left,
+		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
 	if r.Proven > r.Settled {
@@ -83,7 +83,7 @@ func Declared(floor message.Floor) known.App {
 
 // Learn makes the record say what a recorded value does, and reports whether that changed it.
 func (r *Record) Learn(value known.App, now int64) bool {
-	before, begun, verdict, settled := *r, value.Begun, value.Verdict, value.Settled
+	before, begun, verdict, settled := *r, value.Begun, value.LastVerdict(), value.Settled
 	// A leader that began a generation may have died before the log took what that passed over.
 	passed := func(generation uint64) bool {
 		return max(settled.Generation, value.Floor.Generation) < generation && generation < begun.Generation
@@ -93,7 +93,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
-		r.Cause = 0
+		r.Cause, r.NeverGood = 0, begun.NeverGood
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
 	}

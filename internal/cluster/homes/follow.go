@@ -13,7 +13,7 @@ func (v View) Followed() []int {
 	if stateless := v.Good != nil && !stateful(v.Good) && !stateful(v.Target); !stateless || behind || len(v.homes()) == 0 {
 		return v.homes()
 	}
-	jobHasWorked := v.Good.Spec.Job && v.Value.Worked.Generation >= v.Value.Verdict.Proven
+	jobHasWorked := v.Good.Spec.Job && v.Value.Worked.Generation >= v.Value.LastVerdict().Proven
 	started := v.where(func(index int, m Machine) bool {
 		worked := jobHasWorked && v.workedOn(index) && !m.Retired
 		ran := v.runsGood(m) && m.Ran || m.Phase == order.Proven && !stateful(m.Detail)

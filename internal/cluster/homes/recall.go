@@ -19,7 +19,7 @@ func (v View) claimants(replica int) []int {
 
 // statelessSince reports whether the app has been proven without homes since the last that were forgotten.
 func (v View) statelessSince() bool {
-	return v.Good != nil && !stateful(v.Good) && v.Value.Verdict.Proven >= max(v.Value.Floor.Generation, v.Value.Homes.Forgotten)
+	return v.Good != nil && !stateful(v.Good) && v.Value.LastVerdict().Proven >= max(v.Value.Floor.Generation, v.Value.Homes.Forgotten)
 }
 
 // silent lists the machines out of reach that may be forgotten homes.

@@ -153,7 +153,7 @@ func (v View) expected(knownToHave bool) int {
 		return 1
 	case good.Spec.Runtime == spec.Kubernetes:
 		return 0
-	case !knownToHave && (good.Spec.Job || v.Value.Floor.Generation >= v.Value.Verdict.Proven):
+	case !knownToHave && (good.Spec.Job || v.Value.Floor.Generation >= v.Value.LastVerdict().Proven):
 		return 0 // a job's machine is on record, and after a loss every instance may be missing
 	case good.Spec.Replicas == spec.All:
 		return wanted

@@ -67,6 +67,8 @@ type Begun struct {
 	Former []map[string][]byte `cbor:"8,keyasint,omitempty"`
 	// Left has the Lineage of each version that earlier generations left unproven and unreverted.
 	Left []digest.Short `cbor:"9,keyasint,omitempty"`
+	// NeverGood is the last generation whose scheduled job was replaced before any run had succeeded.
+	NeverGood uint64 `cbor:"130,keyasint,omitempty"`
 }
 
 // Verdict is the newest generation that has worked, failed or begun to remove the
@@ -125,7 +127,7 @@ const (
 	Spent
 )
 
-// Worked is the machine on which a job last succeeded, and the first run to do so there under that generation.
+// Worked is the machine on which a job last succeeded, and the first run of that version to do so there under that generation.
 type Worked struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	// Declared and Run are the latest scheduled run's. Once marks a job with no schedule, which came after that.
@@ -133,11 +135,13 @@ type Worked struct {
 	Run      uint64 `cbor:"2,keyasint,omitempty"`
 	Machine  int    `cbor:"3,keyasint"`
 	Once     bool   `cbor:"4,keyasint,omitempty"`
+	// Lineage is that of the version that succeeded.
+	Lineage digest.Short `cbor:"130,keyasint,omitempty"`
 }
 
 // Compare orders them, oldest first.
 func (w Worked) Compare(o Worked) int {
-	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Declared, o.Declared), cmp.Compare(w.Run, o.Run), oneIf(w.Once)-oneIf(o.Once), cmp.Compare(w.Machine, o.Machine))
+	return cmp.Or(cmp.Compare(w.Generation, o.Generation), cmp.Compare(w.Declared, o.Declared), cmp.Compare(w.Run, o.Run), oneIf(w.Once)-oneIf(o.Once), cmp.Compare(w.Machine, o.Machine), cmp.Compare(w.Lineage, o.Lineage))
 }
 
 // Floor bounds what the cluster may have done and then forgotten.

@@ -29,8 +29,8 @@ func (a App) May() Starts {
 	if begun.Generation < a.Floor.Generation || begun.Remove {
 		return may
 	}
-	if a.Verdict.Proven > a.Purge {
-		may.Good = a.Restarted(a.Verdict.Good)
+	if verdict := a.LastVerdict(); verdict.Proven > a.Purge {
+		may.Good = a.Restarted(verdict.Good)
 	}
 	if a.Holds() && (!a.AtRest() || a.Held()) {
 		may.Left = begun.Left
@@ -46,6 +46,15 @@ func (a App) May() Starts {
 		may.Hook = run.Claim.ID
 	}
 	return may
+}
+
+// LastVerdict is the Verdict, with Prior in the place of a Good that has turned out NeverGood.
+func (a App) LastVerdict() Verdict {
+	v := a.Verdict
+	if v.Prior != nil && v.Proven == a.Begun.NeverGood {
+		v.Good, v.Proven, v.Prior, v.PriorProven = v.Prior, v.PriorProven, nil, 0
+	}
+	return v
 }
 
 // Allows reports whether an instance of a version may start.

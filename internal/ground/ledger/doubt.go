@@ -45,9 +45,7 @@ func doubtOf(step Step, status message.AppStatus, report message.Report) Doubt {
 	case status.State != message.Running:
 		return 0
 	}
-	// Replicas that lack a machine say nothing against the release.
-	missing := min(status.Replicas, report.Machines) - status.Healthy - len(report.Down.Members())
-	down, crashing := status.Replicas > 0 && status.Healthy == 0, missing > 0 && status.Note != ""
+	down, crashing := status.Down(), report.Crashing(status)
 	runsFail := status.Runs.Failing && status.Runs.Failed >= step.Outcome.Time || status.Stuck && status.Replicas == 0
 	switch restarted := status.Restarting && status.Note == ""; {
 	case down && !restarted, crashing, runsFail:

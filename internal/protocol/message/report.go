@@ -150,6 +150,14 @@ type AppStatus struct {
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 }
 
+// Down reports whether a service has no healthy instance of its Release.
+func (s AppStatus) Down() bool { return s.Replicas > 0 && s.Healthy == 0 }
+
+// Crashing reports whether an app lacks more replicas than its machines' absence explains, and the report says why.
+func (r Report) Crashing(s AppStatus) bool {
+	return min(s.Replicas, r.Machines)-s.Healthy > len(r.Down.Members()) && s.Note != ""
+}
+
 // State is how far a generation has come.
 type State uint8
 

@@ -1,0 +1,52 @@
+package app
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+)
+
+// A scheduled job's generation runs as soon as a machine has its release. The job has
+// shown nothing by then, so it opens no wave, and is no release to fall back to, until a run succeeds.
+
+// mostServed bounds Record.Served.
+const mostServed = 16
+
+// HasServed reports whether a version has been the good one here before, as far as is remembered.
+func (r *Record) HasServed(version *order.Version) bool {
+	return version.ID == IDOf(r.Good) || version.ID == IDOf(r.Prior) || slices.Contains(r.Served, known.Lineage(version))
+}
+
+// Unproven reports whether the generation runs a scheduled job of which no run has succeeded.
+func (r *Record) Unproven(last known.Worked) bool {
+	return r.Phase == Running && !r.hasWorked(r.Version, r.Generation, last)
+}
+
+// hasWorked is for a version that a generation has left running.
+func (r *Record) hasWorked(version *order.Version, since uint64, last known.Worked) bool {
+	if !Scheduled(version) {
+		return true
+	}
+	lineage := known.Lineage(version)
+	// Release 25c844c did not note which version it was.
+	unnamed := last.Lineage == 0 && last.Generation >= since
+	return last.Lineage == lineage || unnamed || slices.Contains(r.Served, lineage)
+}
+
+// ReviewGood comes before a generation takes the place of one that is running. If that is
+// Unproven, the good version before it is the last good one again. A rollback is exempt,
+// since the version before it is the one that somebody rolled back from.
+func (r *Record) ReviewGood(last known.Worked) {
+	switch {
+	case r.Phase != Running:
+	case !r.Unproven(last):
+		lineage := known.Lineage(r.Version)
+		others := slices.DeleteFunc(slices.Clone(r.Served), func(other digest.Short) bool { return other == lineage })
+		r.Served = append(others[max(0, len(others)+1-mostServed):], lineage)
+	case !r.Rollback && r.Prior != nil && r.hasWorked(r.Prior, r.PriorProven, last):
+		r.NeverGood = r.Proven
+		r.Good, r.Proven, r.Prior, r.PriorProven = r.Prior, r.PriorProven, nil, 0
+	}
+}
