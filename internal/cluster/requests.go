@@ -77,7 +77,7 @@ func (d *controls) work() {
 			logged = a.Record.Generation
 		}
 		switch {
-		case e.begun:
+		case e.begun, e.Action == message.Restart && d.holds(e.App):
 		case logged < d.c.keeper.App(e.App).Begun.Generation:
 			d.c.wake.Within(d.c.wall(time.Second))
 		default:

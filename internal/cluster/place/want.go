@@ -207,7 +207,8 @@ func (d *draft) advance() {
 	}
 	for turn, s := range d.inTurn(seats) {
 		has := s.Version == target.ID
-		if turn < turns || has && d.mayOverstay(s) {
+		restartHeld := !has && s.Up() && d.OnHold() && d.isOf(s, target)
+		if turn < turns && !restartHeld || has && d.mayOverstay(s) {
 			p := d.place(s)
 			// An instance that can stay counts only once its machine has answered.
 			p.Run, p.Adopt = target, has && s.Generation < r.Generation
