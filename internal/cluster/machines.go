@@ -141,6 +141,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 		a.awaited = 0
 	}
 	if (status.Phase >= order.Healthy) != (s.Phase >= order.Healthy) {
+		s.HealthySince = c.loop.Elapsed()
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}

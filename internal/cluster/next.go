@@ -74,7 +74,7 @@ func (c *Controller) yields(a *tracked, r *app.Record, intent message.Intent, sl
 		} // it has been waived, and may still finish unless it stalls
 	case intent.Remove:
 		return true
-	case r.Phase == app.Rolling && c.nearlyDone(a, slots):
+	case r.Phase == app.Rolling && !intent.Rollback && c.nearlyDone(a, slots):
 	case r.Phase == app.Rolling && r.Good == nil: // there would be nothing to turn back to
 	case intent.Rollback || r.Phase != app.Reverting && (!r.Protected || c.loop.Elapsed() < a.burstEnds):
 		return true

@@ -30,6 +30,8 @@ type Slot struct {
 	ShunnedUntil time.Duration
 	// Newcomer is set from when this leader gives it a version, not merely as a restart, until that has started.
 	Newcomer bool
+	// HealthySince is when this leader last saw its instance become healthy.
+	HealthySince time.Duration
 	// Asked is when it was last seen to wait for a permit.
 	Asked time.Duration
 	// Unfit is a good version that failed here while a revert needed it.

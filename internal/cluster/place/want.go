@@ -14,6 +14,9 @@ import (
 // cut can leave, has to prove it.
 const secondChance = 30 * time.Second
 
+// briefProof takes the place of a longer minHealthy between the replicas of a version that is going back.
+const briefProof = 10 * time.Second
+
 // Plan is what should run where.
 type Plan struct {
 	Places []Place
@@ -69,6 +72,8 @@ type draft struct {
 	pace  pace
 	// healing is true if the Fallback has a seat, so that it can make up for other instances.
 	healing bool
+	// hurried is as goesBack has it.
+	hurried bool
 	// left is as leftVersions has it.
 	left []*order.Version
 	// placed has the index in Places of each machine there.
@@ -191,6 +196,7 @@ func (d *draft) prepare() {
 // advance gives a service its turns.
 func (d *draft) advance() {
 	r, target, seats := d.Record, d.target, d.seats
+	d.hurried = d.goesBack()
 	away := d.restarting(target)
 	batch := target.Spec.Rollout.Batch(len(seats) + away)
 	// A replica whose machine has only just left has no seat, and is unavailable all the same.
@@ -282,7 +288,24 @@ func (d *draft) revertBlocked() bool {
 }
 
 // passes reports whether a slot has the target, and the next may get it.
-func (d *draft) passes(s *Slot) bool { return s.proves(d.target) }
+func (d *draft) passes(s *Slot) bool {
+	healthy := s.Version == d.target.ID && s.Phase == order.Healthy
+	return s.proves(d.target) || healthy && d.hurried && d.passed(s.HealthySince, briefProof)
+}
+
+// goesBack reports whether a rollback or a revert returns to a version that has served here.
+// Waiting out minHealthy for each replica would only keep the bad one running. An agent
+// that has yet to prove Lodestar's own program may still restart, so that is not hurried.
+func (d *draft) goesBack() bool {
+	r, target := d.Record, d.target
+	if time.Duration(target.Spec.Rollout.MinHealthy) <= briefProof || target.Spec.Runtime == spec.Self {
+		return false
+	}
+	if r.Phase.TurnedBack() {
+		return slices.ContainsFunc(d.slots, func(s *Slot) bool { return s.occupied() && !d.isOf(s, target) })
+	}
+	return r.Phase == app.Rolling && r.Rollback && r.HasServed(target)
+}
 
 // serves reports whether an instance counts as available. One of a version that is
 // taking the place of others must have earned that.
