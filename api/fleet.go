@@ -45,8 +45,18 @@ type Cluster struct {
 	Problems []string `json:"problems,omitempty"`
 	// Hold is the crew's reason, while they hold every app.
 	Hold string `json:"hold,omitempty"`
+	// Doubts are the data that wait for an operator to adopt or discard them.
+	Doubts []DataDoubt `json:"doubts,omitempty"`
 	// Reach is the earliest that something sent now can be there.
 	Reach *time.Time `json:"reach"`
+}
+
+// DataDoubt is why a stateful replica does not start on a machine.
+type DataDoubt struct {
+	App     string `json:"app"`
+	Replica int    `json:"replica"`
+	Machine int    `json:"machine"`
+	Kind    string `json:"kind" enum:"missing,untagged,rival"`
 }
 
 // Machine is one of a cluster's controllers or workers.
@@ -57,6 +67,8 @@ type Machine struct {
 	// Duty is empty for a machine in service.
 	Duty     string    `json:"duty,omitempty" enum:"drained,retired,standby"`
 	Observed *Sighting `json:"observed"`
+	// Data names the apps of which it has a stateful replica's data. Retiring it gives that up.
+	Data []string `json:"data,omitempty"`
 }
 
 // Relay is one relay, and how full it last said it was.

@@ -100,6 +100,7 @@ type Answer struct {
 	// Problem says why the request was not carried out, or not in full.
 	Problem string `json:"problem,omitempty"`
 	// Note says what it has left, as it was meant to, such as a drained machine's stateful replicas.
+	// Until the answer is here, it names the data that a drain or a retirement concerns.
 	Note string `json:"note,omitempty"`
 	Logs []Log  `json:"logs,omitempty"`
 	// File is a fetch's, once it is whole. Until then Percent says how much has come, in place of Due.

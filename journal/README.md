@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
 - [How fast the ground saves and patches](ground-speed.md)
 - [The operator's own line](operators-lines.md)
+- [One verdict for each row, and one audit entry for each action](verdicts.md)
 
 ## Delivery
 - [The baseline](first-delivery.md)

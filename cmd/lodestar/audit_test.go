@@ -22,8 +22,11 @@ func TestEachRefusedActionHasOneAuditEntryThatSaysWhatWasTried(t *testing.T) {
 	deploy := "deploy --cluster mars -f " + writeApp(t, 1)
 	s.run(deploy, 0)
 	want := []string{"deploy hello[mars]", "remove hello[mars]", "remove hello[mars]", "pause hello[mars]", "restart hello[mars]"}
-	for name, role := range map[string]string{"viewer": "viewer", "stranger": "deployer --app other", "expired": "deployer --expires 1s"} {
+	for name, role := range map[string]string{"viewer": "viewer", "stranger": "deployer --app other", "expired": "deployer --expires 1s", "revoked": "deployer"} {
 		refused := s.with("LODESTAR_TOKEN=" + s.run("token create "+name+" --role "+role, 0))
+		if name == "revoked" {
+			s.run("token revoke revoked", 0)
+		}
 		eventually(t, "the token's end", func() bool {
 			var now api.Update
 			_ = s.client().Watch(t.Context(), api.Query{}, func(update api.Update) error { now = update; return api.ErrStop })
@@ -35,5 +38,22 @@ func TestEachRefusedActionHasOneAuditEntryThatSaysWhatWasTried(t *testing.T) {
 		if got := s.tried(name); !slices.Equal(got, want) {
 			t.Errorf("%s: the log has %q", name, got)
 		}
+	}
+}
+
+func TestEachOfTheCrewsCommandsIsAuditedOnce(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	for _, text := range []string{"exec sleep 600", "exec sleep 601"} {
+		s.run("deploy --cluster moon -f "+script(t, text, ""), 0)
+		s.run("wait hello", 0)
+	}
+	for _, line := range []string{"hold hello -m docking", "release hello", "revert hello -m slow", "drain 0", "enlist 0"} {
+		s.run("site "+line+" --config "+s.config("cluster/moon/controller/0"), 0)
+	}
+	s.shows("audit --by moon", "docking", "slow", "enlist")
+	if got, want := s.tried("moon"), []string{"hold hello[moon]", "release hello[moon]", "revert hello[moon]", "drain [moon]", "enlist [moon]"}; !slices.Equal(got, want) {
+		t.Errorf("the log has %q", got)
 	}
 }

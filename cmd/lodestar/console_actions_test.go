@@ -144,6 +144,9 @@ func TestConsoleShowsARestartThatFails(t *testing.T) {
 	b.until(`document.querySelector('.answer .badge:not(.pending)')`)
 	b.until(`document.querySelector('.answer .badge.failed')?.innerText.includes('73')`)
 	b.sees("Down 1 0/1 healthy")
+	b.goTo("t", "Today")
+	b.sees("1 down")
+	b.lacks("Degraded")
 }
 
 func TestConsoleTellsARemovalFromAPurge(t *testing.T) {

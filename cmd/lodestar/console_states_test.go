@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"lodestar/api"
 )
 
@@ -66,7 +68,7 @@ func TestConsoleReinstallsARemovedAppOnlyWhenToldTo(t *testing.T) {
 	b.confirm("Close")
 
 	s.run("remove hello --cluster mars --at 2100-01-01T00:00:00Z", 0)
-	b.sees("Pending 4")
+	b.sees("Waiting 4")
 	b.visit("apps?apps=team=flight")
 	b.sees("1 app on 2 clusters")
 }
@@ -106,4 +108,43 @@ func TestConsoleShowsEachReplicaAndALostMajority(t *testing.T) {
 	s.killGround(1)
 	b.sees("The ground has no majority. Start ground/1 and ground/2.", "ground/1 ▼ Down")
 	b.lacks("No connection")
+}
+
+func TestConsoleNamesTheDataThatARetirementGivesUp(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	s.run("deploy --cluster moon -f "+script(t, `touch "$LODESTAR_DATA/rows"; exec sleep 600`, "  stateful: true\n"), 0)
+	s.run("wait hello", 0)
+	s.shows("machines moon", "hello")
+	b := s.console()
+	b.visit("cluster?name=moon")
+	b.sees("Has the data of")
+	b.press("Drain, retire")
+	b.fill("Worker", "0")
+	b.sees("A drain leaves those replicas there")
+	b.fill("Change", kb.ArrowDown)
+	b.sees("Machine 0 has the data of hello. Retiring it gives that up")
+	b.until(primaryIsDisabled)
+	b.fill("Give up that data", " ")
+	b.confirm("Retire, and give up")
+	b.until(`/data is given up.*hello/.test(document.querySelector('.answer .warning')?.innerText) && !document.querySelector('.answer .running')`)
+}
+
+func TestConsoleWarnsOfAStuckRequiredGenerationAndWaivesIt(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	s.run("deploy --required --cluster moon -f "+script(t, "exec sleep 600", "  machines: {gpu: ture}\n"), 0)
+	s.shows("alerts", "rollout-stuck")
+	b := s.console()
+	b.goTo("d", "Deploy")
+	b.chooseApp(script(t, "exec sleep 601", "  replicas: 5\n"))
+	b.sees("required generation 1", "5 replicas")
+	b.press("Deploy generation 2")
+	b.sees("Halted 2", "behind required generation 1: its rollout is stuck: no machine")
+	b.lacks("--")
+	b.press("Waive what it waits for")
+	b.confirm("Waive")
+	b.sees("Succeeded on moon")
 }

@@ -271,7 +271,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 	}
 	c.hearOfForgotten(receipt)
 	c.controls.hearOfFiles(receipt)
-	c.controls.confirm(receipt.Answers, finish)
+	c.controls.confirm(receipt.Answers, receipt.Crew, finish)
 }
 
 func (c *Controller) watch(status replica.Status) {

@@ -48,7 +48,8 @@ type controlsState struct {
 	Floor uint64     `cbor:"3,keyasint,omitempty"`
 	Size  known.Size `cbor:"10,keyasint,omitzero"`
 	// Recorded is false if release 7496711 made the last change, without the keepers.
-	Recorded bool `cbor:"30,keyasint,omitempty"`
+	Recorded bool    `cbor:"30,keyasint,omitempty"`
+	Crew     crewLog `cbor:"200,keyasint,omitzero"`
 }
 
 // noMachine stands for no machine. Release 25c844c gave it a duty in every log that has had a hold.
@@ -71,6 +72,9 @@ type controlsCommand struct {
 	Source   *source         `cbor:"95,keyasint,omitempty"`
 	// Again lets Answer follow one that the ground has confirmed.
 	Again bool `cbor:"96,keyasint,omitempty"`
+	// Crew is added to the crew's log, and ConfirmCrew ends it up to that ID.
+	Crew        *message.CrewAction `cbor:"200,keyasint,omitempty"`
+	ConfirmCrew uint64              `cbor:"201,keyasint,omitempty"`
 }
 
 func newControls(c *Controller) *controls {
@@ -85,6 +89,7 @@ func (d *controls) Load(stored disk.Reader) {
 	if value, ok := stored.Get(controlsStateKey); ok {
 		state := readOwn[controlsState](d.c, value)
 		d.state.Floor, d.state.Size, d.state.Recorded = state.Floor, state.Size, state.Recorded
+		d.state.Crew = state.Crew
 		d.c.grow(state.Size.Machines)
 		maps.Copy(d.state.Holds, state.Holds)
 		maps.Copy(d.state.Machines, state.Machines)
@@ -132,8 +137,11 @@ func (d *controls) Apply(tx replica.Tx, _ uint64, data []byte) any {
 		delete(d.answers, id)
 		tx.Delete(answerPrefix + keyOf(id))
 	}
+	if d.state.Crew = d.state.Crew.after(command.ConfirmCrew); command.Crew != nil {
+		d.state.Crew = d.state.Crew.with(*command.Crew)
+	}
 	tx.Set(controlsStateKey, order.Encode(d.state))
-	d.c.reporter.changed(command.Confirm == nil)
+	d.c.reporter.changed(command.Confirm == nil && command.ConfirmCrew == 0)
 	d.c.wake.Within(0)
 	return nil
 }
@@ -270,9 +278,9 @@ func (d *controls) propose(command controlsCommand, done func()) {
 	})
 }
 
-func (d *controls) confirm(answers []uint64, done func()) {
-	if slices.ContainsFunc(answers, func(id uint64) bool { _, open := d.answers[id]; return open }) {
-		d.propose(controlsCommand{Confirm: answers}, done)
+func (d *controls) confirm(answers []uint64, crew uint64, done func()) {
+	if d.state.Crew.index(crew) >= 0 || slices.ContainsFunc(answers, func(id uint64) bool { _, open := d.answers[id]; return open }) {
+		d.propose(controlsCommand{Confirm: answers, ConfirmCrew: crew}, done)
 	} else {
 		done()
 	}
@@ -280,6 +288,7 @@ func (d *controls) confirm(answers []uint64, done func()) {
 
 func (d *controls) describe(report *message.Report) {
 	report.Answers, report.Hold = slices.Sorted(maps.Keys(d.answers)), d.current().Holds[""]
+	report.Crew = d.state.Crew.Actions
 	report.Controls = message.Change{Epoch: d.current().Epoch, Revision: d.current().Revision}
 	for _, e := range d.oneOffs {
 		if e.fetch != nil && e.fetch.chosen {
@@ -288,7 +297,11 @@ func (d *controls) describe(report *message.Report) {
 	}
 	for index := range d.c.size {
 		if d.retired(index) {
-			report.Retired.Add(index)
+			if report.Retired.Add(index); d.c.machines[index].Present {
+				report.RetiredUp.Add(index)
+			} else {
+				report.RetiredDown.Add(index)
+			}
 		} else if d.excused(index) {
 			report.Drained.Add(index)
 		}

@@ -62,7 +62,11 @@ func (c *Controller) Hold(name, reason string, done func(error)) {
 	case name != "" && c.apps[name] == nil:
 		done(fmt.Errorf("this cluster has no app %q", name))
 	default:
-		c.command(controlsCommand{Hold: &hold{App: name, Reason: truncate(reason, app.LongestNote)}}, done)
+		action := c.controls.byTheCrew("hold", name, reason)
+		if reason == "" {
+			action.Action = "release"
+		}
+		c.command(controlsCommand{Hold: &hold{App: name, Reason: action.Detail}, Crew: action}, done)
 	}
 }
 
@@ -74,7 +78,7 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 	case machine < 0 || machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
-		c.command(controlsCommand{Duty: &known.Duty{Machine: machine, Action: action}}, done)
+		c.command(controlsCommand{Duty: &known.Duty{Machine: machine, Action: action}, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
 	}
 }
 
@@ -146,7 +150,22 @@ func (c *Controller) Revert(name string, generation uint64, reason string, done 
 			r.Phase, r.Cause, r.Note = app.Reverting, message.ByCrew, truncate(note, app.LongestNote)
 		}
 		return refusal == nil
-	}, func() { done(refusal) })
+	}, func() { c.controls.audited("revert", name, reason, done)(refusal) })
+}
+
+func (d *controls) byTheCrew(action, name, detail string) *message.CrewAction {
+	return &message.CrewAction{ID: d.c.loop.Rand().Uint64() | 1, Time: d.c.now(), Action: action, App: name, Detail: truncate(detail, app.LongestNote)}
+}
+
+// audited returns a done that first adds an action to the crew's log, if that succeeded.
+func (d *controls) audited(action, name, detail string, done func(error)) func(error) {
+	return func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		d.propose(controlsCommand{Crew: d.byTheCrew(action, name, detail)}, func() { done(nil) })
+	}
 }
 
 // cannotReturn says why a revert to a version would start nothing. It may wait for a machine

@@ -170,6 +170,9 @@ func (c *Controller) Decide(request message.Request, done func(error)) {
 	case request.Machine < 0 || request.Machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
+		if request.ID == 0 { // the ground has audited its own
+			done = c.controls.audited(request.Action.String(), request.App, fmt.Sprint("machine ", request.Machine), done)
+		}
 		a.decisions = append(a.decisions, &decision{Request: request, done: done})
 		c.touch(a)
 	}

@@ -216,7 +216,7 @@ func (c *Controller) report() message.Report {
 	report.Remembers = report.Epoch > replica.FirstEpoch && c.remembers()
 	c.controls.describe(&report)
 	c.describeControllers(&report)
-	report.Equipment = c.equipment()
+	report.Equipment, report.Homes = c.equipment(), map[string]message.Bitmap{}
 	for _, a := range c.sorted {
 		if confirmed := a.Record.Confirmed; confirmed.Epoch == report.Epoch {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
@@ -225,6 +225,12 @@ func (c *Controller) report() message.Report {
 			report.Apps = append(report.Apps, withFloor(c.status(a), a.Record))
 		}
 		report.Doubts = append(report.Doubts, c.doubts(a)...)
+		for _, home := range a.Known.Homes.Machines {
+			if homes := report.Homes[a.Name]; !c.controls.retired(home) {
+				homes.Add(home)
+				report.Homes[a.Name] = homes
+			}
+		}
 		for _, log := range a.Record.Logs {
 			report.Logs = append(report.Logs, log.ID)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/internal/cluster/app"
@@ -36,6 +37,8 @@ type oneOff struct {
 	answer message.Answer
 	owing  []int
 	fetch  *fetch
+	// givenUp names the data that a retirement gives up.
+	givenUp string
 }
 
 func (d *controls) receive(request message.Request, done func()) {
@@ -127,6 +130,9 @@ func (d *controls) begin(e *oneOff) {
 // assign changes a machine's duty. A drain is answered once it has had its effect.
 func (d *controls) assign(e *oneOff) {
 	command := controlsCommand{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, Recorded: true}
+	if apps := d.c.report().DataOn(e.Machine); e.Action == message.Retire && len(apps) > 0 {
+		e.givenUp = truncate("the machine's data is given up, so these apps each start a replica empty: "+strings.Join(apps, ", "), app.LongestNote)
+	}
 	d.record(command, func(err error) {
 		if err != nil { // the next leader is given the request again
 			return
@@ -149,6 +155,7 @@ func (d *controls) finish(e *oneOff, problem string) {
 	}
 	d.oneOffs = slices.Delete(d.oneOffs, at, at+1)
 	d.endFetch(e)
+	e.answer.Note = cmp.Or(e.answer.Note, e.givenUp)
 	e.answer.ID, e.answer.Time, e.answer.Problem = e.ID, d.c.now(), cmp.Or(problem, e.answer.Problem)
 	slices.SortFunc(e.answer.Logs, func(x, y message.Log) int { return x.Machine - y.Machine })
 	d.propose(controlsCommand{Answer: &e.answer}, e.done)

@@ -55,6 +55,7 @@ func (g *Ground) Judge(hash digest.Sum) Verdict {
 			return refuse(session.Name, "the session of %s has ended: run `lodestar login --sso`")
 		}
 	case known == nil:
+		verdict.Caller.Name, _ = g.ledger.Revoked(hash)
 		verdict.Refusal = api.Errorf(api.Unauthenticated, "the token is not known; it may have been revoked")
 	case known.Expiry() != 0 && known.Expiry() < now:
 		return refuse(known.Name, "the token of %s has expired")

@@ -35,6 +35,8 @@ const (
 	logPrefix        = "log/"     // APP/CLUSTER/NUMBER/ID
 	answerPrefix     = "request/" // hash of the caller and the request id
 	auditPrefix      = "audit/"   // APP/NUMBER, and /NUMBER for the whole log
+	crewPrefix       = "crew/"    // CLUSTER/ID
+	revokedPrefix    = "revoked/" // HASH
 	tokenPrefix      = "token/"   // NAME
 	sessionPrefix    = "session/" // HASH
 	oneOffPrefix     = "errand/"  // ID

@@ -16,6 +16,8 @@ import (
 type rules interface {
 	// admit takes out of a command what these rules do not act on.
 	admit(Command) Command
+	// auditCrew enters each of the crew's actions once.
+	auditCrew(u *update, site *Site, actions []message.CrewAction)
 	// reviewCanary notes what a report says against a step's opening a wave.
 	reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) (changed bool)
 	// purged is called once a cluster has carried out a purge.
@@ -51,6 +53,8 @@ func (previous) admit(command Command) Command {
 	}
 	return command
 }
+
+func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 
 func dropCauses(apps []message.AppStatus) {
 	for i := range apps {

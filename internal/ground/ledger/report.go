@@ -46,6 +46,7 @@ func (u *update) report() {
 		site.Override = at
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
+	u.rules().auditCrew(u, site, report.Crew)
 	forgotten := u.noticeLoss(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := !newEpoch && report.Confirmed > site.Report.Index
@@ -207,6 +208,9 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 	// which a copy has spoken for, find out.
 	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: true, Override: site.Override, Forgotten: l.orphaned(site)}
 	receipt.Losses, receipt.WentBack = message.SumOf(site.Report.Losses), site.wentBack()
+	if crew := site.Report.Crew; len(crew) > 0 {
+		receipt.Crew = crew[len(crew)-1].ID
+	}
 	if site.Stamp.Epoch == site.Report.Epoch {
 		receipt.Term = site.Stamp.Term
 	}

@@ -52,6 +52,11 @@ func (l *Ledger) Token(hash digest.Sum) *Token {
 	return nil
 }
 
+// Revoked gives the name of a token that was revoked, so that its use can be audited.
+func (l *Ledger) Revoked(hash digest.Sum) (name string, ok bool) {
+	return get[string](l.state, revokedPrefix+hash.String())
+}
+
 func (u *update) issue() *api.Error {
 	if u.tokens[u.Issue.Name] != nil || u.Token(u.Issue.Hash) != nil {
 		return api.Errorf(api.Conflict, "%s already has a token; revoke it first", u.Issue.Name)
@@ -89,6 +94,7 @@ func (u *update) revoke() *api.Error {
 	if !revoked.Suspended && revoked.Caller().CheckAdmin() == nil && !slices.ContainsFunc(u.Tokens(), resumes) {
 		return api.Errorf(api.Conflict, "besides %s, every admin's token is suspended or expires; resume one that never expires first", name)
 	}
+	u.put(revokedPrefix+revoked.Hash.String(), name)
 	delete(u.tokens, name)
 	u.tx.Delete(tokenPrefix + name)
 	return nil

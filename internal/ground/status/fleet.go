@@ -40,6 +40,11 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	maps.Copy(cluster.Labels, limits.Labels)
 	cluster.Controllers = controllers(report)
 	cluster.MachinesDown, cluster.ControllersDown = count(report.Down, cluster.Machines), count(report.ControllersDown, cluster.Controllers)
+	for _, doubt := range report.Doubts {
+		if v.sees(doubt.App, site.Name) {
+			cluster.Doubts = append(cluster.Doubts, api.DataDoubt{App: doubt.App, Replica: doubt.Replica, Machine: doubt.Machine, Kind: doubt.Kind.String()})
+		}
+	}
 	cluster.MachinesRetired = count(report.Retired, cluster.Machines)
 	for _, pair := range site.Pairs() {
 		if !pair.Newest().Removes() {
@@ -99,13 +104,28 @@ func (v View) Machines(name string) ([]api.Machine, error) {
 			} else if down.Has(index) {
 				machine.State = "down"
 			}
-			machine.Duty = dutyOf(report, role, index)
+			if machine.Duty = dutyOf(report, role, index); machine.Duty == "retired" {
+				machine.State = retiredState(report, index)
+			}
+			if role == "worker" {
+				machine.Data = slices.DeleteFunc(report.DataOn(index), func(app string) bool { return !v.sees(app, name) })
+			}
 			machines = append(machines, machine)
 		}
 	}
 	add("controller", controllers(report), controllers(report), report.ControllersDown)
 	add("worker", max(limits.Machines, report.Machines), report.Machines, report.Down)
 	return machines, nil
+}
+
+func retiredState(report message.Report, index int) string {
+	switch {
+	case report.RetiredUp.Has(index):
+		return "up"
+	case report.RetiredDown.Has(index):
+		return "down"
+	}
+	return "unknown"
 }
 
 func dutyOf(report message.Report, role string, index int) string {

@@ -2,6 +2,7 @@ package status
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -67,9 +68,28 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 		} else if arrives, planned := v.outbound(cluster, request.Time); planned {
 			answer.Due = optional(v.inbound(cluster, arrives))
 		}
+		if answer.Time == nil {
+			answer.Note = v.dataAtStake(sent, v.Ledger.Site(cluster))
+		}
 		request.Clusters = append(request.Clusters, answer)
 	}
 	return request
+}
+
+// dataAtStake says what a drain or a retirement will do to the machine's data, by the latest report.
+func (v View) dataAtStake(request message.Request, site *ledger.Site) string {
+	effect := map[message.Action]string{
+		message.Drain:  "stateful replicas will stay on the machine: ",
+		message.Retire: "it gives up the machine's data, so these apps will each start a replica empty: ",
+	}[request.Action]
+	if effect == "" {
+		return ""
+	}
+	apps := slices.DeleteFunc(site.Report.DataOn(request.Machine), func(app string) bool { return !v.sees(app, site.Name) })
+	if len(apps) == 0 {
+		return ""
+	}
+	return effect + strings.Join(apps, ", ")
 }
 
 // Fetched describes the file with which a cluster answered a fetch, if the caller may read it and it is still kept.

@@ -34,9 +34,9 @@ func newMachines(term *terminal) *cobra.Command {
 			return err
 		}
 		return term.print(machines, func(w io.Writer) {
-			out := newTable(w, "ROLE", "INDEX", "STATE", "DUTY", "AS OF")
+			out := newTable(w, "ROLE", "INDEX", "STATE", "DUTY", "AS OF", "DATA OF")
 			for _, machine := range machines {
-				out.row(machine.Role, machine.Index, machine.State, machine.Duty, sightingText(machine.Observed))
+				out.row(machine.Role, machine.Index, machine.State, machine.Duty, sightingText(machine.Observed), strings.Join(machine.Data, ","))
 			}
 			out.end()
 			for _, cluster := range clusters {

@@ -147,6 +147,9 @@ func printRequest(w io.Writer, request api.Request, out string) {
 		default:
 			fmt.Fprintf(w, "%s: no contact is planned\n", answer.Name)
 		}
+		if answer.Time == nil {
+			printLines(w, "  ", answer.Note)
+		}
 	}
 	unsaved := out == "" && slices.ContainsFunc(request.Clusters, func(a api.Answer) bool { return a.File != nil })
 	if request.Path != "" && (unsaved || !request.Answered()) {

@@ -3,6 +3,8 @@ package message
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/level"
@@ -67,6 +69,13 @@ type Report struct {
 	// Losses are listed until a day after a Receipt has confirmed them.
 	Losses []Loss      `cbor:"141,keyasint,omitempty"`
 	Doubts []DataDoubt `cbor:"142,keyasint,omitempty"`
+	// Crew lists what the crew has done, oldest first, until a Receipt confirms it.
+	Crew []CrewAction `cbor:"200,keyasint,omitempty"`
+	// Homes has, for each app, the machines with its stateful replicas' data.
+	Homes map[string]Bitmap `cbor:"201,keyasint,omitempty"`
+	// RetiredUp and RetiredDown divide Retired, which Down leaves out.
+	RetiredUp   Bitmap `cbor:"202,keyasint,omitempty"`
+	RetiredDown Bitmap `cbor:"203,keyasint,omitempty"`
 	// Nonce asks the ground for an Epoch with what it knows of a relay's upgrades.
 	Nonce uint64 `cbor:"80,keyasint,omitempty"`
 	// Version is that of the reporter's program.
@@ -107,6 +116,11 @@ type Override struct {
 // Compare orders one cluster's reports, oldest first.
 func (r Report) Compare(other Report) int {
 	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Index, other.Index))
+}
+
+// DataOn lists, in order, the apps of which a machine has a stateful replica's data.
+func (r Report) DataOn(machine int) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Homes)), func(app string) bool { return !r.Homes[app].Has(machine) })
 }
 
 // AppStatus is one app on one cluster.
@@ -302,6 +316,8 @@ type Receipt struct {
 	// Unlist lets the cluster leave an app out of its reports once the outcome
 	// of its purge is confirmed.
 	Unlist bool `cbor:"31,keyasint,omitempty"`
+	// Crew is the ID of the last of the report's Crew.
+	Crew uint64 `cbor:"200,keyasint,omitempty"`
 	// Override is the time of the report's Override.
 	Override int64 `cbor:"32,keyasint,omitempty"`
 	// Forgotten are the generations that the report shows rolling out without their

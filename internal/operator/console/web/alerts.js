@@ -30,6 +30,7 @@ const kinds = {
   'rollout-failed': ['failed', 'Failed', 'failed'],
   'rollout-stuck': ['stuck', 'Stuck', 'stuck'],
   'app-degraded': ['degraded', 'Degraded', 'degraded'],
+  'app-down': ['down', 'Down', 'down'],
   'job-failed': ['failed', 'Job failed', 'job failed', 'jobs failed'],
   'generation-lost': ['failed', 'Lost generation', 'generation lost', 'generations lost'],
   'app-missing': ['degraded', 'Missing', 'missing'],
@@ -41,10 +42,12 @@ const kinds = {
   'quota-full': ['degraded', 'Quota', 'quota nearly used', 'quotas nearly used'],
   'webhook-failing': ['degraded', 'Webhook', 'webhook failing', 'webhooks failing'],
 };
+// An app with no healthy instance has the same kind of alert as one that has some.
+const shownKind = alert => alert.down ? 'app-down' : alert.kind;
 const kindOf = kind => kinds[kind] ?? ['degraded', kind, kind];
 
 const counted = (kind, alerts) => count(alerts.length, kindOf(kind)[2], kindOf(kind).at(-1));
-export const tally = alerts => [...Map.groupBy(alerts, alert => alert.kind)].map(([kind, found]) => counted(kind, found)).join(', ');
+export const tally = alerts => [...Map.groupBy(alerts, shownKind)].map(([kind, found]) => counted(kind, found)).join(', ');
 
 // troubles says what is wrong with a cluster itself.
 export const troubles = (alerts, cluster) => [...Map.groupBy(alerts?.filter(alert => alert.cluster === cluster && !alert.app) ?? [], alert => alert.kind)]
@@ -61,7 +64,7 @@ export function alertsTable(alerts, most) {
   const groups = [...Map.groupBy(alerts, alert => `${alert.kind} ${alert.app} ${alert.subject === alert.cluster || alert.app ? '' : alert.cluster} ${alert.message}`)];
   const earliest = (group, field) => Math.min(now(), ...group.map(alert => Date.parse(alert[field])));
   return fold('alerts', groups, most, shown => table(shown, ([key]) => key, {
-    'State': ([, [first]]) => badge(...kindOf(first.kind).slice(0, 2)),
+    'State': ([, [first]]) => badge(...kindOf(shownKind(first)).slice(0, 2)),
     'What': ([, group]) => h('span.subject', {title: group.map(alert => alert.subject).join(', ')}, what(group)),
     'Why': ([, [first]]) => [
       h('span.clip.long', {title: inConsoleWords(first.message)}, sentence(inConsoleWords(first.message))),

@@ -54,6 +54,9 @@ const remedies = [
   ['a role made with --privileged', 'a privileged role'],
   ['waive it with --abandon', 'tick “Waive required generations”'],
   ['rollback --abandon waives it', 'roll back with “Waive required generations” ticked'],
+  ['unless --abandon waives it', 'unless “Waive required generations” is ticked'],
+  ['roll back with --to, ', 'roll back to a generation of the history, '],
+  ['roll back with --to ', 'roll back to generation '],
   ['run `lodestar login --sso`', 'sign on again'],
 ];
 export const inConsoleWords = text => remedies.reduce((changed, [flag, words]) => changed.replaceAll(flag, words), text ?? '');

@@ -1,11 +1,12 @@
 // One-off requests and their answers.
 
+import {discardFetch} from './actions/request.js';
 import {withQuery} from './api.js';
 import {h} from './dom.js';
 import {download} from './download.js';
 import {sentence, size} from './format.js';
-import {read} from './live.js';
-import {badge, button, card, logs, muted, pager, table, when} from './parts.js';
+import {deploys, read} from './live.js';
+import {badge, button, card, logs, muted, pager, table, warning, when} from './parts.js';
 import {refine, route} from './route.js';
 
 const describe = request => `${sentence(request.action)}${request.app ? ` of ${request.app}` : ''}${request.path ? `: ${request.path}` : ''}${request.machine === undefined ? '' : `, machine ${request.machine}`}`;
@@ -25,12 +26,13 @@ export function requestsCard({app, cluster}) {
       'Outcome': request => request.clusters.some(answer => answer.problem) && badge('failed'),
       '': request => button(request.id === id ? 'Hide' : 'Show', () => refine({request: request.id === id ? '' : request.id}), {key: 'toggle', 'aria-expanded': String(request.id === id)}),
     }, request => ({class: request.id === id && 'chosen'})),
-    opened && opened.clusters.map(one => answer(opened, one)), pager(found[listed]?.id, 'requests', ' requests'));
+    opened && opened.clusters.map(one => answer(opened, one)),
+    opened?.action === 'fetch' && deploys() && h('p', button('Discard', () => discardFetch(opened))), pager(found[listed]?.id, 'requests', ' requests'));
 }
 
 function answer(request, {name, time, due, problem, note, logs: lines, file, percent}) {
   if (percent) return h('div.answer', {key: name}, h('b', name), ' ', badge('pending'), ` ${percent}% of the file has come.`);
-  if (!time) return h('div.answer', {key: name}, h('b', name), ' ', badge('pending'), due ? [' The answer is due at ', when(due)] : ' No contact is planned.');
-  return h('div.answer', {key: name}, h('b', name), ' ', problem ? badge('failed', problem) : badge('running', 'Done'), ' as of ', when(time), note && ` (${note})`, logs(lines),
+  if (!time) return h('div.answer', {key: name}, h('b', name), ' ', badge('pending'), due ? [' The answer is due at ', when(due)] : ' No contact is planned.', note && h('p', warning(sentence(note))));
+  return h('div.answer', {key: name}, h('b', name), ' ', problem ? badge('failed', problem) : badge(note ? 'degraded' : 'running', 'Done'), ' as of ', when(time), note && h('p', warning(sentence(note))), logs(lines),
     file && [` ${size(file.size)} from machine ${file.machine} `, button('Download', () => download(request, name))]);
 }

@@ -2,7 +2,7 @@
 
 import {post} from '../api.js';
 import {h, redraw} from '../dom.js';
-import {count, inConsoleWords, names, size, span, sum} from '../format.js';
+import {count, inConsoleWords, names, sentence, size, span, sum} from '../format.js';
 import {live} from '../live.js';
 import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
 
@@ -53,7 +53,7 @@ const cautions = (app, {name, waits, withdraws, release}) => [
   release && !withdraws && live.apps.get(app)?.get(name)?.desired.removal && 'installs the app again, after its removal',
 ].filter(Boolean).map(text => ({name, text}));
 
-function forecast({app, generation, clusters}) {
+function forecast({app, generation, clusters, warnings}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
   const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
@@ -69,6 +69,7 @@ function forecast({app, generation, clusters}) {
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
     })),
     [...Map.groupBy(clusters.flatMap(target => cautions(app, target)), caution => caution.text)].map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`))),
+    warnings?.map(({clusters: where, message}) => h('p', warning(sentence(`${where ? `on ${names(where)}: ` : ''}${inConsoleWords(message)}.`)))),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
     clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),
     delays.length === 0 ? h('p.muted', 'It delays no other release that you may see.') : [

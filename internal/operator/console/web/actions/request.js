@@ -1,10 +1,11 @@
 // One-off requests, whose answers take a round trip.
 
+import {post} from '../api.js';
 import {refine} from '../route.js';
 import {confirm, targeting} from './confirm.js';
 import {checkbox, clustersOf, input, picker, select} from './form.js';
 
-const oneOff = {path: 'requests', done: saved => refine({request: saved.id, requests: ''})};
+export const oneOff = {path: 'requests', done: saved => refine({request: saved.id, requests: ''})};
 
 export function askForLogs(rows, chosen) {
   const [row] = rows, values = {budget: '4096'};
@@ -39,14 +40,7 @@ export function restart(rows, chosen) {
   });
 }
 
-export function changeMachine(cluster) {
-  const values = {action: 'drain'};
-  confirm({
-    ...oneOff, title: `Change a machine of ${cluster.name}`, label: 'Send', note: 'It takes effect when the request arrives.',
-    fields: () => [
-      input(values, 'machine', 'Worker', {type: 'number', min: 0, max: cluster.machines - 1, required: true}),
-      select(values, 'action', 'Change', [['drain', 'Drain: move its instances away'], ['retire', 'Retire: give it up, with its data'], ['enlist', 'Enlist: put it back in service']]),
-    ],
-    request: () => values.machine ? {action: values.action, machine: Number(values.machine), targets: {clusters: [cluster.name]}} : null,
-  });
-}
+export const discardFetch = request => confirm({
+  title: `Discard request ${request.id}`, label: 'Discard', path: 'discards', request: () => ({request: request.id}), deliver: () => post('discards', {request: request.id}),
+  note: `This ends the fetch of ${request.path}, and deletes what the ground has of it.`,
+});

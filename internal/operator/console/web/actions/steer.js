@@ -21,6 +21,9 @@ function steer(rows, verb, label, note, values) {
 export const pause = rows => steer(rows, 'pause', 'Pause', 'A pause races the release. It cannot stop a rollout that has begun by the time it arrives.');
 export const resume = rows => steer(rows, 'resume', 'Resume', 'The generation begins once this and its release have arrived.');
 
+export const waive = rows => steer(rows, 'waive', 'Waive',
+  `It then no longer waits for required generation ${names([...new Set(rows.map(row => row.behind))])}. Do this only if its release needs nothing that this would have done.`);
+
 export const reprioritise = rows => steer(rows, 'reprioritise', 'Change priority',
   'It goes ahead of every release of a lower priority on its links, and may delay them.', {priority: rows[0].desired.priority === 'urgent' ? 'routine' : 'urgent'});
 

@@ -1,7 +1,7 @@
 // One app: where it stands, its journey to a cluster, its history and its logs.
 
 import {askForFile, askForLogs, restart} from '../actions/request.js';
-import {pause, promoteWave, reprioritise, resume} from '../actions/steer.js';
+import {pause, promoteWave, reprioritise, resume, waive} from '../actions/steer.js';
 import {cancel, remove, rollBack} from '../actions/submit.js';
 import {withQuery} from '../api.js';
 import {showAppFile} from '../appfile.js';
@@ -61,6 +61,7 @@ function steering(waiting, journeyOf, which) {
   const nextWave = queued.filter(row => waveOf(row) === Math.min(...queued.map(waveOf)));
   return [
     offer('next-wave', `Promote next wave${which}`, nextWave, allowed => promoteWave(allowed, waveOf(allowed[0]))),
+    offer('waive', `Waive what it waits for${which}`, waiting, waive),
     offer('resume', `Resume${which}`, waiting, resume),
     offer('pause', `Pause${which}`, waiting, pause),
     offer('reprioritise', `Change priority${which}`, waiting, reprioritise),

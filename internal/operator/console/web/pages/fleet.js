@@ -1,13 +1,13 @@
 // Clusters, their machines, and the relays' storage.
 
-import {changeMachine} from '../actions/request.js';
+import {changeMachine, decide, doubtText} from '../actions/machine.js';
 import {readAlerts, troubles} from '../alerts.js';
 import {withQuery} from '../api.js';
 import {h} from '../dom.js';
-import {byName, labelsOf, relative, size} from '../format.js';
+import {byName, labelsOf, names, relative, size} from '../format.js';
 import {levelsCard} from '../levels.js';
-import {hasRole, read, rows} from '../live.js';
-import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
+import {deploys, hasRole, read, rows} from '../live.js';
+import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
 import {replicasCard} from '../replicas.js';
 import {requestsCard} from '../requests.js';
 import {matcher} from '../route.js';
@@ -62,16 +62,21 @@ export function clusterPage({name = ''}) {
   ];
 }
 
-const looks = {up: 'running', down: 'failed', unknown: 'pending', drained: 'halted', retired: 'removed'};
+const looks = {up: 'running', down: 'failed', unknown: 'pending', drained: 'halted', retired: 'removed', standby: 'superseded'};
 
 function machinesCard(cluster, machines) {
   const lookOf = machine => machine.duty === 'retired' || machine.state === 'up' ? machine.duty ?? 'up' : machine.state;
   const signOf = look => look === 'unknown' ? '?' : states[looks[look]].sign;
   const group = (role, title) => [h('h3', title), h('ul.machines', {class: cluster.observed?.overdue && 'old'}, machines.filter(machine => machine.role === role).map(machine => {
-    const summary = `${role} ${machine.index}: ${[machine.state, machine.duty].filter(Boolean).join(', ')}`;
+    const summary = `${role} ${machine.index}: ${[machine.state, machine.duty, machine.data && `has the data of ${names(machine.data)}`].filter(Boolean).join(', ')}`;
     return h('li', {class: looks[lookOf(machine)], title: summary, 'aria-label': summary}, `${signOf(lookOf(machine))} ${machine.index}`);
   }))];
+  const withData = machines.filter(machine => machine.data);
   const tally = [...Map.groupBy(machines, lookOf)].map(([look, found]) => h('span.badge', {class: looks[look]}, `${signOf(look)} ${found.length} ${look}`));
-  return card('Machines', [tally, age(cluster.observed), hasRole('admin') && button('Drain or enlist', () => changeMachine(cluster))],
-    group('controller', 'Controllers'), group('worker', 'Workers'));
+  return card('Machines', [tally, age(cluster.observed), hasRole('admin') && button('Drain, retire or enlist', () => changeMachine(cluster, machines))],
+    group('controller', 'Controllers'), group('worker', 'Workers'), cluster.doubts?.map(doubt => h('p.actions', warning(doubtText(doubt)),
+      deploys() && [button('Adopt', () => decide(cluster, doubt, 'adopt')), button('Discard', () => decide(cluster, doubt, 'discard'))])),
+    withData.length > 0 && fold('data', withData, 5, shown => table(shown, machine => machine.index, {
+      'Worker#': machine => machine.index, 'Has the data of': machine => machine.data.map((app, i) => [i > 0 && ', ', appLink(app, cluster.name)]),
+    })));
 }

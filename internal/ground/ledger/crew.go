@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+)
+
+func (current) auditCrew(u *update, site *Site, actions []message.CrewAction) {
+	for _, action := range lastOf(actions, message.MostCrewActions) {
+		// Reports repeat an action until it is confirmed, and an old disk may bring it back after that.
+		key := fmt.Sprintf("%s%s/%x", crewPrefix, site.Name, action.ID)
+		if _, audited := u.state.Get(key); audited {
+			continue
+		}
+		u.put(key, true)
+		detail := strings.TrimSuffix(fmt.Sprintf("at %s: %s", api.Unix(action.Time).Format(time.RFC3339), action.Detail), ": ")
+		u.audit(api.AuditEntry{By: site.Name, Action: api.Excerpt(action.Action), App: api.Excerpt(action.App), Clusters: []string{site.Name}, Detail: api.Excerpt("by the crew " + detail)})
+	}
+}
