@@ -19,8 +19,23 @@ const awaitsOutside = "no machine that reaches Kubernetes is up"
 // leaveOutside takes down what a generation that has settled on another runtime left in Kubernetes.
 func (c *Controller) leaveOutside(a *tracked) {
 	r, target := a.Record, a.Record.Target()
+	c.passAbandon(a)
 	if (r.Phase == app.Running || r.Phase == app.Failed) && target != nil && !app.RunsOutside(target) && (r.Outside == r.Generation || app.RunsOutside(r.Version)) {
 		c.withdraw(a, target)
+	}
+}
+
+// passAbandon tells the machines that reach Kubernetes which generation is to wait for no hook there.
+func (c *Controller) passAbandon(a *tracked) {
+	generation := a.Record.Abandons()
+	if generation == 0 {
+		return
+	}
+	for _, s := range c.present(a) {
+		if s.Abandoned < generation && c.machines[s.Machine].Labels[spec.Kubernetes.Label()] != "" {
+			s.Abandoned = generation
+			c.order(a, s, order.Order{Abandon: generation})
+		}
 	}
 }
 
@@ -55,7 +70,7 @@ func (c *Controller) clearedOutside(a *tracked) bool {
 // outlivedPurge is what a machine says that the generation has had to leave in Kubernetes.
 func (c *Controller) outlivedPurge(a *tracked) string {
 	for _, s := range c.present(a) {
-		if s.Left != "" && s.Generation == a.Record.Generation && a.Record.Purged == s.Generation {
+		if s.Left != "" && s.Generation == a.Record.Generation {
 			return truncate(s.Left, app.LongestNote)
 		}
 	}
@@ -76,7 +91,7 @@ func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
 	for index := range c.machines {
 		if able(index) {
 			s := c.slot(a, index)
-			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving}
+			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandons()}
 			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
 				o.Run = target
 			}

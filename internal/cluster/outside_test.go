@@ -34,7 +34,7 @@ func (fakeWithdrawer) Watch(func(agent.Event)) []agent.Instance { return nil }
 func (r fakeWithdrawer) Withdraw(w agent.Withdrawal, done func(string, error)) {
 	r.site.outside.undoes = append(r.site.outside.undoes, w.Undoes)
 	err, o := errors.New("the API is down"), &r.site.outside
-	if !o.down {
+	if !o.down || w.Abandon {
 		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(w.Generation, w.Data))
 	}
 	r.Process().Post(func() {
@@ -313,7 +313,6 @@ func TestAMachineThatCanAskNobodyAppliesNothingAgain(t *testing.T) {
 
 func TestAPurgeSaysWhatItMayHaveLeftOutside(t *testing.T) {
 	s := newSite(t, 1, 4)
-	s.outside.left = "a claim"
 	remove := func(generation uint64, purge bool, want string) {
 		s.send(message.Intent{App: web, Generation: generation, Remove: true, Purge: purge})
 		s.expect(generation, message.Removed)
@@ -321,6 +320,7 @@ func TestAPurgeSaysWhatItMayHaveLeftOutside(t *testing.T) {
 	}
 	s.install(manifests(1, "a"))
 	remove(2, false, "")
+	s.outside.left = "a claim"
 	remove(3, true, "a claim")
 	s.install(intent(4, "b"))
 	remove(5, true, "")

@@ -38,6 +38,8 @@ type stored struct {
 	// Outside is the Withdrawer that has run the app, if one has.
 	Outside    spec.Runtime `cbor:"11,keyasint,omitempty"`
 	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
+	// Abandon is as in order.Order.
+	Abandon uint64 `cbor:"180,keyasint,omitempty"`
 	// Left is as in order.Slot.
 	Left string `cbor:"120,keyasint,omitempty"`
 	// OrderedBy is as in order.Slot.
@@ -263,6 +265,9 @@ func (s *slot) obey(o order.Order) {
 	if o.Retag != 0 {
 		s.retag(o.Retag, o.Generation)
 	}
+	if o.Abandon > s.Abandon {
+		s.Abandon, s.edited = o.Abandon, true
+	}
 	if o.Judge > s.Judged {
 		s.Judged, s.edited = o.Judge, true
 		s.judgeAfresh()
@@ -389,6 +394,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
 	started.Earlier = s.earlier
+	started.Abandon = s.Abandon >= started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.Version.ID == s.Settled.Good
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {

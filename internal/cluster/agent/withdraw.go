@@ -128,15 +128,15 @@ func (s *slot) stepWithdrawal() {
 		if s.Withdrawal == w {
 			if s.Withdrawal, s.edited = nil, true; w.Then != 0 {
 				s.Withdrawal = &withdrawal{Generation: w.Then}
-			} else if w.Data {
-				s.Outside, s.Left = "", order.Brief(left)
+			} else if s.Left = order.Brief(left); w.Data {
+				s.Outside = ""
 			}
 		}
 		finish()
 	}
 	s.withdrawing = true
 	if able {
-		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes}, done)
+		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, Abandon: s.Abandon >= w.Generation}, done)
 	} else { // the machine is no longer set up for it
 		done("", nil)
 	}

@@ -118,6 +118,8 @@ type Record struct {
 
 	Wave WaveTicket `cbor:"85,keyasint,omitzero"`
 
+	// Abandoned is the last generation to begin that was, or superseded one that was, submitted with --abandon.
+	Abandoned uint64 `cbor:"180,keyasint,omitempty"`
 	// Outside is the last generation that began while the app may have run in Kubernetes.
 	// It is 0 if none has since the last purge.
 	Outside uint64 `cbor:"70,keyasint,omitempty"`
@@ -204,6 +206,7 @@ func (r *Record) conclude(o message.Outcome) {
 // Begin makes a waiting intent the current generation.
 func (r *Record) Begin(intent message.Intent, now int64) {
 	r.noteOutside(intent.Generation)
+	r.noteAbandon(intent.Generation)
 	r.noteLeft()
 	untouched := !r.Behind() && (r.Phase == Running || r.Phase.TurnedBack() || r.NothingTried())
 	r.Protected = r.Phase.InProgress()

@@ -270,7 +270,10 @@ func (l *Ledger) Pair(cluster, app string) *Pair {
 // Intent is what a step tells its cluster.
 func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
 	origin, _ := l.Generation(pair.App, step.Origin)
-	return intentOf(pair, step, origin)
+	own, _ := l.Generation(pair.App, step.Generation)
+	intent := intentOf(pair, step, origin)
+	intent.Abandon = own.Abandon
+	return intent
 }
 
 func intentOf(pair *Pair, step Step, origin Generation) message.Intent {

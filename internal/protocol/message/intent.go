@@ -18,6 +18,8 @@ type Intent struct {
 	// After is this cluster's last required generation before this one, which
 	// must settle first. It is zero if there is none, or it was abandoned.
 	After uint64 `cbor:"6,keyasint,omitempty"`
+	// Abandon is set if it was submitted with --abandon, which also gives up a hook in Kubernetes.
+	Abandon bool `cbor:"180,keyasint,omitempty"`
 	// Keep lists the other releases that the cluster must not delete.
 	Keep     []digest.Short `cbor:"7,keyasint,omitempty"`
 	Rollback bool           `cbor:"8,keyasint,omitempty"`

@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+func TestAnInstanceKnowsWhetherItsGenerationAbandons(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	next := manifests(2, "b")
+	next.Abandon = true
+	s.install(next)
+	equal(t, "with --abandon", s.instances(web)[0].Abandon, true)
+	s.machines[1].powerOff()
+	s.Run(time.Hour)
+	equal(t, "on the next machine", s.instances(web)[0].Abandon, true)
+	s.install(manifests(3, "c"))
+	equal(t, "in the next generation", s.instances(web)[0].Abandon, false)
+
+	skipped := manifests(4, "d")
+	skipped.Abandon = true
+	s.send(skipped) // without its release
+	s.install(manifests(5, "e"))
+	equal(t, "in one that supersedes it", s.instances(web)[0].Abandon, true)
+}
+
+func TestAnAbandonThatWaitsBehindARemovalCountsForIt(t *testing.T) {
+	for _, next := range []message.Intent{{App: web, Generation: 3, Remove: true}, manifests(3, "b")} {
+		s := newSite(t, 1, 4)
+		s.install(manifests(1, "a"))
+		s.outside.down = true // as if its hook failed
+		s.send(message.Intent{App: web, Generation: 2, Remove: true})
+		s.Run(time.Hour)
+		next.Abandon, next.Paused = true, true
+		s.deploy(next)
+		s.Run(time.Hour)
+		equal(t, "while that is paused", fmt.Sprint(s.status().Generation, s.status().State), "2 rolling-out")
+		next.Paused, next.Revision = false, 1
+		s.send(next)
+		s.expect(3, map[bool]message.State{true: message.Removed, false: message.Running}[next.Remove])
+	}
+}
+
+func TestARemovalSaysWhatItCouldNotDeleteOutside(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.outside.left = "a Widget stays"
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.expect(2, message.Removed)
+	contains(t, fmt.Sprintf("%+v", s.status()), "a Widget stays")
+}
