@@ -229,6 +229,8 @@ type Target struct {
 	Wave int `json:"wave,omitempty"`
 	// Changes names what differs from the generation before.
 	Changes []string `json:"changes,omitempty"`
+	// Removal is set in the trial of one, if the app runs in Kubernetes.
+	Removal *Removal `json:"removal,omitempty"`
 	// QuotaLeft counts this generation as held.
 	QuotaLeft int64    `json:"quotaLeft"`
 	Forecast  Forecast `json:"forecast"`

@@ -91,18 +91,21 @@ func (o operator) file(files imagetest.Files, spec string) string {
 }
 
 // restartAgents kills the agents, and not what they run.
-func (o operator) restartAgents() {
+func (o operator) restartAgents() { o.restartAgentsAs(must(os.Executable())) }
+
+func (o operator) restartAgentsAs(program string) {
 	var nodes []struct {
 		Target string
 		PID    int
 		Argv   []string
 	}
 	must(0, json.Unmarshal(must(os.ReadFile(filepath.Join(o.dir, "nodes.json"))), &nodes))
-	for _, node := range nodes {
+	defer func() { write(o.t, filepath.Join(o.dir, "nodes.json"), string(must(json.Marshal(nodes)))) }() // for the next restart
+	for i, node := range nodes {
 		if strings.Contains(node.Target, "/machine/") {
 			family.Signal(syscall.SIGKILL, node.PID)
 			eventually(o.t, "the agent's end", func() bool { return !alive(node.PID) })
-			start(o.t, nil, node.Argv[1:]...)
+			nodes[i].PID = launch(o.t, []string{program}, nil, node.Argv[1:]...).PID
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 			case refusal == nil:
 				quoted := g.view.For(caller).Quote(submission.App, draft)
 				quoted.Bases = guessed
-				done(withDearest(quoted, submit.Dearest), nil)
+				g.foreseeRemoval(submission, withDearest(quoted, submit.Dearest), done)
 			case trial.Earnest:
 				submit.Refused = refusal
 				g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))

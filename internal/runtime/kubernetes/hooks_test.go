@@ -94,7 +94,7 @@ func aRemovalWaitsForItsHooksImage(m *machine) {
 	m.settle(1, object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), hook("backup", "pre-delete", ""))
 	m.stalls("out of reach", 2, object("v1", "Pod", "next", "spec: {containers: [{name: a, image: absent}]}")) // which has no such hook
 	m.Retain(nil)
-	m.removal(3, true).waits("ErrImagePull").skip(10 * deadline).waits("remove --abandon")
+	m.removal(3, true).waits("ErrImagePull").skip(10 * deadline).waits("without --abandon")
 	m.are(true, "persistentvolumeclaims/data")
 	other := m.other()
 	other.Lay(m.app, other.release(configMap("any")))

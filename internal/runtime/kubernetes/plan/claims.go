@@ -195,20 +195,16 @@ func (p *planner) keepClaim(claim kube.Object) error {
 	return nil
 }
 
-var whenDeletedPath = []string{"spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"}
-
-func deletesClaims(set kube.Object) bool { return set.Text(whenDeletedPath...) == "Delete" }
-
 // detachClaims is nil once deleting a StatefulSet would delete none of its claims.
 func (p *planner) detachClaims(set kube.Object) error {
 	claims, err := p.claimsOf(set)
 	switch {
-	case errors.Is(err, kube.ErrForbidden) && !deletesClaims(set):
+	case errors.Is(err, kube.ErrForbidden) && !kube.DeletesClaims(set):
 		return nil
 	case err != nil || len(claims) == 0:
 		return err
-	case deletesClaims(set):
-		return p.editClaim(kube.Patch(set, "Retain", whenDeletedPath...), fmt.Sprint(set.Ref(), " is to leave its claims"))
+	case kube.DeletesClaims(set):
+		return p.editClaim(kube.Patch(set, "Retain", "spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"), fmt.Sprint(set.Ref(), " is to leave its claims"))
 	case !kube.Seen(set):
 		return notYet("its controller has not seen that its claims are to stay")
 	}

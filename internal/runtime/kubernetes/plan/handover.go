@@ -53,7 +53,7 @@ func decodeKey(secret kube.Object, key string, into any) error {
 // keepOriginal is nil once an object that the inventory does not list has been copied for this change, or cannot be.
 func (p *planner) keepOriginal(live kube.Object) error {
 	ref := live.Ref()
-	if holdsData(ref) { // its changes may be one-way
+	if kube.HoldsData(ref) { // its changes may be one-way
 		return nil
 	}
 	otherwise := fmt.Sprint(ref, " cannot be copied, so no revert will restore it")
@@ -73,7 +73,7 @@ func (p *planner) keepOriginal(live kube.Object) error {
 // noteHandover comes before a version is applied to an object, since the server forgets the fields that an apply drops.
 func (p *planner) noteHandover(live kube.Object) error {
 	ref := live.Ref()
-	if !p.inv.wasHandedOver(live) || !lists(p.inv.Objects, ref) || holdsData(ref) {
+	if !p.inv.wasHandedOver(live) || !lists(p.inv.Objects, ref) || kube.HoldsData(ref) {
 		return nil
 	}
 	p.inv.HandedOver = including(p.inv.HandedOver, ref)

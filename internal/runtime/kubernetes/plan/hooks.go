@@ -77,7 +77,7 @@ func (p *planner) runHooks(event string) error {
 		case err == nil:
 			p.inv.finish(event)
 		case event == preDelete && !change.Back:
-			return notYet("%w; remove --abandon goes on without it", err)
+			return notYet("without --abandon, it waits for %w", err)
 		case change.isNew() && isLasting(err):
 			change.Failure = WithoutSecrets(err.Error(), p.Secrets)
 		case change.isNew():
@@ -174,7 +174,7 @@ func (p *planner) clearHook(hook kube.Object, event string) {
 		return
 	}
 	givenUp := !succeeded && runsOnce(live.Ref()) && !kube.IsOver(live)
-	if (hook.DeletedWhen(policy) || givenUp) && !holdsData(hook.Ref()) && !p.inv.isAdopted(hook.Ref()) {
+	if (hook.DeletedWhen(policy) || givenUp) && !kube.HoldsData(hook.Ref()) && !p.inv.isAdopted(hook.Ref()) {
 		p.tidy("", deletion(live))
 	} else if succeeded {
 		p.letExpire(hook, live)

@@ -201,7 +201,7 @@ func (v *inventory) isAdopted(ref kube.Ref) bool {
 
 // wasHandedOver also goes by who labelled an object, since someone may have made it while it was listed.
 func (v *inventory) wasHandedOver(live kube.Object) bool {
-	return lists(v.HandedOver, live.Ref()) || !holdsData(live.Ref()) && kube.OthersLabelled(live, OwnerLabel)
+	return lists(v.HandedOver, live.Ref()) || !kube.HoldsData(live.Ref()) && kube.OthersLabelled(live, OwnerLabel)
 }
 
 func lists(refs []kube.Ref, ref kube.Ref) bool { return slices.ContainsFunc(refs, ref.Same) }

@@ -45,12 +45,6 @@ func isCustom(ref kube.Ref) bool {
 	return strings.Contains(group, ".") && (!official || !slices.Contains(builtIn, name))
 }
 
-// holdsData reports whether deleting an object would delete what no release can bring back.
-func holdsData(ref kube.Ref) bool {
-	return strings.HasPrefix(ref.Type(), "snapshot.storage.k8s.io/") && ref.Kind != "VolumeSnapshotClass" ||
-		slices.Contains([]string{kube.Claim, "PersistentVolume", kube.Definition}, ref.Type())
-}
-
 // replaceable reports whether an object's manifest is all that there is to it.
 // A custom object is not: it may stand for a database.
 func replaceable(ref kube.Ref) bool {

@@ -21,13 +21,6 @@ type pruning struct {
 	leaving []kube.Ref
 }
 
-// isData reports whether only a purge may delete an object. Charts make passwords
-// in hooks, since Helm never deletes those.
-func isData(live kube.Object) bool {
-	kind := live.Ref().Type()
-	return holdsData(live.Ref()) || isHook(live) && (kind == "Secret" || kind == "ConfigMap")
-}
-
 // prune deletes those of the inventory's objects that are due and not desired, the last applied first.
 // What others use goes after them. It is nil once all has gone that can.
 func (p *planner) prune(pass *pruning) error {

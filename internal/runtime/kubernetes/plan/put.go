@@ -91,7 +91,7 @@ func (p *planner) apply(manifest, live kube.Object) error {
 			return err
 		}
 		// A revert leaves others the fields that they share with the failed version.
-		if p.keepOneWayChanges(manifest, live); !holdsData(ref) {
+		if p.keepOneWayChanges(manifest, live); !kube.HoldsData(ref) {
 			owning = kube.Own(live, p.inv.Change.Event != rollback && writer(live) != p.Version)
 		}
 	}
@@ -175,7 +175,7 @@ func (p *planner) replace(manifest, live, fresh kube.Object, refusal error) erro
 		return fmt.Errorf("%w; it is not replaced, since it is marked to be kept", refusal)
 	case kube.OthersWrote(live):
 		return fmt.Errorf("%w; it is not replaced, since it holds keys that others wrote", refusal)
-	case isSet && !keepsPods && deletesClaims(live) && !p.inv.Change.goesBack():
+	case isSet && !keepsPods && kube.DeletesClaims(live) && !p.inv.Change.goesBack():
 		return fmt.Errorf("%w; it is not replaced, since its claims would be deleted with it", refusal)
 	}
 	if err := p.spareOthersFields(manifest, live, fresh, false); err != nil {

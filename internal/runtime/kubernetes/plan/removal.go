@@ -111,7 +111,7 @@ func (v *inventory) beginRemoval(d Desired) {
 func (p *planner) dismantle() error {
 	v := p.inv
 	prune := func(due func(kube.Ref, kube.Object) bool) error {
-		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !isData(live)) && due(ref, live) }})
+		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !kube.IsData(live)) && due(ref, live) }})
 	}
 	if err := p.runHooks(preDelete); err != nil {
 		return err
@@ -129,7 +129,7 @@ func (p *planner) dismantle() error {
 	v.Marks = nil
 	// Hooks need the app's variables, and perhaps other hooks' objects, to the end.
 	if err := prune(func(ref kube.Ref, live kube.Object) bool {
-		return !holdsData(ref) && !isHook(live) && (ref.Kind != "Secret" || !strings.HasPrefix(ref.Name, p.removalRef().Name))
+		return !kube.HoldsData(ref) && !isHook(live) && (ref.Kind != "Secret" || !strings.HasPrefix(ref.Name, p.removalRef().Name))
 	}); err != nil {
 		return err
 	}
@@ -140,6 +140,6 @@ func (p *planner) dismantle() error {
 		return err
 	}
 	// The data that is left is the app's own, so a later install that fails does not give it away, and a purge finds it.
-	v.HandedOver = slices.DeleteFunc(v.HandedOver, holdsData)
+	v.HandedOver = slices.DeleteFunc(v.HandedOver, kube.HoldsData)
 	return nil
 }

@@ -140,7 +140,7 @@ func (p *planner) conclude(unready error) error {
 func (p *planner) pruningFor(verdict error) *pruning {
 	blocked := verdict != nil && p.LastGood && !p.inv.Change.Ready
 	if verdict == nil || blocked && p.waited("the revert") > p.patience() {
-		return &pruning{onTrial: !p.LastGood, due: func(_ kube.Ref, live kube.Object) bool { return !isData(live) }}
+		return &pruning{onTrial: !p.LastGood, due: func(_ kube.Ref, live kube.Object) bool { return !kube.IsData(live) }}
 	}
 	var needed []string
 	for _, object := range p.want.objects {

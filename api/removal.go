@@ -1,0 +1,15 @@
+package api
+
+// Removal is what a removal would do to an app that runs in Kubernetes. It goes by the
+// manifests, so it lacks what the cluster has made itself, such as a StatefulSet's claims.
+type Removal struct {
+	// Generation is the one whose manifests were read: the last that is known to have run there, or else the newest.
+	Generation uint64 `json:"generation"`
+	// Before and After are the hooks that run, and Deletes and Keeps the other objects.
+	Before  []string `json:"before,omitempty"`
+	Deletes []string `json:"deletes,omitempty"`
+	After   []string `json:"after,omitempty"`
+	Keeps   []string `json:"keeps,omitempty"`
+	// Unread says why those are empty, if the release could not be read.
+	Unread string `json:"unread,omitempty"`
+}

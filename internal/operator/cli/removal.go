@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+
+	"lodestar/api"
+)
+
+// printRemovals says what a removal would do in Kubernetes, once for all the clusters on which that is the same.
+func printRemovals(w io.Writer, targets []api.Target, abandon bool) {
+	targets = slices.DeleteFunc(slices.Clone(targets), func(target api.Target) bool { return target.Removal == nil })
+	for len(targets) > 0 {
+		var clusters []string
+		removal := targets[0].Removal
+		targets = slices.DeleteFunc(targets, func(target api.Target) bool {
+			same := reflect.DeepEqual(target.Removal, removal)
+			if same {
+				clusters = append(clusters, target.Name)
+			}
+			return same
+		})
+		fmt.Fprintf(w, "In Kubernetes on %s, by the manifests of generation %d:\n", strings.Join(clusters, ", "), removal.Generation)
+		list := func(what string, names ...string) {
+			for _, name := range names {
+				fmt.Fprintf(w, "  %-11s%s\n", what, plain(name))
+			}
+		}
+		first, last := "runs first", "runs last"
+		if abandon {
+			first, last = "skips", "skips"
+		}
+		list(first, removal.Before...)
+		list("deletes", removal.Deletes...)
+		list(last, removal.After...)
+		list("keeps", removal.Keeps...)
+		if removal.Unread != "" {
+			list("unknown", removal.Unread)
+		}
+	}
+}
