@@ -26,6 +26,8 @@ type rules interface {
 	skipped(pair *Pair, step Step) bool
 	// checkFetch refuses a fetch for which there is no room.
 	checkFetch(u *update, clusters []string) *api.Error
+	// share is what a pair counts for against its cluster's quota.
+	share(*Pair) int64
 }
 
 // current has this release's rules. Each method is in the file of its subject.
@@ -138,4 +140,9 @@ func (previous) checkFetch(u *update, clusters []string) *api.Error {
 		}
 	}
 	return nil
+}
+
+func (previous) share(p *Pair) int64 {
+	chunks, coming, largest := p.sizes()
+	return min(chunks+coming, p.copies()*largest)
 }

@@ -134,25 +134,28 @@ func (p *Pair) named() map[digest.Short]bool {
 	return named
 }
 
-// Share is how much of its cluster's quota the app takes: the chunks of every
-// holding, and as much again to receive those that have not arrived.
+// Share is how much of its cluster's quota the app takes: the chunks of every holding, and room to
+// receive those that have not arrived. However many are on their way, the room takes no more than the
+// copies that the base leaves, so a pile of required steps costs only the chunks that each one adds.
 func (p *Pair) Share() int64 {
 	if p.knownShare == 0 {
-		p.knownShare = p.share(p.copies())
+		chunks, coming, largest := p.sizes()
+		p.knownShare = min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest)
 	}
 	return p.knownShare
 }
 
-func (p *Pair) share(copies int64) int64 {
-	var total, largest int64
+func (current) share(p *Pair) int64 { return p.Share() }
+
+// sizes bounds the distinct chunks of all the holdings, of those that have not arrived, and of the largest.
+func (p *Pair) sizes() (chunks, coming, largest int64) {
 	for _, holding := range p.Holdings {
-		total += holding.Added
-		if !holding.Whole {
-			total += holding.Added
+		if chunks += holding.Added; !holding.Whole {
+			coming += holding.Added
 		}
 		largest = max(largest, holding.Size)
 	}
-	return min(total, copies*largest)
+	return chunks, coming, largest
 }
 
 // Used is how much of the cluster's quota is taken.
@@ -196,10 +199,10 @@ func (s *Site) unrecorded(next *Pair) int64 {
 // nothing always fits, even under a quota that has been lowered.
 func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 	cluster, _ := l.fleet.Cluster(next.Cluster)
-	lost := next.site.unrecorded(nil)
-	free, more := int64(cluster.Quota)-lost, next.Share()-lost+next.site.unrecorded(next)
+	lost, share := next.site.unrecorded(nil), l.rules().share
+	free, more := int64(cluster.Quota)-lost, share(next)-lost+next.site.unrecorded(next)
 	for _, pair := range next.site.pairs {
-		taken := pair.Share()
+		taken := share(pair)
 		if free -= taken; pair.App == next.App {
 			more -= taken
 		}

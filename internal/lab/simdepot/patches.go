@@ -91,7 +91,7 @@ func (d *Depot) Measure(id digest.Sum, bases []digest.Sum, done func(depot.Measu
 		m := depot.Measured{Size: r.size}
 		for _, base := range bases {
 			added, guess := r.size, r.size
-			if _, ok := d.releases.items[base]; ok {
+			if _, ok := d.releases.items[base]; ok || d.obtainable(base) { // as the real depot asks its peers for the manifest
 				added, guess = r.newChunkBytes(d.release(base)), r.newBytes(d.release(base))
 			}
 			m.Added, m.Guesses = append(m.Added, added), append(m.Guesses, patchHeader+guess)
