@@ -29,7 +29,7 @@ func (n *Node) postShipment(cluster *fleet.Site, lazy bool) {
 	// A cluster that was never sent anything needs no empty shipment.
 	slot := message.Slot{Kind: message.KindShipment, From: n.fleet.Self.Node, To: cluster.Node}
 	shipment := cluster.Shipment
-	shipment.Time = n.peers[cluster.Node].time
+	shipment.Time, shipment.Again = n.peers[cluster.Node].time, cluster.Again
 	if n.fleet.Self == n.fleet.Ground && n.active() && (cluster.Served() || n.flood.Posted(slot) || n.owed(cluster) || shipment.Time.Asked > 0) {
 		n.flood.Post(slot, wire.Encode(shipment), lazy)
 	}
@@ -79,7 +79,7 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 			delete(p.Wanted, cluster.Node)
 		}
 	}
-	old, urgent := cluster.Jobs, false
+	old, urgent, again := cluster.Jobs, false, map[digest.Short]message.Stamp{}
 	n.noteAsked(cluster, shipment)
 	cluster.Shipment, cluster.Jobs = shipment, nil
 	for _, listed := range shipment.Jobs {
@@ -90,7 +90,11 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 				continue
 			}
 			p.Want(cluster.Node, j.Priority)
-			cluster.WantAgain(p.Short)
+			if last, known := cluster.Again[p.Short]; cluster.WantAgain(p.Short) {
+				again[p.Short] = n.flood.Stamp()
+			} else if known {
+				again[p.Short] = last
+			}
 			p.Team = j.Team
 			j.Patches = append(j.Patches, p)
 			if was, ok := before[p]; !ok || j.Priority < was {
@@ -99,6 +103,10 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 		}
 		cluster.Jobs = append(cluster.Jobs, j)
 	}
+	if n.fleet.Self != n.fleet.Ground {
+		again = shipment.Again
+	}
+	cluster.TakeAgain(again)
 	for _, j := range old {
 		for _, p := range j.Patches {
 			if _, wanted := p.Wanted[cluster.Node]; !wanted {

@@ -1,10 +1,8 @@
 package custody
 
 import (
-	"errors"
 	"testing"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -47,16 +45,10 @@ func TestAnInventoryFromBeforeARecallDoesNotKeepAPatchFromBeingSentAgain(t *test
 	net.mustArrive(10, patch, 90)
 }
 
-func TestKnownBugARestartedRelayTakesARecalledPatchForDelivered(t *testing.T) {
+func TestARelayThatHasRestartedSinceARecallSendsThePatchAgain(t *testing.T) {
 	net, patch := crossedRecall(t)
 	net.hosts[2].PowerOff()
 	net.ship(10, net.job("a", message.Urgent, patch))
 	net.hosts[2].Start()
-	net.runUntil(90)
-	knownbug.Shows(t, func() error {
-		if !net.has(10, patch) {
-			return errors.New("it was not sent again")
-		}
-		return nil
-	})
+	net.mustArrive(10, patch, 90)
 }

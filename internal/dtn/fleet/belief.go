@@ -40,6 +40,8 @@ type belief struct {
 	vouched map[digest.Short]vouch
 	// recalled are the patches that have left a cluster's shipment, and that its next inventory may still list.
 	recalled map[digest.Short]bool
+	// Again is as in message.Shipment.
+	Again map[digest.Short]message.Stamp
 	// silent, once worked out, is when it will have missed two contacts.
 	silent      time.Time
 	Incarnation uint32
@@ -91,12 +93,33 @@ func (b *belief) Recall(patch digest.Short) {
 	delete(b.Has, patch)
 }
 
-// WantAgain ends a recall. What inventories have said of the patch meanwhile is from before the cluster heard of that.
-func (b *belief) WantAgain(patch digest.Short) {
-	if b.recalled[patch] {
+// WantAgain ends a recall, and reports whether there was one. What inventories have said of the
+// patch meanwhile is from before the cluster heard of that.
+func (b *belief) WantAgain(patch digest.Short) bool {
+	recalled := b.recalled[patch]
+	if recalled {
 		delete(b.recalled, patch)
 		delete(b.Has, patch)
 	}
+	return recalled
+}
+
+// TakeAgain takes a shipment's word of the recalls that this node may have missed or forgotten.
+func (b *belief) TakeAgain(again map[digest.Short]message.Stamp) {
+	known := b.Again
+	b.Again = again
+	for patch, stamp := range again {
+		// Once is enough, and a second time would forget what has been delivered since.
+		if was, had := known[patch]; (!had || was != stamp) && b.predates(patch) {
+			delete(b.Has, patch)
+		}
+	}
+}
+
+// predates reports whether the latest inventory is from before a patch was wanted again.
+func (b *belief) predates(patch digest.Short) bool {
+	last, again := b.Again[patch]
+	return again && b.SeenShipment.Compare(last) <= 0
 }
 
 // Accept records a piece that the site has accepted.
@@ -125,10 +148,13 @@ func (b *belief) believe(s *Inventory, now time.Time) {
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
 		SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
-		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked, recalled: b.recalled,
+		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked, recalled: b.recalled, Again: b.Again,
 		Landed: slices.DeleteFunc(b.Landed, covered),
 	}
 	for _, h := range s.Holdings {
+		if b.predates(h.Patch) {
+			continue
+		}
 		b.Has[h.Patch] = h.Pieces.Set()
 		for _, o := range h.Owed {
 			b.Owes[h.Patch] = append(b.Owes[h.Patch], pieces.Claim{Bound: pieces.Bound{Cluster: o.Cluster}, Pieces: o.Pieces.Set()})

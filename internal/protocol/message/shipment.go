@@ -14,6 +14,9 @@ type Shipment struct {
 	Jobs []Job `cbor:"1,keyasint,omitempty"`
 	// Time is for a cluster that has asked for it.
 	Time TimeAnswer `cbor:"2,keyasint,omitzero"`
+	// Again has the patches that were recalled and are wanted again, each with the ground's stamp at that
+	// moment. An inventory that has seen no later shipment may list pieces that the cluster has deleted since.
+	Again map[digest.Short]Stamp `cbor:"190,keyasint,omitempty"`
 }
 
 // TimeAnswer says when the ground had an inventory that asked for the time.
