@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -159,7 +157,7 @@ func TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver(t *testin
 	}
 }
 
-func TestKnownBugADeployThatWithdrawsALostWaiverWaitsForWhatThatWaived(t *testing.T) {
+func TestAWaiverOutlastsTheLostRemovalThatBroughtIt(t *testing.T) {
 	s := installed(t, 3)
 	s.holdWeb("docking")
 	required, next := intent(2, "b"), intent(restoredAt, "d")
@@ -168,12 +166,10 @@ func TestKnownBugADeployThatWithdrawsALostWaiverWaitsForWhatThatWaived(t *testin
 	s.deploy(required)
 	s.send(message.Intent{App: web, Generation: 3, Remove: true, NotBefore: s.in(48 * time.Hour)})
 	s.deploy(next)
+	s.deploy(required) // the restored ground sends it again
 	s.holdWeb("")
-	s.Run(24 * time.Hour)
-	knownbug.Shows(t, func() error {
-		if s.status().Generation != restoredAt {
-			return errors.New("the deploy waits for a generation that was waived")
-		}
-		return nil
-	})
+	s.expect(restoredAt, message.Running)
+	s.Run(72 * time.Hour)
+	s.expectRunning("d d d")
+	equal(t, "the hooks, with none of the waived generation", len(s.hooks), 2)
 }

@@ -198,6 +198,8 @@ func (h *holdings) review() {
 		return // the records may be old, so they must not decide what is deleted
 	}
 
+	// A peer may only be late in deleting one, so that is no reason to tell the ground that it stays.
+	lasting := maps.Clone(wanted)
 	for release := range elsewhere {
 		wanted[release] = true
 	}
@@ -214,7 +216,7 @@ func (h *holdings) review() {
 		if !whole[release] && wanted[release] {
 			h.copy(release)
 		}
-		if whole[release] || elsewhere[release] {
+		if _, lasts := lasting[release]; lasts && (whole[release] || elsewhere[release]) {
 			held = append(held, release.Short())
 		}
 	}

@@ -121,7 +121,7 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 			demand.Damaged = append(demand.Damaged, damage)
 		}
 		// No intent asks for the release that a failed generation, or a rollback to the last good one, returns to.
-		if current && (pair.Reported().State == message.Failed || returning) && !pair.Newest().Removes() {
+		if current && (pair.Reported().State == message.Failed || returning) && !pair.Removed() {
 			demand.Intents = append(demand.Intents, planner.Intent{
 				Release: damage.Release, Priority: message.Urgent, Saved: api.Unix(pair.Newest().Saved), Needed: true, Open: true,
 			})

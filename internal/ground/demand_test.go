@@ -1,7 +1,6 @@
 package ground
 
 import (
-	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
@@ -218,36 +216,50 @@ func TestADeployBehindAPileIsPutOffOnlyForAWhile(t *testing.T) {
 	}
 }
 
-func TestKnownBugALostReleaseIsNotSentBehindAFailureWhileARemovalWaits(t *testing.T) {
-	d, removal := lt.New(), lt.Act(api.Remove, "a")
-	removal.NotBefore = d.Now.Add(50 * time.Hour)
-	d.Submit(lt.Deploy(1, "a"))
-	d.Report("a", 1, message.Running, 1)
-	d.Submit(lt.Deploy(2, "a"))
-	d.Report("a", 2, message.Failed, 1)
-	d.Submit(removal)
-	d.Hear("a", message.Report{Epoch: 2, Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 2}, {Generation: 3}}}}})
-	knownbug.Shows(t, func() error {
-		for _, intent := range (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents {
-			if intent.Release == lt.Release(2) && intent.Needed {
-				return nil
-			}
+func TestWhatAnEmptiedClusterWaitsForIsSentWhileARemovalWaits(t *testing.T) {
+	waits := message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 2}, {Generation: 3}}}}}
+	returns := func(state message.State) message.Report {
+		return message.Report{Damage: []message.Damage{{Release: lt.Release(1)}}, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: state, Release: lt.Release(1).Short()}}}
+	}
+	lastGood := lt.Act(api.Rollback, "a")
+	lastGood.LastGood = true
+	for name, c := range map[string]struct {
+		second  api.Submission
+		outcome message.State
+		report  message.Report
+		wanted  int
+	}{
+		"a deploy that had failed":          {lt.Deploy(2, "a"), message.Failed, waits, 2},
+		"the release that it reverts to":    {lt.Deploy(2, "a"), message.Failed, returns(message.Failed), 1},
+		"a return to the last good release": {lastGood, message.Running, returns(message.RollingOut), 1},
+	} {
+		d, removal := lt.New(), lt.Act(api.Remove, "a")
+		removal.NotBefore, c.report.Epoch = d.Now.Add(50*time.Hour), 2
+		d.Submit(lt.Deploy(1, "a"))
+		d.Report("a", 1, message.Running, 1)
+		d.Submit(c.second)
+		d.Report("a", 2, c.outcome, 1)
+		d.Submit(removal)
+		d.Hear("a", c.report)
+		intents := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents
+		if !slices.ContainsFunc(intents, func(i planner.Intent) bool { return i.Release == lt.Release(c.wanted) && i.Needed }) {
+			t.Errorf("%s is not sent: %+v", name, intents)
 		}
-		return errors.New("the cluster waits for the release of generation 2, which is not sent")
-	})
+	}
 }
 
-func TestKnownBugAReleaseThatARemovalsReportStillListsIsTakenForHeld(t *testing.T) {
-	d := lt.New()
-	d.Submit(lt.Deploy(1, "a"))
-	d.Report("a", 1, message.Running, 1)
-	d.Submit(lt.Act(api.Remove, "a"))
-	d.Report("a", 2, message.Removed, 1)
-	d.Submit(lt.Deploy(2, "a"))
-	knownbug.Shows(t, func() error {
-		if slices.Contains((&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Held, lt.Release(1)) {
-			return errors.New("the next patch may start from a release that the cluster is about to delete")
+func TestAReleaseThatARemovalsReportStillListsIsNotTakenForHeld(t *testing.T) {
+	for _, state := range []message.State{message.RollingOut, message.Removed} {
+		for next := 1; next <= 2; next++ {
+			d := lt.New()
+			d.Submit(lt.Deploy(1, "a"))
+			d.Report("a", 1, message.Running, 1)
+			d.Submit(lt.Act(api.Remove, "a"))
+			d.Hear("a", message.Report{Held: []digest.Short{lt.Release(1).Short()}, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: state}}})
+			d.Submit(lt.Deploy(next, "a"))
+			if pair := d.Pair("a", lt.App); len((&demands{ledger: d.Ledger}).of(pair).Held) > 0 || pair.Retains(pair.Newest()) {
+				t.Errorf("while the removal is %v, version %d counts on a release that the cluster is about to delete", state, next)
+			}
 		}
-		return nil
-	})
+	}
 }

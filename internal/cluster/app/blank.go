@@ -1,6 +1,7 @@
 package app
 
 import (
+	"math"
 	"slices"
 
 	"lodestar/internal/cluster/order"
@@ -41,6 +42,18 @@ func (r *Record) stranded(intent message.Intent, has func(digest.Sum) bool) bool
 func (r *Record) knows(generation uint64) bool {
 	_, waiting := slices.BinarySearchFunc(r.Waiting, generation, ByGeneration)
 	return waiting || generation <= r.Generation
+}
+
+// withdrawLost pauses for good the lost removals that an intent replaced, as the ground would have.
+// They stay in Waiting until a later generation begins, since what they waived stays waived.
+func (r *Record) withdrawLost(intent message.Intent) {
+	const final = math.MaxUint32
+	for i := range r.Waiting {
+		if w := &r.Waiting[i]; w.Revision != final && withdrawsLost(intent, *w) {
+			w.Paused, w.Wave.Gate, w.Revision = true, nil, final
+			r.replaced = append(r.replaced, w.Generation)
+		}
+	}
 }
 
 // withdrawsLost reports whether an intent replaced a removal that the ground has lost, before that was due.

@@ -62,10 +62,9 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
 	after := r.follows(newest)
 	r.noteForgotten(newest.Blank)
+	r.withdrawLost(newest)
 	r.skip(now, func(w message.Intent) bool {
-		if withdrawsLost(newest, w) {
-			return true
-		} else if w.Required || w.Purge {
+		if w.Required || w.Purge {
 			return w.Required && after < w.Generation && w.Generation < newest.Generation // abandoned
 		}
 		excess--

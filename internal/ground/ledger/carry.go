@@ -59,7 +59,7 @@ func (p *Pair) Exported(step Step) bool {
 func (p *Pair) Retains(step Step) bool {
 	holding, _ := p.Holding(step.Release)
 	// After a restore, and until a report, what it held then may have been deleted since.
-	return holding.Whole && (p.site.Moment != nil || step.Settled()) && len(p.lenders(step.Release)) == 0 && !slices.ContainsFunc(p.Steps, func(s Step) bool {
+	return holding.Whole && !p.cleared(step.Release) && (p.site.Moment != nil || step.Settled()) && len(p.lenders(step.Release)) == 0 && !slices.ContainsFunc(p.Steps, func(s Step) bool {
 		return s.Generation < step.Generation && p.Open(s) && (s.Removes() || !s.keeps(step.Release))
 	})
 }
@@ -100,7 +100,21 @@ func (p *Pair) lenders(release digest.Sum) []*Pair {
 func (p *Pair) Stays(holding Holding) bool {
 	first := p.Steps[0]
 	ran := first.Release == holding.Release && !p.Open(first) || p.Reported().Release == holding.Release.Short()
-	return holding.Whole && (ran || !p.Recalls(holding.Release)) && !p.losing(holding.Release)
+	return holding.Whole && !p.cleared(holding.Release) && (ran || !p.Recalls(holding.Release)) && !p.losing(holding.Release)
+}
+
+// cleared reports whether a removal that has begun lets a release go, and nothing that the cluster is known
+// to have had since keeps it. The report may list it all the same, as the start of a patch that is being recalled.
+func (p *Pair) cleared(release digest.Sum) bool {
+	for i, step := range p.Steps {
+		if !p.Begun(step) {
+			break
+		}
+		if step.Removes() && !slices.ContainsFunc(p.Steps[i:], func(s Step) bool { return s.keeps(release) && p.Confirmed(s) }) {
+			return p.Reported().Release != release.Short()
+		}
+	}
+	return false
 }
 
 // Recalls reports whether an open step wants a release that an earlier one let go.
@@ -119,7 +133,7 @@ func (p *Pair) losing(release digest.Sum) bool {
 
 // Lost lists the releases that a cluster has had, reports that it needs again, and the ground still keeps.
 func (l *Ledger) Lost(pair *Pair) []digest.Sum {
-	if pair.removed() {
+	if pair.Removed() {
 		return nil
 	}
 	report, current := pair.site.Report, pair.Reported().Release

@@ -77,7 +77,7 @@ func (l *Ledger) WantedOn(app string, clusters []string, now int64) []string {
 
 func (p *Pair) removedBy(now int64) bool {
 	newest := p.Newest()
-	return p.removed() || newest.Removes() && !newest.HeldBack() && newest.NotBefore <= now
+	return p.Removed() || newest.Removes() && !newest.HeldBack() && newest.NotBefore <= now
 }
 
 // SplitRetired sets apart the names of clusters that were deployed to, and have left the fleet since.

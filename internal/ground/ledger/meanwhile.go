@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/message"
 )
 
 // A step that waits for its time, another app or the ground's word does not supersede the ones before it
@@ -51,11 +52,22 @@ func (p *Pair) yieldsTo(step *Step) uint64 {
 	return before
 }
 
-// Regains reports whether a step is what the cluster ran, has lost, and must run again while all later ones wait.
+// Regains reports whether a cluster has lost a settled step's release, and must have it again since all later
+// steps wait. It is the one that last ran, or any that the cluster says it waits for.
 func (p *Pair) Regains(step Step) bool {
-	if step.Generation != p.Steps[0].Generation || !step.ran() || p.Reported().Generation > step.Generation {
+	if !step.Settled() {
+		return false
+	}
+	reported := p.Reported()
+	lastRan := step.Generation == p.Steps[0].Generation && step.ran() && reported.Generation <= step.Generation
+	awaited := step.Outcome.State != message.Superseded &&
+		slices.ContainsFunc(reported.Waiting, func(w message.Waiting) bool { return w.Generation == step.Generation && w.Reason == message.ForRelease })
+	if !lastRan && !awaited {
 		return false
 	}
 	holding, _ := p.Holding(step.Release)
-	return !holding.Whole && !slices.ContainsFunc(p.Steps[1:], func(later Step) bool { return !later.deferred() })
+	replaces := func(later Step) bool {
+		return later.Generation > step.Generation && !later.Settled() && !later.deferred()
+	}
+	return !holding.Whole && !p.Newest().Settled() && !slices.ContainsFunc(p.Steps, replaces)
 }

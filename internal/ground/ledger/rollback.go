@@ -161,7 +161,7 @@ func (l *Ledger) reach(submission api.Submission, clusters []string) []string {
 			return l.cancellable(pair) && (!submission.Targets.IsZero() || pair.Newest().Generation == latest)
 		})
 	}
-	if installed := only(func(pair *Pair) bool { return !pair.removed() }); len(installed) > 0 {
+	if installed := only(func(pair *Pair) bool { return !pair.Removed() }); len(installed) > 0 {
 		return installed
 	}
 	var latest uint64
@@ -171,8 +171,8 @@ func (l *Ledger) reach(submission api.Submission, clusters []string) []string {
 	return only(func(pair *Pair) bool { return pair.Newest().Generation == latest && !pair.Newest().Purge })
 }
 
-// removed reports whether the newest step is a removal that has begun, or waits for nothing.
-func (p *Pair) removed() bool {
+// Removed reports whether the newest step is a removal that has begun, or waits for nothing.
+func (p *Pair) Removed() bool {
 	newest := p.Newest()
 	return newest.Removes() && (p.Begun(newest) || newest.Settled() || !newest.HeldBack() && newest.NotBefore <= newest.Saved)
 }
