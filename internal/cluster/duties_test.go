@@ -179,7 +179,7 @@ func TestADrainNamesTheStatefulReplicasThatStay(t *testing.T) {
 		action  message.Action
 		machine int
 		want    string
-	}{{message.Drain, 2, ""}, {message.Drain, 0, "stateful replicas stay on the machine: web"}, {message.Retire, 0, ""}} {
+	}{{message.Drain, 2, ""}, {message.Drain, 0, "stateful replicas stay on the machine: web"}, {message.Retire, 0, "the machine's data is given up, so these apps each start a replica empty: web"}} {
 		answer := s.ask(message.Request{ID: uint64(id + 1), Action: c.action, Machine: c.machine})
 		equal(t, "the problem and the note", answer.Problem+"|"+answer.Note, "|"+c.want)
 	}
