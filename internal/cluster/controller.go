@@ -156,8 +156,6 @@ type tracked struct {
 	// decisions are people's words on its data, oldest first. doubts are those that a report was last called for.
 	decisions []*decision
 	doubts    []message.DataDoubt
-	// deferred is the last claim that this leader called off for a hold.
-	deferred uint64
 
 	dirty, committing bool
 	// relapses has each machine that has proven the target in this phase, and counts how
@@ -170,8 +168,8 @@ type tracked struct {
 	scheduledCorrection int64
 	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
 	burstEnds time.Duration
-	// awaited is when a start first waited for it, since an instance was last proven.
-	awaited time.Duration
+	// wait is what its starts last waited for.
+	wait place.Reason
 }
 
 // New starts a controller, with its replica group and its intake. Call it on

@@ -213,7 +213,7 @@ func (r *fakeRuntime) Watch(events func(agent.Event)) (survivors []agent.Instanc
 		if r.programs[id].healthy {
 			r.Process().After(r.firstCheck, func() {
 				if r.programs[id] != nil {
-					events(agent.Event{ID: id, Healthy: true})
+					events(agent.Event{ID: id, Healthy: true, Port: 8000 + r.index})
 				}
 			})
 		}

@@ -101,7 +101,7 @@ func (d *controls) locate(e *oneOff, a *tracked) {
 
 // dataAway lists the machines out of reach that have an app's data, or may have for all that this leader knows.
 func (c *Controller) dataAway(a *tracked) (away []int) {
-	version := c.standing(a.Name)
+	version := c.view(a).Shown()
 	stateful := version != nil && version.Spec.Stateful
 	for index, m := range c.machines {
 		s, homes := a.Slots[index], a.Record.Homes

@@ -55,7 +55,7 @@ func (c *Controller) followHook(a *tracked) bool {
 	case s.Hook.ID == hook.ID && s.Hook.State == order.HookSucceeded && r.Phase == app.Hooking && r.Version.Spec.Job && c.noteWork(a, c.claim(a), r.Version):
 	case s.Hook.ID == hook.ID && !s.Hook.State.Open():
 		c.closeHook(a, s.Hook)
-	case s.Hook.ID == hook.ID && c.deferForHold(a, s):
+	case s.Hook.ID == hook.ID && c.postpone(a, s, r.Version):
 	case s.Hook.ID == hook.ID && wanted:
 		c.permitHook(a, s, r.Version)
 	case s.Hook.State.Open():
@@ -73,20 +73,20 @@ func (c *Controller) followHook(a *tracked) bool {
 	return a.committing
 }
 
-// deferForHold calls off a hook or a run that has yet to start when the crew's hold comes, and
-// reports whether it is one. Once declined, it is claimed again after the hold.
-func (c *Controller) deferForHold(a *tracked, s *place.Slot) bool {
-	deferred := s.Hook.State == order.HookPending && c.controls.holds(a.Name)
-	if deferred && s.Acknowledged() {
-		a.deferred = s.Hook.ID
+// postpone calls off a hook or a run that has yet to start when the crew's hold comes, or when
+// it would wait for another app, and reports whether it is one. Once declined, it is claimed
+// again when it can run. Meanwhile an open claim would keep every later generation waiting.
+func (c *Controller) postpone(a *tracked, s *place.Slot, version *order.Version) bool {
+	postponed := s.Hook.State == order.HookPending && (c.controls.holds(a.Name) || c.view(a).AwaitedNeed(version).Stuck)
+	if postponed && s.Acknowledged() {
 		c.order(a, s, order.Order{CancelHook: true})
 	}
-	return deferred
+	return postponed
 }
 
-// shunDecliner sends the next claim elsewhere, unless a hold has called the last one off. The app's data may be here.
+// shunDecliner sends the next claim elsewhere, unless the last one was called off. The app's data may be here.
 func (c *Controller) shunDecliner(a *tracked, s *place.Slot) {
-	if !c.controls.holds(a.Name) && a.deferred != s.Hook.ID {
+	if !c.controls.holds(a.Name) && !s.Hook.CalledOff {
 		s.ShunnedUntil, s.Fetch, s.Fetched = c.loop.Elapsed()+shunFor, 0, false
 	}
 }

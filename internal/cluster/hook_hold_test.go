@@ -86,3 +86,23 @@ func TestAHookStaysWithItsDataThoughTheHoldEndsBeforeItIsDeclined(t *testing.T) 
 	s.expect(2, message.Running)
 	equal(t, "the machines of the hook and the instance", fmt.Sprint(s.hooks[1].machine, s.host(0).index), fmt.Sprint(m.index, m.index))
 }
+
+func TestANewLeaderKnowsThatAHoldCalledAHookOff(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateless(1, 1))
+	m, leader := s.host(0), s.leader()
+	s.deploy(stateless(2, 1))
+	a := leader.apps[web]
+	s.await("the claim", func() bool { return a.Record.Hook != nil })
+	m.Pause()
+	s.holdWeb("docking")
+	m.Resume()
+	ordered := a.Slots[m.index].Sent
+	s.await("its calling off", func() bool { return a.Slots[m.index].Sent > ordered })
+	m.Pause()
+	s.holdWeb("")
+	leader.Kill()
+	m.Resume()
+	s.expect(2, message.Running)
+	equal(t, "the machines of the hook and the instance", fmt.Sprint(s.hooks[1].machine, s.host(0).index), fmt.Sprint(m.index, m.index))
+}

@@ -22,7 +22,7 @@ const clockDoubt = time.Hour
 // runIfDue reports whether it has claimed a run for a slot.
 func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {
 	free := !s.Hook.State.Open() && !c.controls.holds(a.Name)
-	if free && c.due(a, job) && c.needsUp(job.Spec) {
+	if free && c.due(a, job) && c.view(a).NeedsUp(job.Spec) {
 		c.claimRun(a, s)
 	}
 	return a.committing
@@ -149,7 +149,7 @@ func (c *Controller) followRun(a *tracked) bool {
 	case s.Hook.ID == claim.ID && state == order.HookDeclined:
 		c.shunDecliner(a, s)
 		c.closeRun(a, message.RunDeclined, "", nil)
-	case s.Hook.ID == claim.ID && c.deferForHold(a, s):
+	case s.Hook.ID == claim.ID && c.postpone(a, s, job):
 	case s.Hook.ID == claim.ID && state.Open() && wanted:
 		c.permitHook(a, s, job)
 	case state.Open():

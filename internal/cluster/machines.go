@@ -80,6 +80,9 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
 			c.apps[s.App].Forget(peer.Index)
+			if at := slices.IndexFunc(news.Slots, func(status order.Slot) bool { return status.App == s.App }); at >= 0 {
+				news.Slots[at].Port = s.PortAfter(news.Slots[at])
+			}
 		}
 		m.Slots, m.Host, m.Labels, session.services = nil, news.Host, news.Labels, nil
 		c.controls.machineReturned(peer.Index)
@@ -131,6 +134,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	} else if status.Detail == nil && status.Version != 0 {
 		status.Detail = c.spellOut(a, status.Version)
 	}
+	status.Port = s.PortAfter(status)
 	a.noteProof(s, status, c.loop.Elapsed())
 	if status.Stuck != "" || status.FetchStuck != "" {
 		s.ShunnedUntil = c.loop.Elapsed() + shunFor
@@ -138,7 +142,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 		s.ShunnedUntil = 0
 	}
 	if status.Phase == order.Proven && s.Phase != order.Proven {
-		a.awaited = 0
+		a.Awaited = 0
 	}
 	if (status.Phase >= order.Healthy) != (s.Phase >= order.Healthy) {
 		s.HealthySince = c.loop.Elapsed()

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,12 +71,116 @@ func TestAStartWaitsForTheAddressOfWhatItNeeds(t *testing.T) {
 	}
 }
 
-func TestAStartWaitsNoLongerThanWhatItNeedsMayTake(t *testing.T) {
+func TestAStartWaitsForHealthNoLongerThanWhatItNeedsMayTake(t *testing.T) {
 	s, user, _ := needingASickService(t)
 	s.deploy(service(2, "APP=sick"))
+	s.Run(10 * time.Second)
+	s.machines[0].events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it is busy", Port: 5432})
 	s.deploy(user)
-	s.Run(time.Hour)
-	s.expect(1, message.Running)
+	s.Run(6 * time.Minute)
+	equal(t, "the state", s.status().State, message.Running)
+	equal(t, "the address", s.instances(web)[0].Env["LODESTAR_SERVICE_DB"], "m0:5432")
+}
+
+// needingADatabase has one on machine 0 alone, and an app elsewhere that needs it.
+func needingADatabase(t *testing.T) (s *site, user func(message.Intent) message.Intent) {
+	s, db := newSite(t, 1, 4), service(1)
+	db.Spec.Replicas, db.Spec.Stateful = 1, true
+	user = func(next message.Intent) message.Intent {
+		next.Spec.Needs = map[string]uint64{"db": 1}
+		return onMachines(next, "true")
+	}
+	s.deploy(db)
+	s.install(user(unhooked(stateless(1, 2))))
+	return s, user
+}
+
+func TestNothingStartsWithoutTheAddressOfWhatItNeeds(t *testing.T) {
+	for name, next := range map[string]message.Intent{"an upgrade": unhooked(stateless(2, 2)), "a hook": stateless(2, 2), "a job": job(2, ""), "a crash": {}} {
+		t.Run(name, func(t *testing.T) {
+			s, user := needingADatabase(t)
+			s.cutPowerOf(s.instances("db"))
+			before := len(s.starts) + len(s.hooks)
+			if next.App == "" {
+				s.crashInstance(s.instances(web)[0])
+			} else {
+				s.deploy(user(next))
+			}
+			s.Run(10 * time.Minute)
+			contains(t, s.status().Note, "it waits for db, which it needs, and which runs nowhere")
+			s.restartLeader()
+			s.Run(time.Hour)
+			equal(t, "the starts meanwhile", len(s.starts)+len(s.hooks), before)
+			s.machines[0].Host.Start()
+			s.Run(5 * time.Minute)
+			equal(t, "the state, and the missing replicas", fmt.Sprint(s.status().State, s.status().Replicas-s.status().Healthy), "running 0")
+			for _, p := range slices.Concat(s.starts[1:], s.hooks) {
+				equal(t, "whether it had the address", p.App == "db" || p.Env["LODESTAR_SERVICE_DB"] == "m0:8000", true)
+			}
+		})
+	}
+}
+
+func TestAHookThatWaitsForWhatItNeedsHoldsUpNoRemoval(t *testing.T) {
+	s, user := needingADatabase(t)
+	s.deploy(user(stateless(2, 2)))
+	for s.leader().apps[web].Record.Hook == nil {
+		s.Run(time.Millisecond)
+	}
+	s.machines[0].data["db is spoilt"] = true
+	s.crashInstance(s.instances("db")[0])
+	s.Run(time.Minute)
+	s.send(message.Intent{App: web, Generation: 3, Remove: true})
+	s.expect(3, message.Removed)
+	equal(t, "the hooks", len(s.hooks), 0)
+}
+
+func TestAppsThatNeedEachOtherInACircleStartAfterAPowerCut(t *testing.T) {
+	s := newSite(t, 1, 3)
+	for generation := range uint64(2) {
+		for at, name := range []string{"x", "y", "z"} {
+			next := service(generation + 1)
+			if next.App = name; generation > 0 {
+				next.Spec.Needs = map[string]uint64{"yzx"[at : at+1]: 1}
+			}
+			s.deploy(next)
+		}
+		s.Run(time.Minute)
+	}
+	s.powerCut()
+	s.startAll()
+	s.Run(2 * time.Minute)
+	equal(t, "the instances", len(s.instances("x"))+len(s.instances("y"))+len(s.instances("z")), 9)
+}
+
+func TestAnAddressOutlastsItsAgentsRestart(t *testing.T) {
+	for name, meanwhile := range map[string]func(*site){"alone": func(*site) {}, "with the leader": func(s *site) { s.leader().Kill() }} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := needingADatabase(t)
+			s.Run(time.Hour)
+			home := s.machines[0]
+			home.firstCheck = time.Second
+			home.Kill()
+			meanwhile(s)
+			s.After(30*time.Second, home.Host.Start)
+			dropped := func() bool { return s.machines[1].services["db"] != "m0:8000" }
+			equal(t, "whether it was dropped", s.RunUntil(10*time.Minute, dropped), false)
+			home.powerOff()
+			equal(t, "whether it is once the machine is dead", s.RunUntil(3*time.Minute, dropped), true)
+		})
+	}
+}
+
+func TestADeadMachinesAddressGoesSoonIfAnotherServes(t *testing.T) {
+	s, user := newSite(t, 1, 3), intent(1, "a")
+	user.Spec.Discover = []string{"db"}
+	s.deploy(service(1))
+	s.install(user)
+	s.machines[0].Kill()
+	s.Run(4 * time.Second)
+	equal(t, "the list while its agent may be restarting", s.machines[1].services["db"], "m0:8000 m1:8001 m2:8002")
+	s.Run(2 * time.Second)
+	equal(t, "the list after that", s.machines[1].services["db"], "m1:8001 m2:8002")
 }
 
 func TestANewLeaderPublishesNoAddressesBeforeItHasHeardTheMachines(t *testing.T) {
@@ -135,10 +240,10 @@ func TestAServiceThatIsHealthyOnlyForMomentsDoesNotProlongTheWait(t *testing.T) 
 	user.Spec.Hooks.BeforeRollout = nil
 	s.deploy(user)
 	s.Run(time.Minute)
-	m, began := s.machines[0], s.leader().apps["db"].awaited
+	m, began := s.machines[0], s.leader().apps["db"].Awaited
 	heal()
-	s.await("its health", func() bool { return s.leader().serves(s.leader().apps["db"]) })
+	s.await("its health", func() bool { return s.leader().view(s.leader().apps["db"]).Serves() })
 	m.events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it has gone again"})
 	s.Run(time.Minute)
-	equal(t, "whether the wait counts from its beginning", began != 0 && s.leader().apps["db"].awaited == began, true)
+	equal(t, "whether the wait counts from its beginning", began != 0 && s.leader().apps["db"].Awaited == began, true)
 }

@@ -151,7 +151,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 		}
 		permit.Env[order.ReplicaVariable] = strconv.Itoa(replica)
 	}
-	c.publish(s.Machine, version)
-	c.addServices(permit.Env, version.Spec)
+	c.publish(a, s, version)
+	addServices(c.view(a), permit.Env, version.Spec)
 	c.send(s.Machine, order.ToAgent{Permit: &permit})
 }

@@ -72,16 +72,19 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		}
 		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine), true
 	case r.Phase.InProgress():
-		reason := c.plan(a).Reason
-		return cmp.Or(reason.Text, r.Note, c.awaitedService(a, shown)), reason.Stuck
+		reason := cmp.Or(c.plan(a).Reason, v.AwaitedNeed(shown))
+		if !reason.Stuck {
+			return cmp.Or(r.Note, reason.Text), false
+		}
+		return reason.Text, true
 	case r.Phase == app.Removed:
 		blocked := unpurged(v.Present())
 		return cmp.Or(blocked, unheard(v), r.Note), blocked != ""
 	case app.Scheduled(shown) && runsOf(a).State != message.RunOpen:
-		note = cmp.Or(c.needGone(shown.Spec), c.plan(a).Reason.Text)
+		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text)
 		stuck = note != ""
 	case tally.Healthy < tally.Replicas:
-		note = cmp.Or(c.plan(a).Reason.Text, c.awaitedService(a, shown))
+		note = cmp.Or(c.plan(a).Reason.Text, v.AwaitedNeed(shown).Text)
 		if hidesCause := r.Phase == app.Failed || r.Phase == app.Held && !failsAlone(v.Present(), r.Version); note != "" && hidesCause {
 			note = r.WithCause(note)
 		}

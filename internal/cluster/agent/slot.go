@@ -281,6 +281,7 @@ func (s *slot) obey(o order.Order) {
 	}
 	if o.CancelHook && s.Hook.State == order.HookPending {
 		s.endHook(order.HookDeclined, nil)
+		s.Hook.CalledOff = true
 	}
 	if o.StopHook {
 		s.stopHook()

@@ -385,4 +385,6 @@ type HookStatus struct {
 	// Ask is set while the hook waits for a permit.
 	Ask     uint64   `cbor:"3,keyasint,omitempty"`
 	Failure *Failure `cbor:"4,keyasint,omitempty"`
+	// CalledOff is set if it was declined on an order, and so through no fault of the machine.
+	CalledOff bool `cbor:"130,keyasint,omitempty"`
 }

@@ -101,6 +101,14 @@ func (s *Slot) Up() bool {
 	return s.Phase >= order.Healthy || unchecked
 }
 
+// PortAfter is the instance's port, given news of the slot. An agent that has restarted names none until its first check.
+func (s *Slot) PortAfter(news order.Slot) int {
+	if news.Unchecked && news.Version == s.Version && s.Up() {
+		return cmp.Or(news.Port, s.Port)
+	}
+	return news.Port
+}
+
 func (s *Slot) occupied() bool { return s.Version != 0 }
 
 // inUse counts an instance that is still being stopped.

@@ -100,6 +100,8 @@ type App struct {
 	Settling []int
 	// Progressed is when the generation began, or last proved an instance on a further machine.
 	Progressed time.Duration
+	// Awaited is when another app's start first waited for this one, since an instance was last proven.
+	Awaited time.Duration
 }
 
 func byMachine(s *Slot, machine int) int { return cmp.Compare(s.Machine, machine) }

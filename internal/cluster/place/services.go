@@ -1,0 +1,163 @@
+package place
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// stillListed is in wall time. It covers an agent's restart, and is short since the machine may be dead.
+const stillListed = 5 * time.Second
+
+// of is the view of another app, or nil if the site has no such app.
+func (v *View) of(name string) *View {
+	if other := v.Apps[name]; other != nil {
+		return &View{Site: v.Site, App: other, Clock: v.Clock}
+	}
+	return nil
+}
+
+// shownOf is the version that another app is to run, or holds after a failure.
+func (v *View) shownOf(name string) *order.Version {
+	if other := v.of(name); other != nil {
+		return other.Shown()
+	}
+	return nil
+}
+
+func (s *Slot) healthy() bool { return s.Phase >= order.Healthy }
+
+// Serves reports whether the app has a healthy instance in reach.
+func (v *View) Serves() bool { return slices.ContainsFunc(v.Present(), (*Slot).healthy) }
+
+func (v *View) address(s *Slot) string {
+	return net.JoinHostPort(v.Machines[s.Machine].Host, strconv.Itoa(s.Port))
+}
+
+// AddressesOf lists the host:port of each healthy instance of an app. An instance outlives its
+// agent, so it is stillListed after that has left, or for Grace if no other serves.
+// complete is false if one may be missing that an earlier leader knew of.
+func (v *View) AddressesOf(name string) (addresses []string, complete bool) {
+	if v = v.of(name); v == nil {
+		return nil, true
+	}
+	patience := v.Grace()
+	if v.Serves() {
+		patience = v.wall(stillListed)
+	}
+	complete = true
+	for machine := range v.Machines {
+		m, s := &v.Machines[machine], v.Slots[machine]
+		up := s != nil && s.Up()
+		switch {
+		case m.Heard && !up:
+		case !m.Present && (v.Retired(machine) || v.passed(m.Since, patience)):
+		case !up, s.Port == 0 && s.Unchecked:
+			complete = false
+		case s.Port != 0:
+			addresses = append(addresses, v.address(s))
+		}
+	}
+	return addresses, complete
+}
+
+// AddressOf is the one address of an app that a start is given: a healthy instance's
+// if there is one in reach, or else the likeliest to work.
+func (v *View) AddressOf(name string, evenUnhealthy bool) string {
+	other := v.of(name)
+	if other == nil {
+		return ""
+	}
+	var unhealthy string
+	for _, s := range other.Present() {
+		if s.Port != 0 && s.healthy() {
+			return v.address(s)
+		} else if s.Port != 0 && s.Phase == order.Unhealthy && evenUnhealthy {
+			unhealthy = cmp.Or(unhealthy, v.address(s))
+		}
+	}
+	if listed, _ := v.AddressesOf(name); len(listed) > 0 {
+		return listed[0]
+	}
+	return unhealthy
+}
+
+// NeedsMet reports whether every other app that a spec needs has run at its generation.
+func (v *View) NeedsMet(user spec.App) bool {
+	for name, generation := range user.Needs {
+		if other := v.Apps[name]; name != v.Name && (other == nil || !other.Record.Meets(generation)) {
+			return false
+		}
+	}
+	return true
+}
+
+// NeedsUp reports whether each service that a spec needs has a healthy instance.
+func (v *View) NeedsUp(user spec.App) bool {
+	for name := range user.Needs {
+		if needed := v.shownOf(name); needed == nil || !needed.Spec.Job && !v.of(name).Serves() {
+			return false
+		}
+	}
+	return true
+}
+
+// NeedGone names an app that a spec needs and that is no longer here. One that is merely down says so itself.
+func (v *View) NeedGone(user spec.App) string {
+	for _, name := range slices.Sorted(maps.Keys(user.Needs)) {
+		if v.shownOf(name) == nil {
+			return "it needs " + name + ", which is not on this cluster"
+		}
+	}
+	return ""
+}
+
+// Unserved lists the services that a version needs and that have no healthy instance.
+// It leaves out those that need this app in turn, or neither could start first.
+func (v *View) Unserved(version *order.Version) (unserved []*View) {
+	if version == nil || app.RunsOutside(version) {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
+		needed := v.shownOf(name)
+		hasAddress := needed != nil && !needed.Spec.Job && !app.RunsOutside(needed)
+		if other := v.of(name); hasAddress && !other.Serves() && !v.neededBy(name, map[string]bool{}) {
+			unserved = append(unserved, other)
+		}
+	}
+	return unserved
+}
+
+// neededBy reports whether an app is this one, or needs it, directly or through others.
+func (v *View) neededBy(name string, seen map[string]bool) bool {
+	user := v.shownOf(name)
+	if name == v.Name || user == nil || seen[name] {
+		return name == v.Name
+	}
+	seen[name] = true
+	return slices.ContainsFunc(slices.Collect(maps.Keys(user.Spec.Needs)), func(next string) bool { return v.neededBy(next, seen) })
+}
+
+// AwaitedNeed says which needed app a start of a version has begun to wait for, if any. It waits
+// for a healthy instance as long as that may take, and then for one in any health: the
+// start may be what mends it. With no address at all it could only fail.
+func (v *View) AwaitedNeed(version *order.Version) Reason {
+	for _, other := range v.Unserved(version) {
+		ownAddress := version.Spec.Env[spec.ServiceVariable(other.Name)] != ""
+		switch {
+		case other.Awaited == 0:
+		case !v.passed(other.Awaited, time.Duration(other.Shown().Spec.Rollout.Deadline)):
+			return Reason{Text: "it waits for " + other.Name + ", which it needs, to be healthy"}
+		case !ownAddress && v.AddressOf(other.Name, true) == "":
+			return Reason{Text: "it waits for " + other.Name + ", which it needs, and which runs nowhere; mend that, or list it under discover to start without it", Stuck: true}
+		}
+	}
+	return Reason{}
+}
