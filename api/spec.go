@@ -18,6 +18,7 @@ type (
 	ConfigFile  = spec.File
 	Hooks       = spec.Hooks
 	OnFailure   = spec.OnFailure
+	OnSilence   = spec.OnSilence
 	OnUnknown   = spec.OnUnknown
 	Override    = spec.Override
 	Portion     = spec.Portion

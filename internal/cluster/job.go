@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // A job has no instances. One without a schedule is its generation's hook. One
@@ -112,10 +113,7 @@ func (c *Controller) claimRun(a *tracked, s *place.Slot) {
 // followRun sees an open run to its end, and reports whether there is one. Nothing
 // else happens to the app meanwhile, so no two runs overlap, nor a run and a purge.
 func (c *Controller) followRun(a *tracked) bool {
-	run, job := a.Known.Run, a.Record.Target()
-	if phase := a.Record.Phase; phase == app.Hooking || phase == app.Rolling {
-		job = a.Record.Good
-	}
+	run, job := a.Known.Run, a.Record.InForce()
 	if run.Runs.State != message.RunOpen {
 		return false
 	}
@@ -132,8 +130,7 @@ func (c *Controller) followRun(a *tracked) bool {
 		return true
 	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
-		// The run's shim stops it at its timeout, and kills it after its grace period.
-		if job == nil || c.passed(c.machines[claim.Machine].Since, time.Duration(job.Spec.AsRun().Hooks.Timeout)+c.wall(job.Spec.Stop.Period()+place.Hiccup)+c.grace()) {
+		if job == nil || c.mustHaveEnded(job, claim.Machine) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}
 		return true
@@ -162,6 +159,13 @@ func (c *Controller) followRun(a *tracked) bool {
 		c.order(a, s, order.Order{Hook: &order.Hook{ID: claim.ID, Generation: claim.Generation, Version: version}})
 	}
 	return true
+}
+
+// mustHaveEnded reports whether a run on a silent machine is over. Its shim stops it at its timeout,
+// and kills it after its grace period. A job that cannot count on the shim's survival has onSilence: wait.
+func (c *Controller) mustHaveEnded(job *order.Version, machine int) bool {
+	longest := time.Duration(job.Spec.AsRun().Hooks.Timeout) + c.wall(job.Spec.Stop.Period()+place.Hiccup)
+	return job.Spec.OnSilence != spec.Wait && c.passed(c.machines[machine].Since, longest+c.grace())
 }
 
 // noteWork has the keepers record where a job has succeeded, before its claim is closed.

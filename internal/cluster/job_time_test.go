@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -200,4 +201,29 @@ func TestKnownBugOutOfContactAClockThatWasSetRightDelaysAMissedRun(t *testing.T)
 		}
 		return nil
 	})
+}
+
+func TestAJobMayChooseToWaitForTheMachineOfASilentRun(t *testing.T) {
+	for name, end := range map[string]func(*site, *fakeRuntime){
+		"it returns":    func(_ *site, m *fakeRuntime) { m.Host.Start() },
+		"it is retired": func(s *site, m *fakeRuntime) { s.assign(message.Retire, m.index) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			// With no agent, nothing on this rig keeps the timeout, as if the shim were gone too.
+			in := job(1, everyTenMinutes, "HOOK=slow")
+			in.Spec.Timeout, in.Spec.OnSilence = spec.Duration(time.Minute), spec.Wait
+			s.deploy(in)
+			m := s.busyMachine()
+			m.Kill()
+			s.Run(time.Hour)
+			s.restartLeader()
+			s.Run(10 * time.Minute)
+			equal(t, "the runs, and whether it is stuck", fmt.Sprint(len(s.runs), s.status().Stuck), "1 true")
+			contains(t, s.status().Note, "bring it back, or retire it")
+			end(s, m)
+			s.Run(time.Minute)
+			equal(t, "the runs after that", len(s.runs), 2)
+		})
+	}
 }

@@ -65,6 +65,9 @@ func failsAlone(slots []*place.Slot, version *order.Version) bool {
 // explain says what keeps an app from its target, and whether that will stay so unaided.
 func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck bool) {
 	r, v, shown := a.Record, c.view(a), tally.Version
+	if why := v.AwaitedRun(); why != "" {
+		return why, true
+	}
 	switch {
 	case r.Phase == app.Hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
 		if c.atHand(r.Hook.Machine) {

@@ -178,6 +178,14 @@ func (r *Record) Target() *order.Version {
 	return r.Version
 }
 
+// InForce is the version whose schedule is followed, if it has one.
+func (r *Record) InForce() *order.Version {
+	if r.Phase.Undecided() {
+		return r.Good
+	}
+	return r.Target()
+}
+
 // SeeksMachines reports whether the target is to be placed. A failure that is held is
 // not, nor is a job whose one run is over.
 func (r *Record) SeeksMachines() bool {

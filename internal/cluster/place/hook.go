@@ -1,6 +1,11 @@
 package place
 
-import "slices"
+import (
+	"slices"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
 
 // hookSeat is the seat on which the generation's hook should run now, or nil if it must
 // wait. It goes where the app's data is, if any seat has some.
@@ -26,4 +31,17 @@ func (v *View) dataAway(seats []*Slot) bool {
 	return slices.ContainsFunc(v.HomesOf(version), func(home int) bool {
 		return !v.Retired(home) && (!v.Machines[home].Heard || v.slot(home).HasData())
 	})
+}
+
+// AwaitedRun says so if a job with onSilence: wait is kept waiting by a machine, once that has lasted.
+func (v *View) AwaitedRun() string {
+	run, job := v.Known.Run, v.Record.InForce()
+	if run.Runs.State != message.RunOpen || job == nil || job.Spec.OnSilence != spec.Wait {
+		return ""
+	}
+	machine := run.Claim.Machine
+	if v.Retired(machine) || v.originalAtHand(machine) || !v.passed(v.Machines[machine].Since, v.Grace()) {
+		return ""
+	}
+	return note("machine %d is silent, and may still be running the job; bring it back, or retire it", machine)
 }

@@ -75,5 +75,8 @@ var appKeys = map[string]string{
 	"spec.devices":      "Such as `[/dev/ttyUSB0]`.\n\nA container gets its own node for each. A process needs the machine's node to let it in.",
 	"spec.capabilities": "Such as `[NET_RAW]`.",
 	"spec.schedule":     "When a job runs: cron's five fields, in UTC.",
-	"spec.timeout":      "How long a job's run may take; default `1h`.\n\nA run whose machine goes silent is given up after that, with an unknown outcome.",
+	"spec.timeout":      "How long a job's run may take; default `1h`.",
+	"spec.onSilence": "What follows a scheduled run whose machine goes silent: `giveUp` (the default) or `wait`.\n\n" +
+		"`giveUp` takes the run for ended once its `timeout` has passed, with an unknown outcome. " +
+		"`wait` starts no further run or generation until the machine is back, or retired.",
 }

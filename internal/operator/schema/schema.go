@@ -74,6 +74,8 @@ func scalar(t reflect.Type) *jsonschema.Schema {
 		return words(spec.Revert, spec.Hold)
 	case reflect.TypeFor[spec.OnUnknown]():
 		return words(spec.Fail, spec.Continue)
+	case reflect.TypeFor[spec.OnSilence]():
+		return words(spec.GiveUp, spec.Wait)
 	case reflect.TypeFor[spec.Replicas]():
 		return &jsonschema.Schema{AnyOf: []*jsonschema.Schema{{Type: "integer", Minimum: "1"}, {Const: "all"}}}
 	case reflect.TypeFor[spec.Portion]():

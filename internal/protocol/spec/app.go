@@ -55,6 +55,8 @@ type App struct {
 	Job      bool     `cbor:"80,keyasint,omitempty" yaml:"-" json:"job,omitempty"`
 	Schedule Schedule `cbor:"81,keyasint,omitempty" yaml:"schedule" json:"schedule,omitempty"`
 	Timeout  Duration `cbor:"82,keyasint,omitempty" yaml:"timeout" json:"timeout,omitempty"`
+	// OnSilence is empty for GiveUp.
+	OnSilence OnSilence `cbor:"130,keyasint,omitempty" yaml:"onSilence" json:"onSilence,omitempty"`
 }
 
 // DefaultApp is an app whose file sets nothing.

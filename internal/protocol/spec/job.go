@@ -20,6 +20,15 @@ const (
 	defaultJobTimeout = Duration(time.Hour)
 )
 
+// OnSilence says what becomes of a scheduled run whose machine goes silent.
+type OnSilence string
+
+// GiveUp takes it for ended once its timeout has passed. Wait starts nothing more until the machine is back, or retired.
+const (
+	GiveUp OnSilence = "giveUp"
+	Wait   OnSilence = "wait"
+)
+
 // Schedule is cron's five fields, in UTC.
 type Schedule string
 
@@ -84,6 +93,8 @@ func (a App) checkJob() error {
 		return yamlfile.Field("spec.schedule", "only a job has one; set kind: Job")
 	case !a.Job && a.Timeout != 0:
 		return yamlfile.Field("spec.timeout", "only a job has one; set kind: Job")
+	case a.Schedule == "" && a.OnSilence != "":
+		return yamlfile.Field("spec.onSilence", "only a job with a schedule has it; any other hook or job always waits")
 	case !a.Job:
 		return nil
 	case a.Runtime != Process && a.Runtime != Container:
@@ -110,5 +121,5 @@ func (a App) checkJob() error {
 	if a.Schedule.Next(time.Unix(0, 0)).IsZero() {
 		return yamlfile.Field("spec.schedule", "no date matches %q", a.Schedule)
 	}
-	return nil
+	return oneOf("spec.onSilence", cmp.Or(a.OnSilence, GiveUp), GiveUp, Wait)
 }

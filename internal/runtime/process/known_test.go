@@ -53,7 +53,8 @@ func TestKnownBugAHookTakesTheDataWhereUsersCannotBeMapped(t *testing.T) {
 	}
 }
 
-func TestKnownBugARunThatLosesItsAgentAndItsShimHasNoTimeout(t *testing.T) {
+// Nothing knows such a run's timeout meanwhile, which is what onSilence: wait is for.
+func TestTheNextAgentEndsARunThatLostItsAgentAndItsShim(t *testing.T) {
 	r := newRig(t)
 	run := hook("run", "exec sleep 600")
 	run.Spec.Schedule, run.Spec.Hooks.Timeout = "* * * * *", spec.Duration(5*time.Minute)
@@ -66,12 +67,6 @@ func TestKnownBugARunThatLosesItsAgentAndItsShimHasNoTimeout(t *testing.T) {
 	r.Close()
 	must(0, unix.Kill(left.Shim, unix.SIGKILL))
 	must(unix.Wait4(left.Shim, nil, 0, nil))
-	knownbug.Shows(t, func() error {
-		if birth(left.PID) == left.Birth {
-			return errors.New("it goes on, and nothing is left that knows its timeout")
-		}
-		return nil
-	})
 	if r.open(); birth(left.PID) == left.Birth {
 		t.Error("the next agent has left it running")
 	}
