@@ -25,13 +25,17 @@ func TestARetirementIsAnsweredOnceItsInstancesHaveLeft(t *testing.T) {
 	}
 }
 
-func TestARetirementNamesWhatAHeldFailureKeeps(t *testing.T) {
+func TestUnderAHeldFailureARetirementLeavesOnlyTheLastInstanceAndNamesIt(t *testing.T) {
 	s := installed(t, 4)
 	held := intent(2, "b", "HOOK=fail")
 	held.Spec.Rollout.OnFailure = spec.Hold
 	s.deploy(held)
 	s.expect(2, message.Failed)
-	contains(t, s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 1}).Problem, "retired, but onFailure: hold keeps web on it")
+	for machine := range 2 {
+		equal(t, "the problem", s.ask(message.Request{ID: uint64(machine + 1), Action: message.Retire, Machine: machine}).Problem, "")
+	}
+	contains(t, s.ask(message.Request{ID: 3, Action: message.Retire, Machine: 2}).Problem, "retired, but onFailure: hold keeps web on it")
+	equal(t, "its machines, and the starts", fmt.Sprint(s.where(web), len(s.starts)), "[2]3")
 }
 
 func TestARetiredReplicaIsReplacedWhileARolloutIsHeldUp(t *testing.T) {

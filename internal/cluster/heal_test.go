@@ -249,3 +249,43 @@ func TestUnderHoldAnEarlierUpgradeThatNeverRanStopsNoHealing(t *testing.T) {
 	equal(t, "the starts of the second release", s.startsOf("2"), 0)
 	s.expectRunning("1")
 }
+
+func TestTheLastGoodReleaseReplacesWhatADisplacedUpgradeBroke(t *testing.T) {
+	slow := stateless(3, 2)
+	slow.Spec.Env["HOOK"] = "slow"
+	for name, next := range map[string]message.Intent{"no machine fits": onMachines(unhooked(stateless(3, 2)), "none"), "a long hook": slow} {
+		for _, isStateful := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, isStateful), func(t *testing.T) {
+				s, good, broken := newSite(t, 1, 4), stateless(1, 2), sickly(2, 2)
+				good.Spec.Stateful, broken.Spec.Stateful = isStateful, isStateful
+				broken.Spec.Rollout.MaxUnavailable = 2
+				s.install(good)
+				s.deploy(broken)
+				s.Run(30 * time.Second)
+				s.expectRunning("2 2")
+				s.deploy(next)
+				s.Run(3 * time.Minute)
+				s.expectRunning("1 1")
+				equal(t, "its machines", s.where(web), "[0 1]")
+			})
+		}
+	}
+}
+
+func TestUnderHoldAHealedReplicaThatHasYetToStartIsCalledOffWithTheHooksClaim(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(onMachines(stateless(1, 1), "false"))
+	s.assign(message.Drain, 1)
+	s.assign(message.Drain, 3)
+	next := holding(onMachines(stateless(2, 1), "true"))
+	next.Spec.Env["HOOK"] = "slow"
+	s.deploy(next)
+	s.machines[2].unprepared = syscall.EIO
+	s.cutPowerOf(s.instances(web))
+	equal(t, "whether the old release was ordered", s.leader().apps[web].Slots[2].Version != 0, true)
+	s.assign(message.Enlist, 1)
+	s.await("the hook", func() bool { return len(s.hooks) == 2 })
+	s.machines[2].unprepared = nil
+	s.expect(2, message.Running)
+	equal(t, "the starts of the old release", s.startsOf("1"), 1)
+}

@@ -75,3 +75,17 @@ func shrinkStory(t *testing.T, story story, broken brokenRule) (story, brokenRul
 	}
 	return story, broken
 }
+
+func TestHistoriesThatOnceBrokeARuleOfPlacement(t *testing.T) {
+	for _, text := range []string{
+		"deploy +3m; drain host +0s; deploy on=none +12s",
+		"deploy replicas=3 +3m; off 0 +12s; restart +12s",
+		"deploy replicas=all on=odd +12s; retire 1 +2s; off host +25s; retire away +0s; remove +2s; deploy on=odd +25s",
+		"deploy +3m; deploy replicas=all +2s; deploy hook=fail +0s; crash host +3m",
+		"deploy +25s; deploy app=sick +25s; deploy on=none +2s",
+	} {
+		story, err := parseStory(text)
+		equal(t, text, err, nil)
+		equal(t, text, playStory(t, story).broken, brokenRule{})
+	}
+}

@@ -101,3 +101,19 @@ func TestAJobsOneRunCountsAfterThoseOfTheScheduleThatItReplaced(t *testing.T) {
 	s.expect(2, message.Running)
 	equal(t, "its machine", s.workOf(statefulJob(3, "")), 1)
 }
+
+func TestABackupKeepsOffItsDatabasesMachineThoughThatIsTheEmptiest(t *testing.T) {
+	s := newSite(t, 1, 2)
+	db := service(1)
+	db.Spec.Replicas, db.Spec.Stateful = 1, true
+	s.deploy(db)
+	for _, name := range []string{"x", "y"} {
+		other := onMachines(service(1), "true")
+		other.App = name
+		s.deploy(other)
+	}
+	backup := statefulJob(1, everyTenMinutes)
+	backup.Spec.Needs = map[string]uint64{"db": 1}
+	s.install(backup)
+	equal(t, "their homes", fmt.Sprint(s.where("db"), s.leader().apps[web].Record.Homes), "[0][1]")
+}

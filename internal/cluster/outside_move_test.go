@@ -78,3 +78,14 @@ func TestAnInstanceKnowsWhetherItIsARevert(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveToKubernetesWaitsWhileItsOnlyMachineIsDrained(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateless(1, 1))
+	s.assign(message.Drain, 1)
+	s.deploy(manifests(2, "b"))
+	s.Run(time.Hour)
+	equal(t, "whether it waits, and the starts", fmt.Sprint(s.status().Stuck, len(s.starts)), "true 1")
+	s.assign(message.Enlist, 1)
+	s.expect(2, message.Running)
+}

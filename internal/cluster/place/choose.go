@@ -83,13 +83,15 @@ type candidate struct {
 	offRollout int
 	noData     int
 	used       order.Use // later is better
+	// besideNeed is 1 where a backup would share the disk of what it backs up.
+	besideNeed int
 	load       int
 	machine    int
 }
 
 func (x candidate) compare(y candidate) int {
 	return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.offJobData-y.offJobData,
-		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.load-y.load, x.machine-y.machine)
+		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.besideNeed-y.besideNeed, x.load-y.load, x.machine-y.machine)
 }
 
 // Best lists up to most machines in reach, best first. Instances stay where
@@ -97,7 +99,7 @@ func (x candidate) compare(y candidate) int {
 func (v *View) Best(version *order.Version, most int, except []int) []int {
 	r, slots := v.Record, v.Present()
 	idle := !slices.ContainsFunc(slots, (*Slot).occupied)
-	jobData := v.jobData(version, slots)
+	jobData, neededData := v.jobData(version, slots), v.neededData(version)
 	// With no instance anywhere, a job's latest data counts for more than a fetch that began while it was away.
 	suitability := func(s *Slot) int {
 		rank := v.suitability(s, version)
@@ -115,6 +117,7 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 		c := candidate{
 			unequipped: oneIf(!v.Machines[machine].equipped(version)), suitability: suitability(s), empty: oneIf(s.Version == 0),
 			offJobData: oneIf(s != jobData), noData: oneIf(s.DataSince == 0), load: v.load(machine), machine: machine,
+			besideNeed: oneIf(slices.Contains(neededData, machine)),
 		}
 		if r.Phase.Undecided() && version != r.Version {
 			c.offRollout = oneIf(s.Fetch != r.Version.Release.Short())
@@ -139,7 +142,7 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 			consider(machine, cmp.Or(v.Slots[machine], unused))
 		}
 	}
-	if optional && v.runtimeAway(version) {
+	if optional && v.mayHaveRuntime(version) {
 		candidates = slices.DeleteFunc(candidates, unequipped)
 	}
 	slices.SortFunc(candidates, candidate.compare)

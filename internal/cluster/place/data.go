@@ -64,3 +64,16 @@ func (a *App) lastMove() (last order.Use) {
 	}
 	return last
 }
+
+// neededData lists the homes of the apps that a stateful job needs. It may keep their only other copy.
+func (v *View) neededData(version *order.Version) (machines []int) {
+	if !version.Spec.Job || !version.Spec.Stateful {
+		return nil
+	}
+	for _, name := range version.Spec.Uses() {
+		if needed := v.shownOf(name); app.IsStateful(needed) {
+			machines = append(machines, v.Apps[name].HomesOf(needed)...)
+		}
+	}
+	return machines
+}

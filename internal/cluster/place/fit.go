@@ -89,12 +89,12 @@ func (m *Machine) equipped(version *order.Version) bool {
 	return m.Labels[version.Spec.Runtime.Label()] != ""
 }
 
-// runtimeAway reports whether a machine that is out of reach has a version's runtime,
-// or has not said since this controller started.
-func (s *Site) runtimeAway(version *order.Version) bool {
+// mayHaveRuntime reports whether any machine has a version's runtime, though it be drained
+// or away, or has not said since this controller started.
+func (s *Site) mayHaveRuntime(version *order.Version) bool {
 	for machine := range s.Machines {
 		m := &s.Machines[machine]
-		if away := !m.Present && !s.Excused(machine); away && (m.equipped(version) || !m.Told) {
+		if m.equipped(version) && !s.Retired(machine) || !m.Told && !s.Excused(machine) {
 			return true
 		}
 	}

@@ -134,6 +134,11 @@ func (d *draft) fateMeanwhile(s *Slot, staying []*Slot) fate {
 		return stops
 	}
 	if !d.healing {
+		// Nothing can replace it, and its machine has been given up. Only the last to serve stays.
+		retired := d.Retired(s.Machine) && d.Name != spec.SelfApp
+		if retired && d.barsOldCode() && slices.ContainsFunc(staying, (*Slot).proven) {
+			return stops
+		}
 		return stays
 	}
 	// What a rollout has added stays, though the last good version has no seat for it.
@@ -157,7 +162,7 @@ func (d *draft) replaced(s *Slot, staying []*Slot) bool {
 	rejoined := d.Machines[s.Machine].Rejoined
 	givenUp := s.Phase == order.Idle && rejoined != 0 && d.Now-rejoined < d.Grace()
 	return room <= count(staying, func(other *Slot) bool {
-		return (givenUp || other.Phase == order.Proven) && d.interchangeable(s, other)
+		return (givenUp || other.proven()) && d.interchangeable(s, other)
 	})
 }
 

@@ -32,8 +32,6 @@ func (v *View) shownOf(name string) *order.Version {
 	return nil
 }
 
-func (s *Slot) healthy() bool { return s.Phase >= order.Healthy }
-
 // Serves reports whether the app has a healthy instance in reach.
 func (v *View) Serves() bool { return slices.ContainsFunc(v.Present(), (*Slot).healthy) }
 

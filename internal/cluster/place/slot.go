@@ -109,6 +109,10 @@ func (s *Slot) PortAfter(news order.Slot) int {
 	return news.Port
 }
 
+func (s *Slot) healthy() bool { return s.Phase >= order.Healthy }
+
+func (s *Slot) proven() bool { return s.Phase == order.Proven }
+
 func (s *Slot) occupied() bool { return s.Version != 0 }
 
 // inUse counts an instance that is still being stopped.
