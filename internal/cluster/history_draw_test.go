@@ -66,6 +66,7 @@ var storyThemes = []string{
 	"deploy deploy remove purge off on retire enlist blackout",
 	"deploy job job cron cron last-good off on drain hold release leader remove",
 	"deploy off off on retire enlist lose-disks",
+	"deploy scale remove off on retire enlist wipe wipe decide leader",
 	"unheard empty-controllers empty-controllers drain drain hold restart lose-disks old-disk old-disk",
 	"deploy scale last-good remove purge off on hold release restart unheard heard empty-controllers lose-disks image old-disk",
 }
@@ -107,7 +108,7 @@ func drawStory(seed uint64) story {
 			a.words = words(replicas(), labels())
 		case "job", "cron":
 			a.words = words(stateful(), labels(), oneOf(r, "", "", "hook=fail", "hook=slow"))
-		case "off", "cut", "agent", "crash", "drain":
+		case "off", "cut", "agent", "crash", "drain", "wipe":
 			a.words = words(oneOf(r, "host", fmt.Sprint(r.IntN(historyMachines))))
 		case "on", "mend", "retire":
 			a.words = words(oneOf(r, "away", "away", fmt.Sprint(r.IntN(historyMachines))))

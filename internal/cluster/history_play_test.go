@@ -16,7 +16,12 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-const historyMachines = 4
+const (
+	historyMachines = 4
+	// mostCallbacks is several times what an app takes that crashes all day.
+	mostCallbacks = 500_000
+	comesToRest   = "the cluster comes to rest"
+)
 
 // history plays a story on a site. It stands in for the ground and the crew, and remembers what they did.
 type history struct {
@@ -132,6 +137,8 @@ func (h *history) perform(a act) {
 		h.Run(time.Minute)
 	case "lose-disks":
 		h.loseDisks()
+	case "decide":
+		h.decide()
 	case "image":
 		h.image = new(h.controllers[1].Disk().Snapshot())
 	case "old-disk":
@@ -194,6 +201,13 @@ func (h *history) performOn(m *fakeRuntime, verb string) {
 			}
 		}
 		h.Run(10 * time.Millisecond)
+	case "wipe":
+		if !away {
+			m.powerOff()
+			m.wipeWithData()
+			h.left[m.index], h.returned[m.index] = h.Now(), h.Now()
+			m.Host.Start()
+		}
 	case "drain":
 		h.setDuty(m.index, message.Drain)
 	case "enlist":
@@ -265,7 +279,10 @@ func (h *history) lastPurge() (generation uint64) {
 
 // serveAsGround answers epoch requests, and sends again whatever the cluster has lost.
 func (h *history) serveAsGround() {
-	h.After(time.Minute, h.serveAsGround)
+	if h.After(time.Minute, h.serveAsGround); h.Events() > mostCallbacks {
+		h.breaks(comesToRest, "it has run %d callbacks", h.Events())
+		panic("the history would take too long")
+	}
 	if nonce := h.epochRequest.Nonce; nonce != h.answered {
 		h.answered, h.issued = nonce, max(h.issued, h.epochRequest.Epoch, h.heard.Epoch)+1
 		h.tell(message.KindEpoch, h.declaration())
@@ -331,15 +348,33 @@ func (h *history) loseDisks() {
 	for _, m := range h.machines {
 		if !slices.Contains(h.away, m.index) {
 			h.giveUpData(m.index)
-			m.wipe()
-			clear(m.data)
-			clear(m.tags)
-			m.writer = ""
+			m.wipeWithData()
 		}
 	}
 	h.report, h.lostDisks = h.heard, true
 	h.hold, h.duties = crewsWord[bool]{}, [historyMachines]crewsWord[message.Action]{}
 	h.powerOn()
+}
+
+func (r *fakeRuntime) wipeWithData() {
+	r.wipe()
+	clear(r.data)
+	clear(r.tags)
+	r.writer = ""
+}
+
+// decide has the crew discard data that is missing, and of rivals adopt the one that the replica last had.
+func (h *history) decide() {
+	for _, doubt := range h.report.Doubts {
+		request := message.Request{Action: message.Adopt, App: web, Machine: doubt.Machine}
+		if home, ok := h.homes[strconv.Itoa(doubt.Replica)]; doubt.Kind == message.DataMissing {
+			request.Action = message.Discard
+			h.giveUpData(doubt.Machine)
+		} else if ok && home.machine != doubt.Machine {
+			continue
+		}
+		h.asCrew(func(c *Controller, done func(error)) { c.Decide(request, done) })
+	}
 }
 
 // powerOn starts every node but the machines that were switched off.
@@ -414,7 +449,11 @@ func (h *history) calm() {
 	if !obeyed {
 		h.breaks("a whole cluster obeys its crew", "its problems are %q", h.report.Problems)
 	}
-	h.Run(3 * time.Hour)
+	for range 6 {
+		h.stirred = h.Now()
+		h.decide()
+		h.Run(30 * time.Minute)
+	}
 }
 
 // inReach lists the instances on machines that are not away.

@@ -10,9 +10,6 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// rulesStillBroken are passed over unless HISTORIES is set, since known bugs break them.
-var rulesStillBroken []string
-
 // brokenRule is the first rule that a history broke, and what was seen.
 type brokenRule struct{ rule, seen string }
 

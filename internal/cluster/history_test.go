@@ -27,10 +27,12 @@ func TestDrawnHistoriesKeepTheRules(t *testing.T) {
 			for seed := first + share; seed < end; seed += shares {
 				story := drawStory(seed)
 				broken := playStory(t, story).broken
-				if broken.rule == "" || seeds == "" && slices.Contains(rulesStillBroken, broken.rule) {
+				if broken.rule == "" {
 					continue
 				}
-				story, broken = shrinkStory(t, story, broken)
+				if broken.rule != comesToRest { // each try would take seconds
+					story, broken = shrinkStory(t, story, broken)
+				}
 				t.Errorf("seed %d breaks %q\n  HISTORY='%v'\n  %s", seed, broken.rule, story, broken.seen)
 			}
 		})

@@ -34,11 +34,12 @@ var themes = []theme{
 	{steps: "deploy gated gated gated required rollback cancel remove staged-removal pause resume promote hurry", keys: "flaw hook kind needs onFailure"},
 	{steps: "deploy deploy scale restart drain retire enlist hold release revert off cut", keys: "replicas stateful stateful zone port flaw hook onFailure kubernetes"},
 	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind stateful zone flaw hook needs needs discover port"},
-	{steps: "deploy scale remove off off retire enlist wipe", keys: "replicas replicas hook zone kind"},
+	{steps: "deploy scale remove off off dead retire enlist wipe adopt discard", keys: "replicas replicas hook zone kind"},
 	{steps: "deploy remove remove rollback mute", keys: "flaw", quiet: true},
 	{steps: "off off retire lose-disks", keys: "replicas", quiet: true},
 	{steps: "empty-controllers empty-controllers drain drain hold restart lose-disks old-disk old-disk", keys: "replicas", quiet: true},
 	{steps: "deploy deploy gated rollback staged-removal lose-disks", keys: "flaw flaw hook kind", quiet: true},
+	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
 }
 
 // commandDrawer draws a theme's steps, one at each of some times.
@@ -136,6 +137,9 @@ func (c *commandDrawer) step(kind, app string) {
 		local.Crew = d.chance(0.7)
 		local.Machine = map[string]int{"drain": local.Machine, "retire": pick(d, usage.Away, usage.Away, local.Machine), "enlist": d.IntN(home.machines)}[kind]
 		c.add(local)
+	case "adopt", "discard":
+		local.Crew, local.Machine = d.chance(0.5), usage.Doubted
+		c.add(local)
 	case "hold", "release":
 		c.add(usage.Command{Verb: local.Verb, App: pick(d, "", app), Clusters: local.Clusters, Crew: true})
 	case "revert":
@@ -165,6 +169,15 @@ func (c *commandDrawer) fault(kind string, local usage.Command) {
 		}
 	case "old-disk":
 		d.at(c.now, scenario.Fault{Kind: scenario.StaleDisk, Target: member(controllers, d.IntN(lan.Replicas)), For: time.Second, By: c.now - c.lost + time.Second})
+	case "images":
+		age := c.now - pick(d, c.commands...).At
+		for _, f := range d.powerCut(home, lan.Replicas) {
+			f.Kind, f.By = scenario.StaleDisk, age
+			d.at(c.now, f)
+		}
+	case "dead":
+		local.Verb, local.Fault, local.For = usage.Strike, scenario.PowerOff, forGood
+		c.add(local)
 	case "lose-disks":
 		local.Machine, local.For, c.lost = 0, d.span(time.Second, 2*time.Minute), c.now
 		if c.add(local); d.chance(0.5) { // the ground has not heard what came before

@@ -67,8 +67,17 @@ func (r *run) machinesOf(cluster string) (machines []*node) {
 	return machines
 }
 
-// chooseMachine resolves usage.Host or usage.Away. It gives machine 0 if none is so.
+// chooseMachine resolves usage.Host, usage.Away or usage.Doubted. It gives machine 0 if none is so.
 func (c *commander) chooseMachine(command usage.Command) int {
+	if command.Machine == usage.Doubted {
+		_, status := c.leading(command.Clusters[0])
+		for _, doubt := range status.Doubts {
+			if doubt.App == command.App {
+				return doubt.Machine
+			}
+		}
+		return 0
+	}
 	return max(0, slices.IndexFunc(c.machinesOf(command.Clusters[0]), func(n *node) bool {
 		if command.Machine == usage.Away {
 			return !n.host.Reachable()
@@ -114,10 +123,11 @@ func (c *commander) giveAsCrew(command usage.Command) {
 		return
 	}
 	given := c.note(command)
+	decisive := command.Verb == usage.Revert || command.Verb == usage.Adopt || command.Verb == usage.Discard
 	done := func(err error) {
 		if err == nil {
 			given.To = c.now()
-		} else if command.Verb == usage.Revert && !errors.Is(err, cluster.ErrNotLeader) {
+		} else if decisive && !errors.Is(err, cluster.ErrNotLeader) {
 			given.To, given.Refusal = c.now(), err.Error()
 		} // any other may have been recorded by some keepers, and take effect yet
 	}
@@ -128,10 +138,15 @@ func (c *commander) giveAsCrew(command usage.Command) {
 		leader.Hold(command.App, "", done)
 	case usage.Revert:
 		leader.Revert(command.App, 0, "it is slow", done)
+	case usage.Adopt, usage.Discard:
+		leader.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine}, done)
 	default:
-		duties := map[usage.Verb]message.Action{usage.Drain: message.Drain, usage.Retire: message.Retire, usage.Enlist: message.Enlist}
-		leader.Assign(command.Machine, duties[command.Verb], done)
+		leader.Assign(command.Machine, actions[command.Verb], done)
 	}
+}
+
+var actions = map[usage.Verb]message.Action{
+	usage.Drain: message.Drain, usage.Retire: message.Retire, usage.Enlist: message.Enlist, usage.Adopt: message.Adopt, usage.Discard: message.Discard,
 }
 
 // giveNext repeats the first command of the queue until the ground answers it.
@@ -202,6 +217,8 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 		oneOff.Path = "50000"
 	case usage.Drain, usage.Retire, usage.Enlist:
 		oneOff.App, oneOff.Machine = "", &given.Machine
+	case usage.Adopt, usage.Discard:
+		oneOff.Machine = &given.Machine
 	}
 	return func(n *node, done func(api.Saved, uint64, error)) {
 		n.ground.Ask(administrator, oneOff, func(request api.Request, err error) { done(api.Saved{}, request.ID, err) })

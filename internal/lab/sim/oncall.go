@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"lodestar/api"
@@ -79,35 +80,61 @@ func (c *commander) witnessRetirements(cluster string, look usage.Look) {
 	}
 }
 
-// mend has each crew undo what holds its cluster back, and reports whether anything did.
+// mend undoes what holds each cluster back, and reports whether anything did.
 func (c *commander) mend() (mended bool) {
 	for _, cluster := range c.scenario.Fleet.Clusters {
-		leader, report := c.leading(cluster.Name)
-		if leader == nil {
-			continue
-		}
-		give := func(command usage.Command) {
-			command.At, command.Crew, command.Clusters, mended = c.now(), true, []string{cluster.Name}, true
+		for _, command := range c.remedies(cluster.Name) {
+			command.At, command.Clusters, mended = c.now(), []string{cluster.Name}, true
 			c.give(command)
-		}
-		if report.Hold != "" {
-			give(usage.Command{Verb: usage.Release})
-		}
-		for _, app := range report.Apps {
-			if app.Hold != "" {
-				give(usage.Command{Verb: usage.Release, App: app.App})
-			}
-		}
-		for index, n := range c.machinesOf(cluster.Name)[:report.Machines] {
-			switch alive, retired := n.host.Reachable(), report.Retired.Has(index); {
-			case alive && (retired || report.Drained.Has(index)):
-				give(usage.Command{Verb: usage.Enlist, Machine: index})
-			case !alive && !retired:
-				give(usage.Command{Verb: usage.Retire, Machine: index})
-			}
 		}
 	}
 	return mended
+}
+
+func (c *commander) remedies(cluster string) (commands []usage.Command) {
+	_, report := c.leading(cluster)
+	crew := func(verb usage.Verb, app string, machine int) {
+		commands = append(commands, usage.Command{Verb: verb, App: app, Machine: machine, Crew: true})
+	}
+	if report.Hold != "" {
+		crew(usage.Release, "", 0)
+	}
+	for _, app := range report.Apps {
+		if app.Hold != "" {
+			crew(usage.Release, app.App, 0)
+		}
+	}
+	for _, doubt := range report.Doubts {
+		if doubt.Kind == message.DataMissing {
+			crew(usage.Discard, doubt.App, doubt.Machine)
+		} else if doubt.Machine == c.lastHome(cluster, doubt, report.Doubts) {
+			crew(usage.Adopt, doubt.App, doubt.Machine)
+		}
+	}
+	for index, n := range c.machinesOf(cluster) {
+		// The ground's request needs no quorum of keepers, which a crew's command does.
+		askedOfLate := slices.ContainsFunc(c.Given, func(g *usage.Given) bool {
+			return g.Verb == usage.Retire && g.Clusters[0] == cluster && g.Machine == index && g.From >= max(c.onCall.since, c.now()-24*time.Hour)
+		})
+		switch alive, retired := n.host.Reachable(), report.Retired.Has(index); {
+		case alive && (retired || report.Drained.Has(index)):
+			crew(usage.Enlist, "", index)
+		case !alive && !retired && !askedOfLate:
+			commands = append(commands, usage.Command{Verb: usage.Retire, Machine: index})
+		}
+	}
+	return commands
+}
+
+// lastHome is the machine, of those in doubt, on which a replica last ran.
+func (c *commander) lastHome(cluster string, doubt message.DataDoubt, doubts []message.DataDoubt) int {
+	for _, p := range slices.Backward(c.Processes) {
+		rival := message.DataDoubt{App: p.App, Replica: doubt.Replica, Machine: p.Machine, Kind: doubt.Kind}
+		if p.Cluster == cluster && p.App == doubt.App && p.Replica == strconv.Itoa(doubt.Replica) && slices.Contains(doubts, rival) {
+			return p.Machine
+		}
+	}
+	return doubt.Machine
 }
 
 func (c *commander) redeploy() {

@@ -33,6 +33,8 @@ const (
 	afterglow = 20 * time.Minute
 	// stride is how often the run looks at whether it is over.
 	stride = time.Minute
+	// mostCallbacks is many times what a run with commands takes. It ends one in which a node spins.
+	mostCallbacks = 10_000_000
 )
 
 // Script is what a run plays beyond its scenario.
@@ -228,6 +230,9 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		r.noteKept()
 		if r.commanded {
 			r.commander.watchCommands()
+		}
+		if r.commanded && r.world.Events() > mostCallbacks {
+			return fmt.Errorf("the fleet does not come to rest: it has run %d callbacks by %.0f s", r.world.Events(), r.now().Seconds())
 		}
 		if operators.Done() {
 			r.decide(operators)

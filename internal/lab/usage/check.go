@@ -11,9 +11,13 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Check judges everything that has happened. Unfinished judges where it has led.
+// Check judges everything that has happened, but on a cluster that was put back from images, where
+// nothing is promised of the way. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
-	return judge(log, []func(*site){(*site).checkCrewsWord}, []func(*placement){
+	promised := *log
+	promised.Looks = maps.Clone(log.Looks)
+	maps.DeleteFunc(promised.Looks, func(cluster string, _ []Look) bool { return newSite(log, cluster).wentBack() })
+	return judge(&promised, []func(*site){(*site).checkCrewsWord}, []func(*placement){
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,

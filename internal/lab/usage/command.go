@@ -42,7 +42,7 @@ const (
 	Reprioritise Verb = "reprioritise"
 )
 
-// The one-off requests. The crew can give the last three too.
+// The one-off requests. The crew can give the last five too.
 const (
 	Restart Verb = "restart"
 	Logs    Verb = "logs"
@@ -50,6 +50,8 @@ const (
 	Drain   Verb = "drain"
 	Retire  Verb = "retire"
 	Enlist  Verb = "enlist"
+	Adopt   Verb = "adopt"
+	Discard Verb = "discard"
 )
 
 // The crew's own verbs. A hold with no app is on every app.
@@ -73,6 +75,8 @@ const (
 	Host = -1
 	// Away is the first machine that is out of reach.
 	Away = -2
+	// Doubted is the first machine whose data of the app is in doubt.
+	Doubted = -3
 )
 
 // Command is one thing that an operator or a crew does.

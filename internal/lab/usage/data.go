@@ -3,6 +3,7 @@ package usage
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/lab/scenario"
@@ -54,8 +55,19 @@ func (p *placement) gaveUp(before, next *Process) bool {
 	setAside := slices.ContainsFunc(p.log.Deletions, func(d Deletion) bool { return d.Data == before.Data && d.SetAside })
 	// A power cut just after its first start takes a directory that was not yet synced.
 	unsynced := !before.Found && p.suffered(before.Machine, before.From, before.From+lookEvery)
-	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
-	return purged || lowered && setAside || unsynced || wiped || p.wasStateless(before, next) || p.mayHaveRetired(before.Machine, before.From, next.From)
+	// An old disk with an earlier directory of the same replica looks like any restart.
+	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
+	told := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk) && p.toldOfLoss(before.From, next.From)
+	decided := slices.ContainsFunc(p.given(next.From, Adopt, Discard), func(g *Given) bool { return !g.Crew || g.To >= before.From })
+	givenUp := purged || lowered && setAside || decided || p.mayHaveRetired(before.Machine, before.From, next.From)
+	return givenUp || unsynced || oldDirectory || told || p.wasStateless(before, next)
+}
+
+// toldOfLoss reports whether status said in some time, or just after it, that data is lost. A further loss of disks may take that word too.
+func (p *placement) toldOfLoss(from, to time.Duration) bool {
+	says := func(loss message.Loss) bool { return loss.Kind == message.LostData && loss.App == p.app }
+	return p.mayHaveForgotten(to, to+mending) ||
+		slices.ContainsFunc(p.looksAround(from, to+lookEvery), func(l Look) bool { return slices.ContainsFunc(l.Report.Losses, says) })
 }
 
 // wasStateless reports whether the app may have gone to a spec that is not stateful between two

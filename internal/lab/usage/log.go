@@ -118,6 +118,7 @@ func (l Look) String() string {
 	r := l.Report
 	text := fmt.Sprintf("epoch %d, hold %q, drained %v, retired %v, down %v of %d, problems %q",
 		r.Epoch, r.Hold, r.Drained.Members(), r.Retired.Members(), r.Down.Members(), r.Machines, r.Problems)
+	text += fmt.Sprintf(", doubts %v, losses %v", r.Doubts, r.Losses)
 	for _, name := range []string{Web, DB} {
 		if s := l.app(name); s.App != "" {
 			text += fmt.Sprintf("; %s %s", name, describe(s))

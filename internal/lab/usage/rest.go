@@ -70,10 +70,17 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 			break
 		}
 	}
-	if status.State == message.RollingOut && (!status.Stuck || !p.mayStick(look, status)) {
+	if status.State == message.RollingOut && !awaitsDecision(status) && (!status.Stuck || !p.mayStick(look, status)) {
 		return "its rollout has not ended"
 	}
 	return ""
+}
+
+// awaitsDecision reports whether a cluster starts nothing of an app, since it may once have begun a generation that now waits.
+func awaitsDecision(status message.AppStatus) bool {
+	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool {
+		return w.Reason == message.ForTimeAfterLoss || w.Reason == message.ForDecision
+	})
 }
 
 func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status message.AppStatus) bool {
@@ -126,7 +133,7 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 	now, current := p.log.Now, p.intent(status.Generation)
 	live := only(p.processes, func(process *Process) bool { return !process.Once && process.runsAt(now) })
 	leftInPlace := status.State == message.Failed && (current == nil || current.origin == nil || current.origin.settings.HoldsOnFailure)
-	if !status.State.Settled() || leftInPlace || current == nil {
+	if !status.State.Settled() || leftInPlace || current == nil || awaitsDecision(status) {
 		return ""
 	}
 	explained := status.Note != "" && status.State == message.Running

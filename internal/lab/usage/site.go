@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
+	"lodestar/internal/platform/lan"
 )
 
 const (
@@ -80,6 +81,17 @@ func (s *site) mayHaveForgotten(from, to time.Duration) bool {
 	const borne = 2
 	lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, from, to) })
 	return len(lost) > borne || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+}
+
+// wentBack reports whether all of a cluster's computers got old disks at once.
+func (s *site) wentBack() bool {
+	old := map[time.Duration]int{}
+	for _, f := range only(s.faults, func(f scenario.Fault) bool { return f.Kind == scenario.StaleDisk }) {
+		if old[f.At]++; old[f.At] > lan.Replicas {
+			return true
+		}
+	}
+	return false
 }
 
 // skewed counts every node's clock, since sites set theirs by their neighbours'.
