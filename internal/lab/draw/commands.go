@@ -27,11 +27,11 @@ const everyKey = "replicas replicas stateful zone port flaw flaw hook hook onUnk
 
 var themes = []theme{
 	{
-		steps: "deploy deploy deploy deploy gated required scale reuse rollback cancel remove staged-removal pause resume promote hurry restart logs fetch drain retire enlist hold release revert off",
+		steps: "deploy deploy deploy deploy gated required scale reuse rollback cancel remove staged-removal pause resume next-wave reprioritise waive restart logs fetch drain retire enlist hold release revert off",
 		keys:  everyKey,
 	},
 	{steps: "deploy deploy deploy scale reuse rollback rollback cancel revert restart crash", keys: "replicas zone flaw flaw hook onFailure maxUnavailable minHealthy secret override"},
-	{steps: "deploy gated gated gated required rollback cancel remove staged-removal pause resume promote hurry", keys: "flaw hook kind needs onFailure"},
+	{steps: "deploy gated gated gated required rollback cancel remove staged-removal pause resume next-wave reprioritise waive", keys: "flaw hook kind needs onFailure"},
 	{steps: "deploy deploy scale restart drain retire enlist hold release revert off cut", keys: "replicas stateful stateful zone port flaw hook onFailure kubernetes"},
 	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind stateful zone flaw hook needs needs discover port"},
 	{steps: "deploy scale remove off off dead retire enlist wipe adopt discard", keys: "replicas replicas hook zone kind"},
@@ -126,9 +126,8 @@ func (c *commandDrawer) step(kind, app string) {
 	case "staged-removal":
 		command.Verb, command.Purge = usage.Remove, d.chance(0.5)
 		c.add(c.gate(command))
-	case "pause", "resume", "promote", "hurry":
-		verbs := map[string]usage.Verb{"pause": usage.Pause, "resume": usage.Resume, "promote": usage.NextWave, "hurry": usage.Reprioritise}
-		command.Verb, command.Clusters = verbs[kind], nil
+	case "pause", "resume", "next-wave", "reprioritise", "waive":
+		command.Clusters = nil
 		c.add(command)
 	case "restart", "logs", "fetch":
 		command.Clusters = pick(d, local.Clusters, command.Clusters)

@@ -202,7 +202,7 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 				n.depot.Upload(submission.Release, submit)
 			}
 		}
-	case usage.Pause, usage.Resume, usage.NextWave, usage.Reprioritise:
+	case usage.Pause, usage.Resume, usage.NextWave, usage.Reprioritise, usage.Waive:
 		steering := api.Steering{Verb: api.Verb(given.Verb), App: given.App, Targets: targets, RequestID: id}
 		if given.Verb == usage.Reprioritise {
 			steering.Priority = &given.Priority

@@ -40,6 +40,7 @@ const (
 	Resume       Verb = "resume"
 	NextWave     Verb = "next-wave"
 	Reprioritise Verb = "reprioritise"
+	Waive        Verb = "waive"
 )
 
 // The one-off requests. The crew can give the last five too.

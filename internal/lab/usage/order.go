@@ -87,7 +87,8 @@ func (p *placement) startedLate(process *Process) bool {
 // checkOutcomes checks the ground's history, by which `wait` succeeds or fails.
 func (p *placement) checkOutcomes() {
 	for _, in := range p.intents {
-		waived := slices.ContainsFunc(p.intents, func(later *intent) bool { return later.Generation > in.Generation && later.Abandon })
+		waived := slices.ContainsFunc(p.intents, func(later *intent) bool { return later.Generation > in.Generation && later.Abandon }) ||
+			slices.ContainsFunc(p.given(Never, Waive), func(g *Given) bool { return g.Generation > in.Generation })
 		switch outcome := p.outcome(in.Generation); {
 		case outcome.State == api.StateSuperseded && in.Required && !waived:
 			p.broke(score.Ordered, p.log.Now, "required generation %d was skipped", in.Generation)
