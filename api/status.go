@@ -78,9 +78,10 @@ type Desired struct {
 // Observed is what a cluster last reported of an app.
 type Observed struct {
 	// Generation is the newest that the cluster has begun to apply.
-	Generation uint64    `json:"generation"`
-	State      string    `json:"state" enum:"rolling-out,running,failed,removed"`
-	Release    string    `json:"release"`
+	Generation uint64 `json:"generation"`
+	State      string `json:"state" enum:"rolling-out,running,failed,removed"`
+	Release    string `json:"release"`
+	// Healthy counts the healthy instances of Release. Behind a stuck upgrade it is Serving, since the older ones are there to stay.
 	Healthy    int       `json:"healthy"`
 	Replicas   int       `json:"replicas"`
 	Time       time.Time `json:"time"`
@@ -91,6 +92,8 @@ type Observed struct {
 	Stuck bool `json:"stuck,omitempty"`
 	// Old counts the healthy instances of earlier generations that are still up.
 	Old int `json:"old,omitempty"`
+	// Serving counts the healthy instances of any generation.
+	Serving int `json:"serving"`
 	// Overdue is set if, by the contact plan, a newer report should have come.
 	Overdue bool `json:"overdue"`
 	// Reason says why the generation failed, what it waits for, or why instances are unhealthy.

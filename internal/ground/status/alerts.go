@@ -236,7 +236,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		if failed, _ := v.Ledger.Step(pair.Cluster, pair.App, seen.Generation); kind == api.RolloutFailed && failed.Settled() {
 			alert.Since, alert.Cause = api.Unix(min(failed.Outcome.Time, seen.Time.Unix())), ""
 		}
-		alert.Down = kind == api.AppDegraded && seen.Healthy+seen.Old == 0
+		alert.Down = kind == api.AppDegraded && seen.Serving == 0
 		alert.Gist = gistOf(alert, pair.Shown.Status)
 		// A fix that is on its way does not make a failure old news.
 		if step.Generation > seen.Generation {
@@ -289,7 +289,7 @@ func (v View) causeOf(alert api.Alert, seen *api.Observed, site []api.Alert) str
 			machines = append(machines, other.Subject)
 		}
 	}
-	tooFew := alert.Kind == api.AppDegraded && seen.Replicas-seen.Healthy-seen.Old > len(machines)
+	tooFew := alert.Kind == api.AppDegraded && seen.Replicas-seen.Serving > len(machines)
 	failedByItself := alert.Kind == api.JobFailed && seen.Runs != nil && seen.Runs.State == message.RunFailed.String()
 	if len(machines) == 0 || tooFew || failedByItself || alert.Kind == api.RolloutFailed {
 		return ""

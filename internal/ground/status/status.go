@@ -145,6 +145,10 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		}
 		observed.Reason = cmp.Or(observed.Reason, "the cluster's controllers have asked for a new epoch")
 	}
+	observed.Serving = observed.Healthy + observed.Old
+	if upgrading := shown.Status.State == message.RollingOut && !shown.Status.Reverting; upgrading && shown.Status.Stuck {
+		observed.Healthy = observed.Serving
+	}
 	observed.Time, observed.AgeSeconds, observed.Overdue = taken(*moment), v.age(*moment), v.isOverdue(pair.Cluster, *moment)
 	return observed
 }

@@ -320,3 +320,18 @@ func TestAFirstInstallThatIsReportedWaitingHasItsReportsTime(t *testing.T) {
 		t.Fatalf("once it runs: %+v", got)
 	}
 }
+
+func TestBehindAStuckUpgradeTheOlderInstancesCountAsHealthy(t *testing.T) {
+	for _, c := range []struct {
+		stuck, reverting bool
+		healthy          int
+	}{{false, false, 1}, {true, false, 3}, {true, true, 1}} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		shown := message.AppStatus{App: lt.App, Generation: 1, State: message.RollingOut, Healthy: 1, Old: 2, Replicas: 3, Stuck: c.stuck, Reverting: c.reverting}
+		d.Hear("a", message.Report{Apps: []message.AppStatus{shown}})
+		if seen := row(t, d, "a").Observed; seen.Healthy != c.healthy || seen.Old != 2 || seen.Serving != 3 {
+			t.Errorf("%+v shows as %+v", c, seen)
+		}
+	}
+}

@@ -176,7 +176,7 @@ func troubleText(kind api.AlertKind, seen *api.Observed, shown message.AppStatus
 	}
 	serving := *seen
 	if seen.State != api.StateRunning {
-		serving.State, serving.Healthy, serving.Replicas = api.StateRunning, seen.Healthy+seen.Old, max(1, seen.Replicas)
+		serving.State, serving.Healthy, serving.Replicas = api.StateRunning, seen.Serving, max(1, seen.Replicas)
 	}
 	return serving.Ailment()
 }

@@ -191,7 +191,7 @@ func (p *placement) misreported(status message.AppStatus) string {
 	case seen != nil && seen.Generation > status.Generation && p.mayHaveForgotten(0, p.log.Now):
 	case seen == nil || seen.Generation != status.Generation || seen.State != status.State.String():
 		return "the ground shows another generation or state"
-	case seen.Healthy != status.Healthy || seen.Old != status.Old:
+	case seen.Serving != status.Healthy+status.Old || seen.Old != status.Old:
 		return "the ground counts other instances"
 	}
 	return ""
