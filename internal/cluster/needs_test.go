@@ -29,9 +29,29 @@ func TestARollbackDoesNotMeetANeedForWhatItUndid(t *testing.T) {
 		}
 		equal(t, "what db has proven", s.leader().apps["db"].Record.Proven, 3)
 		s.expectWaiting(1, message.ForNeed)
+		s.wipeControllers()
+		s.deploy(user)
+		s.expectWaiting(1, message.ForNeed)
 		s.deploy(db(4))
 		s.expect(1, message.Running)
 	}
+}
+
+func TestANeedForARollbackIsStillMetAfterASecondReturnToTheSameDeploy(t *testing.T) {
+	s, user := newSite(t, 1, 3), intent(1, "a")
+	for generation := range uint64(5) {
+		next := service(generation+1, fmt.Sprint("VERSION=", generation%2))
+		if generation == 2 || generation == 4 {
+			next.Rollback, next.Origin = true, 1
+		}
+		s.deploy(next)
+		s.Run(time.Minute)
+	}
+	user.Spec.Needs = map[string]uint64{"db": 3}
+	s.install(user)
+	user.Generation, user.Spec.Needs = 2, map[string]uint64{"db": 4}
+	s.deploy(user)
+	s.expectWaiting(2, message.ForNeed)
 }
 
 func service(generation uint64, settings ...string) message.Intent {

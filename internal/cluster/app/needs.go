@@ -3,14 +3,25 @@ package app
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"lodestar/internal/protocol/message"
 )
 
+// mostOrigins bounds Record.Origins.
+const mostOrigins = 16
+
 // Meets reports whether the last good version satisfies another app's need for a generation.
+// A need for a rollback that has been good here is a need for the deploy that it returned to.
 func (r *Record) Meets(need uint64) bool {
-	return r.Proven > 0 && message.Meets(r.Proven, r.originOf(r.Proven), need)
+	if need < r.Proven {
+		need = r.originOf(need)
+	}
+	return r.Proven > 0 && message.Meets(r.Proven, r.GoodOrigin(), need)
 }
+
+// GoodOrigin is the deploy that brought the last good version, or 0 if there is none.
+func (r *Record) GoodOrigin() uint64 { return r.originOf(r.Proven) }
 
 // originOf is the deploy that a generation runs, or else the generation itself.
 func (r *Record) originOf(generation uint64) uint64 { return cmp.Or(r.Origins[generation], generation) }
@@ -18,20 +29,16 @@ func (r *Record) originOf(generation uint64) uint64 { return cmp.Or(r.Origins[ge
 // noteOrigin is for an intent that begins.
 func (r *Record) noteOrigin(intent message.Intent) {
 	if intent.LastGood {
-		intent.Origin = r.originOf(r.Proven)
+		intent.Origin = r.GoodOrigin()
 	}
-	origins := map[uint64]uint64{r.Proven: r.Origins[r.Proven], r.PriorProven: r.Origins[r.PriorProven]}
-	origins[intent.Generation] = intent.Origin
-	maps.DeleteFunc(origins, func(_, origin uint64) bool { return origin == 0 })
+	origins := map[uint64]uint64{intent.Generation: intent.Origin}
+	maps.Copy(origins, r.Origins)
+	maps.DeleteFunc(origins, func(generation, origin uint64) bool {
+		neverGood := generation > r.Proven && generation != intent.Generation
+		return neverGood || origin == 0 || origin == generation
+	})
+	if len(origins) > mostOrigins {
+		delete(origins, slices.Min(slices.Collect(maps.Keys(origins))))
+	}
 	r.Origins = origins
-}
-
-// recallOrigin is for the current generation's intent when it comes again. A leader that
-// died just after it began a rollback has left the log without it.
-func (r *Record) recallOrigin(intent message.Intent) bool {
-	if intent.Generation != r.Generation || intent.Hash() != r.Intent || r.Origins[r.Generation] != 0 || intent.LastGood && r.Proven == r.Generation {
-		return false
-	}
-	r.noteOrigin(intent)
-	return r.Origins[r.Generation] != 0
 }

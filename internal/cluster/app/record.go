@@ -113,7 +113,7 @@ type Record struct {
 	// Unreached is for later leaders, who know nothing of a machine that they have not heard.
 	Unreached Unreached `cbor:"60,keyasint,omitzero"`
 
-	// Origins has the deploy that each rollback among Generation, Proven and PriorProven returned to.
+	// Origins is as in known.Begun.
 	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
 
 	Wave WaveTicket `cbor:"85,keyasint,omitzero"`

@@ -15,7 +15,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
-		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood,
+		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
 	if r.Proven > r.Settled {
@@ -94,13 +94,15 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
 		r.Cause, r.NeverGood = 0, begun.NeverGood
+		if len(begun.Origins) > 0 { // release 25c844c kept them only in the log
+			r.Origins = begun.Origins
+		}
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
 	}
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, ByGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
 		r.noteWave(r.Waiting[at], r.Wave.Began)
-		r.noteOrigin(r.Waiting[at])
 	}
 	r.Waiting = slices.DeleteFunc(r.Waiting, func(w message.Intent) bool {
 		return w.Generation <= r.Generation || w.Generation < value.Floor.Generation && !w.Purge

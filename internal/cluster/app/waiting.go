@@ -23,7 +23,7 @@ func (r *Record) Accept(intent message.Intent, now int64) bool {
 	if intent.Spec.Job && intent.Spec.Schedule == "" {
 		intent.Spec = intent.Spec.AsRun()
 	}
-	news := r.file(intent, now) || r.recallOrigin(intent)
+	news := r.file(intent, now)
 	// A required generation after the purge comes first, and names it too.
 	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
 		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep, Blank: intent.Blank}

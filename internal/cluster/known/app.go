@@ -69,6 +69,8 @@ type Begun struct {
 	Left []digest.Short `cbor:"9,keyasint,omitempty"`
 	// NeverGood is the last generation whose scheduled job was replaced before any run had succeeded.
 	NeverGood uint64 `cbor:"130,keyasint,omitempty"`
+	// Origins has the deploy that this generation returns to if it is a rollback, and the same for the last few that were good.
+	Origins map[uint64]uint64 `cbor:"131,keyasint,omitempty"`
 }
 
 // Verdict is the newest generation that has worked, failed or begun to remove the
