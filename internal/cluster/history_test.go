@@ -84,6 +84,7 @@ func TestHistoriesThatOnceBrokeARuleOfPlacement(t *testing.T) {
 		"deploy replicas=3 +3m; off 0 +12s; restart +12s",
 		"deploy replicas=all on=odd +12s; retire 1 +2s; off host +25s; retire away +0s; remove +2s; deploy on=odd +25s",
 		"deploy +3m; deploy replicas=all +2s; deploy hook=fail +0s; crash host +3m",
+		"deploy +12s; off host +12s; remove +12s; deploy +0s; hold +0s",
 		"deploy +25s; deploy app=sick +25s; deploy on=none +2s",
 	} {
 		story, err := parseStory(text)

@@ -48,7 +48,7 @@ func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 			return nil, false
 		case may.Leaves(detail) && !app.UndoesOutside(detail, may.Own):
 			return detail, false
-		case may.Good == nil && !value.Held(): // a held failure may be its hook's
+		case may.Good == nil && !value.Held() && !c.view(a).OnHold(): // a held failure may be its hook's
 			return offer(may.Own)
 		case value.Holds(): // no old code is to start anew
 			// One that a restart has yet to reach is nothing new, and a held failure would leave it down.

@@ -130,8 +130,10 @@ func (d *draft) fateMeanwhile(s *Slot, staying []*Slot) fate {
 	if yetToStart && d.barsOldCode() {
 		return stops
 	}
-	if madeUpFor && !s.Up() || d.replaced(s, staying) {
+	if replaced := d.replaced(s, staying); !s.Up() && (madeUpFor || replaced) {
 		return stops
+	} else if replaced {
+		return extra
 	}
 	if !d.healing {
 		// Nothing can replace it, and its machine has been given up. Only the last to serve stays.
