@@ -77,6 +77,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	}
 	if c.role != order.Follower && news.Hello == session.greeting {
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
+		m.MostEntries = news.MostEntries
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
 			c.apps[s.App].Forget(peer.Index)

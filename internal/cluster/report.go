@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
@@ -240,12 +241,15 @@ func (c *Controller) report() message.Report {
 
 func (c *Controller) equipment() message.Equipment {
 	var labels []map[string]string
+	mostEntries := c.config.MostEntries
 	for index, m := range c.machines {
 		if m.Told && !c.controls.excused(index) {
-			labels = append(labels, m.Labels)
+			labels, mostEntries = append(labels, m.Labels), release.FewerEntries(mostEntries, m.MostEntries)
 		}
 	}
-	return message.EquipmentOf(labels)
+	equipment := message.EquipmentOf(labels)
+	equipment.MostEntries = mostEntries
+	return equipment
 }
 
 // remembers reports whether the keepers have held every app's past without a break.

@@ -133,7 +133,8 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 	config := agent.Config{
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
-		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
+		MostEntries: 1000 * m.index,
+		Host:        func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},
 	}

@@ -22,11 +22,14 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		done(submit, nil)
 		return
 	}
+	mostEntries, smallest := g.mostEntries(submit.Submission, id)
 	var fault, unread error
 	g.loop.Go(func() {
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
-		if unread = err; err == nil {
+		if unread = err; err == nil && len(manifest.Entries()) > mostEntries {
+			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
+		} else if err == nil {
 			_, fault = inspect.Release(submit.Submission.Spec, manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 		}
@@ -43,6 +46,19 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		}
 		done(submit, nil)
 	})
+}
+
+// mostEntries is how many files one of a deploy's releases may have, and the site whose memory sets that.
+// With more, its nodes would be killed each time that they came to the release.
+func (g *Ground) mostEntries(submission api.Submission, id digest.Sum) (most int, site string) {
+	most, site = release.MaxEntries, "the ground"
+	clusters, _ := g.ledger.Targets(submission)
+	for _, cluster := range clusters {
+		if known := g.ledger.Site(cluster); known != nil && submission.ReleaseFor(cluster) == id && cmp.Or(known.Report.Equipment.MostEntries, most) < most {
+			most, site = known.Report.Equipment.MostEntries, cluster
+		}
+	}
+	return most, site
 }
 
 // watchedSource remembers a read that failed, which its reader may have put down to the release.

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/content/media"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/content/release"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/alerter"
@@ -177,6 +178,7 @@ func (p *process) startController(ctx context.Context) error {
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
+		MostEntries: release.EntriesWithin(footprint.Memory(), release.ControllerBytesPerEntry),
 	})
 	if err != nil {
 		return err
@@ -238,6 +240,7 @@ func (p *process) startAgent(ctx context.Context) error {
 	parts := agent.Config{
 		Loop: p.loop, KV: kv, Known: keeperKV, AskMachines: p.askMachines(ctx), OnVoters: p.setVoters, Freezes: countFreezes(ctx), Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
 		OnLevel: p.keepLevel, Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
+		MostEntries: release.EntriesWithin(footprint.Memory(), release.AgentBytesPerEntry),
 	}
 	parts.Upgraded = !p.upgrader.Running().Release.IsZero()
 	if err := p.addRuntimes(ctx, &parts, depot); err != nil {

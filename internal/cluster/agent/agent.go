@@ -57,6 +57,8 @@ type Config struct {
 	Host func() string
 	// Labels are what a spec's machines selector matches.
 	Labels map[string]string
+	// MostEntries is release.EntriesWithin the machine's memory.
+	MostEntries int
 	// Architecture is the machine's.
 	Architecture spec.Architectures
 	// Publish tells this machine's instances the addresses of an app. It is nil
@@ -309,7 +311,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 	}
 	answer := order.FromAgent{
 		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels,
-		Level: level.Top, Architecture: a.config.Architecture, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
+		Level: level.Top, Architecture: a.config.Architecture, MostEntries: a.config.MostEntries, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
 	}
 	for _, s := range a.sorted() {
 		if len(answer.Slots) == slotsPerMessage {

@@ -241,6 +241,8 @@ type FromAgent struct {
 	Copied bool `cbor:"33,keyasint,omitempty"`
 	// Upgraded says, in the answer to a Hello, that the agent is not the installed program.
 	Upgraded bool `cbor:"34,keyasint,omitempty"`
+	// MostEntries is release.EntriesWithin the machine's memory, in the answer to a Hello.
+	MostEntries int `cbor:"170,keyasint,omitempty"`
 	// Architecture is the machine's, in the answer to a Hello.
 	Architecture spec.Architectures `cbor:"90,keyasint,omitempty"`
 	File         *File              `cbor:"95,keyasint,omitempty"`

@@ -61,6 +61,7 @@ type Machine struct {
 	Labels       map[string]string
 	Level        level.Level
 	Architecture spec.Architectures
+	MostEntries  int
 	// Upgraded is set if its agent is not the installed program.
 	Upgraded bool
 	// Copied is set while its agent runs on data that was last used elsewhere.

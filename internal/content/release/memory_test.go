@@ -8,7 +8,6 @@ import (
 
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/store"
-	"lodestar/internal/platform/knownbug"
 )
 
 func liveBytes() int64 {
@@ -20,9 +19,10 @@ func liveBytes() int64 {
 }
 
 // A controller holds the manifests of a patch's base and of its target in memory at once,
-// and the index of their chunks. This measures a fortieth of the largest, and scales that up.
+// and the index of their chunks. This measures an eighth of the largest that is accepted for it, and scales that up.
 func TestTheLargestReleasesManifestsFitAControllersMemory(t *testing.T) {
-	const memory, scale = 512 << 20, 40
+	const memory, scale = 512 << 20, 8
+	accepted := release.EntriesWithin(memory, release.ControllerBytesPerEntry)
 	chunks, err := store.Open(t.TempDir(), func() {})
 	if err != nil {
 		t.Fatal(err)
@@ -31,7 +31,7 @@ func TestTheLargestReleasesManifestsFitAControllersMemory(t *testing.T) {
 	before := liveBytes()
 	var both [2]*release.Manifest
 	for version := range both {
-		entries := make([]release.Entry, release.MaxEntries/scale)
+		entries := make([]release.Entry, accepted/scale)
 		for i := range entries {
 			text := fmt.Append(nil, i)
 			entries[i] = release.Entry{Path: fmt.Sprintf("as-long-as-a-path-in-node_modules-%012d.js", i), Chunks: []release.Chunk{release.ChunkOf(text)}}
@@ -46,10 +46,7 @@ func TestTheLargestReleasesManifestsFitAControllersMemory(t *testing.T) {
 	}
 	taken := scale * (liveBytes() - before)
 	runtime.KeepAlive(both)
-	knownbug.Shows(t, func() error {
-		if taken > memory {
-			return fmt.Errorf("two releases of %d files take at least %d MB", release.MaxEntries, taken>>20)
-		}
-		return nil
-	})
+	if accepted == 0 || taken > memory {
+		t.Errorf("two releases of %d files take at least %d MB", accepted, taken>>20)
+	}
 }
