@@ -68,6 +68,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Replacing a controller with no round trip](standbys.md)
 - [Local state on a full or damaged disk](local-state.md)
 - [Placement is not in the log](placement.md)
+- [One function says what runs where](one-plan.md)
+- [When a release counts as good, and how fast it returns](good-releases.md)
 - [When a rollout gives way](displacing-rollouts.md)
 - [Adding machines to a running cluster](adding-machines.md)
 - [Spreading a release through a cluster](spreading.md)

@@ -15,3 +15,5 @@
 - A pipe that signals a process group as it closes misses daemons and containers, and leaves the app a strange descriptor.
 - A PID namespace with the shim as its first process ends everything. It needs root, hides the machine's processes from jobs that see them today, and kills with no grace whenever a shim dies, where the agent now stops the run in good order.
 - A leader that waited for the machine would let one dead machine stop a schedule until it is retired.
+
+**Closed by letting the job choose.** `onSilence: wait` is the last of those ways. It is not the default: for a backup, one dead machine that stops every run, out of contact, is worse than an overlap that needs two processes killed. The default's limit is in the manual. The expected failure tested the runtime alone, which still cannot end such a run. It now checks only that the next agent does, and `TestAJobMayChooseToWaitForTheMachineOfASilentRun` checks that nothing overlaps.

@@ -168,7 +168,7 @@ func (d *draft) replaced(s *Slot, staying []*Slot) bool {
 	})
 }
 
-// room is the most replicas of any version in play that fits a slot's machine, or else its own.
+// room is the most replicas of any version in play that a slot has or could have, or else those of its own.
 func (d *draft) room(s *Slot) (room int) {
 	replicas := func(version *order.Version) int {
 		atHome := version.Spec.Stateful && slices.Contains(d.HomesOf(version), s.Machine)
@@ -178,7 +178,7 @@ func (d *draft) room(s *Slot) (room int) {
 		return int(version.Spec.Replicas)
 	}
 	for _, version := range append([]*order.Version{d.Record.Version, d.Record.Good}, d.left...) {
-		if version != nil && d.Misfit(version, s.Machine) == "" {
+		if version != nil && (version.ID == s.Version || d.Misfit(version, s.Machine) == "") {
 			room = max(room, replicas(version))
 		}
 	}

@@ -30,7 +30,7 @@ func newSite(term *terminal) *cobra.Command {
 		count       cobra.PositionalArgs
 	}{
 		{crew.Look, "[APP]", "Show the apps and machines now, or one app's instances", cobra.MaximumNArgs(1)},
-		{crew.Hold, "[APP]", "Stop the rollouts of an app, or of all, until released", cobra.MaximumNArgs(1)},
+		{crew.Hold, "[APP]", "Stop the rollouts and restarts of an app, or of all, until released", cobra.MaximumNArgs(1)},
 		{crew.Release, "[APP]", "Lift a hold", cobra.MaximumNArgs(1)},
 		{crew.Revert, "APP", "Fail the current generation and return to the last good release", cobra.ExactArgs(1)},
 		{crew.Drain, "MACHINE", "Move a machine's instances away, except stateful ones", cobra.ExactArgs(1)},
