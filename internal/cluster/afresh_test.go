@@ -11,7 +11,7 @@ import (
 )
 
 // mendOnHook has a hook put right what keeps web from running, on every machine.
-func (s *site) mendOnHook(generation uint64) {
+func (s *rig) mendOnHook(generation uint64) {
 	s.await("the hook", func() bool { return s.hooks[len(s.hooks)-1].Generation == generation })
 	s.Run(time.Second / 2)
 	for _, m := range s.machines {
@@ -19,7 +19,7 @@ func (s *site) mendOnHook(generation uint64) {
 	}
 }
 
-func (s *site) spoil() {
+func (s *rig) spoil() {
 	for _, p := range s.instances(web) {
 		s.machines[p.machine].data[web+" is spoilt"] = true
 		s.machines[p.machine].exit(p.ID, 0, "exit status 1")
@@ -27,7 +27,7 @@ func (s *site) spoil() {
 }
 
 // hang makes an instance fail its checks, for this agent and the next.
-func (s *site) hang(p *program) {
+func (s *rig) hang(p *program) {
 	p.healthy = false
 	s.machines[p.machine].emit(agent.Event{ID: p.ID, Problem: "the health command: exit status 173"})
 }

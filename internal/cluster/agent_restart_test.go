@@ -11,7 +11,7 @@ import (
 )
 
 // restartAgent is what each trial of Lodestar itself does to a machine, twice.
-func (s *site) restartAgent(m *fakeRuntime) {
+func (s *rig) restartAgent(m *fakeRuntime) {
 	m.firstCheck = time.Second
 	m.Kill()
 	s.Run(time.Second)

@@ -19,10 +19,10 @@ func TestAnAppThatBecomesStatefulWaitsForAMachineThatRestarts(t *testing.T) {
 		"with none":      {stateless(1, 1), unhooked(stateful(2, 1))},
 		"three replicas": {stateless(1, 3), unhooked(stateful(2, 3))},
 	} {
-		for fault, leave := range map[string]func(*site){
-			"its agent": func(s *site) { s.machines[0].Kill() },
-			"a reboot":  func(s *site) { s.machines[0].powerOff(); s.Run(10 * time.Second) },
-			"a new leader": func(s *site) {
+		for fault, leave := range map[string]func(*rig){
+			"its agent": func(s *rig) { s.machines[0].Kill() },
+			"a reboot":  func(s *rig) { s.machines[0].powerOff(); s.Run(10 * time.Second) },
+			"a new leader": func(s *rig) {
 				s.machines[0].Kill()
 				leader := s.leader()
 				leader.Kill()

@@ -11,13 +11,13 @@ import (
 // restoredAt is the first generation from a ground whose backup ended with generation 1.
 const restoredAt = 1001
 
-func (s *site) afterRestore(next message.Intent) message.Intent {
+func (s *rig) afterRestore(next message.Intent) message.Intent {
 	next.Blank = message.Blank{{After: 1, Until: restoredAt - 1, Ended: s.in(0)}}
 	return next
 }
 
 // in is a time from now, in Unix seconds.
-func (s *site) in(d time.Duration) int64 { return s.leader().node.Now().Add(d).Unix() }
+func (s *rig) in(d time.Duration) int64 { return s.leader().node.Now().Add(d).Unix() }
 
 func TestAPurgeStaysPausedThoughTheGroundHasLostThePause(t *testing.T) {
 	for known, data := range map[uint32]string{0: "[1 1 1]", 1: "[1 1 1]", 2: "[1001 1001 1001]"} {

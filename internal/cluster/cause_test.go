@@ -11,15 +11,15 @@ func TestAFailureGivesItsCauseAsACode(t *testing.T) {
 	unreadable := intent(2, "b")
 	unreadable.Spec.Sealed = map[string][]byte{"KEY": []byte("for another cluster")}
 	for name, c := range map[string]struct {
-		fail  func(*site)
+		fail  func(*rig)
 		cause message.Cause
 	}{
-		"a crash":              {func(s *site) { s.deploy(intent(2, "b", "APP=crash")) }, message.InRollout},
-		"a hook":               {func(s *site) { s.deploy(intent(2, "b", "HOOK=fail")) }, message.InHook},
-		"a hook, held":         {func(s *site) { s.deploy(holding(intent(2, "b", "HOOK=fail"))) }, message.InHook},
-		"a job":                {func(s *site) { s.deploy(job(2, "", "HOOK=fail")) }, message.InRollout},
-		"the crew":             {func(s *site) { s.install(intent(2, "b")); s.revert() }, message.ByCrew},
-		"an unreadable secret": {func(s *site) { s.deploy(unreadable) }, message.Untried},
+		"a crash":              {func(s *rig) { s.deploy(intent(2, "b", "APP=crash")) }, message.InRollout},
+		"a hook":               {func(s *rig) { s.deploy(intent(2, "b", "HOOK=fail")) }, message.InHook},
+		"a hook, held":         {func(s *rig) { s.deploy(holding(intent(2, "b", "HOOK=fail"))) }, message.InHook},
+		"a job":                {func(s *rig) { s.deploy(job(2, "", "HOOK=fail")) }, message.InRollout},
+		"the crew":             {func(s *rig) { s.install(intent(2, "b")); s.revert() }, message.ByCrew},
+		"an unreadable secret": {func(s *rig) { s.deploy(unreadable) }, message.Untried},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 3)

@@ -19,7 +19,7 @@ func TestAControllerDeletesNothingUntilItsLogHasCaughtUp(t *testing.T) {
 	s.startAll()
 	first := s.controllers[0]
 	s.await("the log to start", func() bool { return first.Replica().Phase == replica.Running })
-	if s.Run(500 * time.Millisecond); led(first.Replica()) || !first.Has(unknown) {
+	if s.Run(500 * time.Millisecond); first.Replica().Led() || !first.Has(unknown) {
 		t.Fatalf("at %+v, the release is kept: %v", first.Replica(), first.Has(unknown))
 	}
 	s.await("the collection", func() bool { return !first.Has(unknown) })

@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
@@ -44,7 +45,7 @@ type Config struct {
 	// KV is shared with the node, and has had replica.Init if the group is new.
 	KV disk.KV
 	// Member must hold a place among the voters.
-	Member *Member
+	Member *site.Member
 	Depot  depot.Cluster
 	// Node is this controller's store-and-forward node, not yet activated.
 	Node   *custody.Node
@@ -65,20 +66,17 @@ type Config struct {
 
 // uplink is the part of the store-and-forward node that a controller uses.
 type uplink interface {
-	Activate(epoch, term uint64)
+	site.Link
 	OnHigherEpoch(heard func(epoch uint64))
 	Lift() uint64
-	Deactivate()
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
 	PostPart(key string, body []byte, handed func())
 	WithdrawPart(key string)
 	CanSendParts() bool
 	AnswerTime() time.Duration
 	PostLazily(kind message.Kind, to contact.Node, key string, body []byte)
-	Withdraw(kind message.Kind, to contact.Node, key string)
 	Handle(kind message.Kind, receive func(notice message.Notice, done func()))
 	OnContact(f func())
-	Now() time.Time
 	TimeIsSeconded() bool
 }
 
@@ -116,25 +114,16 @@ type Controller struct {
 	chartered known.Size
 	// copies holds the computers that are kept out, by the node that each claims to be.
 	copies map[string]sighting
-	// successes holds the tickets that other clusters have sent in this reign.
+	// successes holds the tickets that other clusters have sent in this tenure.
 	successes map[contact.Node][]message.Ticket
-	// forgotten is from the last receipt of this reign.
+	// forgotten is from the last receipt of this tenure.
 	forgotten []uint64
 	// seq numbers greetings and orders.
 	seq uint64
 
-	role  order.Role
-	fence order.Fence
-	// reign changes with the role, which voids callbacks from before.
-	reign      int
-	reignBegan time.Duration
-	// established is true once the keepers have recorded that this controller leads.
-	established bool
-	// declared is the declaration under which they did.
-	declared uint64
-	// recording is canRecord as the apps last acted on it.
+	// recording is CanRecord as the apps last acted on it.
 	recording bool
-	// machinesHeard is true once every machine in reach has answered in this reign.
+	// machinesHeard is true once every machine in reach has answered in this tenure.
 	machinesHeard bool
 	dirty         []*tracked
 	// wake makes every app take a step. An app that waits for a time sets it.
@@ -142,11 +131,10 @@ type Controller struct {
 	// clock is that of every view.
 	clock place.Clock
 
-	holdings   *holdings
-	reporter   *reporter
-	recovery   *recovery
-	membership *membership
-	controls   *controls
+	holdings *holdings
+	reporter *reporter
+	office   *site.Office
+	controls *controls
 }
 
 // tracked is one app's record, and what the leader knows besides.
@@ -184,32 +172,51 @@ func New(config Config) (*Controller, error) {
 
 func start(config Config, node uplink, newIntake func(changed func()) arrivals) (*Controller, error) {
 	member := config.Member
-	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.net, Index: member.place})
+	index, _ := member.Place()
+	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.Net(), Index: index})
 	if err != nil {
 		return nil, err
 	}
 	c := &Controller{
-		config: config, loop: config.Loop, group: group, node: node, keeper: member.keeper, net: member.net, place: member.place, copies: map[string]sighting{},
+		config: config, loop: config.Loop, group: group, node: node, keeper: member.Keeper(), net: member.Net(), place: index, copies: map[string]sighting{},
 		apps: map[string]*tracked{}, placed: map[string]*place.App{}, clock: place.Clock{Speed: config.Loop.Speed()},
 		size: config.Machines, successes: map[contact.Node][]message.Ticket{},
 	}
 	c.track(config.Machines)
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
-	c.holdings, c.reporter, c.recovery = newHoldings(c), newReporter(c), newRecovery(c)
-	c.membership = newMembership(c)
-	member.controller = c
+	c.holdings, c.reporter, c.controls = newHoldings(c), newReporter(c), &controls{c: c}
+	c.office = site.NewOffice(site.Config{
+		Member: member, Group: group, Link: node, Ground: config.Ground, Seed: c.controls.seed, Served: c.controls.served,
+		Facts: func() site.Facts {
+			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil}
+		},
+		OnTenure: c.beginTenure, OnEstablished: c.takeOffice, Announce: c.holdings.announceOffice,
+		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
+	})
+	member.Watch(c.keeperChanged)
 	c.grow(c.keeper.Site().Size.Machines)
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
 	}
 	c.intake = newIntake(c.holdings.now)
 	group.Register(appsTag, (*appLog)(c))
-	c.controls = newControls(c)
+	c.controls.stored = group.Register(controlsTag, c.controls)
 	group.Start()
 	if c.broken != nil {
 		return nil, c.broken
 	}
-	group.Watch(c.watch)
+	group.Watch(func(status replica.Status) {
+		c.office.Watch(status)
+		c.holdings.now()
+	})
+	// A receipt cannot tell of a copy's epoch once the ground has been restored or vouched for.
+	c.node.OnHigherEpoch(func(epoch uint64) {
+		if c.office.Established {
+			c.office.HearFromGround(known.Position{Epoch: epoch}, false)
+		}
+	})
+	handle(c, message.KindEpoch, c.office.HearAnswer)
+	handle(c, message.KindRequest, c.controls.receive)
 	c.net.Handle(lan.Agents, (*agents)(c))
 	handle(c, message.KindIntent, c.receiveIntent)
 	handle(c, message.KindReceipt, c.receiveReceipt)
@@ -228,7 +235,7 @@ func handle[T any](c *Controller, kind message.Kind, receive func(body T, done f
 		case err != nil || notice.Slot.From != c.config.Ground:
 			c.loop.Log().Warn("dropping a notice", "kind", kind, "from", notice.Slot.From, "error", err)
 			done()
-		case c.established || kind == message.KindEpoch || kind == message.KindRequest:
+		case c.office.Established || kind == message.KindEpoch || kind == message.KindRequest:
 			if notice.Stamp.Epoch > c.heard {
 				c.heard = notice.Stamp.Epoch
 				c.reporter.changed(c.heard > replica.FirstEpoch)
@@ -250,7 +257,7 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 	// A receipt repeats a stamp, whose term is the group's plus the lift.
 	term := receipt.Term - min(receipt.Term, c.node.Lift())
-	c.recovery.hearFromGround(known.Position{Epoch: receipt.Epoch, Term: term, Index: receipt.Index}, receipt.WentBack)
+	c.office.HearFromGround(known.Position{Epoch: receipt.Epoch, Term: term, Index: receipt.Index}, receipt.WentBack)
 	c.reporter.overrideHeard = receipt.Override
 	c.reporter.confirmLosses(receipt.Losses)
 	if receipt.WentBack { // it is not of a report that this log made
@@ -266,7 +273,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 	for _, a := range c.sorted {
 		if r := a.Record; len(r.Outcomes)+len(r.Logs) > 0 || receipt.Unlist && r.PurgedForGood() && r.Listed(c.heard) {
 			open++
-			c.request(a, func(r *app.Record) bool { return r.Confirm(receipt, c.fence.Epoch, c.heard) }, finish)
+			c.request(a, func(r *app.Record) bool { return r.Confirm(receipt, c.office.Fence.Epoch, c.heard) }, finish)
 		}
 	}
 	c.hearOfForgotten(receipt)
@@ -274,33 +281,17 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 	c.controls.confirm(receipt.Answers, receipt.Crew, finish)
 }
 
-func (c *Controller) watch(status replica.Status) {
-	fence := order.Fence{Epoch: status.Epoch, Term: status.Term}
-	switch {
-	case status.Leading && c.broken == nil:
-		if c.role != order.Leader || c.fence != fence {
-			c.become(order.Leader, fence)
-		}
-	case c.role == order.Leader || c.role == order.Leaderless && led(status):
-		c.become(order.Follower, order.Fence{})
-	}
-	c.recovery.soon()
-	c.holdings.now()
-}
-
 // takeOffice is called just as the keepers have recorded every value.
 func (c *Controller) takeOffice() {
-	c.established, c.declared = true, c.keeper.Site().Declared
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
 	}
 	for _, a := range c.sorted {
 		a.Known, a.agreed = c.keeper.App(a.Name), nil
 	}
-	c.node.Activate(c.fence.Epoch, c.fence.Term)
 	c.controls.markSeeded()
 	c.commitSize()
-	c.membership.soon()
+	c.office.ReviewMembers()
 	c.reporter.changed(true)
 	c.touchAll()
 }
@@ -310,10 +301,10 @@ func (c *Controller) takeOffice() {
 func (c *Controller) keeperChanged(name string) {
 	if name == "" {
 		c.grow(c.keeper.Site().Size.Machines)
-		c.recovery.soon()
-		c.membership.soon()
+		c.office.Review()
+		c.office.ReviewMembers()
 		c.controls.review()
-		if recording := c.canRecord(); recording != c.recording {
+		if recording := c.office.CanRecord(); recording != c.recording {
 			c.recording = recording
 			c.wake.Within(0)
 		}
@@ -333,24 +324,19 @@ func (c *Controller) SetLevel(site level.Level) {
 	raised := site > c.level
 	c.level = site
 	for index, m := range c.machines {
-		if raised && m.Up && c.role != order.Follower {
+		if raised && m.Up && c.office.Role != order.Follower {
 			c.greet(index)
 		}
 	}
 }
 
-func (c *Controller) become(role order.Role, fence order.Fence) {
-	if c.established {
-		c.recovery.endEpochRequest()
-		c.node.Deactivate()
-	}
-	c.role, c.fence, c.established, c.machinesHeard, c.reignBegan = role, fence, false, false, c.loop.Elapsed()
-	c.reign++
+// beginTenure forgets all that belonged to the last role.
+func (c *Controller) beginTenure() {
+	c.machinesHeard = false
 	// An agent of the first level does not acknowledge an order that has the number of the last leader's last.
-	c.seq += uint64(digest.Of(wire.Encode(fence)).Short()) >> 32
+	c.seq += uint64(digest.Of(wire.Encode(c.office.Fence)).Short()) >> 32
 	clear(c.successes)
 	c.reporter.reset()
-	c.membership.soon()
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.ForgetAll()
@@ -381,7 +367,7 @@ func (c *Controller) app(name string) *tracked {
 func (c *Controller) recorded(a *tracked, previous *app.Record) {
 	r := a.Record
 	c.holdings.soon()
-	if !c.established {
+	if !c.office.Established {
 		return
 	}
 	if r.Phase.InProgress() && !previous.Phase.InProgress() {
@@ -404,7 +390,7 @@ func (c *Controller) recorded(a *tracked, previous *app.Record) {
 
 // touch makes an app take a step soon.
 func (c *Controller) touch(a *tracked) {
-	if a.dirty || c.role == order.Follower {
+	if a.dirty || c.office.Role == order.Follower {
 		return
 	}
 	a.dirty = true
@@ -427,7 +413,7 @@ func (c *Controller) touchAll() {
 	for _, a := range c.sorted {
 		c.touch(a)
 	}
-	if c.role != order.Follower && c.ready() && c.established {
+	if c.office.Role != order.Follower && c.ready() && c.office.Established {
 		c.controls.work()
 	}
 }

@@ -77,13 +77,6 @@ type controlsCommand struct {
 	ConfirmCrew uint64              `cbor:"201,keyasint,omitempty"`
 }
 
-func newControls(c *Controller) *controls {
-	d := &controls{c: c}
-	d.stored = c.group.Register(controlsTag, d)
-	handle(c, message.KindRequest, d.receive)
-	return d
-}
-
 func (d *controls) Load(stored disk.Reader) {
 	d.state, d.answers = controlsState{Holds: map[string]string{}, Machines: map[int]known.Duty{}}, map[uint64]message.Answer{}
 	if value, ok := stored.Get(controlsStateKey); ok {
@@ -191,7 +184,7 @@ func (d *controls) review() {
 
 // record has the keepers record a command's hold and duty, while this controller leads.
 func (d *controls) record(command controlsCommand, done func(error)) {
-	c, reign := d.c, d.c.reign
+	c, tenure := d.c, d.c.office.Number
 	revised := func() (known.Controls, bool) {
 		holds, duties := map[string]string{}, map[int]known.Duty{}
 		maps.Copy(holds, d.current().Holds)
@@ -199,11 +192,11 @@ func (d *controls) record(command controlsCommand, done func(error)) {
 		if !command.amend(holds, duties) {
 			return known.Controls{}, false
 		}
-		return d.current().Revise(c.position().Epoch, holds, duties), true
+		return d.current().Revise(c.office.Position().Epoch, holds, duties), true
 	}
 	next, _ := revised()
 	c.keeper.Record(known.Value{Site: &known.Site{Controls: next}}, func() {
-		if _, lost := revised(); reign != c.reign {
+		if _, lost := revised(); tenure != c.office.Number {
 			done(ErrNotLeader)
 		} else if lost { // another change took the same revision
 			d.record(command, done)
@@ -264,14 +257,14 @@ func (d *controls) excused(machine int) bool {
 
 // propose commits a command, for as long as this controller leads.
 func (d *controls) propose(command controlsCommand, done func()) {
-	c, reign := d.c, d.c.reign
+	c, tenure := d.c, d.c.office.Number
 	c.group.Propose(controlsTag, order.Encode(command), func(_ any, err error) {
 		if err == nil {
 			done()
 			return
 		}
 		c.loop.After(c.wall(commitRetry), func() {
-			if reign == c.reign {
+			if tenure == c.office.Number {
 				d.propose(command, done)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/platform/lan"
 )
 
@@ -23,7 +24,7 @@ type sighting struct {
 // NoteCopy names, in reports, a computer that the LAN has kept out because another
 // already has its identity.
 func (c *Controller) NoteCopy(peer lan.Peer, host string) {
-	name := nameOf(peer)
+	name := site.NameOf(peer)
 	c.copies[name] = sighting{host: host, last: c.loop.Elapsed()}
 	c.reporter.review()
 	c.loop.After(c.wall(copyMemory), func() {
@@ -34,7 +35,9 @@ func (c *Controller) NoteCopy(peer lan.Peer, host string) {
 	})
 }
 
-func (c *Controller) copyProblems() (problems []string) {
+// problems says what keeps the whole cluster from working.
+func (c *Controller) problems() []string {
+	problems := c.office.Problems()
 	for _, name := range slices.Sorted(maps.Keys(c.copies)) {
 		problems = append(problems, fmt.Sprintf("two computers have the identity of %s; the one at %s is kept out", name, c.copies[name].host))
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // bootCopy puts a computer with a copy of a machine's disk in its place.
-func (s *site) bootCopy(m *fakeRuntime) {
+func (s *rig) bootCopy(m *fakeRuntime) {
 	m.powerOff()
 	m.copied = true
 	m.Host.Start()

@@ -10,11 +10,12 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/message"
 )
 
 // ErrNotLeader means that another controller must be asked.
-var ErrNotLeader = errors.New("this controller does not lead the cluster")
+var ErrNotLeader = site.ErrNotLeader
 
 // Instance is one app on one machine, as the crew sees it.
 type Instance struct {
@@ -29,7 +30,7 @@ type Instance struct {
 // Status is the cluster as it is now. Without a leader, any controller that
 // has waited long enough for one answers, and leading is false.
 func (c *Controller) Status() (report message.Report, instances []Instance, leading bool, err error) {
-	if c.role == order.Follower || !c.machinesHeard {
+	if c.office.Role == order.Follower || !c.machinesHeard {
 		return report, nil, false, ErrNotLeader
 	}
 	report = c.report()
@@ -50,15 +51,15 @@ func (c *Controller) Status() (report message.Report, instances []Instance, lead
 			instances = append(instances, instance)
 		}
 	}
-	return report, instances, c.established, nil
+	return report, instances, c.office.Established, nil
 }
 
 // Hold stops an app's rollouts, or every app's if app is empty, until it is
 // called with no reason. Instances are still healed.
 func (c *Controller) Hold(name, reason string, done func(error)) {
 	switch {
-	case !c.established:
-		done(c.notEstablished())
+	case !c.office.Established:
+		done(c.office.Refusal())
 	case name != "" && c.apps[name] == nil:
 		done(fmt.Errorf("this cluster has no app %q", name))
 	default:
@@ -73,8 +74,8 @@ func (c *Controller) Hold(name, reason string, done func(error)) {
 // Assign drains, retires or enlists a machine.
 func (c *Controller) Assign(machine int, action message.Action, done func(error)) {
 	switch {
-	case !c.established:
-		done(c.notEstablished())
+	case !c.office.Established:
+		done(c.office.Refusal())
 	case machine < 0 || machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
@@ -82,17 +83,9 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 	}
 }
 
-// notEstablished refuses a change, with the reason if asking elsewhere would not help.
-func (c *Controller) notEstablished() error {
-	if c.role == order.Leader && c.machinesHeard && !c.canRecord() {
-		return errors.New(c.problems()[0])
-	}
-	return ErrNotLeader
-}
-
 func (c *Controller) command(command controlsCommand, done func(error)) {
-	if !c.canRecord() {
-		done(c.notEstablished())
+	if !c.office.CanRecord() {
+		done(c.office.Refusal())
 		return
 	}
 	command.Recorded = true
@@ -110,13 +103,16 @@ func (c *Controller) command(command controlsCommand, done func(error)) {
 	})
 }
 
+// Override makes the nodes in reach the keepers, on the crew's word that the others are gone.
+func (c *Controller) Override(reason string, done func(error)) { c.office.Override(reason, done) }
+
 // Revert fails an app's current generation, and returns to the last release
 // that was good before it. No hook runs. generation, unless 0, must still be
 // the current one. done is not called if this controller stops leading first.
 func (c *Controller) Revert(name string, generation uint64, reason string, done func(error)) {
 	a := c.apps[name]
-	if !c.established {
-		done(c.notEstablished())
+	if !c.office.Established {
+		done(c.office.Refusal())
 		return
 	} else if a == nil {
 		done(fmt.Errorf("this cluster has no app %q", name))

@@ -47,7 +47,7 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		c.reporter.changed(true)
 	}
 	view := c.homesView(a, a.Known)
-	if !c.canRecord() || c.stepDecision(a, view) {
+	if !c.office.CanRecord() || c.stepDecision(a, view) {
 		return a.committing
 	}
 	if recalled, losses, changed := view.Recall(); changed {
@@ -129,7 +129,7 @@ func (c *Controller) orderIfHomesStand(a *tracked, s *place.Slot, o order.Order)
 // since a hook was claimed there, that is called off.
 func (c *Controller) mayStartReplica(a *tracked, s *place.Slot, value known.App) (replica int, may bool) {
 	view := c.homesView(a, value)
-	if c.established && view.InDoubt(s.Machine) && s.Hook.State == order.HookPending && s.Acknowledged() {
+	if c.office.Established && view.InDoubt(s.Machine) && s.Hook.State == order.HookPending && s.Acknowledged() {
 		c.order(a, s, order.Order{CancelHook: true})
 	}
 	return view.MayStart(s.Machine)
@@ -163,8 +163,8 @@ type decision struct {
 // this controller stops leading first.
 func (c *Controller) Decide(request message.Request, done func(error)) {
 	switch a := c.apps[request.App]; {
-	case !c.established:
-		done(c.notEstablished())
+	case !c.office.Established:
+		done(c.office.Refusal())
 	case a == nil:
 		done(fmt.Errorf("this cluster has no app %q", request.App))
 	case request.Machine < 0 || request.Machine >= c.size:

@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) losses() (text string) {
+func (s *rig) losses() (text string) {
 	for _, loss := range s.report.Losses {
 		text += loss.Text + "; "
 	}
@@ -16,7 +16,7 @@ func (s *site) losses() (text string) {
 }
 
 // doubts lists REPLICA@MACHINE KIND for each that the ground has heard of.
-func (s *site) doubts() (text string) {
+func (s *rig) doubts() (text string) {
 	for _, doubt := range s.report.Doubts {
 		text += fmt.Sprintf("%d@%d %v; ", doubt.Replica, doubt.Machine, doubt.Kind)
 	}
@@ -24,7 +24,7 @@ func (s *site) doubts() (text string) {
 }
 
 // decide asks from the ground, and returns the answer's problem.
-func (s *site) decide(action message.Action, machine int, replica *int) string {
+func (s *rig) decide(action message.Action, machine int, replica *int) string {
 	s.t.Helper()
 	defer s.runOnce(time.Hour)
 	return s.ask(message.Request{ID: uint64(100 + len(s.answers)), Action: action, App: web, Machine: machine, Replica: replica}).Problem
@@ -191,7 +191,7 @@ func TestAdoptingTakesAReplicaBackToTheMachineThatWasRetiredByMistake(t *testing
 }
 
 // forgetAll empties every system disk, and keeps the data and its tags. The ground last heard some report.
-func (s *site) forgetAll(heard message.Report, current message.Intent, off ...int) {
+func (s *rig) forgetAll(heard message.Report, current message.Intent, off ...int) {
 	s.t.Helper()
 	s.powerCut()
 	for _, m := range s.members {

@@ -40,14 +40,14 @@ func TestUnderAHeldFailureARetirementLeavesOnlyTheLastInstanceAndNamesIt(t *test
 
 func TestARetiredReplicaIsReplacedWhileARolloutIsHeldUp(t *testing.T) {
 	// Each returns the machine that the rollout has reached.
-	for name, holdUp := range map[string]func(*site) int{
-		"by the crew": func(s *site) int {
+	for name, holdUp := range map[string]func(*rig) int{
+		"by the crew": func(s *rig) int {
 			s.deploy(stateful(2, 2))
 			s.await("the first new instance", func() bool { return len(s.instancesOf("2")) == 1 })
 			s.holdAll("docking")
 			return s.instancesOf("2")[0].machine
 		},
-		"by its hook": func(s *site) int {
+		"by its hook": func(s *rig) int {
 			slow := stateful(2, 2, "HOOK=slow")
 			slow.Spec.Hooks.Timeout = spec.Duration(24 * time.Hour)
 			s.deploy(slow)

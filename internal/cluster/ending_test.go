@@ -12,11 +12,11 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func (s *site) instancesOf(release string) []*program {
+func (s *rig) instancesOf(release string) []*program {
 	return slices.DeleteFunc(s.instances(web), func(p *program) bool { return p.Env["RELEASE"] != release })
 }
 
-func (s *site) crashInstance(p *program) { s.machines[p.machine].exit(p.ID, 0, "exit status 1") }
+func (s *rig) crashInstance(p *program) { s.machines[p.machine].exit(p.ID, 0, "exit status 1") }
 
 func TestStalledRequiredGenerationGivesWayOnlyIfAbandoned(t *testing.T) {
 	for _, next := range []message.Intent{intent(4, "c"), {App: web, Generation: 4, Remove: true}, {App: web, Generation: 4, Rollback: true, LastGood: true}} {
@@ -65,7 +65,7 @@ func TestRetiringAMachineInReachEndsItsHook(t *testing.T) {
 }
 
 // fell switches off each machine that starts a release, for an hour, and lists them.
-func (s *site) fell(release string) (felled []int) {
+func (s *rig) fell(release string) (felled []int) {
 	s.RunUntil(time.Hour, func() bool {
 		for _, p := range s.instancesOf(release) {
 			s.machines[p.machine].powerOff()
@@ -77,17 +77,17 @@ func (s *site) fell(release string) (felled []int) {
 }
 
 func TestReleaseThatBringsMachinesDownStopsSpreading(t *testing.T) {
-	for name, end := range map[string]func(s *site, felled []int){
-		"a rollback": func(s *site, _ []int) {
+	for name, end := range map[string]func(s *rig, felled []int){
+		"a rollback": func(s *rig, _ []int) {
 			s.install(message.Intent{App: web, Generation: 3, Rollback: true, LastGood: true})
 			s.expectRunning("a a a")
 		},
-		"a machine's return": func(s *site, felled []int) {
+		"a machine's return": func(s *rig, felled []int) {
 			s.machines[felled[0]].Host.Start()
 			s.expect(2, message.Running)
 			s.expectRunning("b b b")
 		},
-		"a retirement": func(s *site, felled []int) {
+		"a retirement": func(s *rig, felled []int) {
 			s.assign(message.Retire, felled[0])
 			s.expect(2, message.Running)
 		},
@@ -140,7 +140,7 @@ func TestCrewsRevertUndoesOneGeneration(t *testing.T) {
 }
 
 func TestStatusCountsOnlyTheReleaseThatItNames(t *testing.T) {
-	describe := func(s *site) string { return fmt.Sprint(s.status().Release, s.status().Healthy, s.status().Old) }
+	describe := func(s *rig) string { return fmt.Sprint(s.status().Release, s.status().Healthy, s.status().Old) }
 	s := installed(t, 3)
 	held := intent(2, "b", "HOOK=fail")
 	held.Spec.Rollout.OnFailure = spec.Hold

@@ -22,7 +22,7 @@ const groundNode contact.Node = 1
 // fakeNode is a link with no delay. It offers each of the ground's notices
 // until some controller is done with it.
 type fakeNode struct {
-	site     *site
+	site     *rig
 	process  *world.Process
 	active   bool
 	lift     uint64
@@ -82,9 +82,9 @@ func (n *fakeNode) Handle(kind message.Kind, receive func(message.Notice, func()
 	n.handlers[kind] = receive
 }
 
-func (s *site) tell(kind message.Kind, body any) { s.tellFrom(groundNode, kind, body) }
+func (s *rig) tell(kind message.Kind, body any) { s.tellFrom(groundNode, kind, body) }
 
-func (s *site) tellFrom(from contact.Node, kind message.Kind, body any) {
+func (s *rig) tellFrom(from contact.Node, kind message.Kind, body any) {
 	in := &inbound{notice: message.Notice{Slot: message.Slot{Kind: kind, From: from}, Body: wire.Encode(body)}}
 	s.inbox = append(s.inbox, in)
 	for _, c := range s.controllers {
@@ -97,7 +97,7 @@ func (s *site) tellFrom(from contact.Node, kind message.Kind, body any) {
 // member is a controller's or an agent's host, and its depot.
 type member struct {
 	*world.Host
-	site           *site
+	site           *rig
 	whole, damaged map[digest.Sum]bool
 	full, hung     bool
 	watcher        func()

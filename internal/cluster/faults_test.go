@@ -349,7 +349,7 @@ func TestDrawnFaults(t *testing.T) {
 	}
 }
 
-func (s *site) strike(victim, fault int, lasting time.Duration) {
+func (s *rig) strike(victim, fault int, lasting time.Duration) {
 	m := s.members[victim]
 	machine := victim - len(s.controllers)
 	switch {

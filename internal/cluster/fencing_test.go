@@ -9,13 +9,13 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) follower() *controllerHost {
+func (s *rig) follower() *controllerHost {
 	return s.controllers[(s.leader().place+1)%len(s.controllers)]
 }
 
 func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
 	s := installed(t, 3)
-	deposed, fence := s.follower(), s.leader().fence
+	deposed, fence := s.follower(), s.leader().office.Fence
 	fence.Term--
 	deposed.send(0, order.ToAgent{Hello: &order.Hello{Role: order.Leader, Fence: fence, Seq: 1}})
 	deposed.send(0, order.ToAgent{Order: &order.Order{App: web, Seq: 2, Generation: 1, Stop: true}})

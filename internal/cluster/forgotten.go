@@ -11,7 +11,7 @@ import (
 // hearOfForgotten takes a receipt's list of the generations whose releases will not come.
 // A new leader is sent it again, with its own term.
 func (c *Controller) hearOfForgotten(receipt message.Receipt) {
-	if receipt.Epoch != c.fence.Epoch {
+	if receipt.Epoch != c.office.Fence.Epoch {
 		return
 	}
 	if c.forgotten = receipt.Forgotten; len(c.forgotten) > 0 {

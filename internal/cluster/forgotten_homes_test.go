@@ -10,7 +10,7 @@ import (
 
 // loseAllButMachine1 has the cluster recover from the loss of every other disk, while that machine is off.
 // Those that are spared keep theirs.
-func (s *site) loseAllButMachine1(floor message.Floor, spared ...*fakeRuntime) {
+func (s *rig) loseAllButMachine1(floor message.Floor, spared ...*fakeRuntime) {
 	s.t.Helper()
 	answer := answerAfter(s.report)
 	s.powerCut()
@@ -101,7 +101,7 @@ func TestAnAppWithNoHomeToForgetWaitsForNoMachine(t *testing.T) {
 
 // loseAllButARetiredHome moves a replica from machine 2 to machine 1 by a retirement, and later loses
 // every disk but theirs. It gives the replicas and the count of starts from before the loss.
-func loseAllButARetiredHome(s *site, offWhenRetired bool) (string, int) {
+func loseAllButARetiredHome(s *rig, offWhenRetired bool) (string, int) {
 	one := unhooked(stateful(1, 1))
 	s.assign(message.Drain, 0)
 	s.assign(message.Drain, 1)

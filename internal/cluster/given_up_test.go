@@ -12,7 +12,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) overrideAt(controller int) error {
+func (s *rig) overrideAt(controller int) error {
 	refusal := errors.New("no answer")
 	s.controllers[controller].Override("the other rack burned", func(err error) { refusal = err })
 	s.Run(time.Minute)
@@ -21,7 +21,7 @@ func (s *site) overrideAt(controller int) error {
 
 // leftBehind has run generation 2, of which machine 0 knows nothing. That is no longer a
 // keeper, and is now the only machine that is up.
-func leftBehind(t *testing.T, seed uint64) (s *site, old world.Snapshot) {
+func leftBehind(t *testing.T, seed uint64) (s *rig, old world.Snapshot) {
 	s = newSite(t, seed, 5)
 	s.install(intent(1, "a"))
 	old = s.controllers[0].Disk().Snapshot()

@@ -22,9 +22,9 @@ func TestTheLastGoodReleaseIsHealedWhileItsUpgradeIsStuck(t *testing.T) {
 		"none fits a job":            onMachines(job(2, "0 * * * *"), "none"),
 		"the one that fits is stuck": onMachines(unhooked(stateless(2, 1)), "true"),
 	} {
-		for fault, strike := range map[string]func(*site){
-			"its machine dies": func(s *site) { s.machines[0].powerOff() },
-			"it crashes":       func(s *site) { s.crashInstance(s.instances(web)[0]) },
+		for fault, strike := range map[string]func(*rig){
+			"its machine dies": func(s *rig) { s.machines[0].powerOff() },
+			"it crashes":       func(s *rig) { s.crashInstance(s.instances(web)[0]) },
 		} {
 			t.Run(name+", "+fault, func(t *testing.T) {
 				s := newSite(t, 1, 3)
@@ -174,16 +174,16 @@ func TestUnderHoldTheLastGoodReleaseIsHealedUntilItsUpgradeHasRun(t *testing.T) 
 }
 
 func TestUnderHoldNothingOldStartsAnewOnceTheUpgradeMayHaveRun(t *testing.T) {
-	for name, strike := range map[string]func(*site){
-		"its machine dies": func(*site) {},
-		"a new leader":     func(s *site) { s.leader().Kill() },
-		"a lost log": func(s *site) {
+	for name, strike := range map[string]func(*rig){
+		"its machine dies": func(*rig) {},
+		"a new leader":     func(s *rig) { s.leader().Kill() },
+		"a lost log": func(s *rig) {
 			for _, c := range s.controllers {
 				c.wipe()
 				c.Start()
 			}
 		},
-		"another upgrade": func(s *site) { s.deploy(holding(onMachines(unhooked(stateless(3, 1)), "none"))) },
+		"another upgrade": func(s *rig) { s.deploy(holding(onMachines(unhooked(stateless(3, 1)), "none"))) },
 	} {
 		for _, hook := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, hook), func(t *testing.T) {
@@ -202,7 +202,7 @@ func TestUnderHoldNothingOldStartsAnewOnceTheUpgradeMayHaveRun(t *testing.T) {
 				s.machines[1].powerOff()
 				strike(s)
 				s.Run(time.Hour)
-				equal(t, "whether it has a leader, and the starts of the first release", fmt.Sprint(s.leader().established, s.startsOf("1")), "true 1")
+				equal(t, "whether it has a leader, and the starts of the first release", fmt.Sprint(s.leader().office.Established, s.startsOf("1")), "true 1")
 			})
 		}
 	}
@@ -228,7 +228,7 @@ func TestUnderHoldARecordOfTheReleasedProgramHealsNothing(t *testing.T) {
 }
 
 // loseMachineBehind has the good release's machine die behind two generations that fit none, the second under hold.
-func loseMachineBehind(t *testing.T, first message.Intent) *site {
+func loseMachineBehind(t *testing.T, first message.Intent) *rig {
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 1))
 	s.deploy(onMachines(first, "none"))

@@ -14,7 +14,7 @@ func holding(next message.Intent) message.Intent {
 	return next
 }
 
-func (s *site) startsOf(release string) (count int) {
+func (s *rig) startsOf(release string) (count int) {
 	for _, p := range s.starts {
 		count += oneIf(p.Env["RELEASE"] == release)
 	}
@@ -41,7 +41,7 @@ func TestUnderHoldAReleaseWhoseHookFailedNeverStarts(t *testing.T) {
 }
 
 // heldTwice serves release 2, whose failure was held, under generation 3, whose hook has failed.
-func heldTwice(t *testing.T) *site {
+func heldTwice(t *testing.T) *rig {
 	s := newSite(t, 1, 3)
 	s.install(holding(stateful(1, 1)))
 	s.deploy(holding(stateful(2, 1, "APP=sick")))
@@ -53,17 +53,17 @@ func heldTwice(t *testing.T) *site {
 }
 
 func TestUnderHoldAnEarlierHeldReleaseRestartsAsItself(t *testing.T) {
-	crash := func(s *site) { s.crashInstance(s.instances(web)[0]) }
-	for name, strike := range map[string]func(*site){
+	crash := func(s *rig) { s.crashInstance(s.instances(web)[0]) }
+	for name, strike := range map[string]func(*rig){
 		"a crash":     crash,
-		"a power cut": func(s *site) { s.powerCut(); s.startAll() },
-		"a lost log":  func(s *site) { s.wipeControllers(); crash(s) },
-		"a request to restart": func(s *site) {
+		"a power cut": func(s *rig) { s.powerCut(); s.startAll() },
+		"a lost log":  func(s *rig) { s.wipeControllers(); crash(s) },
+		"a request to restart": func(s *rig) {
 			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
 			s.Run(time.Minute)
 			crash(s)
 		},
-		"a third failure": func(s *site) {
+		"a third failure": func(s *rig) {
 			s.deploy(holding(stateful(4, 1, "HOOK=fail")))
 			s.expect(4, message.Failed)
 			crash(s)
@@ -155,8 +155,8 @@ func TestAHeldFailureLeavesAReturningReplicaThatIsStillNeeded(t *testing.T) {
 }
 
 func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) {
-	for name, history := range map[string]func(*site){
-		"it looks healthy between crashes": func(s *site) {
+	for name, history := range map[string]func(*rig){
+		"it looks healthy between crashes": func(s *rig) {
 			s.machines[0].Kill()
 			s.Run(10 * time.Second)
 			next := holding(unhooked(stateless(2, 1)))
@@ -170,7 +170,7 @@ func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) 
 			}
 			s.Run(10 * time.Minute)
 		},
-		"an earlier one was moving the app": func(s *site) {
+		"an earlier one was moving the app": func(s *rig) {
 			next := onMachines(holding(unhooked(stateless(3, 1))), "true")
 			next.Spec.Env["APP"] = "crash"
 			s.deploy(next)
@@ -182,7 +182,7 @@ func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) 
 			s.deploy(next)
 			s.Run(10 * time.Minute)
 		},
-		"the good one only rebooted": func(s *site) {
+		"the good one only rebooted": func(s *rig) {
 			s.machines[0].powerOff()
 			s.Run(10 * time.Second)
 			next := holding(unhooked(stateless(2, 1)))
@@ -256,9 +256,9 @@ func sickly(generation uint64, replicas spec.Replicas) message.Intent {
 }
 
 func TestAReplicaOfTheFailedReleaseThatWasReplacedStopsWhenItReturns(t *testing.T) {
-	for want, history := range map[string]func(*site){
-		"2 2": func(*site) {},
-		"1 2": func(s *site) { s.install(stateless(1, 2)) },
+	for want, history := range map[string]func(*rig){
+		"2 2": func(*rig) {},
+		"1 2": func(s *rig) { s.install(stateless(1, 2)) },
 	} {
 		t.Run(want, func(t *testing.T) {
 			s := newSite(t, 1, 4)
@@ -280,11 +280,11 @@ func TestAReplicaOfTheFailedReleaseThatWasReplacedStopsWhenItReturns(t *testing.
 }
 
 func TestAHeldFailureKeepsItsOwnInstancesThroughAReboot(t *testing.T) {
-	for name, history := range map[string]func(*site){
-		"a first install": func(*site) {},
-		"an upgrade":      func(s *site) { s.install(stateless(1, 2)) },
-		"fewer replicas":  func(s *site) { s.install(stateless(1, 4)) },
-		"fewer replicas than an earlier failure left": func(s *site) {
+	for name, history := range map[string]func(*rig){
+		"a first install": func(*rig) {},
+		"an upgrade":      func(s *rig) { s.install(stateless(1, 2)) },
+		"fewer replicas":  func(s *rig) { s.install(stateless(1, 4)) },
+		"fewer replicas than an earlier failure left": func(s *rig) {
 			s.deploy(holding(sickly(1, 4)))
 			s.expect(1, message.Failed)
 			for _, p := range s.instances(web) {
@@ -293,7 +293,7 @@ func TestAHeldFailureKeepsItsOwnInstancesThroughAReboot(t *testing.T) {
 			}
 			s.Run(time.Minute)
 		},
-		"a move off drained machines": func(s *site) {
+		"a move off drained machines": func(s *rig) {
 			s.install(stateless(1, 2))
 			s.assign(message.Drain, 0)
 			s.assign(message.Drain, 1)

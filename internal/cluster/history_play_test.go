@@ -25,7 +25,7 @@ const (
 
 // history plays a story on a site. It stands in for the ground and the crew, and remembers what they did.
 type history struct {
-	*site
+	*rig
 	witnessed
 	// trace has each act, start, stop and change of status.
 	trace  []string
@@ -65,7 +65,7 @@ func playStory(t *testing.T, story story) (h *history) {
 			h.breaks("no node panics", "%v\n%s", cause, debug.Stack())
 		}
 	}()
-	h = &history{site: newSite(t, 1, historyMachines), witnessed: newWitnessed()}
+	h = &history{rig: newSite(t, 1, historyMachines), witnessed: newWitnessed()}
 	h.observer = h
 	h.breach = func(format string, args ...any) { h.breaks("the promises hold", format, args...) }
 	h.serveAsGround()

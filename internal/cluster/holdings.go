@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
@@ -42,6 +43,13 @@ type peerState struct {
 	Level      level.Level `cbor:"31,keyasint,omitempty"`
 	// Upgraded is true if the sender runs another program than its installed one.
 	Upgraded bool `cbor:"59,keyasint,omitempty"`
+}
+
+func (p *peerState) office() *site.Peer {
+	if p == nil {
+		return nil
+	}
+	return &site.Peer{Leaderless: p.Leaderless, Recovering: p.Recovering}
 }
 
 // holdings keeps the right releases on this controller.
@@ -136,8 +144,7 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 	if h.peers[peer.Index] = heard; heard != nil {
 		h.levels[peer.Index], h.upgraded[peer.Index] = heard.Level, heard.Upgraded
 	}
-	h.c.recovery.soon()
-	h.c.membership.soon()
+	h.c.office.HearPeer(peer.Index, heard.office())
 	h.c.keeper.Review()
 	if heard == nil || slices.ContainsFunc(heard.Held, h.lacks) {
 		h.now()
@@ -154,6 +161,12 @@ func (h *holdings) lacks(release digest.Sum) bool {
 // SetUpgraded says, before the loop runs, that this process is not the installed program.
 func (c *Controller) SetUpgraded() {
 	c.holdings.own.Upgraded, c.holdings.upgraded[c.place] = true, true
+}
+
+func (h *holdings) announceOffice(office site.Peer) {
+	own := h.own
+	own.Leaderless, own.Recovering = office.Leaderless, office.Recovering
+	h.announce(own)
 }
 
 func (h *holdings) announce(own peerState) {
@@ -234,7 +247,7 @@ func (h *holdings) retain(releases []digest.Sum) {
 	case h.current && !h.given:
 		h.given = true
 		c.config.Depot.Retain(releases)
-	case !h.current && !h.asking && led(c.group.Status()):
+	case !h.current && !h.asking && c.group.Status().Led():
 		h.asking = true
 		c.group.Barrier(func(err error) {
 			if h.current, h.asking = err == nil, false; h.current {
@@ -317,7 +330,7 @@ func (h *holdings) copy(release digest.Sum) {
 	c, job := h.c, h.copies[release]
 	if job == nil {
 		patience := followerPatience
-		if c.role == order.Leader {
+		if c.office.Role == order.Leader {
 			patience = leaderPatience
 		}
 		job = &copying{due: c.loop.Elapsed() + c.wall(patience)}

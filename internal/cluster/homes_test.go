@@ -49,20 +49,20 @@ func stateless(generation uint64, replicas spec.Replicas) message.Intent {
 }
 
 // replicas lists MACHINE=REPLICA for each instance.
-func (s *site) replicas() (text string) {
+func (s *rig) replicas() (text string) {
 	for _, p := range s.instances(web) {
 		text += fmt.Sprintf("%d=%s ", p.machine, p.Env[order.ReplicaVariable])
 	}
 	return text
 }
 
-func (s *site) assign(action message.Action, machine int) {
+func (s *rig) assign(action message.Action, machine int) {
 	s.t.Helper()
 	equal(s.t, "the crew's word", s.crew(func(c *Controller, done func(error)) { c.Assign(machine, action, done) }), nil)
 }
 
 // runOnce lets time pass, during which no replica may run twice.
-func (s *site) runOnce(d time.Duration) {
+func (s *rig) runOnce(d time.Duration) {
 	s.t.Helper()
 	s.RunUntil(d, func() bool {
 		var numbers []string
@@ -77,7 +77,7 @@ func (s *site) runOnce(d time.Duration) {
 }
 
 // vacated has two replicas on machines 2 and 1. Machine 0 is in service, with the data that replica 0 left.
-func vacated(t *testing.T) *site {
+func vacated(t *testing.T) *rig {
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 2))
 	s.assign(message.Retire, 0)
@@ -89,10 +89,10 @@ func vacated(t *testing.T) *site {
 }
 
 func TestReplicaNeverStartsOnDataThatWasLeftBehind(t *testing.T) {
-	for name, move := range map[string]func(*site){
-		"another replica": func(s *site) { s.assign(message.Retire, 1) },
-		"the same one":    func(s *site) { s.assign(message.Retire, 2) },
-		"a new one":       func(s *site) { s.deploy(stateful(2, 3)) },
+	for name, move := range map[string]func(*rig){
+		"another replica": func(s *rig) { s.assign(message.Retire, 1) },
+		"the same one":    func(s *rig) { s.assign(message.Retire, 2) },
+		"a new one":       func(s *rig) { s.deploy(stateful(2, 3)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := vacated(t)

@@ -9,16 +9,16 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) holdWeb(reason string) {
+func (s *rig) holdWeb(reason string) {
 	s.t.Helper()
 	equal(s.t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Hold(web, reason, done) }), nil)
 }
 
 func TestAHookThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {
-	for name, meanwhile := range map[string]func(*site){
-		"nothing":      func(*site) {},
-		"a new leader": func(s *site) { s.leader().Kill() },
-		"a power cut":  func(s *site) { s.powerCut(); s.startAll() },
+	for name, meanwhile := range map[string]func(*rig){
+		"nothing":      func(*rig) {},
+		"a new leader": func(s *rig) { s.leader().Kill() },
+		"a power cut":  func(s *rig) { s.powerCut(); s.startAll() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 3)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
@@ -81,7 +82,7 @@ func TestAControllerWatchesHowItsLinksAreHeard(t *testing.T) {
 	store.Host = w.NewSite("moon").Add(lan.Replica(0), func(p *world.Process) {
 		links.Links = emulator.NewRadio(w, plan, emulator.Weather{}).Attach(p, link.Config{Self: self.Node, Ground: groundNode, Plan: plan})
 		node := custody.New(custody.Config{Self: self.Node, Charter: charter, Trust: keys.NewRing(authority.Private(self), charter), Loop: p, KV: p.KV(), Blobs: p.Blobs(), Links: &links})
-		joined, err := Join(MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Count: lan.Replicas})
+		joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Count: lan.Replicas})
 		if err == nil {
 			_, err = New(Config{Loop: p, KV: p.KV(), Member: joined, Depot: store, Node: node, Ground: groundNode, Machines: 1})
 		}

@@ -76,15 +76,15 @@ func TestAJobThatWasRolledBackFromDoesNotBecomeTheLastGoodOneAgain(t *testing.T)
 
 func TestACanaryThatAilsWithdrawsItsTicket(t *testing.T) {
 	for name, c := range map[string]struct {
-		strike  func(*site)
+		strike  func(*rig)
 		tickets int
 	}{
-		"its machines die": {func(s *site) { s.cutPowerOf(s.instances(web)) }, 0},
-		"one keeps crashing": {func(s *site) {
+		"its machines die": {func(s *rig) { s.cutPowerOf(s.instances(web)) }, 0},
+		"one keeps crashing": {func(s *rig) {
 			s.host(0).data[web+" is spoilt"] = true
 			s.crashInstance(s.instances(web)[0])
 		}, 0},
-		"it is only short of a machine": {func(s *site) { s.host(0).powerOff() }, 1},
+		"it is only short of a machine": {func(s *rig) { s.host(0).powerOff() }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 4)

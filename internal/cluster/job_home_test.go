@@ -18,7 +18,7 @@ func statefulJob(generation uint64, schedule spec.Schedule) message.Intent {
 }
 
 // workOf deploys a job, and gives the machine of its last run.
-func (s *site) workOf(next message.Intent) int {
+func (s *rig) workOf(next message.Intent) int {
 	s.t.Helper()
 	s.install(next)
 	if s.Run(2 * time.Hour); next.Spec.Schedule == "" {
@@ -28,11 +28,11 @@ func (s *site) workOf(next message.Intent) int {
 }
 
 func TestAJobThatBecomesStatefulAgainKeepsItsLatestData(t *testing.T) {
-	for name, first := range map[string]func(*site, spec.Schedule){
-		"a stateful job":      func(s *site, schedule spec.Schedule) { s.workOf(statefulJob(1, schedule)) },
-		"a job that was not":  func(s *site, schedule spec.Schedule) { s.workOf(job(1, schedule)) },
-		"one replica":         func(s *site, _ spec.Schedule) { s.install(stateful(1, 1)) },
-		"a home for each one": func(s *site, _ spec.Schedule) { s.install(stateful(1, 3)) },
+	for name, first := range map[string]func(*rig, spec.Schedule){
+		"a stateful job":      func(s *rig, schedule spec.Schedule) { s.workOf(statefulJob(1, schedule)) },
+		"a job that was not":  func(s *rig, schedule spec.Schedule) { s.workOf(job(1, schedule)) },
+		"one replica":         func(s *rig, _ spec.Schedule) { s.install(stateful(1, 1)) },
+		"a home for each one": func(s *rig, _ spec.Schedule) { s.install(stateful(1, 3)) },
 	} {
 		for _, schedule := range schedules {
 			for _, lostLog := range []bool{false, true} {

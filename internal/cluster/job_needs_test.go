@@ -13,7 +13,7 @@ func ofDB(in message.Intent) message.Intent {
 	return in
 }
 
-func needingDB(t *testing.T, schedule spec.Schedule, settings ...string) *site {
+func needingDB(t *testing.T, schedule spec.Schedule, settings ...string) *rig {
 	s := newSite(t, 1, 3)
 	s.deploy(ofDB(intent(1, "db")))
 	user := job(1, schedule, settings...)

@@ -19,7 +19,7 @@ func job(generation uint64, schedule spec.Schedule, settings ...string) message.
 }
 
 // ranOnSchedule fails the test if a run overlaps another, or repeats its ten minutes.
-func (s *site) ranOnSchedule(p *program) {
+func (s *rig) ranOnSchedule(p *program) {
 	for _, m := range s.machines {
 		for _, other := range m.programs {
 			if other != p && other.App == p.App && other.Hook {

@@ -38,7 +38,7 @@ func TestANewGenerationMakesUpForATimeOfTheSameSchedule(t *testing.T) {
 }
 
 // busyMachine waits until one runs something.
-func (s *site) busyMachine() (busy *fakeRuntime) {
+func (s *rig) busyMachine() (busy *fakeRuntime) {
 	s.await("a start", func() bool {
 		for _, m := range s.machines {
 			if len(m.programs) > 0 {
@@ -78,9 +78,9 @@ func TestARunOnASilentMachineIsGivenItsGracePeriodToo(t *testing.T) {
 }
 
 func TestANewScheduleStartsNoRunThoughTheLogLosesItsSettling(t *testing.T) {
-	for name, fault := range map[string]func(*site){
-		"the leader dies": func(s *site) { s.leader().PowerOff() },
-		"the log is lost": (*site).wipeControllers,
+	for name, fault := range map[string]func(*rig){
+		"the leader dies": func(s *rig) { s.leader().PowerOff() },
+		"the log is lost": (*rig).wipeControllers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 5)
@@ -154,7 +154,7 @@ func TestAMissedRunIsMadeUpForAfterAFastClockHasBeenSetRight(t *testing.T) {
 }
 
 // missARun has a daily job miss its time in a power cut, over which the clocks' error changes.
-func missARun(t *testing.T, before, after time.Duration) *site {
+func missARun(t *testing.T, before, after time.Duration) *rig {
 	s := newSite(t, 1, 3)
 	for _, c := range s.controllers {
 		c.Skew(before)
@@ -204,9 +204,9 @@ func TestKnownBugOutOfContactAClockThatWasSetRightDelaysAMissedRun(t *testing.T)
 }
 
 func TestAJobMayChooseToWaitForTheMachineOfASilentRun(t *testing.T) {
-	for name, end := range map[string]func(*site, *fakeRuntime){
-		"it returns":    func(_ *site, m *fakeRuntime) { m.Host.Start() },
-		"it is retired": func(s *site, m *fakeRuntime) { s.assign(message.Retire, m.index) },
+	for name, end := range map[string]func(*rig, *fakeRuntime){
+		"it returns":    func(_ *rig, m *fakeRuntime) { m.Host.Start() },
+		"it is retired": func(s *rig, m *fakeRuntime) { s.assign(message.Retire, m.index) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 3)

@@ -11,9 +11,9 @@ import (
 )
 
 // fellLate switches off each machine 20 minutes after it starts release b, and lists them.
-func (s *site) fellLate() []int { return s.fellFirst(len(s.machines)) }
+func (s *rig) fellLate() []int { return s.fellFirst(len(s.machines)) }
 
-func (s *site) fellFirst(most int) []int {
+func (s *rig) fellFirst(most int) []int {
 	felled := map[int]bool{}
 	s.RunUntil(6*time.Hour, func() bool {
 		for _, p := range s.instancesOf("b") {
@@ -27,7 +27,7 @@ func (s *site) fellFirst(most int) []int {
 	return slices.Sorted(maps.Keys(felled))
 }
 
-func (s *site) cutPowerOf(instances []*program) {
+func (s *rig) cutPowerOf(instances []*program) {
 	for _, p := range instances {
 		s.machines[p.machine].powerOff()
 	}
@@ -73,17 +73,17 @@ func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
 
 func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
 	for name, c := range map[string]struct {
-		end     func(s *site, felled []int)
+		end     func(s *rig, felled []int)
 		running string
 	}{
-		"a deploy":           {func(s *site, _ []int) { s.install(intent(3, "c")) }, "c c c"},
-		"a machine's return": {func(s *site, felled []int) { s.machines[felled[0]].Host.Start() }, "b"},
-		"the power's return": {func(s *site, felled []int) {
+		"a deploy":           {func(s *rig, _ []int) { s.install(intent(3, "c")) }, "c c c"},
+		"a machine's return": {func(s *rig, felled []int) { s.machines[felled[0]].Host.Start() }, "b"},
+		"the power's return": {func(s *rig, felled []int) {
 			for _, index := range felled[3:] {
 				s.machines[index].Host.Start()
 			}
 		}, "b b b"},
-		"retirements": {func(s *site, felled []int) {
+		"retirements": {func(s *rig, felled []int) {
 			for at, index := range felled[3:] {
 				s.ask(message.Request{ID: uint64(at + 1), Action: message.Retire, Machine: index})
 			}

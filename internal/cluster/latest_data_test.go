@@ -8,66 +8,66 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) remove(generation uint64) {
+func (s *rig) remove(generation uint64) {
 	s.t.Helper()
 	s.send(message.Intent{App: web, Generation: generation, Remove: true})
 	s.expect(generation, message.Removed)
 }
 
 // moves leave an app's latest data on machine 1, and stale data on machine 0, by generation 5.
-var moves = map[string]func(*site){
-	"a drain": func(s *site) {
+var moves = map[string]func(*rig){
+	"a drain": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.moveOff(0)
 	},
-	"a drain during a restart": func(s *site) {
+	"a drain during a restart": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
 		s.await("the restart", func() bool { return s.startsOf("1") == 2 })
 		s.moveOff(0)
 	},
-	"a rollout": func(s *site) {
+	"a rollout": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.install(onMachines(stateless(2, 1), "true"))
 	},
-	"a machine that was down": func(s *site) {
+	"a machine that was down": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.machines[0].powerOff()
 		s.Run(time.Hour)
 		s.machines[0].Host.Start()
 		s.Run(time.Minute)
 	},
-	"an earlier removal": func(s *site) {
+	"an earlier removal": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.remove(2)
 		s.assign(message.Drain, 0)
 		s.install(stateless(3, 1))
 		s.assign(message.Enlist, 0)
 	},
-	"a failed move back": func(s *site) {
+	"a failed move back": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.moveOff(0)
 		s.deploy(onMachines(sickly(2, 1), "false"))
 		s.expect(2, message.Failed)
 	},
-	"a held failure in its place": func(s *site) {
+	"a held failure in its place": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.moveOff(0)
 		s.deploy(holding(sickly(2, 1)))
 		s.expect(2, message.Failed)
 	},
-	"a job before it": func(s *site) {
+	"a job before it": func(s *rig) {
 		s.workOf(job(1, "0 * * * *"))
 		s.install(stateless(2, 1))
 		s.moveOff(0)
 	},
-	"a job after it": func(s *site) {
+	"a job after it": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.assign(message.Drain, 0)
 		s.workOf(job(2, "0 * * * *"))
 		s.assign(message.Enlist, 0)
 	},
-	"a stateful time after it": func(s *site) {
+	"a stateful time after it": func(s *rig) {
 		s.install(stateless(1, 1))
 		s.moveOff(0)
 		s.install(stateful(2, 1))
@@ -114,18 +114,18 @@ func TestAServiceThatBecomesAJobKeepsItsLatestData(t *testing.T) {
 }
 
 func TestAMachineThatMissesARemovalKeepsItsRank(t *testing.T) {
-	for name, leave := range map[string]func(*site) *fakeRuntime{
-		"the stale one was dead": func(s *site) *fakeRuntime {
+	for name, leave := range map[string]func(*rig) *fakeRuntime{
+		"the stale one was dead": func(s *rig) *fakeRuntime {
 			s.machines[0].powerOff()
 			s.Run(time.Hour)
 			return s.machines[0]
 		},
-		"the latest one reboots": func(s *site) *fakeRuntime {
+		"the latest one reboots": func(s *rig) *fakeRuntime {
 			s.moveOff(0)
 			s.machines[1].powerOff()
 			return s.machines[1]
 		},
-		"its agent restarts": func(s *site) *fakeRuntime {
+		"its agent restarts": func(s *rig) *fakeRuntime {
 			s.moveOff(0)
 			s.machines[1].Kill()
 			return s.machines[1]
@@ -184,12 +184,12 @@ func redeployWhileAway(t *testing.T, machine int) {
 }
 
 func TestAJobKeepsItsMachineThoughAServiceHasRunThereAndElsewhere(t *testing.T) {
-	for name, back := range map[string]func(*site){
-		"a deploy": func(s *site) {
+	for name, back := range map[string]func(*rig){
+		"a deploy": func(s *rig) {
 			s.install(unhooked(stateless(2, 2)))
 			s.install(job(3, "0 * * * *"))
 		},
-		"a failure on its machine": func(s *site) {
+		"a failure on its machine": func(s *rig) {
 			s.machines[1].data[web+" is spoilt"] = true
 			next := unhooked(stateless(2, 2))
 			next.Spec.Rollout.MinHealthy = 1

@@ -14,7 +14,7 @@ func TestOnlyAReceiptAboveTheClustersOwnStampBeginsAnEpoch(t *testing.T) {
 		c.node.lift = lift
 	}
 	epochAfterReceipt := func(above uint64) uint64 {
-		own := s.leader().fence
+		own := s.leader().office.Fence
 		s.tell(message.KindReceipt, message.Receipt{Epoch: own.Epoch, Term: own.Term + above})
 		s.Run(time.Hour)
 		return s.report.Epoch

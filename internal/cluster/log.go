@@ -153,9 +153,9 @@ func (c *Controller) commit(a *tracked, next *app.Record, requests []request) {
 func (c *Controller) propose(a *tracked, next *app.Record, requests []request) {
 	next.Revision++
 	a.committing = true
-	reign := c.reign
+	tenure := c.office.Number
 	c.group.Propose(appsTag, order.Encode(next.Packed(a.Record)), func(result any, err error) {
-		if reign != c.reign {
+		if tenure != c.office.Number {
 			return
 		}
 		a.committing = false

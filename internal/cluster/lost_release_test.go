@@ -10,7 +10,7 @@ import (
 
 // loseBegunRelease empties the controllers once generation 2 has begun, and before any machine
 // has its release. Nothing is sent again, as by a ground that was restored from before it.
-func loseBegunRelease(t *testing.T, begun message.Intent) *site {
+func loseBegunRelease(t *testing.T, begun message.Intent) *rig {
 	s := installed(t, 3)
 	for _, m := range s.machines {
 		m.full = true

@@ -10,7 +10,7 @@ import (
 )
 
 // withoutFourKeepers has lost too many machines for good, and returns their numbers.
-func withoutFourKeepers(t *testing.T, powerCut bool) (*site, []int) {
+func withoutFourKeepers(t *testing.T, powerCut bool) (*rig, []int) {
 	s := installed(t, 12)
 	s.Run(time.Hour)
 	lost := s.report.Keepers.Machines.Members()[2:]
@@ -25,7 +25,7 @@ func withoutFourKeepers(t *testing.T, powerCut bool) (*site, []int) {
 	return s, lost
 }
 
-func (s *site) retireFromTheGround(machines ...int) {
+func (s *rig) retireFromTheGround(machines ...int) {
 	for _, machine := range machines {
 		s.tell(message.KindRequest, message.Request{ID: uint64(1 + machine), Action: message.Retire, Machine: machine})
 	}

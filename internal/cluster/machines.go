@@ -44,7 +44,7 @@ func (h *agents) Up(peer lan.Peer) {
 			m.Rejoined = now
 		}
 		m.Up = true
-		if c.role != order.Follower {
+		if c.office.Role != order.Follower {
 			c.greet(peer.Index)
 		}
 	}
@@ -65,7 +65,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		c.loop.Log().Warn("dropping a message", "from", peer, "error", err)
 		return
 	}
-	c.recovery.hearOf(known.Position{Epoch: news.Epoch, Term: news.Term})
+	c.office.HearOf(known.Position{Epoch: news.Epoch, Term: news.Term})
 	m, session := &c.machines[peer.Index], &c.sessions[peer.Index]
 	if first := session.answer; first != nil {
 		first.Slots, first.More = append(first.Slots, news.Slots...), news.More
@@ -75,7 +75,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		session.answer = &news
 		return
 	}
-	if c.role != order.Follower && news.Hello == session.greeting {
+	if c.office.Role != order.Follower && news.Hello == session.greeting {
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
 		m.MostEntries = news.MostEntries
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
@@ -111,14 +111,14 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 func (c *Controller) machinesChanged() {
 	c.touchAll()
 	c.keeper.Review()
-	c.recovery.soon()
+	c.office.Review()
 	c.reporter.changed(false)
 }
 
 func (c *Controller) greet(index int) {
 	c.seq++
 	c.sessions[index].greeting = c.seq
-	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.role, Fence: c.fence, Seq: c.seq, Level: c.level}})
+	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.office.Role, Fence: c.office.Fence, Seq: c.seq, Level: c.level}})
 }
 
 func (c *Controller) send(index int, m order.ToAgent) {
@@ -198,7 +198,7 @@ func (c *Controller) ready() bool {
 	if c.machinesHeard {
 		return true
 	}
-	if slices.ContainsFunc(c.machines, func(m place.Machine) bool { return m.Up && !m.Present }) && !c.passed(c.reignBegan, c.wall(place.Hiccup)) {
+	if slices.ContainsFunc(c.machines, func(m place.Machine) bool { return m.Up && !m.Present }) && !c.passed(c.office.Began, c.wall(place.Hiccup)) {
 		return false
 	}
 	if slices.ContainsFunc(c.machines, func(m place.Machine) bool { return !m.Up && m.Since == 0 }) && !c.passed(0, c.wall(bootWait)) {
@@ -206,7 +206,7 @@ func (c *Controller) ready() bool {
 	}
 	c.machinesHeard = true
 	c.keeper.Review()
-	c.membership.soon()
+	c.office.ReviewMembers()
 	c.reporter.changed(true)
 	return true
 }

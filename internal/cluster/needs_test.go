@@ -61,7 +61,7 @@ func service(generation uint64, settings ...string) message.Intent {
 }
 
 // needingASickService has an app that needs one which was healthy, and is not now.
-func needingASickService(t *testing.T) (s *site, user message.Intent, heal func()) {
+func needingASickService(t *testing.T) (s *rig, user message.Intent, heal func()) {
 	s, user = newSite(t, 1, 1), intent(1, "a")
 	user.Spec.Needs = map[string]uint64{"db": 1}
 	s.deploy(service(1))
@@ -103,7 +103,7 @@ func TestAStartWaitsForHealthNoLongerThanWhatItNeedsMayTake(t *testing.T) {
 }
 
 // needingADatabase has one on machine 0 alone, and an app elsewhere that needs it.
-func needingADatabase(t *testing.T) (s *site, user func(message.Intent) message.Intent) {
+func needingADatabase(t *testing.T) (s *rig, user func(message.Intent) message.Intent) {
 	s, db := newSite(t, 1, 4), service(1)
 	db.Spec.Replicas, db.Spec.Stateful = 1, true
 	user = func(next message.Intent) message.Intent {
@@ -174,7 +174,7 @@ func TestAppsThatNeedEachOtherInACircleStartAfterAPowerCut(t *testing.T) {
 }
 
 func TestAnAddressOutlastsItsAgentsRestart(t *testing.T) {
-	for name, meanwhile := range map[string]func(*site){"alone": func(*site) {}, "with the leader": func(s *site) { s.leader().Kill() }} {
+	for name, meanwhile := range map[string]func(*rig){"alone": func(*rig) {}, "with the leader": func(s *rig) { s.leader().Kill() }} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := needingADatabase(t)
 			s.Run(time.Hour)

@@ -24,7 +24,7 @@ func (c *Controller) next(a *tracked, r *app.Record) (message.Intent, bool) {
 	for _, intent := range slices.Backward(r.Waiting) {
 		if _, waits := c.obstacle(a, r, intent); !waits {
 			// Begun on too few keepers, it would keep the last good release from restarting.
-			return intent, c.canRecord()
+			return intent, c.office.CanRecord()
 		}
 	}
 	return message.Intent{}, false

@@ -9,7 +9,7 @@ import (
 )
 
 func TestANoteHidesNeitherACrashNorACause(t *testing.T) {
-	spoil := func(s *site, p *program) {
+	spoil := func(s *rig, p *program) {
 		host := s.machines[p.machine]
 		host.data[web+" is spoilt"] = true
 		host.exit(p.ID, 0, "signal: killed")

@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
 
 // withOldControls has a machine that is no keeper, and has heard of a hold that was lifted.
-func withOldControls(t *testing.T) (*site, *fakeRuntime) {
-	s := installed(t, mostMachineKeepers+1)
+func withOldControls(t *testing.T) (*rig, *fakeRuntime) {
+	s := installed(t, site.MostMachineKeepers+1)
 	s.Run(time.Hour)
 	site := s.leader().keeper.Site()
 	outsider := s.machines[slices.IndexFunc(s.machines, func(m *fakeRuntime) bool { return !site.Keeps(lan.Machine(m.index)) })]
@@ -24,14 +25,14 @@ func withOldControls(t *testing.T) (*site, *fakeRuntime) {
 	return s, outsider
 }
 
-func (s *site) holdAll(reason string) {
+func (s *rig) holdAll(reason string) {
 	s.t.Helper()
 	equal(s.t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Hold("", reason, done) }), nil)
 	s.Run(time.Minute)
 }
 
 // emptyKeepers wipes all but the outsider, and answers as the ground would.
-func (s *site) emptyKeepers(outsider *fakeRuntime, then func()) {
+func (s *rig) emptyKeepers(outsider *fakeRuntime, then func()) {
 	s.t.Helper()
 	s.emptyKeepersAfter(s.report, outsider, then)
 }
@@ -45,7 +46,7 @@ func answerAfter(heard message.Report) message.Epoch {
 	return epoch
 }
 
-func (s *site) emptyKeepersAfter(heard message.Report, outsider *fakeRuntime, then func()) {
+func (s *rig) emptyKeepersAfter(heard message.Report, outsider *fakeRuntime, then func()) {
 	s.t.Helper()
 	epoch := answerAfter(heard)
 	for _, m := range s.members {

@@ -10,7 +10,7 @@ import (
 
 // loseEveryDisk has the cluster recover with the ground, which last heard some report. It
 // returns a function that brings one controller back with its disk from before.
-func (s *site) loseEveryDisk(heard message.Report, current message.Intent) (returnOld func()) {
+func (s *rig) loseEveryDisk(heard message.Report, current message.Intent) (returnOld func()) {
 	s.t.Helper()
 	old := s.controllers[1]
 	disk := old.Disk().Snapshot()
@@ -42,15 +42,15 @@ func (s *site) loseEveryDisk(heard message.Report, current message.Intent) (retu
 }
 
 func TestAnOldDiskMovesNoReplicaAfterEveryDiskWasLost(t *testing.T) {
-	for name, history := range map[string]func(*site) (heard message.Report, current message.Intent){
-		"one replica": func(s *site) (message.Report, message.Intent) {
+	for name, history := range map[string]func(*rig) (heard message.Report, current message.Intent){
+		"one replica": func(s *rig) (message.Report, message.Intent) {
 			return s.report, unhooked(stateful(1, 1))
 		},
-		"two that would swap": func(s *site) (message.Report, message.Intent) {
+		"two that would swap": func(s *rig) (message.Report, message.Intent) {
 			s.install(unhooked(stateful(2, 2)))
 			return s.report, unhooked(stateful(2, 2))
 		},
-		"a move in an epoch that the ground never heard of": func(s *site) (message.Report, message.Intent) {
+		"a move in an epoch that the ground never heard of": func(s *rig) (message.Report, message.Intent) {
 			heard := s.report
 			s.wipeControllers()
 			s.wipeControllers()

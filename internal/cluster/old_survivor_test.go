@@ -13,7 +13,7 @@ import (
 
 // overriddenOnAnOldDisk has run generation 2, and then gone on from one disk that knows only of 1.
 // It returns the nonce of the request from before the override.
-func overriddenOnAnOldDisk(t *testing.T) (s *site, earlier uint64) {
+func overriddenOnAnOldDisk(t *testing.T) (s *rig, earlier uint64) {
 	s, old := leftBehind(t, 1)
 	s.controllers[0].Disk().Restore(old)
 	s.controllers[1].wipe()
@@ -31,7 +31,7 @@ func overriddenOnAnOldDisk(t *testing.T) (s *site, earlier uint64) {
 }
 
 // answerOverride answers the latest request as the ground would.
-func (s *site) answerOverride(floor message.Floor) {
+func (s *rig) answerOverride(floor message.Floor) {
 	floor.App = web
 	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Floors: []message.Floor{floor}})
 	s.Run(time.Minute)

@@ -12,7 +12,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func (s *site) ask(request message.Request) message.Answer {
+func (s *rig) ask(request message.Request) message.Answer {
 	s.t.Helper()
 	s.tell(message.KindRequest, request)
 	s.await("answer", func() bool { return s.answers[request.ID].ID != 0 })
@@ -21,7 +21,7 @@ func (s *site) ask(request message.Request) message.Answer {
 }
 
 // where lists the machines that run an app.
-func (s *site) where(app string) string {
+func (s *rig) where(app string) string {
 	var machines []int
 	for _, p := range s.instances(app) {
 		machines = append(machines, p.machine)
@@ -29,7 +29,7 @@ func (s *site) where(app string) string {
 	return fmt.Sprint(machines)
 }
 
-func (s *site) crew(do func(c *Controller, done func(error))) (err error) {
+func (s *rig) crew(do func(c *Controller, done func(error))) (err error) {
 	s.t.Helper()
 	finished := false
 	leader := s.leader()
@@ -270,10 +270,10 @@ func TestStatefulReplicasStayWithTheirData(t *testing.T) {
 }
 
 func TestCrewRevertsAHeldFailure(t *testing.T) {
-	for name, meanwhile := range map[string]func(*site){
-		"nothing":     func(*site) {},
-		"a power cut": func(s *site) { s.powerCut(); s.startAll() },
-		"a lost log":  (*site).wipeControllers,
+	for name, meanwhile := range map[string]func(*rig){
+		"nothing":     func(*rig) {},
+		"a power cut": func(s *rig) { s.powerCut(); s.startAll() },
+		"a lost log":  (*rig).wipeControllers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 3)

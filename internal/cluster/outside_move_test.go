@@ -10,7 +10,7 @@ import (
 )
 
 // onTrialOutside has generation 2 applied by machine 1, and unproven for an hour.
-func onTrialOutside(t *testing.T, machines int) *site {
+func onTrialOutside(t *testing.T, machines int) *rig {
 	s := newSite(t, 1, machines)
 	s.install(manifests(1, "a"))
 	next := manifests(2, "b")

@@ -180,9 +180,9 @@ func TestARollbackOfAHeldInstallIsNoRemoval(t *testing.T) {
 }
 
 func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {
-	for name, end := range map[string]func(*site){
-		"[2 false]": func(s *site) { s.machines[3].Host.Start() },
-		"[]": func(s *site) {
+	for name, end := range map[string]func(*rig){
+		"[2 false]": func(s *rig) { s.machines[3].Host.Start() },
+		"[]": func(s *rig) {
 			s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 1})
 			s.ask(message.Request{ID: 2, Action: message.Retire, Machine: 3})
 		},

@@ -98,18 +98,18 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 
 // consult gives a value that is fit for May, unless this controller's role changes first.
 func (c *Controller) consult(a *tracked, done func(known.App, error)) {
-	reign := c.reign
+	tenure := c.office.Number
 	answer := func() {
 		value := c.keeper.App(a.Name)
 		switch {
-		case reign != c.reign:
-		case !c.trustsLog():
+		case tenure != c.office.Number:
+		case !c.office.TrustsLog():
 			done(value, nil)
-		case c.established && a.agreed != nil:
+		case c.office.Established && a.agreed != nil:
 			c.group.Barrier(func(err error) {
-				if reign == c.reign && value.Equal(c.keeper.App(a.Name)) {
+				if tenure == c.office.Number && value.Equal(c.keeper.App(a.Name)) {
 					done(value, err)
-				} else if reign == c.reign {
+				} else if tenure == c.office.Number {
 					done(value, ErrNotLeader)
 				}
 			})

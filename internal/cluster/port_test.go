@@ -22,7 +22,7 @@ func proxyOn(port int) message.Intent {
 }
 
 // leavingAPort has an unproven instance on port 81, and a proxy that wants its old one.
-func leavingAPort(t *testing.T) *site {
+func leavingAPort(t *testing.T) *rig {
 	s := newSite(t, 1, 2)
 	s.install(onPort(stateful(1, 1), 80))
 	next := onPort(stateful(2, 1), 81)
@@ -103,9 +103,9 @@ func TestAFailureKeepsItsCauseBesideWhatKeepsAReplicaDown(t *testing.T) {
 }
 
 func TestARevertIsTakenWhileTheOnlyMachineThatFitsIsAway(t *testing.T) {
-	for name, leave := range map[string]func(*site){
-		"down":    func(s *site) { s.machines[1].powerOff() },
-		"drained": func(s *site) { s.assign(message.Drain, 1) },
+	for name, leave := range map[string]func(*rig){
+		"down":    func(s *rig) { s.machines[1].powerOff() },
+		"drained": func(s *rig) { s.assign(message.Drain, 1) },
 	} {
 		s := newSite(t, 1, 3)
 		for generation := range uint64(2) {
@@ -159,16 +159,16 @@ func TestARetiredMachinesLabelsRefuseNoRevert(t *testing.T) {
 }
 
 func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
-	forget := func(s *site) {
+	forget := func(s *rig) {
 		s.machines[1].powerOff()
 		for _, c := range s.controllers {
 			c.Kill()
 			c.Start()
 		}
 	}
-	for name, leave := range map[string]func(*site){
-		"down":    func(s *site) { s.machines[1].powerOff() },
-		"drained": func(s *site) { s.assign(message.Drain, 1) },
+	for name, leave := range map[string]func(*rig){
+		"down":    func(s *rig) { s.machines[1].powerOff() },
+		"drained": func(s *rig) { s.assign(message.Drain, 1) },
 		"unheard": forget,
 	} {
 		for kind, version := range map[string]func(uint64) message.Intent{

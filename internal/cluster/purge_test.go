@@ -13,7 +13,7 @@ func purge(generation uint64) message.Intent {
 }
 
 // dataSince lists each machine's tag, or 0 where it has no data.
-func (s *site) dataSince() string {
+func (s *rig) dataSince() string {
 	var tags []uint64
 	for _, m := range s.machines {
 		tags = append(tags, m.tags[web]*uint64(oneIf(m.data[web])))

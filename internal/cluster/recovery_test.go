@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // answer gives the cluster's epoch requests the ground's declaration, until one is used.
-func (s *site) answer(floor message.Floor) {
+func (s *rig) answer(floor message.Floor) {
 	s.t.Helper()
 	floor.App = web
 	for range 3 {
@@ -28,7 +29,7 @@ func (s *site) answer(floor message.Floor) {
 }
 
 // wipeControllers empties all three, which must then recover with no word from the ground.
-func (s *site) wipeControllers() {
+func (s *rig) wipeControllers() {
 	s.t.Helper()
 	passed := s.report.Epoch
 	for _, c := range s.controllers {
@@ -136,7 +137,7 @@ func TestAnswerToALoneEpochRequestIsNotUsedOnceTheOthersHaveGoneOn(t *testing.T)
 	equal(t, "hooks", len(s.hooks), 2)
 }
 
-func (s *site) powerOffMachines() {
+func (s *rig) powerOffMachines() {
 	for _, m := range s.machines {
 		m.powerOff()
 	}
@@ -402,7 +403,7 @@ func TestKeepersThatFallSilentAreReplaced(t *testing.T) {
 	s.Run(time.Hour)
 	for range 4 {
 		keepers := s.report.Keepers.Machines.Members()
-		equal(t, "machines that are keepers", len(keepers), mostMachineKeepers)
+		equal(t, "machines that are keepers", len(keepers), site.MostMachineKeepers)
 		for _, index := range keepers[:3] {
 			s.machines[index].powerOff()
 		}
@@ -467,7 +468,7 @@ func TestControllersThatAreFoundedTwiceLearnFromTheMachines(t *testing.T) {
 
 func TestWordOfACopyOfTheControllersBeginsANewEpoch(t *testing.T) {
 	s := installed(t, 3)
-	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().fence.Term + 3})
+	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().office.Fence.Term + 3})
 	s.await("a new epoch", func() bool { return s.report.Epoch > 1 })
 	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
 	s.install(intent(2, "b"))
@@ -554,7 +555,7 @@ func TestClusterRequestsAnEpochSoonOnlyIfNobodyIsSilent(t *testing.T) {
 			m.wipe()
 			m.Start()
 		}
-		s.Run(requestEpochAfter / 2)
+		s.Run(site.RequestEpochAfter / 2)
 		equal(t, fmt.Sprint("an epoch request with ", silent, " silent"), s.epochRequest.Nonce != 0, silent == 0)
 	}
 }

@@ -10,14 +10,14 @@ import (
 )
 
 // moveOff makes an app that is not stateful leave a machine, which keeps its data.
-func (s *site) moveOff(machine int) {
+func (s *rig) moveOff(machine int) {
 	s.assign(message.Drain, machine)
 	s.Run(time.Hour)
 	s.assign(message.Enlist, machine)
 }
 
 // data lists the machine of each instance, and who first wrote its data.
-func (s *site) data() (text string) {
+func (s *rig) data() (text string) {
 	for _, p := range s.instances(web) {
 		text += fmt.Sprintf("%d: %s; ", p.machine, s.machines[p.machine].writer)
 	}
@@ -25,33 +25,33 @@ func (s *site) data() (text string) {
 }
 
 func TestAnAppThatBecomesStatefulAgainKeepsTheDataThatItRunsOn(t *testing.T) {
-	failedAttempt := func(s *site, replicas spec.Replicas) {
+	failedAttempt := func(s *rig, replicas spec.Replicas) {
 		s.install(stateless(1, replicas))
 		s.deploy(stateful(2, replicas, "APP=crash"))
 		s.expect(2, message.Failed)
 	}
-	for name, history := range map[string]func(*site){
-		"a failed attempt, and a move": func(s *site) {
+	for name, history := range map[string]func(*rig){
+		"a failed attempt, and a move": func(s *rig) {
 			failedAttempt(s, 1)
 			s.moveOff(0)
 		},
-		"a time without, and a move": func(s *site) {
+		"a time without, and a move": func(s *rig) {
 			s.install(stateful(1, 1))
 			s.install(stateless(2, 1))
 			s.moveOff(0)
 		},
-		"a move in the same rollout": func(s *site) {
+		"a move in the same rollout": func(s *rig) {
 			s.install(stateful(1, 1))
 			s.assign(message.Drain, 0)
 			s.install(stateless(2, 1))
 			s.assign(message.Enlist, 0)
 		},
-		"a machine that was down": func(s *site) {
+		"a machine that was down": func(s *rig) {
 			failedAttempt(s, 1)
 			s.machines[0].powerOff()
 			s.Run(time.Hour)
 		},
-		"fewer replicas": func(s *site) {
+		"fewer replicas": func(s *rig) {
 			failedAttempt(s, 2)
 			s.assign(message.Drain, 2)
 			s.assign(message.Drain, 0)

@@ -66,7 +66,7 @@ func (r *reporter) reset() {
 // changed schedules a report. An urgent one is worth a transmission of its own.
 func (r *reporter) changed(urgent bool) {
 	switch {
-	case r.c.role == order.Follower:
+	case r.c.office.Role == order.Follower:
 	case urgent:
 		r.urgent = true
 		r.alarm.Within(urgentDelay)
@@ -77,7 +77,7 @@ func (r *reporter) changed(urgent bool) {
 
 // review schedules a report if the cluster's problems or keys have changed.
 func (r *reporter) review() {
-	if r.c.role == order.Follower {
+	if r.c.office.Role == order.Follower {
 		return
 	}
 	if problems := r.c.problems(); !slices.Equal(problems, r.problems) {
@@ -88,7 +88,7 @@ func (r *reporter) review() {
 		r.losses = losses
 		r.changed(true)
 	}
-	if keys := r.c.fewestKeys(); keys != r.keys {
+	if keys := r.c.office.FewestKeys(); keys != r.keys {
 		r.changed(keys > r.keys) // an operator waits for word of a new one
 		r.keys = keys
 	}
@@ -115,15 +115,15 @@ func (r *reporter) dropLosses() {
 func (r *reporter) post() {
 	c := r.c
 	switch {
-	case c.role == order.Follower || !c.machinesHeard:
-	case !c.established:
-		c.recovery.requestEpoch(r.poster(nil))
+	case c.office.Role == order.Follower || !c.machinesHeard:
+	case !c.office.Established:
+		c.office.RequestEpoch(r.poster(nil), c.report)
 	case slices.ContainsFunc(c.sorted, (*tracked).lagging):
 		r.alarm.Within(urgentDelay)
 	default:
 		// Should the keepers fall silent meanwhile, the report goes without them.
 		r.alarm.Within(lazyDelay)
-		c.recovery.mark(r.postReport)
+		c.office.Mark(r.postReport)
 	}
 }
 
@@ -159,7 +159,7 @@ func (r *reporter) postReport() {
 	}
 	post := r.poster(troubles)
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
-	c.recovery.requestEpoch(post)
+	c.office.RequestEpoch(post, c.report)
 	c.postSuccesses(report)
 	logs := map[uint64]message.Log{}
 	for _, a := range c.sorted {
@@ -191,14 +191,11 @@ func repost[T any](c *Controller, kind message.Kind, posted []uint64, open map[u
 func keyOf(id uint64) string { return strconv.FormatUint(id, 36) }
 
 func (c *Controller) report() message.Report {
-	position := c.position()
-	if c.established {
-		position = c.recovery.marked
-	}
+	position := c.office.Reported()
 	report := message.Report{
 		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: c.size,
 		Held: c.holdings.held, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version,
-		Keys: c.fewestKeys(), Keepers: c.keepers(), Problems: c.problems(), Level: level.Top, Losses: c.keeper.Site().Losses.Untold(),
+		Problems: c.problems(), Level: level.Top,
 	}
 	if c.heard > replica.FirstEpoch && c.config.Stored != nil {
 		report.Stored = c.config.Stored()
@@ -216,7 +213,8 @@ func (c *Controller) report() message.Report {
 	}
 	report.Remembers = report.Epoch > replica.FirstEpoch && c.remembers()
 	c.controls.describe(&report)
-	c.describeControllers(&report)
+	c.office.Describe(&report)
+	c.describeLevel(&report)
 	report.Equipment, report.Homes = c.equipment(), map[string]message.Bitmap{}
 	for _, a := range c.sorted {
 		if confirmed := a.Record.Confirmed; confirmed.Epoch == report.Epoch {
@@ -254,7 +252,7 @@ func (c *Controller) equipment() message.Equipment {
 
 // remembers reports whether the keepers have held every app's past without a break.
 func (c *Controller) remembers() bool {
-	return c.established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *tracked) bool {
+	return c.office.Established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *tracked) bool {
 		return c.keeper.App(a.Name).Floor.Bars(1) || a.Record.Floor.Generation > 0 || a.Record.Generation > 0 && !a.Record.Recorded
 	})
 }

@@ -42,7 +42,7 @@ type oneOff struct {
 }
 
 func (d *controls) receive(request message.Request, done func()) {
-	if d.c.recovery.hearOfDuty(request); !d.c.established { // the next leader is given it again
+	if d.c.office.HearOfDuty(request); !d.c.office.Established { // the next leader is given it again
 		return
 	}
 	if _, unconfirmed := d.answers[request.ID]; unconfirmed {

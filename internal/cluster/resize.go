@@ -15,7 +15,7 @@ func (c *Controller) Resize(charter uint64, machines int) {
 // commitSize tells every controller and keeper: one that did not know of a machine
 // would take its hook and its data for lost.
 func (c *Controller) commitSize() {
-	if next, last := c.chartered, c.controls.state.Size; c.established && next.Machines > 0 && next.Machines != last.Machines && next.Charter > last.Charter {
+	if next, last := c.chartered, c.controls.state.Size; c.office.Established && next.Machines > 0 && next.Machines != last.Machines && next.Charter > last.Charter {
 		c.keeper.Record(known.Value{Site: &known.Site{Size: next}}, func() {})
 		c.controls.propose(controlsCommand{Size: &next}, func() {})
 	}
@@ -26,7 +26,7 @@ func (c *Controller) grow(machines int) {
 	if machines > c.size {
 		c.size = machines
 		c.track(machines)
-		c.membership.soon()
+		c.office.ReviewMembers()
 		c.machinesChanged()
 	}
 }

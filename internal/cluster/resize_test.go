@@ -10,7 +10,7 @@ import (
 )
 
 // dropLastMachine restarts the controllers, one at a time, with one machine fewer.
-func (s *site) dropLastMachine() {
+func (s *rig) dropLastMachine() {
 	s.uncounted++
 	for _, c := range s.controllers {
 		c.Kill()

@@ -9,13 +9,13 @@ import (
 )
 
 func TestAnInstanceThatARestartNeverReachedComesBackUnderAHeldFailure(t *testing.T) {
-	for name, strike := range map[string]func(*site){
-		"a crash": func(s *site) {
+	for name, strike := range map[string]func(*rig){
+		"a crash": func(s *rig) {
 			for _, p := range s.instancesOf("a") {
 				s.machines[p.machine].exit(p.ID, time.Second, "killed")
 			}
 		},
-		"a power cut": func(s *site) { s.powerCut(); s.startAll() },
+		"a power cut": func(s *rig) { s.powerCut(); s.startAll() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 3)

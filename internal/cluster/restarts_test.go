@@ -10,7 +10,7 @@ import (
 )
 
 // hookOver leaves generation 3's hook running while a machine tries generation 2.
-func hookOver(t *testing.T, machines int, trial message.Intent) (*site, message.Intent) {
+func hookOver(t *testing.T, machines int, trial message.Intent) (*rig, message.Intent) {
 	s := newSite(t, 1, machines)
 	s.install(intent(1, "a"))
 	s.deploy(trial)
@@ -23,7 +23,7 @@ func hookOver(t *testing.T, machines int, trial message.Intent) (*site, message.
 	return s, next
 }
 
-func (s *site) expectNoStart(release string, generation uint64) {
+func (s *rig) expectNoStart(release string, generation uint64) {
 	s.t.Helper()
 	for _, p := range s.starts {
 		if p.Release == releaseOf(release) && p.Generation == generation {

@@ -15,7 +15,7 @@ func startEach(members ...*member) {
 }
 
 // overriddenOnOneRack has gone on without controller 2 and machines 1 and 2, which it returns.
-func overriddenOnOneRack(s *site) (missing []*member) {
+func overriddenOnOneRack(s *rig) (missing []*member) {
 	startEach(s.controllers[0].member, s.controllers[1].member, s.machines[0].member)
 	s.Run(time.Hour)
 	equal(s.t, "the refusal", s.overrideAt(0), nil)
@@ -44,9 +44,9 @@ func TestAHookRunsOnceTheKeepersThatWereGivenUpAreBack(t *testing.T) {
 }
 
 func TestOnlyTheReturnOfEveryKeeperWithItsDiskEndsADoubt(t *testing.T) {
-	for name, comeBack := range map[string]func(s *site, missing []*member){
-		"one stays away": func(_ *site, missing []*member) { startEach(missing[1:]...) },
-		"they are empty": func(s *site, missing []*member) {
+	for name, comeBack := range map[string]func(s *rig, missing []*member){
+		"one stays away": func(_ *rig, missing []*member) { startEach(missing[1:]...) },
+		"they are empty": func(s *rig, missing []*member) {
 			for _, m := range missing {
 				m.wipe()
 				m.Start()
@@ -55,7 +55,7 @@ func TestOnlyTheReturnOfEveryKeeperWithItsDiskEndsADoubt(t *testing.T) {
 			s.powerCut()
 			s.startAll()
 		},
-		"a second override gave up only the survivors": func(s *site, _ []*member) {
+		"a second override gave up only the survivors": func(s *rig, _ []*member) {
 			s.controllers[1].PowerOff()
 			s.Run(time.Hour)
 			equal(t, "the second refusal", s.overrideAt(0), nil)

@@ -13,10 +13,10 @@ import (
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
 func (c *Controller) step(a *tracked) {
-	if c.role == order.Follower || c.broken != nil {
+	if c.office.Role == order.Follower || c.broken != nil {
 		return
 	}
-	if !c.established || a.committing && !c.canRecord() {
+	if !c.office.Established || a.committing && !c.office.CanRecord() {
 		c.ready()
 		c.permitRestarts(a, c.publishAll(a))
 		return
@@ -91,7 +91,7 @@ func (c *Controller) planWithHomes(a *tracked) place.Plan {
 // pursue carries out as much of the app's plan as it can, and records how far that has come.
 func (c *Controller) pursue(a *tracked) {
 	r, v := a.Record, c.view(a)
-	if lost := v.Lost(); !slices.Equal(lost, r.Lost) && c.canRecord() {
+	if lost := v.Lost(); !slices.Equal(lost, r.Lost) && c.office.CanRecord() {
 		c.change(a, func(r *app.Record) { r.Lost = lost })
 		return
 	}

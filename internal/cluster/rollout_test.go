@@ -10,7 +10,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func installed(t *testing.T, machines int) *site {
+func installed(t *testing.T, machines int) *rig {
 	t.Helper()
 	s := newSite(t, 1, machines)
 	s.install(intent(1, "a"))

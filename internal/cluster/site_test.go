@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
@@ -23,9 +24,9 @@ import (
 
 const web = "web"
 
-// site is a cluster in a virtual world. Whatever the test, it fails if a hook
+// rig is a cluster in a virtual world. Whatever the test, it fails if a hook
 // runs twice, or anything starts under a generation that has been passed.
-type site struct {
+type rig struct {
 	*world.World
 	t           *testing.T
 	controllers []*controllerHost
@@ -73,10 +74,10 @@ type controllerHost struct {
 	spareKeys uint32
 }
 
-func newSite(t *testing.T, seed uint64, machines int) *site { return newSiteWith(t, seed, machines, 0) }
+func newSite(t *testing.T, seed uint64, machines int) *rig { return newSiteWith(t, seed, machines, 0) }
 
-func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *site {
-	s := &site{
+func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *rig {
+	s := &rig{
 		World: world.New(seed), t: t, breach: t.Errorf, answers: map[uint64]message.Answer{},
 		logs: map[string]message.Log{}, outcomes: map[uint64]message.Outcome{}, settled: map[string]uint64{},
 	}
@@ -105,7 +106,7 @@ func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *site {
 	return s
 }
 
-func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
+func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 	if !c.founded {
 		c.founded = true
 		replica.Init(p.KV())
@@ -115,12 +116,12 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 		s.After(0, c.Kill)
 		s.After(time.Second, c.Start)
 	}
-	joined, err := Join(MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Keys: 1 + c.spareKeys, Restart: restart})
+	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Keys: 1 + c.spareKeys, Restart: restart})
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	if _, votes := joined.Place(); !votes {
-		c.Controller = &Controller{}
+		c.Controller = &Controller{office: &site.Office{}}
 		return
 	}
 	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines) - s.uncounted, Unseal: unseal}
@@ -130,7 +131,7 @@ func (s *site) bootController(c *controllerHost, index int, p *world.Process) {
 	c.group.NoteKeys(1+c.spareKeys, 0)
 }
 
-func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
+func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 	config := agent.Config{
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
 		MostEntries: 1000 * m.index,
@@ -156,13 +157,13 @@ func (s *site) bootAgent(m *fakeRuntime, p *world.Process) {
 	}
 }
 
-func (s *site) startAll() {
+func (s *rig) startAll() {
 	for _, m := range s.members {
 		m.Start()
 	}
 }
 
-func (s *site) powerCut() {
+func (s *rig) powerCut() {
 	for _, c := range s.controllers {
 		c.PowerOff()
 	}
@@ -172,14 +173,14 @@ func (s *site) powerCut() {
 	s.Run(time.Minute)
 }
 
-func (s *site) leader() *controllerHost {
+func (s *rig) leader() *controllerHost {
 	s.t.Helper()
-	leads := func(c *controllerHost) bool { return c.Reachable() && c.role == order.Leader }
+	leads := func(c *controllerHost) bool { return c.Reachable() && c.office.Role == order.Leader }
 	s.await("a leader", func() bool { return slices.ContainsFunc(s.controllers, leads) })
 	return s.controllers[slices.IndexFunc(s.controllers, leads)]
 }
 
-func decode[T any](s *site, body []byte) T {
+func decode[T any](s *rig, body []byte) T {
 	value, err := wire.Decode[T](body)
 	if err != nil {
 		s.t.Fatal(err)
@@ -187,7 +188,7 @@ func decode[T any](s *site, body []byte) T {
 	return value
 }
 
-func (s *site) hear(kind message.Kind, key string, body []byte) {
+func (s *rig) hear(kind message.Kind, key string, body []byte) {
 	switch kind {
 	case message.KindEpochRequest:
 		s.epochRequest = decode[message.EpochRequest](s, body)
@@ -219,7 +220,7 @@ func (s *site) hear(kind message.Kind, key string, body []byte) {
 	}
 }
 
-func (s *site) started(p *program) {
+func (s *rig) started(p *program) {
 	if s.observer != nil {
 		s.observer.starting(p)
 	}
@@ -242,11 +243,11 @@ func (s *site) started(p *program) {
 	s.hooks = append(s.hooks, p)
 }
 
-func (s *site) stopped() {
+func (s *rig) stopped() {
 	s.fewest = min(s.fewest, len(slices.DeleteFunc(s.instances(web), func(p *program) bool { return !p.healthy })))
 }
 
-func (s *site) instances(app string) (instances []*program) {
+func (s *rig) instances(app string) (instances []*program) {
 	for _, m := range s.machines {
 		for _, id := range slices.Sorted(maps.Keys(m.programs)) {
 			if p := m.programs[id]; !p.Hook && p.App == app {
@@ -257,7 +258,7 @@ func (s *site) instances(app string) (instances []*program) {
 	return instances
 }
 
-func (s *site) statusOf(app string) message.AppStatus {
+func (s *rig) statusOf(app string) message.AppStatus {
 	for _, status := range s.report.Apps {
 		if status.App == app {
 			return status
@@ -266,7 +267,7 @@ func (s *site) statusOf(app string) message.AppStatus {
 	return message.AppStatus{}
 }
 
-func (s *site) status() message.AppStatus { return s.statusOf(web) }
+func (s *rig) status() message.AppStatus { return s.statusOf(web) }
 
 func releaseOf(name string) digest.Sum { return digest.Of([]byte(name)) }
 
@@ -284,12 +285,12 @@ func intent(generation uint64, release string, settings ...string) message.Inten
 }
 
 // send delivers an intent, and build then its release.
-func (s *site) send(intent message.Intent) {
+func (s *rig) send(intent message.Intent) {
 	s.tell(message.KindIntent, intent)
 	s.Run(time.Second)
 }
 
-func (s *site) build(release digest.Sum) {
+func (s *rig) build(release digest.Sum) {
 	for _, c := range s.controllers {
 		if !release.IsZero() && c.Reachable() {
 			c.put(release)
@@ -297,18 +298,18 @@ func (s *site) build(release digest.Sum) {
 	}
 }
 
-func (s *site) deploy(intent message.Intent) {
+func (s *rig) deploy(intent message.Intent) {
 	s.send(intent)
 	s.build(intent.Release)
 }
 
-func (s *site) install(intent message.Intent) {
+func (s *rig) install(intent message.Intent) {
 	s.t.Helper()
 	s.deploy(intent)
 	s.expect(intent.Generation, message.Running)
 }
 
-func (s *site) await(what string, done func() bool) {
+func (s *rig) await(what string, done func() bool) {
 	s.t.Helper()
 	if !s.RunUntil(2*time.Hour, done) {
 		s.t.Fatalf("no %s; the status is %+v, running %s", what, s.status(), s.running())
@@ -316,7 +317,7 @@ func (s *site) await(what string, done func() bool) {
 }
 
 // expect waits until the ground is shown a generation in a state.
-func (s *site) expect(generation uint64, state message.State) {
+func (s *rig) expect(generation uint64, state message.State) {
 	s.t.Helper()
 	s.await(fmt.Sprintf("generation %d %v", generation, state), func() bool {
 		return s.status().Generation == generation && s.status().State == state
@@ -324,7 +325,7 @@ func (s *site) expect(generation uint64, state message.State) {
 }
 
 // running names the release of each instance of web, in order.
-func (s *site) running() string {
+func (s *rig) running() string {
 	var releases []string
 	for _, p := range s.instances(web) {
 		releases = append(releases, p.Env["RELEASE"])
@@ -333,7 +334,7 @@ func (s *site) running() string {
 	return strings.Join(releases, " ")
 }
 
-func (s *site) expectRunning(releases string) {
+func (s *rig) expectRunning(releases string) {
 	s.t.Helper()
 	if got := s.running(); got != releases {
 		s.t.Fatalf("running %q, not %q", got, releases)
@@ -341,7 +342,7 @@ func (s *site) expectRunning(releases string) {
 }
 
 // expectWaiting lets an hour pass, after which a generation must still wait.
-func (s *site) expectWaiting(generation uint64, reason message.Reason) {
+func (s *rig) expectWaiting(generation uint64, reason message.Reason) {
 	s.t.Helper()
 	s.Run(time.Hour)
 	if !slices.ContainsFunc(s.status().Waiting, func(w message.Waiting) bool { return w.Generation == generation && w.Reason == reason }) {
@@ -349,7 +350,7 @@ func (s *site) expectWaiting(generation uint64, reason message.Reason) {
 	}
 }
 
-func (s *site) host(replica int) *fakeRuntime { return s.machines[s.instances(web)[replica].machine] }
+func (s *rig) host(replica int) *fakeRuntime { return s.machines[s.instances(web)[replica].machine] }
 
 func equal[T comparable](t *testing.T, what string, got, want T) {
 	t.Helper()

@@ -15,19 +15,19 @@ func soaking(generation uint64, release string) message.Intent {
 	return next
 }
 
-func (s *site) rollBackTo(release string) {
+func (s *rig) rollBackTo(release string) {
 	back := soaking(9, release)
 	back.Rollback = true
 	s.deploy(back)
 }
 
 func TestGoingBackDoesNotWaitOutMinHealthyBetweenReplicas(t *testing.T) {
-	for name, goBack := range map[string]func(*site){
-		"a rollback":            func(s *site) { s.expect(2, message.Running); s.rollBackTo("a") },
-		"past two releases":     func(s *site) { s.expect(2, message.Running); s.install(soaking(3, "c")); s.rollBackTo("a") },
-		"the crew's revert":     func(s *site) { s.expect(2, message.Running); s.revert() },
-		"before the last proof": func(s *site) { s.rollBackTo("a") },
-		"a failure": func(s *site) {
+	for name, goBack := range map[string]func(*rig){
+		"a rollback":            func(s *rig) { s.expect(2, message.Running); s.rollBackTo("a") },
+		"past two releases":     func(s *rig) { s.expect(2, message.Running); s.install(soaking(3, "c")); s.rollBackTo("a") },
+		"the crew's revert":     func(s *rig) { s.expect(2, message.Running); s.revert() },
+		"before the last proof": func(s *rig) { s.rollBackTo("a") },
+		"a failure": func(s *rig) {
 			last := s.starts[len(s.starts)-1].machine
 			for range 3 {
 				s.Run(10 * time.Second)

@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) revert() {
+func (s *rig) revert() {
 	s.t.Helper()
 	equal(s.t, "the revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "it is slow", done) }), nil)
 }
@@ -61,7 +61,7 @@ func TestADrainDuringARestartKeepsMaxUnavailable(t *testing.T) {
 }
 
 // growing has begun a rollout that adds instances, and has yet to prove them.
-func growing(t *testing.T, first, next message.Intent) *site {
+func growing(t *testing.T, first, next message.Intent) *rig {
 	s := newSite(t, 1, 4)
 	s.install(first)
 	next.Spec.Rollout.MinHealthy, next.Spec.Rollout.MaxUnavailable = next.Spec.Rollout.MinHealthy*6, 2

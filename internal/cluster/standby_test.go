@@ -10,13 +10,13 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func withStandbys(t *testing.T, seed uint64, machines, standbys int) *site {
+func withStandbys(t *testing.T, seed uint64, machines, standbys int) *rig {
 	s := newSiteWith(t, seed, machines, standbys)
 	s.install(intent(1, "a"))
 	return s
 }
 
-func (s *site) voters() string {
+func (s *rig) voters() string {
 	voters := s.leader().keeper.Site().Voters
 	return fmt.Sprint(voters.Holder(0), voters.Holder(1), voters.Holder(2))
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // withoutReplicaZero has replicas 1 and 2 on the only machines in service. It returns their data.
-func withoutReplicaZero(t *testing.T) (s *site, one, two string) {
+func withoutReplicaZero(t *testing.T) (s *rig, one, two string) {
 	s = newSite(t, 1, 3)
 	s.install(stateful(1, 3))
 	s.assign(message.Retire, 0)

@@ -30,7 +30,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	}
 	status.Reverting, status.Cause = r.Phase == app.Reverting, r.Cause
 	status.Note, status.Stuck = c.explain(a, tally)
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.canRecord() {
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.office.CanRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
 	}
 	for at, intent := range r.Waiting {

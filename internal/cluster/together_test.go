@@ -11,7 +11,7 @@ import (
 )
 
 // beginTogether has stateful apps of one release begin in the same step.
-func (s *site) beginTogether(count int, edit func(message.Intent) message.Intent) {
+func (s *rig) beginTogether(count int, edit func(message.Intent) message.Intent) {
 	for index := range count {
 		next := edit(stateful(1, 1))
 		next.App = fmt.Sprint("db", index)
@@ -22,7 +22,7 @@ func (s *site) beginTogether(count int, edit func(message.Intent) message.Intent
 }
 
 // hostsOf lists the machines of those apps' instances, in order.
-func (s *site) hostsOf(count int) string {
+func (s *rig) hostsOf(count int) string {
 	var hosts []int
 	for index := range count {
 		for _, p := range s.instances(fmt.Sprint("db", index)) {

@@ -9,7 +9,7 @@ import (
 
 // revertPast has the crew revert release b, once no release can start on some machines.
 // It returns the fewest instances that served at any moment.
-func revertPast(t *testing.T, machines int, spoilt ...int) (s *site, fewest int) {
+func revertPast(t *testing.T, machines int, spoilt ...int) (s *rig, fewest int) {
 	s = installed(t, machines)
 	next := intent(2, "b")
 	next.Keep = append(next.Keep, releaseOf("a").Short())

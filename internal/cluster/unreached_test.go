@@ -7,7 +7,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func (s *site) restartLeader() {
+func (s *rig) restartLeader() {
 	leader := s.leader()
 	leader.Kill()
 	s.Run(time.Minute)
@@ -16,7 +16,7 @@ func (s *site) restartLeader() {
 }
 
 func TestNewLeaderNamesTheMachineThatARolloutLeftBehind(t *testing.T) {
-	for name, change := range map[string]func(*site){"a restart": (*site).restartLeader, "a lost log": (*site).wipeControllers} {
+	for name, change := range map[string]func(*rig){"a restart": (*rig).restartLeader, "a lost log": (*rig).wipeControllers} {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 6)
 			away := s.host(0)

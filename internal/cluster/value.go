@@ -36,13 +36,13 @@ func (c *Controller) agree(a *tracked) bool {
 
 // recordValue has the keepers record a value. The app does nothing until then.
 func (c *Controller) recordValue(a *tracked, value known.App, done func()) {
-	reign := c.reign
+	tenure := c.office.Number
 	a.committing = true
-	if c.declared != c.keeper.Site().Declared { // this leader is about to leave office
+	if c.office.Declared != c.keeper.Site().Declared { // this leader is about to leave office
 		value = value.Prohibitions()
 	}
 	c.keeper.Record(known.Value{Apps: map[string]known.App{a.Name: value}}, func() {
-		if reign == c.reign {
+		if tenure == c.office.Number {
 			a.committing, a.Known, a.agreed = false, c.keeper.App(a.Name), nil
 			c.touch(a)
 			done()

@@ -17,7 +17,7 @@ func gatedIntent(generation uint64, gate ...contact.Node) message.Intent {
 	return gated
 }
 
-func (s *site) hearSuccess(from contact.Node, tickets ...message.Ticket) {
+func (s *rig) hearSuccess(from contact.Node, tickets ...message.Ticket) {
 	s.tellFrom(from, message.KindSuccess, message.Success{Tickets: tickets})
 	s.Run(5 * time.Minute)
 }

@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/cluster/agent/datatag"
 	"lodestar/internal/cluster/crew"
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/content/media"
 	"lodestar/internal/content/patch"
@@ -155,7 +156,7 @@ func (p *process) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	member, err := cluster.Join(cluster.MemberConfig{
+	member, err := site.Join(site.MemberConfig{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Keys: uint32(len(p.secrets.Site.Signing)),
 		Restart: func() { p.fail(upgrade.ErrRestart) }, OnSite: func(site known.Site) { p.setVoters(site.Voters) },
 	})

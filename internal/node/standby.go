@@ -4,14 +4,14 @@ import (
 	"context"
 	"slices"
 
-	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/crew"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/media"
 	"lodestar/internal/node/follow"
 )
 
 // standBy runs a controller that holds no place. It keeps its program that of the cluster, and passes on carried media.
-func (p *process) standBy(ctx context.Context, member *cluster.Member) error {
+func (p *process) standBy(ctx context.Context, member *site.Member) error {
 	depot, err := p.openDepot()
 	if err != nil {
 		return err

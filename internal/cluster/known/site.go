@@ -64,6 +64,15 @@ func (v Voters) Holder(place int) int {
 	return v.Holders[place]
 }
 
+// All lists the holders by place. Its length is the size of the group.
+func (v Voters) All() []int {
+	holders := make([]int, len(v.Holders))
+	for place := range holders {
+		holders[place] = v.Holder(place)
+	}
+	return holders
+}
+
 // Place is negative for a controller that stands by.
 func (v Voters) Place(controller int) int {
 	for place := range lan.Replicas {

@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/dtn/contact"
@@ -181,7 +182,7 @@ func (r *run) bootController(n *node, p *world.Process, c spec.Cluster, index in
 			}
 		})
 	}
-	member, err := cluster.Join(cluster.MemberConfig{
+	member, err := site.Join(site.MemberConfig{
 		Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: r.controllers(c.Name), Restart: restart,
 		OnSite: func(site known.Site) {
 			n.setVoters(site.Voters)

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
@@ -233,7 +233,7 @@ func (r *run) upgradeGround(n *node, p *world.Process) {
 	}
 }
 
-func (r *run) upgradeController(n *node, p *world.Process, member *cluster.Member) {
+func (r *run) upgradeController(n *node, p *world.Process, member *site.Member) {
 	var group *upgrade.Group
 	place, votes := member.Place()
 	if votes {

@@ -9,6 +9,7 @@ import (
 
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/intake"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/custody"
@@ -64,7 +65,7 @@ func Controller(u *upgrade.Upgrader, place int, group *upgrade.Group, c *cluster
 
 // Standby follows what has settled on the rest of its cluster, so that it can read
 // the log when its turn comes.
-func Standby(u *upgrade.Upgrader, member *cluster.Member, store depot.Depot) {
+func Standby(u *upgrade.Upgrader, member *site.Member, store depot.Depot) {
 	fetching := false
 	u.Follow(0, nil, func() (upgrade.Want, bool) {
 		version, generation, ok := member.Settled(spec.SelfApp)

@@ -103,3 +103,6 @@ type Status struct {
 	// Blank is true if none of them has a backup, or has ever run.
 	Blank bool
 }
+
+// Led reports whether the replica runs, and knows of a leader.
+func (s Status) Led() bool { return s.Phase == Running && s.Leader != NoLeader }

@@ -1,8 +1,9 @@
-package cluster
+package site
 
 import (
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/voters"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
@@ -31,8 +32,9 @@ type Member struct {
 	keeper *keeper.Keeper
 	net    *voters.Net
 	place  int
-	// controller is nil on a standby.
-	controller *Controller
+	// trustsLog and watcher are nil on a standby.
+	trustsLog  func() bool
+	watcher    func(app string)
 	restarting bool
 	// takeover runs while a standby has no voter in reach.
 	takeover *loop.Alarm
@@ -43,7 +45,7 @@ func Join(config MemberConfig) (m *Member, err error) {
 	m = &Member{config: config}
 	m.keeper, err = keeper.New(keeper.Config{
 		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Keys: config.Keys, Changed: m.changed,
-		TrustLog: func() bool { return m.controller != nil && m.controller.trustsLog() },
+		TrustLog: func() bool { return m.trustsLog != nil && m.trustsLog() },
 	})
 	if err != nil {
 		return nil, err
@@ -61,6 +63,12 @@ func (m *Member) Place() (index int, votes bool) { return m.place, m.place >= 0 
 // Net names the other controllers by their places.
 func (m *Member) Net() lan.Net { return m.net }
 
+// Keeper is the member's own.
+func (m *Member) Keeper() *keeper.Keeper { return m.keeper }
+
+// Watch registers the callback for what keeper.Config.Changed is told.
+func (m *Member) Watch(changed func(app string)) { m.watcher = changed }
+
 func (m *Member) changed(app string) {
 	current := m.keeper.Site().Voters
 	if m.net.Set(current); app == "" && m.config.OnSite != nil {
@@ -76,7 +84,15 @@ func (m *Member) changed(app string) {
 	} else {
 		m.takeover.Stop()
 	}
-	if m.controller != nil {
-		m.controller.keeperChanged(app)
+	if m.watcher != nil {
+		m.watcher(app)
 	}
+}
+
+// Settled is the version that an app's newest generation has left running, or nil if
+// none. ok is false while that is not known.
+func (m *Member) Settled(app string) (version *order.Version, generation uint64, ok bool) {
+	value := m.keeper.App(app)
+	self, _ := m.keeper.Node(lan.Replica(m.config.Number))
+	return value.May().Good, value.Begun.Generation, self.Trust == known.Sure && value.AtRest() && value.Begun.Generation >= max(1, value.Floor.Generation)
 }

@@ -1,7 +1,8 @@
-package cluster
+package site
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"lodestar/internal/cluster/app"
@@ -18,20 +19,19 @@ import (
 // until someone declares a new roster: the ground, here, or the crew (override.go).
 
 const (
-	// requestEpochAfter is how long silent nodes have to return, before the ground is told.
-	requestEpochAfter = 10 * time.Minute
+	// RequestEpochAfter is how long silent nodes have to return, before the ground is told.
+	RequestEpochAfter = 10 * time.Minute
 	// requestEpochSoon, in wall time, takes its place when none is silent.
 	requestEpochSoon = 30 * time.Second
 )
 
 // patience is how long trouble lasts before an epoch request. The answer bars the hook of
 // all that was saved until the epoch request arrived, so none waits for nothing.
-func (r *recovery) patience() time.Duration {
-	c := r.c
-	if read, _ := c.keeper.Quorums(); !read && len(c.keeper.InReach()) >= c.config.Member.config.Count+c.size {
-		return min(requestEpochAfter, c.wall(requestEpochSoon))
+func (o *Office) patience() time.Duration {
+	if read, _ := o.keeper.Quorums(); !read && len(o.keeper.InReach()) >= o.controllers()+o.config.Facts().Size {
+		return min(RequestEpochAfter, o.wall(requestEpochSoon))
 	}
-	return requestEpochAfter
+	return RequestEpochAfter
 }
 
 // epochRequest is a controller's request for a declaration. It is never stored, so a
@@ -49,55 +49,56 @@ type epochRequest struct {
 	answering bool
 }
 
-func (r *recovery) hearAnswer(epoch message.Epoch, done func()) {
+// HearAnswer takes the ground's answer to an epoch request.
+func (o *Office) HearAnswer(epoch message.Epoch, done func()) {
 	// The ground may answer one epoch request again, and its answers may cross.
-	if p := &r.epochRequest; p.nonce != 0 && epoch.Nonce == p.nonce && (p.answer == nil || epoch.Epoch >= p.answer.Epoch) {
+	if p := &o.epochRequest; p.nonce != 0 && epoch.Nonce == p.nonce && (p.answer == nil || epoch.Epoch >= p.answer.Epoch) {
 		p.answer = &epoch
-		r.soon()
+		o.Review()
 	}
-	r.c.resolveDoubt(epoch, done)
+	o.resolveDoubt(epoch, done)
 }
 
 // reviewEpochRequest makes the first of the recovering controllers ask the ground. It asks
 // afresh once those in reach could use an answer, and those of its request could not.
-func (r *recovery) reviewEpochRequest() {
-	c, p, own := r.c, &r.epochRequest, r.c.holdings.own
-	own.Leaderless, own.Recovering = c.role == order.Leaderless, r.troubled && (own.Recovering || r.passed(r.since+r.patience()))
-	c.holdings.announce(own)
+func (o *Office) reviewEpochRequest() {
+	p, own := &o.epochRequest, &o.own
+	own.Leaderless, own.Recovering = o.Role == order.Leaderless, o.troubled && (own.Recovering || o.passed(o.since+o.patience()))
+	o.config.Announce(*own)
 	var recovering []int
-	for index, peer := range c.holdings.peers {
+	for index, peer := range o.peers {
 		if peer != nil && peer.Recovering {
 			recovering = append(recovering, index)
 		}
 	}
 	p.partners = slices.DeleteFunc(p.partners, func(index int) bool { return !slices.Contains(recovering, index) })
-	requestsEpoch := own.Recovering && (len(recovering) == 0 || recovering[0] > c.place)
-	_, write := c.keeper.Quorums()
-	if p.nonce != 0 && (!requestsEpoch || !write && !p.answering && !r.fences(p.moment, p.partners) && r.fences(c.keeper.Moment(), recovering)) {
-		r.endEpochRequest()
+	requestsEpoch := own.Recovering && (len(recovering) == 0 || recovering[0] > o.place())
+	_, write := o.keeper.Quorums()
+	if p.nonce != 0 && (!requestsEpoch || !write && !p.answering && !o.fences(p.moment, p.partners) && o.fences(o.keeper.Moment(), recovering)) {
+		o.endEpochRequest()
 	}
 	if requestsEpoch && p.nonce == 0 {
-		c.loop.Log().Warn("the cluster cannot recover by itself; asking the ground", "problems", c.problems())
-		*p = epochRequest{nonce: c.loop.Rand().Uint64() | 1, moment: c.keeper.Moment(), partners: recovering}
-		if !c.established { // the lowest stamp displaces nothing, in case these controllers are only a copy
-			c.node.Activate(0, 0)
+		o.loop.Log().Warn("the cluster cannot recover by itself; asking the ground", "problems", o.Problems())
+		*p = epochRequest{nonce: o.loop.Rand().Uint64() | 1, moment: o.keeper.Moment(), partners: recovering}
+		if !o.Established { // the lowest stamp displaces nothing, in case these controllers are only a copy
+			o.config.Link.Activate(0, 0)
 		}
-		c.reporter.changed(true)
+		o.config.OnNews()
 	}
-	if nonce := p.nonce; !p.answering && r.needsAnswer() {
+	if nonce := p.nonce; !p.answering && o.needsAnswer() {
 		// A controller that is cut off from the others may know an old roster, and
 		// take a sound cluster for one that cannot record.
 		// The new epoch is a write, which shows whose disk is full. The floors cannot be taken
 		// back, so a declaration must not bring them only to find too few that can store it.
 		p.answering = true
-		c.keeper.Survey(known.Value{Site: &known.Site{Rosters: p.groundsRosters(), Log: known.Position{Epoch: p.answer.Epoch}}}, func() {
+		o.keeper.Survey(known.Value{Site: &known.Site{Rosters: p.groundsRosters(), Log: known.Position{Epoch: p.answer.Epoch}}}, func() {
 			if p.nonce != nonce {
 				return
 			}
-			if p.answering = r.needsAnswer(); p.answering {
-				c.loop.Post(func() { r.obey(nonce) })
+			if p.answering = o.needsAnswer(); p.answering {
+				o.loop.Post(func() { o.obey(nonce) })
 			}
-			r.soon()
+			o.Review()
 		})
 	}
 }
@@ -105,9 +106,9 @@ func (r *recovery) reviewEpochRequest() {
 // needsAnswer reports whether the ground has answered, and the cluster can go on only by that.
 // Controllers that reach no machine may be only a copy, whose new epoch would
 // displace the real cluster's reports. They could start nothing anyway.
-func (r *recovery) needsAnswer() bool {
-	_, write := r.c.keeper.Quorums()
-	return r.epochRequest.answer != nil && !write && r.c.reachesMachine() && r.fences(r.epochRequest.moment, r.epochRequest.partners)
+func (o *Office) needsAnswer() bool {
+	_, write := o.keeper.Quorums()
+	return o.epochRequest.answer != nil && !write && o.reachesMachine() && o.fences(o.epochRequest.moment, o.epochRequest.partners)
 }
 
 // groundsRosters holds the roster that the ground last heard of, if its answer has one.
@@ -143,64 +144,67 @@ func recalled(answer message.Epoch) known.Controls {
 
 // fences reports whether some nodes are enough to keep the rest from going on
 // without them. Where there have never been keepers, two controllers are.
-func (r *recovery) fences(moment uint64, partners []int) bool {
-	if rosters := r.epochRequest.groundsRosters(); len(rosters)+len(r.c.keeper.Site().Rosters) > 0 {
-		return r.c.keeper.Fences(moment, rosters...)
+func (o *Office) fences(moment uint64, partners []int) bool {
+	if rosters := o.epochRequest.groundsRosters(); len(rosters)+len(o.keeper.Site().Rosters) > 0 {
+		return o.keeper.Fences(moment, rosters...)
 	}
 	return len(partners) > 0
 }
 
 // obey acts on the ground's answer. If that comes to nothing, the epoch request is made afresh.
-func (r *recovery) obey(nonce uint64) {
-	if r.epochRequest.nonce != nonce {
+func (o *Office) obey(nonce uint64) {
+	if o.epochRequest.nonce != nonce {
 		return
 	}
-	c, answer := r.c, *r.epochRequest.answer
+	answer := *o.epochRequest.answer
 	var lapse func()
 	lapse = func() {
 		switch {
-		case r.epochRequest.nonce != nonce:
-		case c.group.Status().Phase == replica.CatchingUp:
-			c.loop.After(time.Minute, lapse)
+		case o.epochRequest.nonce != nonce:
+		case o.group.Status().Phase == replica.CatchingUp:
+			o.loop.After(time.Minute, lapse)
 		default:
-			r.endEpochRequest()
-			r.soon()
+			o.endEpochRequest()
+			o.Review()
 		}
 	}
-	c.loop.After(time.Minute+c.wall(2*reformRetry), lapse)
-	if len(c.keeper.Site().Rosters) == 0 {
-		if err := c.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
-			c.loop.Log().Warn("cannot begin a new epoch", "error", err)
+	o.loop.After(time.Minute+o.wall(2*reformRetry), lapse)
+	if len(o.keeper.Site().Rosters) == 0 {
+		if err := o.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
+			o.loop.Log().Warn("cannot begin a new epoch", "error", err)
 		}
 		return
 	}
-	c.keeper.Declare(keeper.Declaration{Roster: c.membership.inReach(), News: r.epochRequest.declared(), Since: r.epochRequest.moment, Number: answer.Epoch}, func(made bool) {
-		c.loop.Log().Warn("the ground has declared a new roster", "stored", made)
-		r.soon()
+	o.keeper.Declare(keeper.Declaration{Roster: o.census().Working(), News: o.epochRequest.declared(), Since: o.epochRequest.moment, Number: answer.Epoch}, func(made bool) {
+		o.loop.Log().Warn("the ground has declared a new roster", "stored", made)
+		o.Review()
 	})
 }
 
-func (r *recovery) endEpochRequest() {
-	switch c, nonce := r.c, r.epochRequest.nonce; {
+func (o *Office) endEpochRequest() {
+	switch nonce := o.epochRequest.nonce; {
 	case nonce == 0:
-	case c.established:
-		c.node.Withdraw(message.KindEpochRequest, c.config.Ground, keyOf(nonce))
+	case o.Established:
+		o.config.Link.Withdraw(message.KindEpochRequest, o.config.Ground, keyOf(nonce))
 	default:
-		c.node.Deactivate()
+		o.config.Link.Deactivate()
 	}
-	r.epochRequest = epochRequest{}
+	o.epochRequest = epochRequest{}
 }
 
-func (r *recovery) requestEpoch(post func(kind message.Kind, to contact.Node, key string, body []byte)) {
-	c, site := r.c, r.c.keeper.Site()
+// RequestEpoch posts the requests that are open, if any.
+func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key string, body []byte), report func() message.Report) {
+	site := o.keeper.Site()
 	ask := func(nonce uint64) {
-		epoch := max(c.group.Status().HighestEpoch, site.Log.Epoch, site.Declared)
-		post(message.KindEpochRequest, c.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: c.report()}))
+		epoch := max(o.group.Status().HighestEpoch, site.Log.Epoch, site.Declared)
+		post(message.KindEpochRequest, o.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: report()}))
 	}
-	if nonce := r.epochRequest.nonce; nonce != 0 {
+	if nonce := o.epochRequest.nonce; nonce != 0 {
 		ask(nonce)
 	}
-	if site.Doubt.Open() && c.established {
+	if site.Doubt.Open() && o.Established {
 		ask(site.Doubt.Nonce)
 	}
 }
+
+func keyOf(nonce uint64) string { return strconv.FormatUint(nonce, 36) }

@@ -1,0 +1,148 @@
+package site
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/keeper"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// MostMachineKeepers bounds the syncs that a record costs.
+	MostMachineKeepers = 6
+	// fewestKeepers is the smallest roster that outlasts the loss of two disks.
+	fewestKeepers = 3
+	// replaceAfter is how long a keeper may be of no use before it is replaced.
+	replaceAfter = 5 * time.Minute
+)
+
+// Nodes are the ones that can answer as keepers. A keeper.Keeper knows them.
+type Nodes interface {
+	Node(lan.Peer) (node keeper.Node, answers bool)
+	InReach() []lan.Peer
+}
+
+// Census is a site's nodes at one moment. Its methods only compute.
+type Census struct {
+	Nodes
+	Site     known.Site
+	Machines []place.Machine
+	Size     int
+}
+
+func (c Census) answers(peer lan.Peer) bool {
+	_, ok := c.Node(peer)
+	return ok
+}
+
+func (c Census) works(peer lan.Peer) bool {
+	node, ok := c.Node(peer)
+	return ok && !node.Stalled && !c.retired(peer)
+}
+
+func (c Census) retired(peer lan.Peer) bool {
+	return peer.Machine && (peer.Index >= c.Size || c.Site.Controls.Duties[peer.Index].Action == message.Retire)
+}
+
+// Failing holds since when each keeper has been silent, or unable to write.
+type Failing map[lan.Peer]time.Duration
+
+// Lasting lists the keepers that work, or have not been failing for long, and gives the next Failing. A retired
+// one goes at once, since it is about to be switched off. left, unless 0, is how long it is until another goes.
+func (c Census) Lasting(before Failing, now time.Duration) (members []lan.Peer, failing Failing, left time.Duration) {
+	failing = Failing{}
+	for _, peer := range c.Site.Newest().Members() {
+		if c.works(peer) {
+			members = append(members, peer)
+			continue
+		}
+		since, failed := before[peer]
+		if !failed {
+			since = now
+		}
+		failing[peer] = since
+		if patience := since + replaceAfter - now; patience > 0 && !c.retired(peer) {
+			members, left = append(members, peer), min(cmp.Or(left, patience), patience)
+		}
+	}
+	return members, failing, left
+}
+
+// Next is the roster that should follow, with some of the present keepers. Others stay only so that it is not too small.
+func (c Census) Next(members []lan.Peer) known.Roster {
+	next := c.fill(members)
+	for _, peer := range c.Site.Newest().Members() {
+		if len(next.Members()) < fewestKeepers && !next.Has(peer) {
+			next = rosterOf(append(next.Members(), peer))
+		}
+	}
+	return next
+}
+
+// Viable reports whether a roster could record now. One that could not would stop the
+// cluster as soon as it was proposed, so it waits until its silent members are dropped too.
+func (c Census) Viable(roster known.Roster) bool {
+	tally := roster.Count(func(peer lan.Peer) (known.Answer, bool) {
+		node, ok := c.Node(peer)
+		return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
+	})
+	return tally.Stored()
+}
+
+// Working is a roster of nodes that work now, with those that are keepers already first.
+func (c Census) Working() known.Roster {
+	return c.fill(slices.DeleteFunc(c.Site.Newest().Members(), func(peer lan.Peer) bool { return !c.works(peer) }))
+}
+
+// fill adds every controller that works, and machines up to the limit.
+func (c Census) fill(members []lan.Peer) known.Roster {
+	var spare []int
+	for _, peer := range c.InReach() {
+		switch {
+		case !c.works(peer) || slices.Contains(members, peer):
+		case !peer.Machine:
+			members = append(members, peer)
+		case peer.Index < len(c.Machines):
+			spare = append(spare, peer.Index)
+		}
+	}
+	roster := rosterOf(members)
+	for len(roster.Machines) < MostMachineKeepers && len(spare) > 0 {
+		best := slices.MinFunc(spare, func(x, y int) int { return c.likeness(x, roster.Machines) - c.likeness(y, roster.Machines) })
+		spare = slices.DeleteFunc(spare, func(index int) bool { return index == best })
+		roster = rosterOf(append(roster.Members(), lan.Machine(best)))
+	}
+	return roster
+}
+
+// likeness is high for a machine that is likely to fail together with some others:
+// one with the same labels, or else a number near theirs, as in one rack.
+func (c Census) likeness(index int, others []int) int {
+	alike, distance := 0, len(c.Machines)
+	for _, other := range others {
+		if other < len(c.Machines) && maps.Equal(c.Machines[index].Labels, c.Machines[other].Labels) {
+			alike++
+		}
+		distance = min(distance, max(index-other, other-index))
+	}
+	return alike*(len(c.Machines)+1) - distance
+}
+
+func rosterOf(members []lan.Peer) (roster known.Roster) {
+	for _, peer := range members {
+		if peer.Machine {
+			roster.Machines = append(roster.Machines, peer.Index)
+		} else {
+			roster.Controllers = append(roster.Controllers, peer.Index)
+		}
+	}
+	slices.Sort(roster.Machines)
+	slices.Sort(roster.Controllers)
+	return roster
+}

@@ -1,0 +1,143 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/keeper"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/protocol/message"
+)
+
+// Override makes the nodes in reach the keepers, on the crew's word that the
+// others are gone. Whatever only those knew is given up.
+func (o *Office) Override(reason string, done func(error)) {
+	if err := o.refuseOverride(); err != nil {
+		done(err)
+		return
+	}
+	o.keeper.Canvass(o.controllers(), func(whole bool) {
+		o.loop.Post(func() {
+			if err := o.refuseOverride(); err != nil {
+				done(err)
+			} else if o.keeper.Outnumbered() { // the others are not gone, and know more
+				done(ErrNotLeader)
+			} else {
+				o.override(reason, o.givenUpBounds(), whole, done)
+			}
+		})
+	})
+}
+
+func (o *Office) refuseOverride() error {
+	request, forgotten := &o.epochRequest, o.keeper.Forgotten()
+	switch {
+	case o.Role == order.Follower || !o.config.Facts().Heard || !o.reachesMachine(): // one that reaches no machine may itself be what is cut off
+		return ErrNotLeader
+	case o.CanRecord():
+		return errors.New("enough keepers answer, so there is nothing to override")
+	case forgotten && (request.nonce == 0 && o.own.Recovering || o.keeper.Outnumbered()): // another has asked the ground, or remembers
+		return ErrNotLeader
+	case forgotten && request.answer == nil:
+		return errors.New("no keeper in reach remembers what this cluster has done; start one that does, or try again once the ground has answered")
+	}
+	return nil
+}
+
+func (o *Office) override(reason string, news known.Value, whole bool, done func(error)) {
+	news.Site.Override = message.Override{Time: max(o.now(), o.keeper.Site().Override.Time+1), Reason: order.Truncate(reason, app.LongestNote)}
+	declaration := keeper.Declaration{Roster: o.census().Working(), News: news}
+	if !whole || o.keeper.Forgotten() {
+		news.Site.Doubt = known.Doubt{Time: max(news.Site.Override.Time, o.keeper.Site().Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1}
+		declaration.Number = max(1, cmp.Or(o.epochRequest.answer, &message.Epoch{}).Epoch)
+	}
+	o.keeper.Declare(declaration, func(made bool) {
+		if o.Review(); !made {
+			done(errors.New("too few of the nodes in reach could store the override; free their disks, and try again"))
+			return
+		}
+		o.config.OnNews()
+		done(nil)
+	})
+}
+
+// givenUpBounds is all that can be said of what the missing keepers knew.
+func (o *Office) givenUpBounds() known.Value {
+	request := &o.epochRequest
+	// The ground's floors then stand in. It could not declare by itself, for the keepers that are gone.
+	if o.keeper.Forgotten() {
+		news := request.declared()
+		news.Site.Rosters = request.groundsRosters()
+		return news
+	}
+	news := known.Value{Site: &known.Site{}, Apps: map[string]known.App{}}
+	for _, name := range o.keeper.Apps() {
+		if value := o.keeper.App(name); !value.AtRest() && !value.HookOver() { // they may have let it run
+			news.Apps[name] = known.App{Floor: known.Floor{Generation: value.Begun.Generation}}
+		}
+	}
+	if request.answer != nil {
+		o.addForgotten(news.Apps, request.answer.Floors)
+		news.Site.Controls = recalled(*request.answer)
+	}
+	return news
+}
+
+// addForgotten adds the floor of each app of which the ground has seen more than is remembered here.
+func (o *Office) addForgotten(apps map[string]known.App, floors []message.Floor) {
+	for _, floor := range floors {
+		if value := o.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
+			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor))
+		}
+	}
+}
+
+// resolveDoubt bars the hooks that the ground's answer to an override covers, and lets later ones run.
+func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
+	doubt := o.keeper.Site().Doubt
+	if !doubt.Open() || answer.Nonce != doubt.Nonce {
+		done()
+		return
+	}
+	apps := map[string]known.App{}
+	for _, floor := range answer.Floors {
+		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
+	}
+	o.addForgotten(apps, answer.Floors)
+	o.endDoubt(doubt, known.Value{Site: &known.Site{Controls: recalled(answer)}, Apps: apps}, done)
+}
+
+// reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.
+func (o *Office) reviewDoubt() {
+	if o.gathering || !o.Established || !o.CanRecord() || !o.keeper.Returned() {
+		return
+	}
+	o.gathering = true
+	o.keeper.Gather(func(whole bool) {
+		if whole {
+			o.endDoubt(o.keeper.Site().Doubt, known.Value{}, o.config.OnNews)
+		}
+		o.loop.After(o.wall(place.Hiccup), func() {
+			o.gathering = false
+			o.Review()
+		})
+	})
+}
+
+func (o *Office) endDoubt(doubt known.Doubt, news known.Value, done func()) {
+	tenure := o.Number
+	// Values travel in several messages, so one record could leave a keeper with the answer and without its floors.
+	o.keeper.Record(news, func() {
+		doubt.Answered = true
+		o.keeper.Record(known.Value{Site: &known.Site{Doubt: doubt}}, func() {
+			o.config.OnUnblocked()
+			if tenure == o.Number {
+				o.config.Link.Withdraw(message.KindEpochRequest, o.config.Ground, keyOf(doubt.Nonce))
+				done()
+			}
+		})
+	})
+}

@@ -1,0 +1,98 @@
+package site
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
+)
+
+// NameOf is how a problem names a node.
+func NameOf(peer lan.Peer) string {
+	if peer.Machine {
+		return fmt.Sprint("machine ", peer.Index)
+	}
+	return fmt.Sprint("controller ", peer.Index)
+}
+
+// Problems says what keeps the whole cluster from working.
+func (o *Office) Problems() (problems []string) {
+	var all []lan.Peer
+	for _, roster := range o.keeper.Site().Rosters {
+		all = append(all, roster.Members()...)
+	}
+	var silent, empty []string
+	for _, peer := range slices.Compact(rosterOf(all).Members()) {
+		switch node, ok := o.keeper.Node(peer); {
+		case !ok:
+			silent = append(silent, NameOf(peer))
+		case node.Stalled:
+			problems = append(problems, NameOf(peer)+" cannot take the record; its disk may be full")
+		case node.Trust == known.Empty:
+			empty = append(empty, NameOf(peer))
+		}
+	}
+	for place, voter := range o.keeper.Site().Voters.All() {
+		if trouble := o.group.TroubleOf(place); trouble != replica.Sound && trouble.Votes() {
+			problems = append(problems, fmt.Sprintf("%s is impaired: %v", NameOf(lan.Replica(voter)), trouble))
+		}
+	}
+	if doubt := o.keeper.Site().Doubt; doubt.Open() && doubt.WentBack {
+		problems = append(problems, "no hook runs until the ground has said what the site may have forgotten")
+	} else if doubt.Open() {
+		problems = append(problems, "no hook runs until the ground has answered the crew's override")
+	}
+	if o.CanRecord() {
+		return problems
+	}
+	wait := "nothing may start, since too few keepers can rule out a newer generation"
+	if read, _ := o.keeper.Quorums(); read {
+		wait = "nothing new may begin, since too few keepers can record it"
+	}
+	if len(silent) > 0 {
+		wait += "; silent: " + strings.Join(silent, ", ")
+	}
+	if len(empty) > 0 {
+		wait += "; with an empty disk: " + strings.Join(empty, ", ")
+	}
+	return append([]string{wait}, problems...)
+}
+
+// keepers is the roster as the ground is told it.
+func (o *Office) keepers() (told message.Keepers) {
+	rosters := o.keeper.Site().Rosters
+	if len(rosters) == 0 || !rosters[0].Done {
+		return told
+	}
+	told.Number = rosters[0].Number
+	for _, index := range rosters[0].Controllers {
+		told.Controllers.Add(index)
+	}
+	for _, index := range rosters[0].Machines {
+		told.Machines.Add(index)
+	}
+	return told
+}
+
+// Describe fills in what a report says of the keepers and the controllers.
+func (o *Office) Describe(report *message.Report) {
+	voters := o.keeper.Site().Voters.All()
+	report.Keys, report.Keepers, report.Losses = o.FewestKeys(), o.keepers(), o.keeper.Site().Losses.Untold()
+	for place, peer := range o.peers {
+		if peer == nil && place != o.place() {
+			report.ControllersDown.Add(voters[place])
+		}
+	}
+	for _, number := range o.standbys() {
+		report.Standbys.Add(number)
+		if _, answers := o.keeper.Node(lan.Replica(number)); !answers {
+			report.ControllersDown.Add(number)
+			report.Problems = append(report.Problems, fmt.Sprintf("controller %d is out of reach, and cannot stand by; the voters are %d, %d and %d",
+				number, voters[0], voters[1], voters[2]))
+		}
+	}
+}
