@@ -11,6 +11,9 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
+// briefTrial is what a cluster waits between the batches of a return to a release that has served there.
+const briefTrial = 10 * time.Second
+
 // eta is when a step should be running. It is now while the report of that is on its way back.
 func (v View) eta(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) *time.Time {
 	return v.notPast(v.plannedEnd(pair, step, v.specOf(pair, step, ledger.Generation{}), forecast))
@@ -87,13 +90,26 @@ func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Dur
 	if !replacesInstances(pair, step) {
 		return each
 	}
+	var last time.Duration
+	if v.hurried(pair, step) {
+		last, each = max(0, each-briefTrial), min(each, briefTrial)
+	}
 	batch := app.Rollout.Batch(replicas)
 	remaining := time.Duration((max(0, replicas-healthy)+batch-1)/batch) * each
 	// Unless the next batch is starting, the latest is somewhere in its trial.
 	if healthy > 0 && healthy+reported.Old >= replicas {
 		remaining += each / 2
 	}
-	return remaining
+	return remaining + last
+}
+
+// hurried reports whether a step returns to a release that has served there. Only its last batch then has a whole trial.
+func (v View) hurried(pair *ledger.Pair, step ledger.Step) bool {
+	if step.Action == api.Deploy || pair.App == spec.SelfApp {
+		return false
+	}
+	served, _ := v.Ledger.Step(pair.Cluster, pair.App, step.Origin)
+	return served.Outcome.State == message.Running
 }
 
 // replacesInstances reports whether a step should find instances of an earlier one running.

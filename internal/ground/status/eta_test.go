@@ -106,3 +106,15 @@ func TestAForecastCountsTheRequiredRolloutsBeforeIt(t *testing.T) {
 		t.Errorf("four upgrades of half an hour take %v", got)
 	}
 }
+
+func TestARollbackToWhatHasServedCountsOneWholeTrial(t *testing.T) {
+	r := newRelayed(t)
+	for version := 1; version <= 2; version++ {
+		r.Submit(slow(version))
+		r.Report("a", uint64(version), message.Running, 1, version)
+	}
+	r.Submit(lt.Act(api.Rollback, "a"))
+	if got := r.row("a").ETA.Sub(r.Fixture.Now); got != 12*time.Minute+20*time.Second {
+		t.Errorf("it takes %v", got)
+	}
+}
