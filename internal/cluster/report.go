@@ -37,6 +37,7 @@ type reporter struct {
 	logs, answers []uint64
 	// problems are the cluster's as last seen, and troubles all that the last report had.
 	problems, troubles []string
+	outages            outages
 	// keys is the count that it last looked at.
 	keys uint32
 	// overrideHeard is the time of the last override that the ground has confirmed.
@@ -147,7 +148,7 @@ func (r *reporter) poster(troubles []string) func(kind message.Kind, to contact.
 func (r *reporter) postReport() {
 	c := r.c
 	c.holdings.refresh()
-	report := c.report()
+	report := r.outages.mark(c.report())
 	troubles := slices.Clone(report.Problems)
 	for _, status := range report.Apps {
 		if status.Stuck || status.Runs.Failing || status.State.Settled() && status.Note != "" {

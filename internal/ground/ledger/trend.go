@@ -9,9 +9,10 @@ type Trend struct {
 	// instances healthy than MostHealthy. So one that keeps crashing does not seem to get on.
 	Advanced    int64 `cbor:"1,keyasint,omitempty"`
 	MostHealthy int   `cbor:"2,keyasint,omitempty"`
-	// Rollout and Run are the latest failures that began and ended between two reports.
+	// Rollout, Run and Outage are the latest failures that began and ended between two reports.
 	Rollout PastFailure `cbor:"3,keyasint,omitzero"`
 	Run     PastFailure `cbor:"4,keyasint,omitzero"`
+	Outage  PastFailure `cbor:"5,keyasint,omitzero"`
 }
 
 // PastFailure is one that was over by the time that the ground heard of it.
@@ -36,6 +37,9 @@ func (p *Pair) trend(status message.AppStatus) Trend {
 	}
 	if status.Runs.Failures > was.Runs.Failures && !status.Runs.Failing && !was.Runs.Failing {
 		trend.Run = PastFailure{Heard: moment.Received}
+	}
+	if seenDown := was.LastDown != 0 && was.Healthy+was.Old == 0; status.LastDown > was.LastDown && status.Healthy+status.Old > 0 && !seenDown {
+		trend.Outage = PastFailure{Heard: moment.Received}
 	}
 	for _, outcome := range status.Outcomes {
 		wasOpen := outcome.Generation == was.Generation && was.State == message.RollingOut && !was.Reverting

@@ -220,6 +220,8 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 	kinds := troublesOf(pair)
 	if v.lacksInstances(pair) {
 		kinds = append(kinds, api.AppDegraded)
+	} else if pair.Shown != nil && v.isRecent(pair.Shown.Trend.Outage) {
+		alerts = append(alerts, pastOutage(pair))
 	}
 	if v.jobFails(pair) {
 		kinds = append(kinds, api.JobFailed)
@@ -238,6 +240,9 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		}
 		alert.Down = kind == api.AppDegraded && seen.Serving == 0
 		alert.Gist = gistOf(alert, pair.Shown.Status)
+		if kind == api.AppDegraded && !alert.Down && v.isRecent(pair.Shown.Trend.Outage) {
+			alert.Message, alert.Gist = alert.Message+"; "+pastOutage(pair).Message, alert.Gist+pastOutage(pair).Gist
+		}
 		// A fix that is on its way does not make a failure old news.
 		if step.Generation > seen.Generation {
 			alert.Message += fmt.Sprintf("; generation %d is pending", step.Generation)

@@ -140,6 +140,17 @@ func (v View) pastFailure(pair *ledger.Pair) (alert api.Alert, recent bool) {
 	return alert, step.Outcome.State == message.Failed
 }
 
+// pastOutage is the alert of an app that went down, and came back, between two reports.
+func pastOutage(pair *ledger.Pair) api.Alert {
+	alert, shown := alertOn(pair, api.AppDegraded), pair.Shown.Status
+	alert.Since, alert.Gist = api.Unix(pair.Shown.Trend.Outage.Heard), "was down"
+	alert.Message = fmt.Sprintf("it was down between two reports, with 0 of %d healthy", max(1, shown.Replicas))
+	if shown.LastDown != 0 {
+		alert.Message += ", last at " + api.Unix(shown.LastDown).Format(time.RFC3339)
+	}
+	return alert
+}
+
 // lossAlerts names the apps of which a cluster has had a newer generation than the ground knows,
 // begun or not. Each lasts until an operator says again what is wanted there.
 func (v View) lossAlerts(site *ledger.Site) (alerts []api.Alert) {

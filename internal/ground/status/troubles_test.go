@@ -221,3 +221,21 @@ func TestARolloutThatIsNotStuckExcusesOnlyTheOutageThatItNeeds(t *testing.T) {
 		r.want(degraded)
 	}
 }
+
+func TestAnOutageBetweenReportsIsAlertedOnce(t *testing.T) {
+	r := installed(t)
+	hear := func(healthy int, lastDown int64) {
+		status := serving(healthy, "")
+		status.LastDown = lastDown
+		r.later(message.Report{}, status)
+	}
+	hear(0, 1)
+	r.note(degraded)
+	hear(3, 2)
+	r.note() // that one was seen
+	hear(3, 3)
+	r.note(degraded)
+	r.Fixture.Now = r.Fixture.Now.Add(15 * time.Minute)
+	hear(3, 3)
+	r.note()
+}

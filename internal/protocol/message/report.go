@@ -156,6 +156,9 @@ type AppStatus struct {
 	Reverting bool `cbor:"32,keyasint,omitempty"`
 	// Unproven is true until a scheduled job has succeeded in a run of this generation's version. It opens no wave meanwhile.
 	Unproven bool `cbor:"33,keyasint,omitempty"`
+	// LastDown is when the reporter last found the app with no healthy instance, outside a rollout or a
+	// restart, in Unix seconds. So a report that replaces another hides no outage.
+	LastDown int64 `cbor:"154,keyasint,omitempty"`
 	// Restarting is true while an operator's restart replaces the instances.
 	Restarting bool `cbor:"152,keyasint,omitempty"`
 	// Cause is that of Generation's failure, from the moment that it begins to be reverted.

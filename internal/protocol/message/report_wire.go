@@ -26,6 +26,7 @@ type wireReport struct {
 	Reverting  map[int]bool    `cbor:"132,keyasint,omitempty"`
 	Restarting Bitmap          `cbor:"152,keyasint,omitempty"`
 	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
+	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 }
@@ -46,7 +47,11 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
 	var restarting, unproven Bitmap
+	lastDown := map[int]int64{}
 	for i, app := range r.Apps {
+		if app.LastDown != 0 {
+			lastDown[i] = app.LastDown
+		}
 		if app.Restarting {
 			restarting.Add(i)
 		}
@@ -74,7 +79,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Causes: causes,
+		Causes: causes, LastDown: lastDown,
 	}), nil
 }
 
@@ -93,6 +98,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
 		r.Apps[i].Forgotten, r.Apps[i].Reverting = read.Forgotten[i], read.Reverting[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
+		r.Apps[i].LastDown = read.LastDown[i]
 	}
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]
