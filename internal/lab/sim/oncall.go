@@ -71,6 +71,18 @@ func (c *commander) look(cluster string) {
 	c.Looks[cluster] = looks
 }
 
+func (c *commander) noteSuccess(row api.Status) {
+	if row.Observed == nil || row.Observed.State != api.StateRunning {
+		return
+	}
+	same := func(s usage.Success) bool {
+		return s.Cluster == row.Cluster && s.App == row.App && s.Generation == row.Observed.Generation
+	}
+	if !slices.ContainsFunc(c.Successes, same) {
+		c.Successes = append(c.Successes, usage.Success{At: c.now(), Cluster: row.Cluster, App: row.App, Generation: row.Observed.Generation})
+	}
+}
+
 // witnessRetirements tells the check of the rosters which machines are rightly no keepers.
 func (c *commander) witnessRetirements(cluster string, look usage.Look) {
 	for _, machine := range look.Report.Retired.Members() {

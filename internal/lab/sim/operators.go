@@ -145,7 +145,11 @@ func (rd *reader) ask(wanted row) {
 }
 
 func (rd *reader) note(status api.Status, asked time.Duration) {
-	if asked < 0 || rd.run.isCommanded(status.App) {
+	if asked < 0 {
+		return
+	}
+	if rd.run.isCommanded(status.App) {
+		rd.run.commander.noteSuccess(status)
 		return
 	}
 	if status.App == spec.SelfApp {

@@ -34,7 +34,7 @@ func (p *placement) checkReplicas() {
 		}
 		switch {
 		case before == nil || p.gaveUp(before, process):
-		case before.runsAt(t) && !process.Once:
+		case before.runsAt(t) && !process.Once && !before.Once:
 			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
 		case before.Data != process.Data:
 			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
@@ -57,7 +57,8 @@ func (p *placement) gaveUp(before, next *Process) bool {
 	unsynced := !before.Found && p.suffered(before.Machine, before.From, before.From+lookEvery)
 	// An old disk with an earlier directory of the same replica looks like any restart.
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
-	told := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk) && p.toldOfLoss(before.From, next.From)
+	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
+	told := wiped && (p.toldOfLoss(before.From, next.From) || p.nobodyKnows(before, next))
 	decided := slices.ContainsFunc(p.given(next.From, Adopt, Discard), func(g *Given) bool { return !g.Crew || g.To >= before.From })
 	givenUp := purged || lowered && setAside || decided || p.mayHaveRetired(before.Machine, before.From, next.From)
 	return givenUp || unsynced || oldDirectory || told || p.wasStateless(before, next)
@@ -68,6 +69,15 @@ func (p *placement) toldOfLoss(from, to time.Duration) bool {
 	says := func(loss message.Loss) bool { return loss.Kind == message.LostData && loss.App == p.app }
 	return p.mayHaveForgotten(to, to+mending) ||
 		slices.ContainsFunc(p.looksAround(from, to+lookEvery), func(l Look) bool { return slices.ContainsFunc(l.Report.Losses, says) })
+}
+
+// nobodyKnows reports whether all word of a replica's data may have gone with the cluster's disks. The
+// ground knows at most that a generation ran, and not that an older directory had been left for a newer one.
+func (p *placement) nobodyKnows(before, next *Process) bool {
+	heard := slices.ContainsFunc(p.log.Successes, func(s Success) bool {
+		return s.Cluster == p.cluster && s.App == p.app && s.Generation == before.Generation && s.At < before.To
+	})
+	return p.mayHaveForgotten(before.From, next.From) && (!heard || next.Found || p.log.Restored != 0)
 }
 
 // wasStateless reports whether the app may have gone to a spec that is not stateful between two

@@ -23,6 +23,7 @@ type Log struct {
 	Given     []*Given
 	Processes []*Process
 	Deletions []Deletion
+	Successes []Success
 	// Looks has each cluster's.
 	Looks  map[string][]Look
 	Faults []scenario.Fault
@@ -98,6 +99,13 @@ type Deletion struct {
 	Cluster, App string
 	Data         int
 	SetAside     bool
+}
+
+// Success is when the ground first showed that a generation was running.
+type Success struct {
+	At           time.Duration
+	Cluster, App string
+	Generation   uint64
 }
 
 // Look is what `site status` showed the crew, each minute from From until To.
