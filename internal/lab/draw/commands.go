@@ -34,12 +34,13 @@ var themes = []theme{
 	{steps: "deploy gated gated gated required rollback cancel remove staged-removal pause resume next-wave reprioritise waive", keys: "flaw hook kind needs onFailure"},
 	{steps: "deploy deploy scale restart drain retire enlist hold release revert off cut", keys: "replicas stateful stateful zone port flaw hook onFailure kubernetes"},
 	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind stateful zone flaw hook needs needs discover port"},
-	{steps: "deploy scale remove off off dead retire enlist wipe adopt discard", keys: "replicas replicas hook zone kind"},
+	{steps: "deploy scale remove off off retire enlist wipe adopt discard", keys: "replicas replicas hook zone kind"},
 	{steps: "deploy remove remove rollback mute", keys: "flaw", quiet: true},
 	{steps: "off off retire lose-disks", keys: "replicas", quiet: true},
 	{steps: "empty-controllers empty-controllers drain drain hold restart lose-disks old-disk old-disk", keys: "replicas", quiet: true},
 	{steps: "deploy deploy gated rollback staged-removal lose-disks", keys: "flaw flaw hook kind", quiet: true},
 	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
+	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 }
 
 // commandDrawer draws a theme's steps, one at each of some times.
@@ -55,6 +56,7 @@ type commandDrawer struct {
 	later []time.Duration
 	// lost is when the first cluster last lost its disks.
 	lost time.Duration
+	dead int
 }
 
 // drawTimes sets the duration too. Commands come in bursts, which meet rollouts under way, and far
@@ -175,8 +177,12 @@ func (c *commandDrawer) fault(kind string, local usage.Command) {
 			d.at(c.now, f)
 		}
 	case "dead":
-		local.Verb, local.Fault, local.For = usage.Strike, scenario.PowerOff, forGood
-		c.add(local)
+		if c.dead++; c.dead < home.machines {
+			local.Verb, local.Fault, local.For = usage.Strike, scenario.PowerOff, forGood
+			c.add(local)
+		}
+	case "blackout":
+		d.at(c.now, d.powerCut(home, lan.Replicas)...)
 	case "lose-disks":
 		local.Machine, local.For, c.lost = 0, d.span(time.Second, 2*time.Minute), c.now
 		if c.add(local); d.chance(0.5) { // the ground has not heard what came before

@@ -201,6 +201,18 @@ func (f *fetcher) download(at time.Duration, then func()) {
 	}, then)
 }
 
+// discardFetch gives up the fetch that a purge's refusal names, as that advises. It reports whether it names one.
+func (r *run) discardFetch(g *ground.Ground, app string, refusal error) bool {
+	var request uint64
+	if _, err := fmt.Sscanf(refusal.Error(), "request %d is still fetching", &request); err != nil {
+		return false
+	}
+	g.Discard(administrator, api.Discard{Request: request}, func(err error) {
+		r.world.Logger("lab").Info("discarding a fetch", "app", app, "request", request, "error", err)
+	})
+	return true
+}
+
 func (f *fetcher) broke(promise score.Promise, format string, args ...any) {
 	text := fmt.Sprintf("the fetch from %s at %.0f s %s", f.Cluster, f.At.Seconds(), fmt.Sprintf(format, args...))
 	f.findings = append(f.findings, score.Finding{Promise: promise, Text: text})

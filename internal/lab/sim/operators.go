@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -74,7 +75,13 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 			return
 		}
 		submission := appProgram.Submission(r.scenario.App(op.App), op, release)
+		submission.RequestID = cmp.Or(r.resubmitted[op], submission.RequestID)
 		n.ground.Submit(api.Administrator(op.Operator), submission, func(saved api.Saved, err error) {
+			if op.Purge && api.KindOf(err) == api.Conflict && r.discardFetch(n.ground, op.App, err) {
+				r.resubmitted[op] = submission.RequestID + "-again" // the ground would repeat its refusal of the same one
+				finish(play.Answer{})
+				return
+			}
 			r.noteForecasts(op, saved)
 			finish(play.AnswerOf(saved, err))
 		})

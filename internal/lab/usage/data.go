@@ -53,8 +53,9 @@ func (p *placement) gaveUp(before, next *Process) bool {
 		return in.Verb == Deploy && in.From < next.From && in.settings.Replicas <= number
 	})
 	setAside := slices.ContainsFunc(p.log.Deletions, func(d Deletion) bool { return d.Data == before.Data && d.SetAside })
-	// A power cut just after its first start takes a directory that was not yet synced.
-	unsynced := !before.Found && p.suffered(before.Machine, before.From, before.From+lookEvery)
+	// A fault just after a replica's first start can take its directory before that is synced, or on record.
+	earliest := first(p.processes, func(e *Process) bool { return e.Data == before.Data && e.Replica == before.Replica })
+	unsynced := before.From < earliest.From+lookEvery && p.suffered(before.Machine, before.From, before.From+lookEvery)
 	// An old disk with an earlier directory of the same replica looks like any restart.
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
 	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)

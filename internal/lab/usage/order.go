@@ -115,11 +115,12 @@ func (p *placement) mayFail(in *intent) bool {
 	flawed := !settings.works() || settings.Hook == Fails
 	// A stateful replica keeps its machine, which may lack the label or the port.
 	misplaced := settings.Stateful && (settings.Zone != "" || settings.Port != 0 || len(p.site.given(over, Retire)) > 0)
+	unequipped := settings.Kubernetes && len(p.site.given(over, Retire)) > 0
 	// A restored ground may have chosen the wrong release to go back to.
 	guessed := in.Verb != Deploy && p.log.Restored != 0
 	// A hook whose machine was retired, or that a cluster may have run and forgotten, has an unknown outcome.
 	unknown := (settings.Job || settings.Hook != "") && (p.mayHaveForgotten(0, over) || len(p.site.given(over, Retire)) > 0 || p.changedEpoch(in.From, over))
-	return flawed || misplaced || guessed || unknown || p.disturbed(in.From, over) || len(p.given(over, Revert)) > 0
+	return flawed || misplaced || unequipped || guessed || unknown || p.disturbed(in.From, over) || len(p.given(over, Revert)) > 0
 }
 
 // changedEpoch reports whether the cluster's epoch changed in some time.

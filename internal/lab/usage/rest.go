@@ -91,6 +91,9 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	case message.ForResume:
 		withdrawn := in != p.intents[len(p.intents)-1] && in.Verb == Remove
 		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || !p.succeededOnCanaries(in))
+	case message.ForRelease: // the ground need not send one that is held back behind a newer generation
+		heldBack := in.wave > 1 || p.steered(in, Pause, Never) || in.origin != nil && in.origin.Needed != 0
+		return heldBack && in != p.intents[len(p.intents)-1]
 	case message.ForNeed:
 		needed := p.apps[Other(p.app)]
 		runs := needed.intent(look.app(needed.app).Generation)
@@ -156,10 +159,23 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 		return "status does not count what serves"
 	case len(live) > wanted:
 		return "it has too many instances"
-	case p.serving(now) < wanted && (!explained || settings.Port == 0 && !settings.Stateful && !p.disturbed(0, now)):
+	case p.serving(now) < wanted-p.portsTaken(settings) && (!explained || !settings.Stateful && !p.disturbed(0, now)):
 		return "it lacks replicas"
 	}
 	return ""
+}
+
+// portsTaken counts the machines on which the other app may keep some settings' port.
+func (p *placement) portsTaken(settings Settings) int {
+	other := p.apps[Other(p.app)]
+	if !slices.ContainsFunc(other.intents, func(in *intent) bool { return settings.Port != 0 && in.settings.Port == settings.Port }) {
+		return 0
+	}
+	machines := map[int]bool{}
+	for _, process := range other.processes {
+		machines[process.Machine] = true
+	}
+	return len(machines)
 }
 
 // misreverted is misrun for a cluster that has chosen its own release.
