@@ -83,6 +83,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A shim for each instance](shim.md)
 - [Containers as supervised processes](containers.md)
 - [Kubernetes as a runtime](kubernetes.md)
+- [Kubernetes converges on a plan](kubernetes-plan.md)
 - [Running charts with nobody there](charts.md)
 
 ## Keys and upgrades

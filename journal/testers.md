@@ -72,8 +72,4 @@ Most come from reading the code.
 - An intent's list of what it also undoes has no bound.
 - After the replicas restarted, one `deploy` said that it waited behind 4 MB when 3 kB were queued.
 
-**Kubernetes**
-- The first seconds of an API server's hang count against a deadline, so a short one can fail a sound release. That was seen in 2 of 5 runs with 15 s.
-- A bare ReplicaSet whose template was edited by hand to the new value may not roll. Reverting its first change rolls the good pods.
-- A `restart` that is the first thing to reach an inventory of 7496711 may run upgrade hooks.
-- U+2028 in a JSON manifest loses the spaces around it.
+**Kubernetes** had four, which [have been followed](kubernetes-plan.md). A server's hang, a bare set's rolling and U+2028 are fixed. A `restart` did not prove to be taken for an upgrade.

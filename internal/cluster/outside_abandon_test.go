@@ -53,3 +53,11 @@ func TestARemovalSaysWhatItCouldNotDeleteOutside(t *testing.T) {
 	s.expect(2, message.Removed)
 	contains(t, fmt.Sprintf("%+v", s.status()), "a Widget stays")
 }
+
+func TestARestartedInstanceIsStillOfTheLastGoodVersion(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.ask(message.Request{ID: 1, Action: message.Restart, App: web})
+	s.Run(time.Hour)
+	equal(t, "its restart, and whether it is good", fmt.Sprint(s.instances(web)[0].Restart, s.instances(web)[0].Good), "1 true")
+}

@@ -13,3 +13,5 @@
 **Still open.** A release or a revert that drops such an object is applied, and is unhealthy until the object can be read. Calling it healthy would hide what is left unpruned, and pruning the rest could take the object's operator.
 
 **Tests.** `TestKnownBugAnObjectThatCannotBeReadKeepsTheReleaseThatDropsItUnhealthy`. `TestAnAggregatedAPIThatIsDown`: `own`, `dropping`, `stranger`. `TestWhich503IsAnOutage`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

@@ -9,3 +9,5 @@
 **Cost.** A field each in the record, the order and the slot. A removal first checks or fetches one release.
 
 **Tests.** `TestTheMachineThatCarriesOutARemovalHasItsHooksImages`, `TestARemovalGoesOnWithoutAReleaseThatCannotBeFetched`, `TestHooksAndJobs/elsewhere`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

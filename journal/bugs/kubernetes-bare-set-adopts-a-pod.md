@@ -9,3 +9,5 @@
 **Meanwhile.** Give the set a selector that the Pod does not match.
 
 **Test.** `TestKnownBugsOfAKubernetesRollout/adopted-pod`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

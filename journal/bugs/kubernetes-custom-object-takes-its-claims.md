@@ -13,3 +13,5 @@ The tester of this fix showed that a claim which the object only shared with ano
 **Test.** `TestWorkAndDataThatAnotherObjectStandsFor`: `owned`, `kept`. `TestAnObjectThatCannotBeRead`: `converted`.
 
 **Checked** by a second reader. `owned` fails if a pod, or one of the app's objects, counts as an owner that stays. `converted` never ends without the bound on the wait. It passed when the owners were read past that bound, which `stranger` in `TestAnAggregatedAPIThatIsDown` now catches.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

@@ -9,3 +9,5 @@
 **Meanwhile.** `restart` makes the set again. Give the new workload other labels than the old one's.
 
 **Test.** `TestKnownBugsOfAKubernetesRollout/adopted-set`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

@@ -9,3 +9,5 @@
 **Cost.** One more read for each workload that is made without `replicas`. In a later generation, a template that does not fit still loses what others put in it, as a replacement does: nothing tells that from a default.
 
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `scaled`, `retried`. `TestWhatUndoingAFailureLeaves`: `rescaled`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

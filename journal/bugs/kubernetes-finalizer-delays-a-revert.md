@@ -5,3 +5,5 @@
 **Left as it is.** That is the third of the deadline that [finalizers get](kubernetes-pruned-before-proof.md), and the wait for the next try. Nothing says which workload is an object's operator. Pruning it first would leave the object, and whatever it stands for, for good. The manual gives the bound.
 
 **Test.** `TestKnownBugsOfAKubernetesRollout`: `finalizer`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

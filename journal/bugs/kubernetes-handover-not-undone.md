@@ -15,3 +15,5 @@ The same tester (find 5) showed that [a field that a later version dropped](kube
 **Cost.** One Secret for each such object, for as long as that lasts. A list is one field, so what others added to it meanwhile is undone. Claims, volumes and definitions are not restored, since their changes may be one-way. The permit and the inventory have a field more; a controller on 7496711 does not set it.
 
 **Tests.** `TestWhatIsDeletedAndWhatIsSpared`: `restored`, `restored-set`, `again`, `unseen`, `inherited`. `TestWhatUndoingAFailureLeaves`: `placeholder`. `TestAnInstanceKnowsWhetherItsGenerationIsARollback`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

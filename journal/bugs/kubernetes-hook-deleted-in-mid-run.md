@@ -11,3 +11,5 @@
 **Still open.** Nothing tells a slow hook from a hung one, so any bound deletes some, and none keeps out the mending release. Running both at once, under two names, would have two migrations on one database. Neither was built.
 
 **Tests.** `TestWorkAndDataThatAnotherObjectStandsFor`: `migrating`. `TestKnownBugsOfAKubernetesRollout`: `slow-hook`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

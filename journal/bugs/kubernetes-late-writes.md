@@ -15,3 +15,5 @@ Reading showed that an object which the late write made again stayed for good, i
 **Tests.** `TestAnInstanceThatWasOvertaken`: `frozen`, `pruned`, `removed`, `late-set`. `TestAPurgeTakesAHandedOverClaimAfterALateWriteIsUndone`. `TestKnownBugsOfAKubernetesRollout`: `late-write`.
 
 **Checked** by a second reader. It fails without the read before each object, and without taking the holder away.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

@@ -12,3 +12,5 @@
 **Still open.** Of two manifests for one object, the second wins, as with kubectl. A refusal was tried and undone: the tester of this fix (find 2) showed that it took down an app that 7496711 ran so, since that left no record of its good versions.
 
 **Tests.** `TestAManifestThatWouldHaveNoEffect`, `TestAHiddenManifestIsNamed`. `TestKnownBugsOfAKubernetesRollout`: `twins`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

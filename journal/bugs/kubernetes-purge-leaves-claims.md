@@ -14,3 +14,5 @@
 **Such a purge was still a plain success.** It now ends by listing the claims that remain, in every namespace that the kubeconfig may read. Its outcome names those that have the app's label, and those of no app that are named as a set's are and that nothing uses. None is deleted. Nothing tells a cluster on which 7496711 ran from another, so every purge does this, and may name a claim that someone else abandoned. Tests: `TestAPurgeNamesTheClaimsThatMayBeLeft`, `TestAPurgeSaysWhatItMayHaveLeftOutside`.
 
 **Checked** by a second reader. The first of those fails if the runtime lists nothing, and the second if the agent or the status drops the note.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

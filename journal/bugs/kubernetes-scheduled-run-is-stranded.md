@@ -11,3 +11,5 @@
 **Cost.** A list of pods at each check while a run is active.
 
 **Tests.** `TestKnownBugARunOfAnEarlierImageStaysStranded`. `TestARunThatWasScheduledWhileItsMachineWasDownPullsFromTheNext`.
+
+**Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.

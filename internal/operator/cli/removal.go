@@ -11,7 +11,7 @@ import (
 )
 
 // printRemovals says what a removal would do in Kubernetes, once for all the clusters on which that is the same.
-func printRemovals(w io.Writer, targets []api.Target, abandon bool) {
+func printRemovals(w io.Writer, targets []api.Target, submission api.Submission) {
 	targets = slices.DeleteFunc(slices.Clone(targets), func(target api.Target) bool { return target.Removal == nil })
 	for len(targets) > 0 {
 		var clusters []string
@@ -30,11 +30,14 @@ func printRemovals(w io.Writer, targets []api.Target, abandon bool) {
 			}
 		}
 		first, last := "runs first", "runs last"
-		if abandon {
+		if submission.Abandon {
 			first, last = "skips", "skips"
 		}
 		list(first, removal.Before...)
 		list("deletes", removal.Deletes...)
+		if submission.Purge {
+			list("deletes", "any data that earlier generations or the app's operators have left")
+		}
 		list(last, removal.After...)
 		list("keeps", removal.Keeps...)
 		if removal.Unread != "" {

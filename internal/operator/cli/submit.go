@@ -120,6 +120,6 @@ func (o *submitOptions) report(ctx context.Context, term *terminal, submission a
 		}
 		fmt.Fprintf(w, heading, saved.Generation, saved.App)
 		printTargets(w, saved)
-		printRemovals(w, saved.Clusters, submission.Abandon)
+		printRemovals(w, saved.Clusters, submission)
 	})
 }

@@ -100,7 +100,7 @@ func (c *converger) settle(ctx context.Context) plan.Plan {
 // Withdraw implements agent.Withdrawer.
 func (r *Runtime) Withdraw(w agent.Withdrawal, done func(string, error)) {
 	c := r.newConverger(plan.Desired{
-		App: w.App, Generation: w.Generation, Purge: w.Data, Rollback: w.Undoes, Abandon: w.Abandon,
+		App: w.App, Generation: w.Generation, Purge: w.Data, Rollback: w.Undoes, Abandon: w.Abandon && !w.Undoes,
 		Deadline: time.Duration(spec.DefaultApp().Rollout.Deadline),
 	}, io.Discard)
 	if tried := r.withdrawing[w.App]; tried != nil && tried.desired.Generation == w.Generation {

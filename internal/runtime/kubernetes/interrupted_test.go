@@ -33,6 +33,8 @@ type step struct {
 	good, reverts, purge bool
 	// verdict is part of the last check's. ran are the Jobs that it runs, and lost the claims that it deletes.
 	verdict, ran, lost string
+	// replicas are the Deployment's afterwards.
+	replicas int64
 }
 
 func (s step) desired() plan.Desired {
@@ -84,6 +86,7 @@ func (f *fake) state() []string {
 	lines := []string{fmt.Sprint(f.ran, slices.Sorted(slices.Values(f.lost)))}
 	for _, object := range f.sorted() {
 		object = object.Clone()
+		object["scaledBy"] = kube.Managers(object, "spec", "replicas")
 		for _, field := range []string{"resourceVersion", "creationTimestamp", "managedFields"} {
 			delete(object.Map("metadata"), field)
 		}
@@ -144,17 +147,17 @@ func life() []step {
 	broken := chart("broken", namespace("high"), workload("Deployment", "other", kubetest.Broken, "replicas: 2"), set("db", "two", "Delete"), widget, given,
 		object("admissionregistration.k8s.io/v1", "ValidatingWebhookConfiguration", "policy", ""))
 	return []step{
-		{name: "a broken install", generation: 1, manifests: []string{given, namespace("high"), workload("Deployment", "d", kubetest.Broken, "")}, verdict: "0 of 1 pods",
+		{name: "a broken install", replicas: 1, generation: 1, manifests: []string{given, namespace("high"), workload("Deployment", "d", kubetest.Broken, "")}, verdict: "0 of 1 pods",
 			crew: byHand("ConfigMap", "given", "theirs", "data", "a")},
 		{name: "its undoing", generation: 1},
-		{name: "an install", generation: 2, manifests: one, good: true, ran: "migrate once seed"},
-		{name: "a broken upgrade", generation: 3, manifests: broken, verdict: "0 of 2 pods", ran: "migrate once", crew: byHand("Deployment", "web", 5, "spec", "replicas")},
-		{name: "its revert", generation: 3, manifests: one, reverts: true, ran: "undo once"},
-		{name: "a broken migration", generation: 4, manifests: []string{job("migrate", kubetest.Broken, "helm.sh/hook: pre-upgrade, helm.sh/hook-delete-policy: hook-failed", "")}, verdict: "it failed", ran: "migrate"},
-		{name: "that one's revert", generation: 4, manifests: one, reverts: true, ran: "undo"},
-		{name: "an upgrade that names the replicas", generation: 5, manifests: chart("two", workload("Deployment", "d", "two", "replicas: 3"), set("next", "two", "Retain")), good: true,
+		{name: "an install", replicas: 1, generation: 2, manifests: one, good: true, ran: "migrate once seed"},
+		{name: "a broken upgrade", replicas: 2, generation: 3, manifests: broken, verdict: "0 of 2 pods", ran: "migrate once", crew: byHand("Deployment", "web", 5, "spec", "replicas")},
+		{name: "its revert", replicas: 5, generation: 3, manifests: one, reverts: true, ran: "undo once"},
+		{name: "a broken migration", replicas: 5, generation: 4, manifests: []string{job("migrate", kubetest.Broken, "helm.sh/hook: pre-upgrade, helm.sh/hook-delete-policy: hook-failed", "")}, verdict: "it failed", ran: "migrate"},
+		{name: "that one's revert", replicas: 5, generation: 4, manifests: one, reverts: true, ran: "undo"},
+		{name: "an upgrade that names the replicas", replicas: 3, generation: 5, manifests: chart("two", workload("Deployment", "d", "two", "replicas: 3"), set("next", "two", "Retain")), good: true,
 			ran: "migrate once seed", crew: byHand(kube.Claim, "operated", "1Gi", storagePath...)},
-		{name: "one that does not", generation: 6, manifests: chart("three", workload("Deployment", "d", "two", ""), set("next", "two", "Retain")), good: true, ran: "migrate once seed"},
+		{name: "one that does not", replicas: 3, generation: 6, manifests: chart("three", workload("Deployment", "d", "two", ""), set("next", "two", "Retain")), good: true, ran: "migrate once seed"},
 		{name: "a removal", generation: 7, ran: "backup sweep"},
 		{name: "a purge", generation: 8, purge: true, lost: "data-db-0 data-next-0 operated"},
 	}
@@ -172,6 +175,9 @@ func TestAPlanConvergesWhereverItIsInterrupted(t *testing.T) {
 		want := whole.state()
 		if (verdict == nil) != (s.verdict == "") || !strings.Contains(fmt.Sprint(verdict), s.verdict) || want[0] != "["+s.ran+"] ["+s.lost+"]" {
 			t.Fatalf("%s: the verdict is %v, and it ran and deleted %s", s.name, verdict, want[0])
+		}
+		if got := whole.objects[kube.Ref{APIVersion: "apps/v1", Kind: "Deployment", Namespace: "default", Name: "web"}].Number("spec", "replicas"); got != s.replicas {
+			t.Fatalf("%s leaves %d replicas", s.name, got)
 		}
 		for write, reached := 1, true; reached; write++ {
 			for way := range 4 {

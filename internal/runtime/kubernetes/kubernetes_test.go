@@ -36,8 +36,8 @@ type machine struct {
 	app string
 	// releases has a directory for each, so that the same manifests are the same release.
 	releases string
-	// rollback is a generation that is one, revert one that has failed, and restart the last request for that.
-	rollback, revert, restart uint64
+	// rollback is a generation that is one, revert one that has failed, abandon one with --abandon, and restart the last request for that.
+	rollback, revert, abandon, restart uint64
 	// kubeconfig reaches the cluster, and env and sealed are the next version's.
 	kubeconfig string
 	env        map[string]string
@@ -71,7 +71,7 @@ func (m *machine) release(manifests ...string) string {
 
 func (m *machine) instance(generation uint64) agent.Instance {
 	started := agent.Instance{App: m.app, Generation: generation, Env: m.env, Rollback: generation == m.rollback, Reverts: generation == m.revert, Restart: m.restart}
-	started.Spec.Env, started.Spec.Sealed = m.env, m.sealed
+	started.Spec.Env, started.Spec.Sealed, started.Abandon = m.env, m.sealed, generation == m.abandon
 	return started
 }
 

@@ -99,13 +99,15 @@ func onlyAnOperatorGivesUpARunningHook(m *machine) {
 	m.stalls("it has not completed", 2, job("migrate", kubetest.Endless, "helm.sh/hook: pre-upgrade", ""))
 	m.awaitPods(1, kube.IsUnderWay)
 	uid := m.uid(name)
-	m.driven(2, good...).lastGood().waits(waiting).skip(deadline / 2).ends()
+	m.revert, m.abandon = 2, 2
+	m.driven(2, good...).waits(waiting).skip(deadline / 2).ends()
 	m.settle(3, configMap("hookless"))
 	m.driven(4, hook("migrate", "pre-upgrade", "")).waits(waiting).skip(10 * deadline).waits(waiting)
 	m.driven(5, hook("renamed", "pre-upgrade", "")).waits(waiting).skip(10 * deadline).waits(waiting)
 	m.removal(6, true).waits(waiting).skip(10 * deadline).waits(waiting)
 	m.equal("the running hook, and what ran", []any{m.uid(name), m.k.Ran(m.app)}, "["+uid+" [migrate]]")
-	m.driven(7, hook("renamed", "pre-upgrade", "")).abandoning().ends()
+	m.abandon = 7
+	m.driven(7, hook("renamed", "pre-upgrade", "")).ends()
 	m.equal("the hook once it is abandoned, and what ran", []any{m.uid(name), m.k.Ran(m.app)}, "[ [migrate renamed]]")
 }
 

@@ -30,7 +30,7 @@ const (
 var errOthersField = errors.New("which someone else has set")
 
 // passingFields are bookkeeping, which Kubernetes and its tools write again or do not need.
-var passingFields = regexp.MustCompile(`^spec\.replicas$|^metadata\.(finalizers|ownerReferences|labels\.lodestar/)|annotations\.(lodestar/|deprecated\.|(kubectl|deployment)\.kubernetes\.io/)`)
+var passingFields = regexp.MustCompile(`^spec\.replicas$|^metadata\.(finalizers|ownerReferences|labels\.lodestar/)|annotations\.(lodestar/|meta\.helm\.sh/|deprecated\.|(kubectl|deployment)\.kubernetes\.io/)`)
 
 func fieldHash(field kube.Field) string {
 	sum := digest.Of([]byte(strings.Join(field, "\n")))

@@ -72,10 +72,10 @@ func (p *planner) changePod(pod, live kube.Object) error {
 			images = append(images, strings.TrimPrefix(container.Text("image"), p.Registry))
 		}
 		if pod.Annotate(workAnnotation, digest.Of(wire.Encode(images)).String()); differs(workAnnotation) {
-			if _, err := p.try(kube.Save(beside(pod)), "afresh"); err != nil {
+			if err := p.couldCreate(pod); err != nil {
 				return err
 			}
-			return p.replace(pod, live, nil, errors.New("it runs once, and its images have changed"))
+			return p.replace(pod, live, errors.New("it runs once, and its images have changed"))
 		}
 	} else if p.Restart != 0 && differs(restartAnnotation) {
 		if !p.inv.wasHandedOver(live) && !live.Kept() { // the manifest of one that was handed over may not be all of it

@@ -81,10 +81,10 @@ func (p *planner) letGo(ref kube.Ref, pass *pruning) (over bool, _ error) {
 		}
 	}
 	err = p.deleteSafely(live)
-	if isCustom(ref) && !isLasting(err) {
-		_ = p.awaitCustom(ref, pass, err)
-	} else if isCustom(ref) {
+	if isCustom(ref) && isLasting(err) && p.isRemoval() { // it is tried again, and will need its operator then
 		pass.leaving = append(pass.leaving, ref)
+	} else if isCustom(ref) {
+		_ = p.awaitCustom(ref, pass, err)
 	}
 	return false, err
 }

@@ -120,11 +120,7 @@ func (p *planner) apply(manifest, live kube.Object) error {
 // manifest's, since the server's defaults there may not fit the rest, as rollingUpdate does not fit Recreate. If that
 // would not do, a field is immutable, and the object is replaced.
 func (p *planner) refit(manifest, live kube.Object, refusal error) error {
-	// Nothing is given up for a manifest that is wrong in itself.
-	fresh, err := p.try(kube.Save(beside(manifest)), "afresh")
-	if errors.Is(err, kube.ErrUnfit) { // it names the trial object
-		return refusal
-	} else if err != nil {
+	if err := p.couldCreate(manifest); err != nil {
 		return err
 	}
 	parts := kube.RefusedParts(refusal)
@@ -144,13 +140,21 @@ func (p *planner) refit(manifest, live kube.Object, refusal error) error {
 			return err
 		}
 	}
-	return p.replace(manifest, live, fresh, refusal)
+	return p.replace(manifest, live, refusal)
 }
 
-// beside is a manifest that does not collide with the object that it would replace.
-func beside(manifest kube.Object) kube.Object {
+// couldCreate keeps anything from being given up for a manifest that is wrong in itself. The server looks at the name last.
+func (r *reader) couldCreate(manifest kube.Object) error {
+	if _, err := r.try(kube.Save(beside(manifest, manifest.Ref().Name)), "afresh"); !errors.Is(err, kube.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+// beside is a manifest under some name, without the addresses of the object that it would replace.
+func beside(manifest kube.Object, name string) kube.Object {
 	object := manifest.Clone()
-	object.Set(fmt.Sprintf("t%.16s", digest.Of([]byte(manifest.Ref().Name)).String()), "metadata", "name")
+	object.Set(name, "metadata", "name")
 	if object.Ref().Type() == "Service" {
 		for _, port := range object.List("spec", "ports") {
 			delete(port, "nodePort")
@@ -164,8 +168,8 @@ func beside(manifest kube.Object) kube.Object {
 	return object
 }
 
-// replace deletes an object that cannot be changed, unless data would go with it. fresh is what would take its place.
-func (p *planner) replace(manifest, live, fresh kube.Object, refusal error) error {
+// replace deletes an object that cannot be changed, unless data would go with it.
+func (p *planner) replace(manifest, live kube.Object, refusal error) error {
 	isSet := live.Ref().Type() == kube.StatefulSet
 	keepsPods := isSet && podsFit(manifest, live)
 	switch {
@@ -177,6 +181,11 @@ func (p *planner) replace(manifest, live, fresh kube.Object, refusal error) erro
 		return fmt.Errorf("%w; it is not replaced, since it holds keys that others wrote", refusal)
 	case isSet && !keepsPods && kube.DeletesClaims(live) && !p.inv.Change.goesBack():
 		return fmt.Errorf("%w; it is not replaced, since its claims would be deleted with it", refusal)
+	}
+	// Only under another name does the server show the next one with its defaults.
+	fresh, _ := p.try(kube.Save(beside(manifest, fmt.Sprintf("next-%.8s", live.UID()))), "afresh")
+	if fresh == nil {
+		fresh = manifest
 	}
 	if err := p.spareOthersFields(manifest, live, fresh, false); err != nil {
 		return err

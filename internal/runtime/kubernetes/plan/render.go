@@ -24,7 +24,8 @@ const restartAnnotation = "lodestar/restart"
 func Render(in agent.Instance, opened kube.Release, registry string) (Desired, error) {
 	d := Desired{
 		App: in.App, Generation: in.Generation, Holder: in.ID, Environment: environment(in), Variables: in.Spec.Env, Restart: in.Restart,
-		LastGood: in.Good || in.Reverts, Rollback: in.Rollback, Reverts: in.Reverts, Abandon: in.Abandon,
+		LastGood: in.Good || in.Reverts, Rollback: in.Rollback, Reverts: in.Reverts,
+		Abandon:  in.Abandon && !in.Reverts, // a revert would give up the hook of the very generation that asked
 		Deadline: time.Duration(in.Spec.Rollout.Deadline), Registry: registry, Secrets: in.Mask(),
 	}
 	// That tells apart what Helm would call revisions. A restart is no new one.
