@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/lab/family"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/tooltest"
+	"lodestar/internal/protocol/level"
 )
 
 func TestConsoleKeepsTheLinesOfAPastedSecret(t *testing.T) {
@@ -44,7 +45,7 @@ func TestConsoleChangesASettingWithNoArchive(t *testing.T) {
 	b.sees("applied from hello.yaml", "ring: canary", "release: ")
 	b.confirm("Close")
 	b.goTo("f", "Fleet")
-	b.sees("Every site is at level 2")
+	b.sees("Every site is at level " + level.Top.String())
 
 	b.goTo("d", "Deploy")
 	b.choose("spec", write(t, filepath.Join(dir, "got.yaml"), s.run("get hello", 0)))

@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -67,5 +68,16 @@ func TestAViewerOfOneClusterReadsEveryEntryThatTouchedIt(t *testing.T) {
 	want := []string{"deploy[a]the night fix", "pause[a]", "drain[a]", "deploy[a]the reason may concern a cluster that you may not see"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestARaisedSiteWithANodeOnAnOlderProgramHasANote(t *testing.T) {
+	d := lt.New()
+	d.Hear("a", message.Report{Level: level.Previous})
+	d.Hear("b", message.Report{Level: level.Top})
+	sites, _ := view(d, lt.Admin).Levels()
+	sites = slices.DeleteFunc(sites, func(site api.SiteLevel) bool { return site.Note == "" })
+	if len(sites) != 1 || sites[0].Site != "a" || !strings.Contains(sites[0].Note, "older program") {
+		t.Errorf("these have notes: %+v", sites)
 	}
 }
