@@ -62,7 +62,7 @@ func TestConsoleListsAndCountsEveryTroubleWithCausesFirst(t *testing.T) {
 	relay.kill()
 	b.sees("Need attention 6 1 replica down, 1 relay silent, 2 overdue, 1 machine down, 1 stuck", "perhaps because of hub")
 	b.until(`/Replica down.*ground\/2.*Relay silent.*hub.*Overdue.*Machine down.*Stuck.*hello/s.test(document.querySelector('.card table').innerText)`)
-	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0, "Relay hub is silent")
+	s.run("deploy --cluster moon -f "+writeApp(t, 2), 0, "Warning: on moon, relay hub on the way has gone silent")
 	s.run("explain hello", 0, "this relay is silent")
 
 	// The list outlasts the replica that gave it, and a visit to another page.

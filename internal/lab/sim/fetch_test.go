@@ -251,15 +251,17 @@ func TestAFileWaitsForItsMachineUnderANewLeader(t *testing.T) {
 	fetching{faults: fmt.Sprintf(down+down, 0, 1) + kills("cluster/mars/leader", "37m")}.play(t)
 }
 
-func TestAFileLeavesTheGroundsDisksAfterSevenDaysOrAPurge(t *testing.T) {
-	const day = 24 * time.Hour
+func TestAFileLeavesTheGroundsDisksAfterSevenDaysWhateverIsPurged(t *testing.T) {
+	const day, whole = 24 * time.Hour, lan.Replicas * (fetchSize/message.PartSize + 1)
+	const purge = `{"at":"12h","operator":"o","op":"remove","app":"web","clusters":["mars"],"purge":true}`
 	for name, c := range map[string]struct {
 		fetching
 		left int
 	}{
-		"before it expires": {fetching{stays: 6 * day}, lan.Replicas * (fetchSize/message.PartSize + 1)},
-		"expired":           {fetching{stays: 7*day + time.Hour}, 0},
-		"purged":            {fetching{ops: `{"at":"12h","operator":"o","op":"remove","app":"web","clusters":["mars"],"purge":true}`}, 0},
+		"before it expires":  {fetching{stays: 6 * day}, whole},
+		"expired":            {fetching{stays: 7*day + time.Hour}, 0},
+		"purged":             {fetching{ops: purge, stays: 6 * day}, whole},
+		"purged and expired": {fetching{ops: purge, stays: 7*day + time.Hour}, 0},
 	} {
 		if got := c.play(t); got.left != c.left {
 			t.Errorf("%s: the replicas hold %d parts, not %d", name, got.left, c.left)
