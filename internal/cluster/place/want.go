@@ -89,6 +89,7 @@ func Want(v View) Plan {
 	if v.Record.SeeksMachines() {
 		d.seats, d.short = v.chooseSeats(d.target, d.slots)
 	}
+	d.Budget.Enough = len(d.seats)
 	switch d.pace = d.choosePace(); {
 	case d.pace == paused:
 		d.prepare()
@@ -200,7 +201,7 @@ func (d *draft) advance() {
 	away := d.restarting(target)
 	batch := target.Spec.Rollout.Batch(len(seats) + away)
 	// A replica whose machine has only just left has no seat, and is unavailable all the same.
-	d.Budget = Budget{Available: len(seats) + away + d.awaited(target, d.slots) - batch, Enough: len(seats)}
+	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) - batch
 	if target.Spec.Runtime == spec.Self {
 		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
 		d.Budget.Available -= count(d.slots, func(s *Slot) bool { return s.fails(target) && s.Phase < order.Healthy })
