@@ -29,6 +29,7 @@ func TestARollbackDoesNotMeetANeedForWhatItUndid(t *testing.T) {
 		}
 		equal(t, "what db has proven", s.leader().apps["db"].Record.Proven, 3)
 		s.expectWaiting(1, message.ForNeed)
+		equal(t, "what it reports as good", s.statusOf("db").Good, 1)
 		s.wipeControllers()
 		s.deploy(user)
 		s.expectWaiting(1, message.ForNeed)

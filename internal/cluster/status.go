@@ -29,6 +29,9 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		status.Runs, status.Unproven = runsOf(a), r.Unproven(a.Known.Worked)
 	}
 	status.Reverting, status.Cause = r.Phase == app.Reverting, r.Cause
+	if r.GoodOrigin() != r.Generation {
+		status.Good = r.GoodOrigin()
+	}
 	status.Note, status.Stuck = c.explain(a, tally)
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.office.CanRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true

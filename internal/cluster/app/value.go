@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lodestar/internal/cluster/known"
@@ -76,7 +77,7 @@ func (r *Record) WithHomes(value known.App, site known.Site) known.App {
 func Declared(floor message.Floor) known.App {
 	news := known.App{Floor: known.Floor{Generation: floor.Generation, Settled: floor.Settled}, Purge: floor.Purge}
 	if good := floor.Good; good != nil {
-		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0), Proven: good.Generation}
+		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0), Proven: good.Generation, Origin: good.Origin}
 	}
 	return news
 }
@@ -109,6 +110,11 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	})
 	r.Version, r.Good, r.Prior = value.Restarted(begun.Version), value.Restarted(verdict.Good), value.Restarted(verdict.Prior)
 	r.Proven, r.PriorProven, r.Purged, r.Restart = verdict.Proven, verdict.PriorProven, value.Purge, value.Restart
+	if verdict.Origin != 0 && r.Origins[r.Proven] == 0 {
+		origins := map[uint64]uint64{r.Proven: verdict.Origin}
+		maps.Copy(origins, r.Origins)
+		r.Origins = origins
+	}
 	if r.Proven <= r.Purged {
 		r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
 	}
@@ -135,9 +141,9 @@ func (r *Record) Learn(value known.App, now int64) bool {
 }
 
 // summary is what learn may change in a record, in a form that compares.
-func (r *Record) summary() [20]any {
+func (r *Record) summary() [21]any {
 	return [...]any{
-		r.Generation, r.Intent, r.Phase, r.Note, len(r.Waiting), IDOf(r.Version), IDOf(r.Good), IDOf(r.Prior), r.Proven, r.PriorProven,
+		r.Generation, r.Intent, r.Phase, r.Note, len(r.Waiting), IDOf(r.Version), IDOf(r.Good), IDOf(r.Prior), r.Proven, r.PriorProven, r.GoodOrigin(),
 		r.Purged, r.Restart, r.Settled, r.SettledState, r.Recorded, r.Floor.Generation, r.Floor.Settled, r.Floor.Good, r.Hook, r.Required,
 	}
 }

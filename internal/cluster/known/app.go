@@ -87,6 +87,8 @@ type Verdict struct {
 	Sum         digest.Short   `cbor:"8,keyasint,omitempty"`
 	// Reverted is the crew's word that a failure is to be held no longer.
 	Reverted bool `cbor:"9,keyasint,omitempty"`
+	// Origin is the deploy that Proven returned to, if the ground has had to say so.
+	Origin uint64 `cbor:"131,keyasint,omitempty"`
 	// Cause goes with Failed.
 	Cause message.Cause `cbor:"130,keyasint,omitempty"`
 }

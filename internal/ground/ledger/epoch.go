@@ -198,6 +198,12 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 		if step.Removes() && (step.Settled() || step.MayHaveBegun(now) && !held) {
 			break
 		}
+		if pair.Shown != nil && step.Generation <= pair.Shown.Status.Generation {
+			if stated, proven, ok := l.statedGood(pair); ok {
+				intent := l.Intent(pair, stated)
+				return &message.Intent{Generation: proven, Origin: stated.Origin, Release: intent.Release, Spec: intent.Spec}
+			}
+		}
 		ran := step
 		if step.LastGood && step.Outcome.State == message.Running && !pair.site.Bare {
 			// It names no release, and the step that brought the one that it kept is no longer in play.

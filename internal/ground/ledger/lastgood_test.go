@@ -56,6 +56,27 @@ func TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard(t *testi
 	}
 }
 
+func TestTheClustersOwnWordOnItsLastGoodReleaseOutlastsALaterGeneration(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(lt.Deploy(2, "a")) // its success is never heard
+	back := lt.Act(api.Rollback, "a")
+	back.LastGood = true
+	saved(t, d.Submit(back), 3)
+	d.Report("a", 3, message.Running, 1, 2)
+	d.Submit(lt.Deploy(3, "a"))
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 4, State: message.RollingOut, Good: 2}}})
+
+	if step, _ := d.ReportedGood(d.Pair("a", lt.App)); step.Generation != 2 {
+		t.Errorf("the ground takes generation %d for good", step.Generation)
+	}
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+	if good := d.Site("a").Offers[0].Epoch.Floors[0].Good; good == nil || good.Release != lt.Release(2) || good.Generation != 3 || good.Origin != 2 {
+		t.Errorf("an emptied cluster is told %+v", good)
+	}
+}
+
 func TestAnEmptiedClusterIsToldTheReleaseThatItsCrewWentBackTo(t *testing.T) {
 	d := lt.New()
 	for version := 1; version <= 2; version++ {

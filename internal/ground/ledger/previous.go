@@ -60,7 +60,7 @@ func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 
 func dropCauses(apps []message.AppStatus) {
 	for i := range apps {
-		apps[i].Cause = 0
+		apps[i].Cause, apps[i].Good, apps[i].Unproven = 0, 0, false
 		for j := range apps[i].Outcomes {
 			apps[i].Outcomes[j].Cause = 0
 		}

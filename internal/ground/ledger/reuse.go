@@ -118,10 +118,34 @@ func (l *Ledger) HasGood(pair *Pair) bool {
 	return ok
 }
 
+// statedGood is the newest step of the deploy that the cluster itself names as its last good one.
+// Outcomes cannot always tell: some are never heard, and a return to the last good release names
+// none. proven is the latest generation that is known to have left it running.
+func (l *Ledger) statedGood(pair *Pair) (good Step, proven uint64, ok bool) {
+	if pair.Shown == nil || pair.Shown.Status.Good == 0 {
+		return Step{}, 0, false
+	}
+	status := pair.Shown.Status
+	for step := range l.past(pair) {
+		switch {
+		case step.Generation > status.Generation, step.Outcome.State == message.Failed:
+		case step.Generation == status.Generation && status.State != message.Running:
+		case step.LastGood && step.ran():
+			proven = max(proven, step.Generation)
+		case step.Origin == status.Good && !step.Release.IsZero():
+			return step, max(proven, step.Generation), true
+		}
+	}
+	return Step{}, 0, false
+}
+
 // ReportedGood is the newest step that its cluster reported running, unless the app was removed since.
 func (l *Ledger) ReportedGood(pair *Pair) (Step, bool) {
 	if pair == nil {
 		return Step{}, false
+	}
+	if stated, _, ok := l.statedGood(pair); ok {
+		return stated, true
 	}
 	var chosen digest.Sum
 	// unheard may have brought the chosen release. One whose success was never heard counts as superseded.

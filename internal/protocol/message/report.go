@@ -165,6 +165,8 @@ type AppStatus struct {
 	Cause Cause `cbor:"190,keyasint,omitempty"`
 	// Forgotten is the newest generation that the cluster has had within an intent's Blank.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
+	// Good is the deploy that brought the last good release, unless that is Generation.
+	Good uint64 `cbor:"133,keyasint,omitempty"`
 }
 
 // Down reports whether a service has no healthy instance of its Release.

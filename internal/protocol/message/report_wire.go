@@ -24,6 +24,7 @@ type wireReport struct {
 	Runs       map[int]Runs    `cbor:"81,keyasint,omitempty"`
 	Forgotten  map[int]uint64  `cbor:"63,keyasint,omitempty"`
 	Reverting  map[int]bool    `cbor:"132,keyasint,omitempty"`
+	Good       map[int]uint64  `cbor:"133,keyasint,omitempty"`
 	Restarting Bitmap          `cbor:"152,keyasint,omitempty"`
 	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
 	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
@@ -47,6 +48,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
 	var restarting, unproven Bitmap
+	good := map[int]uint64{}
 	lastDown := map[int]int64{}
 	for i, app := range r.Apps {
 		if app.LastDown != 0 {
@@ -67,6 +69,9 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		if app.Reverting {
 			reverting[i] = true
 		}
+		if app.Good != 0 {
+			good[i] = app.Good
+		}
 		if app.Forgotten != 0 {
 			forgotten[i] = app.Forgotten
 		}
@@ -79,7 +84,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Causes: causes, LastDown: lastDown,
+		Causes: causes, Good: good, LastDown: lastDown,
 	}), nil
 }
 
@@ -96,7 +101,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	}
 	for i := range r.Apps {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
-		r.Apps[i].Forgotten, r.Apps[i].Reverting = read.Forgotten[i], read.Reverting[i]
+		r.Apps[i].Forgotten, r.Apps[i].Reverting, r.Apps[i].Good = read.Forgotten[i], read.Reverting[i], read.Good[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 		r.Apps[i].LastDown = read.LastDown[i]
 	}
