@@ -1,7 +1,7 @@
 package main
 
 import (
-	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"lodestar/internal/platform/tooltest"
@@ -9,7 +9,5 @@ import (
 
 func TestThePackagedRulesFireWhenTheyShould(t *testing.T) {
 	t.Parallel()
-	if printed, err := exec.Command(tooltest.Path(t, "promtool"), "test", "rules", "../../packaging/monitoring/rules_test.yml").CombinedOutput(); err != nil {
-		t.Errorf("%v:\n%s", err, printed)
-	}
+	launch(t, []string{tooltest.Path(t, "promtool")}, nil, "test", "rules", must(filepath.Abs("../../packaging/monitoring/rules_test.yml"))).exits(0)
 }
