@@ -9,6 +9,6 @@
 - Keeping manifests encoded, and decoding as they are read. That would give about 413 MB before any offsets. But nine packages take a manifest's entries as a slice, and damage reports and patches find chunks by position, so it means rewriting what installs, checks and patches every release. A mistake there gives wrong files, which is worse than this bug.
 - A lower limit. Release 7496711 accepts such releases, and what it stored must open.
 
-**Fix.** Memory still grows, but such a release is refused at submission. Each node works out how many files its memory or control group bears, from the peaks in [large-releases.md](../large-releases.md), and a report carries the least. It is left out where that is the full 2,000,000, so most reports are no larger. One lower limit for all would have refused what large clusters run today, and still killed a node with 256 MB.
+**Fix.** Memory still grows, but such a release is refused at submission. Each node of a cluster works out how many files its memory or control group bears, from the peaks in [large-releases.md](../large-releases.md), and a report carries the least. It is left out where that is the full 2,000,000, so most reports are no larger. One lower limit for all would have refused what large clusters run today, and still killed a node with 256 MB.
 
-**What stays.** Of the controllers, only the leader is counted. A cluster that has not reported yet, or runs 25c844c, has no bound.
+**What stays.** The ground's own memory is not checked. Of the controllers, only the leader is counted. A cluster that has not reported yet, or runs 25c844c, has no bound.
