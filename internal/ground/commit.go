@@ -55,16 +55,13 @@ func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 		g.loop.Post(func() { done(0, api.Errorf(api.Invalid, "the request cannot be stored: %v", err)) })
 		return
 	}
-	g.group.Propose(ledger.Tag, data, func(result any, err error) {
+	g.decider.commit(data, func(result ledger.Result, err error) {
 		if err != nil {
 			done(0, g.unavailable(err))
 			return
 		}
-		if fault := result.(ledger.Result).Fault; fault != nil {
-			g.loop.Log().Error("a command could not be applied, and had no effect", "error", fault)
-		}
 		g.flush()
-		done(outcome(result.(ledger.Result)))
+		done(outcome(result))
 	})
 }
 

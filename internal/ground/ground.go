@@ -85,6 +85,7 @@ type Ground struct {
 	loop      loop.Loop
 	group     *replica.Group
 	ledger    *ledger.Ledger
+	decider   *decider
 	planner   *planner.Planner
 	view      status.View
 	demands   demands
@@ -115,6 +116,7 @@ func New(config Config) (*Ground, error) {
 	}
 	g := &Ground{config: config, loop: config.Loop, group: group, changes: map[ledger.Change]bool{}}
 	g.ledger = ledger.New(g.note)
+	g.decider = newDecider(g.loop, group, g.ledger)
 	if err := ledger.CheckFormat(group.Register(ledger.Tag, g.ledger)); err != nil {
 		return nil, err
 	}
@@ -137,6 +139,7 @@ func New(config Config) (*Ground, error) {
 	g.listen()
 	group.Start()
 	group.Watch(func(replica.Status) {
+		g.decider.follow()
 		g.flush()
 		g.retention.retry()
 	})

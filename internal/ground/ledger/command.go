@@ -42,6 +42,8 @@ type Command struct {
 	Log          *Heard[message.Log]          `cbor:"22,keyasint,omitzero"`
 	EpochRequest *Heard[message.EpochRequest] `cbor:"23,keyasint,omitzero"`
 	Answer       *Heard[message.Answer]       `cbor:"24,keyasint,omitzero"`
+	// Part is one of a decision.
+	Part *Part `cbor:"191,keyasint,omitempty"`
 	// Migrate is the Digest of the replica that led when a ledger of the first level was opened.
 	Migrate *digest.Short `cbor:"190,keyasint,omitempty"`
 	// Again has the EpochRequest answered although it was before.

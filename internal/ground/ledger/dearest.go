@@ -7,22 +7,27 @@ const mostGuesses = 256
 
 // dearestGuess is advice, which a restart forgets. A patch that is made has its own account.
 type dearestGuess struct {
-	app        string
-	generation uint64
-	files      []depot.Cost
+	_          struct{} `cbor:",toarray"`
+	App        string
+	Generation uint64
+	Files      []depot.Cost
 }
 
-func (l *Ledger) noteDearest(app string, generation uint64, files []depot.Cost) {
-	if len(files) > 0 {
-		l.guesses = lastOf(append(l.guesses, dearestGuess{app, generation, files}), mostGuesses)
+func (l *Ledger) noteDearest(guess dearestGuess) {
+	switch {
+	case len(guess.Files) == 0:
+	case l.deciding != nil:
+		l.deciding.Guesses = append(l.deciding.Guesses, guess)
+	default:
+		l.guesses = lastOf(append(l.guesses, guess), mostGuesses)
 	}
 }
 
 // Dearest gives the files that were guessed to cost the most in a recent deploy.
 func (l *Ledger) Dearest(app string, generation uint64) []depot.Cost {
 	for _, guess := range l.guesses {
-		if guess.app == app && guess.generation == generation {
-			return guess.files
+		if guess.App == app && guess.Generation == generation {
+			return guess.Files
 		}
 	}
 	return nil

@@ -208,5 +208,5 @@ func (u *update) saveFleet(fleet Fleet) {
 	for _, rollout := range unblocked {
 		u.advance(rollout.App, rollout.Generation)
 	}
-	u.changed(Change{})
+	u.note(Change{})
 }

@@ -41,6 +41,8 @@ type Need struct {
 // Needs gives what the command needs.
 func (c Command) Needs() Need {
 	switch {
+	case c.Part != nil:
+		return Need{fourthFormat, "a decision"}
 	case c.Level() >= level.Third:
 		return Need{fourthFormat, "raising the ground's level"}
 	case c.Steer != nil && c.Steer.Verb == api.Waive:

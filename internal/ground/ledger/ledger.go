@@ -1,8 +1,8 @@
 // Package ledger is the ground's replicated record of what is wanted on each
 // cluster, and of what each has reported.
 //
-// Every decision, from a generation's number to a refusal for quota, is made
-// inside the state machine, so all replicas make the same one. History stays
+// Every decision, from a generation's number to a refusal for quota, is made by the
+// leader, one command after another, and the others store its writes. History stays
 // on disk; only what is still in play is held in memory. It reads no
 // clock, depot or link: whatever a rule needs of those comes in the command.
 package ledger
@@ -63,12 +63,20 @@ type meta struct {
 
 // Change names what a command touched: one app on a cluster, the whole cluster
 // if App is empty, and everything if Cluster is too.
-type Change struct{ Cluster, App string }
+type Change struct {
+	Cluster string `cbor:"1,keyasint,omitempty"`
+	App     string `cbor:"2,keyasint,omitempty"`
+}
 
 // Ledger is a replica.Machine. What its methods return must not be changed.
 type Ledger struct {
+	// Refer must be set before the log is applied.
+	Refer Referee
+
 	state   disk.Reader
 	changed func(Change)
+	// deciding is set during Decide.
+	deciding *decision
 
 	meta     meta
 	fleet    *Fleet
@@ -96,43 +104,6 @@ func CheckFormat(state disk.Reader) error {
 	return nil
 }
 
-// Load implements replica.Machine.
-func (l *Ledger) Load(state disk.Reader) {
-	if err := CheckFormat(state); err != nil {
-		panic(err)
-	}
-	*l = Ledger{state: state, changed: l.changed, apps: map[string]*App{}, sites: map[string]*Site{}, tokens: map[string]*Token{}}
-	l.meta, _ = get[meta](state, metaKey)
-	if fleet, ok := get[Fleet](state, fleetKey); ok {
-		l.fleet = fleet.indexed()
-	}
-	for app := range scan[App](state, appPrefix, "") {
-		app.pairs = map[string]*Pair{}
-		l.apps[app.Name] = &app
-	}
-	for site := range scan[Site](state, sitePrefix, "") {
-		site.pairs = map[string]*Pair{}
-		l.sites[site.Name] = &site
-	}
-	for pair := range scan[Pair](state, pairPrefix, "") {
-		l.loadPages(&pair)
-		l.index(&pair)
-	}
-	for token := range scan[Token](state, tokenPrefix, "") {
-		l.tokens[token.Name] = &token
-	}
-	l.claims = map[string][]claim{}
-	for claims := range scan[[]claim](state, claimPrefix, "") {
-		l.claims[claims[0].App] = claims
-	}
-	l.loadSignOn()
-	l.sessions = map[digest.Sum]*Session{}
-	for session := range scan[Session](state, sessionPrefix, "") {
-		l.sessions[session.Hash] = &session
-	}
-	l.changed(Change{})
-}
-
 // Result is what a command's proposer is told.
 type Result struct {
 	// Number is the generation or the request that the command made.
@@ -142,16 +113,31 @@ type Result struct {
 	Amended *api.Amendment `cbor:"3,keyasint,omitzero"`
 	// Fault is a mistake of the program's that kept the command from having any effect.
 	Fault error `cbor:"-"`
+	// Referred is the index of a command that has been left to the leader. Referee.Decided gives its result.
+	Referred uint64 `cbor:"-"`
+	// Void is set for a decision that had no effect, since the ledger had changed.
+	Void bool `cbor:"-"`
 }
 
 // Apply implements replica.Machine. It returns a Result, whatever the command holds.
-func (l *Ledger) Apply(tx replica.Tx, _ uint64, data []byte) any {
+func (l *Ledger) Apply(tx replica.Tx, index uint64, data []byte) any {
 	command, err := wire.DecodeOwn[Command](data)
 	if command.Format > topFormat {
 		// Skipping it would leave this replica silently different from the others.
 		panic(fmt.Sprintf("the ground's log holds a command of format %d, and this version reads up to %d", command.Format, topFormat))
 	}
-	var result Result
+	switch {
+	case command.Part != nil:
+		return l.takePart(tx, *command.Part)
+	case l.LeaderDecides():
+		l.Refer.Undecided(Undecided{Index: index, Command: data})
+		return Result{Referred: index}
+	}
+	return l.execute(tx, command, err)
+}
+
+// execute applies the rules to a command. err is that of its decoding.
+func (l *Ledger) execute(tx replica.Tx, command Command, err error) (result Result) {
 	if err == nil {
 		err = l.transact(tx, func(tx replica.Tx) { result = (&update{Ledger: l, tx: tx, Command: l.rules().admit(command)}).apply() })
 	}

@@ -23,7 +23,9 @@ func pageKey(pair *Pair, list string, page int) string {
 
 // savePair stores a pair in which anything may have changed.
 func (u *update) savePair(pair *Pair) {
-	pair.rewrites++
+	if pair.rewrites++; u.deciding != nil {
+		u.deciding.Rewritten = append(u.deciding.Rewritten, Change{pair.Cluster, pair.App})
+	}
 	u.storePair(pair, &Pair{})
 }
 
@@ -39,7 +41,7 @@ func (u *update) storePair(pair, stored *Pair) {
 	record.Pages = pair.Pages
 	u.index(pair)
 	u.put(pairPrefix+pair.Cluster+"/"+pair.App, &record)
-	u.changed(Change{pair.Cluster, pair.App})
+	u.note(Change{pair.Cluster, pair.App})
 }
 
 // storePages brings one list's count of pages up to date, and returns what they leave.
@@ -69,16 +71,20 @@ func (u *update) deletePair(pair *Pair) {
 	delete(u.apps[pair.App].pairs, pair.Cluster)
 }
 
-// loadPages completes a pair's record.
-func (l *Ledger) loadPages(pair *Pair) {
-	pair.Steps = withPages(l, pair, "s", pair.Pages.Steps, pair.Steps)
-	pair.Holdings = withPages(l, pair, "h", pair.Pages.Holdings, pair.Holdings)
+// loadPages completes a pair's record. The pages that are not stale are taken from its last copy.
+func (l *Ledger) loadPages(pair, last *Pair, stale func(key string) bool) {
+	pair.Steps = withPages(l, pair, "s", pair.Pages.Steps, pair.Steps, last.Steps, stale)
+	pair.Holdings = withPages(l, pair, "h", pair.Pages.Holdings, pair.Holdings, last.Holdings, stale)
 }
 
-func withPages[T any](l *Ledger, pair *Pair, list string, count int, rest []T) []T {
+func withPages[T any](l *Ledger, pair *Pair, list string, count int, rest, last []T, stale func(key string) bool) []T {
 	lists := make([][]T, count, count+1)
 	for page := range lists {
-		lists[page], _ = get[[]T](l.state, pageKey(pair, list, page))
+		if key, end := pageKey(pair, list, page), (page+1)*pageLength; stale(key) || end > len(last) {
+			lists[page], _ = get[[]T](l.state, key)
+		} else {
+			lists[page] = last[end-pageLength : end]
+		}
 	}
 	return slices.Concat(append(lists, rest)...)
 }

@@ -50,7 +50,7 @@ func TestADeployReadsAndWritesNoMoreBehindAPile(t *testing.T) {
 					submit := ledger.Submit{Submission: lt.Deploy(version, "a"), Measure: ledger.Measure{Size: 1}}
 					kind(&submit.Submission)
 					command := ledger.Command{Caller: &lt.Admin, Submit: &submit, Time: d.Now.Unix() + int64(version)*3600}
-					if result := d.Apply(state, 0, command.Encode()).(ledger.Result); result.Refusal != nil {
+					if result := d.Commit(state, command.Encode()); result.Refusal != nil {
 						t.Fatal(result.Refusal, result.Fault)
 					}
 				}

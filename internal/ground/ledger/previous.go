@@ -36,6 +36,9 @@ type current struct{}
 // previous has those of release 25c844c. Its methods are all here.
 type previous struct{}
 
+// LeaderDecides reports whether commands go through Decide.
+func (l *Ledger) LeaderDecides() bool { return l.Format() >= fourthFormat }
+
 func (l *Ledger) rules() rules {
 	if l.Format() < fourthFormat {
 		return previous{}

@@ -82,7 +82,7 @@ func statusOf(report message.Report, app string) message.AppStatus {
 
 func (u *update) saveSite(site *Site) {
 	u.put(sitePrefix+site.Name, site)
-	u.changed(Change{Cluster: site.Name})
+	u.note(Change{Cluster: site.Name})
 }
 
 func lastOf[T any](list []T, count int) []T { return list[max(0, len(list)-count):] }

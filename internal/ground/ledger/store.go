@@ -5,7 +5,6 @@ import (
 	"iter"
 	"runtime"
 	"runtime/debug"
-	"slices"
 
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
@@ -38,53 +37,48 @@ func read[T any](data []byte) T {
 	return value
 }
 
-// transaction is a command's writes, which can be undone.
-type transaction struct {
-	replica.Tx
-	undo []disk.Change
-}
-
-func (t *transaction) remember(key string) {
-	value, ok := t.Get(key)
-	t.undo = append(t.undo, disk.Change{Key: key, Value: value, Delete: !ok})
-}
-
-func (t *transaction) Set(key string, value []byte) {
-	t.remember(key)
-	t.Tx.Set(key, value)
-}
-
-func (t *transaction) Delete(key string) {
-	t.remember(key)
-	t.Tx.Delete(key)
-}
-
-// transact runs a command whole or not at all. A command stays in the log, so a
-// fault in applying it would otherwise end every replica at each start. Such a
-// fault is the same on all three, unlike one of the disk, which is let through.
-func (l *Ledger) transact(inner replica.Tx, run func(tx replica.Tx)) (fault error) {
-	tx := &transaction{Tx: inner}
+// transact runs a command whole or not at all. A fault in the rules would otherwise end the
+// replica, and the next one to be asked. One of the disk is let through.
+func (l *Ledger) transact(tx replica.Tx, run func(tx replica.Tx)) (fault error) {
+	state, trial := l.state, &disk.Overlay{Base: tx}
+	l.state = trial
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
-			for _, change := range tx.undo {
-				l.digest.touch(change.Key)
-			}
-			return
+			l.state = state
+			l.store(tx, writesOf(trial))
 		case runtime.Error, unreadable:
 			fault = fmt.Errorf("%v\n%s", cause, debug.Stack())
+			l.Load(state)
 		default:
 			panic(cause)
 		}
-		for _, change := range slices.Backward(tx.undo) {
-			if change.Delete {
-				inner.Delete(change.Key)
-			} else {
-				inner.Set(change.Key, change.Value)
-			}
-		}
-		l.Load(l.state)
 	}()
-	run(tx)
+	run(trial)
 	return nil
+}
+
+// write is a disk.Change, as the log holds it.
+type write struct {
+	_      struct{} `cbor:",toarray"`
+	Key    string
+	Value  []byte
+	Delete bool
+}
+
+func writesOf(overlay *disk.Overlay) (writes []write) {
+	for _, change := range overlay.Drain() {
+		writes = append(writes, write{Key: change.Key, Value: change.Value, Delete: change.Delete})
+	}
+	return writes
+}
+
+func (l *Ledger) store(tx replica.Tx, writes []write) {
+	for _, w := range writes {
+		if l.digest.touch(w.Key); w.Delete {
+			tx.Delete(w.Key)
+		} else {
+			tx.Set(w.Key, w.Value)
+		}
+	}
 }

@@ -34,7 +34,7 @@ func TestACommandThatFaultsHalfwayLeavesNothing(t *testing.T) {
 	before, digest := maps.Clone(d.State), d.Digest()
 	// It has more amounts than bases, which is met only once the app's number has moved on.
 	submit := ledger.Submit{Submission: lt.Deploy(2, "a"), Measure: ledger.Measure{Added: []int64{1}}}
-	result := d.Apply(d.State, 0, ledger.Command{Caller: &lt.Admin, Submit: &submit}.Encode()).(ledger.Result)
+	result := d.Commit(d.State, ledger.Command{Caller: &lt.Admin, Submit: &submit}.Encode())
 	refused(t, result, api.Internal, "saved nothing")
 	equal(t, "the state", d.State, before)
 	equal(t, "the digest", d.Digest(), digest)
@@ -51,7 +51,7 @@ func TestWritesBeforeAFaultAreUndone(t *testing.T) {
 	}
 	before := maps.Clone(d.State)
 	report := message.Report{Epoch: 1, Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running}}}
-	d.Apply(d.State, 0, ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}}.Encode())
+	d.Commit(d.State, ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: report}}.Encode())
 	equal(t, "the state", d.State, before)
 	equal(t, "heard", d.Site("a").Moment, nil)
 }
@@ -78,7 +78,7 @@ func FuzzApply(f *testing.F) {
 		d := lt.New()
 		d.Submit(inWaves(api.Waves{}, "a"))
 		d.Digest()
-		d.Apply(d.State, 0, data)
+		d.Commit(d.State, data)
 		kept := d.Digest()
 		d.Load(d.State)
 		equal(t, "the digest after a restart", d.Digest(), kept)

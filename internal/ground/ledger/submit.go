@@ -273,6 +273,6 @@ func (u *update) submit() Result {
 		u.savePair(pair)
 	}
 	u.withdraw(app, draft.Generation)
-	u.noteDearest(app.Name, app.Newest, u.Submit.Dearest)
+	u.noteDearest(dearestGuess{App: app.Name, Generation: app.Newest, Files: u.Submit.Dearest})
 	return Result{Number: app.Newest}
 }

@@ -44,10 +44,14 @@ func EpochAt(now int64) uint64 {
 
 // NewEpoch implements replica.Machine. Generations and reports may be missing,
 // so counters jump past any that a cluster may have seen, and status is unknown.
+// No leader decides this, so its writes can change only with the format.
 func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	vouching := readVouching(note)
 	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
 	u.digest = stateDigest{}
+	if l.LeaderDecides() {
+		countDecision(tx)
+	}
 	if vouching.Suspend {
 		u.suspend(vouching.By)
 	}

@@ -159,7 +159,7 @@ func (u *update) advance(app string, number uint64) {
 func (u *update) reconsider(app string, generation Generation) {
 	u.regate(app, generation, false)
 	for _, cluster := range slices.Concat(generation.Waves.Clusters[generation.Waves.Open:]...) {
-		u.changed(Change{cluster, app})
+		u.note(Change{cluster, app})
 	}
 }
 

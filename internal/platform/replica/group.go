@@ -103,7 +103,7 @@ func (g *Group) Register(tag Tag, machine Machine) disk.Reader {
 	if g.started || taken || tag == "" || strings.Contains(string(tag), "/") {
 		panic(fmt.Sprintf("replica: cannot register %q", tag))
 	}
-	s := &space{store: g.store, tag: tag, machine: machine, changed: map[string]disk.Change{}}
+	s := &space{store: g.store, tag: tag, machine: machine}
 	s.locate()
 	g.spaces = append(g.spaces, s)
 	return s

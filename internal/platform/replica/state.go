@@ -1,80 +1,48 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-	"strings"
-
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/wire"
 )
 
 // space is one machine's keys. It is both its Tx and its lasting Reader.
 type space struct {
+	// Overlay holds the writes of the command being applied.
+	disk.Overlay
 	store   *store
 	tag     Tag
 	machine Machine
 	prefix  string
-	// changed holds the writes of the command being applied.
-	changed map[string]disk.Change
 }
 
 // locate finds the keys in the store's present slot.
-func (s *space) locate() { s.prefix = slotPrefix(s.store.Slot) + string(s.tag) + "/" }
-
-func (s *space) Set(key string, value []byte) { s.changed[key] = disk.Change{Value: value} }
-func (s *space) Delete(key string)            { s.changed[key] = disk.Change{Delete: true} }
-
-func (s *space) Get(key string) ([]byte, bool) {
-	if c, ok := s.changed[key]; ok {
-		return c.Value, !c.Delete
-	}
-	return s.store.kv.Get(s.prefix + key)
-}
-
-func (s *space) Scan(prefix string, visit func(key string, value []byte) bool) {
-	s.ScanFrom(prefix, "", visit)
-}
-
-func (s *space) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
-	var fresh []string
-	for key := range s.changed {
-		if strings.HasPrefix(key, prefix) && key >= start {
-			fresh = append(fresh, key)
-		}
-	}
-	slices.Sort(fresh)
-	more := true
-	offer := func(key string, value []byte) {
-		c, changed := s.changed[key]
-		if changed {
-			value = c.Value
-		}
-		more = more && (c.Delete || visit(key, value))
-	}
-	s.store.kv.ScanFrom(s.prefix+prefix, s.prefix+start, func(key string, value []byte) bool {
-		key = key[len(s.prefix):]
-		for ; len(fresh) > 0 && fresh[0] <= key; fresh = fresh[1:] {
-			if fresh[0] != key {
-				offer(fresh[0], nil)
-			}
-		}
-		offer(key, value)
-		return more
-	})
-	for _, key := range fresh {
-		offer(key, nil)
-	}
+func (s *space) locate() {
+	s.prefix = slotPrefix(s.store.Slot) + string(s.tag) + "/"
+	s.Base = under{s.store.kv, s.prefix}
 }
 
 // drain moves the command's writes to b.
 func (s *space) drain(b *disk.Batch) {
-	for _, key := range slices.Sorted(maps.Keys(s.changed)) {
-		c := s.changed[key]
-		c.Key = s.prefix + key
+	for _, c := range s.Drain() {
+		c.Key = s.prefix + c.Key
 		b.Changes = append(b.Changes, c)
 	}
-	s.changed = map[string]disk.Change{}
+}
+
+// under reads the keys that have a prefix, without it.
+type under struct {
+	kv     disk.Reader
+	prefix string
+}
+
+func (u under) Get(key string) ([]byte, bool) { return u.kv.Get(u.prefix + key) }
+
+func (u under) Scan(prefix string, visit func(key string, value []byte) bool) {
+	u.ScanFrom(prefix, "", visit)
+}
+
+func (u under) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
+	u.kv.ScanFrom(u.prefix+prefix, u.prefix+start, func(key string, value []byte) bool { return visit(key[len(u.prefix):], value) })
 }
 
 // sweepKeys is how many keys one step of a sweep deletes.

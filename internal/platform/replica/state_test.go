@@ -15,7 +15,7 @@ import (
 func TestTxReadsItsOwnWrites(t *testing.T) {
 	host := world.New(1).NewHost("h", func(*world.Process) {})
 	host.Start()
-	tx := &space{store: &store{kv: host.Process().KV()}, tag: "t", changed: map[string]disk.Change{}}
+	tx := &space{store: &store{kv: host.Process().KV()}, tag: "t"}
 	tx.locate()
 	random, model := rand.New(rand.NewPCG(1, 1)), map[string]string{}
 	for step := range 5000 {

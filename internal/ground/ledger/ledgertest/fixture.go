@@ -10,6 +10,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -68,10 +69,22 @@ func Fleet() spec.Fleet {
 	}}
 }
 
+// Commit takes an encoded command through the log, as the leader would.
+func (d *Fixture) Commit(tx replica.Tx, command []byte) ledger.Result {
+	if !d.LeaderDecides() {
+		return d.Apply(tx, 0, command).(ledger.Result)
+	}
+	entries, results := d.Decide([]ledger.Undecided{{Command: command}})
+	for _, entry := range entries {
+		d.Apply(tx, 0, entry)
+	}
+	return results[0]
+}
+
 // Do applies a command.
 func (d *Fixture) Do(command ledger.Command) ledger.Result {
 	command.Time = d.Now.Unix()
-	result := d.Apply(d.State, 0, command.Encode()).(ledger.Result)
+	result := d.Commit(d.State, command.Encode())
 	if result.Fault != nil {
 		panic(result.Fault)
 	}

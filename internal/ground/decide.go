@@ -1,0 +1,163 @@
+package ground
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
+)
+
+const (
+	// mostDecided bounds how long one batch of commands holds the loop.
+	mostDecided = 64
+	// referralPatience is how long, in wall time, a replica waits for the leader to decide its command.
+	referralPatience = 10 * time.Second
+)
+
+// decider has the leader decide each command, as ledger.Decide describes. Another replica
+// refers its commands to the leader by putting them in the log. One decision is under way at
+// a time, and what comes meanwhile shares the next.
+type decider struct {
+	loop   loop.Loop
+	group  *replica.Group
+	ledger *ledger.Ledger
+
+	// queue is the leader's, and busy is set while it has a decision under way.
+	queue []pending
+	busy  bool
+	next  *loop.Alarm
+	// referred are this replica's commands that are in the log, oldest first.
+	referred []pending
+	expiry   *loop.Alarm
+	// leadership is that under which both lists were made.
+	leadership leadership
+}
+
+type leadership struct {
+	epoch, term uint64
+	leader      int
+}
+
+// pending is a command, and who is told its result. replica.ErrUnknown means that it may yet take effect.
+type pending struct {
+	ledger.Undecided
+	done     func(ledger.Result, error)
+	deadline time.Duration
+}
+
+func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger) *decider {
+	d := &decider{loop: l, group: group, ledger: book}
+	d.next, d.expiry = loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.expire)
+	book.Refer = d
+	return d
+}
+
+// commit takes an encoded command.
+func (d *decider) commit(command []byte, done func(ledger.Result, error)) {
+	if d.follow().Leading && d.ledger.LeaderDecides() {
+		d.enqueue(pending{Undecided: ledger.Undecided{Command: command}, done: done})
+		return
+	}
+	d.group.Propose(ledger.Tag, command, func(applied any, err error) {
+		result, _ := applied.(ledger.Result)
+		if logFault(d.loop, result); result.Referred == 0 {
+			done(result, err)
+			return
+		}
+		patience := loop.Wall(d.loop, referralPatience)
+		d.referred = append(d.referred, pending{ledger.Undecided{Index: result.Referred}, done, d.loop.Elapsed() + patience})
+		d.expiry.Within(patience)
+	})
+}
+
+// follow gives up what was left to an earlier leader, since the next one knows nothing of it.
+func (d *decider) follow() replica.Status {
+	state := d.group.Status()
+	if now := (leadership{state.Epoch, state.Term, state.Leader}); now != d.leadership {
+		d.fail(d.queue, replica.ErrUnavailable)
+		d.fail(d.referred, replica.ErrUnknown)
+		d.leadership, d.queue, d.referred = now, nil, nil
+	}
+	return state
+}
+
+func (d *decider) fail(commands []pending, err error) {
+	for _, command := range commands {
+		d.loop.Post(func() { command.done(ledger.Result{}, err) })
+	}
+}
+
+func (d *decider) enqueue(command pending) {
+	d.queue = append(d.queue, command)
+	d.next.Within(0)
+}
+
+// Undecided implements ledger.Referee.
+func (d *decider) Undecided(command ledger.Undecided) {
+	if d.follow().Leading {
+		d.enqueue(pending{Undecided: command, done: func(ledger.Result, error) {}})
+	}
+}
+
+// Decided implements ledger.Referee.
+func (d *decider) Decided(index uint64, result ledger.Result) {
+	if at := slices.IndexFunc(d.referred, func(p pending) bool { return p.Index == index }); at >= 0 {
+		done := d.referred[at].done
+		d.referred = slices.Delete(d.referred, at, at+1)
+		d.loop.Post(func() { done(result, nil) })
+	}
+}
+
+func (d *decider) expire() {
+	for ; len(d.referred) > 0; d.referred = d.referred[1:] {
+		if left := d.referred[0].deadline - d.loop.Elapsed(); left > 0 {
+			d.expiry.Within(left)
+			return
+		}
+		d.fail(d.referred[:1], replica.ErrUnknown)
+	}
+}
+
+func (d *decider) decide() {
+	if d.follow(); d.busy || len(d.queue) == 0 {
+		return
+	}
+	batch := slices.Clone(d.queue[:min(len(d.queue), mostDecided)])
+	d.queue, d.busy = d.queue[len(batch):], true
+	commands := make([]ledger.Undecided, len(batch))
+	for i, command := range batch {
+		commands[i] = command.Undecided
+	}
+	entries, results := d.ledger.Decide(commands)
+	for _, result := range results {
+		logFault(d.loop, result)
+	}
+	for _, entry := range entries[:len(entries)-1] {
+		d.group.Propose(ledger.Tag, entry, nil)
+	}
+	d.group.Propose(ledger.Tag, entries[len(entries)-1], func(applied any, err error) {
+		d.busy = false
+		d.next.Within(0)
+		switch {
+		case err != nil:
+			// What waits behind it would only take as long again to fail.
+			d.fail(batch, err)
+			d.fail(d.queue, replica.ErrUnavailable)
+			d.queue = nil
+		case applied.(ledger.Result).Void:
+			d.queue = append(batch, d.queue...)
+		default:
+			for i, command := range batch {
+				command.done(results[i], nil)
+			}
+		}
+	})
+}
+
+func logFault(l loop.Loop, result ledger.Result) {
+	if result.Fault != nil {
+		l.Log().Error("a command could not be applied, and had no effect", "error", result.Fault)
+	}
+}

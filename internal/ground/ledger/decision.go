@@ -1,0 +1,173 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/wire"
+)
+
+// Only the leader applies the rules. It tries a batch of commands on its own ledger, takes
+// their effects back, and puts the writes in the log. Every replica stores those as they are,
+// so replicas of different versions cannot come to differ, and a rule may change freely.
+//
+// A decision counts only if the ledger is still as its author saw it. So one that a deposed
+// leader made, or that was overtaken by a vouching, is void, and its commands are tried again.
+
+const (
+	// decidedKey counts the decisions that wrote anything, and the vouchings.
+	decidedKey = "decided"
+	// partPrefix holds the parts of a decision until its last has come. HASH/INDEX
+	partPrefix = "part/"
+	// partBytes leaves a part well within replica.MaxCommand.
+	partBytes = 1 << 20
+)
+
+// decision is all that a batch of commands does.
+type decision struct {
+	// Base is the count at decidedKey that it was made from.
+	Base   uint64  `cbor:"1,keyasint,omitempty"`
+	Writes []write `cbor:"2,keyasint,omitempty"`
+	// Changes are for the ledger's watchers. Rewritten are the pairs that count one more of Pair.Rewrites.
+	Changes   []Change       `cbor:"3,keyasint,omitempty"`
+	Rewritten []Change       `cbor:"4,keyasint,omitempty"`
+	Guesses   []dearestGuess `cbor:"5,keyasint,omitempty"`
+	// Answers are the results of the commands that came through the log, by their indexes there.
+	Answers []referredResult `cbor:"6,keyasint,omitempty"`
+}
+
+type referredResult struct {
+	_      struct{} `cbor:",toarray"`
+	Index  uint64
+	Result Result
+}
+
+// Part is a piece of an encoded decision. Most have one.
+type Part struct {
+	Decision digest.Short `cbor:"1,keyasint"`
+	Index    int          `cbor:"2,keyasint,omitempty"`
+	Last     bool         `cbor:"3,keyasint,omitempty"`
+	Data     []byte       `cbor:"4,keyasint"`
+}
+
+// Undecided is a command that waits for the leader.
+type Undecided struct {
+	// Index is its place in the log, or zero if the leader has it first hand.
+	Index uint64
+	// Command is encoded.
+	Command []byte
+}
+
+// Referee hears of the commands that reach the leader through the log. It is called from inside Apply, and may only take note.
+type Referee interface {
+	Undecided(Undecided)
+	Decided(index uint64, result Result)
+}
+
+// Decide tries some commands in order, and leaves the ledger as it was. Their results hold
+// once the entries have been committed in order, unless the last one's Result is Void.
+func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Result) {
+	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{}
+	d.Base, _ = get[uint64](state, decidedKey)
+	l.state, l.deciding = trial, d
+	for _, undecided := range commands {
+		command, err := wire.DecodeOwn[Command](undecided.Command)
+		result := l.execute(trial, command, err)
+		if results = append(results, result); undecided.Index != 0 {
+			d.Answers = append(d.Answers, referredResult{Index: undecided.Index, Result: result})
+		}
+	}
+	l.state, l.deciding = state, nil
+	// A report saves every page of a pair, though it seldom changes one.
+	d.Writes = slices.DeleteFunc(writesOf(trial), func(w write) bool {
+		if !strings.HasPrefix(w.Key, pagePrefix) {
+			return false
+		}
+		stored, _ := state.Get(w.Key)
+		return bytes.Equal(stored, w.Value)
+	})
+	l.reload(d.Writes)
+	return d.entries(), results
+}
+
+func (d *decision) entries() (entries [][]byte) {
+	data := wire.Encode(d)
+	name, parts := digest.Of(data).Short(), slices.Collect(slices.Chunk(data, partBytes))
+	for index, part := range parts {
+		entries = append(entries, Command{Part: &Part{Decision: name, Index: index, Last: index == len(parts)-1, Data: part}}.Encode())
+	}
+	return entries
+}
+
+// takePart stores a decision's writes once its last part has come.
+func (l *Ledger) takePart(tx replica.Tx, part Part) Result {
+	own := partPrefix + part.Decision.String() + "/"
+	if !part.Last {
+		tx.Set(fmt.Sprintf("%s%08x", own, part.Index), part.Data)
+		return Result{}
+	}
+	// Other decisions' parts were left by leaders that have died.
+	var data []byte
+	var keys []string
+	tx.Scan(partPrefix, func(key string, value []byte) bool {
+		if keys = append(keys, key); strings.HasPrefix(key, own) {
+			data = append(data, value...)
+		}
+		return true
+	})
+	for _, key := range keys {
+		tx.Delete(key)
+	}
+	if data = append(data, part.Data...); digest.Of(data).Short() != part.Decision { // the log has missed a part
+		return Result{Void: true}
+	}
+	return Result{Void: !l.enact(tx, read[decision](data))}
+}
+
+func (l *Ledger) enact(tx replica.Tx, d decision) bool {
+	if decided, _ := get[uint64](tx, decidedKey); decided != d.Base {
+		return false
+	}
+	if len(d.Writes) > 0 {
+		countDecision(tx)
+	}
+	l.store(tx, d.Writes)
+	if err := CheckFormat(tx); err != nil {
+		panic(err)
+	}
+	l.reload(d.Writes)
+	for _, change := range d.Rewritten {
+		if pair := l.Pair(change.Cluster, change.App); pair != nil {
+			pair.rewrites++
+		}
+	}
+	for _, guess := range d.Guesses {
+		l.noteDearest(guess)
+	}
+	for _, change := range d.Changes {
+		l.note(change)
+	}
+	for _, answer := range d.Answers {
+		l.Refer.Decided(answer.Index, answer.Result)
+	}
+	return true
+}
+
+func countDecision(tx replica.Tx) {
+	decided, _ := get[uint64](tx, decidedKey)
+	tx.Set(decidedKey, wire.Encode(decided+1))
+}
+
+// note tells the ledger's watcher of a change, once that has been committed.
+func (l *Ledger) note(change Change) {
+	if l.deciding != nil {
+		l.deciding.Changes = append(l.deciding.Changes, change)
+	} else {
+		l.changed(change)
+	}
+}
