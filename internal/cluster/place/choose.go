@@ -26,8 +26,9 @@ func (v *View) chooseSeats(version *order.Version, slots []*Slot) (seats []*Slot
 	default:
 		machines = v.Best(version, replicas-max(v.awaited(version, slots), v.withheld(version, slots)), nil)
 	}
-	for _, machine := range machines {
-		seats = append(seats, v.slot(machine))
+	seats = make([]*Slot, len(machines))
+	for at, machine := range machines {
+		seats[at] = v.slot(machine)
 	}
 	return seats, len(seats) < replicas
 }
@@ -108,14 +109,14 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 		}
 		return rank
 	}
-	var candidates []candidate
+	candidates, runtime := make([]candidate, 0, len(slots)), version.Spec.Runtime.Label()
 	consider := func(machine int, s *Slot) {
 		available := v.Machines[machine].Present && v.Eligible(version, machine) && !slices.Contains(except, machine)
 		if !available || s.Version == 0 && v.portPromised(version, machine) != "" {
 			return
 		}
 		c := candidate{
-			unequipped: oneIf(!v.Machines[machine].equipped(version)), suitability: suitability(s), empty: oneIf(s.Version == 0),
+			unequipped: oneIf(v.Machines[machine].Labels[runtime] == ""), suitability: suitability(s), empty: oneIf(s.Version == 0),
 			offJobData: oneIf(s != jobData), noData: oneIf(s.DataSince == 0), load: v.load(machine), machine: machine,
 			besideNeed: oneIf(slices.Contains(neededData, machine)),
 		}
@@ -136,19 +137,19 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 	unequipped := func(c candidate) bool { return c.unequipped > 0 }
 	optional := version.Spec.Runtime == spec.Container || version.Spec.Runtime == spec.Kubernetes
 	if len(candidates) < most || optional && slices.ContainsFunc(candidates, unequipped) {
-		candidates = nil
+		candidates = make([]candidate, 0, len(v.Machines))
 		unused := &Slot{}
 		for machine := range v.Machines {
 			consider(machine, cmp.Or(v.Slots[machine], unused))
 		}
 	}
-	if optional && v.mayHaveRuntime(version) {
+	if optional && v.mayHaveRuntime(runtime) {
 		candidates = slices.DeleteFunc(candidates, unequipped)
 	}
 	slices.SortFunc(candidates, candidate.compare)
-	var machines []int
-	for _, c := range candidates[:min(most, len(candidates))] {
-		machines = append(machines, c.machine)
+	machines := make([]int, min(most, len(candidates)))
+	for at := range machines {
+		machines[at] = candidates[at].machine
 	}
 	return machines
 }

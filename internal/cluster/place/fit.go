@@ -84,17 +84,12 @@ func (v *View) Placeable(version *order.Version) bool {
 	return seeksMachine && len(v.Best(version, 1, nil)) > 0
 }
 
-// equipped reports whether a machine has said that it has a version's runtime.
-func (m *Machine) equipped(version *order.Version) bool {
-	return m.Labels[version.Spec.Runtime.Label()] != ""
-}
-
-// mayHaveRuntime reports whether any machine has a version's runtime, though it be drained
+// mayHaveRuntime reports whether any machine has a runtime's label, though it be drained
 // or away, or has not said since this controller started.
-func (s *Site) mayHaveRuntime(version *order.Version) bool {
+func (s *Site) mayHaveRuntime(runtime string) bool {
 	for machine := range s.Machines {
 		m := &s.Machines[machine]
-		if m.equipped(version) && !s.Retired(machine) || !m.Told && !s.Excused(machine) {
+		if m.Labels[runtime] != "" && !s.Retired(machine) || !m.Told && !s.Excused(machine) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/internal/cluster/order"
@@ -55,8 +56,14 @@ type Move struct {
 
 // Moves takes the slots as far towards what is wanted as a budget allows. Earlier places go first.
 func Moves(have []*Slot, want []Place, budget Budget) (moves []Move) {
-	slots, wanted := make(map[int]*Slot, len(have)), make(map[int]bool, len(want))
-	serving := 0
+	machines, serving := 0, 0
+	for _, s := range have {
+		machines = max(machines, s.Machine+1)
+	}
+	for _, p := range want {
+		machines = max(machines, p.Machine+1)
+	}
+	slots, wanted, empty := make([]*Slot, machines), make([]bool, machines), &Slot{}
 	for _, p := range want {
 		wanted[p.Machine] = p.Run != nil
 		serving += oneIf(p.Run != nil && p.Serves)
@@ -70,10 +77,7 @@ func Moves(have []*Slot, want []Place, budget Budget) (moves []Move) {
 	}
 	var extras []Place
 	for _, p := range want {
-		s, next := slots[p.Machine], p.Next
-		if s == nil {
-			s = &Slot{}
-		}
+		s, next := cmp.Or(slots[p.Machine], empty), p.Next
 		switch {
 		case p.Run == nil:
 		case p.Extra:

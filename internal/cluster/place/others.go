@@ -31,7 +31,7 @@ func (d *draft) placeOthers() {
 	decided := d.pace == free && (d.Record.Phase != app.Rolling || d.seatsProven())
 	d.left = d.leftVersions()
 	for _, s := range others {
-		_, seated := d.placed[s.Machine]
+		seated := d.placed[s.Machine] != 0
 		fate := stays
 		switch {
 		case seated && d.pace == free: // its turn will come

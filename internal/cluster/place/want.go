@@ -76,8 +76,8 @@ type draft struct {
 	hurried bool
 	// left is as leftVersions has it.
 	left []*order.Version
-	// placed has the index in Places of each machine there.
-	placed map[int]int
+	// placed has, for each machine, one more than its index in Places, or 0.
+	placed []int32
 }
 
 // Want says what each machine in reach should have. The target takes as many of its seats
@@ -85,7 +85,8 @@ type draft struct {
 // of replicas. Any other instance stays for as long as nothing has taken its place.
 func Want(v View) Plan {
 	v.Clock = &Clock{Now: v.Now, Speed: v.Speed}
-	d := &draft{View: &v, slots: v.Present(), target: v.Record.Target(), placed: map[int]int{}}
+	d := &draft{View: &v, slots: v.Present(), target: v.Record.Target(), placed: make([]int32, len(v.Machines))}
+	d.Places = make([]Place, 0, len(d.slots))
 	if v.Record.SeeksMachines() {
 		d.seats, d.short = v.chooseSeats(d.target, d.slots)
 	}
@@ -154,18 +155,16 @@ func (d *draft) onlyProven() bool {
 
 // place is a machine's entry in the plan. It is valid until another is added.
 func (d *draft) place(s *Slot) *Place {
-	at, found := d.placed[s.Machine]
-	if !found {
-		at, d.Places = len(d.Places), append(d.Places, Place{Machine: s.Machine})
-		d.placed[s.Machine] = at
+	if d.placed[s.Machine] == 0 {
+		d.Places = append(d.Places, Place{Machine: s.Machine})
+		d.placed[s.Machine] = int32(len(d.Places))
 	}
-	return &d.Places[at]
+	return &d.Places[d.placed[s.Machine]-1]
 }
 
 // taken reports whether the plan has given a slot something to run.
 func (d *draft) taken(s *Slot) bool {
-	at, found := d.placed[s.Machine]
-	return found && d.Places[at].Run != nil
+	return d.placed[s.Machine] != 0 && d.place(s).Run != nil
 }
 
 // reach notes the first milestone that a generation in progress has come to.
@@ -260,7 +259,9 @@ func (d *draft) inTurn(seats []*Slot) []*Slot {
 		}
 		return 4
 	}
-	return slices.SortedStableFunc(slices.Values(seats), func(x, y *Slot) int { return loss(x) - loss(y) })
+	seats = slices.Clone(seats)
+	slices.SortStableFunc(seats, func(x, y *Slot) int { return loss(x) - loss(y) })
+	return seats
 }
 
 // mayOverstay reports whether a seat keeps the target although it has no turn.
