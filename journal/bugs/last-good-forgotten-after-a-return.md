@@ -13,3 +13,5 @@ The crew's revert of a generation that had run lost the last good release in the
 **Cost.** The first part changes a rule of the ledger, so it holds once the ground's level is raised.
 
 **Tests.** `TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood`, `TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard`, `TestAReturnToALastGoodReleaseThatNoDiskHasReportsItsLoss`, `TestALostReleaseIsSentForARollbackToTheLastGoodOne`.
+
+**The ground no longer infers it.** "It knows no better" was a wrong answer that the cluster could prevent. A report now names the deploy that brought the last good release, whenever that is not the generation shown. This also covers a scheduled job that turned out never good, which no outcome shows. The inference stays for clusters on 25c844c, and until the ground is at level 3 (`TestTheClustersOwnWordOnItsLastGoodReleaseOutlastsALaterGeneration`).
