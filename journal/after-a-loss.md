@@ -63,6 +63,17 @@ No clock lowers a floor. The price is that after a declaration, an app with a st
 - `cluster/data_test.go`: five ways to lose data, for a service and a job, with each of three remedies.
 - 4,000 drawn histories, which had found three of these bugs, found none of this kind afterwards.
 
+## What the draws found afterwards
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Real processes | The pauses between inspections grew while the release was fetched, so data that went seconds after the first start was not missed | They begin again at each start |
+| History 1404 | If the ground knew of no roster, the recovery made no declaration, and an old hold returned | `Keeper.Restate` |
+| History 3323 | The refusal of a replica's start called off a stateless hook on that machine, without end | Only the hook's own refusal does |
+| Reading, while mending that | A stateless deploy that then failed had tagged the empty directory, so the replica returned to it without a word | Data that began later than the keepers recorded counts as missing |
+| Seed 100002437 | The search for homes ended while the app was removed, so no loss was named | It ends only once a stateful version is wanted |
+| The test of that | Recording one recalled home also ended the search for the others | `View.Moved`. The property test had not revised what it recorded, and now does |
+
 ## Cost
 
 One more record of the keepers, and one log entry, when a replica first starts at a home. Nothing is added to a report unless something is lost or in doubt.

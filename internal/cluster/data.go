@@ -54,7 +54,7 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		c.recordLosses(losses)
 		c.recordHomes(a, recalled)
 	} else if followed := view.Followed(); !slices.Equal(followed, a.Known.Homes.Machines) {
-		c.recordHomes(a, a.Known.Homes.Moved(followed))
+		c.recordHomes(a, view.Moved(followed))
 	} else if written, changed := view.Written(); changed {
 		c.recordHomes(a, written)
 	} else {
@@ -101,7 +101,7 @@ func (c *Controller) settleHomes(a *tracked, version *order.Version) bool {
 		c.orderIfHomesStand(a, c.slot(a, machine), order.Order{Stop: true, SetAside: true})
 	}
 	if a.Settling = nil; !slices.Equal(machines, a.Known.Homes.Machines) {
-		c.recordHomes(a, a.Known.Homes.Moved(machines))
+		c.recordHomes(a, view.Moved(machines))
 	}
 	// A hook or a run that is claimed, and then cannot start, would keep every later generation waiting.
 	claims := version.Spec.Job || a.Record.Phase == app.Hooking && version == a.Record.Version
@@ -127,9 +127,9 @@ func (c *Controller) orderIfHomesStand(a *tracked, s *place.Slot, o order.Order)
 
 // mayStartReplica gives the number of the replica that a machine may start. If a doubt has come up
 // since a hook was claimed there, that is called off.
-func (c *Controller) mayStartReplica(a *tracked, s *place.Slot, value known.App) (replica int, may bool) {
+func (c *Controller) mayStartReplica(a *tracked, s *place.Slot, ask uint64, value known.App) (replica int, may bool) {
 	view := c.homesView(a, value)
-	if c.office.Established && view.InDoubt(s.Machine) && s.Hook.State == order.HookPending && s.Acknowledged() {
+	if c.office.Established && view.InDoubt(s.Machine) && ask == s.Hook.Ask && s.Acknowledged() {
 		c.order(a, s, order.Order{CancelHook: true})
 	}
 	return view.MayStart(s.Machine)
@@ -154,9 +154,8 @@ func (c *Controller) dataObstacle(a *tracked) string {
 type decision struct {
 	message.Request
 	done func(error)
-	// recorded is set once its homes are, and retag is cleared once that has been ordered.
-	recorded bool
-	retag    int
+	// decided is set once its homes are being recorded. Its Retag is cleared once that has been ordered.
+	decided *homes.Decision
 }
 
 // Decide adopts or discards what a machine has of an app's data. done is not called if
@@ -190,21 +189,21 @@ func (c *Controller) stepDecision(a *tracked, view homes.View) bool {
 		d.done(err)
 	}
 	switch {
-	case !d.recorded:
+	case d.decided == nil:
 		decided, err := view.Discard(d.Machine)
 		if d.Action == message.Adopt {
 			decided, err = view.Adopt(d.Machine, d.Replica)
 		}
-		if d.recorded, d.retag = true, decided.Retag; err != nil {
+		if d.decided = &decided; err != nil {
 			finish(err)
 		} else {
 			c.recordHomes(a, decided.Homes)
 		}
 	case !c.atHand(d.Machine):
 		finish(fmt.Errorf("machine %d went out of reach meanwhile; see the app's status before you ask again", d.Machine))
-	case d.retag != 0:
-		c.order(a, c.slot(a, d.Machine), order.Order{Retag: d.retag, Generation: max(a.Record.Generation, a.Known.Floor.Generation)})
-		d.retag = 0
+	case d.decided.Retag != 0:
+		c.order(a, c.slot(a, d.Machine), order.Order{Retag: d.decided.Retag, Generation: d.decided.Since})
+		d.decided.Retag = 0
 	case c.slot(a, d.Machine).Acknowledged():
 		finish(nil)
 	}

@@ -243,7 +243,27 @@ func TestAReplicaThatStartsEmptyAfterEveryDiskWasLostIsNamed(t *testing.T) {
 	s.machines[0].loseData()
 	s.forgetAll(s.report, one)
 	equal(t, "the replicas", s.replicas(), "0=0 1=1 ")
-	contains(t, s.losses(), "the data of replicas [0], so they start empty")
+	contains(t, s.losses(), "any data of replicas [0], so they start empty")
+}
+
+func TestAReplicaThatStartsEmptyIsNamedThoughItsAppWasRemovedOrNeverReported(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		s, floor := newSite(t, 1, 3), message.Floor{App: web, Generation: 1}
+		s.install(unhooked(stateful(1, 2)))
+		removal := message.Intent{App: web, Generation: 2, Remove: true}
+		if removed {
+			floor.Generation = 2
+			s.send(removal)
+			s.expect(2, message.Removed)
+		}
+		s.loseAllButMachine1(floor)
+		if s.machines[1].Host.Start(); removed {
+			s.send(removal)
+			s.expect(2, message.Removed)
+		}
+		s.install(unhooked(stateful(3, 2)))
+		contains(t, s.losses(), "any data of replicas [0], so they start empty")
+	}
 }
 
 func TestAnAppThatBecomesStatefulWaitsForItsDataHoweverLong(t *testing.T) {
@@ -287,4 +307,26 @@ func TestDataThatGoesJustAfterASlowFirstStartIsMissed(t *testing.T) {
 	dataLosses["a deletion as it runs"](home)
 	s.Run(time.Hour)
 	equal(t, "the doubts", s.doubts(), "0@0 missing; ")
+}
+
+func TestAFailedStatelessDeployEndsNoDoubt(t *testing.T) {
+	for how, lose := range dataLosses {
+		for _, failure := range []string{"HOOK=fail", "APP=crash"} {
+			t.Run(how+", "+failure, func(t *testing.T) {
+				s := newSite(t, 1, 4)
+				s.install(stateful(1, 1))
+				for machine := 1; machine < 4; machine++ {
+					s.assign(message.Drain, machine)
+				}
+				lose(s.machines[0])
+				s.build(releaseOf("1"))
+				s.Run(time.Hour)
+				broken := stateful(2, 1, failure)
+				broken.Spec.Stateful = false
+				s.deploy(broken)
+				s.Run(time.Hour)
+				equal(t, "hooks, replicas and doubts", fmt.Sprint(len(s.hooks), s.replicas(), s.doubts()), "10@0 missing; ")
+			})
+		}
+	}
 }

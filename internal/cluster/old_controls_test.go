@@ -173,3 +173,14 @@ func TestAnOverrideOnAnOldDiskKeepsTheHoldThatTheGroundKnows(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the hold", s.report.Hold, "docking")
 }
+
+func TestAnOldHoldDoesNotReturnThoughTheGroundKnewOfNoKeepers(t *testing.T) {
+	s, outsider := withOldControls(t)
+	s.holdAll("docking")
+	outsider.Partition()
+	s.emptyKeepersAfter(message.Report{Epoch: 1}, outsider, func() {})
+	outsider.Heal()
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "")
+	contains(t, s.losses(), "(docking) was lost")
+}

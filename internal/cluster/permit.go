@@ -144,7 +144,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 	}
 	permit.Earlier = c.earlierSecrets(a, permit.Env)
 	if version.Spec.Stateful {
-		replica, may := c.mayStartReplica(a, s, value)
+		replica, may := c.mayStartReplica(a, s, permit.Ask, value)
 		if !may || c.view(a).Misfit(version, s.Machine) != "" {
 			s.Refused = true
 			return

@@ -15,6 +15,9 @@ func replicaTag(app string) string { return app + "@replica" }
 // claimData comes before a start that may write the app's data. What a version that is not
 // stateful has written is no replica's.
 func (s *slot) claimData(version *order.Version, env map[string]string) {
+	if s.data.doubt == order.Gone { // it is still gone if that version fails, and the replica returns
+		return
+	}
 	if number, err := strconv.Atoi(env[order.ReplicaVariable]); !version.Spec.Stateful {
 		s.tagReplica(0)
 	} else if err == nil {

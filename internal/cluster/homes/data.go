@@ -26,8 +26,13 @@ func (v View) intact(replica int) bool {
 // missing reports whether a replica's home, if it is in reach, lacks the data that it is known to have had.
 func (v View) missing(replica int) bool {
 	m, purge := v.machine(v.Value.Homes.Of(replica)), v.Value.Purge
-	has := m.HasData() && m.DataSince >= purge && !m.Foreign(replica, purge)
-	return m.Doubt == order.Gone && !m.Foreign(replica, purge) || v.Value.Homes.HadData(replica, purge) && !has
+	foreign := m.Foreign(replica, purge)
+	if gone := m.Doubt == order.Gone && !foreign; gone || !v.Value.Homes.HadData(replica, purge) {
+		return gone
+	}
+	// A version that is not stateful starts without waiting, and may have begun afresh there.
+	begunSince := m.Replica == 0 && m.DataSince > v.Value.Homes.Written[replica]
+	return !m.HasData() || m.DataSince < purge || foreign || begunSince
 }
 
 // Doubts lists what keeps a version's replicas waiting for a person's word on their data.
@@ -85,7 +90,7 @@ func (v View) InDoubt(machine int) bool {
 // Written returns the homes with a note of each replica that now has data there, and reports whether that is news.
 // Without it, a home that returns with an empty disk would look like one that was never used.
 func (v View) Written() (next known.Homes, changed bool) {
-	next = v.Value.Homes.Moved(v.homes())
+	next = v.Moved(v.homes())
 	for replica, home := range v.homes() {
 		m, had := v.machine(home), v.Value.Homes.HadData(replica, v.Value.Purge)
 		if !had && v.intact(replica) {

@@ -14,8 +14,9 @@ var errOlderAgent = errors.New("the machine's agent runs an older version; upgra
 // Decision is a person's word on one machine's data. The homes are recorded first.
 type Decision struct {
 	Homes known.Homes
-	// Retag, unless 0, is then ordered of the machine.
+	// Retag, unless 0, is then ordered of the machine. Data with no tag counts as written by generation Since.
 	Retag int
+	Since uint64
 }
 
 // Adopt makes a machine the home of a replica, with whatever data it has now. The replica
@@ -48,10 +49,14 @@ func (v View) Adopt(machine int, chosen *int) (Decision, error) {
 	if !m.Retags {
 		return Decision{}, errOlderAgent
 	}
-	next := v.Value.Homes.Moved(with(v.homes(), replica, machine))
+	next := v.Moved(with(v.homes(), replica, machine))
 	// Until the machine has its new tag, its data then counts as missing, and so is not set aside.
-	next.Written[replica] = max(v.Value.Begun.Generation, v.Value.Purge)
-	return Decision{Homes: next, Retag: replica + 1}, nil
+	next.Written[replica] = v.newest()
+	return Decision{Homes: next, Retag: replica + 1, Since: v.newest()}, nil
+}
+
+func (v View) newest() uint64 {
+	return max(v.Value.Begun.Generation, v.Value.Floor.Generation, v.Value.Purge)
 }
 
 // meant is the only replica whose data a machine can have.
@@ -77,7 +82,7 @@ func (v View) Discard(machine int) (Decision, error) {
 	if missing := tenant >= 0 && v.missing(tenant); !missing && !rival && m.Doubt == 0 {
 		return Decision{}, fmt.Errorf("the app's data on machine %d is not in doubt, so nothing was discarded", machine)
 	}
-	decision := Decision{Homes: v.Value.Homes.Moved(v.homes())}
+	decision := Decision{Homes: v.Moved(v.homes()), Since: v.newest()}
 	if tenant >= 0 {
 		decision.Homes.Written[tenant] = 0
 	}

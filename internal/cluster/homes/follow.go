@@ -9,8 +9,9 @@ import (
 // Followed moves the homes with an app that is not stateful, which would otherwise
 // return to stale data when it next is.
 func (v View) Followed() []int {
-	behind := v.Value.Begun.Generation < v.Value.Floor.Generation
-	if stateless := v.Good != nil && !stateful(v.Good) && !stateful(v.Target); !stateless || behind || len(v.homes()) == 0 {
+	// Recall would bring back a home that this had dropped.
+	unsure := v.Value.HomesForgotten() || v.Value.Begun.Generation < v.Value.Floor.Generation
+	if stateless := v.Good != nil && !stateful(v.Good) && !stateful(v.Target); !stateless || unsure || len(v.homes()) == 0 {
 		return v.homes()
 	}
 	jobHasWorked := v.Good.Spec.Job && v.Value.Worked.Generation >= v.Value.LastVerdict().Proven

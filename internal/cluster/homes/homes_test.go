@@ -42,7 +42,7 @@ var views = rapid.Custom(func(t *rapid.T) homes.View {
 		v.Value.Homes.Written[replica] = rapid.SampledFrom([]uint64{0, purge - 1, 3}).Draw(t, "written")
 	}
 	if oneIn(3, "forgotten") {
-		v.Value.Homes = known.Homes{Revision: 1, Forgotten: 4}
+		v.Value.Homes, v.Value.Floor.Generation = rapid.SampledFrom([]known.Homes{{}, {Revision: 1, Forgotten: 4}}).Draw(t, "what is left"), 4
 	}
 	return v
 })
@@ -57,7 +57,7 @@ func check(t *testing.T, property func(*rapid.T, homes.View)) {
 func settle(t *rapid.T, v *homes.View) (losses []message.Loss) {
 	for range 20 {
 		if recalled, lost, changed := v.Recall(); changed {
-			v.Value.Homes, losses = recalled, append(losses, lost...)
+			v.Value.Homes, losses = recalled.Revise(known.Site{}, recalled.Machines), append(losses, lost...)
 			continue
 		}
 		next, setAside := v.Settle(v.Target)

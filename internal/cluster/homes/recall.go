@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -55,23 +56,19 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 			homes = with(homes, replica, index)
 		}
 	}
-	// Most apps have never had a home, and need no record of that.
-	matters := stateful(v.Target) || stateful(v.Good) || len(homes) > 0
-	if next = v.Value.Homes.Moved(homes); decided && matters {
+	// Most apps have never had a home, and need no record of that. One that is removed has yet to say how many it wants.
+	matters := stateful(v.Target) || stateful(v.Good) || v.Good != nil && len(homes) > 0
+	if next = v.Moved(homes); decided && matters {
 		next.Forgotten = 0
 		return next, v.lost(next), true
 	}
 	return next, nil, !slices.Equal(homes, v.homes())
 }
 
-// lost names the replicas that are known to have run, and of which no machine has any data.
+// lost names the replicas that may have run, and of which no machine has any data.
 func (v View) lost(found known.Homes) []message.Loss {
-	ran := v.Good
-	if ran == nil && v.Value.Floor.Settled > v.Value.Purge {
-		ran = v.Target
-	}
 	var replicas []int
-	for replica := range replicasOf(ran) {
+	for replica := range replicasOf(cmp.Or(v.Good, v.Target)) {
 		if found.Of(replica) == known.NoHome {
 			replicas = append(replicas, replica)
 		}
@@ -79,6 +76,6 @@ func (v View) lost(found known.Homes) []message.Loss {
 	if len(replicas) == 0 {
 		return nil
 	}
-	text := fmt.Sprintf("since the cluster lost its disks, no machine in service has the data of replicas %v, so they start empty", replicas)
+	text := fmt.Sprintf("since the cluster lost its disks, no machine in service has any data of replicas %v, so they start empty", replicas)
 	return []message.Loss{{Kind: message.LostData, App: v.App, Text: text, Occasion: v.Declared}}
 }

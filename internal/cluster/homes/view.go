@@ -115,3 +115,12 @@ func with(homes []int, replica, machine int) []int {
 	homes[replica] = machine
 	return homes
 }
+
+// Moved is the app's homes with other machines. Any that were forgotten are still to be found.
+func (v View) Moved(machines []int) known.Homes {
+	next := v.Value.Homes.Moved(machines)
+	if v.Value.HomesForgotten() {
+		next.Forgotten = max(next.Forgotten, v.Value.Floor.Generation)
+	}
+	return next
+}

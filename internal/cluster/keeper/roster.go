@@ -168,6 +168,9 @@ func (k *Keeper) Declare(d Declaration, done func(made bool)) {
 	k.wait(&waiter{goal: recorded, news: rosterValue(d.Roster), declaration: &d, done: func() { done(d.made) }})
 }
 
+// Restate is a declaration where nobody knows of any roster, and so there is none to fence.
+func (k *Keeper) Restate(number uint64) { k.merge(k.value().Declare(number, false), nil) }
+
 // conclude ends the declarations, once all in reach have answered.
 func (k *Keeper) conclude(a *asking) {
 	for _, w := range k.waiting {

@@ -172,6 +172,8 @@ func (o *Office) obey(nonce uint64) {
 	if len(o.keeper.Site().Rosters) == 0 {
 		if err := o.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
 			o.loop.Log().Warn("cannot begin a new epoch", "error", err)
+		} else {
+			o.keeper.Restate(answer.Epoch)
 		}
 		return
 	}
