@@ -325,7 +325,7 @@ func TestAFailedStatelessDeployEndsNoDoubt(t *testing.T) {
 				broken.Spec.Stateful = false
 				s.deploy(broken)
 				s.Run(time.Hour)
-				equal(t, "hooks, replicas and doubts", fmt.Sprint(len(s.hooks), s.replicas(), s.doubts()), "10@0 missing; ")
+				equal(t, "hooks, replicas and doubts", fmt.Sprint(len(s.hooks), s.replicas(), s.doubts()), "20@0 missing; ")
 			})
 		}
 	}

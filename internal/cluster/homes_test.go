@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +24,10 @@ func (r *fakeRuntime) useData(p *program) {
 
 func (r *fakeRuntime) Contents(app string) agent.Contents {
 	files, exists := r.data[app]
-	return agent.Contents{Directory: uint32(oneIf(exists)), Files: files}
+	if !exists {
+		return agent.Contents{}
+	}
+	return agent.Contents{Directory: crc32.ChecksumIEEE([]byte(app + r.writer)), Files: files}
 }
 
 func (r *fakeRuntime) SetAside(app string, done func(error)) {
