@@ -48,8 +48,7 @@ func (p *process) startRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	member, _ := node.Charter().Member(p.secrets.Site.Node)
-	if err := p.upgrader.CheckLevels(member); err != nil {
+	if err := p.checkOwnLevel(node); err != nil {
 		return err
 	}
 	depot, err := p.openDepot()
@@ -174,6 +173,9 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
+		return err
+	}
+	if err := p.checkOwnLevel(node); err != nil {
 		return err
 	}
 	controller, err := cluster.New(cluster.Config{

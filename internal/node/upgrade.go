@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/runtime/upgrade"
@@ -12,15 +13,10 @@ import (
 
 func (p *process) programs() upgrade.Dir { return upgrade.Dir(p.dataPath("program")) }
 
-func (p *process) siteOfProgram() upgrade.Site {
-	switch p.Role {
-	case config.Relay:
-		return upgrade.OnRelay
-	case config.Ground:
-		return upgrade.OnGround
-	default:
-		return upgrade.OnCluster
-	}
+// checkOwnLevel is for a relay or a voter. Standbys and agents try a program only once the voters have proved it.
+func (p *process) checkOwnLevel(node *custody.Node) error {
+	site, _ := node.Charter().Member(p.secrets.Site.Node)
+	return p.upgrader.CheckLevels(site)
 }
 
 // allowUpgrades connects the upgrader to the running node.

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"lodestar/internal/protocol/level"
 )
 
 // One program tells the next these through the environment. They are an
@@ -29,20 +27,12 @@ const (
 	countedEnv, countedFirst, countedLate = "LODESTAR_COUNTED", "1", "late"
 )
 
-// Site is the kind of site that a node is part of.
-type Site uint8
-
-// The kinds.
-const (
-	OnCluster Site = iota
-	OnRelay
-	OnGround
-)
+// Site is what Boot must know of a node's site.
+type Site struct{ Relay bool }
 
 // Boot is a node's first step. It holds any trial that is due, and returns only
 // in the program that is to run the node. A candidate's output goes to logs.
-// kept is the level that an agent has noted, which an older judge overlooks if it is above its own.
-func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site Site, kept level.Level) (*Upgrader, error) {
+func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site Site) (*Upgrader, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -57,7 +47,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		}
 	}
 	if os.Getenv(trialEnv) != "" {
-		if err := u.checkAdjacent(site, kept, os.Getenv(countedEnv) == countedFirst); err != nil {
+		if err := u.checkPackage(site, os.Getenv(countedEnv) == countedFirst); err != nil {
 			return nil, err
 		}
 		const guardPipe = 3
@@ -75,7 +65,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		return u, nil
 	}
 	output, verdict := guard(ctx, dir.program(judge.trial.Program), judge, logs)
-	if verdict == nil && site == OnRelay {
+	if verdict == nil && site.Relay {
 		output, verdict = startAgain(ctx, dir.program(judge.trial.Program), *judge.trial, logs)
 	}
 	if ctx.Err() != nil { // a stop on purpose is not held against it

@@ -74,7 +74,7 @@ func TestANewerStateFileIsRefused(t *testing.T) {
 	outer, dir := envelope{Format: fileFormat + 1}, t.TempDir()
 	outer.Sum = outer.sum()
 	script(t, filepath.Join(dir, stateFile), string(wire.Encode(outer)))
-	if _, err := Boot(t.Context(), Dir(dir), slog.New(slog.DiscardHandler), io.Discard, OnCluster, level.First); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := Boot(t.Context(), Dir(dir), slog.New(slog.DiscardHandler), io.Discard, Site{}); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -91,7 +91,7 @@ func boot(t *testing.T, change func(*trial)) Status {
 	if err := save(Dir(dir), stateFile, state{Trial: &due}); err != nil {
 		t.Fatal(err)
 	}
-	upgrader, err := Boot(t.Context(), Dir(dir), slog.New(slog.DiscardHandler), io.Discard, OnCluster, level.First)
+	upgrader, err := Boot(t.Context(), Dir(dir), slog.New(slog.DiscardHandler), io.Discard, Site{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,27 +9,21 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func TestACandidateThatCouldMeetTheFirstReleaseFailsItsOwnTrial(t *testing.T) {
+func TestACandidateUnderTheFirstReleasesPackageFailsItsOwnTrial(t *testing.T) {
 	for name, c := range map[string]struct {
-		site   Site
-		trial  trial
-		counts bool
-		cause  string
+		site          Site
+		program       program
+		counts, fails bool
 	}{
-		"a cluster that is ready":      {OnCluster, trial{Program: upgraded, Level: level.Previous}, true, ""},
-		"a cluster at the first level": {OnCluster, trial{Program: upgraded}, true, "level 1"},
-		"a cluster's old package":      {OnCluster, trial{Program: upgraded, Level: level.Previous}, false, "package is 7496711"},
-		"the ground's old package":     {OnGround, trial{Program: upgraded, Level: level.Previous}, false, "package is 7496711"},
-		"a relay's old package":        {OnRelay, trial{Program: upgraded}, false, ""},
-		"the installed program":        {OnCluster, trial{}, false, ""},
+		"a newer package":       {Site{}, upgraded, true, false},
+		"that package":          {Site{}, upgraded, false, true},
+		"a relay":               {Site{Relay: true}, upgraded, false, false},
+		"the installed program": {Site{}, program{}, false, false},
 	} {
-		err := reopen(t, stored(t, state{Trial: &c.trial})).checkAdjacent(c.site, level.First, c.counts)
-		if (err != nil) != (c.cause != "") || err != nil && (!strings.Contains(err.Error(), c.cause) || !strings.Contains(err.Error(), "levels raise --all")) {
+		err := reopen(t, stored(t, state{Trial: &trial{Program: c.program}})).checkPackage(c.site, c.counts)
+		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "install release 25c844c") {
 			t.Errorf("%s: %v", name, err)
 		}
-	}
-	if err := reopen(t, stored(t, state{Trial: &trial{Program: upgraded}})).checkAdjacent(OnCluster, level.Top, true); err != nil {
-		t.Errorf("a wiped agent whose level is above its judge's: %v", err)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/protocol/level"
 )
 
 var upgraded = program{Release: digest.Of([]byte("upgraded")), File: "program", Steadies: true}
@@ -78,13 +77,13 @@ func TestACandidateThatLeftItsNodeUnableToStartRunsIt(t *testing.T) {
 }
 
 func TestAProgramCountsItsOwnStartsWhereTheInstalledProgramDoesNot(t *testing.T) {
-	for _, site := range []Site{OnRelay, OnCluster} {
+	for _, site := range []Site{{Relay: true}, {}} {
 		t.Setenv(installedEnv, "older")
 		t.Setenv(programEnv, upgraded.name())
 		t.Setenv(countedEnv, "")
 		dir := stored(t, state{Current: upgraded})
 		for range 2 { // the second is a restart within the process
-			if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, site, level.First); err != nil {
+			if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, site); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -101,7 +100,7 @@ func TestARelaysCandidateMustStartASecondTime(t *testing.T) {
 	candidate := program{Release: upgraded.Release, File: "program", Sum: digest.Of([]byte(text))}
 	dir := stored(t, state{Trial: &trial{Program: candidate, Deadline: time.Minute}})
 	script(t, filepath.Join(dir.Release(candidate.Release), "program"), text)
-	u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, OnRelay, level.First)
+	u, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, Site{Relay: true})
 	if err != nil {
 		t.Fatal(err)
 	}
