@@ -92,7 +92,7 @@ type candidate struct {
 
 func (x candidate) compare(y candidate) int {
 	return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.offJobData-y.offJobData,
-		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.besideNeed-y.besideNeed, x.load-y.load, x.machine-y.machine)
+		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.besideNeed-y.besideNeed, x.load-y.load)
 }
 
 // Best lists up to most machines in reach, best first. Instances stay where
@@ -146,7 +146,7 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 	if optional && v.mayHaveRuntime(runtime) {
 		candidates = slices.DeleteFunc(candidates, unequipped)
 	}
-	slices.SortFunc(candidates, candidate.compare)
+	slices.SortStableFunc(candidates, candidate.compare)
 	machines := make([]int, min(most, len(candidates)))
 	for at := range machines {
 		machines[at] = candidates[at].machine
