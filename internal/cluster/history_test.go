@@ -85,6 +85,11 @@ func TestHistoriesThatOnceBrokeARuleOfPlacement(t *testing.T) {
 		"deploy replicas=all on=odd +12s; retire 1 +2s; off host +25s; retire away +0s; remove +2s; deploy on=odd +25s",
 		"deploy +3m; deploy replicas=all +2s; deploy hook=fail +0s; crash host +3m",
 		"deploy +12s; off host +12s; remove +12s; deploy +0s; hold +0s",
+		"deploy replicas=3 stateful +25s; retire 0 +0s; restart +0s",
+		"deploy +3m; drain 2 +12s; off host +12s; deploy app=sick +2s; drain host +2s; scale replicas=2 on=odd +2s; drain host +25s",
+		"deploy replicas=3 +3m; deploy stateful +0s; deploy replicas=2 on=even +30m; deploy replicas=3 app=sick onFailure=hold +0s; " +
+			"scale replicas=3 on=even +2s; restart +30m; deploy replicas=3 stateful +3m",
+		"deploy replicas=all +3m; drain 0 +0s; drain 1 +0s; drain 2 +3m; deploy replicas=3 stateful +3m; deploy on=even +30m; enlist 0 +3m",
 		"deploy +25s; deploy app=sick +25s; deploy on=none +2s",
 	} {
 		story, err := parseStory(text)

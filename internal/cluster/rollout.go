@@ -82,7 +82,7 @@ func (c *Controller) planWithHomes(a *tracked) place.Plan {
 		waiting = append(waiting, target)
 	}
 	plan := c.plan(a, waiting...)
-	if plan.Fallback != nil && !a.committing && c.settleHomes(a, plan.Fallback) {
+	if plan.FallbackNeedsHomes && !a.committing && c.settleHomes(a, plan.Fallback) {
 		return c.plan(a, append(waiting, plan.Fallback)...)
 	}
 	return plan

@@ -99,8 +99,13 @@ func (v View) unhoused(version *order.Version) (replica int, found bool) {
 	return 0, false
 }
 
-// runsGood reports whether a machine has been given the last good version.
-func (v View) runsGood(m Machine) bool { return v.Good != nil && m.Version == v.Good.ID }
+// runsGood reports whether a machine has been given the last good version, whether or not a restart has reached it.
+func (v View) runsGood(m Machine) bool {
+	if v.Good == nil || m.Version == 0 {
+		return false
+	}
+	return m.Version == v.Good.ID || m.Detail != nil && v.Value.Restarted(m.Detail).ID == v.Good.ID
+}
 
 // workedOn reports whether a job last succeeded on a machine, and no replica is known to have used that data since.
 func (v View) workedOn(index int) bool {

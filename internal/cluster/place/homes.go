@@ -74,6 +74,17 @@ func (v *View) homeAway(version *order.Version) string {
 	return ""
 }
 
+// leavingHome counts the replicas that are being stopped on retired machines, and will then get new homes.
+func (v *View) leavingHome(version *order.Version) (leaving int) {
+	if !version.Spec.Stateful {
+		return 0
+	}
+	for _, home := range v.HomesOf(version) {
+		leaving += oneIf(v.atHand(home) && v.Retired(home) && !v.mayMove(home))
+	}
+	return leaving
+}
+
 // stray reports whether a slot has a stateful replica whose home is elsewhere, or is about to be.
 func (v *View) stray(s *Slot) bool {
 	moved := len(v.Record.Homes) > 0 && !slices.Contains(v.Record.Homes, s.Machine)

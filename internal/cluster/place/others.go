@@ -122,8 +122,8 @@ func (d *draft) fateMeanwhile(s *Slot, staying []*Slot) fate {
 	own := s.Version == app.IDOf(d.target)
 	// Only while some version may make up for it is an instance given up for being down.
 	madeUpFor := d.pace == free || d.healing
-	if own {
-		madeUpFor = d.pace != paused || d.healing && d.Excused(s.Machine)
+	if own && s.Version != app.IDOf(d.Record.Good) {
+		madeUpFor = d.pace != paused || d.Record.Phase != app.Held && !d.mayPlace(d.target, s.Machine)
 	}
 	// The order may have been given just before the generation's hook was claimed.
 	yetToStart := !own && !s.Ran && (s.Newcomer || !s.HasData())

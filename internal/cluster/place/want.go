@@ -25,6 +25,9 @@ type Plan struct {
 	HookSeat *Slot
 	// Fallback is the last good version, while it may start on further machines.
 	Fallback *order.Version
+	// FallbackNeedsHomes is View.NeedsHomes for it. While the target takes machines, it gets no
+	// new home: clearing one for it would stop the target there, over and over.
+	FallbackNeedsHomes bool
 	// Job is the version whose schedule is in force, if Runner is ready to run it.
 	Job    *order.Version
 	Runner *Slot
@@ -103,6 +106,7 @@ func Want(v View) Plan {
 	}
 	if d.pace != free && v.Record.Phase.Undecided() {
 		d.fallBack()
+		d.FallbackNeedsHomes = d.Fallback != nil && d.pace == paused
 	}
 	d.placeOthers()
 	for at, p := range d.Places {
@@ -199,8 +203,8 @@ func (d *draft) advance() {
 	d.hurried = d.goesBack()
 	away := d.restarting(target)
 	batch := target.Spec.Rollout.Batch(len(seats) + away)
-	// A replica whose machine has only just left has no seat, and is unavailable all the same.
-	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) - batch
+	// A replica whose machine has only just left, or been retired, has no seat, and is unavailable all the same.
+	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) + d.leavingHome(target) - batch
 	if target.Spec.Runtime == spec.Self {
 		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
 		d.Budget.Available -= count(d.slots, func(s *Slot) bool { return s.fails(target) && s.Phase < order.Healthy })
