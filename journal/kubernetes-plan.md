@@ -38,7 +38,7 @@ Bug 44 was reproduced on real processes, once each: the API hangs for 20 s, from
 26 and 33 are limits in `docs/promises.md`. Half of 26 is gone: the stamp lets the rightful instance mend a late update unaided.
 
 ## Where it differs from the proposal
-- **It is not smaller.** `runtime/kubernetes` went from 3,820 lines to 4,113, and `kube` from 1,790 to 2,080. The script and its flags were a small part. Most lines are facts about Kubernetes, each with a bug behind it, and the new rules (`vet.go`, `fields.go`, hooks, `mayServe`) and the reading layer added more than went. Moving those facts to `kube` would meet the number and change nothing, so it was not done. What could really go is behaviour: Namespaces' marks (150 lines), restoring handed-over objects (about 400 with `kube`), and bare sets (60).
+- **It is not smaller.** `runtime/kubernetes` went from 3,820 lines to 4,113, and `kube` from 1,790 to 2,105. The script and its flags were a small part. Most lines are facts about Kubernetes, each with a bug behind it, and the new rules (`vet.go`, `fields.go`, hooks, `mayServe`) and the reading layer added more than went. Moving those facts to `kube` would meet the number and change nothing, so it was not done. What could really go is behaviour: Namespaces' marks (150 lines), restoring handed-over objects (about 400 with `kube`), and bare sets (60).
 - **The stamp is not a hash of the content.** It was at first, which meant marshalling every manifest in every call of `Make`. The version, the restart and the registry decide the content, so it is those.
 - **`Change.Back` stays.** 25c844c reads it, and a second machine at the same removal is not told.
 - **One fraction stays.** A hung rollback hook must be given up before the revert's own deadline.
@@ -70,7 +70,7 @@ Each by itself, one run of 999: without the list in `readTogether`, a restart, a
 - *Every `Withdrawer` reports each check.* The simulator's does not, hence `RemoteChecker`.
 
 ## Tests
-`TestAPlanConvergesWhereverItIsInterrupted` plays eleven steps of an app's life on a fake server. It cuts each of their 179 writes short in four ways, and demands the same objects, Jobs and deleted claims. At first it passed with `keepScale` taken out, so it now checks replicas and who has them. The fake has no pods, lists are one field there, and controllers act at once, so sets, finalizers and lists are tested on the real server, with `driven` moving the clock.
+`TestAPlanConvergesWhereverItIsInterrupted` plays eleven steps of an app's life on a fake server. It cuts each of their 179 writes short in three ways, and demands the same objects, Jobs and deleted claims. At first it passed with `keepScale` taken out, so it now checks replicas and who has them. The fake has no pods, lists are one field there, and controllers act at once, so sets, finalizers and lists are tested on the real server, with `driven` moving the clock.
 
 ## For whoever fixes the next bug
 - Print the `Plan`. A check that never rests has an action whose effect the next plan cannot see.

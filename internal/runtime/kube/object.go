@@ -5,6 +5,7 @@ package kube
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 )
 
@@ -62,9 +63,33 @@ func (o Object) Set(value any, path ...string) {
 	o[path[len(path)-1]] = value
 }
 
-// Clone returns a copy that shares nothing.
-func (o Object) Clone() (clone Object) {
-	text, _ := json.Marshal(o) // it came from JSON
+// Clone returns a copy that shares nothing, as JSON would decode it.
+func (o Object) Clone() Object {
+	clone, _ := cloned(map[string]any(o)).(map[string]any)
+	return clone
+}
+
+func cloned(value any) (clone any) {
+	switch value := value.(type) {
+	case nil, string, bool, json.Number:
+		return value
+	case map[string]any:
+		if value == nil {
+			return nil
+		}
+		fields := make(map[string]any, len(value))
+		for key, inner := range value {
+			fields[key] = cloned(inner)
+		}
+		return fields
+	case []any:
+		items := slices.Clone(value)
+		for i := range items {
+			items[i] = cloned(items[i])
+		}
+		return items
+	}
+	text, _ := json.Marshal(value) // Set is given only what JSON can hold
 	_ = Decode(text, &clone)
 	return clone
 }

@@ -180,7 +180,7 @@ func TestAPlanConvergesWhereverItIsInterrupted(t *testing.T) {
 			t.Fatalf("%s leaves %d replicas", s.name, got)
 		}
 		for write, reached := 1, true; reached; write++ {
-			for way := range 4 {
+			for way := range 3 { // a crash before a write is one after the write before
 				f, left, lands, crashes := start.clone(), write, way%2 == 0, way >= 2
 				c := f.converger(desired)
 				c.server = failing{f, &left, lands}
