@@ -1,4 +1,5 @@
-// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md.
+// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md
+// or a limit in docs/promises.md.
 package knownbug
 
 import "testing"
