@@ -80,6 +80,7 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 		}
 	}
 	old, urgent, again := cluster.Jobs, false, map[digest.Short]message.Stamp{}
+	var returned []digest.Short
 	n.noteAsked(cluster, shipment)
 	cluster.Shipment, cluster.Jobs = shipment, nil
 	for _, listed := range shipment.Jobs {
@@ -91,7 +92,7 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 			}
 			p.Want(cluster.Node, j.Priority)
 			if last, known := cluster.Again[p.Short]; cluster.WantAgain(p.Short) {
-				again[p.Short] = n.flood.Stamp()
+				again[p.Short], returned = n.flood.Stamp(), append(returned, p.Short)
 			} else if known {
 				again[p.Short] = last
 			}
@@ -106,7 +107,11 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 	if n.fleet.Self != n.fleet.Ground {
 		again = shipment.Again
 	}
-	cluster.TakeAgain(again)
+	// Whatever was sent or reported of these is from before the cluster deleted them.
+	for _, patch := range append(returned, cluster.TakeAgain(again)...) {
+		cluster.Forget(patch)
+		n.peers[cluster.Node].channel.Forget(patch)
+	}
 	for _, j := range old {
 		for _, p := range j.Patches {
 			if _, wanted := p.Wanted[cluster.Node]; !wanted {

@@ -52,3 +52,23 @@ func TestARelayThatHasRestartedSinceARecallSendsThePatchAgain(t *testing.T) {
 	net.hosts[2].Start()
 	net.mustArrive(10, patch, 90)
 }
+
+func TestARecalledPatchIsSentAgainThoughItsFirstSendingWasNeverAnswered(t *testing.T) {
+	for name, windows := range map[string][]window{
+		"through a relay": {{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay, forwardOnly: true}},
+		"directly":        {{a: 1, b: 10, start: 1, end: minutesADay, forwardOnly: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := newNetwork(t, ample, windows)
+			first, second := net.patch(mb), net.patch(2*mb)
+			net.ship(10, net.job("a", message.Routine, first))
+			net.mustArrive(10, first, 15)
+			net.ship(10, net.job("a", message.Routine, second))
+			if net.runUntil(30); net.has(10, first) {
+				t.Fatal("the cluster has kept it")
+			}
+			net.ship(10, net.job("a", message.Routine, first))
+			net.mustArrive(10, first, 45)
+		})
+	}
+}

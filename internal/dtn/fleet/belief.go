@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -90,30 +91,33 @@ func (b *belief) Recall(patch digest.Short) {
 		b.recalled = map[digest.Short]bool{}
 	}
 	b.recalled[patch] = true
-	delete(b.Has, patch)
+	b.Forget(patch)
 }
 
-// WantAgain ends a recall, and reports whether there was one. What inventories have said of the
-// patch meanwhile is from before the cluster heard of that.
+// Forget drops all that says that the site has a patch.
+func (b *belief) Forget(patch digest.Short) {
+	delete(b.Has, patch)
+	b.Unpresume(patch)
+	b.Landed = slices.DeleteFunc(b.Landed, func(f *Sending) bool { return f.Patch.Short == patch })
+}
+
+// WantAgain ends a recall, and reports whether there was one.
 func (b *belief) WantAgain(patch digest.Short) bool {
 	recalled := b.recalled[patch]
-	if recalled {
-		delete(b.recalled, patch)
-		delete(b.Has, patch)
-	}
+	delete(b.recalled, patch)
 	return recalled
 }
 
-// TakeAgain takes a shipment's word of the recalls that this node may have missed or forgotten.
-func (b *belief) TakeAgain(again map[digest.Short]message.Stamp) {
+// TakeAgain takes a shipment's word of the recalls, and returns those that this node had missed or forgotten.
+func (b *belief) TakeAgain(again map[digest.Short]message.Stamp) (news []digest.Short) {
 	known := b.Again
 	b.Again = again
-	for patch, stamp := range again {
-		// Once is enough, and a second time would forget what has been delivered since.
-		if was, had := known[patch]; (!had || was != stamp) && b.predates(patch) {
-			delete(b.Has, patch)
+	for _, patch := range slices.Sorted(maps.Keys(again)) {
+		if was, had := known[patch]; (!had || was != again[patch]) && b.predates(patch) {
+			news = append(news, patch)
 		}
 	}
+	return news
 }
 
 // predates reports whether the latest inventory is from before a patch was wanted again.

@@ -88,6 +88,15 @@ func (c *Channel) Drop(f *Flight) {
 	}
 }
 
+// Forget ends a patch's flights, which would otherwise stand for its pieces until the neighbour answers.
+func (c *Channel) Forget(patch digest.Short) {
+	for _, f := range c.underWay() {
+		if f.Patch != nil && f.Patch.Short == patch {
+			c.Drop(f)
+		}
+	}
+}
+
 // Orphan is for the end of an incarnation, whose link forgets them.
 func (c *Channel) Orphan() {
 	for _, f := range c.underWay() {
