@@ -25,8 +25,8 @@ func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank
 	if last.Generation <= l.meta.Jumped {
 		blank = append(blank, message.Stretch{After: last.Generation, Until: l.meta.Jumped, Ended: saved})
 	}
-	for i := range blank {
-		blank[i].Waived = blank[i].Waived || waive
+	if waive {
+		return blank.Waive()
 	}
 	return blank
 }

@@ -99,14 +99,13 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 			if halted || step.Paused || !step.Queued {
 				gate = nil
 			}
-			// A new gate would end a pause that was lost. The ground opens the wave anyway.
-			if gate != nil && u.mayHaveLostOrders(pair, *step) {
+			if u.rules().regatesNeedlessly(*step, gate) && u.mayHaveLostOrders(pair, *step) {
 				continue
 			}
 			retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
 			if halted || (gate == nil) != (step.Wave.Gate == nil) || (shorten || retired) && !slices.Equal(gate, step.Wave.Gate) {
 				// This revision replaces any pause that was lost, so it stands in for one unless a report rules that out.
-				unsure := step.Queued && u.mayHaveLostOrders(pair, *step) && (pair.site.Moment == nil || pair.ReportedRevision(step.Generation) > step.Revision)
+				unsure := step.Queued && u.mayBePaused(pair, *step)
 				u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows, step.Paused = gate, !halted, step.Paused || unsure })
 			}
 		}
@@ -114,6 +113,12 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 		so := u.Progress(app, Generation{Number: generation.Number, Waves: &Waves{Clusters: [][]string{wave}, Open: 1, TakenBack: waves.TakenBack}})
 		unproven, halted = append(unproven, so.Silent...), halted || so.halts() || len(so.Skipped) > 0
 	}
+}
+
+// regatesNeedlessly reports whether a step can do without a revision, which would end a pause that was
+// lost. The ground opens a wave whether or not it has a new gate, and an open wave has none to shut.
+func (current) regatesNeedlessly(step Step, gate []contact.Node) bool {
+	return gate != nil || !step.Queued
 }
 
 // noticeOpening records that a cluster has opened its own wave.

@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // The waves are b, c and a. An order holds a's back, and is then lost in a restore.
@@ -131,5 +132,39 @@ func TestAHaltAndAPromotionEndNoPauseThatWasLost(t *testing.T) {
 		equal(t, "its gate", gateOf(d, "b"), "")
 		saved(t, steer(d, api.NextWave, 1), 1)
 		equal(t, fmt.Sprint("held, having reported revision ", reported), newest(d, "b").Paused, held)
+	}
+}
+
+// Cluster c has a pause, as revision 1, that the ground has lost. Its wave opens, and the rollout then halts.
+func TestAHaltAfterAWaveHasOpenedEndsNoPauseThatWasLost(t *testing.T) {
+	for _, outcome := range []message.State{message.Superseded, message.Failed} {
+		d, fleet := lt.New(), lt.Fleet()
+		fleet.Clusters = append(fleet.Clusters, spec.Cluster{Site: spec.Site{Name: "d", Node: 5}, Machines: 1, Quota: lt.Quota})
+		d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}})
+		submit := ledger.Submit{Submission: lt.Deploy(1, "a", "b", "c", "d")}
+		submit.Submission.Waves = &api.Waves{First: []api.Targets{lt.On("a", "b"), lt.On("c")}, Tolerate: 1}
+		submit.Hearing = d.Hearing(submit, submit.Submission.Targets.Clusters, func(_, _ contact.Node) bool { return true })
+		submit.Hearing.Ticket[0] = 1
+		saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}), 1)
+		d.Submit(lt.Deploy(2, "a"))
+		play(t, d, "a day, vouch")
+
+		d.Report("b", 1, message.Running, 1)
+		equal(t, "the opening's revision", newest(d, "c").Revision, 1)
+		status := message.AppStatus{App: lt.App, Generation: 2, State: message.Running, Outcomes: []message.Outcome{{Generation: 1, State: outcome}}}
+		d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{status}})
+		equal(t, fmt.Sprint("the revision once a canary is ", outcome), newest(d, "c").Revision, 1)
+	}
+}
+
+func TestAWaiverEndsNoPauseThatWasLost(t *testing.T) {
+	const unheard = -1
+	for reported, paused := range map[int]bool{unheard: true, 1: true, 0: false} {
+		d := lt.New()
+		if play(t, d, "deploy 1, runs, deploy 2 required, remove purge, a day, vouch"); reported != unheard {
+			hearWaiting(d, 1, 1, message.Waiting{Generation: 3, Revision: uint32(reported)})
+		}
+		saved(t, steer(d, api.Waive, 3), 3)
+		equal(t, fmt.Sprint("paused, having reported revision ", reported), newest(d, "a").Paused, paused)
 	}
 }

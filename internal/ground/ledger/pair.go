@@ -308,7 +308,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 // was still held or staged counts only if the step repeats it, with no deploy between.
 func alsoUndone(earlier []Step, step Step) (undone []uint64) {
 	repeats := true
-	for i := len(earlier) - 1; i > 0 && (!earlier[i].Settled() || earlier[i].Outcome.State == message.Superseded); i-- {
+	for i := len(earlier) - 1; i > 0 && len(undone) < mostInFlight && (!earlier[i].Settled() || earlier[i].Outcome.State == message.Superseded); i-- {
 		switch other := earlier[i]; {
 		case other.Action == api.Deploy || other.Removes():
 			repeats = false

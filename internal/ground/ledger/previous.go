@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
 )
 
@@ -28,6 +29,8 @@ type rules interface {
 	checkFetch(u *update, clusters []string) *api.Error
 	// share is what a pair counts for against its cluster's quota.
 	share(*Pair) int64
+	// regatesNeedlessly reports whether a step that may have lost orders is left as it is.
+	regatesNeedlessly(step Step, gate []contact.Node) bool
 }
 
 // current has this release's rules. Each method is in the file of its subject.
@@ -149,3 +152,5 @@ func (previous) share(p *Pair) int64 {
 	chunks, coming, largest := p.sizes()
 	return min(chunks+coming, p.copies()*largest)
 }
+
+func (previous) regatesNeedlessly(_ Step, gate []contact.Node) bool { return gate != nil }

@@ -384,3 +384,20 @@ func TestARemovalThatCannotHaveBegunHidesNoGoodReleaseFromANewEpoch(t *testing.T
 		equal(t, script, d.Site("a").Offers[0].Epoch.Floors[0].Good != nil, told)
 	}
 }
+
+func TestAWaiverCoversTheRequiredGenerationsThatARestoreHasLost(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, vouch, deploy 3")
+	generation := newest(d, "a").Generation
+	equal(t, "whether a lost one binds", newest(d, "a").Blank.Binds(2), true)
+	saved(t, steer(d, api.Waive, 0), generation)
+	equal(t, "whether it binds once waived", newest(d, "a").Blank.Binds(2), false)
+	equal(t, "the revision", newest(d, "a").Revision, 1)
+	refused(t, steer(d, api.Waive, 0), api.Conflict, "no required one")
+}
+
+func TestAnIntentsListOfWhatItAlsoUndoesIsBounded(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs"+strings.Repeat(", rollback last-good required", 300))
+	equal(t, "its length", len(newest(d, "a").AlsoUndoes), 256)
+}

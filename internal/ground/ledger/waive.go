@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/message"
 )
 
 // waive lets a saved generation pass the required ones before it, on some of its clusters.
@@ -22,7 +23,12 @@ func (u *update) waive(app string, generation uint64, clusters []string) *api.Er
 
 func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 	holdsUp := func(s Step) bool { return s.binding() && s.Generation < generation }
-	if step := pair.step(generation); step == nil || pair.Begun(*step) || !slices.ContainsFunc(pair.Steps, holdsUp) {
+	waiting := pair.step(generation)
+	if waiting == nil || pair.Begun(*waiting) {
+		return false
+	}
+	mayFollowLost := slices.ContainsFunc(waiting.Blank, func(lost message.Stretch) bool { return !lost.Waived })
+	if !mayFollowLost && !slices.ContainsFunc(pair.Steps, holdsUp) {
 		return false
 	}
 	for i := range pair.Steps {
@@ -34,7 +40,13 @@ func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 	// A cluster goes by its newest intent, so each later one must carry the waiver too.
 	for _, step := range pair.Steps {
 		if step.Generation >= generation && step.After < generation {
-			u.revise(pair, step.Generation, func(step *Step) { step.After = 0 })
+			// The new revision replaces any pause that was lost, so it must stand in for one.
+			unsure := u.mayBePaused(pair, step)
+			u.revise(pair, step.Generation, func(step *Step) {
+				if step.After, step.Blank = 0, step.Blank.Waive(); unsure {
+					step.Paused, step.Wave.Gate = true, nil
+				}
+			})
 		}
 	}
 	return true

@@ -8,6 +8,7 @@ package loop
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -57,6 +58,8 @@ func NewAlarm(l Loop, ring func()) *Alarm { return &Alarm{loop: l, ring: ring} }
 
 // Within makes the alarm ring after d, unless it is set to ring sooner.
 func (a *Alarm) Within(d time.Duration) {
+	// A wrong clock can ask for centuries. The sum would wrap, and no later call could bring it forward.
+	d = min(d, math.MaxInt64/2)
 	due := a.loop.Elapsed() + d
 	if a.timer != nil && a.due <= due {
 		return

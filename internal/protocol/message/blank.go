@@ -1,5 +1,7 @@
 package message
 
+import "slices"
+
 // Blank is the generations that the ground may have given a cluster and then lost, as in a restore.
 // What a later intent says of earlier ones cannot speak for these. It has a stretch for each loss, oldest first.
 type Blank []Stretch
@@ -29,3 +31,12 @@ func (b Blank) Has(generation uint64) bool { return b.Of(generation).Until != 0 
 
 // Binds reports whether a generation, if it is required, must settle first.
 func (b Blank) Binds(generation uint64) bool { return b.Has(generation) && !b.Of(generation).Waived }
+
+// Waive returns a copy in which no generation binds.
+func (b Blank) Waive() Blank {
+	b = slices.Clone(b)
+	for i := range b {
+		b[i].Waived = true
+	}
+	return b
+}
