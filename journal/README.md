@@ -5,6 +5,9 @@ One file for each design decision: the problem, the options with their numbers, 
 ## The ground
 - [Which intents travel, and how a rollout is steered](intents.md)
 - [Changing the ledger's rules under three replicas](ledger-rules.md)
+- [The leader decides, and the log holds its writes](replicated-writes.md)
+- [Each side states its own facts](own-facts.md)
+- [Going back, and not going on](going-back.md)
 - [Raft without ticks](quiescent-raft.md)
 - [Reads on the protocol's own loop](reads.md)
 - [Deciding quota inside the state machine](quota.md)
@@ -91,6 +94,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Encryption from end to end](encryption.md)
 - [Which node is which](node-identity.md)
 - [Levels](levels.md)
+- [Only adjacent releases meet](adjacent-releases.md)
 - [Upgrading the control system with nobody there](self-upgrade.md)
 - [A relay that has forgotten its upgrades](relay-upgrades.md)
 - [Installing, tried as a user would](installing.md)

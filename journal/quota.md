@@ -31,3 +31,16 @@ once. The cap stays because it makes "four archives are enough" true by construc
 - Superseding a release that never left the ground frees nothing until the next report. The ledger does not know what a link has
   sent, and telling it would put a log write before every first transmission.
 - Many required generations in flight are still charged four copies, although the cluster keeps each until it has run.
+
+## Piles of required deploys
+25c844c charged one more copy for each required generation that waits, which mended the last point above, and was then said to refuse valid
+deploys under faults. Twenty draws each of `chaos`, `rush`, `storm` and `day-small` showed no refusal, and neither did eight of `chaos` with four
+apps and a tenth of the deploys required. One app did: 30 required changes of 10% for a silent cluster, under four archives and twice the
+changes, were refused at the 20th.
+
+Each release on its way counted twice, once for room to receive it. With the cap of four copies lifted, nothing bounded that room. It is now at
+most three copies, so a share is at most four archives and the chunks that were added. All 30 fit. Below level 3 the old sum stands.
+A first idea, to charge each waiting release only for its distance from the one before, was dropped unbuilt: a return to an older release has no such bound.
+
+The simulator also counted a whole archive whenever the replica that was asked had lost the base, where the real depot asks its peers for the
+manifest. That is mended. Scattered edits can renew more than twice their size in chunks. Such a pile is still refused, since the cluster does store it.

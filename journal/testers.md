@@ -64,12 +64,10 @@ Most come from reading the code.
 - No test covers the guard in `replacedWhileAway` for a machine that has not been away.
 
 **The ground**
-- A cancellation may install a superseded release, or run a superseded job, that never ran.
-- After a restore, `--tolerate` with a skipped canary may open a wave over a lost pause.
 - On a cluster that is not heard, one urgent rollback behind several deploys took 10 minutes.
-- A cluster's clock that is centuries ahead may overflow the timer for a fetched file.
 - An exported release may cross the links too.
-- An intent's list of what it also undoes has no bound.
 - After the replicas restarted, one `deploy` said that it waited behind 4 MB when 3 kB were queued.
+
+The ground's other leads are closed in [going-back.md](going-back.md).
 
 **Kubernetes** had four, which [have been followed](kubernetes-plan.md). A server's hang, a bare set's rolling and U+2028 are fixed. A `restart` did not prove to be taken for an upgrade.
