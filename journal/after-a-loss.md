@@ -73,6 +73,7 @@ No clock lowers a floor. The price is that after a declaration, an app with a st
 | Reading, while mending that | A stateless deploy that then failed had tagged the empty directory, so the replica returned to it without a word | Data that began later than the keepers recorded counts as missing |
 | Seed 100002437 | The search for homes ended while the app was removed, so no loss was named | It ends only once a stateful version is wanted |
 | The test of that | Recording one recalled home also ended the search for the others | `View.Moved`. The property test had not revised what it recorded, and now does |
+| Seed 100005175 | A generation that had failed before the loss passed after it, since its hook or its one run was skipped as settled | The floor says that it failed, and why |
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -138,4 +139,23 @@ func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
 	s.Run(time.Hour)
 	s.expect(1, message.Running)
 	equal(t, "the replicas", s.replicas(), homes)
+}
+
+func TestAGenerationThatFailedBeforeALossHasStillFailedAfterIt(t *testing.T) {
+	failingJob := job(2, "")
+	failingJob.Spec.Env["HOOK"] = "fail"
+	for name, broken := range map[string]message.Intent{"a hook": intent(2, "b", "HOOK=fail"), "an instance": unhooked(intent(2, "b", "APP=crash")), "a job": failingJob} {
+		t.Run(name, func(t *testing.T) {
+			s, good := installed(t, 3), intent(1, "a")
+			s.deploy(broken)
+			s.expect(2, message.Failed)
+			starts, failure := len(s.starts), s.outcomes[2]
+			s.loseAllButMachine1(message.Floor{App: web, Generation: 2, Reported: 2, Settled: 2, Good: &good, State: message.Failed, Cause: failure.Cause, Note: failure.Note})
+			s.deploy(broken)
+			s.build(good.Release)
+			s.Run(time.Hour)
+			s.expectRunning("a a")
+			equal(t, "the state, its note and the starts", fmt.Sprint(s.status().State, s.outcomes[2].Note, len(s.starts)), fmt.Sprint(message.Failed, failure.Note, starts+2))
+		})
+	}
 }

@@ -23,6 +23,9 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	r.ReviewGood(a.Known.Worked)
 	r.Begin(intent, now)
 	r.Former = c.formerSecrets(a, r)
+	if failure := a.Known.Floor.Failure; failure.Generation == r.Generation && r.Phase.Undecided() {
+		r.Fail(failure.Cause, failure.Note, now)
+	}
 	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.
 	if r.Phase != app.Hooking || !r.Version.Spec.Job || intent.Undoes <= before.Generation || intent.Origin > before.Generation {
 		return

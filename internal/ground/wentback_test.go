@@ -59,3 +59,15 @@ func TestAClusterIsToldOnlyIfItHasGoneBackUnawares(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloorSaysThatItsGenerationFailed(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	failure := message.Outcome{Generation: 1, State: message.Failed, Cause: message.InHook, Note: "exit status 1"}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Failed, Outcomes: []message.Outcome{failure}}}})
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+	site := d.Site("a")
+	if floor := d.Epoch(site, site.Offers[0]).Floors[0]; floor.State != message.Failed || floor.Cause != failure.Cause || floor.Note != failure.Note {
+		t.Errorf("the floor is %+v", floor)
+	}
+}

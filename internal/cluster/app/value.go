@@ -76,6 +76,9 @@ func (r *Record) WithHomes(value known.App, site known.Site) known.App {
 // Declared is what the ground's floor says of an app.
 func Declared(floor message.Floor) known.App {
 	news := known.App{Floor: known.Floor{Generation: floor.Generation, Settled: floor.Settled}, Purge: floor.Purge}
+	if floor.State == message.Failed {
+		news.Floor.Failure = message.Outcome{Generation: floor.Settled, State: message.Failed, Cause: floor.Cause, Note: floor.Note}
+	}
 	if good := floor.Good; good != nil {
 		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0), Proven: good.Generation, Origin: good.Origin}
 	}

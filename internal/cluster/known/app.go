@@ -156,6 +156,15 @@ type Floor struct {
 	Settled uint64 `cbor:"2,keyasint,omitempty"`
 	// Hooks is a generation up to which no hook runs either. It bars no start.
 	Hooks uint64 `cbor:"3,keyasint,omitempty"`
+	// Failure is the outcome of Settled, or of an earlier one, if that failed. It must not pass when it begins again.
+	Failure message.Outcome `cbor:"140,keyasint,omitzero"`
+}
+
+func (f Floor) merge(o Floor) Floor {
+	failure := later(f.Failure, o.Failure, func(x, y message.Outcome) int {
+		return cmp.Or(cmp.Compare(x.Generation, y.Generation), cmp.Compare(x.Cause, y.Cause), cmp.Compare(x.Note, y.Note))
+	})
+	return Floor{Generation: max(f.Generation, o.Generation), Settled: max(f.Settled, o.Settled), Hooks: max(f.Hooks, o.Hooks), Failure: failure}
 }
 
 // Bars reports whether a generation's hook may have run, and been forgotten.
@@ -205,7 +214,7 @@ func (a App) Merge(b App) App {
 		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.Compare),
 		Run: a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
-		Floor: Floor{Generation: max(a.Floor.Generation, b.Floor.Generation), Settled: max(a.Floor.Settled, b.Floor.Settled), Hooks: max(a.Floor.Hooks, b.Floor.Hooks)},
+		Floor: a.Floor.merge(b.Floor),
 		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
 	}
 	merged.Staged = slices.DeleteFunc(union(a.Staged, b.Staged), func(staged uint64) bool { return staged <= max(merged.Shut.Generation, merged.Begun.Generation) })

@@ -79,12 +79,22 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
-				epoch.Floors[i].Settled = step.Generation
+				epoch.Floors[i] = settledBy(epoch.Floors[i], step, epoch.Public)
 				break
 			}
 		}
 	}
 	return epoch
+}
+
+// settledBy gives a floor its last settled step. The words of a failure are not for relays to read.
+func settledBy(floor message.Floor, step Step, public bool) message.Floor {
+	if floor.Settled = step.Generation; step.Outcome.State == message.Failed {
+		if floor.State, floor.Cause, floor.Note = message.Failed, step.Outcome.Cause, step.Outcome.Note; public {
+			floor.Note = "it failed before the cluster lost its disks"
+		}
+	}
+	return floor
 }
 
 // holdsIn lists the crew's holds. Their reasons are not for relays to read.

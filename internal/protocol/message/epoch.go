@@ -57,7 +57,8 @@ type Floor struct {
 	// Purge is the last that the ground saw begin there. A machine that was away may
 	// still have older data.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
-	// A relay is also told how Settled ended, and its Intent.Hash.
+	// A relay is also told how Settled ended, and its Intent.Hash. A cluster is told only of a failure.
+	Cause  Cause        `cbor:"140,keyasint,omitempty"`
 	State  State        `cbor:"80,keyasint,omitempty"`
 	Note   string       `cbor:"81,keyasint,omitempty"`
 	Intent digest.Short `cbor:"82,keyasint,omitempty"`
