@@ -184,9 +184,13 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	}
 	c.track(config.Machines)
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
-	c.holdings, c.reporter, c.controls = newHoldings(c), newReporter(c), &controls{c: c}
+	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.grow, OnApplied: func(news bool) {
+		c.reporter.changed(news)
+		c.wake.Within(0)
+	}}
+	c.holdings, c.reporter, c.controls = newHoldings(c), newReporter(c), &controls{c: c, Desk: desk}
 	c.office = site.NewOffice(site.Config{
-		Member: member, Group: group, Link: node, Ground: config.Ground, Seed: c.controls.seed, Served: c.controls.served,
+		Member: member, Group: group, Link: node, Ground: config.Ground, Desk: desk,
 		Facts: func() site.Facts {
 			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil}
 		},
@@ -200,7 +204,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	}
 	c.intake = newIntake(c.holdings.now)
 	group.Register(appsTag, (*appLog)(c))
-	c.controls.stored = group.Register(controlsTag, c.controls)
+	group.Register(controlsTag, desk)
 	group.Start()
 	if c.broken != nil {
 		return nil, c.broken

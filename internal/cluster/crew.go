@@ -67,7 +67,7 @@ func (c *Controller) Hold(name, reason string, done func(error)) {
 		if reason == "" {
 			action.Action = "release"
 		}
-		c.command(controlsCommand{Hold: &hold{App: name, Reason: action.Detail}, Crew: action}, done)
+		c.command(site.Command{Hold: &site.Hold{App: name, Reason: action.Detail}, Crew: action}, done)
 	}
 }
 
@@ -79,11 +79,11 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 	case machine < 0 || machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
-		c.command(controlsCommand{Duty: &known.Duty{Machine: machine, Action: action}, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
+		c.command(site.Command{Duty: &known.Duty{Machine: machine, Action: action}, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
 	}
 }
 
-func (c *Controller) command(command controlsCommand, done func(error)) {
+func (c *Controller) command(command site.Command, done func(error)) {
 	if !c.office.CanRecord() {
 		done(c.office.Refusal())
 		return
@@ -160,7 +160,7 @@ func (d *controls) audited(action, name, detail string, done func(error)) func(e
 			done(err)
 			return
 		}
-		d.propose(controlsCommand{Crew: d.byTheCrew(action, name, detail)}, func() { done(nil) })
+		d.propose(site.Command{Crew: d.byTheCrew(action, name, detail)}, func() { done(nil) })
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -16,7 +15,7 @@ func TestARetirementIsAnsweredOnceItsInstancesHaveLeft(t *testing.T) {
 		s := newSite(t, 1, 3)
 		s.install(first)
 		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: 0})
-		s.await("the answer", func() bool { return s.leader().controls.served(1) })
+		s.await("the answer", func() bool { return s.leader().controls.Served(1) })
 		for _, p := range s.instances(web) {
 			equal(t, "an instance's machine", p.machine, 1)
 		}
@@ -105,7 +104,7 @@ func TestRetiredMachinesCanBeSwitchedOffAsSoonAsThatIsAnswered(t *testing.T) {
 	for machine := 1; machine < 8; machine++ {
 		id := uint64(machine)
 		s.tell(message.KindRequest, message.Request{ID: id, Action: message.Retire, Machine: machine})
-		s.await("the answer", func() bool { return s.leader().controls.served(id) })
+		s.await("the answer", func() bool { return s.leader().controls.Served(id) })
 		equal(t, "it is a keeper", s.leader().keeper.Site().Keeps(lan.Machine(machine)), false)
 	}
 	for _, m := range s.machines[1:] {
@@ -140,25 +139,6 @@ func TestARetirementJustAfterTwoDeathsStopsNoDeploy(t *testing.T) {
 		s.install(stateless(2, 1))
 		s.Run(time.Hour)
 		equal(t, "the answer, and the keepers", fmt.Sprint(s.answers[1].ID, s.answers[1].Problem, s.leader().keeper.Site().Newest().Machines), "1[0]")
-	}
-}
-
-func TestTheGroundsWordsOnAMachineGiveOneResultInAnyOrder(t *testing.T) {
-	actions := []message.Action{message.Drain, message.Retire, message.Enlist}
-	result := func(sent [3]message.Action, arrival [3]int) message.Action {
-		duties := map[int]known.Duty{}
-		for _, at := range arrival {
-			command := controlsCommand{Recorded: true, Duty: &known.Duty{Action: sent[at], Request: uint64(at + 1)}}
-			command.amend(nil, duties)
-			equal(t, "a repeat changes it", command.amend(nil, duties), false)
-		}
-		return duties[0].Action
-	}
-	for n := range 27 {
-		sent := [3]message.Action{actions[n%3], actions[n/3%3], actions[n/9]}
-		for _, arrival := range [][3]int{{0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
-			equal(t, fmt.Sprint(sent, " arriving as ", arrival), result(sent, arrival), result(sent, [3]int{0, 1, 2}))
-		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -44,26 +45,12 @@ func (d *controls) askMachine(e *oneOff, machine int, read order.ReadFile) {
 	d.c.send(machine, order.ToAgent{ReadFile: &read})
 }
 
-// source is the machine that a fetch is served from. It is in the log before that
-// machine takes a snapshot, so a new leader waits for it, and starts no other.
-type source struct {
-	Request uint64 `cbor:"1,keyasint"`
-	Machine int    `cbor:"2,keyasint"`
-}
-
-func (d *controls) sourceOf(request uint64) (machine int, chosen bool) {
-	if stored, ok := d.stored.Get(sourcePrefix + keyOf(request)); ok {
-		return readOwn[source](d.c, stored).Machine, true
-	}
-	return 0, false
-}
-
 // locate asks the machines that have the app's data when each last changed the
 // file, unless an earlier leader has chosen one.
 func (d *controls) locate(e *oneOff, a *tracked) {
 	c := d.c
 	e.fetch = &fetch{overdue: loop.NewAlarm(c.loop, func() { d.resend(e) })}
-	if machine, chosen := d.sourceOf(e.ID); chosen && machine < len(c.machines) {
+	if machine, chosen := d.SourceOf(e.ID); chosen && machine < len(c.machines) {
 		d.beginSending(e, machine)
 		return
 	}
@@ -172,7 +159,7 @@ func (d *controls) hearOfCopy(e *oneOff, found order.File) {
 	case f.file == nil:
 		d.finish(e, f.refusal)
 	default:
-		d.propose(controlsCommand{Source: &source{Request: e.ID, Machine: f.file.Machine}}, func() {
+		d.propose(site.Command{Source: &site.Source{Request: e.ID, Machine: f.file.Machine}}, func() {
 			if d.oneOff(e.ID) == e {
 				d.beginSending(e, f.file.Machine)
 			}
@@ -260,7 +247,7 @@ func (d *controls) hearOfFiles(receipt message.Receipt) {
 		if e.fetch != nil && slices.Contains(receipt.Answers, e.ID) {
 			d.oneOffs = slices.DeleteFunc(d.oneOffs, func(other *oneOff) bool { return other == e })
 			d.endFetch(e)
-			d.propose(controlsCommand{Answer: &message.Answer{ID: e.ID}, Confirm: []uint64{e.ID}}, e.done)
+			d.propose(site.Command{Answer: &message.Answer{ID: e.ID}, Confirm: []uint64{e.ID}}, e.done)
 		} else if e.fetch.sending() {
 			d.sendParts(e)
 		}

@@ -22,7 +22,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	before := *r
 	r.ReviewGood(a.Known.Worked)
 	r.Begin(intent, now)
-	r.Former = c.formerSecrets(a, r)
+	r.Former = r.FormerSecrets(a.Record, c.config.Unseal)
 	if failure := a.Known.Floor.Failure; failure.Generation == r.Generation && r.Phase.Undecided() {
 		r.Fail(failure.Cause, failure.Note, now)
 	}

@@ -142,7 +142,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 		c.loop.Log().Error("cannot permit a start", "app", a.Name, "error", err)
 		return
 	}
-	permit.Earlier = c.earlierSecrets(a, permit.Env)
+	permit.Earlier = a.Record.EarlierSecrets(permit.Env, c.config.Unseal)
 	if version.Spec.Stateful {
 		replica, may := c.mayStartReplica(a, s, permit.Ask, value)
 		if !may || c.view(a).Misfit(version, s.Machine) != "" {

@@ -169,7 +169,7 @@ func (r *reporter) postReport() {
 		}
 	}
 	r.logs = repost(c, message.KindLog, r.logs, logs)
-	r.answers = repost(c, message.KindAnswer, r.answers, c.controls.answers)
+	r.answers = repost(c, message.KindAnswer, r.answers, c.controls.Answers)
 }
 
 // repost posts what is newly open and withdraws what no longer is. It returns

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/message"
 )
 
@@ -45,15 +46,15 @@ func (d *controls) receive(request message.Request, done func()) {
 	if d.c.office.HearOfDuty(request); !d.c.office.Established { // the next leader is given it again
 		return
 	}
-	if _, unconfirmed := d.answers[request.ID]; unconfirmed {
+	if _, unconfirmed := d.Answers[request.ID]; unconfirmed {
 		done()
 		return
 	}
 	// A ground that was restored since it confirmed the answer would wait for good. Any
 	// other no longer awaits one, and passes over this.
-	if d.served(request.ID) {
+	if d.Served(request.ID) {
 		lost := message.Answer{ID: request.ID, Time: d.c.now(), Problem: "it was answered before, and the ground has lost that answer"}
-		d.propose(controlsCommand{Answer: &lost, Again: true}, done)
+		d.propose(site.Command{Answer: &lost, Again: true}, done)
 		return
 	}
 	if e := d.oneOff(request.ID); e != nil && (e.Action == message.Fetch || e.Action == message.Drain) {
@@ -129,7 +130,7 @@ func (d *controls) begin(e *oneOff) {
 
 // assign changes a machine's duty. A drain is answered once it has had its effect.
 func (d *controls) assign(e *oneOff) {
-	command := controlsCommand{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, Recorded: true}
+	command := site.Command{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, Recorded: true}
 	if apps := d.c.report().DataOn(e.Machine); e.Action == message.Retire && len(apps) > 0 {
 		e.givenUp = truncate("the machine's data is given up, so these apps each start a replica empty: "+strings.Join(apps, ", "), app.LongestNote)
 	}
@@ -158,7 +159,7 @@ func (d *controls) finish(e *oneOff, problem string) {
 	e.answer.Note = cmp.Or(e.answer.Note, e.givenUp)
 	e.answer.ID, e.answer.Time, e.answer.Problem = e.ID, d.c.now(), cmp.Or(problem, e.answer.Problem)
 	slices.SortFunc(e.answer.Logs, func(x, y message.Log) int { return x.Machine - y.Machine })
-	d.propose(controlsCommand{Answer: &e.answer}, e.done)
+	d.propose(site.Command{Answer: &e.answer}, e.done)
 }
 
 // read asks machines for their logs. If the budget is too small for all, those

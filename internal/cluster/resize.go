@@ -3,6 +3,7 @@ package cluster
 import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 )
 
 // Resize takes up a charter's count of machines. A lower one counts from the
@@ -15,9 +16,9 @@ func (c *Controller) Resize(charter uint64, machines int) {
 // commitSize tells every controller and keeper: one that did not know of a machine
 // would take its hook and its data for lost.
 func (c *Controller) commitSize() {
-	if next, last := c.chartered, c.controls.state.Size; c.office.Established && next.Machines > 0 && next.Machines != last.Machines && next.Charter > last.Charter {
+	if next, last := c.chartered, c.controls.Size(); c.office.Established && next.Machines > 0 && next.Machines != last.Machines && next.Charter > last.Charter {
 		c.keeper.Record(known.Value{Site: &known.Site{Size: next}}, func() {})
-		c.controls.propose(controlsCommand{Size: &next}, func() {})
+		c.controls.propose(site.Command{Size: &next}, func() {})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/message"
 )
 
@@ -20,7 +21,7 @@ func TestWhatAnOlderLeaderLoggedReachesTheKeepers(t *testing.T) {
 	older.Settle(app.Running, 0)
 	older.Revision, older.Recorded = older.Revision+1, false
 	leader.group.Propose(appsTag, order.Encode(older), nil)
-	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Hold: &hold{App: web, Reason: "an experiment"}}), nil)
+	leader.group.Propose(controlsTag, order.Encode(site.Command{Hold: &site.Hold{App: web, Reason: "an experiment"}}), nil)
 	s.Run(time.Second)
 	leader.Kill()
 	leader.Start()
@@ -42,8 +43,8 @@ func TestTheLastHoldStaysLiftedIfAnOlderLeaderLiftedIt(t *testing.T) {
 	s.deploy(intent(2, "b"))
 	s.expectWaiting(2, message.ForCrew)
 	// Release 25c844c wrote the first with each hold, and 7496711 the second.
-	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Duty: &known.Duty{Machine: noMachine}, Recorded: true}), nil)
-	leader.group.Propose(controlsTag, order.Encode(controlsCommand{Hold: &hold{App: web}}), nil)
+	leader.group.Propose(controlsTag, order.Encode(site.Command{Duty: &known.Duty{Machine: -1}, Recorded: true}), nil)
+	leader.group.Propose(controlsTag, order.Encode(site.Command{Hold: &site.Hold{App: web}}), nil)
 	s.Run(time.Second)
 	leader.Kill()
 	leader.Start()

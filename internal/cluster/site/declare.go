@@ -209,4 +209,4 @@ func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key 
 	}
 }
 
-func keyOf(nonce uint64) string { return strconv.FormatUint(nonce, 36) }
+func keyOf(id uint64) string { return strconv.FormatUint(id, 36) }

@@ -25,7 +25,7 @@ func (o *Office) HearOfDuty(request message.Request) {
 // givenUp reports whether a machine is retired, or is to be by a request that is no replay.
 func (o *Office) givenUp(machine int) bool {
 	request := o.duties[machine]
-	if fresh := request.ID > max(o.keeper.Site().Request, o.keeper.Site().Controls.Duties[machine].Request); fresh && !o.config.Served(request.ID) {
+	if fresh := request.ID > max(o.keeper.Site().Request, o.keeper.Site().Controls.Duties[machine].Request); fresh && !o.config.Desk.Served(request.ID) {
 		return request.Action == message.Retire
 	}
 	return o.census().retired(lan.Machine(machine))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/keeper"
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/dtn/contact"
@@ -54,14 +53,11 @@ type Config struct {
 	// Member must hold a place in Group.
 	Member *Member
 	Group  *replica.Group
+	Desk   *Desk
 	Link   Link
 	Ground contact.Node
 
 	Facts func() Facts
-	// Seed is what the log has to tell the keepers, for a new leader at a position.
-	Seed func(known.Position) known.Site
-	// Served reports whether the log has ever answered one of the ground's requests.
-	Served func(request uint64) bool
 
 	// OnTenure follows each change of role, and OnEstablished a leader's taking office.
 	OnTenure, OnEstablished func()

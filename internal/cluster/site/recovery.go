@@ -179,7 +179,7 @@ func (o *Office) establish() {
 			})
 		default:
 			o.marked = o.Position()
-			o.ask(o.config.Seed(o.marked), func() {
+			o.ask(o.config.Desk.Seed(o.marked, o.keeper.Site().Controls), func() {
 				if leads() && !o.wentBack() {
 					o.endEpochRequest()
 					o.Established, o.Declared = true, o.keeper.Site().Declared
