@@ -153,6 +153,9 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
 		c.reporter.changed(false)
 	}
+	if status.Flapping != s.Flapping {
+		c.reporter.changed(false)
+	}
 	if s.Ask != 0 {
 		s.Asked = c.loop.Elapsed()
 	}

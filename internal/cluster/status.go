@@ -23,6 +23,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	target := tally.Version
 	if target != nil {
 		status.Release, status.Replicas, status.Healthy, status.Old = target.Release.Short(), tally.Replicas, tally.Healthy, tally.Old
+		status.Flapping = tally.Flapping
 	}
 	status.Restarting = slices.ContainsFunc(c.controls.oneOffs, func(e *oneOff) bool { return e.restarting && e.App == a.Name })
 	if app.Scheduled(target) {

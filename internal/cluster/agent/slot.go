@@ -76,6 +76,7 @@ type slot struct {
 	// rollback and reverts are the last permit's word on its generation.
 	rollback, reverts bool
 	trial             trial
+	relapses          relapses
 	fetch             *preparation
 	hook              *hook
 	// heardOf is what other machines knew of the app, when no controller was in reach.
@@ -178,7 +179,7 @@ func (s *slot) status() order.Slot {
 		status.Doubt, status.Emptied = s.data.doubt, s.data.emptied
 	}
 	if s.Version != nil {
-		status.Version = s.Version.ID
+		status.Version, status.Flapping = s.Version.ID, s.relapses.flapping()
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
@@ -296,6 +297,7 @@ func (s *slot) setVersion(version *order.Version) {
 	}
 	s.launch.cancel()
 	s.trial.end()
+	s.relapses.clear()
 	stop(&s.rest)
 	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
 	if s.Ran { // the order before was taken back in time

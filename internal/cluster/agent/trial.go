@@ -65,6 +65,9 @@ func (t *trial) note(event Event) {
 func (s *slot) hear(event Event) {
 	s.changed()
 	current := s.current()
+	if current {
+		s.trackRelapses(event)
+	}
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)
 		if s.instance.stopping {

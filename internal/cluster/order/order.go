@@ -308,6 +308,8 @@ type Slot struct {
 	Emptied uint64 `cbor:"43,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
+	// Flapping is true from when Version has twice lost its health after a proof, until it has lasted longer.
+	Flapping bool `cbor:"155,keyasint,omitempty"`
 	// Unchecked is true from when the agent adopts an instance until its first check has ended.
 	Unchecked bool `cbor:"41,keyasint,omitempty"`
 	// Grace is the longer stop.grace of the instance and the hook that are there, in wall time. It is 0 for the default.

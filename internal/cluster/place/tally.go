@@ -17,6 +17,8 @@ type Tally struct {
 	Version *order.Version
 	// Replicas is how many it should have, and Healthy how many it has. Old counts the healthy ones of other versions.
 	Replicas, Healthy, Old int
+	// Flapping is set if any slot of Version is.
+	Flapping bool
 }
 
 // Tally counts the app's instances.
@@ -39,6 +41,7 @@ func (v *View) tally(slots []*Slot) Tally {
 		// One that has yet to be restarted differs in nothing else.
 		same := s.Version == t.Version.ID || !v.Record.Phase.InProgress() && app.IDOf(v.Known.Restarted(s.Detail)) == t.Version.ID
 		t.Healthy += oneIf(s.Phase >= order.Healthy && same)
+		t.Flapping = t.Flapping || s.Flapping && same
 		t.Old += oneIf(s.Phase >= order.Healthy && !same)
 	}
 	return t

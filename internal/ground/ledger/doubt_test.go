@@ -26,6 +26,7 @@ func TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated(t *testing.T) {
 	for name, status := range map[string]message.AppStatus{
 		"down":          {State: message.Running, Replicas: 1},
 		"crashing":      {State: message.Running, Replicas: 3, Healthy: 1, Note: "machine 1: exit status 1"},
+		"flapping":      {State: message.Running, Replicas: 1, Healthy: 1, Flapping: true},
 		"reverting":     {State: message.RollingOut, Replicas: 3, Healthy: 2, Reverting: true},
 		"failing runs":  {State: message.Running, Runs: message.Runs{Failing: true, Failed: lt.New().Now.Unix()}},
 		"unable to run": {State: message.Running, Stuck: true},

@@ -159,6 +159,8 @@ type AppStatus struct {
 	// LastDown is when the reporter last found the app with no healthy instance, outside a rollout or a
 	// restart, in Unix seconds. So a report that replaces another hides no outage.
 	LastDown int64 `cbor:"154,keyasint,omitempty"`
+	// Flapping is true while an instance keeps losing its health after it is proven, even if it is healthy just now.
+	Flapping bool `cbor:"155,keyasint,omitempty"`
 	// Restarting is true while an operator's restart replaces the instances.
 	Restarting bool `cbor:"152,keyasint,omitempty"`
 	// Cause is that of Generation's failure, from the moment that it begins to be reverted.
@@ -172,9 +174,9 @@ type AppStatus struct {
 // Down reports whether a service has no healthy instance of its Release.
 func (s AppStatus) Down() bool { return s.Replicas > 0 && s.Healthy == 0 }
 
-// Crashing reports whether an app lacks more replicas than its machines' absence explains, and the report says why.
+// Crashing reports whether an app is Flapping, or lacks more replicas than its machines' absence explains and the report says why.
 func (r Report) Crashing(s AppStatus) bool {
-	return min(s.Replicas, r.Machines)-s.Healthy > len(r.Down.Members()) && s.Note != ""
+	return s.Flapping || min(s.Replicas, r.Machines)-s.Healthy > len(r.Down.Members()) && s.Note != ""
 }
 
 // State is how far a generation has come.

@@ -28,6 +28,7 @@ type wireReport struct {
 	Restarting Bitmap          `cbor:"152,keyasint,omitempty"`
 	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
 	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
+	Flapping   Bitmap          `cbor:"155,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 }
@@ -47,12 +48,15 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		r.Problems[i] = legible(problem)
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
-	var restarting, unproven Bitmap
+	var restarting, unproven, flapping Bitmap
 	good := map[int]uint64{}
 	lastDown := map[int]int64{}
 	for i, app := range r.Apps {
 		if app.LastDown != 0 {
 			lastDown[i] = app.LastDown
+		}
+		if app.Flapping {
+			flapping.Add(i)
 		}
 		if app.Restarting {
 			restarting.Add(i)
@@ -84,7 +88,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Causes: causes, Good: good, LastDown: lastDown,
+		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping,
 	}), nil
 }
 
@@ -103,7 +107,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
 		r.Apps[i].Forgotten, r.Apps[i].Reverting, r.Apps[i].Good = read.Forgotten[i], read.Reverting[i], read.Good[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
-		r.Apps[i].LastDown = read.LastDown[i]
+		r.Apps[i].LastDown, r.Apps[i].Flapping = read.LastDown[i], read.Flapping.Has(i)
 	}
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]

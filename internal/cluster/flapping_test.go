@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/cluster/agent"
+)
+
+func TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp(t *testing.T) {
+	for name, relapse := range map[string]func(*rig, *program){
+		"it exits": (*rig).crashInstance,
+		"it fails its check": func(s *rig, p *program) {
+			s.machines[p.machine].emit(agent.Event{ID: p.ID, Problem: "no answer"})
+			s.After(5*time.Second, func() { s.machines[p.machine].emit(agent.Event{ID: p.ID, Healthy: true}) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(asCanary(stateless(1, 1)))
+			expect := func(when string, flapping bool) {
+				t.Helper()
+				got := fmt.Sprint(s.status().Healthy, s.status().Flapping, len(s.success.Tickets))
+				equal(t, "healthy, flapping and tickets "+when, got, fmt.Sprint(1, flapping, oneIf(!flapping)))
+			}
+			for range 3 {
+				s.Run(2 * time.Hour)
+				relapse(s, s.instances(web)[0])
+				s.Run(5 * time.Minute)
+				expect("after a rare relapse", false)
+			}
+			for range 3 {
+				relapse(s, s.instances(web)[0])
+				s.Run(5 * time.Minute)
+				expect("after another soon", true)
+			}
+			s.leader().Kill()
+			s.Run(2 * time.Minute)
+			expect("under the next leader", true)
+			s.Run(5 * time.Minute)
+			expect("once it has lasted twice as long", false)
+		})
+	}
+}
