@@ -118,3 +118,14 @@ func TestARollbackToWhatHasServedCountsOneWholeTrial(t *testing.T) {
 		t.Errorf("it takes %v", got)
 	}
 }
+
+func TestADryRunCountsGrowthInFullAfterEditsAsLarge(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 100, 80)
+	submit := ledger.Submit{Submission: lt.Deploy(3, "a"), Measure: ledger.Measure{Size: 180, Bases: []digest.Sum{lt.Release(2)}, Added: []int64{80}}}
+	draft, _ := d.Draft(lt.Admin, submit, d.Now.Unix())
+	if got := view(d, lt.Admin).Quote(lt.App, draft).Clusters[0].Forecast.Bytes; got != 80 {
+		t.Errorf("a new file of 80 bytes is forecast as %d", got)
+	}
+}

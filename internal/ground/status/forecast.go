@@ -96,8 +96,20 @@ func (v View) patchSize(pair *ledger.Pair, holding ledger.Holding) int64 {
 	if holding.Guess != 0 {
 		// The sample was of this release, and the earlier patches may have been of other files.
 		ratio = max(ratio, 0.5)
+	} else {
+		// With no sample, what the release has grown by may be a new file, which no patch shrinks.
+		covered = min(covered, max(0, bytes-growth(pair, holding)))
 	}
 	return bytes - covered + int64(math.Round(float64(covered)*ratio))
+}
+
+// growth is how much larger a release is than the one that the cluster is to have before it.
+func growth(pair *ledger.Pair, holding ledger.Holding) int64 {
+	at := slices.Index(pair.Holdings, holding)
+	if at < 1 {
+		return 0
+	}
+	return max(0, holding.Size-pair.Holdings[at-1].Size)
 }
 
 // intentArrival is when a step's intent should have reached, or should reach,
