@@ -74,6 +74,8 @@ No clock lowers a floor. The price is that after a declaration, an app with a st
 | Seed 100002437 | The search for homes ended while the app was removed, so no loss was named | It ends only once a stateful version is wanted |
 | The test of that | Recording one recalled home also ended the search for the others | `View.Moved`. The property test had not revised what it recorded, and now does |
 | Seed 100005175 | A generation that had failed before the loss passed after it, since its hook or its one run was skipped as settled | The floor says that it failed, and why |
+| A history | A stateless hook cleared the tag of a replica that ran on. After a loss, that replica started empty | The agent tags it again when the generation settles, and data with no owner is a doubt while a home is being sought |
+| Reading another | Taking a stopped replica's machine dropped the homes of all higher ones | It leaves a gap |
 
 ## Cost
 

@@ -58,9 +58,9 @@ Most come from reading the code.
 - `restart` is carried out under the crew's hold.
 - Healing may order the last good release just before a held generation's hook is claimed.
 - Only the leader's memory knows that a hold called a hook off. A scheduled run may have the same gap.
-- Two machines can still tie over which has an app's latest data, if one was cut off over a removal, or restarting.
-- With two old disks of different ages, or a stale leader, older homes may win. So may a roster that was never reported.
-- A `fetch` may read a returning machine's data before its missed purge is ordered.
+- Two machines can still tie over which has an app's latest data, if one was cut off over a removal, or restarting. *[Reproduced and fixed](bugs/redeploy-picks-stale-data.md).*
+- With two old disks of different ages, or a stale leader, older homes may win. So may a roster that was never reported. *Across a declaration, [neither now can](after-a-loss.md). A stale leader was only read: it must record first, and so learns of newer homes.*
+- A `fetch` may read a returning machine's data before its missed purge is ordered. *Reproduced and fixed, as was a fetch from a home that its replica had left.*
 - No test covers the guard in `replacedWhileAway` for a machine that has not been away.
 
 **The ground**

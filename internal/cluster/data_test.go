@@ -330,3 +330,24 @@ func TestAFailedStatelessDeployEndsNoDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicasDataIsFoundAfterALossThoughAStatelessHookHasRunOnIt(t *testing.T) {
+	for name, first := range map[string]message.Intent{"a service": unhooked(stateful(1, 1)), "a job": statefulJob(1, "0 1 1 1 *")} {
+		t.Run(name, func(t *testing.T) {
+			s, broken := newSite(t, 1, 1), stateless(2, 1)
+			s.install(first)
+			s.Run(2 * time.Hour)
+			broken.Spec.Env["HOOK"] = "fail"
+			s.deploy(broken)
+			s.expect(2, message.Failed)
+			s.Run(time.Minute)
+			first.Generation = 3
+			s.forgetAll(s.report, first)
+			if first.Spec.Job { // it has not run since, so nothing has tagged its data again
+				equal(t, "the doubts", s.doubts(), "0@0 untagged; ")
+				equal(t, "the problem", s.decide(message.Adopt, 0, nil), "")
+			}
+			equal(t, "what is amiss", s.doubts()+s.losses(), "")
+		})
+	}
+}

@@ -239,3 +239,22 @@ func TestAnAppThatWasHealedAtAHigherReplicasHomeStaysThere(t *testing.T) {
 	s.install(stateful(3, 1))
 	equal(t, "replicas", s.replicas(), "1=0 ")
 }
+
+func TestAStoppedReplicaKeepsItsHomeWhenALowerOnesMachineIsTaken(t *testing.T) {
+	s := newSite(t, 1, 5)
+	s.install(stateful(1, 3))
+	s.install(stateful(2, 1))
+	for _, action := range []message.Action{message.Drain, message.Enlist} {
+		for machine := 2; machine < 5; machine++ {
+			s.assign(action, machine)
+		}
+		s.assign(message.Retire, 0)
+		s.Run(time.Hour)
+	}
+	s.machines[2].powerOff()
+	s.Run(time.Hour)
+	s.install(stateful(3, 3))
+	s.machines[2].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "replicas", s.replicas(), "1=0 2=2 3=1 ")
+}

@@ -17,6 +17,8 @@ Another tester retired seven of eight machines and switched them off, which stop
 
 A tester of that fix retired a machine just after two other keepers had died. The smaller roster still named those, so it had no write quorum, and proposing it stopped the cluster. A roster is now proposed only if it has one. The same tester then retired it before the deaths were noticed, so the remaining keepers are first asked whether they answer. That holds up other records for at most 1.5 s, and only if one is silent.
 
-**Cost.** The answer waits for the move, 15 minutes at most. An `enlist` that is overtaken by a later `drain` leaves a retired machine retired.
+**Cost.** The answer waits for the move, 15 minutes at most.
+
+**Later.** An `enlist` that a later `drain` overtook was thought to leave a retired machine retired. That did not reproduce: `Duty.Overtaken` had already mended it, and `site/desk_test.go` tries every order. A held failure's instance now leaves a retired machine unless it is the last.
 
 **Tests.** `cluster/duties_test.go`.

@@ -257,6 +257,9 @@ func (s *slot) obey(o order.Order) {
 				s.Previous = s.Good.Release
 			}
 			s.Settled, s.Good = *o.Settled, o.Run
+			if s.current() && o.Run.Spec.Stateful { // the hook of a failed version may have cleared its tag
+				s.claimData(o.Run, s.instance.granted)
+			}
 		}
 		if o.Stop || o.Settled != nil {
 			s.fetch.cancel()

@@ -52,7 +52,7 @@ func (v View) Doubts(version *order.Version) (doubts []message.DataDoubt) {
 			add(message.DataRival, v.claimants(replica)...)
 		case replica == first:
 			add(message.DataUntagged, v.where(func(index int, m Machine) bool {
-				return m.inService() && v.untagged(m) && !slices.Contains(v.homes(), index)
+				return m.inService() && v.unclaimed(m) && !slices.Contains(v.homes(), index)
 			})...)
 		}
 	}

@@ -18,6 +18,13 @@ func (v View) claimants(replica int) []int {
 	})
 }
 
+// unclaimed reports whether a machine that is no home has data which does not say whose it is, and may be
+// a replica's. A version that is not stateful clears the tag as it starts, even if it then fails.
+func (v View) unclaimed(m Machine) bool {
+	nameless := m.Replica == 0 && m.DataSince >= max(1, v.Value.Purge)
+	return v.untagged(m) || nameless && stateful(v.Good) && v.Value.HomesForgotten()
+}
+
 // statelessSince reports whether the app has been proven without homes since the last that were forgotten.
 func (v View) statelessSince() bool {
 	return v.Good != nil && !stateful(v.Good) && v.Value.LastVerdict().Proven >= max(v.Value.Floor.Generation, v.Value.Homes.Forgotten)
@@ -46,7 +53,7 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 		replica, known := m.Owner(v.Value.Purge)
 		switch {
 		case !m.inService() || slices.Contains(homes, index):
-		case v.untagged(m):
+		case v.unclaimed(m):
 			_, wanted := v.unhoused(v.Target)
 			decided = decided && !wanted && stateful(v.Target)
 		case !known || v.Value.Homes.Of(replica) < len(v.Machines):

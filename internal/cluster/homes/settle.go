@@ -3,6 +3,7 @@ package homes
 import (
 	"slices"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
 )
@@ -26,7 +27,7 @@ func (v View) Settle(version *order.Version) (homes, setAside []int) {
 			break
 		}
 		if stopped := slices.Index(homes, home); stopped > replica {
-			homes = homes[:stopped] // the data of any above it still says whose it is
+			homes[stopped] = known.NoHome
 		}
 		homes = with(homes, replica, home)
 	}
