@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -52,9 +54,19 @@ func (r refusal) Error() string {
 func (r refusal) mayBeOfEvent() bool {
 	ofReceiver := []int{
 		http.StatusUnauthorized, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusRequestTimeout, http.StatusGone,
-		http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+		http.StatusTooManyRequests, http.StatusServiceUnavailable,
 	}
 	return r.status >= http.StatusBadRequest && r.pause == 0 && !slices.Contains(ofReceiver, r.status)
+}
+
+// unanswered is the failure of a post that was sent whole. Its content may be what hangs or crashes the receiver.
+type unanswered struct{ error }
+
+// isSilence reports whether a receiver gave no answer to a post, or a proxy before it says so.
+func isSilence(err error) bool {
+	answer, _ := errors.AsType[refusal](err)
+	byProxy := answer.status == http.StatusBadGateway || answer.status == http.StatusGatewayTimeout
+	return byProxy && answer.pause == 0 || errors.As(err, new(unanswered))
 }
 
 // due is a webhook that has events, and the one to post now, if any.
@@ -138,6 +150,11 @@ func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Eve
 	if err != nil {
 		return err
 	}
+	var sent atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn:      func(string) { sent.Store(false) },
+		WroteRequest: func(info httptrace.WroteRequestInfo) { sent.Store(info.Err == nil) },
+	})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, opened.URL, bytes.NewReader(body))
 	if err != nil {
 		return withoutURL(err)
@@ -147,7 +164,9 @@ func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Eve
 	request.Header.Set(webhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(webhooks.HeaderWebhookSignature, signature)
 	response, err := client.Do(request)
-	if err != nil {
+	if err != nil && sent.Load() {
+		return unanswered{withoutURL(err)}
+	} else if err != nil {
 		return withoutURL(err)
 	}
 	defer response.Body.Close()

@@ -24,6 +24,8 @@ type queue struct {
 	failures map[uint64]int
 	passed   map[uint64]time.Time
 	settled  map[uint64]bool
+	// silent has the events whose last post met with silence.
+	silent map[uint64]bool
 	// newest is the number of the latest event that was taken, and newestOf that for each alert.
 	newest   uint64
 	newestOf map[string]uint64
@@ -38,12 +40,12 @@ type round struct {
 }
 
 func newQueue() *queue {
-	return &queue{failures: map[uint64]int{}, passed: map[uint64]time.Time{}, settled: map[uint64]bool{}, newestOf: map[string]uint64{}}
+	return &queue{failures: map[uint64]int{}, passed: map[uint64]time.Time{}, settled: map[uint64]bool{}, silent: map[uint64]bool{}, newestOf: map[string]uint64{}}
 }
 
 // next picks among the waiting events, oldest first. It returns nil at the end of a round.
 func (q *queue) next(events iter.Seq[ledger.Event]) (leastTried *ledger.Event) {
-	refused, waiting := 0, map[string]bool{}
+	refused, waiting, undecided := 0, map[string]bool{}, map[string]bool{}
 	for event := range events {
 		key := event.Alert.Key()
 		// After a later event of its alert, this one would leave the receiver with the wrong state.
@@ -58,12 +60,14 @@ func (q *queue) next(events iter.Seq[ledger.Event]) (leastTried *ledger.Event) {
 		case !q.round.passing || refused == mostRefused:
 			return leastTried
 		case event.Ended && waiting[key]: // no end comes before its beginning
+		case undecided[key]: // if a frozen receiver woke to take this one, the earlier would be lost
 		case q.failures[event.Number] == 0:
 			return &event
 		case refused > 0 && (leastTried == nil || q.failures[event.Number] < q.failures[leastTried.Number]):
 			leastTried = &event
 		}
 		refused, waiting[key] = refused+1, true
+		undecided[key] = undecided[key] || q.silent[event.Number] && q.passed[event.Number].IsZero()
 	}
 	return leastTried
 }
@@ -76,13 +80,15 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 		return false
 	}
 	answer, _ := errors.AsType[refusal](err)
+	q.silent[n] = isSilence(err)
+	mayBeOfEvent := q.silent[n] || answer.mayBeOfEvent()
 	if q.failures[n]++; q.round.pause == 0 {
 		q.round = round{pause: min(firstPause<<min(q.failures[n]-1, 10), longestPause), passing: q.failures[n] > failuresBorne}
 	} else {
 		q.round.passing = q.failures[n] == 1
 	}
-	q.round = round{pause: max(q.round.pause, min(answer.pause, longestAsked)), passing: q.round.passing && answer.mayBeOfEvent()}
-	if n >= q.newest || !answer.mayBeOfEvent() {
+	q.round = round{pause: max(q.round.pause, min(answer.pause, longestAsked)), passing: q.round.passing && mayBeOfEvent}
+	if n >= q.newest || !mayBeOfEvent {
 		return false
 	}
 	if q.passed[n].IsZero() {
@@ -104,6 +110,7 @@ func (q *queue) advance(first uint64) uint64 {
 		delete(q.settled, first)
 		delete(q.failures, first)
 		delete(q.passed, first)
+		delete(q.silent, first)
 	}
 	return first
 }

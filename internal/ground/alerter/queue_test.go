@@ -39,7 +39,7 @@ func deliver(t *testing.T, script string, answer func(number uint64, elapsed tim
 
 func TestAnOutageOfAnyKindLosesAndReordersNothing(t *testing.T) {
 	const script = "+a +b -a +a -b +c"
-	for _, failure := range []error{errors.New("connection refused"), refusal{status: 400}, refusal{status: 500}, refusal{status: 503}} {
+	for _, failure := range []error{errors.New("connection refused"), refusal{status: 400}, refusal{status: 500}, refusal{status: 503}, refusal{status: 504}, unanswered{errors.New("EOF")}} {
 		taken, _ := deliver(t, script, func(_ uint64, elapsed time.Duration) error {
 			if elapsed < 3*patience {
 				return failure
@@ -84,5 +84,36 @@ func TestNothingIsPostedBeforeRetryAfterHasPassed(t *testing.T) {
 	})
 	if taken != "+a +b" || lastAt != 10*time.Minute {
 		t.Errorf("it took %s by %v", taken, lastAt)
+	}
+}
+
+func TestAnEventThatHangsItsReceiverHoldsBackNoLaterAlert(t *testing.T) {
+	for _, failure := range []error{unanswered{errors.New("timeout")}, refusal{status: 502}, refusal{status: 504}} {
+		taken, lastAt := deliver(t, "+a -a +a +b", func(number uint64, _ time.Duration) error {
+			if number == 0 {
+				return failure
+			}
+			return nil
+		})
+		if taken != "+b +a" || lastAt > longestPause {
+			t.Errorf("under %v, it took %s by %v", failure, taken, lastAt)
+		}
+	}
+}
+
+func TestAFrozenReceiverLosesNothingWheneverItWakes(t *testing.T) {
+	for frozen := range 30 {
+		posts := 0
+		taken, _ := deliver(t, "+a -a +a +b -b +b", func(uint64, time.Duration) error {
+			if posts++; posts <= frozen {
+				return unanswered{errors.New("timeout")}
+			}
+			return nil
+		})
+		events := strings.Fields(taken)
+		slices.SortStableFunc(events, func(x, y string) int { return strings.Compare(x[1:], y[1:]) })
+		if strings.Join(events, " ") != "+a -a +a +b -b +b" {
+			t.Errorf("woken after %d posts, it took %s", frozen, taken)
+		}
 	}
 }
