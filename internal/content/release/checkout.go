@@ -33,14 +33,42 @@ func checkoutUmask(dir string) (umask uint32, found bool) {
 		dir, err = filepath.EvalSymlinks(dir)
 	}
 	for below := ""; err == nil && dir != below; below, dir = dir, filepath.Dir(dir) {
-		for _, name := range versionControl {
-			if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
-				allowed := uint32(info.Mode() & fs.ModePerm)
-				return 0o077 &^ (allowed | allowed&0o044>>2), true // a worktree's .git is a file
-			}
+		if umask, found = umaskAtTop(dir); found {
+			break
+		}
+	}
+	return umask, found
+}
+
+// umaskAtTop is checkoutUmask for the top of a checkout, or of a submodule.
+func umaskAtTop(dir string) (umask uint32, found bool) {
+	for _, name := range versionControl {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			allowed := uint32(info.Mode() & fs.ModePerm)
+			return 0o077 &^ (allowed | allowed&0o044>>2), true // a worktree's .git is a file
 		}
 	}
 	return 0, false
+}
+
+// checkoutUmasks has the umask of each directory of an artifact that lies in a checkout, by its relative path.
+type checkoutUmasks map[string]uint32
+
+// undo gives an entry its usual mode. A directory must come before what it holds.
+func (c checkoutUmasks) undo(root, name string, entry *node) {
+	umask, found := c[filepath.Dir(name)]
+	if found {
+		entry.mode = usualMode(entry.kind, entry.mode, umask)
+	}
+	if entry.kind != Dir {
+		return
+	}
+	// A submodule may be checked out later, under another umask. Either may have made its top.
+	if own, top := umaskAtTop(filepath.Join(root, name)); top {
+		c[name], entry.mode = own, usualMode(Dir, entry.mode, own)
+	} else if found {
+		c[name] = umask
+	}
 }
 
 // remasked is the mode that a file which was made under one umask would have under another.

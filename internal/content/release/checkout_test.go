@@ -95,3 +95,21 @@ func TestAReleaseThatKeptItsCheckoutIsKnownInAnyOther(t *testing.T) {
 		}
 	}
 }
+
+func TestASubmoduleMayHaveAnotherUmask(t *testing.T) {
+	read := func(outer, inner fs.FileMode) *release.Manifest {
+		dir := checkOut(t, outer, ".git/config")
+		if err := os.Rename(checkOut(t, inner, ".git"), filepath.Join(dir, "app", "vendor")); err != nil {
+			t.Fatal(err)
+		}
+		return manifestAt(t, dir)
+	}
+	want := read(0o022, 0o022).ID()
+	for _, outer := range umasks {
+		for _, inner := range umasks {
+			if got := read(outer, inner); got.ID() != want {
+				t.Errorf("under umasks %03o and %03o, it has %+v", outer, inner, got.Entries())
+			}
+		}
+	}
+}

@@ -106,7 +106,10 @@ func walk(root string, visit func(name string, info fs.FileInfo) error) error {
 func readDir(ctx context.Context, root string, files *tree, hashers *hashers) error {
 	var pending []pendingFile
 	seen := map[inode]string{}
-	umask, inCheckout := checkoutUmask(root)
+	umasks := checkoutUmasks{}
+	if umask, found := checkoutUmask(root); found {
+		umasks["."] = umask
+	}
 	err := walk(root, func(name string, info fs.FileInfo) error {
 		if leftOut := files.leavesOut(name); leftOut && info.IsDir() {
 			return filepath.SkipDir
@@ -125,8 +128,8 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 			}
 		}
 		node, err := files.add(name, info.Mode(), info.Size(), target)
-		if err == nil && inCheckout && !files.verbatim {
-			node.mode = usualMode(node.kind, node.mode, umask)
+		if err == nil && !files.verbatim {
+			umasks.undo(root, name, node)
 		}
 		if err == nil && node.kind == File {
 			seen[inodeOf(info)] = name
