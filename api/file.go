@@ -19,6 +19,8 @@ type File struct {
 	Modified time.Time `json:"modified"`
 	Size     int64     `json:"size"`
 	SHA256   string    `json:"sha256"`
+	// Growing is set if the file was still being appended to, so that this is only its start.
+	Growing bool `json:"growing,omitempty"`
 }
 
 // Download writes the file with which a cluster has answered a fetch, and checks it

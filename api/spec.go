@@ -32,6 +32,12 @@ type (
 	Volume      = spec.Volume
 )
 
+// These name what the ground adds to an App. A client does not set them.
+type (
+	AppDerived    = spec.Derived
+	Architectures = spec.Architectures
+)
+
 // AllMachines is replicas: all.
 const AllMachines = spec.All
 

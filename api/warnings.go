@@ -26,6 +26,8 @@ const (
 	WarnFailedElsewhere WarningKind = "failed-elsewhere"
 	// WarnReleaseStays is of a rollback that leaves, or may leave, the same release running.
 	WarnReleaseStays WarningKind = "release-stays"
+	// WarnLevel is of a setting that means something else at the cluster's level.
+	WarnLevel WarningKind = "lower-level"
 )
 
 // Warning is something that the ground knows at submission, and a cluster would take a round trip to report.

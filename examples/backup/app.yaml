@@ -1,6 +1,6 @@
 # A dump each night. The last 30 are kept in this job's data directory, and dump.sql is the newest.
-# They must outlive the database's machine, so on a real cluster give the two apps different
-# machines, as with machines: {role: archive} here, and fetch a dump to the ground now and then.
+# They must outlive the database's machine, so the cluster puts a stateful job on another machine
+# than the app that it needs, if it has one. Fetch a dump to the ground now and then too.
 kind: Job
 metadata: {name: backup}
 spec:

@@ -92,7 +92,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 		since = givenUp
 	}
 	passed := func(since time.Time, late int64) bool {
-		next := job.Spec.Schedule.Next(since)
+		next := job.Spec.NextRun(since)
 		return !next.IsZero() && c.reached(next.Unix()+late)
 	}
 	// A time that a jump may have passed over counts only once it would have come without the jump.

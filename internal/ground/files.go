@@ -116,7 +116,7 @@ func (f *files) answer() {
 		}
 		g.outbox.update(ledger.Change{Cluster: site.Name})
 		if file.Whole() && f.store.Copied(file) {
-			f.record(site.Name, message.Answer{ID: file.ID.Request, Time: file.Time, File: &file.File})
+			f.record(site.Name, message.Answer{ID: file.ID.Request, Time: file.Time, File: f.g.storable(file.File)})
 		}
 	}
 }

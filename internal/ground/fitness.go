@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/yamlfile"
+	"lodestar/internal/protocol/spec"
 )
 
 // inspect marks a deploy as refused if its release, which is here, cannot run
@@ -24,6 +25,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	}
 	mostEntries, smallest := g.mostEntries(submit.Submission, id)
 	var fault, unread error
+	var foreign spec.Architectures
 	g.loop.Go(func() {
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
@@ -32,6 +34,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		} else if err == nil {
 			_, fault = inspect.Release(submit.Submission.Spec, manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
+			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
 		}
 		if failure := chunks.failure.Load(); failure != nil {
 			unread = *failure
@@ -44,14 +47,14 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}
-		done(submit, nil)
+		done(g.markForeign(submit, id, foreign), nil)
 	})
 }
 
 // mostEntries is how many files one of a deploy's releases may have, and the site whose memory sets that.
 // With more, its nodes would be killed each time that they came to the release.
 func (g *Ground) mostEntries(submission api.Submission, id digest.Sum) (most int, site string) {
-	most, site = release.MaxEntries, "the ground"
+	most, site = cmp.Or(g.config.MostEntries, release.MaxEntries), "the ground"
 	clusters, _ := g.ledger.Targets(submission)
 	for _, cluster := range clusters {
 		if known := g.ledger.Site(cluster); known != nil && submission.ReleaseFor(cluster) == id && cmp.Or(known.Report.Equipment.MostEntries, most) < most {

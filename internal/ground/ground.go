@@ -65,6 +65,8 @@ type Config struct {
 	Accounts func() []api.Replica
 	// Open, if set, blocks, and gives the files of a release in the Depot.
 	Open func(digest.Sum) (*release.Manifest, release.Source, error)
+	// MostEntries bounds the files of a release by this replica's memory. It is 0 for no bound.
+	MostEntries int
 	// Uploaded, if set, blocks, and reports whether an operator has shown that it has a release's files.
 	Uploaded func(by string, release digest.Sum) bool
 }

@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -221,6 +222,9 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		if err != nil {
 			done(api.Saved{}, err)
 			return
+		}
+		if full := submission.Spec.Derive(); submit.Refused == nil && full != (spec.Derived{}) {
+			submit = g.derive(submit, clusters, func(_ string, derived *spec.Derived) { *derived = full })
 		}
 		for _, cluster := range clusters {
 			var base digest.Sum

@@ -111,7 +111,7 @@ func (p *process) startGround(ctx context.Context) error {
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node,
 		Open: depot.Files, Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
-		Version: Version(), CheckPeers: group.Check,
+		Version: Version(), CheckPeers: group.Check, MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
 		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.URLs) },
 	})
 	if err != nil {

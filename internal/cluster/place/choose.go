@@ -75,7 +75,10 @@ func (v *View) hung(s *Slot) bool {
 // candidate is a machine's case for a replica. Less is better, in the order of the fields.
 type candidate struct {
 	// Only if no machine has the runtime is one tried that lacks it, and it says so.
-	unequipped  int
+	unequipped int
+	// A machine with a foreign processor is tried last, since it may emulate the right one.
+	// A stateful app does not leave its data for that.
+	foreign     int
 	suitability int
 	empty       int
 	// offJobData is 0 where a job last worked.
@@ -91,7 +94,7 @@ type candidate struct {
 }
 
 func (x candidate) compare(y candidate) int {
-	return cmp.Or(x.unequipped-y.unequipped, x.suitability-y.suitability, x.empty-y.empty, x.offJobData-y.offJobData,
+	return cmp.Or(x.unequipped-y.unequipped, x.foreign-y.foreign, x.suitability-y.suitability, x.empty-y.empty, x.offJobData-y.offJobData,
 		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.besideNeed-y.besideNeed, x.load-y.load)
 }
 
@@ -120,6 +123,9 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 			offJobData: oneIf(s != jobData), noData: oneIf(s.DataSince == 0), load: v.load(machine), machine: machine,
 			besideNeed: oneIf(slices.Contains(neededData, machine)),
 		}
+		if keepsData := version.Spec.Stateful && s.DataSince != 0; !keepsData {
+			c.foreign = oneIf(v.Machines[machine].Architecture&version.Spec.Derived.Foreign != 0)
+		}
 		if r.Phase.Undecided() && version != r.Version {
 			c.offRollout = oneIf(s.Fetch != r.Version.Release.Short())
 		}
@@ -136,7 +142,8 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 	}
 	unequipped := func(c candidate) bool { return c.unequipped > 0 }
 	optional := version.Spec.Runtime == spec.Container || version.Spec.Runtime == spec.Kubernetes
-	if len(candidates) < most || optional && slices.ContainsFunc(candidates, unequipped) {
+	mayBeUnfit := version.Spec.Derived.Foreign != 0 || optional && slices.ContainsFunc(candidates, unequipped)
+	if len(candidates) < most || mayBeUnfit {
 		candidates = make([]candidate, 0, len(v.Machines))
 		unused := &Slot{}
 		for machine := range v.Machines {

@@ -5,6 +5,7 @@ package release
 const (
 	AgentBytesPerEntry      = 700
 	ControllerBytesPerEntry = 1000
+	GroundBytesPerEntry     = 2000
 )
 
 // EntriesWithin is how many entries a release may have for a node with some memory, of which a

@@ -17,35 +17,62 @@ import (
 // Processors notes the architectures that an app's image or programs are not built for. It is no fault:
 // those machines may emulate another, or have been replaced since they reported.
 func Processors(app spec.App, manifest *release.Manifest, chunks release.Source, architectures []string) (note string) {
-	describe := func(cause string, runsOn func(string) bool) string {
-		unfit := slices.DeleteFunc(slices.Clone(architectures), runsOn)
-		switch names := strings.Join(unfit, " or linux/"); {
+	for _, lack := range lacks(app, manifest, chunks) {
+		unfit := slices.DeleteFunc(slices.Clone(architectures), func(name string) bool { return lack.foreign&spec.ArchitectureNamed(name) == 0 })
+		cause := fmt.Sprintf("%s for linux/%s", lack.cause, strings.Join(unfit, " or linux/"))
+		switch someFit := len(unfit) < len(architectures); {
 		case len(unfit) == 0:
-			return ""
-		case len(unfit) < len(architectures) && len(app.Machines) > 0:
-			return fmt.Sprintf("%s for linux/%s, so spec.machines must pick none of those machines.", cause, names)
+		case someFit && len(app.Machines) > 0:
+			return cause + ", so spec.machines must pick none of those machines."
+		case someFit && app.Replicas != spec.All:
+			return cause + ", and will fail on those machines. From level 3, a cluster picks them last."
 		default:
-			return fmt.Sprintf("%s for linux/%s, and will fail on those machines.", cause, names)
+			return cause + ", and will fail on those machines."
 		}
+	}
+	return ""
+}
+
+// Foreign are all the architectures that an app's image, or one of its programs, is not built for.
+func Foreign(app spec.App, manifest *release.Manifest, chunks release.Source) (foreign spec.Architectures) {
+	for _, lack := range lacks(app, manifest, chunks) {
+		foreign |= lack.foreign
+	}
+	return foreign
+}
+
+// lack has the architectures that one image or program is not built for.
+type lack struct {
+	cause   string
+	foreign spec.Architectures
+}
+
+func lacks(app spec.App, manifest *release.Manifest, chunks release.Source) (found []lack) {
+	add := func(cause string, runsOn func(string) bool) {
+		next := lack{cause: cause}
+		for _, name := range slices.DeleteFunc(slices.Clone(spec.ArchitectureNames), runsOn) {
+			next.foreign |= spec.ArchitectureNamed(name)
+		}
+		found = append(found, next)
 	}
 	switch app.Runtime {
 	case spec.Container:
 		if images, err := image.Read(filetree.Release(manifest, chunks)); err == nil {
-			return describe("The image has no build", func(architecture string) bool {
+			add("The image has no build", func(architecture string) bool {
 				_, err := image.Only(images, architecture)
 				return err == nil
 			})
 		}
 	case spec.Process:
 		for _, command := range [][]string{app.Command, app.Hooks.BeforeRollout, app.Health.Exec} {
-			if target, known := targetOf(command, manifest, chunks); known && note == "" {
-				note = describe(fmt.Sprintf("%s is built for %s, not", command[0], target), func(architecture string) bool {
+			if target, known := targetOf(command, manifest, chunks); known {
+				add(fmt.Sprintf("%s is built for %s, not", command[0], target), func(architecture string) bool {
 					return architecture == target || architecture == widerThan[target]
 				})
 			}
 		}
 	}
-	return note
+	return found
 }
 
 var elfMachines = map[elf.Machine]string{

@@ -32,6 +32,12 @@ func changes(cluster string, before, after ledger.Step, from, to ledger.Generati
 		changed = append(changed, "version")
 	}
 	changed = append(changed, settingChanges(cluster, from, to)...)
+	wasLiteral, isLiteral := from.SpecOn(cluster).Literal(), to.SpecOn(cluster).Literal()
+	for _, key := range slices.Concat(wasLiteral, isLiteral) {
+		if slices.Contains(wasLiteral, key) != slices.Contains(isLiteral, key) && !slices.Contains(changed, key) {
+			changed = append(changed, key+" (its meaning)")
+		}
+	}
 	sealed := len(from.SpecOn(cluster).Sealed)+len(to.SpecOn(cluster).Sealed) > 0
 	if sealed && before.Origin != after.Origin && maps.Equal(from.Fingerprints, to.Fingerprints) {
 		changed = append(changed, "secrets (sealed afresh)")
@@ -54,6 +60,7 @@ func settingChanges(cluster string, from, to ledger.Generation) (changed []strin
 		}
 	}
 	was.Env, is.Env, was.Sealed, is.Sealed = nil, nil, nil, nil
+	was.Derived = is.Derived
 	old, now := reflect.ValueOf(was), reflect.ValueOf(is)
 	for i := range old.NumField() {
 		if !reflect.DeepEqual(old.Field(i).Interface(), now.Field(i).Interface()) {

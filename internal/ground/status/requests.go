@@ -115,7 +115,7 @@ func (v View) Fetched(id uint64, cluster string) (message.File, error) {
 }
 
 func fetched(file message.File) api.File {
-	return api.File{Machine: file.Machine, Modified: api.Unix(file.Modified / int64(time.Second)), Size: file.Size, SHA256: file.Sum.String()}
+	return api.File{Machine: file.Machine, Modified: api.Unix(file.Modified / int64(time.Second)), Size: file.Size, SHA256: file.Sum.String(), Growing: file.Growing}
 }
 
 func logOf(log message.Log) api.Log {

@@ -33,10 +33,23 @@ func (v View) SpecWarnings(app spec.App) (warnings api.Warnings) {
 // warnings lists all that is known to keep a step that has not begun from doing what was asked. app is what it runs.
 func (v View) warnings(pair *ledger.Pair, step ledger.Step, app spec.App, target api.Target, forecast planner.Forecast) []api.Warning {
 	warnings := slices.Concat(v.machineWarnings(pair, step, app), v.userWarnings(pair, step), v.stayWarnings(pair, step, target), v.timeWarnings(pair, step, app, target, forecast))
+	for _, key := range app.Literal() {
+		if step.Action == api.Deploy {
+			warnings = append(warnings, literalWarning(key)...)
+		}
+	}
 	if target.FailedBefore {
 		warnings = append(warnings, warning(api.WarnFailedBefore, "generation %d is known to have failed there", target.Restores)...)
 	}
 	return warnings
+}
+
+func literalWarning(key string) []api.Warning {
+	effect := "keeps its references as typed"
+	if key == "schedule" {
+		effect = "runs on its days and also on its weekdays"
+	}
+	return warning(api.WarnLevel, "spec.%s %s, until you run `lodestar levels raise` and deploy again", key, effect)
 }
 
 func (v View) machineWarnings(pair *ledger.Pair, step ledger.Step, app spec.App) []api.Warning {

@@ -136,6 +136,9 @@ func printRequest(w io.Writer, request api.Request, out string) {
 		case answer.File != nil:
 			file := answer.File
 			fmt.Fprintf(w, "%s, at %s: %v from machine %d, changed at %s\n  SHA-256 %s\n", answer.Name, stamp(*answer.Time), units.Size(file.Size), file.Machine, stamp(file.Modified), file.SHA256)
+			if file.Growing {
+				fmt.Fprintln(w, "  It was still being written, so this is only its start.")
+			}
 		case answer.Percent > 0:
 			fmt.Fprintf(w, "%s: %d%% of the file has come\n", answer.Name, answer.Percent)
 		case answer.Time != nil:

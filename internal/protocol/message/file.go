@@ -28,6 +28,8 @@ type File struct {
 	Packed digest.Short `cbor:"5,keyasint,omitempty"`
 	// Parts is zero until the snapshot is taken.
 	Parts int `cbor:"6,keyasint,omitempty"`
+	// Growing is set if the file was still being appended to, so that the snapshot is only its start.
+	Growing bool `cbor:"170,keyasint,omitempty"`
 }
 
 // Part is up to PartSize bytes of a gzipped file, as the body of a KindPart notice.

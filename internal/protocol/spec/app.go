@@ -57,6 +57,8 @@ type App struct {
 	Timeout  Duration `cbor:"82,keyasint,omitempty" yaml:"timeout" json:"timeout,omitempty"`
 	// OnSilence is empty for GiveUp.
 	OnSilence OnSilence `cbor:"130,keyasint,omitempty" yaml:"onSilence" json:"onSilence,omitempty"`
+	// Derived is set by the ground, and by no file.
+	Derived Derived `cbor:"170,keyasint,omitzero" yaml:"-" json:"-"`
 }
 
 // DefaultApp is an app whose file sets nothing.

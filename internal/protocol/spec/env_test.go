@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
-
-	"lodestar/internal/protocol/level"
+	"time"
 )
 
 func TestReferencesInEnvAreFilledIn(t *testing.T) {
@@ -14,6 +13,7 @@ func TestReferencesInEnvAreFilledIn(t *testing.T) {
 		"$(date) $(UNKNOWN) $PORT": "$(date) $(UNKNOWN) $PORT", "$(LODESTAR_SERVICE_DB)": "", "$(CIRCLE)": "/bin",
 	} {
 		app := App{Env: map[string]string{"V": typed, "URL": "db://a:$(KEY)@:$(PORT)", "CIRCLE": "$(V)"}, Sealed: map[string][]byte{"KEY": nil}}
+		app.Derived = app.Derive()
 		variables := map[string]string{"PORT": "80", "KEY": "s$(PORT)"}
 		maps.Copy(variables, app.Env)
 		if got := app.ExpandEnv(variables, map[string]string{"V": "/bin"}); got["V"] != want || got["KEY"] != variables["KEY"] {
@@ -27,21 +27,19 @@ func TestValuesThatDoubleEachOtherStayBounded(t *testing.T) {
 	for n := range 60 {
 		app.Env[fmt.Sprint("V", n+1)] = fmt.Sprintf("$(V%d)$(V%[1]d)", n)
 	}
+	app.Derived = app.Derive()
 	if size := len(app.ExpandEnv(app.Env, nil)["V60"]); size > 16<<20 {
 		t.Errorf("a value has %d bytes", size)
 	}
 }
 
-func TestWhatThePreviousReleaseWouldRunOtherwiseNeedsTheTopLevel(t *testing.T) {
-	for _, c := range []struct {
-		app  App
-		want level.Level
-	}{
-		{App{Env: map[string]string{"A": ":$(PORT)"}}, level.Top}, {App{Env: map[string]string{"A": "$(date)"}}, level.Previous},
-		{App{Schedule: "0 0 */2 * 1"}, level.Top}, {App{Schedule: "0 0 */2 * *"}, level.Previous},
-	} {
-		if got, field := c.app.Level(); got != c.want {
-			t.Errorf("%v %q needs %v, for %q", c.app.Env, c.app.Schedule, got, field)
+func TestASpecRunsAsItDidWhenItWasSaved(t *testing.T) {
+	app := App{Env: map[string]string{"A": "x", "B": "$(A) $$(A)"}, Schedule: "0 0 */2 * 1"}
+	tuesday := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	for derived, want := range map[Derived]string{{}: "$(A) $$(A), day 3, [env.B schedule]", app.Derive(): "x $(A), day 7, []"} {
+		app.Derived = derived
+		if got := fmt.Sprintf("%s, day %d, %v", app.ExpandEnv(app.Env, nil)["B"], app.NextRun(tuesday).Day(), app.Literal()); got != want {
+			t.Errorf("with %+v, got %q and not %q", derived, got, want)
 		}
 	}
 }

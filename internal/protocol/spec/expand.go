@@ -72,7 +72,7 @@ func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string 
 			value, set = defaults[name]
 		case budget < 0 && len(within) > 0:
 			return "", false
-		case ofEnv && !secret:
+		case ofEnv && !secret && a.Derived.FillsEnv:
 			budget -= len(value) + len(within)
 			value = expand(value, func(other string) (string, bool) { return valueOf(other, append(within, name)...) })
 		}
@@ -87,11 +87,11 @@ func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string 
 }
 
 // EnvReference finds a value of env that seems to refer to a variable. A name in
-// lower case that env lacks is taken for a shell's command, as in $(date).
+// lower case that the app lacks is taken for a shell's command, as in $(date).
 func (a App) EnvReference() (name, text string) {
 	for _, name := range slices.Sorted(maps.Keys(a.Env)) {
 		for _, match := range reference.FindAllStringSubmatch(a.Env[name], -1) {
-			if _, ofEnv := a.Env[match[1]]; ofEnv || match[1] != strings.ToLower(match[1]) {
+			if _, ofEnv := a.Env[match[1]]; ofEnv || a.Sealed[match[1]] != nil || match[1] != strings.ToLower(match[1]) {
 				return name, match[0]
 			}
 		}

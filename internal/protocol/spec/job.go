@@ -38,7 +38,7 @@ var (
 	untilSunday, sunday = regexp.MustCompile(`-7(,|$)`), regexp.MustCompile(`(^|,)7(,|$)`)
 )
 
-func (s Schedule) parse() (cron.Schedule, error) {
+func (s Schedule) parse(bothDays bool) (cron.Schedule, error) {
 	fields := strings.Fields(string(s))
 	if len(fields) == 5 {
 		fields[4] = sunday.ReplaceAllString(untilSunday.ReplaceAllString(fields[4], "-6,0$1"), "${1}0$2")
@@ -49,7 +49,7 @@ func (s Schedule) parse() (cron.Schedule, error) {
 		return nil, errors.New("a schedule is in UTC, and takes no time zone")
 	}
 	parsed, err := cronParser.Parse(strings.Join(fields, " "))
-	if days, ok := parsed.(*cron.SpecSchedule); ok && s.stepsOverDays() {
+	if days, ok := parsed.(*cron.SpecSchedule); ok && bothDays {
 		const star = 1 << 63 // the library's mark of a field that is *, which it leaves off */2
 		days.Dom |= star
 	}
@@ -68,9 +68,9 @@ func (s Schedule) stepsOverDays() bool {
 	return stepped && day != "*" && weekday != "*"
 }
 
-// Next is the first time after another at which the job is due. It is zero if none comes within years.
-func (s Schedule) Next(after time.Time) time.Time {
-	parsed, err := s.parse()
+// NextRun is the first time after another at which the job is due. It is zero if none comes within years.
+func (a App) NextRun(after time.Time) time.Time {
+	parsed, err := a.Schedule.parse(a.Derived.BothDays)
 	if err != nil {
 		return time.Time{}
 	}
@@ -114,11 +114,12 @@ func (a App) checkJob() error {
 	case a.Schedule == "":
 		return nil
 	}
-	if _, err := a.Schedule.parse(); err != nil {
+	a.Derived = a.Derive()
+	if _, err := a.Schedule.parse(a.Derived.BothDays); err != nil {
 		return yamlfile.Field("spec.schedule", "%v", err)
 	}
 	// The library looks five years ahead, which from here reach a leap day.
-	if a.Schedule.Next(time.Unix(0, 0)).IsZero() {
+	if a.NextRun(time.Unix(0, 0)).IsZero() {
 		return yamlfile.Field("spec.schedule", "no date matches %q", a.Schedule)
 	}
 	return oneOf("spec.onSilence", cmp.Or(a.OnSilence, GiveUp), GiveUp, Wait)

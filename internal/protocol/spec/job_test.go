@@ -13,7 +13,9 @@ func TestSchedulesAreReadAsCronReadsThem(t *testing.T) {
 		"0 9 * * MON-fri": "01-03 09:00", "0 0 20 * 5": "01-04 00:00", "@daily": "01-03 00:00", "0 0 29 2 *": "02-29 00:00",
 		"0 0 */2 * 1": "01-07 00:00", "0 0 */2 * 5": "01-11 00:00", "0 0 4 * */2": "04-04 00:00", "0 0 1-31/2 * 1": "01-03 00:00", "0 0 */2 * *": "01-03 00:00",
 	} {
-		if got := schedule.Next(wednesday).Format("01-02 15:04"); got != want {
+		app := App{Schedule: schedule}
+		app.Derived = app.Derive()
+		if got := app.NextRun(wednesday).Format("01-02 15:04"); got != want {
 			t.Errorf("%q is next due at %s, not %s", schedule, got, want)
 		}
 	}

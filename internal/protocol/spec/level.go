@@ -33,12 +33,6 @@ func (a App) Level() (needed level.Level, field string) {
 	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self}, a.Runtime) {
 		return level.Top, "spec.runtime"
 	}
-	if name, text := a.EnvReference(); name != "" && a.Runtime != Kubernetes {
-		return level.Top, text + " in spec.env." + name
-	}
-	if a.Schedule.stepsOverDays() {
-		return level.Top, "a step over days beside a weekday in spec.schedule"
-	}
 	if field = laterField(reflect.ValueOf(a), "spec"); field != "" {
 		return level.Top, field
 	}

@@ -34,13 +34,14 @@ type header struct {
 	Sum, PackedSum            digest.Sum
 }
 
-const snapshotFormat = 1
+// A snapshot of the start of a growing file has growingFormat, with the same layout.
+const snapshotFormat, growingFormat = 1, 2
 
 var headerSize = int64(binary.Size(header{}))
 
 func (h header) file() message.File {
 	parts := (h.PackedLen + message.PartSize - 1) / message.PartSize
-	return message.File{Modified: h.Modified, Size: h.Size, Sum: h.Sum, Packed: h.PackedSum.Short(), Parts: int(parts)}
+	return message.File{Modified: h.Modified, Size: h.Size, Sum: h.Sum, Packed: h.PackedSum.Short(), Parts: int(parts), Growing: h.Format == growingFormat}
 }
 
 func (d *Dir) snapshotPath(request uint64, app string) string {
@@ -102,6 +103,9 @@ func (d *Dir) take(target, app, path string, mayGrow bool) (described message.Fi
 		return described, false, nil
 	}
 	h.Modified = before.ModTime().UnixNano()
+	if !still {
+		h.Format = growingFormat
+	}
 	if err := binary.Write(io.NewOffsetWriter(draft, 0), binary.BigEndian, h); err != nil {
 		return described, false, err
 	}
@@ -134,7 +138,8 @@ func (d *Dir) Part(request uint64, app string, index int) (message.File, []byte,
 	defer file.Close()
 	var h header
 	offset := int64(index) * message.PartSize
-	if err := binary.Read(file, binary.BigEndian, &h); err != nil || h.Format != snapshotFormat || offset < 0 || offset >= h.PackedLen {
+	readable := binary.Read(file, binary.BigEndian, &h) == nil && (h.Format == snapshotFormat || h.Format == growingFormat)
+	if !readable || offset < 0 || offset >= h.PackedLen {
 		return message.File{}, nil, errNoSnapshot
 	}
 	data := make([]byte, min(message.PartSize, h.PackedLen-offset))

@@ -73,6 +73,9 @@ func TestAFileThatGrowsIsTakenWholeIfItSoonEndsAndOtherwiseAsFarAsItHasCome(t *t
 			synctest.Wait()
 			file, err := Open(dir, t.TempDir()).Snapshot(1, ".", "log")
 			<-done
+			if file.Growing != (writing > patience) {
+				t.Errorf("written for %v, Growing is %v", writing, file.Growing)
+			}
 			if whole := file.Size == int64(content.Len()); err != nil || file.Size == 0 || whole != (writing < patience) || file.Sum != digest.Of(content.Bytes()[:file.Size]) {
 				t.Errorf("written for %v, it gave %d of %d bytes: %v", writing, file.Size, content.Len(), err)
 			}

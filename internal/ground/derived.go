@@ -1,0 +1,46 @@
+package ground
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/spec"
+)
+
+// derive changes the spec.Derived of each of a deploy's targets. They get specs of their own only if those then differ.
+func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(cluster string, derived *spec.Derived)) ledger.Submit {
+	specs := map[string]spec.App{}
+	maps.Copy(specs, submit.Specs)
+	for _, cluster := range clusters {
+		app, resolved := submit.Specs[cluster]
+		if submit.Specs == nil {
+			app = submit.Submission.Spec
+		} else if !resolved { // it became a target meanwhile, and the ledger refuses that
+			continue
+		}
+		change(cluster, &app.Derived)
+		specs[cluster] = g.readableBy(cluster, app)
+	}
+	differs := func(cluster string) bool { return specs[cluster].Derived != specs[clusters[0]].Derived }
+	if submit.Specs != nil || slices.ContainsFunc(clusters, differs) {
+		submit.Specs = specs
+	} else if len(clusters) > 0 {
+		submit.Submission.Spec = specs[clusters[0]]
+	}
+	return submit
+}
+
+// markForeign tells each cluster of mixed processors which of them one of a deploy's releases is not built for.
+func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.Architectures) ledger.Submit {
+	if foreign == 0 {
+		return submit
+	}
+	clusters, _ := g.ledger.Targets(submit.Submission)
+	return g.derive(submit, clusters, func(cluster string, derived *spec.Derived) {
+		if site := g.ledger.Site(cluster); site != nil && submit.Submission.ReleaseFor(cluster) == id && site.Report.Architectures&^foreign != 0 {
+			derived.Foreign = site.Report.Architectures & foreign
+		}
+	})
+}

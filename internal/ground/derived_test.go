@@ -1,0 +1,73 @@
+package ground
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/release/releasetest"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestADeployIsReadByItsClustersLevelAndStaysUnchanged(t *testing.T) {
+	refers := map[string]string{"A": ":$(PORT)"}
+	for _, at := range []level.Level{level.Previous, level.Top} {
+		s := newTrioAt(t, 3, at)
+		for i, edit := range []func(*spec.App){
+			func(a *spec.App) { a.Env = refers },
+			func(a *spec.App) { a.Overrides = []spec.Override{{Clusters: []string{"a"}, Env: refers}} },
+			func(a *spec.App) { a.Job, a.Schedule = true, "0 0 */2 * 1" },
+		} {
+			g, deploy, warned := s.leader().ground, lt.Deploy(1, "a", "b"), false
+			edit(&deploy.Spec)
+			g.Submit(lt.Admin, deploy, func(saved api.Saved, err error) {
+				if err != nil {
+					t.Errorf("at level %v, file %d is refused: %v", at, i, err)
+				}
+				warned = slices.ContainsFunc(saved.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnLevel })
+			})
+			s.Run(time.Minute)
+			saved, _ := g.ledger.Generation(lt.App, g.ledger.Latest(lt.App))
+			if derived := saved.SpecOn("a").Derived != (spec.Derived{}); derived != (at == level.Top) || warned == derived {
+				t.Errorf("at level %v, file %d has %+v, and warned is %v", at, i, saved.SpecOn("a").Derived, warned)
+			}
+			if difference := g.compare(lt.Admin, deploy, func(checkouts) bool { return false }); difference.Refusal != nil || len(difference.Differing) > 0 {
+				t.Errorf("at level %v, file %d gives %+v", at, i, difference)
+			}
+		}
+	}
+}
+
+func TestOnlyAClusterOfMixedProcessorsIsToldWhichAreForeign(t *testing.T) {
+	s, amd, arm := newTrio(t, 3), spec.ArchitectureNamed("amd64"), spec.ArchitectureNamed("arm64")
+	var store releasetest.Memory
+	chunks, splitErr := release.Split([]byte("\x7fELF\x02\x01"+strings.Repeat("\x00", 12)+"\x3e\x00"), &store)
+	manifest, err := release.New([]release.Entry{{Path: "run", Mode: 0o755, Chunks: chunks}})
+	if err := errors.Join(splitErr, err); err != nil {
+		t.Fatal(err)
+	}
+	g := s.leader().ground
+	g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return manifest, &store, nil }
+	for cluster, has := range map[string]spec.Architectures{"a": amd | arm, "b": amd} {
+		body := message.Report{Epoch: 1, Index: 1, Machines: 3, Architectures: has}
+		g.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: cluster, Body: body}}, func(uint64, error) {})
+		s.Run(time.Minute)
+	}
+	deploy := lt.Deploy(1, "a", "b")
+	deploy.Spec.Command, deploy.Spec.Env = []string{"./run"}, map[string]string{"A": "$(PORT)"}
+	saved, _ := g.ledger.Generation(lt.App, s.save(deploy))
+	for cluster, want := range map[string]spec.Derived{"a": {FillsEnv: true, Foreign: arm}, "b": {FillsEnv: true}} {
+		if got := saved.SpecOn(cluster).Derived; got != want {
+			t.Errorf("%s has %+v", cluster, got)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+)
+
+// Derived is what the ground works out when it saves a deploy. It stays with that generation, so
+// that no upgrade of Lodestar changes how the generation runs, or what a rollback to it does.
+type Derived struct {
+	// FillsEnv is set if references in env are filled in. Otherwise they stay as typed.
+	FillsEnv bool `cbor:"1,keyasint,omitempty"`
+	// BothDays is set if a schedule needs both its day and its weekday to match, though it limits each.
+	BothDays bool `cbor:"2,keyasint,omitempty"`
+	// Foreign are the processors that the release is not built for, on a cluster that has others too.
+	Foreign Architectures `cbor:"3,keyasint,omitempty"`
+}
+
+// Derive gives the part of Derived that follows from the spec alone.
+func (a App) Derive() Derived {
+	values := slices.Collect(maps.Values(a.Env))
+	for _, override := range a.Overrides {
+		values = slices.AppendSeq(values, maps.Values(override.Env))
+	}
+	startedByAgent := a.Runtime != Kubernetes && a.Runtime != Self
+	return Derived{FillsEnv: startedByAgent && slices.ContainsFunc(values, reference.MatchString), BothDays: a.Schedule.stepsOverDays()}
+}
+
+// Literal names the settings that do not run as the manual says, because Derived lacks what Derive gives.
+func (a App) Literal() (keys []string) {
+	full := a.Derive()
+	if name, _ := a.EnvReference(); name != "" && full.FillsEnv && !a.Derived.FillsEnv {
+		keys = append(keys, "env."+name)
+	}
+	if full.BothDays && !a.Derived.BothDays {
+		keys = append(keys, "schedule")
+	}
+	return keys
+}
