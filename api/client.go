@@ -77,7 +77,12 @@ func (c *Client) Queue(ctx context.Context) ([]Backlog, error) {
 	return get[[]Backlog](ctx, c, "/v1/queue", nil)
 }
 
-// ApplyPlan replaces the contact plan.
+// Plan returns the contact plan as a file.
+func (c *Client) Plan(ctx context.Context) (PlanFile, error) {
+	return get[PlanFile](ctx, c, "/v1/plan", nil)
+}
+
+// ApplyPlan changes the contact plan.
 func (c *Client) ApplyPlan(ctx context.Context, plan NewPlan) (Amendment, error) {
 	plan.RequestID = cmp.Or(plan.RequestID, rand.Text())
 	return call[Amendment](ctx, c, http.MethodPut, "/v1/contacts", plan)

@@ -147,15 +147,23 @@ type Backlog struct {
 	Cargo []Cargo   `json:"cargo"`
 }
 
-// NewPlan replaces the contact plan.
+// PlanFile is the contact plan in force.
+type PlanFile struct {
+	// Text is in ION's form, with absolute times.
+	Text string `json:"text"`
+}
+
+// NewPlan replaces the contact plan from its first contact on.
 type NewPlan struct {
 	// File is in ION's text form or HDTN's JSON. Name is for messages.
 	Name string `json:"name"`
 	File []byte `json:"file"`
 	// Epoch is what relative times count from. It defaults to the last plan's.
-	Epoch     time.Time `json:"epoch,omitzero"`
-	DryRun    bool      `json:"dryRun,omitempty"`
-	RequestID string    `json:"requestId,omitempty"`
+	Epoch time.Time `json:"epoch,omitzero"`
+	// Merge replaces only the links that the file names, over the time that it spans.
+	Merge     bool   `json:"merge,omitempty"`
+	DryRun    bool   `json:"dryRun,omitempty"`
+	RequestID string `json:"requestId,omitempty"`
 }
 
 // NewFleet replaces the sites, their keys, quotas and labels.

@@ -13,6 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Deciding quota inside the state machine](quota.md)
 - [A ground that has forgotten](restore.md)
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
+- [A new plan, and an old one after a restore](splicing-plans.md)
 - [How fast the ground saves and patches](ground-speed.md)
 - [The operator's own line](operators-lines.md)
 - [One verdict for each row, and one audit entry for each action](verdicts.md)

@@ -163,6 +163,9 @@ func TestThePlanAndTheFleetChangeWhileRunning(t *testing.T) {
 	s.run("contacts apply "+write(t, plan+".bad", "a contact +0 soon 1 2 5\n"), 2, "plan.ionrc.bad:1")
 	s.run("contacts apply --epoch 2001-01-01T00:00:00Z "+plan, 2, "no contact from the ground")
 	s.run("contacts apply "+plan, 0, "Saved")
+	s.run("contacts apply --merge "+write(t, plan+".part", "a contact +3600 +3700 3 1 2000\na range +3600 +3700 3 1 60\n"), 0, "mars to ground: 1 contacts added and 0 dropped")
+	s.run("contacts get", 0, " 1 3 1000\n", " 3 1 2000\n")
+	s.run("contacts apply "+write(t, plan+".got", must(s.client().Plan(t.Context())).Text), 0, "Nothing changes")
 	s.run("contacts --site moon", 0, "50 kB/s")
 
 	file := filepath.Join(s.dir, "..", "fleet.yaml")

@@ -16,7 +16,7 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-// ApplyPlan replaces the contact plan, and sends it to every node.
+// ApplyPlan changes the contact plan, and sends it to every node.
 func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.Amendment, error)) {
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
@@ -26,7 +26,7 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 			if err != nil {
 				return amend.Draft{}, err
 			}
-			draft, err := amend.Plan(fleet, charter, plan, now)
+			draft, err := amend.Plan(fleet, charter, plan, input.Merge, now)
 			draft.Epoch = epoch
 			return draft, err
 		}
@@ -129,7 +129,13 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 		version := max(present.Version, adopted.Version, reformed) + 1
 		var next amend.Draft
 		draft, notice := prepare(), g.notice()
-		g.loop.Go(func() { next, err = draft(fleet.Spec, present) }, func() {
+		g.loop.Go(func() {
+			if present.Version < max(reformed, adopted.Version) {
+				present.Plan = present.InheritedPlan()
+			}
+			present = present.WithNewerPlan(adopted)
+			next, err = draft(fleet.Spec, present)
+		}, func() {
 			if err == nil && !next.Whole && notice != "" {
 				err = api.Errorf(api.Conflict, "%s", notice)
 			}

@@ -17,6 +17,28 @@ type encodedPlan struct {
 	Period  int64         `cbor:"3,keyasint,omitempty"`
 	Links   []encodedLink `cbor:"4,keyasint,omitempty"`
 	Metered [][2]Node     `cbor:"5,keyasint,omitempty"`
+	heritage
+}
+
+// heritage is for a plan that a restored ground has from its backup.
+type heritage struct {
+	Charter uint64 `cbor:"160,keyasint,omitempty"`
+}
+
+// InheritedFrom is the charter version that Inherit marked a plan's wire form with, or 0.
+func InheritedFrom(data []byte) uint64 {
+	mark, _ := wire.Decode[heritage](data) // Decode reports a damaged plan
+	return mark.Charter
+}
+
+// Inherit marks a plan's wire form as taken from an earlier charter.
+func Inherit(data []byte, charter uint64) []byte {
+	plan, err := wire.Decode[encodedPlan](data)
+	if err != nil || plan.Version != planVersion {
+		return data
+	}
+	plan.Charter = charter
+	return wire.Encode(plan)
 }
 
 type encodedLink struct {

@@ -28,6 +28,11 @@ func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, boo
 }
 
 func (n *Node) adopt(charter message.Charter) {
+	other := n.fleet.Charter
+	if charter.Version < other.Version {
+		charter, other = other, charter // it has come only for its plan
+	}
+	charter = charter.WithNewerPlan(other)
 	plan, err := n.config.DecodePlan(charter.Plan)
 	if err != nil {
 		n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)

@@ -32,6 +32,9 @@ type Config struct {
 // Flood holds the newest verified notice of every slot, what this site has to
 // say, and what each neighbour has yet to be sent.
 type Flood struct {
+	// planAsOf is the highest PlanAsOf of the signed charters that it has.
+	planAsOf uint64
+
 	config Config
 	loop   loop.Loop
 	fleet  *fleet.Fleet

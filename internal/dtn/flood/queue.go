@@ -70,7 +70,7 @@ func urgency(kind message.Kind) int {
 func (f *Flood) useful(slot message.Slot, peer *fleet.Site) bool {
 	switch {
 	case peer.Node == slot.From:
-		return false
+		return slot.Kind == message.KindCharter && slot.Key == planKey
 	case slot.Kind == message.KindPart:
 		return f.takesParts(peer)
 	case slot.To == message.Everyone:

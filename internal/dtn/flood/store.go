@@ -113,6 +113,7 @@ func (f *Flood) Load() {
 	// The charter names the sites that the others speak of.
 	slices.SortStableFunc(stored, func(a, b *Notice) int { return cmp.Compare(urgency(a.Slot.Kind), urgency(b.Slot.Kind)) })
 	for _, held := range stored {
+		f.fileCharter(held)
 		if _, known := f.sender(held.Slot); known && !f.surplus(held.Slot) && f.isNews(held, false) {
 			f.compare(held, nil, true)
 			f.keep(held)
@@ -160,6 +161,7 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 		return nil, err
 	}
 	f.dropRetired(held)
+	f.fileCharter(held)
 	news := f.isNews(held, via != nil && via.Node == slot.From)
 	if f.compare(held, via, news); !news {
 		return nil, nil
@@ -240,8 +242,7 @@ func (f *Flood) isNews(fresh *Notice, direct bool) bool {
 	known := r.slots[fresh.Slot]
 	switch {
 	case fresh.Slot.Kind == message.KindCharter:
-		charter, err := wire.Decode[message.Charter](fresh.Body)
-		return err == nil && charter.Version > f.fleet.Charter.Version && charter.Ground().Node == f.fleet.Ground.Node
+		return f.charterIsNews(fresh)
 	case fresh.Slot.From == f.fleet.Self.Node:
 		return false
 	case fresh.Inventory != nil && known != nil && fresh.Inventory.Incarnation != known.Inventory.Incarnation:
@@ -267,10 +268,14 @@ func (f *Flood) saveNotice(held *Notice) {
 // keep puts a notice in its slot, acts on it, and queues it for the neighbours.
 func (f *Flood) keep(held *Notice) {
 	r := f.route(held.Slot)
-	if old := r.slots[held.Slot]; old != nil {
+	old := r.slots[held.Slot]
+	if old != nil {
 		old.gone = true
 	}
 	r.slots[held.Slot], held.kept = held, f.loop.Elapsed()
+	if held.Slot.Kind == message.KindCharter {
+		f.keepNewestPlan(held, old)
+	}
 	if held.Slot.Kind == message.KindCharter && f.fleet.Self.Role == message.Cluster && len(held.Signed) >= largeNotice {
 		// Relays nearly always have a better way to get it than a cluster's uplink.
 		held.Priority = new(message.Bulk)

@@ -11,7 +11,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/protocol/keys"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -99,18 +98,66 @@ func TestRelativeTimesKeepTheirEpochOnlyInAnEditOfThePlan(t *testing.T) {
 	}
 }
 
-func TestAPlanThatMovesALevel1SiteToANewRelayIsWarnedOf(t *testing.T) {
-	for _, at := range []level.Level{level.First, level.Second} {
+// windows reads contacts that are written as FROM TO START END, with a * after a metered one.
+func windows(t *testing.T, list string) *contact.Plan {
+	var text []byte
+	for window := range strings.SplitSeq(list, ",") {
+		w := strings.Fields(window)
+		text = fmt.Appendf(text, "a contact +%s +%s %s %s 1000\na range +%[1]s +%[2]s %[3]s %[4]s 0.25\n", w[2], w[3], w[0], w[1])
+		if len(w) > 4 {
+			text = fmt.Appendf(text, "#metered %s %s\n", w[0], w[1])
+		}
+	}
+	plan, err := contact.Parse("", text, epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return plan
+}
+
+func TestAFileReplacesOnlyWhatItCovers(t *testing.T) {
+	const present = "1 2 0 5, 1 2 10 100, 1 2 200 900, 2 1 0 900, 2 3 0 900 *, 3 2 0 5"
+	for name, c := range map[string]struct {
+		file          string
+		merge         bool
+		want, mention string
+	}{
+		"next week":            {file: "1 2 1000 1100", want: "1 2 10 100, 1 2 200 900, 2 1 0 900, 2 3 0 900 *, 1 2 1000 1100", mention: "no planned contact reaches davis"},
+		"a cut in mid-contact": {file: "1 2 300 400, 2 3 350.5 400", want: "1 2 10 100, 1 2 200 300, 1 2 300 400, 2 1 0 300, 2 3 0 300, 2 3 350.5 400"},
+		"from the past":        {file: "1 2 15 400", want: "1 2 15 400"},
+		"wrong numbers":        {file: "7 8 1000 1100", mention: "no contact from the ground"},
+		"a merge":              {file: "2 3 300 310, 1 2 50 60", merge: true, want: "1 2 10 50, 1 2 50 60, 1 2 310 900, 2 1 0 900, 2 3 0 50 *, 2 3 300 310, 2 3 310 900, 3 2 0 5"},
+		"a merge of the past":  {file: "2 3 1 2", merge: true, mention: "no contact after"},
+	} {
 		sites, charter := fleet(t)
-		charter.Members[2].Level = at
-		charter.Members = append(charter.Members, message.Member{Node: 5, Name: "perth", Role: message.Relay})
-		plan, err := contact.Parse("", planText(0, "1 2", "2 1", "1 5", "5 1", "5 3", "3 5"), epoch)
+		charter.Plan = windows(t, present).Encode()
+		now := epoch.Add(20 * time.Second)
+		draft, err := amend.Plan(sites, charter, windows(t, c.file), c.merge, now)
+		if !strings.Contains(fmt.Sprint(err, draft.Warnings), c.mention) || (err != nil) != (c.want == "") {
+			t.Errorf("%s: %v, %q", name, err, draft.Warnings)
+		}
 		if err != nil {
-			t.Fatal(err)
+			continue
 		}
-		draft, err := amend.Plan(sites, charter, plan, epoch)
-		if warned := strings.Contains(strings.Join(draft.Warnings, "\n"), "davis is at level 1"); err != nil || warned != (at == level.First) {
-			t.Errorf("at level %v: %q, %v", at, draft.Warnings, err)
+		got, _ := contact.Decode(draft.Charter.Plan)
+		reread, err := contact.Parse("", got.Schedule().Text(), time.Time{})
+		if err != nil || !slices.Equal(reread.Encode(), windows(t, c.want).Encode()) {
+			t.Errorf("%s: %v; the plan is\n%s", name, err, got.Schedule().Text())
 		}
+		if again, err := amend.Plan(sites, draft.Charter, windows(t, c.file), c.merge, now); err != nil || len(again.Changes) > 0 {
+			t.Errorf("%s, again: %v, %q", name, err, again.Changes)
+		}
+	}
+}
+
+func TestARepeatingPlanGoesOnUntilTheNextBegins(t *testing.T) {
+	sites, charter := fleet(t)
+	schedule := windows(t, "1 2 0 10").Schedule()
+	schedule.Period = 100 * time.Second
+	repeating, _ := contact.NewPlan(schedule)
+	charter.Plan = repeating.Encode()
+	draft, err := amend.Plan(sites, charter, windows(t, "1 2 305 320"), false, epoch.Add(time.Minute))
+	if err != nil || !slices.Equal(draft.Charter.Plan, windows(t, "1 2 100 110, 1 2 200 210, 1 2 300 305, 1 2 305 320").Encode()) {
+		t.Errorf("%v, %q", err, draft.Changes)
 	}
 }

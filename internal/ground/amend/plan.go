@@ -12,7 +12,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -55,20 +54,41 @@ type difference struct {
 	first          time.Time
 }
 
-// Plan drafts the replacement of the contact plan.
-func Plan(fleet spec.Fleet, charter message.Charter, plan *contact.Plan, now time.Time) (Draft, error) {
+// Plan drafts a file's replacement of the contact plan from its first contact on.
+// With merge it replaces only the links that it names, over the time that it spans.
+func Plan(fleet spec.Fleet, charter message.Charter, file *contact.Plan, merge bool, now time.Time) (Draft, error) {
 	old, err := contact.Decode(charter.Plan)
 	if err != nil {
 		return Draft{}, err
 	}
+	splice, takesOver := old.FollowedBy, now
+	start, end := file.Span()
+	if merge {
+		splice = old.Merge
+	} else if start.After(now) {
+		takesOver = start
+	}
+	plan, err := splice(file, now)
+	if err != nil {
+		return Draft{}, api.Errorf(api.Invalid, "%v", err)
+	}
 	draft := newDraft(fleet, charter)
+	if bytes.Equal(file.Encode(), charter.Plan) {
+		return draft, nil
+	}
+	if merge && !end.After(now) {
+		return Draft{}, api.Errorf(api.Invalid, "the file has no contact after %s; check its times and --epoch", stamp(now))
+	}
+	if !draft.reachesAny(plan, takesOver) {
+		return Draft{}, api.Errorf(api.Invalid, "the plan has no contact from the ground to any site after %s; check its node numbers and --epoch", stamp(now))
+	}
 	if draft.Charter.Plan = plan.Encode(); bytes.Equal(draft.Charter.Plan, charter.Plan) {
 		return draft, nil
 	}
-	routes := draft.routes(plan, charter.Ground().Node, now)
-	if !slices.ContainsFunc(charter.Members, func(m message.Member) bool { return len(routes.Path(m.Node)) > 0 }) {
-		return Draft{}, api.Errorf(api.Invalid, "the plan has no contact from the ground to any site after %s; check its node numbers and --epoch", stamp(now))
+	if keeps := len(plan.Schedule().Contacts) > len(file.Schedule().Contacts); keeps && charter.InheritsPlan() {
+		draft.warn("the contacts that this file leaves in place are from before a restore or vouching, and replace any that the sites have had since; check them with `lodestar contacts get`")
 	}
+	routes := draft.routes(plan, charter.Ground().Node, now)
 	differences := compare(old, plan, now)
 	firstChange := map[contact.Node]time.Time{}
 	for _, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
@@ -84,8 +104,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, plan *contact.Plan, now tim
 			draft.warn("node %d is in the plan but not in the fleet", node)
 		}
 	}
-	draft.checkReach(plan, now)
-	draft.checkStrangers(old, plan, now)
+	draft.checkReach(plan, takesOver)
 	for _, member := range charter.Members {
 		// A sender that has the new plan follows it, so the plan spreads by its own contacts.
 		arrives, reached := routes.Arrival(member.Node)
@@ -104,21 +123,9 @@ func (d *Draft) routes(plan *contact.Plan, from contact.Node, now time.Time) con
 	return plan.Earliest(contact.Query{From: from, At: now, Forwards: func(node contact.Node) bool { return relays[node] }})
 }
 
-// checkStrangers warns of each site that may run release 7496711, which takes no
-// introduction, if only relays that are new to the plan would reach it.
-func (d *Draft) checkStrangers(old, plan *contact.Plan, now time.Time) {
-	familiar := d.Charter
-	familiar.Members = slices.DeleteFunc(slices.Clone(familiar.Members), func(m message.Member) bool {
-		return m.Role == message.Relay && !slices.Contains(old.Nodes(), m.Node)
-	})
-	routes := d.routes(plan, d.Charter.Ground().Node, now)
-	for _, name := range d.stranded(familiar, plan, now) {
-		if slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool {
-			return m.Name == name && m.Level < level.Second && len(routes.Path(m.Node)) > 0
-		}) {
-			d.warn("%s is at level 1, and cannot hear a relay that its charter does not name; if it has had none since the relay was added, carry one with `lodestar export`", name)
-		}
-	}
+func (d *Draft) reachesAny(plan *contact.Plan, from time.Time) bool {
+	routes := d.routes(plan, d.Charter.Ground().Node, from)
+	return slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool { return len(routes.Path(m.Node)) > 0 })
 }
 
 // checkReach warns of each site that the plan cuts off, either way.

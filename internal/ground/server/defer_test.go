@@ -15,7 +15,9 @@ import (
 func (r *rig) planContact(after time.Duration) {
 	r.t.Helper()
 	from := int(after.Seconds())
-	plan := fmt.Appendf(nil, "a contact +%d +%d 1 %d 100000\na range +%[1]d +%[2]d 1 %[3]d 1\n", from, from+7200, moon.Node)
+	// The first contact is there so that no earlier plan's stays.
+	plan := fmt.Appendf(nil, "a contact +0 +1 %d 1 1\na range +0 +1 %[1]d 1 1\n", moon.Node)
+	plan = fmt.Appendf(plan, "a contact +%d +%d 1 %d 100000\na range +%[1]d +%[2]d 1 %[3]d 1\n", from, from+7200, moon.Node)
 	await(r, func(done func(api.Amendment, error)) {
 		r.ground.ApplyPlan(admin, api.NewPlan{Name: "plan.ionrc", File: plan, Epoch: world.Epoch, RequestID: after.String()}, done)
 	})

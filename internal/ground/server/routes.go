@@ -141,7 +141,8 @@ func (s *Server) addFleet() {
 		return view.Contacts(in.Site, time.Duration(in.WithinSeconds)*time.Second)
 	})
 	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, _ nothing) ([]api.Backlog, error) { return view.Queue() })
-	write(s, http.MethodPut, "/v1/contacts", "apply-plan", "Replace the contact plan", s.ground.ApplyPlan)
+	read(s, "/v1/plan", "plan", "The contact plan, as a file", func(view status.View, _ nothing) (api.PlanFile, error) { return view.PlanFile() })
+	write(s, http.MethodPut, "/v1/contacts", "apply-plan", "Change the contact plan", s.ground.ApplyPlan)
 	route(s, http.MethodPut, "/v1/fleet", "apply-fleet", "Replace the sites, their keys, quotas and labels",
 		func(caller api.Caller, in newFleet, done func(api.Amendment, error)) {
 			in.Body.History = in.History

@@ -24,7 +24,7 @@ func newContacts(term *terminal) *cobra.Command {
 	command.Flags().StringVar(&site, "site", "", "only those to and from this cluster or relay")
 	durationFlag(command, &within, "within", "how far ahead to look (default 24h)")
 	_ = command.RegisterFlagCompletionFunc("site", completeClusters)
-	command.AddCommand(newContactsApply(term))
+	command.AddCommand(newContactsApply(term), newContactsGet(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		contacts, err := client.Contacts(cmd.Context(), site, within)
 		if err != nil {
@@ -74,13 +74,27 @@ func really(link *api.RealLink) string {
 	return cmp.Or(strings.Join(parts, ", "), "-")
 }
 
+func newContactsGet(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "get", Short: "Print the contact plan, as a file to edit and apply", Args: cobra.NoArgs}
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		plan, err := client.Plan(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return term.print(plan, func(w io.Writer) { fmt.Fprint(w, plan.Text) })
+	})
+}
+
 func newContactsApply(term *terminal) *cobra.Command {
 	var plan api.NewPlan
 	var epoch string
 	command := &cobra.Command{
-		Use: "apply FILE", Short: "Replace the contact plan", Args: cobra.ExactArgs(1),
+		Use: "apply FILE", Short: "Change the contact plan", Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&epoch, "epoch", "", "the RFC 3339 time that relative times count from (default: the last plan's, for an edit of it)")
+	// Changes a few links without restating the rest. Off because a whole plan also drops the links that it leaves out;
+	// use it for one provider's file. See journal/splicing-plans.md.
+	command.Flags().BoolVar(&plan.Merge, "merge", false, "replace only the directions that the file names, over the time that it spans")
 	// Shows a plan's changes and warnings first. Off because the command is there to save; use it to check a plan.
 	// Its gain was not measured, and no journal entry covers it.
 	command.Flags().BoolVar(&plan.DryRun, "dry-run", false, "show what would change and save nothing")

@@ -1,0 +1,97 @@
+package contact
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// unrolled is how far past a merged file a repeating plan is written out.
+	unrolled = 30 * 24 * time.Hour
+	// mostUnrolled bounds the contacts that writing it out may make.
+	mostUnrolled = 1_000_000
+)
+
+// Span is the start of a plan's first contact, and the end of its last. An empty plan's ends before it starts.
+func (p *Plan) Span() (start, end time.Time) {
+	start, end = Forever, Dawn
+	for _, c := range p.schedule.Contacts {
+		start, end = sooner(start, c.Start), later(end, c.End)
+	}
+	return start, end
+}
+
+// FollowedBy is the plan until next's first contact, and next from then on.
+// A link that next names is metered only if next says so.
+func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
+	cut, _ := next.Span()
+	kept, err := p.remaining(now, cut, func(Link) (from, until time.Time) { return cut, Forever })
+	if err != nil {
+		return nil, err
+	}
+	s := next.schedule
+	s.Contacts, s.Metered = append(kept, s.Contacts...), slices.Clone(s.Metered)
+	for _, c := range kept {
+		if p.Metered(c.From, c.To) && next.byLink[c.Link()] == nil {
+			s.Metered = append(s.Metered, c.Link())
+		}
+	}
+	return NewPlan(s)
+}
+
+// Merge is the plan with part's links replaced over the time that part spans. A metered link stays so.
+func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
+	start, end := part.Span()
+	lastStart := now
+	for _, c := range part.schedule.Contacts {
+		lastStart = later(lastStart, c.Start)
+	}
+	kept, err := p.remaining(now, lastStart.Add(unrolled), func(l Link) (from, until time.Time) {
+		if part.byLink[l] == nil {
+			return Forever, Forever
+		}
+		return start, end
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Nodes seek their former neighbours when a link's contacts have run out, so its last one stays.
+	for l, contacts := range p.byLink {
+		if last := contacts[len(contacts)-1]; p.schedule.Period == 0 && part.byLink[l] == nil && !last.End.After(now) {
+			kept = append(kept, last)
+		}
+	}
+	return NewPlan(Schedule{Contacts: append(kept, part.schedule.Contacts...), Metered: slices.Concat(p.schedule.Metered, part.schedule.Metered)})
+}
+
+// remaining lists what is left of the contacts outside each link's gap. Those that
+// are over are left out, or a plan that is extended weekly would grow without end.
+// A repeating plan's are listed until horizon.
+func (p *Plan) remaining(now, horizon time.Time, gap func(Link) (from, until time.Time)) (kept []Contact, err error) {
+	for l := range p.byLink {
+		from, until := gap(l)
+		for c := range p.Contacts(l.From, l.To, now) {
+			if repeats := p.schedule.Period > 0; repeats && c.Start.After(horizon) {
+				break
+			} else if repeats && len(kept) > mostUnrolled {
+				return nil, errors.New("the present plan repeats, and has too many contacts before this one's to keep")
+			}
+			before, after := c, c
+			before.End, after.Start = sooner(c.End, from), later(c.Start, until)
+			for _, part := range []Contact{before, after} {
+				if part.Start.Before(part.End) && part.End.After(now) {
+					kept = append(kept, part)
+				}
+			}
+		}
+	}
+	return kept, nil
+}
+
+func sooner(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
