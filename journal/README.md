@@ -134,3 +134,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Attempts to break the fixes](breaking-the-fixes.md)
 - [What the testers found](testers.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Testing everyday use on a machine](tested/t-machines.md)
