@@ -127,6 +127,9 @@ func (h *history) perform(a act) {
 			leader.Start()
 		}
 	case "blackout":
+		if h.Now()-h.lastStop < time.Second { // an order to stop that is not yet synced is lost
+			clear(h.ending)
+		}
 		h.powerCut()
 		h.powerOn()
 	case "empty-controllers":

@@ -32,9 +32,10 @@ type witnessed struct {
 	// owners gives the replica that last used some data, by its fakeRuntime.writer.
 	owners map[string]string
 	// last is each machine's latest instance, and ending has those that were told to stop.
-	last   [historyMachines]*program
-	ending map[*program]bool
-	shown  string
+	last     [historyMachines]*program
+	ending   map[*program]bool
+	lastStop time.Duration
+	shown    string
 }
 
 type replicaData struct {
@@ -160,7 +161,7 @@ func (h *history) stopping(p *program) {
 		return
 	}
 	h.note("  stop %v", p)
-	if h.ending[p] = true; p.Hook {
+	if h.ending[p], h.lastStop = true, h.Now(); p.Hook {
 		return
 	}
 	h.judgeCause(p)

@@ -11,9 +11,6 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// FirstWithCommands is the first seed from which the odd ones draw commands, in place of ops.
-const FirstWithCommands = 100_000_001
-
 // theme is the few things that happen in one run. A fault that takes five given steps is all but
 // never drawn from forty kinds of step, and often from six.
 type theme struct {
@@ -23,7 +20,7 @@ type theme struct {
 	quiet bool
 }
 
-const everyKey = "replicas replicas stateful zone port flaw flaw hook hook onUnknown onFailure maxUnavailable minHealthy kind secret needs discover kubernetes override furnished"
+const everyKey = "replicas replicas stateful zone port flaw flaw hook hook onUnknown onFailure maxUnavailable minHealthy kind secret needs discover kubernetes container override furnished"
 
 var themes = []theme{
 	{
@@ -33,7 +30,7 @@ var themes = []theme{
 	{steps: "deploy deploy deploy scale reuse rollback rollback cancel revert restart crash", keys: "replicas zone flaw flaw hook onFailure maxUnavailable minHealthy secret override"},
 	{steps: "deploy gated gated gated required rollback cancel remove staged-removal pause resume next-wave reprioritise waive", keys: "flaw hook kind needs onFailure"},
 	{steps: "deploy deploy scale restart drain retire enlist hold release revert off cut", keys: "replicas stateful stateful zone port flaw hook onFailure kubernetes"},
-	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind stateful zone flaw hook needs needs discover port"},
+	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind onSilence stateful zone flaw hook needs needs discover port"},
 	{steps: "deploy scale remove off off retire enlist wipe adopt discard", keys: "replicas replicas hook zone kind"},
 	{steps: "deploy remove remove rollback mute", keys: "flaw", quiet: true},
 	{steps: "off off retire lose-disks", keys: "replicas", quiet: true},

@@ -9,6 +9,18 @@ import (
 	"lodestar/internal/platform/lan"
 )
 
+func (d *drawer) drawFlipsAndDeaths(script *sim.Script) {
+	for _, name := range d.relays {
+		d.flipAny(scenario.Target{Role: scenario.Relay, Site: name}, 1)
+	}
+	for _, c := range d.clusters {
+		d.drawDeaths(script, c)
+		d.flipAny(scenario.Target{Role: scenario.Controller, Site: c.name}, lan.Replicas+script.Standbys[c.name])
+		d.flipAny(scenario.Target{Role: scenario.Machine, Site: c.name}, c.machines)
+	}
+	script.Flips, script.Rescues = d.flips, true
+}
+
 // drawDeaths hits standbys as any node is hit, and takes nodes of a cluster for good.
 func (d *drawer) drawDeaths(script *sim.Script, c cluster) {
 	controllers, count := scenario.Target{Role: scenario.Controller, Site: c.name}, lan.Replicas+script.Standbys[c.name]

@@ -1,5 +1,7 @@
 // Package draw makes small hostile scenarios from seeds, and plays many of them.
-// What a seed draws never changes: a new kind of fault gets a new range of seeds.
+//
+// An even seed draws ops, whose lateness package score measures. An odd one draws commands, which
+// package usage judges. What a seed draws changes with this package, so a test that needs one case saves it.
 package draw
 
 import (
@@ -12,7 +14,6 @@ import (
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
-	"lodestar/internal/protocol/spec"
 )
 
 // drain is long, since a run ends as soon as everything has settled.
@@ -31,15 +32,14 @@ type drawer struct {
 	files           scenario.Files
 	duration, drain time.Duration
 	// near makes every link always open, with a short delay.
-	near          bool
-	relays        []string
-	clusters      []cluster
-	opTimes       []time.Duration
-	faults        []scenario.Fault
-	ambushes      []sim.Ambush
-	lies          []sim.Lie
-	flips         []sim.Flip
-	wider, widest bool
+	near     bool
+	relays   []string
+	clusters []cluster
+	opTimes  []time.Duration
+	faults   []scenario.Fault
+	ambushes []sim.Ambush
+	lies     []sim.Lie
+	flips    []sim.Flip
 }
 
 type cluster struct {
@@ -50,9 +50,9 @@ type cluster struct {
 
 // New draws the case of a seed.
 func New(seed uint64) (*Case, error) {
-	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}, wider: seed >= FirstWider, widest: seed >= FirstWidest}
+	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}}
 	name := fmt.Sprint("drawn-", seed)
-	if seed >= FirstWithCommands && seed%2 == 1 {
+	if seed%2 == 1 {
 		return d.drawCommandCase(name, seed)
 	}
 	d.duration, d.drain = d.span(3*time.Hour, 9*time.Hour), drain
@@ -93,29 +93,25 @@ func (d *drawer) drawTrouble(name string, seed uint64, apps []*app) (*Case, erro
 		return nil, err
 	}
 	c := &Case{Files: d.files, Scenario: s, Script: sim.Script{Seed: seed, Lies: d.lies, Rotations: d.drawRotations()}}
-	if d.wider {
-		d.drawPeople(&c.Script)
-		d.drawSlowDisks()
+	d.drawPeople(&c.Script)
+	d.drawSlowDisks()
+	d.drawCrashes()
+	c.Restore = d.drawRestore(c.Rotations)
+	if c.Plans, err = d.drawPlans(s.Plan); err != nil {
+		return nil, err
 	}
-	if seed >= FirstWide {
-		d.drawCrashes()
-		c.Restore = d.drawRestore(c.Rotations)
-		c.Plans, err = d.drawPlans(s.Plan)
-		d.drawLoneEpochRequests()
+	d.drawLoneEpochRequests()
+	c.Standbys = d.drawStandbys()
+	if d.chance(0.3) {
+		d.drawJobs(&c.Script)
 	}
-	if d.wider {
-		c.Standbys = map[string]int{}
-		d.line(scenario.HeaderFile, "standbys:")
-		for _, cluster := range d.clusters {
-			c.Standbys[cluster.name] = pick(d, 0, 0, 1, 2)
-			d.line(scenario.HeaderFile, "  %s: %d", cluster.name, c.Standbys[cluster.name])
-		}
+	d.drawFetches(&c.Script, apps)
+	if d.chance(0.4) {
+		d.drawUpgrades(&c.Script)
 	}
-	if d.widest && err == nil {
-		d.drawWidest(&c.Script, apps)
-		c.Scenario, err = d.parse(name)
-	}
-	if d.widest && err == nil && d.drawLostOps(c) {
+	d.drawFlipsAndDeaths(&c.Script)
+	d.hitAddedMachines(&c.Script)
+	if c.Scenario, err = d.parse(name); err == nil && d.drawLostOps(c) {
 		c.Scenario, err = d.parse(name)
 	}
 	c.Ambushes = d.ambushes
@@ -140,15 +136,6 @@ func (c *Case) Write(dir string, played *sim.Outcome) error {
 			op.At, op.Operator, op.Kind, op.App, list(op.Clusters), op.Priority)
 	}
 	return d.files.Write(dir)
-}
-
-func (d *drawer) drawRotations() (rotations []sim.Rotation) {
-	var at time.Duration
-	for range pick(d, 0, 0, 0, 0, 0, 1, 1, 3) {
-		at += d.moment() / 3
-		rotations = append(rotations, sim.Rotation{At: at, Sites: append(d.someClusters(0.5), pick(d, spec.GroundName, pick(d, d.relays...)))})
-	}
-	return rotations
 }
 
 func (d *drawer) line(file, format string, args ...any) {

@@ -30,7 +30,7 @@ func TestASeedWithFaultsReplaysExactly(t *testing.T) {
 	var outcomes [2]*sim.Outcome
 	for i := range outcomes {
 		var err error
-		if _, outcomes[i], err = draw.Play(t.Context(), 1, sim.Options{}); err != nil {
+		if _, outcomes[i], err = draw.Play(t.Context(), 2, sim.Options{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -43,7 +43,7 @@ func TestASeedWithFaultsReplaysExactly(t *testing.T) {
 func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 	seen := map[[2]string]bool{}
 	for seed := range uint64(100) {
-		drawn, err := draw.New(draw.FirstWider + seed)
+		drawn, err := draw.New(2 * seed)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -85,9 +85,9 @@ func TestTheSavedCasesKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestAWideSeedSurvivesARestoreAndNewPlans(t *testing.T) {
-	seed := uint64(draw.FirstWide)
-	for ; ; seed++ {
+func TestASeedSurvivesARestoreAndNewPlans(t *testing.T) {
+	seed := uint64(2)
+	for ; ; seed += 2 {
 		drawn, err := draw.New(seed)
 		if err != nil {
 			t.Fatal(err)
@@ -112,9 +112,9 @@ func TestAWideSeedSurvivesARestoreAndNewPlans(t *testing.T) {
 }
 
 // The logs of a few seeds show that what is drawn also happens.
-func TestTheWidestSeedsPlayWhatTheyDraw(t *testing.T) {
+func TestSeedsPlayWhatTheyDraw(t *testing.T) {
 	awaited := []string{"state is damaged", `proved itself" host=ground`, `proved itself" host=cluster`, "the crew's override", "a standby replaces", "msg=fetched", "app=job"}
-	for seed, played := uint64(draw.FirstWidest), 0; len(awaited) > 0; seed++ {
+	for seed, played := uint64(2), 0; len(awaited) > 0; seed += 2 {
 		drawn, err := draw.New(seed)
 		if err != nil || played == 10 {
 			t.Fatalf("%d seeds never logged %q: %v", played, awaited, err)

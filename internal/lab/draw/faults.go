@@ -35,9 +35,9 @@ func (d *drawer) drawFaults() {
 		gone := d.moment() / 2
 		d.at(gone, scenario.Fault{Kind: scenario.PowerOff, Target: d.anyMember(ground), For: forGood})
 		d.at(gone+d.moment()/2, d.onAll(scenario.PowerOff, ground, lan.Replicas)...)
-	} else if d.wider && d.chance(0.15) {
+	} else if d.chance(0.15) {
 		d.loseTwoGroundDisks(ground)
-	} else if d.widest && d.chance(0.35) {
+	} else if d.chance(0.35) {
 		d.flipOneByOne(ground)
 	} else {
 		d.loseDisksOneByOne(ground)
@@ -193,7 +193,7 @@ func (d *drawer) hitCluster(c cluster) {
 	if d.chance(0.25) {
 		powerCut()
 	}
-	if d.wider && d.chance(0.25) {
+	if d.chance(0.25) {
 		d.loseTwoDisks(controllers)
 		return
 	}
@@ -207,5 +207,62 @@ func (d *drawer) hitCluster(c cluster) {
 		powerCut()
 	default:
 		d.loseDisksOneByOne(controllers)
+	}
+}
+
+// drew reports whether any fault so far matches, ambushes included.
+func (d *drawer) drew(match func(scenario.Fault) bool) bool {
+	return slices.ContainsFunc(d.faults, match) ||
+		slices.ContainsFunc(d.ambushes, func(a sim.Ambush) bool { return slices.ContainsFunc(a.Faults, match) })
+}
+
+func costsTheGroundADisk(f scenario.Fault) bool {
+	return f.Target.Role == scenario.Ground && (f.For == forGood || slices.Contains(losingDisk, f.Kind))
+}
+
+// drawCrashes spares a machine the third crash, which would rightly fail a
+// good release.
+func (d *drawer) drawCrashes() {
+	for _, c := range d.clusters {
+		for i := range c.machines {
+			target := scenario.Target{Role: scenario.Machine, Site: c.name, Index: i}
+			for range pick(d, 0, 0, 1, 2) {
+				// A machine writes only in a rollout, or just after a boot.
+				if crash := (scenario.Fault{Kind: scenario.CrashApps, Target: target}); d.chance(0.7) {
+					d.ambush(d.moment(), target, world.Write, 8, 30*time.Second, crash)
+				} else {
+					d.ambush(d.moment(), target, world.Send, 1, time.Hour, crash)
+				}
+			}
+		}
+	}
+}
+
+// drawLoneEpochRequests cuts one controller off for long enough to request an epoch and be
+// answered, while the others go on. Then it has the only disk in reach.
+func (d *drawer) drawLoneEpochRequests() {
+	for _, c := range d.clusters {
+		if !d.chance(0.1) {
+			continue
+		}
+		controllers, order := scenario.Target{Role: scenario.Controller, Site: c.name}, d.Perm(lan.Replicas)
+		alone := d.duration/2 + d.moment()
+		d.ambush(0, member(controllers, order[0]), world.Send, 20, time.Minute,
+			scenario.Fault{Kind: scenario.Split, Target: member(controllers, order[0]), For: alone + time.Minute},
+			scenario.Fault{At: alone, Kind: scenario.Kill, Target: member(controllers, order[1]), For: d.span(20*time.Minute, 6*time.Hour)},
+			scenario.Fault{At: alone, Kind: scenario.Wipe, Target: member(controllers, order[2]), For: time.Second})
+	}
+}
+
+func (d *drawer) hitAddedMachines(script *sim.Script) {
+	for _, c := range d.clusters {
+		for _, growth := range script.Rotations {
+			for added := 0; growth.Grows == c.name && added < growth.By; added++ {
+				target := scenario.Target{Role: scenario.Machine, Site: c.name, Index: c.machines + added}
+				if kind := pick(d, onAnyNode...); kind != scenario.Split {
+					d.ambush(growth.At+pick(d, time.Second, d.moment()), target, world.Write, 8, 3*time.Second, d.fault(kind, target))
+				}
+			}
+		}
 	}
 }

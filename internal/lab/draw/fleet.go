@@ -18,7 +18,7 @@ func (d *drawer) drawFleet(name string, seed uint64) {
 		return numbers[0] + 1
 	}
 	mtu := 0
-	if d.wider && d.chance(0.2) {
+	if d.chance(0.2) {
 		mtu = pick(d, 1280, d.between(1280, 1499))
 	}
 	d.line(scenario.WeatherFile, "links:\n  - {from: '*', to: '*', loss: %.4f, burst: %d, corrupt: 0.0002, duplicate: %.4f, reorder: %.4f, mtu: %d}",
@@ -83,4 +83,14 @@ func (d *drawer) connect(from, to int, bothWays bool, failing float64) {
 			}
 		}
 	}
+}
+
+func (d *drawer) drawStandbys() map[string]int {
+	standbys := map[string]int{}
+	d.line(scenario.HeaderFile, "standbys:")
+	for _, cluster := range d.clusters {
+		standbys[cluster.name] = pick(d, 0, 0, 1, 2)
+		d.line(scenario.HeaderFile, "  %s: %d", cluster.name, standbys[cluster.name])
+	}
+	return standbys
 }

@@ -7,8 +7,8 @@ import (
 	"lodestar/internal/lab/sim"
 )
 
-func TestAWidestSeedLosesAnOpAndGoesOn(t *testing.T) {
-	for seed := uint64(draw.FirstWidest); seed < draw.FirstWidest+2000; seed++ {
+func TestASeedLosesAnOpAndGoesOn(t *testing.T) {
+	for seed := uint64(2); seed < 4000; seed += 2 {
 		drawn, err := draw.New(seed)
 		if err != nil {
 			t.Fatal(err)

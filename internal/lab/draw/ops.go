@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/internal/lab/scenario"
@@ -74,7 +75,7 @@ func (d *drawer) drawOps(apps []*app) {
 func (d *drawer) drawOp(a *app) string {
 	targets := d.someClusters(0.8)
 	kind := pick(d, scenario.Deploy, scenario.Deploy, scenario.Deploy, scenario.Deploy, scenario.Rollback, scenario.Rollback, pick(d, scenario.Deploy, scenario.Remove))
-	if d.wider && d.chance(0.1) {
+	if d.chance(0.1) {
 		kind = scenario.Remove
 	}
 	targets = slices.DeleteFunc(targets, func(name string) bool {
@@ -116,4 +117,44 @@ func (d *drawer) drawOp(a *app) string {
 	a.versions++
 	change := pick(d, 0, 1, d.scale(0.001, 0.5), d.scale(0.001, 0.5), d.scale(0.001, 0.5))
 	return text + fmt.Sprintf(`,"version":%d,"change":%.4f,"priority":%q%s`, a.versions, change, pick(d, "urgent", "routine", "routine", "bulk"), flag)
+}
+
+// opExtras is the further fields of an op, and whether they may keep it from running.
+func (d *drawer) opExtras(kind scenario.OpKind) (fields string, deferred bool) {
+	switch {
+	case kind == scenario.Remove && d.chance(0.7):
+		return `,"purge":true`, false
+	case kind != scenario.Deploy:
+	case d.chance(0.1):
+		return fmt.Sprintf(`,"staged":"%v"`, d.span(time.Minute, 5*time.Hour)), true
+	case d.chance(0.1):
+		return fmt.Sprintf(`,"pausedAfter":"%v","pausedFor":"%v"`, d.span(time.Second, time.Hour), d.span(time.Second, 5*time.Hour)), true
+	case d.chance(0.2):
+		return `,"secret":true`, false
+	}
+	return "", false
+}
+
+// drawWaves is an op's waves, if it has any.
+func (d *drawer) drawWaves(targets []string) string {
+	if len(targets) < 2 || !d.chance(0.3) {
+		return ""
+	}
+	var waves []string
+	for _, index := range d.Perm(len(targets))[:d.between(1, len(targets)-1)] {
+		waves = append(waves, string(list(targets[index:index+1])))
+	}
+	return fmt.Sprintf(`,"waves":[%s]`, strings.Join(waves, ","))
+}
+
+// resumeHalted deploys to every cluster an app whose waves may have halted: a canary
+// failed, or skipped the generation for a newer one.
+func (d *drawer) resumeHalted(apps []*app) {
+	for _, a := range apps {
+		if a.halted && !a.tooBig {
+			a.versions++
+			d.line(scenario.OpsFile, `{"at":"%v","operator":"op0","op":"deploy","app":%q,"clusters":%s,"version":%d,"change":0.1}`, d.duration, a.name, list(d.someClusters(1)), a.versions)
+			d.opTimes = append(d.opTimes, d.duration)
+		}
+	}
 }

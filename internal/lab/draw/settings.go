@@ -48,7 +48,8 @@ func (c *commandDrawer) change(s *usage.Settings, key string) {
 	default:
 		flag := map[string]*bool{
 			"stateful": &s.Stateful, "onUnknown": &s.FailsOnUnknown, "onFailure": &s.HoldsOnFailure, "secret": &s.Secret,
-			"needs": &s.Needs, "discover": &s.Discover, "kubernetes": &s.Kubernetes, "furnished": &s.Furnished,
+			"needs": &s.Needs, "discover": &s.Discover, "kubernetes": &s.Kubernetes, "container": &s.Container, "furnished": &s.Furnished,
+			"onSilence": &s.WaitsOnSilence,
 		}[key]
 		*flag = !*flag
 	}
@@ -57,7 +58,7 @@ func (c *commandDrawer) change(s *usage.Settings, key string) {
 // validated drops the keys that the ground would refuse beside the others.
 func validated(s usage.Settings) usage.Settings {
 	if s.Kubernetes {
-		s.Job, s.Stateful, s.Discover, s.Furnished = false, false, false, false
+		s.Job, s.Stateful, s.Discover, s.Furnished, s.Container = false, false, false, false, false
 	}
 	if s.Job || s.Kubernetes {
 		s.Replicas, s.Override.Replicas, s.Port, s.Hook = 1, 0, 0, ""
@@ -68,6 +69,7 @@ func validated(s usage.Settings) usage.Settings {
 	if !s.Job {
 		s.Every = 0
 	}
+	s.WaitsOnSilence = s.WaitsOnSilence && s.Every > 0
 	if s.Stateful && s.Replicas == usage.All {
 		s.Replicas = 3
 	}

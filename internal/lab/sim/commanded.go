@@ -36,7 +36,8 @@ func inZone(zone string) map[string]string {
 	return map[string]string{zoneLabel: zone}
 }
 
-func specOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
+// SpecOf is what a deploy submits.
+func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	s := deploy.Settings
 	app = spec.DefaultApp()
 	app.Env = map[string]string{play.VersionEnv: strconv.Itoa(deploy.Version)}
@@ -50,6 +51,12 @@ func specOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 		app.Job, app.Command, app.Timeout = true, appProgram.Command, spec.Duration(2*usage.SlowTime)
 	default:
 		app.Command, app.Health = appProgram.Command, appProgram.Health
+	}
+	if s.Container {
+		app.Runtime, app.User = spec.Container, "app"
+	}
+	if s.WaitsOnSilence {
+		app.OnSilence = spec.Wait
 	}
 	if s.Every > 0 {
 		app.Schedule = spec.Schedule(fmt.Sprintf("*/%d * * * *", s.Every))
@@ -92,6 +99,7 @@ func (r *runtime) startCommanded(in *instance) {
 	in.process = &usage.Process{
 		Cluster: r.cluster, App: in.App, Machine: r.machine, Generation: in.Generation, Version: version, Release: in.Release.Short().String(),
 		Once: in.Hook, Replica: in.Env[order.ReplicaVariable], From: c.now(), Good: usage.Never, Stopped: usage.Never, To: usage.Never,
+		Address: in.Env[spec.ServiceVariable(usage.Other(in.App))],
 	}
 	c.Processes = append(c.Processes, in.process)
 	in.process.Flaw = "a release that no deploy of its version gave this cluster"
@@ -164,14 +172,18 @@ func (r *runtime) followCommanded(in *instance) {
 	})
 }
 
-// kubernetes is a runtime whose instances stand for applied manifests. They are the machine's own runtime's to follow.
-type kubernetes struct{ *runtime }
+// containers is a further runtime, whose instances the machine's own runtime follows.
+type containers struct{ *runtime }
 
-func (kubernetes) Watch(func(agent.Event)) []agent.Instance { return nil }
-func (kubernetes) Confirm(string)                           {}
-func (kubernetes) Retain([]digest.Sum)                      {}
+func (containers) Watch(func(agent.Event)) []agent.Instance { return nil }
+func (containers) Retain([]digest.Sum)                      {}
 
-func (k kubernetes) Purge(_ string, done func(error)) { k.process.Post(func() { done(nil) }) }
+func (c containers) Purge(_ string, done func(error)) { c.process.Post(func() { done(nil) }) }
+
+// kubernetes is another, whose instances stand for applied manifests.
+type kubernetes struct{ containers }
+
+func (kubernetes) Confirm(string) {}
 
 func (k kubernetes) Withdraw(_ agent.Withdrawal, done func(string, error)) {
 	k.process.After(readyTime, func() { done("", nil) })
@@ -183,8 +195,9 @@ var _ agent.Withdrawer = kubernetes{}
 func (r *runtime) equip(config *agent.Config) {
 	config.Labels = inZone(usage.ZoneOf(r.machine))
 	config.Host = func() string { return fmt.Sprint("m", r.machine) }
+	config.Runtimes[spec.Container], config.Labels[spec.Container.Label()] = containers{r}, "true"
 	config.Publish = func(string, []string) {}
 	if usage.ZoneOf(r.machine) == "odd" {
-		config.Runtimes[spec.Kubernetes], config.Labels[spec.Kubernetes.Label()] = kubernetes{r}, "true"
+		config.Runtimes[spec.Kubernetes], config.Labels[spec.Kubernetes.Label()] = kubernetes{containers{r}}, "true"
 	}
 }

@@ -246,7 +246,7 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 	if given.Settings.Needs {
 		given.Needed = c.savedDeploy(usage.Other(given.App), 1)
 	}
-	submission.Spec, submission.Secrets = specOf(given)
+	submission.Spec, submission.Secrets = SpecOf(given)
 	if submission.ReleaseOf = c.savedDeploy(given.App, given.Back); !submission.Reuses() {
 		submission.Release = c.catalog.Release(given.App, given.Version)
 	}

@@ -19,7 +19,7 @@ func Check(log *Log) []score.Finding {
 	maps.DeleteFunc(promised.Looks, func(cluster string, _ []Look) bool { return newSite(log, cluster).wentBack() })
 	return judge(&promised, []func(*site){(*site).checkCrewsWord}, []func(*placement){
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
-		(*placement).checkGates, (*placement).checkPromptness, (*placement).checkHolds,
+		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
 		(*placement).checkReplicas, (*placement).checkPurges,
 	})

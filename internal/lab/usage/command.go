@@ -147,12 +147,14 @@ type Settings struct {
 	MinHealthy     time.Duration `json:",omitempty"`
 	Job            bool          `json:",omitempty"`
 	// Every is a job's schedule, in minutes that divide an hour.
-	Every  int  `json:",omitempty"`
-	Secret bool `json:",omitempty"`
+	Every          int  `json:",omitempty"`
+	WaitsOnSilence bool `json:",omitempty"`
+	Secret         bool `json:",omitempty"`
 	// Needs asks for the other app's latest deploy.
 	Needs      bool     `json:",omitempty"`
 	Discover   bool     `json:",omitempty"`
 	Kubernetes bool     `json:",omitempty"`
+	Container  bool     `json:",omitempty"`
 	Override   Override `json:",omitzero"`
 	// Furnished sets the keys that only a real runtime acts on, such as files, resources and volumes.
 	Furnished bool `json:",omitempty"`

@@ -47,7 +47,7 @@ func (p *placement) steered(in *intent, verb Verb, by time.Duration) bool {
 func (p *placement) checkWave(in *intent, began time.Duration) {
 	var unproven []string
 	for _, canary := range in.Canaries[:in.wave-1] {
-		if in.Verb == Deploy && !newSite(p.log, canary).apps[p.app].mayBeGood(in.Version, began) {
+		if in.Verb == Deploy && !newSite(p.log, canary).apps[p.app].worked(in.Version, began) {
 			unproven = append(unproven, canary)
 		}
 	}
@@ -64,6 +64,21 @@ func (p *placement) mayHaveReached(generation uint64, by time.Duration) bool {
 	return slices.ContainsFunc(p.intents, func(in *intent) bool {
 		return in.Verb == Deploy && in.Generation >= generation && in.From <= by && p.mayBeGood(in.Version, by)
 	})
+}
+
+// checkAddresses checks that nothing starts without the address of a service that it needs. Of two
+// apps that need each other, one must.
+func (p *placement) checkAddresses() {
+	for _, process := range p.processes {
+		mayHaveNone := func(in *intent) bool {
+			return in.From <= process.From && (in.mayRemove() || in.settings.Job || in.settings.Kubernetes || in.Needed != 0)
+		}
+		needs := slices.ContainsFunc(p.deploysOf(process.Version), func(in *intent) bool { return in.Needed != 0 && in.Generation <= process.Generation })
+		excused := p.settingsOf(process).Kubernetes || slices.ContainsFunc(p.apps[Other(p.app)].intents, mayHaveNone) || p.disturbed(process.From, process.From)
+		if needs && process.Address == "" && !excused {
+			p.broke(score.Whole, process.From, "%v started without the address of %s", process, Other(p.app))
+		}
+	}
 }
 
 // deliveryTime is ample for a drawn release to cross links that are always open.

@@ -51,17 +51,14 @@ func (l Look) bearsOut(g *Given) bool {
 // checkHolds checks that under the crew's hold no hook runs and no version starts for the first
 // time, and that under onFailure: hold no old code starts anywhere new once new code has run.
 func (p *placement) checkHolds() {
-	holds := only(p.site.given(Never, Hold), func(g *Given) bool { return g.accepted() && (g.App == "" || g.App == p.app) })
 	for i, process := range p.processes {
 		if p.startedLate(process) || p.settingsOf(process).Every > 0 {
 			continue
 		}
 		earlier := p.processes[:i]
 		novel := process.Once || !slices.ContainsFunc(earlier, func(e *Process) bool { return e.Version == process.Version && !e.Once })
-		for _, hold := range holds {
-			if novel && hold.To+orderTime < process.From && process.From < p.inForce(hold) && !p.mayHaveForgotten(hold.From, process.From) && !p.orderedBefore(process, hold) {
-				p.broke(score.Ordered, process.From, "%v started during the crew's hold", process)
-			}
+		if hold := p.holdAt(process.From); novel && hold != nil && !p.orderedBefore(process, hold) {
+			p.broke(score.Ordered, process.From, "%v started during the crew's hold", process)
 		}
 
 		in := p.intent(process.Generation)
@@ -75,6 +72,15 @@ func (p *placement) checkHolds() {
 			p.broke(score.Ordered, process.From, "%v started after newer code had run under onFailure: hold", process)
 		}
 	}
+}
+
+// holdAt is a hold on the app that certainly stood at some time, or nil.
+func (p *placement) holdAt(t time.Duration) *Given {
+	return first(p.site.given(t, Hold), func(g *Given) bool {
+		covers := g.App == "" || g.App == p.app
+		stands := g.To+orderTime < t && t < p.inForce(g)
+		return covers && stands && !p.mayHaveForgotten(g.From, t)
+	})
 }
 
 // orderedBefore reports whether a process's generation had begun before a hold, and a fault has delayed its start.

@@ -66,6 +66,8 @@ type Process struct {
 	Once bool
 	// Replica is empty unless it is stateful.
 	Replica string
+	// Address is the other app's, if it was given one.
+	Address string
 	// Flaw says what was wrong with its files or its environment.
 	Flaw string
 	// Data identifies its data directory's content, which it made unless Found is set.

@@ -26,10 +26,17 @@ func (p *placement) checkStarts() {
 	}
 }
 
-// mayBeGood reports whether a version had worked here by some time. A schedule needs only to have been set.
+// worked reports whether a version's command had been healthy here, or had succeeded, by some time.
+func (p *placement) worked(version int, by time.Duration) bool {
+	return slices.ContainsFunc(p.processes, func(process *Process) bool {
+		isHook := process.Once && !p.settingsOf(process).Job
+		return process.Version == version && process.Good <= by && !isHook
+	})
+}
+
+// mayBeGood is worked, but a schedule needs only to have been set.
 func (p *placement) mayBeGood(version int, by time.Duration) bool {
-	return slices.ContainsFunc(p.processes, func(process *Process) bool { return process.Version == version && process.Good <= by }) ||
-		slices.ContainsFunc(p.deploysOf(version), func(in *intent) bool { return in.settings.Every > 0 })
+	return p.worked(version, by) || slices.ContainsFunc(p.deploysOf(version), func(in *intent) bool { return in.settings.Every > 0 })
 }
 
 // predecessor is the instance that a process only starts again, after a crash or a boot.

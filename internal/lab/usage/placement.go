@@ -95,7 +95,7 @@ func (p *placement) mustServe(t time.Duration) int {
 	return replicas - spareable
 }
 
-// checkRestarts checks that a settled generation's instance is replaced in place only once for each request.
+// checkRestarts checks that a settled generation's instance is replaced in place only once for each restart or adoption.
 func (p *placement) checkRestarts() {
 	replaced := map[int]int{}
 	for _, process := range p.processes {
@@ -111,7 +111,10 @@ func (p *placement) checkRestarts() {
 		if len(looks) == 0 || slices.ContainsFunc(looks, changing) {
 			continue
 		}
-		if replaced[process.Machine]++; replaced[process.Machine] > len(p.given(t, Restart)) {
+		if p.holdAt(old.Stopped) != nil && len(p.given(t, Adopt)) == 0 {
+			p.broke(score.Ordered, t, "%v is a restart during the crew's hold", process)
+		}
+		if replaced[process.Machine]++; replaced[process.Machine] > len(p.given(t, Restart, Adopt)) {
 			p.broke(score.Ordered, t, "%v is restart number %d there, and fewer were asked for", process, replaced[process.Machine])
 		}
 	}

@@ -1,0 +1,150 @@
+package usage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/usage"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	cluster = "moon"
+	hour    = time.Hour
+)
+
+// soundLog has two replicas of version 1 on machines 0 and 1 from hour 1, and of version 2 from hour 2.
+// Given, Looks and the history have an entry for each version, and Processes has two.
+func soundLog(stateful bool) *usage.Log {
+	log := &usage.Log{Now: 9 * hour, Near: true, Looks: map[string][]usage.Look{}, Ground: usage.Ground{History: map[string][]api.Generation{}}}
+	for version := 1; version <= 2; version++ {
+		at, generation, release := time.Duration(version)*hour, uint64(version), digest.Short(version)
+		deploy := give(log, usage.Command{At: at, Verb: usage.Deploy, Version: version, Settings: usage.Settings{Replicas: 2, Stateful: stateful}})
+		deploy.Generation, deploy.Targets = generation, []api.Target{{Name: cluster}}
+		for machine := range 2 {
+			from := at + time.Duration(1+machine)*20*time.Second
+			p := &usage.Process{
+				Cluster: cluster, App: usage.Web, Machine: machine, Generation: generation, Version: version, Release: release.String(),
+				Data: 1 + machine, Found: version == 2, From: from, Good: from + time.Second, Stopped: usage.Never, To: usage.Never,
+			}
+			if version == 1 {
+				p.Stopped, p.To = from+hour-time.Second, from+hour
+			}
+			if stateful {
+				p.Replica = fmt.Sprint(machine)
+			}
+			log.Processes = append(log.Processes, p)
+		}
+		status := message.AppStatus{App: usage.Web, Generation: generation, State: message.Running, Release: release, Healthy: 2, Replicas: 2}
+		log.Looks[cluster] = append(log.Looks[cluster], usage.Look{From: at + time.Minute, To: at + hour, Report: message.Report{Machines: 3, Apps: []message.AppStatus{status}}})
+		log.Ground.History[usage.Web] = append(log.Ground.History[usage.Web], api.Generation{Generation: generation, Clusters: []api.Outcome{{Name: cluster, State: api.StateRunning}}})
+		log.Ground.Rows = []api.Status{{App: usage.Web, Cluster: cluster, Observed: &api.Observed{Generation: generation, State: api.StateRunning, Healthy: 2, Serving: 2}}}
+	}
+	log.Looks[cluster][1].To = log.Now
+	return log
+}
+
+func give(log *usage.Log, command usage.Command) *usage.Given {
+	command.App, command.Clusters = usage.Web, []string{cluster}
+	log.Given = append(log.Given, &usage.Given{Command: command, From: command.At, To: command.At})
+	return log.Given[len(log.Given)-1]
+}
+
+// restart replaces the last process in place.
+func restart(log *usage.Log, at time.Duration) *usage.Process {
+	old := log.Processes[len(log.Processes)-1]
+	next := *old
+	old.Stopped, old.To, next.From, next.Good = at, at, at, at+time.Second
+	log.Processes = append(log.Processes, &next)
+	return &next
+}
+
+func addHook(log *usage.Log, generation uint64, at time.Duration) {
+	hook := *log.Processes[2*generation-2]
+	hook.Once, hook.From, hook.Good, hook.Stopped, hook.To = true, at, at+time.Second, usage.Never, at+time.Second
+	log.Processes = append(log.Processes, &hook)
+}
+
+func wipeMachine1(log *usage.Log) {
+	log.Faults = []scenario.Fault{{At: 3 * hour, Kind: scenario.Wipe, Target: scenario.Target{Role: scenario.Machine, Site: cluster, Index: 1}}}
+	empty := restart(log, 3*hour)
+	empty.Data, empty.Found = 3, false
+}
+
+func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
+	type plant = func(l *usage.Log)
+	newest := func(l *usage.Log) *message.AppStatus { return &l.Looks[cluster][1].Report.Apps[0] }
+	saveThird := func(l *usage.Log, command usage.Command) {
+		third := give(l, command)
+		third.Generation, third.Targets = 3, []api.Target{{Name: cluster}}
+	}
+	for _, test := range []struct {
+		finding  string // empty if the log is sound
+		stateful bool
+		plant    plant
+	}{
+		{"", false, func(*usage.Log) {}},
+		{"", true, func(*usage.Log) {}},
+		{"started with the wrong secret", false, func(l *usage.Log) { l.Processes[2].Flaw = "the wrong secret" }},
+		{"never saved", false, func(l *usage.Log) { l.Processes[3].Generation = 7 }},
+		{"neither intended nor was ever good", false, func(l *usage.Log) { l.Processes[0].Version = 2 }},
+		{"ran twice", false, func(l *usage.Log) { addHook(l, 2, 3*hour); addHook(l, 2, 4*hour) }},
+		{"ran after generation 2 had acted", false, func(l *usage.Log) { addHook(l, 1, 3*hour) }},
+		{"required generation 1 was skipped", false, func(l *usage.Log) {
+			l.Given[0].Required, l.Ground.History[usage.Web][0].Clusters[0].State = true, api.StateSuperseded
+		}},
+		{"failed with no cause", false, func(l *usage.Log) { l.Ground.History[usage.Web][0].Clusters[0].State = api.StateFailed }},
+		{"before its time", false, func(l *usage.Log) { l.Given[1].Staged = hour }},
+		{"before db had run", false, func(l *usage.Log) { l.Given[1].Needed = 1 }},
+		{"without the address of db", false, func(l *usage.Log) { l.Given[1].Needed = 1 }},
+		{"before it had succeeded on [mars]", false, func(l *usage.Log) { l.Given[1].Canaries, l.Given[1].Targets[0].Wave = []string{"mars"}, 2 }},
+		{"began while it was paused", false, func(l *usage.Log) {
+			l.Looks[cluster][0].Report.Apps[0].Waiting = []message.Waiting{{Generation: 2, Reason: message.ForResume}}
+		}},
+		{"for its release, over open links", false, func(l *usage.Log) {
+			saveThird(l, usage.Command{At: 3 * hour, Verb: usage.Deploy, Version: 3})
+			newest(l).Waiting = []message.Waiting{{Generation: 3, Reason: message.ForRelease}}
+		}},
+		{"started during the crew's hold", false, func(l *usage.Log) { give(l, usage.Command{At: hour + hour/2, Verb: usage.Hold, Crew: true}) }},
+		{"drain at 10800 s no longer stands", false, func(l *usage.Log) { give(l, usage.Command{At: 3 * hour, Verb: usage.Drain, Crew: true}) }},
+		{"after newer code had run", false, func(l *usage.Log) {
+			l.Given[1].Settings.HoldsOnFailure, restart(l, 3*hour).Version = true, 1
+		}},
+		{"without its labels", false, func(l *usage.Log) { l.Given[1].Settings.Zone = "odd" }},
+		{"leaves 0 where 1 must serve", false, func(l *usage.Log) { l.Processes[1].Stopped = l.Processes[0].Stopped }},
+		{"", false, func(l *usage.Log) { give(l, usage.Command{At: 3 * hour, Verb: usage.Restart}); restart(l, 3*hour) }},
+		{"restart number 2", false, func(l *usage.Log) {
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Restart})
+			restart(l, 3*hour)
+			restart(l, 4*hour)
+		}},
+		{"on the data of replica 0", true, func(l *usage.Log) { l.Processes[3].Data = 1 }},
+		{"while it ran on machine 1", true, func(l *usage.Log) { l.Processes[1].To = 3 * hour }},
+		{"without its data", true, wipeMachine1},
+		{"", true, func(l *usage.Log) {
+			wipeMachine1(l)
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Discard, Machine: 1, Crew: true})
+		}},
+		{"which nobody had purged", false, func(l *usage.Log) {
+			l.Deletions = []usage.Deletion{{At: 3 * hour, Cluster: cluster, App: usage.Web, Data: 1}}
+		}},
+		{"has not arrived", false, func(l *usage.Log) { saveThird(l, usage.Command{At: 3 * hour, Verb: usage.Remove}) }},
+		{"has not ended", false, func(l *usage.Log) { newest(l).State, newest(l).Stuck = message.RollingOut, true }},
+		{"lacks replicas", false, func(l *usage.Log) { l.Given[1].Settings.Replicas = usage.All }},
+		{"too many instances", false, func(l *usage.Log) { l.Given[1].Settings.Override = usage.Override{Cluster: cluster, Replicas: 1} }},
+		{"does not count what serves", false, func(l *usage.Log) { l.Processes[3].To = 3 * hour }},
+		{"the ground shows another", false, func(l *usage.Log) { l.Ground.Rows[0].Observed.Generation = 1 }},
+	} {
+		log := soundLog(test.stateful)
+		test.plant(log)
+		found := append(usage.Check(log), usage.Unfinished(log)...)
+		if (len(found) == 0) != (test.finding == "") || !strings.Contains(fmt.Sprint(found), test.finding) {
+			t.Errorf("%q was planted, and the findings are %v", test.finding, found)
+		}
+	}
+}
