@@ -16,6 +16,8 @@ import (
 type theme struct {
 	// steps are cases of commandDrawer.step, and keys cases of commandDrawer.change.
 	steps, keys string
+	// afterLoss, if set, are the few steps that end the run, once the first cluster has lost its disks.
+	afterLoss string
 	// quiet is set if no other faults are drawn, since the steps are faults enough, or test what needs none.
 	quiet bool
 }
@@ -33,9 +35,9 @@ var themes = []theme{
 	{steps: "deploy deploy deploy rollback cancel remove drain off cut hold release logs fetch", keys: "kind kind kind onSilence stateful zone flaw hook needs needs discover port"},
 	{steps: "deploy scale remove off off retire enlist wipe adopt discard", keys: "replicas replicas hook zone kind"},
 	{steps: "deploy remove remove rollback mute", keys: "flaw", quiet: true},
-	{steps: "off off retire lose-disks", keys: "replicas", quiet: true},
-	{steps: "empty-controllers empty-controllers drain drain hold restart lose-disks old-disk old-disk", keys: "replicas", quiet: true},
-	{steps: "deploy deploy gated rollback staged-removal lose-disks", keys: "flaw flaw hook kind", quiet: true},
+	{steps: "off off retire retire enlist", afterLoss: "off retire deploy lose-disks", keys: "replicas", quiet: true},
+	{steps: "empty-controllers empty-controllers drain hold restart", afterLoss: "hold release drain old-disk old-disk lose-disks", keys: "replicas", quiet: true},
+	{steps: "deploy deploy gated rollback staged-removal staged-removal", afterLoss: "deploy rollback cancel logs old-disk lose-disks", keys: "flaw flaw hook kind", quiet: true},
 	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 }
@@ -76,11 +78,20 @@ func (d *drawer) drawCommands(theme theme) []usage.Command {
 	if strings.Contains(theme.keys, "needs") || strings.Contains(theme.keys, "port") {
 		c.apps = pick(d, c.apps, []string{usage.DB, usage.Web}, []string{usage.DB, usage.Web})
 	}
+	loss := len(d.opTimes)
+	if theme.afterLoss != "" {
+		loss = max(len(c.apps), loss-d.between(1, 7))
+	}
 	for i, at := range d.opTimes {
-		if c.now, c.later = at, d.opTimes[i+1:]; i < len(c.apps) {
+		switch c.now, c.later = at, d.opTimes[i+1:]; {
+		case i < len(c.apps):
 			c.install(c.apps[i])
-		} else {
+		case i < loss:
 			c.step(pick(d, strings.Fields(theme.steps)...), pick(d, c.apps...))
+		case i == loss:
+			c.step("lose-disks", usage.Web)
+		default:
+			c.step(pick(d, strings.Fields(theme.afterLoss)...), pick(d, c.apps...))
 		}
 	}
 	return c.commands
@@ -226,7 +237,7 @@ func (c *commandDrawer) deploy(kind string, command usage.Command) {
 func (c *commandDrawer) gate(command usage.Command) usage.Command {
 	d, targets := c.drawer, command.Clusters
 	if len(targets) < 2 || d.chance(0.5) {
-		command.Staged = pick(d, d.span(time.Minute, 5*time.Hour), d.span(time.Minute, 5*time.Hour), 1000*time.Hour)
+		command.Staged = pick(d, d.span(time.Minute, 5*time.Hour), 1000*time.Hour)
 		return command
 	}
 	for _, index := range d.Perm(len(targets))[:d.between(1, len(targets)-1)] {

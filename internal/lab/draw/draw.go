@@ -69,6 +69,7 @@ func (d *drawer) drawCommandCase(name string, seed uint64) (c *Case, err error) 
 	d.drawTimes()
 	d.drawFleet(name, seed)
 	commands := d.drawCommands(theme)
+	d.files[scenario.OpsFile] = []byte{}
 	if theme.quiet || d.chance(0.4) {
 		c = &Case{Files: d.files, Script: sim.Script{Seed: seed, Near: d.near, Restore: pick(d, nil, nil, nil, d.drawRestore(nil))}}
 		c.Scenario, err = d.parse(name)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/cluster"
@@ -42,6 +43,7 @@ func (c *commander) give(command usage.Command) {
 		command.Machine = c.chooseMachine(command)
 	}
 	switch {
+	case command.Machine < 0:
 	case command.Verb == usage.Strike:
 		c.inflict([]scenario.Fault{{At: c.now(), Kind: command.Fault, For: command.For, Target: machineOf(command.Clusters[0], command.Machine)}})
 	case command.Verb == usage.LoseDisks:
@@ -67,7 +69,8 @@ func (r *run) machinesOf(cluster string) (machines []*node) {
 	return machines
 }
 
-// chooseMachine resolves usage.Host, usage.Away or usage.Doubted. It gives machine 0 if none is so.
+// chooseMachine resolves usage.Host, usage.Away or usage.Doubted. It gives machine 0 if none is
+// so, except that nothing is retired for being away when none is.
 func (c *commander) chooseMachine(command usage.Command) int {
 	if command.Machine == usage.Doubted {
 		_, status := c.leading(command.Clusters[0])
@@ -78,10 +81,11 @@ func (c *commander) chooseMachine(command usage.Command) int {
 		}
 		return 0
 	}
-	return max(0, slices.IndexFunc(c.machinesOf(command.Clusters[0]), func(n *node) bool {
-		if command.Machine == usage.Away {
-			return !n.host.Reachable()
-		}
+	machines := c.machinesOf(command.Clusters[0])
+	if command.Machine == usage.Away {
+		return slices.IndexFunc(machines, func(n *node) bool { return !n.host.Reachable() })
+	}
+	return max(0, slices.IndexFunc(machines, func(n *node) bool {
 		return n.host.Reachable() && slices.ContainsFunc(n.runtime.instances, func(in *instance) bool { return in.App == command.App })
 	}))
 }
@@ -127,7 +131,7 @@ func (c *commander) giveAsCrew(command usage.Command) {
 	done := func(err error) {
 		if err == nil {
 			given.To = c.now()
-		} else if decisive && !errors.Is(err, cluster.ErrNotLeader) {
+		} else if decisive && !errors.Is(err, cluster.ErrNotLeader) && !strings.Contains(err.Error(), "ask again") {
 			given.To, given.Refusal = c.now(), err.Error()
 		} // any other may have been recorded by some keepers, and take effect yet
 	}

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -203,6 +204,8 @@ func (p *placement) ranSince(version int, t time.Duration) bool {
 func (p *placement) misreported(status message.AppStatus) string {
 	seen := first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
 	switch {
+	case status.Generation == 0 && seen != nil && seen.Release != "" && status.Note == "" && !awaitsDecision(status):
+		return fmt.Sprintf("it has been down since its cluster lost generation %d, which was %s, and status asks for nothing", seen.Generation, seen.State)
 	case status.Generation == 0, seen == nil && status.State == message.Removed && p.log.Restored != 0:
 	case seen != nil && seen.Generation > status.Generation && p.mayHaveForgotten(0, p.log.Now):
 	case seen == nil || seen.Generation != status.Generation || seen.State != status.State.String():

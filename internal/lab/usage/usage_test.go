@@ -134,6 +134,10 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 			l.Deletions = []usage.Deletion{{At: 3 * hour, Cluster: cluster, App: usage.Web, Data: 1}}
 		}},
 		{"has not arrived", false, func(l *usage.Log) { saveThird(l, usage.Command{At: 3 * hour, Verb: usage.Remove}) }},
+		{"has been down since", false, func(l *usage.Log) {
+			saveThird(l, usage.Command{At: 3 * hour, Verb: usage.Remove, Staged: 1000 * hour})
+			*newest(l) = message.AppStatus{App: usage.Web, Waiting: []message.Waiting{{Generation: 3, Reason: message.ForTime}}}
+		}},
 		{"has not ended", false, func(l *usage.Log) { newest(l).State, newest(l).Stuck = message.RollingOut, true }},
 		{"lacks replicas", false, func(l *usage.Log) { l.Given[1].Settings.Replicas = usage.All }},
 		{"too many instances", false, func(l *usage.Log) { l.Given[1].Settings.Override = usage.Override{Cluster: cluster, Replicas: 1} }},
