@@ -43,6 +43,7 @@ func (n *Node) newPeer(s *fleet.Site) *peer {
 		left := p.Contact.End.Sub(n.links.Now())
 		if p.AtEdge = left < 2*transfer.ClosingTime; !p.AtEdge {
 			p.closing.Within(min(left-transfer.ClosingTime, fleet.RefreshGap))
+			n.flood.RepeatCharter(p.Site, 0) // a link that is always open has no next contact to wait for
 		}
 		n.presumeDelivered(p)
 		n.hold.TrimIdle()
@@ -63,7 +64,7 @@ func (n *Node) openContact(peer *peer, c contact.Contact) {
 	}
 	n.startAfresh(peer)
 	n.changed(peer.Site)
-	n.flood.RepeatCharter(peer.Site)
+	n.flood.RepeatCharter(peer.Site, c.Volume(c.Start))
 	peer.channel.Opened()
 	n.sayEverything(peer)
 	// A report may follow its callback by a commit or two.

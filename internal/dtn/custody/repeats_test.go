@@ -51,6 +51,24 @@ func TestALongCharterIsNotSentBackAtEveryContact(t *testing.T) {
 	}
 }
 
+func TestAWipedRelayRegainsTheCharterOverALinkThatNeverCloses(t *testing.T) {
+	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 10 * minutesADay}})
+	net.recharter(func(*message.Charter) {})
+	net.runUntil(120)
+	net.hosts[ground].PowerOff() // it forgets that it sent the charter, and knows only that the relay has it
+	net.hosts[ground].Start()
+	net.runUntil(240)
+	net.hosts[2].Disk().Wipe()
+	net.hosts[2].Start()
+	// Its inventories are lost, as they are when it signs them with a replaced key.
+	net.drop = func(from, _ contact.Node, b bundle.Bundle) bool {
+		return from == 2 && kindOf(b) == message.KindInventory
+	}
+	if net.runUntil(480); net.nodes[2].Charter().Version != 2 {
+		t.Fatalf("the relay has charter %d", net.nodes[2].Charter().Version)
+	}
+}
+
 // The pair's links bring nothing, so only the first replica hears, as behind a gateway.
 func TestWhatOnlyTheLeaderHearsReachesItsSibling(t *testing.T) {
 	net := idleChain(t)

@@ -47,7 +47,7 @@ type belief struct {
 	silent      time.Time
 	Incarnation uint32
 	SeenCharter uint64
-	// Spoke is set by each inventory, and cleared as a contact to the site opens.
+	// Spoke is set by each inventory, and cleared as a contact to the site opens, and each RefreshGap of a long one.
 	Spoke           bool
 	SeenShipment    message.Stamp
 	Custody, Cached int64

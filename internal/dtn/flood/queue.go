@@ -126,8 +126,9 @@ func (f *Flood) OfferAll(peer *fleet.Site) {
 // OfferAgain is for a neighbour that restarted, perhaps on an old disk.
 func (f *Flood) OfferAgain(peer *fleet.Site) {
 	for _, held := range f.all() {
-		if k := slices.Index(held.passed, peer.Node); k >= 0 {
-			held.passed = slices.Delete(held.passed, k, k+1)
+		// A charter is not in passed if SeenCharter spared the sending, as after this node's own restart.
+		if slices.Contains(held.passed, peer.Node) || held.Slot.Kind == message.KindCharter {
+			held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
 			f.Offer(held, peer)
 		}
 	}
@@ -136,16 +137,16 @@ func (f *Flood) OfferAgain(peer *fleet.Site) {
 // charterShare of a link may go to a charter that its neighbour has had already.
 const charterShare = 0.02
 
-// RepeatCharter offers it again unless an inventory since the last contact has shown
-// it. A neighbour that lost it may sign with a retired key, and so cannot ask.
-func (f *Flood) RepeatCharter(peer *fleet.Site) {
+// RepeatCharter offers it again unless an inventory since the last call has shown it. A neighbour
+// that lost it may sign with a retired key, and so cannot ask. volume is that of a contact that opens.
+func (f *Flood) RepeatCharter(peer *fleet.Site, volume int64) {
 	shown := peer.Spoke && peer.SeenCharter >= f.fleet.Charter.Version
 	peer.Spoke = false
 	held := f.held(message.Slot{Kind: message.KindCharter, From: f.fleet.Ground.Node, To: message.Everyone})
 	if held == nil || shown {
 		return
 	}
-	credit := f.charterCredit[peer.Node] + int64(charterShare*float64(peer.Contact.Volume(peer.Contact.Start)))
+	credit := f.charterCredit[peer.Node] + int64(charterShare*float64(volume))
 	if f.charterCredit[peer.Node] = credit; credit < int64(len(held.Signed)) && len(held.Signed) >= largeNotice {
 		return
 	}
