@@ -65,7 +65,9 @@ func (h *history) starting(p *program) {
 		h.judgeCause(p)
 	}
 	previous := h.last[p.machine]
-	if restarts := !p.Hook && previous != nil && previous.Release == p.Release && !h.ending[previous]; !restarts {
+	again := !p.Hook && previous != nil && previous.Release == p.Release
+	// An agent stops an instance that stays unhealthy, to start it afresh.
+	if restarts := again && (!h.ending[previous] || !previous.healthy); !restarts {
 		h.judgeMachine(p)
 		h.judgeHolds(p)
 	}

@@ -18,8 +18,9 @@ func (c *commandDrawer) nextSettings(s usage.Settings) usage.Settings {
 			s.Zone = ""
 		}
 	}
-	for range c.between(0, 3) {
-		c.change(&s, pick(c.drawer, strings.Fields(c.keys)...))
+	keys := strings.Fields(c.keys)
+	for range c.between(0, max(3, len(keys)/2)) {
+		c.change(&s, pick(c.drawer, keys...))
 	}
 	return s
 }

@@ -20,10 +20,20 @@ func (p *placement) checkStarts() {
 		case in == nil:
 			p.broke(score.Saved, process.From, "%v started, which was never saved for this cluster", process)
 		case in.origin != nil && in.origin.Version == process.Version:
-		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil:
+		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil && !p.displaced(process):
 			p.broke(score.Whole, process.From, "%v started, which is neither intended nor was ever good", process)
 		}
 	}
+}
+
+// displaced reports whether a process is of a rollout that its own generation, which has yet to
+// settle, has displaced. The order may have reached its machine just before that.
+func (p *placement) displaced(process *Process) bool {
+	settled := p.firstShown(func(s message.AppStatus) bool { return s.Generation >= process.Generation && s.State.Settled() })
+	return process.From < settled && slices.ContainsFunc(p.intents, func(in *intent) bool {
+		brought := in.Generation < process.Generation && in.origin != nil && in.origin.Version == process.Version
+		return brought && in.Staged == 0 && in.wave <= 1 && p.outcome(in.Generation).State != api.StateFailed
+	})
 }
 
 // worked reports whether a version's command had been healthy here, or had succeeded, by some time.

@@ -43,7 +43,7 @@ func soundLog(stateful bool) *usage.Log {
 		status := message.AppStatus{App: usage.Web, Generation: generation, State: message.Running, Release: release, Healthy: 2, Replicas: 2}
 		log.Looks[cluster] = append(log.Looks[cluster], usage.Look{From: at + time.Minute, To: at + hour, Report: message.Report{Machines: 3, Apps: []message.AppStatus{status}}})
 		log.Ground.History[usage.Web] = append(log.Ground.History[usage.Web], api.Generation{Generation: generation, Clusters: []api.Outcome{{Name: cluster, State: api.StateRunning}}})
-		log.Ground.Rows = []api.Status{{App: usage.Web, Cluster: cluster, Observed: &api.Observed{Generation: generation, State: api.StateRunning, Healthy: 2, Serving: 2}}}
+		log.Ground.Rows = []api.Status{{App: usage.Web, Cluster: cluster, Observed: &api.Observed{Generation: generation, State: api.StateRunning, Release: release.String(), Healthy: 2, Serving: 2}}}
 	}
 	log.Looks[cluster][1].To = log.Now
 	return log
