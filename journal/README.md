@@ -23,6 +23,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Custody that acts on state](custody-by-state.md)
 - [What to send when](scheduling.md)
 - [The finer rules of delivery](delivery-rules.md)
+- [NAT, single copies and congestion](ip-links.md)
 - [Yielding a contact that a job cannot use to finish](yielding.md)
 - [Searching over the order of booking](searching-the-order.md)
 - [Pieces of which there is no word](unanswered-pieces.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/udp"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -20,10 +21,11 @@ const (
 // charter, so a relay reaches a new site without anyone visiting the relay.
 // It is used on the loop.
 type addressBook struct {
-	loop    loop.Loop
-	radio   spec.Address
-	members map[contact.Node][]spec.Address
-	lookups map[spec.Address]*lookup
+	loop     loop.Loop
+	radio    spec.Address
+	siblings []spec.Address
+	members  map[contact.Node][]spec.Address
+	lookups  map[spec.Address]*lookup
 }
 
 // lookup is what a host name last stood for.
@@ -46,11 +48,17 @@ func (b *addressBook) adopt(charter message.Charter) {
 	}
 }
 
-func (b *addressBook) addresses(peer contact.Node) (found []netip.AddrPort) {
+func (b *addressBook) addresses(peer contact.Node) []netip.AddrPort {
 	if !b.radio.IsZero() {
 		return b.resolve(b.radio)
 	}
-	for _, address := range b.members[peer] {
+	return b.resolveAll(b.members[peer])
+}
+
+func (b *addressBook) siblingAddresses() []netip.AddrPort { return b.resolveAll(b.siblings) }
+
+func (b *addressBook) resolveAll(addresses []spec.Address) (found []netip.AddrPort) {
+	for _, address := range addresses {
 		found = append(found, b.resolve(address)...)
 	}
 	return found
@@ -63,7 +71,7 @@ func (b *addressBook) resolve(address spec.Address) []netip.AddrPort {
 		l = &lookup{}
 		b.lookups[address] = l
 		if literal, err := netip.ParseAddrPort(address.String()); err == nil {
-			l.found, l.busy = []netip.AddrPort{literal}, true // for good
+			l.found, l.busy = []netip.AddrPort{udp.Plain(literal)}, true // for good
 		}
 	}
 	if !l.busy && b.loop.Elapsed() >= l.stale {

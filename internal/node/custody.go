@@ -35,6 +35,11 @@ func (t watchedTrust) Adopt(charter message.Charter) {
 func (p *process) startCustody(charter message.Charter, settings custody.Config) (*custody.Node, error) {
 	p.ring = keys.NewRing(p.secrets.Site, charter)
 	book := &addressBook{loop: p.loop, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
+	for index, address := range p.Replicas {
+		if index != p.Index {
+			book.siblings = append(book.siblings, address)
+		}
+	}
 	book.adopt(charter)
 	p.onCharter = append(p.onCharter, book.adopt)
 	if !p.Radio.IsZero() {
@@ -82,8 +87,11 @@ func (p *process) openLinks(charter message.Charter, book *addressBook, siblings
 		return nil, err
 	}
 	links := udp.Open(p.loop,
-		link.Config{Self: p.secrets.Site.Node, Ground: charter.Ground().Node, Plan: plan},
-		udp.Config{Conn: conn, Addresses: book.addresses, Keys: p.ring.LinkKey, Introductions: link.Introductions{Own: p.secrets.Introduction, Meet: p.ring.Meet}})
+		link.Config{Self: p.secrets.Site.Node, Ground: charter.Ground().Node, Plan: plan, IP: p.Radio.IsZero()},
+		udp.Config{
+			Conn: conn, Addresses: book.addresses, Siblings: book.siblingAddresses, Keys: p.ring.LinkKey,
+			Introductions: link.Introductions{Own: p.secrets.Introduction, Meet: p.ring.Meet},
+		})
 	p.closeLater(links)
 	if len(p.Gateways) == 0 {
 		return links, nil

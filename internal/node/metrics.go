@@ -160,7 +160,7 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		stats := links.Stats(peer)
 		for purpose, bytes := range map[string]int64{
 			"payload": stats.Payload, "spare": stats.Spare, "sized_repair": stats.SizedRepair,
-			"idle_repair": stats.IdleRepair, "repeats": stats.Repeats, "acks": stats.Acks, "probes": stats.Probes,
+			"idle_repair": stats.IdleRepair, "repeats": stats.Repeats, "acks": stats.Acks, "probes": stats.Probes, "copies": stats.Copies,
 		} {
 			r.add(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent, headers included.", float64(bytes), "peer", member.Name, "purpose", purpose)
 		}

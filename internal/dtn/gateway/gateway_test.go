@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -39,9 +40,10 @@ func (p pipes) Dial(context.Context, string, string) (net.Conn, error) {
 
 type silentRadio struct{ runs int }
 
-func (r *silentRadio) Transmit(*link.Run) { r.runs++ }
-func (*silentRadio) Behind() bool         { return false }
-func (*silentRadio) Timing() link.Timing  { return link.Timing{Lead: time.Second} }
+func (*silentRadio) Addresses(contact.Node) []netip.AddrPort { return nil }
+func (r *silentRadio) Transmit(*link.Run, []netip.AddrPort)  { r.runs++ }
+func (*silentRadio) Behind() bool                            { return false }
+func (*silentRadio) Timing() link.Timing                     { return link.Timing{Lead: time.Second} }
 
 type site struct {
 	*gateway.Links

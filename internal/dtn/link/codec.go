@@ -97,17 +97,18 @@ func (c *Codec) Seal(run *Run) [][]byte {
 	return datagrams
 }
 
-// Hear opens a datagram, which has waited since it arrived, and hands it to a layer.
-func (c *Codec) Hear(l *Layer, datagram []byte, waited time.Duration) error {
+// Hear opens a datagram and hands it to a layer. It reports whether the datagram was new.
+func (c *Codec) Hear(l *Layer, datagram []byte, how Arrival) (fresh bool, err error) {
 	run, brief, err := c.open(datagram)
 	if err != nil {
-		return err
+		return false, err
 	}
+	heard := *run
 	// A replay must not become what later brief datagrams are read by.
-	if heard := *run; l.Hear(run, 0, 1, waited) && !brief {
+	if fresh = l.Hear(run, 0, 1, how); fresh && !brief {
 		c.latest[heard.From] = heard
 	}
-	return nil
+	return fresh, nil
 }
 
 // open returns a run that is valid until it is next called.

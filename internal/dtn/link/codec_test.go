@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -178,15 +179,16 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 // probe is a radio that drops everything, and a user with endless work.
 type probe struct{ received, tags uint64 }
 
-func (*probe) Transmit(*Run)                         {}
-func (*probe) Behind() bool                          { return false }
-func (*probe) Timing() Timing                        { return Timing{Lead: time.Second} }
-func (p *probe) Receive(contact.Node, []byte)        { p.received++ }
-func (*probe) Sent(contact.Node, uint64, time.Time)  {}
-func (*probe) Lost(contact.Node, uint64)             {}
-func (*probe) Opened(contact.Node, contact.Contact)  {}
-func (*probe) Revised(contact.Node, contact.Contact) {}
-func (*probe) Closed(contact.Node)                   {}
+func (*probe) Addresses(contact.Node) []netip.AddrPort { return nil }
+func (*probe) Transmit(*Run, []netip.AddrPort)         {}
+func (*probe) Behind() bool                            { return false }
+func (*probe) Timing() Timing                          { return Timing{Lead: time.Second} }
+func (p *probe) Receive(contact.Node, []byte)          { p.received++ }
+func (*probe) Sent(contact.Node, uint64, time.Time)    {}
+func (*probe) Lost(contact.Node, uint64)               {}
+func (*probe) Opened(contact.Node, contact.Contact)    {}
+func (*probe) Revised(contact.Node, contact.Contact)   {}
+func (*probe) Closed(contact.Node)                     {}
 func (*probe) Again(_ contact.Node, tag uint64) (Outgoing, bool) {
 	return Outgoing{Tag: tag, Phantom: 70_000}, true
 }
@@ -219,7 +221,7 @@ func TestReplaysDoNothing(t *testing.T) {
 	var heard time.Time
 	for round := range 2 {
 		for _, d := range recorded {
-			if err := opener.Hear(l, d, 0); err != nil {
+			if _, err := opener.Hear(l, d, Arrival{}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -238,7 +240,7 @@ func TestOldIncarnationsCannotSilenceALiveOne(t *testing.T) {
 	for i, incarnation := range []uint64{9, 1, 2, 3, 9} {
 		run := wholeCode([]byte("intent"))
 		run.incarnation, run.sequence, run.lanes[0].block = incarnation, uint64(i), uint64(i)
-		l.Hear(run, 0, 1, 0)
+		l.Hear(run, 0, 1, Arrival{})
 	}
 	if p.received != 5 {
 		t.Errorf("%d of 5 bundles were received", p.received)
@@ -278,12 +280,13 @@ func FuzzDatagrams(f *testing.F) {
 	f.Add(symbols.appendBody(nil, 0), symbols.appendBody(nil, 9), (&Run{Count: 1, status: &status{top: 4, ack: a}}).appendBody(nil, 0))
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		w, l, _ := probed()
-		if _, opener := codecs(1, 2); opener.Hear(l, first, 0) == nil {
+		_, opener := codecs(1, 2)
+		if _, err := opener.Hear(l, first, Arrival{}); err == nil {
 			t.Error("an unsealed datagram was accepted")
 		}
 		for i, body := range [][]byte{first, second, third} {
 			if run := (&Run{From: 1, To: 2, Count: 1, incarnation: 1, sequence: uint64(i)}); run.readBody(body) {
-				l.Hear(run, 0, 1, 0)
+				l.Hear(run, 0, 1, Arrival{})
 			}
 			w.Run(2 * time.Second)
 		}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"lodestar/internal/dtn/congestion"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/cursor"
 )
@@ -17,11 +18,12 @@ import (
 //	tag:     12
 //
 //	symbol:  block n | sources-1 1 | index 1 | bytes
-//	status:  top-oldest n | options 1 | an ack, or else any hearsay and gauge
+//	status:  top-oldest n | options 1 | an ack, or else any hearsay, gauge and echo 4
 //	hearsay: owner n | Unix milliseconds n | 2*seconds old+doubted n
 //	gauge:   disowned n
-//	ack:     incarnation 7 | heard n | loss 1 | burst 1 | base n | top-base n | any alive 1 and reading | holes
+//	ack:     incarnation 7 | heard n | loss 1 | burst 1 | base n | top-base n | any alive 1, reading and tally | holes
 //	reading: heard-until n | until-from n | lost n | milliseconds n
+//	tally:   heard-sequence n | sequence+1-received n | arrived n | held n, both in tallyUnits
 //	hole:    blocks skipped n | 2*absent n
 //	    or:  blocks skipped n | 2*spans+1 n | each span's first 1 and count-1 1
 //
@@ -37,7 +39,7 @@ const (
 	Headers = 28
 	// fullSize bounds one that is sent. With IPv6's longer header that is 1,280
 	// bytes, which every path carries, so no round trip is needed to find out.
-	fullSize = 1260
+	fullSize = congestion.Datagram
 
 	datagramVersion = 1
 	briefMark       = 0x80
@@ -47,6 +49,8 @@ const (
 	maxSequence     = 1 << 40 // the nonce has five bytes for it
 	longestHeaders  = 83
 	maxSymbol       = fullSize - longestHeaders
+	tallyUnit       = 100 * time.Microsecond
+	maxTallyTime    = 1 << 44 // over 50 years
 )
 
 const (
@@ -54,6 +58,9 @@ const (
 	flagIdle
 	flagDense
 	flagGauging
+	flagEchoes
+	flagAsks
+	flagChallenge
 )
 
 const (
@@ -64,21 +71,25 @@ const (
 	optionHearsay
 	optionGauge // with optionAck, a reading
 	optionAlive
+	optionEcho // with optionAck, a tally
 )
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 
 // brief says whether a run's datagram has the short header.
 func (r *Run) brief(i int) bool {
-	return r.status == nil && r.dense(i) && (r.sequence+uint64(i))%fullEvery != 0 && (!r.idle || i < r.Count-1)
+	return r.status == nil && r.dense(i) && (r.sequence+uint64(i))%fullEvery != 0 && (!r.endsFull() || i < r.Count-1)
 }
+
+// endsFull says whether the last datagram has a flag to carry.
+func (r *Run) endsFull() bool { return r.idle || r.asks }
 
 // fullCount is how many of the run's first n datagrams are not brief.
 func (r *Run) fullCount(n int) int {
 	sparse := min(max(denseTrain-r.train, 0), n)
 	before := func(i int) int { return int((r.sequence + uint64(i) + fullEvery - 1) / fullEvery) }
 	full := sparse + before(n) - before(sparse)
-	if last := n - 1; r.idle && n == r.Count && r.dense(last) && (r.sequence+uint64(last))%fullEvery != 0 {
+	if last := n - 1; r.endsFull() && n == r.Count && r.dense(last) && (r.sequence+uint64(last))%fullEvery != 0 {
 		full++
 	}
 	return full
@@ -127,9 +138,20 @@ func (r *Run) appendClear(out []byte, i int) []byte {
 	return appendVarints(appendIncarnation(out, r.incarnation), r.sequence+uint64(i))
 }
 
+func (r *Run) flags(i int) byte {
+	flags := bit(r.dense(i), flagDense) | bit(r.gauging, flagGauging) | bit(r.echoes, flagEchoes)
+	if i == r.Count-1 {
+		flags |= bit(r.idle, flagIdle) | bit(r.asks, flagAsks)
+	}
+	if r.status != nil {
+		flags |= flagStatus | bit(r.status.challenge, flagChallenge)
+	}
+	return flags
+}
+
 func (r *Run) appendBody(out []byte, i int) []byte {
 	if !r.brief(i) {
-		out = append(out, bit(r.status != nil, flagStatus)|bit(r.idle && i == r.Count-1, flagIdle)|bit(r.dense(i), flagDense)|bit(r.gauging, flagGauging))
+		out = append(out, r.flags(i))
 		out = appendVarints(binary.BigEndian.AppendUint32(out, r.stamp), r.oldest)
 	}
 	if r.status != nil {
@@ -145,16 +167,19 @@ func (s *status) append(out []byte, oldest uint64) []byte {
 	a := s.ack
 	out = appendVarints(out, s.top-oldest)
 	if a == nil {
-		out = append(out, bit(s.poll, optionPoll)|bit(s.hearsay != nil, optionHearsay)|bit(s.gauge != nil, optionGauge))
+		out = append(out, bit(s.poll, optionPoll)|bit(s.hearsay != nil, optionHearsay)|bit(s.gauge != nil, optionGauge)|bit(s.echo != 0, optionEcho))
 		if h := s.hearsay; h != nil {
 			out = appendVarints(out, uint64(h.owner), uint64(max(h.shows.UnixMilli(), 0)), 2*uint64(h.age/time.Second)+uint64(bit(h.doubted, 1)))
 		}
 		if s.gauge != nil {
 			out = appendVarints(out, s.gauge.disowned)
 		}
+		if s.echo != 0 {
+			out = binary.BigEndian.AppendUint32(out, s.echo)
+		}
 		return out
 	}
-	out = append(out, bit(s.poll, optionPoll)|optionAck|bit(a.final, optionFinal)|bit(a.silent, optionSilent)|bit(a.reading != nil, optionGauge)|bit(a.alive > 0, optionAlive))
+	out = append(out, bit(s.poll, optionPoll)|optionAck|bit(a.final, optionFinal)|bit(a.silent, optionSilent)|bit(a.reading != nil, optionGauge)|bit(a.alive > 0, optionAlive)|bit(a.tally != nil, optionEcho))
 	out = appendVarints(appendIncarnation(out, a.incarnation), a.heard)
 	out = appendVarints(append(out, a.channel.level, a.channel.burst), a.base, a.top-a.base)
 	if a.alive > 0 {
@@ -162,6 +187,9 @@ func (s *status) append(out []byte, oldest uint64) []byte {
 	}
 	if r := a.reading; r != nil {
 		out = appendVarints(out, a.heard-r.until, r.until-r.from, r.lost, uint64(r.took.Milliseconds()))
+	}
+	if t := a.tally; t != nil {
+		out = appendVarints(out, a.heard-t.Sequence, t.Sequence+1-t.Received, uint64(t.Arrived/tallyUnit), uint64(t.Held/tallyUnit))
 	}
 	next := a.base
 	for _, h := range a.holes {
@@ -203,13 +231,14 @@ func (r *Run) readBody(body []byte) bool {
 	flags := c.Fixed(1)
 	r.stamp, r.oldest = uint32(c.Fixed(4)), c.Varint(maxSequence)
 	r.idle, r.gauging = flags&flagIdle != 0, flags&flagGauging != 0
+	r.echoes, r.asks = flags&flagEchoes != 0, flags&flagAsks != 0
 	if flags&flagDense != 0 {
 		r.train = denseTrain
 	}
 	if flags&flagStatus == 0 {
 		return r.readSymbol(c.Rest())
 	}
-	r.status = &status{top: r.oldest + c.Varint(maxBlocks)}
+	r.status = &status{top: r.oldest + c.Varint(maxBlocks), challenge: flags&flagChallenge != 0}
 	options := c.Fixed(1)
 	r.status.poll = options&optionPoll != 0
 	if options&optionAck != 0 {
@@ -222,6 +251,9 @@ func (r *Run) readBody(body []byte) bool {
 	}
 	if options&optionGauge != 0 {
 		r.status.gauge = &gauge{disowned: c.Varint(maxSequence)}
+	}
+	if options&optionEcho != 0 {
+		r.status.echo = uint32(c.Fixed(4))
 	}
 	return !c.Failed()
 }
@@ -248,6 +280,12 @@ func readAck(c *cursor.Cursor, options uint64) *ack {
 		r.from = r.until - c.Varint(r.until)
 		r.lost, r.took = c.Varint(r.until-r.from), time.Duration(c.Varint(maxSequence))*time.Millisecond
 		a.reading = r
+	}
+	if options&optionEcho != 0 {
+		t := &congestion.Tally{Sequence: a.heard - c.Varint(a.heard)}
+		t.Received = t.Sequence + 1 - c.Varint(t.Sequence+1)
+		t.Arrived, t.Held = time.Duration(c.Varint(maxTallyTime))*tallyUnit, time.Duration(c.Varint(maxTallyTime))*tallyUnit
+		a.tally = t
 	}
 	for next := a.base; c.Len() > 0; {
 		h := hole{block: next + c.Varint(maxBlocks)}

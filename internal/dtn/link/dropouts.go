@@ -57,7 +57,7 @@ func (p *peer) alive(symbols int) float64 {
 	if share == 0 && symbols <= spacedSources {
 		share = p.receiver.dropouts.share(p.loop.Elapsed())
 	}
-	if share == 0 || p.repair != Adaptive {
+	if share == 0 || p.repair != Adaptive || p.flow != nil {
 		return 1
 	}
 	return float64(share) / 256
@@ -98,7 +98,7 @@ func (s *sender) outlast(b *block, needs symbolSet) {
 // backOff pauses for a random time if answers keep saying that nothing arrived. An
 // answer comes at the same place after each dropout, and so would each new try.
 func (s *sender) backOff(lost bool) {
-	if !lost || !s.sending() || s.window.Delay > shortDelay {
+	if !lost || !s.sending() || s.flow != nil || s.window.Delay > shortDelay {
 		return
 	}
 	if s.misses++; s.misses > manyDropouts {

@@ -53,7 +53,11 @@ func (s *sender) report(acks []*ack) {
 		s.statuses = append(s.statuses, &status{ack: a})
 	}
 	s.statuses[0].poll = poll
-	s.tellTime()
+	if acks[len(acks)-1].tally == nil {
+		s.tellTime()
+	} else {
+		s.pumping.Within(0)
+	}
 	s.pumpSoon()
 }
 
@@ -93,8 +97,12 @@ func (s *sender) statusRun(st *status) *Run {
 	run := s.newRun()
 	if st.top = s.top(); st.ack == nil {
 		st.hearsay = s.clock.tell(s.node, s.free)
+	} else if t := st.ack.tally; t != nil {
+		t.Held = max(s.wallNow()-t.Arrived, 0)
 	}
-	run.status, run.idle = st, s.idle()
+	if run.status, run.idle = st, s.idle(); st.poll && s.flow != nil {
+		s.ask(run)
+	}
 	s.sequence++
 	return run
 }
@@ -180,7 +188,10 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 		s.mostHeard = a.heard
 		s.setIgnored(0)
 	}
-	if a.reading != nil && s.sending() {
+	if a.tally != nil {
+		s.tallied(a.tally, arrived)
+	}
+	if a.reading != nil && s.sending() && s.flow == nil {
 		s.pacer.read(a.reading)
 	}
 	e := evidence{heard: a.heard}
@@ -254,7 +265,7 @@ func (s *sender) lacks(b *block, h hole, e evidence) {
 	switch {
 	case b.queue != nil && b.pass != idlePass, !e.covers(b.last), needs <= b.idleSent && !e.covers(b.lastExtra):
 		// Enough may be on the way.
-	case h.absent > 0 && s.choppy() && b.items[0].begun():
+	case h.absent > 0 && (s.choppy() && b.items[0].begun() || s.justLeft(b)):
 		s.requeue(b, symbolRange(0, b.shape.sources))
 	case h.absent > 0:
 		s.abandon(b)

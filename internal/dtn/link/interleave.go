@@ -8,11 +8,11 @@ import (
 // nextRun chooses the next symbols, to last until horizon at most. With none
 // ready, it returns when one will be, or 0.
 func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
+	var blocks []*block
 	for run == nil {
 		if s.fill(); s.sender != s {
 			return nil, 0
 		}
-		var blocks []*block
 		if blocks, wake = s.choose(); len(blocks) == 0 {
 			return nil, wake
 		}
@@ -27,8 +27,11 @@ func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 	charged := run.Bytes(run.Count)
 	if run.idle = s.idle(); run.idle {
 		s.wentIdle()
-		s.stats.Acks += run.Bytes(run.Count) - charged // saying so takes a full header
 	}
+	if s.flow != nil {
+		s.charge(run, blocks[0])
+	}
+	s.stats.Acks += run.Bytes(run.Count) - charged // saying either takes a full header
 	if s.hurried && s.queues[Control].empty() && s.queues[Urgent].empty() && s.cover.empty() {
 		// Behind a backlog, the receiver would take its time over what these lack.
 		if s.hurried = false; !run.idle && s.backlog(Spare) > gaugeTrain {
@@ -112,13 +115,16 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 	}
 	slot := s.slot()
 	run.Count = int(min(time.Duration(rounds*len(blocks)), (horizon-s.free)/slot+1, (s.closes-s.free)/slot))
+	if s.flow != nil {
+		run.Count = min(run.Count, max(s.flow.Room(), 1))
+	}
 	if blocks[0].gap == 0 {
 		blocks[0].queue.turn += run.Count
 	}
 	s.sequence += uint64(run.Count)
 
 	*s.account(blocks[0]) += int64(run.fullCount(run.Count) * run.fullExtra())
-	last := mark{s.sequence - 1, s.free + s.window.TimeFor(run.Bytes(run.Count))}
+	last := mark{s.sequence - 1, s.free + s.timeFor(run.Bytes(run.Count))}
 	for i, b := range blocks[:min(len(blocks), run.Count)] {
 		n := run.share(i, run.Count)
 		*s.account(b) += int64(n * (run.briefOverhead() + run.laneSize(i)))
@@ -132,7 +138,7 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 func (s *sender) newRun() *Run {
 	return &Run{
 		From: s.self, To: s.node, Count: 1,
-		incarnation: s.incarnation, sequence: s.sequence, stamp: s.clock.stamp(s.free), oldest: s.oldest, train: s.train, gauging: true,
+		incarnation: s.incarnation, sequence: s.sequence, stamp: s.clock.stamp(s.free), oldest: s.oldest, train: s.train, gauging: true, echoes: s.ip,
 	}
 }
 
@@ -164,6 +170,8 @@ func (s *sender) advance(b *block, n, lanes int, last mark) {
 	if b.pass == firstPass {
 		s.firstPassLeft(b)
 		switch b.pass = sizedPass; {
+		case s.repeatsAtOnce():
+			b.bare = true
 		case s.alive(b.shape.sources) < 1:
 			s.outlast(b, symbolRange(0, b.shape.sources))
 		case !b.bare:
@@ -173,7 +181,10 @@ func (s *sender) advance(b *block, n, lanes int, last mark) {
 			return
 		}
 	}
-	b.dequeue()
+	if b.dequeue(); s.repeatsAtOnce() {
+		s.coverTail(b)
+		return // it keeps its bytes for the repeats
+	}
 	s.bareSent, s.hurried = s.bareSent || b.bare, s.hurried || b.bare && b.class <= Urgent
 	if b.pass == sizedPass {
 		s.queueIdleRepair(b)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net/netip"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -15,6 +16,8 @@ type Config struct {
 	// Plan may be nil until SetPlan.
 	Plan   *contact.Plan
 	Repair Repair
+	// IP is set for a node with no radio, which sends to its peers' own addresses.
+	IP bool
 	// Slept, unless nil, is how long the machine has been suspended in all.
 	Slept func() time.Duration
 }
@@ -39,6 +42,7 @@ type Layer struct {
 	timing       Timing
 	self, ground contact.Node
 	repair       Repair
+	ip           bool
 	plan         *contact.Plan
 	user         User
 
@@ -57,7 +61,7 @@ var _ Links = (*Layer)(nil)
 func New(lp loop.Loop, config Config, radio Radio) *Layer {
 	l := &Layer{
 		loop: lp, radio: radio, timing: radio.Timing(),
-		self: config.Self, ground: config.Ground, repair: config.Repair, plan: config.Plan,
+		self: config.Self, ground: config.Ground, repair: config.Repair, ip: config.IP, plan: config.Plan,
 		peers: map[contact.Node]*peer{}, parity: parityTables{},
 	}
 	if l.plan == nil {
@@ -120,12 +124,20 @@ func (l *Layer) heardIn(from contact.Node, t time.Time) (contact.Contact, time.D
 // timeAt converts a steady time to the corrected clock's.
 func (l *Layer) timeAt(steady time.Duration) time.Time { return l.Now().Add(steady - l.loop.Elapsed()) }
 
-// Hear takes a run's datagrams from first until end, which arrived intact and
-// have waited for the loop since. It keeps nothing that the codec owns, and
-// reports whether they were new.
-func (l *Layer) Hear(run *Run, first, end int, waited time.Duration) bool {
-	return l.user != nil && l.peer(run.From).hear(run, first, end, l.loop.Elapsed()-waited)
+// Arrival is where datagrams came from, and how long they have waited for the loop.
+type Arrival struct {
+	From   netip.AddrPort
+	Waited time.Duration
 }
+
+// Hear takes a run's datagrams from first until end, which arrived intact. It keeps
+// nothing that the codec owns, and reports whether they were new.
+func (l *Layer) Hear(run *Run, first, end int, how Arrival) bool {
+	return l.user != nil && l.peer(run.From).hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
+}
+
+// PassesOn reports whether the site's other replicas rely on this one for the new datagrams that it hears.
+func (l *Layer) PassesOn() bool { return l.ip && l.active }
 
 // Start implements Links.
 func (l *Layer) Start(user User) {
@@ -198,7 +210,11 @@ func (l *Layer) Goodput(node contact.Node) float64 {
 	if !ok {
 		return 0
 	}
-	return l.peer(node).goodput(c)
+	p := l.peer(node)
+	if p.open || !p.answersInTime(c, c.Start, true) {
+		return p.goodput(c) / float64(p.path.copies())
+	}
+	return p.goodput(c) // an echo should soon end the copies
 }
 
 // Room implements Links.

@@ -120,11 +120,12 @@ type Stats struct {
 	Repeats     int64 // selective repeat
 	Acks        int64 // acknowledgements, hellos and polls
 	Probes      int64 // sent while no contact was open
+	Copies      int64 // of all those, for further addresses of a peer that has not said which is its leader's
 	// Unanswered is true until a peer to which the plan has a way acknowledges any of them.
 	Unanswered bool
 }
 
 // Total is all the bytes sent.
 func (s Stats) Total() int64 {
-	return s.Payload + s.Spare + s.SizedRepair + s.IdleRepair + s.Repeats + s.Acks + s.Probes
+	return s.Payload + s.Spare + s.SizedRepair + s.IdleRepair + s.Repeats + s.Acks + s.Probes + s.Copies
 }

@@ -1,8 +1,10 @@
 package link
 
 import (
+	"net/netip"
 	"time"
 
+	"lodestar/internal/dtn/congestion"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
 )
@@ -27,6 +29,8 @@ type peer struct {
 	reach
 	pacer    pacer
 	surveyor surveyor
+	path     path
+	flow     *congestion.Window // nil unless it sets the pace
 
 	soon  bool // a repeat could soon follow the open contact
 	back  bool // it is the slower way of a short link
@@ -45,6 +49,7 @@ func newPeer(l *Layer, node contact.Node) *peer {
 	p.pumping, p.reviewing = loop.NewAlarm(l.loop, p.pump), loop.NewAlarm(l.loop, p.review)
 	p.receiver, p.pacer, p.surveyor = receiver{peer: p}, pacer{peer: p}, surveyor{peer: p}
 	p.receiver.alarm = loop.NewAlarm(l.loop, p.receiver.ackIfDue)
+	p.path = path{peer: p, calling: loop.NewAlarm(l.loop, p.path.callIfDue)}
 	return p
 }
 
@@ -55,6 +60,7 @@ func (p *peer) forget() {
 		p.sender.probing.Stop()
 	}
 	p.sender, p.stale, p.found = nil, p.open, false
+	p.path.lapse()
 }
 
 func (p *peer) ensureSender() {
@@ -72,6 +78,7 @@ func (p *peer) begin(c contact.Contact) {
 	p.began, p.answered, p.polls = p.loop.Elapsed(), p.justHeard(), 0
 	p.closes = p.began + c.End.Sub(p.Now()) - p.timing.Guard
 	p.heed()
+	p.path.restart()
 	p.sender.opened()
 	p.receiver.opened()
 	p.pumpSoon()
@@ -81,20 +88,30 @@ func (p *peer) begin(c contact.Contact) {
 func (p *peer) close() {
 	p.surveyor.ended(p.Now())
 	p.open, p.stale, p.ended = false, false, p.loop.Elapsed()
+	p.path.lapse()
 	if p.sender != nil {
 		p.sender.closed()
 	}
 	p.user.Closed(p.node)
 }
 
+// timeFor is how long the link takes over bytes, with their copies.
+func (p *peer) timeFor(bytes int64) time.Duration { return p.window.TimeFor(bytes * p.path.copies()) }
+
 // slot is how long the radio takes over a full datagram.
-func (p *peer) slot() time.Duration { return max(p.window.TimeFor(fullSize), 1) }
+func (p *peer) slot() time.Duration { return max(p.timeFor(fullSize), 1) }
 
 func (p *peer) slotsLeft() float64 {
 	return float64(p.closes-max(p.free, p.loop.Elapsed())) / float64(p.slot())
 }
 
-func (p *peer) lead() time.Duration { return min(p.timing.Lead, p.window.TimeFor(burstBytes)) }
+func (p *peer) lead() time.Duration {
+	lead := min(p.timing.Lead, p.window.TimeFor(burstBytes))
+	if p.quick() {
+		return min(lead, p.fleetTime(quickLead))
+	}
+	return lead
+}
 
 func (p *peer) pumpSoon() { p.pumping.Within(max(p.free-p.lead()/2-p.loop.Elapsed(), 0)) }
 
@@ -113,9 +130,24 @@ func (p *peer) pump() {
 	}
 	defer s.notify()
 	if p.free < now {
-		p.free, p.train = now, 0
+		// A wait for a tally is no pause in the work, and must not cost full headers.
+		if p.free = now; !p.awaitsTally() {
+			p.train = 0
+		}
 	}
-	if p.free < now+p.lead() && p.free+p.slot() <= p.closes {
+	defer p.path.watch()
+	if now < p.closes {
+		p.path.runErrands()
+	}
+	if p.flow != nil {
+		p.flow.Resume(p.wallNow())
+		// The peer's window waits for these, so they do not wait for this one's.
+		for status := s.nextStatus(); status != nil; status = s.nextStatus() {
+			run := s.statusRun(status)
+			p.stats.Acks += run.Bytes(1)
+			p.emit(run, p.path.destinations())
+		}
+	} else if p.free < now+p.lead() && p.free+p.slot() <= p.closes {
 		// It goes first, when a radio that is being overrun has the most room.
 		if gauge := p.pacer.nextGauge(); gauge != nil {
 			p.transmit(s.statusRun(gauge), &p.stats.Acks)
@@ -133,6 +165,9 @@ func (p *peer) pump() {
 		if status := s.nextStatus(); status != nil {
 			p.transmit(s.statusRun(status), &p.stats.Acks)
 			continue
+		}
+		if p.flow != nil && p.flow.Room() == 0 {
+			return
 		}
 		run, wake := s.nextRun(horizon)
 		if run == nil {
@@ -152,15 +187,35 @@ func (p *peer) transmit(run *Run, account *int64) {
 		*account += bytes
 	}
 	p.train += run.Count
-	takes := p.window.TimeFor(bytes) + 1
+	takes := p.timeFor(bytes) + 1
 	p.free, p.pacer.busy, p.pacer.bytes = p.free+takes, p.pacer.busy+takes, p.pacer.bytes+bytes
-	p.radio.Transmit(run)
+	p.emit(run, p.path.destinations())
 }
 
-func (p *peer) hear(run *Run, first, end int, arrived time.Duration) bool {
+func (p *peer) emit(run *Run, to []netip.AddrPort) {
+	if len(to) > 1 {
+		p.stats.Copies += int64(len(to)-1) * run.Bytes(run.Count)
+	}
+	if p.path.spoke = p.loop.Elapsed(); run.status == nil {
+		p.path.worked = p.path.spoke
+	}
+	p.radio.Transmit(run, to)
+}
+
+func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.Duration) bool {
+	before := p.receiver.current
 	fresh := p.receiver.hear(run, first, end, arrived)
-	if fresh && p.active && p.loop.Elapsed()-arrived < answerSlack+p.timing.Jitter {
+	if !p.active || p.loop.Elapsed()-arrived >= answerSlack+p.timing.Jitter {
+		return fresh
+	}
+	if fresh {
 		p.noticed(run)
+	}
+	if p.ip {
+		if before != nil && before != p.receiver.current {
+			p.path.restart() // another process leads there, perhaps of another release
+		}
+		p.path.heard(run, end, from, fresh, arrived)
 	}
 	return fresh
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/dtn/congestion"
 	"lodestar/internal/platform/loop"
 )
 
@@ -52,6 +53,7 @@ type receiver struct {
 	resting  bool          // the peer said that it had no more to send
 	stamp    uint32
 	dropouts dropoutMeter
+	tally    *congestion.Tally // that current has asked for
 
 	// unheeded counts the contacts that have opened on holes since oldest last rose.
 	unheeded int
@@ -83,6 +85,7 @@ func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 		r.dropouts.count(end-first, 0, 0, arrived)
 	}
 	s.received, s.gauging = s.received+uint64(end-first), s.gauging || run.gauging
+	s.echoes = s.echoes || run.echoes
 	if !late && run.status != nil && run.status.gauge != nil {
 		r.gauges.add(s, run.sequence, run.status.gauge, arrived, &r.meter)
 	}
@@ -94,6 +97,11 @@ func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 			if r.sending() && !r.sender.toldTime {
 				r.sender.tellTime()
 			}
+		}
+		if run.asks && end == run.Count {
+			r.tally = &congestion.Tally{Sequence: s.next - 1, Received: s.received, Arrived: r.wallTime(max(arrived, 0))}
+		} else if s != r.current {
+			r.tally = nil
 		}
 		r.current, r.heard, r.resting, r.silence = s, arrived, run.idle && end == run.Count, 0
 	}
@@ -148,7 +156,7 @@ func (r *receiver) stream(incarnation uint64) *stream {
 func (r *receiver) scheduleAck(run *Run, s *stream, skipped uint64) {
 	symbols := run.status == nil
 	switch {
-	case r.unreported > ackBytes/fullSize && r.delay <= shortDelay:
+	case r.tally != nil, r.unreported > ackBytes/fullSize && r.delay <= shortDelay:
 		r.ackWithin(0)
 	case !symbols && run.status.poll:
 		r.ackWithin(quickAck(r.delay))
@@ -219,6 +227,8 @@ func (r *receiver) acknowledge() {
 	if reading := r.gauges.reading; reading != nil && r.gauges.seen[0].incarnation == s.incarnation {
 		acks[0].reading, r.gauges.reading = reading, nil
 	}
+	// It goes last, so that the repeats which the others call for are queued before the window opens.
+	acks[len(acks)-1].tally, r.tally = r.tally, nil
 	r.sender.report(acks)
 	r.owed, r.unreported = false, 0
 	// While symbols flow, the next acknowledgement repeats this one.

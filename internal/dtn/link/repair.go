@@ -65,8 +65,16 @@ func (p *peer) need(c channel, sources, spacing int) int {
 	return p.parity.need(c, sources, spacing, p.soon, p.back)
 }
 
+// repeatsAtOnce reports whether tallies show each loss in time for several repeats.
+func (s *sender) repeatsAtOnce() bool {
+	return s.flow != nil && s.repair == Adaptive && s.closes-s.free > 8*s.fleetTime(s.flow.RoundTrip())
+}
+
 // goesBare decides whether the next block is sent without parity.
 func (s *sender) goesBare() bool {
+	if s.repeatsAtOnce() {
+		return true
+	}
 	if s.repair == Adaptive && s.overdue || s.alive(1) < 1 {
 		return false
 	}
@@ -181,7 +189,7 @@ func (s *sender) queueIdleRepair(b *block) {
 func (s *sender) requeue(b *block, missing symbolSet) {
 	b.dequeue()
 	b.pass, b.pending, b.gap, b.idleSent, b.copies = repeatPass, missing, 0, 0, 0
-	if b.vain++; missing.count() != b.needed || s.repair != Adaptive {
+	if b.vain++; missing.count() != b.needed || s.repair != Adaptive || s.repeatsAtOnce() {
 		b.needed, b.vain = missing.count(), 0
 	}
 	stuck := b.vain > 2 || b.vain > 0 && !s.converses(s.Now())
@@ -234,6 +242,9 @@ func (p *peer) goodput(c contact.Contact) float64 {
 	const framing = 0.961 // a full datagram's share of symbol
 	if p.choppy() {
 		return framing * p.alive(maxSources) / 2
+	}
+	if p.flow != nil {
+		return framing // its rate is of what arrives
 	}
 	if p.answersInTime(c, c.Start, true) {
 		return framing * (1 - p.channel.loss())

@@ -1,8 +1,10 @@
 package link
 
 import (
+	"net/netip"
 	"time"
 
+	"lodestar/internal/dtn/congestion"
 	"lodestar/internal/dtn/contact"
 )
 
@@ -19,6 +21,8 @@ type Run struct {
 	train       int    // datagrams sent without a pause, just before the first
 	idle        bool   // the sender has nothing to follow the last
 	gauging     bool   // the sender knows gauges and readings, which the first release does not
+	echoes      bool   // the sender has no radio, echoes challenges, and passes datagrams on within its site
+	asks        bool   // the last wants a tally at once
 
 	// A run is one status, or else datagram i is from lane i % len(lanes).
 	status *status
@@ -53,10 +57,13 @@ type content struct {
 type status struct {
 	top  uint64 // the sender's next block
 	poll bool   // an acknowledgement is wanted soon
-	ack  *ack
+	// challenge asks for an echo of the run's token, to the address that it came from.
+	challenge bool
+	ack       *ack
 	// Without an ack, it may have these, which an older release skips.
 	hearsay *hearsay
 	gauge   *gauge
+	echo    uint32
 }
 
 // ack is a receiver's whole knowledge of the blocks from base until top, so a
@@ -70,6 +77,7 @@ type ack struct {
 	silent      bool  // nothing at all has been heard for a while
 	alive       uint8 // the share of the time, in 256ths, if the link keeps dropping out
 	reading     *reading
+	tally       *congestion.Tally
 	holes       []hole
 }
 
@@ -83,9 +91,12 @@ type hole struct {
 
 // Radio is where a Layer's datagrams go.
 type Radio interface {
-	// Transmit queues a run behind earlier ones to the same node. Neither side
-	// changes the run afterwards.
-	Transmit(run *Run)
+	// Addresses is where a peer takes datagrams: at this site's radio, or else at
+	// each of its replicas, as the charter lists them.
+	Addresses(peer contact.Node) []netip.AddrPort
+	// Transmit queues a copy of a run for each address, behind earlier ones to the
+	// same node. Neither side changes either afterwards.
+	Transmit(run *Run, to []netip.AddrPort)
 	// Behind reports that the radio is not keeping up with the plan's rate.
 	Behind() bool
 	Timing() Timing

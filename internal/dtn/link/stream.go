@@ -41,6 +41,7 @@ type stream struct {
 	next        uint64 // one more than the highest sequence number
 	received    uint64
 	gauging     bool
+	echoes      bool
 	gaps        []gap
 
 	oldest     uint64

@@ -88,10 +88,10 @@ func NewSocket(conn Conn) *Socket {
 
 // Read waits for datagrams, which the caller owns. arrived is when the kernel
 // got them, which may be long before they are read.
-func (s *Socket) Read() (datagrams [][]byte, arrived time.Time, err error) {
-	size, controlSize, _, _, err := s.ReadMsgUDPAddrPort(s.data, s.control)
+func (s *Socket) Read() (datagrams [][]byte, from netip.AddrPort, arrived time.Time, err error) {
+	size, controlSize, _, from, err := s.ReadMsgUDPAddrPort(s.data, s.control)
 	if err != nil {
-		return nil, arrived, err
+		return nil, from, arrived, err
 	}
 	each, arrived := size, time.Now()
 	messages, err := unix.ParseSocketControlMessage(s.control[:controlSize])
@@ -103,7 +103,12 @@ func (s *Socket) Read() (datagrams [][]byte, arrived time.Time, err error) {
 			arrived = time.Unix((*unix.Timespec)(unsafe.Pointer(&m.Data[0])).Unix())
 		}
 	}
-	return slices.Collect(slices.Chunk(bytes.Clone(s.data[:size]), max(each, 1))), arrived, err
+	return slices.Collect(slices.Chunk(bytes.Clone(s.data[:size]), max(each, 1))), Plain(from), arrived, err
+}
+
+// Plain gives an IPv4 address one form, so that addresses can be compared.
+func Plain(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 }
 
 // Write sends datagrams to each address. It goes on after an error.

@@ -44,7 +44,9 @@ type Config struct {
 	// Addresses says where to send a peer's datagrams: to the radio, or to each
 	// of the peer's replicas.
 	Addresses func(peer contact.Node) []netip.AddrPort
-	Keys      link.Keys
+	// Siblings, unless nil, gives the site's other replicas, for a node with no radio to pass datagrams on to.
+	Siblings func() []netip.AddrPort
+	Keys     link.Keys
 	link.Introductions
 }
 
@@ -55,6 +57,7 @@ type Links struct {
 	socket    *Socket
 	codec     *link.Codec
 	addresses func(contact.Node) []netip.AddrPort
+	siblings  func() []netip.AddrPort
 	outbound  chan batch
 	queued    atomic.Int64 // bytes in outbound
 	open      context.Context
@@ -70,11 +73,11 @@ type batch struct {
 }
 
 // Open starts reading the socket, which it then owns. Call it on the loop, or
-// before the loop runs. Addresses and Keys are called on the loop.
+// before the loop runs. Addresses, Siblings and Keys are called on the loop.
 func Open(lp loop.Loop, node link.Config, config Config) *Links {
 	l := &Links{
 		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
-		outbound: make(chan batch, 2*outboundRuns),
+		siblings: config.Siblings, outbound: make(chan batch, 2*outboundRuns),
 	}
 	l.codec.Use(config.Introductions)
 	if err := shortBuffer(config.Conn); err != nil {
@@ -113,11 +116,16 @@ func (r radio) Behind() bool {
 	return r.queued.Load() > outboundBytes || len(r.outbound) > outboundRuns
 }
 
-func (r radio) Transmit(run *link.Run) {
-	b := batch{append(r.codec.Introduce(r.Layer, run), r.codec.Seal(run)...), r.addresses(run.To), run.Bytes(run.Count)}
+func (r radio) Addresses(peer contact.Node) []netip.AddrPort { return r.addresses(peer) }
+
+func (r radio) Transmit(run *link.Run, to []netip.AddrPort) {
+	r.send(batch{append(r.codec.Introduce(r.Layer, run), r.codec.Seal(run)...), to, run.Bytes(run.Count)})
+}
+
+func (l *Links) send(b batch) {
 	select {
-	case r.outbound <- b:
-		r.queued.Add(b.bytes)
+	case l.outbound <- b:
+		l.queued.Add(b.bytes)
 	default: // the loop must not block, and a lost datagram is repaired
 	}
 }
@@ -139,7 +147,7 @@ func (l *Links) write() {
 func (l *Links) read() {
 	room := semaphore.NewWeighted(inboundBytes)
 	for {
-		datagrams, arrived, err := l.socket.Read()
+		datagrams, from, arrived, err := l.socket.Read()
 		cost := int64(datagramCost)
 		for _, d := range datagrams {
 			cost += int64(len(d)) + datagramCost
@@ -150,16 +158,25 @@ func (l *Links) read() {
 		l.loop.Post(func() {
 			room.Release(cost)
 			l.complain(err)
-			l.hear(datagrams, arrived)
+			l.hear(datagrams, from, arrived)
 		})
 	}
 }
 
-func (l *Links) hear(datagrams [][]byte, arrived time.Time) {
+func (l *Links) hear(datagrams [][]byte, from netip.AddrPort, arrived time.Time) {
+	news := batch{datagrams: datagrams[:0]}
 	for _, d := range datagrams {
-		err := l.codec.Hear(l.Layer, d, loop.Wall(l.loop, max(time.Since(arrived), 0)))
-		if !errors.Is(err, link.ErrForeign) {
+		fresh, err := l.codec.Hear(l.Layer, d, link.Arrival{From: from, Waited: loop.Wall(l.loop, max(time.Since(arrived), 0))})
+		if fresh {
+			news.datagrams = append(news.datagrams, d)
+		} else if !errors.Is(err, link.ErrForeign) {
 			l.complain(err)
+		}
+	}
+	// Siblings fetch what they miss, so passing on gives way to this node's own datagrams.
+	if len(news.datagrams) > 0 && l.siblings != nil && l.PassesOn() && len(l.outbound) < outboundRuns/2 {
+		if news.to = l.siblings(); len(news.to) > 0 {
+			l.send(news)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Radios map[contact.Node]netip.AddrPort
 	// Sites is the addresses of every site's nodes. Each gets every datagram.
 	Sites map[contact.Node][]netip.AddrPort
+	// Fronts is where to listen for each of those nodes, if the weather has IP sites.
+	Fronts map[contact.Node][]netip.AddrPort
 }
 
 // queueLimit is how much, in wall time, a transmitter buffers.
@@ -46,6 +48,13 @@ type Emulator struct {
 
 	mutex   sync.Mutex
 	flights map[contact.Link]*flight
+
+	// frontOf is by a node's address, and behind gives that for a front's.
+	frontOf map[netip.AddrPort]netip.AddrPort
+	behind  map[netip.AddrPort][]netip.AddrPort
+	routing sync.Mutex
+	routers map[contact.Node]*router
+	fronts  map[netip.AddrPort]*udp.Socket // nil once closed
 }
 
 // Start listens on every radio's address.
@@ -53,8 +62,13 @@ func Start(config Config) (*Emulator, error) {
 	e := &Emulator{
 		config: config, closed: make(chan struct{}), flights: map[contact.Link]*flight{},
 		sockets: map[contact.Node]*udp.Socket{}, bound: map[contact.Node]netip.AddrPort{},
+		frontOf: map[netip.AddrPort]netip.AddrPort{}, behind: map[netip.AddrPort][]netip.AddrPort{},
+		routers: newRouters(config.Weather), fronts: map[netip.AddrPort]*udp.Socket{},
 	}
 	e.plan.Store(config.Plan)
+	if err := e.openFronts(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
 	for site, address := range config.Radios {
 		conn, err := udp.Listen(address.String())
 		if err != nil {
@@ -92,6 +106,12 @@ func (e *Emulator) Close() error {
 	for _, socket := range e.sockets {
 		err = errors.Join(err, socket.Close())
 	}
+	e.routing.Lock()
+	for _, socket := range e.fronts {
+		err = errors.Join(err, socket.Close())
+	}
+	e.fronts = nil
+	e.routing.Unlock()
 	e.running.Wait()
 	return err
 }
@@ -99,21 +119,20 @@ func (e *Emulator) Close() error {
 func (e *Emulator) listen(site contact.Node, socket *udp.Socket) {
 	flights := map[contact.Node]*flight{}
 	for {
-		datagrams, arrived, err := socket.Read()
+		datagrams, _, arrived, err := socket.Read()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		// The kernel's stamps count, so that this goroutine's lateness does not.
-		offered := e.config.Now().Add(-e.fleetTime(time.Since(arrived)))
+		offered := e.offeredAt(arrived)
 		for _, d := range datagrams {
 			route, ok := link.Route(d)
 			if !ok || route.From != site || e.config.Sites[route.To] == nil || len(d)+link.Headers > link.MTU {
 				continue
 			}
 			if flights[route.To] == nil {
-				flights[route.To] = e.launch(route, socket)
+				flights[route.To] = e.flightOf(route)
 			}
-			flights[route.To].offer(e, d, offered)
+			flights[route.To].offer(e, airborne{data: d, landing: landing{socket, e.config.Sites[route.To]}}, offered)
 		}
 	}
 }
@@ -122,21 +141,31 @@ func (e *Emulator) fleetTime(wall time.Duration) time.Duration {
 	return time.Duration(float64(wall) * e.config.Speed)
 }
 
-func (e *Emulator) launch(route contact.Link, socket *udp.Socket) *flight {
-	random := rand.New(rand.NewPCG(e.config.Seed, uint64(route.From)<<32|uint64(route.To)))
-	f := &flight{path: newPath(route, e.config.Weather, e.config.Epoch, random), changed: make(chan struct{}, 1)}
+// offeredAt goes by the kernel's stamp, so that a goroutine's lateness does not count.
+func (e *Emulator) offeredAt(arrived time.Time) time.Time {
+	return e.config.Now().Add(-e.fleetTime(time.Since(arrived)))
+}
+
+func (e *Emulator) flightOf(route contact.Link) *flight {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.flights[route] = f
-	e.running.Go(func() { e.deliver(f, socket) })
+	if f := e.flights[route]; f != nil {
+		return f
+	}
+	random := rand.New(rand.NewPCG(e.config.Seed, uint64(route.From)<<32|uint64(route.To)))
+	f := &flight{path: newPath(route, e.config.Weather, e.config.Epoch, random), changed: make(chan struct{}, 1)}
+	e.flights[route], f.path.queue = f, e.fleetTime(f.path.queue)
+	e.running.Go(func() { e.deliver(f) })
 	return f
 }
 
-func (e *Emulator) deliver(f *flight, socket *udp.Socket) {
+func (e *Emulator) deliver(f *flight) {
 	for {
 		now := e.config.Now()
-		due, next := f.land(now)
-		_ = socket.Write(due, e.config.Sites[f.path.link.To]) // a radio cannot tell that nobody is listening
+		due, where, next := f.land(now)
+		if len(due) > 0 {
+			_ = where.from.Write(due, where.to) // a radio cannot tell that nobody is listening
+		}
 		if len(due) > 0 && !next.After(now) {
 			continue
 		}

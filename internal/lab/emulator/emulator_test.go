@@ -55,11 +55,11 @@ func full() []byte { return make([]byte, link.MTU-link.Headers) }
 func TestWindowRateDelayAndOutagesAreEnforced(t *testing.T) {
 	e, f := bench(t, Weather{Outages: []Outage{{From: 1, Start: 12 * time.Second, End: 13 * time.Second}}})
 	for i := range 3000 { // ten times too fast, from 0 s to 30 s
-		f.offer(e, full(), second(float64(i)/100))
+		f.offer(e, airborne{data: full()}, second(float64(i)/100))
 	}
-	early, next := f.land(second(109.9))
-	half, _ := f.land(second(114.95))
-	rest, _ := f.land(contact.Forever)
+	early, _, next := f.land(second(109.9))
+	half, _, _ := f.land(second(114.95))
+	rest, _, _ := f.land(contact.Forever)
 	if len(early) != 0 || !next.Equal(second(110)) || len(half) != 40 || len(rest) != 50 || f.offered.Load() != 100*link.MTU {
 		t.Errorf("%d early, the first at %v, %d by half time, then %d; %d bytes", len(early), next, len(half), len(rest), f.offered.Load())
 	}
@@ -69,7 +69,7 @@ func TestSparseDatagramsMeetTheSameLossAndTheOtherWeather(t *testing.T) {
 	const sent = 100_000
 	e, f := bench(t, Weather{Links: []LinkWeather{{Loss: 0.2, Burst: 8, Duplicate: 0.1, Corrupt: 0.1}}})
 	for i := range sent {
-		f.offer(e, []byte{0}, second(float64(10+i/10*60+i%10)))
+		f.offer(e, airborne{data: []byte{0}}, second(float64(10+i/10*60+i%10)))
 	}
 	damaged := 0.0
 	for _, a := range f.queue {
@@ -83,9 +83,9 @@ func TestSparseDatagramsMeetTheSameLossAndTheOtherWeather(t *testing.T) {
 func TestReorderedDatagramsAreOvertaken(t *testing.T) {
 	e, f := bench(t, Weather{Links: []LinkWeather{{Reorder: 0.2}}})
 	for i := range 100 {
-		f.offer(e, append([]byte{byte(i)}, full()[1:]...), second(10+float64(i)/10))
+		f.offer(e, airborne{data: append([]byte{byte(i)}, full()[1:]...)}, second(10+float64(i)/10))
 	}
-	landed, _ := f.land(contact.Forever)
+	landed, _, _ := f.land(contact.Forever)
 	late := 0
 	for i := range landed[1:] {
 		if landed[i+1][0] < landed[i][0] {
@@ -104,11 +104,11 @@ func TestALinkDoesWhatItActuallyDoesWhateverThePlanSays(t *testing.T) {
 		{From: 2, To: 1, Start: 0, End: time.Minute, Rate: 100 * link.MTU},
 	}})
 	for i := range 3000 {
-		f.offer(e, full(), second(float64(i)/100))
+		f.offer(e, airborne{data: full()}, second(float64(i)/100))
 	}
-	unplanned, _ := f.land(second(100))
-	planned, _ := f.land(second(200))
-	slow, _ := f.land(contact.Forever)
+	unplanned, _, _ := f.land(second(100))
+	planned, _, _ := f.land(second(200))
+	slow, _, _ := f.land(contact.Forever)
 	if len(unplanned) != 40 || len(planned) != 50 || len(slow) != 20 || f.offered.Load() != 110*link.MTU {
 		t.Errorf("%d unplanned, %d planned and %d slow datagrams; %d bytes", len(unplanned), len(planned), len(slow), f.offered.Load())
 	}
@@ -117,9 +117,9 @@ func TestALinkDoesWhatItActuallyDoesWhateverThePlanSays(t *testing.T) {
 func TestAPacketOverThePathsMTUIsLost(t *testing.T) {
 	e, f := bench(t, Weather{Links: []LinkWeather{{MTU: 1280}}})
 	for _, size := range []int{1279, 1280, 1281} {
-		f.offer(e, make([]byte, size-link.Headers), second(10))
+		f.offer(e, airborne{data: make([]byte, size-link.Headers)}, second(10))
 	}
-	if landed, _ := f.land(contact.Forever); len(landed) != 2 {
+	if landed, _, _ := f.land(contact.Forever); len(landed) != 2 {
 		t.Errorf("%d packets crossed", len(landed))
 	}
 }

@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/udp"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 
 // flight is the datagrams on their way along one path.
 type flight struct {
-	path    *path // used by the sending site's goroutine alone
+	path    *path // used by the sending site's goroutine alone, or under Emulator.routing
 	offered atomic.Int64
 	changed chan struct{}
 
@@ -30,17 +32,30 @@ type flight struct {
 type airborne struct {
 	data    []byte
 	arrives time.Time
+	landing
 }
 
+// landing is the socket that delivers a datagram, and the nodes that it reaches.
+type landing struct {
+	from *udp.Socket
+	to   []netip.AddrPort
+}
+
+func (l landing) equal(m landing) bool { return l.from == m.from && slices.Equal(l.to, m.to) }
+
 // offer hands the transmitter a datagram at t.
-func (f *flight) offer(e *Emulator, data []byte, t time.Time) {
-	p := f.path
+func (f *flight) offer(e *Emulator, a airborne, t time.Time) {
+	p, data := f.path, a.data
+	defer func() { f.offered.Store(p.bytes) }()
 	leaves, c, open := p.depart(e.plan.Load(), t)
-	if !open || leaves.Sub(t) > e.fleetTime(queueLimit)+c.TimeFor(4*link.MTU) {
+	if !open {
+		return
+	}
+	if leaves.Sub(t) > p.holds(c) {
+		p.overflow(int64(len(data) + link.Headers))
 		return
 	}
 	p.occupy(c, leaves, int64(len(data)+link.Headers))
-	f.offered.Store(p.bytes)
 
 	fate, _ := p.draw(1)
 	if out, _ := p.outage(leaves); out || fate == lost || !p.fits(int64(len(data)+link.Headers)) {
@@ -49,13 +64,14 @@ func (f *flight) offer(e *Emulator, data []byte, t time.Time) {
 	if fate == corrupted {
 		data[p.rand.IntN(len(data))] ^= 1 << p.rand.IntN(8)
 	}
-	arrives := leaves.Add(c.Delay)
+	a.arrives = leaves.Add(c.Delay)
 	if p.rand.Float64() < p.weather.Reorder {
-		arrives = arrives.Add(c.TimeFor(int64(1+p.rand.IntN(overtakers))*link.MTU + 1))
+		a.arrives = a.arrives.Add(c.TimeFor(int64(1+p.rand.IntN(overtakers))*link.MTU + 1))
 	}
-	f.add(airborne{data, arrives})
+	f.add(a)
 	if p.rand.Float64() < p.weather.Duplicate {
-		f.add(airborne{data, arrives.Add(c.TimeFor(link.MTU))})
+		a.arrives = a.arrives.Add(c.TimeFor(link.MTU))
+		f.add(a)
 	}
 }
 
@@ -74,16 +90,19 @@ func (f *flight) add(a airborne) {
 	}
 }
 
-// land removes datagrams that have arrived, and says when the next does.
-func (f *flight) land(now time.Time) (due [][]byte, next time.Time) {
+// land removes datagrams that have arrived and land alike, and says when the next does.
+func (f *flight) land(now time.Time) (due [][]byte, where landing, next time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for len(f.queue) > 0 && len(due) < landingBatch && !f.queue[0].arrives.After(now) {
-		due = append(due, f.queue[0].data)
+		if len(due) > 0 && !where.equal(f.queue[0].landing) {
+			break
+		}
+		due, where = append(due, f.queue[0].data), f.queue[0].landing
 		f.queue[0], f.queue = airborne{}, f.queue[1:]
 	}
 	if len(f.queue) == 0 {
-		return due, contact.Forever
+		return due, where, contact.Forever
 	}
-	return due, f.queue[0].arrives
+	return due, where, f.queue[0].arrives
 }

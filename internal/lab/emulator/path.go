@@ -17,6 +17,10 @@ type path struct {
 	outages []contact.Contact // only the times are set
 	actual  []contact.Contact
 	rand    *rand.Rand
+	// ip is set if the sender has no radio. queue is how much the transmitter buffers.
+	ip        bool
+	queue     time.Duration
+	downloads []*download
 
 	free  time.Time // when the transmitter has sent all that it was given
 	bytes int64     // offered in windows
@@ -30,7 +34,7 @@ type path struct {
 }
 
 func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *path {
-	p := &path{link: l, rand: random}
+	p := &path{link: l, rand: random, ip: w.OnIP(l.From)}
 	for _, row := range w.Links {
 		if row.From.Matches(l.From) && row.To.Matches(l.To) {
 			p.weather = row
@@ -48,6 +52,14 @@ func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *pat
 				Rate: o.Rate, Delay: time.Duration(o.Delay * float64(time.Second)),
 			})
 		}
+	}
+	for _, d := range w.Downloads {
+		if d.From == l.From && d.To == l.To {
+			p.downloads = append(p.downloads, &download{next: epoch.Add(d.Start), end: epoch.Add(d.End)})
+		}
+	}
+	if p.queue = queueLimit; p.ip && p.weather.Queue > 0 {
+		p.queue = p.weather.Queue
 	}
 	slices.SortFunc(p.outages, func(a, b contact.Contact) int { return a.Start.Compare(b.Start) })
 	p.intact = p.trials(p.weather.Corrupt) - 1
@@ -97,15 +109,24 @@ func (p *path) contactAt(plan *contact.Plan, t time.Time) (c contact.Contact, op
 	return c, open
 }
 
+// holds is the longest that a packet may wait to leave.
+func (p *path) holds(c contact.Contact) time.Duration { return p.queue + c.TimeFor(4*link.MTU) }
+
+// overflow is for bytes that the queue had no room for. On IP they have been paid for all the same.
+func (p *path) overflow(bytes int64) {
+	if p.ip {
+		p.bytes += bytes
+	}
+}
+
 // fits reports whether a packet of that size crosses.
 func (p *path) fits(bytes int64) bool { return p.weather.MTU == 0 || bytes <= p.weather.MTU }
 
 // depart returns when something given to the transmitter at t starts to leave,
 // and in which contact.
 func (p *path) depart(plan *contact.Plan, t time.Time) (time.Time, contact.Contact, bool) {
-	if t.Before(p.free) {
-		t = p.free
-	}
+	p.advance(plan, t)
+	t = later(t, p.free)
 	c, open := p.contactAt(plan, t)
 	if !open {
 		return t, c, false

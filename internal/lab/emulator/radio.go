@@ -1,7 +1,9 @@
 package emulator
 
 import (
+	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sort"
 	"time"
@@ -29,11 +31,17 @@ type Radio struct {
 	weather   Weather
 	paths     map[contact.Link]*path
 	listeners map[contact.Node][]listener
+	routers   map[contact.Node]*router
+	// A host is given an address when it first has links.
+	hosts       map[*world.Host]netip.AddrPort
+	sites       map[contact.Node][]netip.AddrPort
+	lastAddress uint64
 }
 
 type listener struct {
 	process *world.Process
 	layer   *link.Layer
+	address netip.AddrPort
 }
 
 // stretch is the datagrams of a run from first until end.
@@ -41,7 +49,10 @@ type stretch struct{ first, end int }
 
 // NewRadio enforces a plan. The weather's times count from world.Epoch.
 func NewRadio(w *world.World, plan *contact.Plan, weather Weather) *Radio {
-	return &Radio{world: w, plan: plan, weather: weather, paths: map[contact.Link]*path{}, listeners: map[contact.Node][]listener{}}
+	return &Radio{
+		world: w, plan: plan, weather: weather, paths: map[contact.Link]*path{}, listeners: map[contact.Node][]listener{},
+		routers: newRouters(weather), hosts: map[*world.Host]netip.AddrPort{}, sites: map[contact.Node][]netip.AddrPort{},
+	}
 }
 
 // SetPlan changes the windows that really exist. Nodes are not told.
@@ -55,9 +66,15 @@ func (r *Radio) Attach(p *world.Process, config link.Config) *link.Layer {
 
 // AttachOn is Attach with links that run on another view of the process's loop.
 func (r *Radio) AttachOn(lp loop.Loop, p *world.Process, config link.Config) *link.Layer {
-	layer := link.New(lp, config, antenna{r, p.Host()})
+	address, known := r.hosts[p.Host()]
+	if !known {
+		address = r.openPort(address)
+		r.hosts[p.Host()], r.sites[config.Self] = address, append(r.sites[config.Self], address)
+	}
+	config.IP = r.weather.OnIP(config.Self)
+	layer := link.New(lp, config, antenna{r, p.Host(), address, config.IP})
 	alive := slices.DeleteFunc(r.listeners[config.Self], func(l listener) bool { return l.process.Dead() })
-	r.listeners[config.Self] = append(alive, listener{p, layer})
+	r.listeners[config.Self] = append(alive, listener{p, layer, address})
 	return layer
 }
 
@@ -70,28 +87,70 @@ func (r *Radio) Bytes() map[contact.Link]int64 {
 	return bytes
 }
 
+// Downloaded is what a link's Downloads have carried.
+func (r *Radio) Downloaded(l contact.Link) (bytes int64) {
+	p := r.path(l)
+	p.advance(r.plan, world.Epoch.Add(r.world.Now()))
+	for _, d := range p.downloads {
+		bytes += d.bytes
+	}
+	return bytes
+}
+
+func (r *Radio) openPort(netip.AddrPort) netip.AddrPort {
+	r.lastAddress++
+	private := [16]byte{0xfd}
+	binary.BigEndian.PutUint64(private[8:], r.lastAddress)
+	return netip.AddrPortFrom(netip.AddrFrom16(private), 1)
+}
+
+func (*Radio) closePort(netip.AddrPort) {}
+
 type antenna struct {
-	radio *Radio
-	host  *world.Host
+	radio   *Radio
+	host    *world.Host
+	address netip.AddrPort
+	ip      bool
 }
 
 func (antenna) Timing() link.Timing { return link.Timing{Lead: simulatedLead} }
 
 func (antenna) Behind() bool { return false }
 
-func (a antenna) Transmit(run *link.Run) {
-	if !a.host.Partitioned() {
-		a.radio.carry(run)
+func (a antenna) Addresses(peer contact.Node) []netip.AddrPort {
+	if !a.ip {
+		return nil
+	}
+	return a.radio.sites[peer]
+}
+
+func (a antenna) Transmit(run *link.Run, to []netip.AddrPort) {
+	r := a.radio
+	if a.host.Partitioned() {
+		return
+	}
+	if !a.ip {
+		r.carry(run, exchange{})
+	}
+	for _, remote := range to {
+		if from, ok := r.routers[run.From].out(a.address, remote, r.world.Now(), r); ok {
+			r.carry(run, exchange{from, remote})
+		}
 	}
 }
 
-func (r *Radio) carry(run *link.Run) {
-	route := contact.Link{From: run.From, To: run.To}
+func (r *Radio) path(route contact.Link) *path {
 	p := r.paths[route]
 	if p == nil {
 		p = newPath(route, r.weather, world.Epoch, r.world.NewRand(fmt.Sprint("weather", route)))
 		r.paths[route] = p
 	}
+	return p
+}
+
+// carry takes a run between two addresses, or by radio if they are zero.
+func (r *Radio) carry(run *link.Run, between exchange) {
+	p := r.path(contact.Link{From: run.From, To: run.To})
 	now := world.Epoch.Add(r.world.Now())
 	start, c, open := p.depart(r.plan, now)
 	if !open {
@@ -104,7 +163,12 @@ func (r *Radio) carry(run *link.Run) {
 		}
 		return sort.Search(run.Count, func(i int) bool { return !start.Add(c.TimeFor(run.Bytes(i))).Before(t) })
 	}
-	count := min(before(c.End), before(now.Add(simulatedQueue+c.TimeFor(4*link.MTU))))
+	holds := p.holds(c)
+	if !p.ip || 2*c.Delay >= link.QuickRoundTrip {
+		holds = simulatedQueue + c.TimeFor(4*link.MTU) // its sender's runs are simulatedLead long
+	}
+	count := min(before(c.End), before(now.Add(holds)))
+	p.overflow(run.Bytes(run.Count) - run.Bytes(count))
 	p.occupy(c, start, run.Bytes(count))
 
 	var heard []stretch
@@ -120,7 +184,7 @@ func (r *Radio) carry(run *link.Run) {
 		t = until
 	}
 	if len(heard) > 0 {
-		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, heard) })
+		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, heard, between) })
 	}
 }
 
@@ -141,15 +205,21 @@ func (p *path) appendFitting(heard []stretch, run *link.Run, s stretch) []stretc
 	return heard
 }
 
-func (r *Radio) deliver(run *link.Run, heard []stretch) {
-	arrived := r.world.Now()
+func (r *Radio) deliver(run *link.Run, heard []stretch, between exchange) {
+	arrived, to, byRadio := r.world.Now(), between.remote, between == exchange{}
+	if !byRadio {
+		var admitted bool
+		if to, admitted = r.routers[run.To].in(to, between.local, arrived); !admitted {
+			return
+		}
+	}
 	for _, l := range r.listeners[run.To] {
-		if l.process.Dead() || l.process.Host().Partitioned() {
+		if l.process.Dead() || l.process.Host().Partitioned() || !byRadio && l.address != to {
 			continue
 		}
 		l.process.Post(func() {
 			for _, s := range heard {
-				l.layer.Hear(run, s.first, s.end, r.world.Now()-arrived)
+				l.layer.Hear(run, s.first, s.end, link.Arrival{From: between.local, Waited: r.world.Now() - arrived})
 			}
 		})
 	}

@@ -1,4 +1,4 @@
-// Package emulator is the radio between sites. It alone knows the weather, and
+// Package emulator is the radios and IP networks between sites. It alone knows the weather, and
 // applies it to real UDP datagrams or to the simulator's runs of them.
 package emulator
 
@@ -14,9 +14,11 @@ import (
 
 // Weather is what links really do.
 type Weather struct {
-	Links   []LinkWeather `yaml:"links"` // the last matching row wins
-	Outages []Outage      `yaml:"outages"`
-	Actual  []Opening     `yaml:"actual"` // where rows overlap, the last wins
+	Links     []LinkWeather `yaml:"links"` // the last matching row wins
+	Outages   []Outage      `yaml:"outages"`
+	Actual    []Opening     `yaml:"actual"` // where rows overlap, the last wins
+	IP        []IPSite      `yaml:"ip"`
+	Downloads []Download    `yaml:"downloads"`
 }
 
 // LinkWeather gives fractions of a link's datagrams.
@@ -31,6 +33,9 @@ type LinkWeather struct {
 	// MTU, if set, is the largest packet that crosses, with its IP and UDP
 	// headers. Larger ones are lost without a word.
 	MTU int64 `yaml:"mtu"`
+	// Queue, if set, is the longest that a packet waits for an IP site's link. One that would
+	// wait longer is dropped. It is wall time, like the bursts that it must hold.
+	Queue time.Duration `yaml:"queue"`
 }
 
 // Opening is a stretch in which a link is really open, whatever the plan says.
@@ -97,6 +102,9 @@ func (w *LinkWeather) Validate() error {
 	}
 	if w.Burst != 0 && !(w.Burst >= 1) {
 		return errors.New("burst is the mean length of a run of losses, so it is at least 1")
+	}
+	if w.Queue < 0 {
+		return errors.New("queue is how long a packet may wait, so it cannot be negative")
 	}
 	if w.MTU < 0 {
 		return errors.New("mtu is a packet's size in bytes, so it cannot be negative")

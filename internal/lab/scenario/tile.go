@@ -104,6 +104,15 @@ func (t tile) addLinks(schedule *contact.Schedule, weather *emulator.Weather, s 
 		opening.From, opening.To = t.node(opening.From), t.node(opening.To)
 		weather.Actual = append(weather.Actual, opening)
 	}
+	for _, site := range s.Weather.IP {
+		if site.Node = t.node(site.Node); t.index == 0 || site.Node != t.ground {
+			weather.IP = append(weather.IP, site)
+		}
+	}
+	for _, download := range s.Weather.Downloads {
+		download.From, download.To = t.node(download.From), t.node(download.To)
+		weather.Downloads = append(weather.Downloads, download)
+	}
 }
 
 func (t tile) addWork(big, s *Scenario) {

@@ -66,6 +66,7 @@ type Stage struct {
 	plan     *contact.Plan
 	family   *family.Family
 	emulator *emulator.Emulator
+	fronts   map[contact.Node][]netip.AddrPort
 }
 
 // New writes the nodes' directories. It starts nothing.
@@ -147,10 +148,16 @@ func (s *Stage) install() error {
 	s.Installation = &config.Installation{
 		Dir: filepath.Join(s.Dir, nodesDir), Authority: s.Authority, Fleet: fleet, Charter: s.Authority.Charter(fleet, s.plan.Encode()),
 	}
+	if err := s.placeFronts(); err != nil {
+		return err
+	}
 	var nodes []config.Node
 	for _, node := range s.Installation.Nodes() {
 		if s.Hosts.isLocal(node.Listen) {
 			node.Listen = s.Hosts.listenAt(node.Listen)
+			if s.fronts != nil && s.onIP(node.Radio) {
+				node.Radio = spec.Address{}
+			}
 			nodes = append(nodes, node)
 			s.Processes = append(s.Processes, &Process{Node: node, stage: s})
 		}
@@ -194,7 +201,7 @@ func (s *Stage) OpenLinks(now func() time.Time, speed float64) (err error) {
 	settings := emulator.Config{
 		Plan: s.plan, Weather: s.Scenario.Weather, Seed: s.Scenario.Seed,
 		Epoch: scenario.Epoch, Now: now, Speed: speed,
-		Radios: map[contact.Node]netip.AddrPort{}, Sites: map[contact.Node][]netip.AddrPort{},
+		Radios: map[contact.Node]netip.AddrPort{}, Sites: map[contact.Node][]netip.AddrPort{}, Fronts: s.fronts,
 	}
 	for _, site := range s.Installation.Fleet.Sites() {
 		resolved, err := spec.Resolve(append([]spec.Address{s.Hosts.listenAt(site.Radio)}, site.Addresses...))

@@ -1,0 +1,81 @@
+package link_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/dtn/link"
+)
+
+// goodput is the share of what a bearer can deliver that a transfer of some seconds gets.
+func (b bearer) goodput(t testing.TB, class link.Class, seconds int64) float64 {
+	took, _ := b.start(t).deliver(class, b.rate*seconds)
+	return float64(seconds) / took.Seconds() / (1 - b.loss)
+}
+
+// beside gives the shares of a class and of a download that was there first.
+func (b bearer) beside(t testing.TB, class link.Class) (ours, theirs float64) {
+	b.shared(0)
+	v := b.start(t)
+	v.shore[0].send(relay, class, int(200*b.rate/slice), slice)
+	v.Run(30 * time.Second)
+	return v.shares(90*time.Second, b.rate)
+}
+
+func TestABearerIsFilledWhateverItsLossAndItsPlannedRate(t *testing.T) {
+	for _, b := range []bearer{
+		{rate: 88 * kbit, roundTrip: geo}, {rate: 10 * mbit, roundTrip: leo}, {rate: 10 * mbit, roundTrip: geo},
+		{rate: 352 * kbit, planned: 20 * mbit, roundTrip: geo}, {rate: 20 * mbit, planned: 88 * kbit, roundTrip: leo},
+	} {
+		for _, b.loss = range []float64{0, 0.01, 0.1} {
+			if share := b.goodput(t, link.Routine, 60); share < 0.85 {
+				t.Errorf("%v, planned at %d: %.2f of the limit", b, b.planned, share)
+			}
+		}
+	}
+}
+
+func TestAMeteredBearerKeepsToItsPlannedRate(t *testing.T) {
+	if share := (bearer{rate: 8 * mbit, planned: 2 * mbit, metered: true, roundTrip: leo}).goodput(t, link.Urgent, 20); share > 0.25 {
+		t.Errorf("it took %.2f of the real rate", share)
+	}
+}
+
+func TestBulkYieldsToADownloadAndUrgentWorkCompetes(t *testing.T) {
+	for _, roundTrip := range []time.Duration{leo, geo} {
+		b := bearer{rate: 2 * mbit, roundTrip: roundTrip}
+		if ours, theirs := b.beside(t, link.Bulk); theirs < 0.7 || ours < 0.03 {
+			t.Errorf("%v: bulk took %.2f and left %.2f", b, ours, theirs)
+		}
+		if ours, theirs := b.beside(t, link.Urgent); min(ours, theirs) < 0.3 {
+			t.Errorf("%v: urgent work took %.2f and left %.2f", b, ours, theirs)
+		}
+		if alone := b.goodput(t, link.Bulk, 60); alone < 0.9 {
+			t.Errorf("%v: bulk alone took %.2f", b, alone)
+		}
+	}
+}
+
+// BenchmarkBearers reports shares of emulated bearers, under virtual time.
+func BenchmarkBearers(b *testing.B) {
+	for _, path := range []bearer{
+		{rate: 88 * kbit, roundTrip: geo}, {rate: 256 * kbit, roundTrip: leo}, {rate: 10 * mbit, roundTrip: leo}, {rate: 10 * mbit, roundTrip: geo},
+		{rate: 200 * mbit, roundTrip: leo}, {rate: 1200 * mbit, roundTrip: leo}, {rate: 1200 * mbit, roundTrip: geo},
+	} {
+		b.Run(path.String(), func(b *testing.B) {
+			seconds := int64(60)
+			if path.rate > 10*mbit {
+				seconds = 16
+			} else {
+				_, theirs := path.beside(b, link.Bulk)
+				b.ReportMetric(100*theirs, "%download-beside-bulk")
+			}
+			for _, loss := range []float64{0, 0.01, 0.1} {
+				lossy := path
+				lossy.loss = loss
+				b.ReportMetric(100*lossy.goodput(b, link.Routine, seconds), fmt.Sprintf("%%at-%g-loss", loss))
+			}
+		})
+	}
+}

@@ -1,0 +1,300 @@
+package link
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"lodestar/internal/platform/loop"
+)
+
+// This file decides where a peer's datagrams go, for a node with no radio.
+//
+// They start out to every address that the charter lists, which needs no answer. On a
+// short link the node also sends challenges, and only the peer's leader echoes them. An
+// address that has brought an echo gets each datagram once, and the leader passes it on.
+// Any other address that the peer is heard from, such as a NAT's, gets one challenge and
+// nothing else until its echo comes. So a copied datagram redirects and amplifies nothing.
+const (
+	// keepalive is under the 30 s after which some firewalls forget an exchange. The end
+	// that leads waits keepaliveLead longer, so that only one of them calls.
+	keepalive, keepaliveLead = 25 * time.Second, 2 * time.Second
+	// firstKeepalive follows the last symbol. More work is likeliest then, and a new leader
+	// cannot reach a site behind NAT until that calls.
+	firstKeepalive = 5 * time.Second
+	// brokenOff is the pause after which a peer that had more to send is called.
+	brokenOff = time.Second
+	// lapseCalls must go unanswered, for answerSlack, before an address is in doubt.
+	lapseCalls = 3
+	// maxStrangers bounds the new addresses that are being challenged at once.
+	maxStrangers = 8
+	// maxCalls bounds the calls whose echoes are still taken, and maxErrands what waits to leave.
+	maxCalls, maxErrands = 16, 2 * maxStrangers
+)
+
+// path is the way to a peer over IP.
+type path struct {
+	*peer
+	// address last brought an echo. While it is confirmed, nothing but calls goes elsewhere.
+	address   netip.AddrPort
+	confirmed bool
+
+	// calls went to addresses that are the peer's, and strangers to others.
+	calls, strangers []challenge
+	errands          []errand
+	// unanswered counts the calls since the peer last showed that it hears.
+	unanswered          int
+	firstCall, lastCall time.Duration
+	// spoke is when anything was last sent, and worked when symbols last went either way.
+	spoke, worked time.Duration
+	calling       *loop.Alarm
+}
+
+// challenge is a status that awaits its echo.
+type challenge struct {
+	token uint32
+	to    []netip.AddrPort
+	left  time.Duration
+}
+
+// errand is a status for particular addresses.
+type errand struct {
+	status   *status
+	to       []netip.AddrPort
+	stranger bool
+	made     time.Duration
+}
+
+// token names a challenge. It need not be secret, since only the peer can seal an echo.
+func (r *Run) token() uint32 { return uint32(r.incarnation+r.sequence)<<1 | 1 }
+
+// roams reports whether the peer is to be sought wherever it answers. A long link
+// cannot wait for that, and a radio or release 25c844c echoes nothing.
+func (p *peer) roams() bool {
+	return p.ip && p.sending() && p.converses(p.Now()) && (p.receiver.current == nil || p.receiver.current.echoes)
+}
+
+// destinations is where the peer's datagrams go now.
+func (w *path) destinations() []netip.AddrPort {
+	if w.confirmed {
+		return []netip.AddrPort{w.address}
+	}
+	return w.everywhere()
+}
+
+func (w *path) everywhere() []netip.AddrPort { return including(w.radio.Addresses(w.node), w.address) }
+
+func including(addresses []netip.AddrPort, address netip.AddrPort) []netip.AddrPort {
+	if !address.IsValid() || slices.Contains(addresses, address) {
+		return addresses
+	}
+	return append(slices.Clip(addresses), address)
+}
+
+// copies is how many times each datagram crosses the link.
+func (w *path) copies() int64 {
+	if !w.ip || w.confirmed {
+		return 1
+	}
+	return int64(max(len(w.everywhere()), 1))
+}
+
+// heard takes a run's datagrams until end, once the receiver has.
+func (w *path) heard(run *Run, end int, from netip.AddrPort, fresh bool, arrived time.Duration) {
+	s := w.receiver.current
+	if s == nil || s.incarnation != run.incarnation || !s.echoes {
+		return
+	}
+	if fresh && run.status != nil {
+		w.heardStatus(run, from, arrived)
+	} else if fresh {
+		w.worked = arrived
+	}
+	if run.sequence+uint64(end) == s.next {
+		w.heardFrom(from, fresh)
+	}
+	if w.confirmed {
+		// Sooner than any call that this can make due, and cheap enough for every datagram.
+		w.calling.Within(w.retry())
+	}
+}
+
+// heardFrom takes the source of the peer's newest datagram. A copy of it counts
+// too, since the copy may have outrun the real one.
+func (w *path) heardFrom(from netip.AddrPort, fresh bool) {
+	if w.confirmed && from == w.address || w.receiver.delay > shortDelay {
+		return
+	}
+	now, most := w.loop.Elapsed(), maxStrangers
+	if !fresh {
+		most /= 2 // anyone can replay, and must not crowd the peer out
+	}
+	recent, asked := 0, false
+	note := func(to netip.AddrPort, at time.Duration) {
+		if now-at < w.retry() {
+			recent, asked = recent+1, asked || to == from
+		}
+	}
+	for _, c := range w.strangers {
+		note(c.to[0], c.left)
+	}
+	for _, e := range w.errands {
+		if e.stranger {
+			note(e.to[0], e.made)
+		}
+	}
+	if !asked && recent < most {
+		w.send(errand{status: &status{challenge: true}, to: []netip.AddrPort{from}, stranger: true})
+	}
+}
+
+// heardStatus answers a challenge, and takes an echo.
+func (w *path) heardStatus(run *Run, from netip.AddrPort, arrived time.Duration) {
+	if run.status.challenge {
+		to := []netip.AddrPort{from}
+		if known := w.destinations(); !slices.Contains(known, from) {
+			to = including(known, from) // a copy may have outrun the real one
+		}
+		w.send(errand{status: &status{echo: run.token()}, to: to})
+	}
+	if run.status.echo == 0 || !w.roams() {
+		return
+	}
+	for _, c := range slices.Concat(w.calls, w.strangers) {
+		switch {
+		case c.token != run.status.echo:
+		case len(c.to) == 1:
+			w.confirm(c.to[0], arrived-c.left)
+		case slices.Contains(c.to, from):
+			w.confirm(from, arrived-c.left)
+		}
+	}
+}
+
+func (w *path) confirm(address netip.AddrPort, roundTrip time.Duration) {
+	if w.unanswered = 0; w.confirmed && address == w.address {
+		return
+	}
+	if address != w.address {
+		w.loop.Log().Debug("a neighbour answers at a new address", "node", w.node, "address", address)
+	}
+	w.address, w.confirmed = address, true
+	w.startFlow(roundTrip)
+	if len(w.sender.blocks) > 0 {
+		w.sender.probe(true) // the answer shows what went astray
+	}
+}
+
+// lapse sends to every address again, at the plan's rate, as a link with no way back does.
+func (w *path) lapse() {
+	w.confirmed = false
+	w.endFlow()
+}
+
+// restart is for a contact that opens.
+func (w *path) restart() {
+	w.lapse()
+	w.unanswered, w.lastCall = 0, 0
+	if w.ip {
+		w.calling.Within(0)
+	}
+}
+
+func (w *path) send(e errand) {
+	e.made = w.loop.Elapsed()
+	w.errands = append(w.errands[max(len(w.errands)+1-maxErrands, 0):], e)
+	w.pumping.Within(0)
+}
+
+// runErrands sends at once, since the time that an echo takes is measured.
+func (w *path) runErrands() {
+	now := w.loop.Elapsed()
+	for _, e := range w.errands {
+		if now-e.made > w.retry() {
+			continue // no contact was open
+		}
+		run := w.sender.statusRun(e.status)
+		if list := &w.calls; e.status.challenge {
+			if e.stranger {
+				list = &w.strangers
+			}
+			*list = append((*list)[max(len(*list)+1-maxCalls, 0):], challenge{run.token(), e.to, now})
+		}
+		w.stats.Acks += run.Bytes(1)
+		w.emit(run, e.to)
+	}
+	w.errands = nil
+}
+
+// retry is how long an echo may take.
+func (w *path) retry() time.Duration {
+	roundTrip := w.window.Delay + w.receiver.delay
+	if w.flow != nil {
+		roundTrip = w.fleetTime(w.flow.RoundTrip())
+	}
+	return roundTrip + max(brokenOff, w.timing.Jitter)
+}
+
+// nextCall is when to challenge the peer: soon if something is amiss, and otherwise
+// often enough to keep a way open through NAT and firewalls.
+func (w *path) nextCall() time.Duration {
+	r := &w.receiver
+	if w.unanswered > 0 {
+		return w.lastCall + max(min((w.lastCall-w.firstCall)/4, keepalive), w.retry())
+	}
+	if !w.confirmed {
+		return 0
+	}
+	quiet := min(w.spoke, r.heard)
+	due := quiet + min(max(quiet-w.worked, firstKeepalive)*2-firstKeepalive+w.timing.Jitter, keepalive)
+	if w.flow == nil {
+		due = quiet + keepalive // a busy receiver seldom speaks on such a link
+	}
+	if w.leads() {
+		due += keepaliveLead
+	}
+	if !r.resting {
+		due = min(due, max(r.heard, w.lastCall)+w.retry()+w.lead())
+	}
+	if w.flow != nil {
+		if overdue, waiting := w.flow.Overdue(); waiting {
+			due = min(due, w.fleetTime(overdue))
+		}
+	}
+	return due
+}
+
+// watch sets the alarm for the next call.
+func (w *path) watch() {
+	if w.confirmed {
+		w.calling.Within(w.nextCall() - w.loop.Elapsed())
+	}
+}
+
+func (w *path) callIfDue() {
+	if !w.roams() {
+		if w.lapse(); w.sending() {
+			w.calling.Within(keepalive) // the way back may open later
+		}
+		return
+	}
+	now := w.loop.Elapsed()
+	if now >= w.nextCall() {
+		w.call(now)
+	}
+	w.calling.Within(w.nextCall() - now)
+}
+
+func (w *path) call(now time.Duration) {
+	to := w.destinations()
+	if w.unanswered == 0 {
+		w.firstCall = now
+	} else {
+		to = w.everywhere() // the peer may have a new leader
+	}
+	if w.unanswered >= lapseCalls && now-w.firstCall > answerSlack {
+		w.lapse()
+	}
+	w.unanswered, w.lastCall = w.unanswered+1, now
+	w.send(errand{status: &status{challenge: true, poll: w.awaitsTally()}, to: to})
+}

@@ -1,0 +1,32 @@
+# NAT, single copies and congestion
+
+## The problem
+The lab's radio handed each datagram to all of a site's replicas for free, and had no router, queue or rival. On emulated IP bearers, 25c844c delivered nothing behind NAT, paid 3.1 times a release's size, and left a TCP download 5% of the link.
+
+## Where datagrams go
+They start out to every address in the charter, so the first still carries the intent and a link with no way back still sends. On a short link a node also sends challenges, which only the peer's leader echoes. The address that brings an echo gets each datagram once, and the leader passes new ones to its siblings.
+
+The proposal was to adopt the newest authenticated source, as WireGuard does, and to let any replica receive. An echo was chosen instead: a copied datagram then wins only one challenge, and the leader, which must acknowledge, is always the one addressed. A 25c844c peer sets no flag for echoes, so it gets copies as before, and no level is needed. Those copies are now paced as three, where they were paced as one.
+
+## How fast
+`dtn/congestion` keeps a window from tallies: the receiver's count and time for marked datagrams. It grows quickly while the queue on the way there is empty, whatever is lost, since radios lose at any rate. With a queue, competing work follows CUBIC and bulk keeps the queue under 50 ms.
+
+## Measured
+Under virtual time, on the link layer alone, against the emulator's own model of a download. One seed each. `docs/figures.md` has goodput.
+
+| | Goal | Got |
+|---|---|---|
+| Bytes over the release's, 10 Mbit/s | 1.08 | 1.05; but 1.09 at 256 kbit/s and 1.12 at 88 kbit/s |
+| Goodput in 21 cells | 85% | 19 cells. 1.2 Gbit/s at 600 ms gets 82% and 80% with loss, in a transfer of 16 s |
+| A download beside bulk | 70% | 87 to 98% from 2 Mbit/s up; **35% at 256 kbit/s, 12% at 88 kbit/s** |
+| A change of address costs | 3 s | 1.1 s at 50 ms, 3.4 s at 600 ms |
+| An idle day behind NAT | 500 kB | Under it |
+
+What is still poor:
+- On the slowest bearers one datagram takes longer than the 50 ms that bulk allows itself, and the allowance is widened by that much. That probably explains the small shares above, but I did not trace it.
+- With a queue of 20 ms at 20 Mbit/s, no queue shows, loss is taken for weather, and a download keeps 5%. The manual says so.
+- With a queue of 2 to 15 ms and 10% loss, goodput is 62 to 74%, and bytes are 1.2 to 1.4 times. Losses in bursts at 10% give 61 to 81%.
+
+Nothing was timed beside BBR on real processes. Of the ten outside cases on real bearers, six pass. The others need a second bearer, TLS, an alert for a mute link, and a status budget that follows the rate.
+
+The work changed hands before it was written up, so the options that were tried for the window's rules, and their numbers, are lost.
