@@ -22,3 +22,15 @@ It also had the newest intent carry the pair's whole open list. A pair can have 
 release anyway, so nothing could have been deleted yet. Both were only reasoned about. So `Blank`, `Guess` and the predictions remain.
 
 If all three ground replicas restart between a recall and the patch's return, and the relay does too, the third wait can still happen.
+
+## Lateness and bytes
+25c844c against 0a415d7, which has all the other changes of that hour too. Minutes, pooled. No promise was broken in either.
+
+| Draws | Urgent p99 | All, p99 | All, mean | Link GB |
+|---|---|---|---|---|
+| `storm` 821-860 | 380, 377 | 616, 632 | 25.9, 25.9 | 173.2, 173.5 |
+| `chaos` 801-820 | 377, 361 | 387, 398 | 20.0, 19.6 | 20.49, 20.49 |
+| `rush` 801-820 | 511, 510 | 689, 689 | 43.8, 45.6 | 46.38, 46.37 |
+
+The mean of `rush` was 41.6 half an hour earlier, so changes of timing alone may move these by a few percent. Forgetting flights, by itself, took `storm` 801-820 from
+a p99 of 713 and a mean of 28.9 to 700 and 28.7, with 0.1% fewer bytes; 25c844c has 685 and 27.9 there, and an urgent p99 of 517 against 534. It left `day-small` as it was.

@@ -82,14 +82,16 @@ func (l *Ledger) CheckTogether(batch []Proposal) (app string, refusal *api.Error
 		}
 	}
 	for _, together := range sorted.Values(drafts) {
-		for _, draft := range sorted.Values(together) {
+		for _, draft := range slices.Backward(sorted.Values(together)) {
 			c := circle{Ledger: l, drafted: draft.Pair, others: together, blocked: map[Rollout]bool{}}
-			if refusal := c.check(draft.needs); refusal != nil {
-				if !c.passesSaved() {
-					refusal.Kind = api.Invalid
-				}
-				return draft.App, refusal
+			if c.check(draft.needs) == nil {
+				continue
 			}
+			kind := api.Invalid
+			if c.passesSaved() {
+				kind = api.Conflict
+			}
+			return draft.App, api.Errorf(kind, "spec.needs: %s waits for this generation of %s on %s, so neither could begin", c.waiter(), draft.App, draft.Cluster)
 		}
 	}
 	return "", nil
@@ -136,6 +138,17 @@ func (c circle) passesSaved() bool {
 		}
 	}
 	return false
+}
+
+// waiter is an app of the circle that check has found, whose own spec needs the drafted one.
+func (c circle) waiter() (app string) {
+	for rollout, blocked := range c.blocked {
+		pair := cmp.Or(c.others[rollout.App].Pair, c.Pair(c.drafted.Cluster, rollout.App))
+		if _, needs := c.needsOf(pair, *pair.step(rollout.Generation))[c.drafted.App]; blocked && needs && pair != c.drafted {
+			app = max(app, rollout.App)
+		}
+	}
+	return app
 }
 
 func (c circle) needsOf(pair *Pair, step Step) map[string]uint64 {
