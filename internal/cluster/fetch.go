@@ -40,6 +40,11 @@ type fetch struct {
 
 func (f *fetch) sending() bool { return f != nil && f.chosen && f.file.Parts > 0 }
 
+// fetches reports whether a file of an app has yet to reach the ground. A purge would delete its snapshot.
+func (d *controls) fetches(name string) bool {
+	return slices.ContainsFunc(d.oneOffs, func(e *oneOff) bool { return e.Action == message.Fetch && e.App == name })
+}
+
 func (d *controls) askMachine(e *oneOff, machine int, read order.ReadFile) {
 	read.Request, read.App, read.Path = e.ID, e.App, e.Path
 	d.c.send(machine, order.ToAgent{ReadFile: &read})

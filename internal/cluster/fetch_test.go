@@ -48,3 +48,33 @@ func TestAFetchReadsNoDataThatAPurgeHasMissedOrAReplicaHasLeft(t *testing.T) {
 	s.Run(time.Hour)
 	contains(t, s.ask(fetch).Problem, "no machine that was asked")
 }
+
+// onePart is a file that every machine has.
+type onePart struct{}
+
+func (onePart) Modified(_, _ string) (int64, error) { return 1, nil }
+func (onePart) Drop(uint64, string)                 {}
+
+func (onePart) Snapshot(uint64, string, string) (message.File, error) {
+	return message.File{Parts: 1}, nil
+}
+
+func (onePart) Part(uint64, string, int) (message.File, []byte, error) {
+	return message.File{Parts: 1}, []byte("rows"), nil
+}
+
+func TestAPurgeThatComesDueWaitsForAFileOnItsWay(t *testing.T) {
+	s := installed(t, 3)
+	s.files = onePart{}
+	s.powerCut()
+	s.startAll()
+	s.Run(10 * time.Minute)
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true, NotBefore: s.leader().now() + 600})
+	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Fetch, App: web, Machine: message.AnyMachine, Path: "rows"})
+	s.Run(time.Hour)
+	s.expectWaiting(2, message.ForFetch)
+	s.restartLeader()
+	s.expectWaiting(2, message.ForFetch)
+	s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Answers: []uint64{1}})
+	s.expect(2, message.Removed)
+}

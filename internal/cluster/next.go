@@ -46,6 +46,8 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		return message.ForDecision, true
 	case c.controls.holds(a.Name):
 		return message.ForCrew, true
+	case intent.Purge && c.controls.fetches(a.Name):
+		return message.ForFetch, true
 	case !c.view(a).NeedsMet(intent.Spec):
 		return message.ForNeed, true
 	case r.Hook != nil || a.Known.Run.Runs.State == message.RunOpen || slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):

@@ -36,6 +36,8 @@ type rig struct {
 	uncounted int
 
 	outside outside
+	// files serves the agents' fetches, from their next start.
+	files agent.DataFiles
 
 	inbox []*inbound
 	// success is the latest that any other cluster was told.
@@ -134,8 +136,8 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 	config := agent.Config{
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
-		MostEntries: 1000 * m.index,
-		Host:        func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
+		MostEntries: 1000 * m.index, Files: s.files,
+		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},
 	}

@@ -43,7 +43,8 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 		return obstacle{reason: message.ForCrew.String() + ": " + hold, open: true}
 	}
 	for _, w := range reported.Waiting {
-		if w.Reason == message.ForHook || w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After) {
+		undecided := w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After)
+		if w.Reason == message.ForHook || w.Reason == message.ForFetch || undecided {
 			return obstacle{reason: w.Reason.String(), open: true}
 		}
 	}

@@ -229,6 +229,7 @@ const (
 	ForNeed
 	ForGround
 	ForTimeAfterLoss
+	ForFetch
 )
 
 func (r Reason) String() string {
@@ -243,7 +244,8 @@ func (r Reason) String() string {
 		"the crew has put it on hold",
 		"an app that it needs has not reached its generation",
 		"it has a hook, and the ground has yet to say whether that may have run",
-		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again")
+		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again",
+		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request")
 }
 
 // Outcome is how one generation ended. The crew's revert turns one that was
