@@ -148,6 +148,8 @@ type tracked struct {
 	doubts    []message.DataDoubt
 
 	dirty, committing bool
+	// outageEnded is set until recordOutage has seen it.
+	outageEnded bool
 	// relapses has each machine that has proven the target in this phase, and counts how
 	// often its proven instance has exited.
 	relapses map[int]int

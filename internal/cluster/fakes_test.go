@@ -57,7 +57,9 @@ func (n *fakeNode) Post(kind message.Kind, _ contact.Node, key string, body []by
 		n.site.t.Errorf("%v posted while inactive", n.process.Host())
 	}
 	if n.process.Host().Reachable() {
-		n.site.hear(kind, key, body)
+		if n.site.hear(kind, key, body); kind == message.KindReport {
+			n.site.prompt = n.site.report
+		}
 	}
 }
 
@@ -67,7 +69,9 @@ func (n *fakeNode) CanSendParts() bool              { return true }
 func (n *fakeNode) AnswerTime() time.Duration       { return time.Hour }
 
 func (n *fakeNode) PostLazily(kind message.Kind, to contact.Node, key string, body []byte) {
+	prompt := n.site.prompt
 	n.Post(kind, to, key, body)
+	n.site.prompt = prompt
 }
 
 func (n *fakeNode) Withdraw(_ message.Kind, _ contact.Node, key string) { delete(n.site.logs, key) }

@@ -137,6 +137,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	}
 	status.Port = s.PortAfter(status)
 	a.noteProof(s, status, c.loop.Elapsed())
+	a.outageEnded = a.outageEnded || c.endsOutage(a, s, status)
 	if status.Stuck != "" || status.FetchStuck != "" {
 		s.ShunnedUntil = c.loop.Elapsed() + shunFor
 	} else if status.Fetched && !s.Fetched {

@@ -1,33 +1,56 @@
 package cluster
 
 import (
-	"maps"
-
-	"lodestar/internal/protocol/message"
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/spec"
 )
 
-// outageMemory is for how many seconds reports repeat an outage. It outlasts a cluster's longest silence.
-const outageMemory = 30 * 24 * 60 * 60
+// These are in seconds.
+const (
+	// outageMemory is how long reports repeat an outage. It outlasts a cluster's longest silence.
+	outageMemory = 30 * 24 * 60 * 60
+	// outageSpacing keeps a crash loop from costing a log entry for each crash. An alert lasts longer.
+	outageSpacing = 5 * 60
+)
 
-// outages has, by app, the time of the last report that showed it down. It is only in
-// one controller's memory, so a change of leader before the next contact loses the alert.
-type outages struct{ last map[string]int64 }
-
-// mark notes the apps that a report shows down, and fills in each app's LastDown.
-func (o *outages) mark(report message.Report) message.Report {
-	if o.last == nil {
-		o.last = map[string]int64{}
+// endsOutage reports whether news of a slot makes its instance the only healthy one, when the app should have had one all along.
+// An outage is known by its end: an agent that is silent may still have its instance, and no leader outlives a power cut.
+func (c *Controller) endsOutage(a *tracked, s *place.Slot, news order.Slot) bool {
+	// A slot that is new to this session has no Version.
+	recovers := s.Version == news.Version && !s.Up() && news.Phase >= order.Healthy
+	if !recovers || a.Name == spec.SelfApp || a.Record.Phase.InProgress() || a.Record.Target() == nil {
+		return false
 	}
-	maps.DeleteFunc(o.last, func(_ string, at int64) bool { return report.Time-at > outageMemory })
-	for i, status := range report.Apps {
-		serves := status.State == message.Running || status.State == message.Failed && status.Release != 0
-		down := status.Replicas > 0 && status.Healthy+status.Old == 0
-		excused := status.App == spec.SelfApp || status.Restarting && status.Note == ""
-		if serves && down && !excused {
-			o.last[status.App] = report.Time
+	// Pods run on while the machine that watches them changes.
+	ailed := s.Failure != nil || s.Sick != ""
+	if (s.Watched || c.restarting(a)) && !ailed {
+		return false
+	}
+	for index, m := range c.machines {
+		if other := a.Slots[index]; other != nil && other.Up() && (m.Present || c.loop.Elapsed()-m.Since < c.wall(place.Hiccup)) {
+			return false
 		}
-		report.Apps[i].LastDown = o.last[status.App]
 	}
-	return report
+	return true
+}
+
+// recordOutage puts in the log an outage that has just ended. A commit that fails is not
+// repeated, since that would keep the app from being healed.
+func (c *Controller) recordOutage(a *tracked) {
+	if !a.outageEnded || a.committing {
+		return
+	}
+	a.outageEnded = false
+	if now := c.now(); now-a.Record.LastDown > outageSpacing || now < a.Record.LastDown {
+		c.change(a, func(r *app.Record) { r.LastDown = now })
+	}
+}
+
+func (c *Controller) lastDown(r *app.Record) int64 {
+	if c.now()-r.LastDown > outageMemory {
+		return 0
+	}
+	return r.LastDown
 }

@@ -37,7 +37,8 @@ type reporter struct {
 	logs, answers []uint64
 	// problems are the cluster's as last seen, and troubles all that the last report had.
 	problems, troubles []string
-	outages            outages
+	// short are the settled apps that the last report showed short of replicas.
+	short []string
 	// keys is the count that it last looked at.
 	keys uint32
 	// overrideHeard is the time of the last override that the ground has confirmed.
@@ -145,10 +146,25 @@ func (r *reporter) poster(troubles []string) func(kind message.Kind, to contact.
 	return post
 }
 
+// noteRecoveries makes a report urgent if it ends an app's alert. The first one after a
+// power cut shows every app down, and the ground would go on saying so for minutes.
+func (r *reporter) noteRecoveries(report message.Report) {
+	var short []string
+	for _, status := range report.Apps {
+		if status.Healthy+status.Old >= status.Replicas {
+			r.urgent = r.urgent || slices.Contains(r.short, status.App)
+		} else if status.State.Settled() {
+			short = append(short, status.App)
+		}
+	}
+	r.short = short
+}
+
 func (r *reporter) postReport() {
 	c := r.c
 	c.holdings.refresh()
-	report := r.outages.mark(c.report())
+	report := c.report()
+	r.noteRecoveries(report)
 	troubles := slices.Clone(report.Problems)
 	for _, status := range report.Apps {
 		if status.Stuck || status.Runs.Failing || status.State.Settled() && status.Note != "" {

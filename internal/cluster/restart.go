@@ -8,14 +8,20 @@ import (
 // of them. Answering when one is recorded would call a restart done that has
 // taken the app down. A rollout meanwhile replaces the instances too, and is waited for.
 func (c *Controller) answerRestarts(a *tracked) {
-	waits := func(e *oneOff) bool { return e.restarting && e.App == a.Name }
-	if a.Record.Phase.InProgress() || !slices.ContainsFunc(c.controls.oneOffs, waits) {
+	if a.Record.Phase.InProgress() || !c.restarting(a) {
 		return
 	}
 	problem, known := c.view(a).RestartOutcome()
 	for _, e := range slices.Clone(c.controls.oneOffs) {
-		if known && waits(e) {
+		if known && a.restartedBy(e) {
 			c.controls.finish(e, problem)
 		}
 	}
 }
+
+// restarting reports whether an operator's restart is replacing an app's instances.
+func (c *Controller) restarting(a *tracked) bool {
+	return slices.ContainsFunc(c.controls.oneOffs, a.restartedBy)
+}
+
+func (a *tracked) restartedBy(e *oneOff) bool { return e.restarting && e.App == a.Name }

@@ -55,6 +55,7 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	c.pursue(a)
+	c.recordOutage(a)
 }
 
 // view is the site and one app as they are now. Whatever it finds to be only a

@@ -42,6 +42,8 @@ type rig struct {
 	inbox []*inbound
 	// success is the latest that any other cluster was told.
 	success message.Success
+	// prompt is the last report that was not posted lazily.
+	prompt message.Report
 	// What the ground has heard.
 	report       message.Report
 	epochRequest message.EpochRequest

@@ -25,7 +25,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		status.Release, status.Replicas, status.Healthy, status.Old = target.Release.Short(), tally.Replicas, tally.Healthy, tally.Old
 		status.Flapping = tally.Flapping
 	}
-	status.Restarting = slices.ContainsFunc(c.controls.oneOffs, func(e *oneOff) bool { return e.restarting && e.App == a.Name })
+	status.Restarting, status.LastDown = c.restarting(a), c.lastDown(r)
 	if app.Scheduled(target) {
 		status.Runs, status.Unproven = runsOf(a), r.Unproven(a.Known.Worked)
 	}

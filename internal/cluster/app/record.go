@@ -136,6 +136,8 @@ type Record struct {
 
 	// Forgotten is the newest generation that came here and that the ground may have lost.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
+	// LastDown is as in message.AppStatus.
+	LastDown int64 `cbor:"154,keyasint,omitempty"`
 
 	// Inline counts the waiting intents that are stored in the record itself.
 	Inline int `cbor:"-"`
@@ -239,6 +241,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	switch {
 	case intent.Remove:
 		r.Phase, r.Version, r.Good, r.Prior, r.Proven, r.PriorProven = Removing, nil, nil, nil, 0, 0
+		r.LastDown = 0
 		if len(r.Waiting) == 0 {
 			r.Recent = nil
 		}

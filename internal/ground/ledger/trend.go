@@ -38,7 +38,7 @@ func (p *Pair) trend(status message.AppStatus) Trend {
 	if status.Runs.Failures > was.Runs.Failures && !status.Runs.Failing && !was.Runs.Failing {
 		trend.Run = PastFailure{Heard: moment.Received}
 	}
-	if seenDown := was.LastDown != 0 && was.Healthy+was.Old == 0; status.LastDown > was.LastDown && status.Healthy+status.Old > 0 && !seenDown {
+	if ended := status.LastDown != 0 && status.LastDown != was.LastDown; ended && !showsOutage(was) && !showsOutage(status) {
 		trend.Outage = PastFailure{Heard: moment.Received}
 	}
 	for _, outcome := range status.Outcomes {
@@ -48,4 +48,10 @@ func (p *Pair) trend(status message.AppStatus) Trend {
 		}
 	}
 	return trend
+}
+
+// showsOutage reports whether a status raises an alert that the app is down.
+func showsOutage(status message.AppStatus) bool {
+	restarted := status.Restarting && status.Note == ""
+	return status.State.Settled() && status.Down() && status.Old == 0 && !restarted
 }

@@ -229,7 +229,7 @@ func TestAnOutageBetweenReportsIsAlertedOnce(t *testing.T) {
 		status.LastDown = lastDown
 		r.later(message.Report{}, status)
 	}
-	hear(0, 1)
+	hear(0, 0)
 	r.note(degraded)
 	hear(3, 2)
 	r.note() // that one was seen
@@ -238,4 +238,11 @@ func TestAnOutageBetweenReportsIsAlertedOnce(t *testing.T) {
 	r.Fixture.Now = r.Fixture.Now.Add(15 * time.Minute)
 	hear(3, 3)
 	r.note()
+}
+
+func TestAnOutageIsAlertedThoughTheNextReportFindsARestartUnderWay(t *testing.T) {
+	r, status := installed(t), serving(0, "")
+	status.Replicas, status.Restarting, status.LastDown = 1, true, 1
+	r.later(message.Report{}, status)
+	r.want(degraded)
 }

@@ -156,7 +156,7 @@ type AppStatus struct {
 	Reverting bool `cbor:"32,keyasint,omitempty"`
 	// Unproven is true until a scheduled job has succeeded in a run of this generation's version. It opens no wave meanwhile.
 	Unproven bool `cbor:"33,keyasint,omitempty"`
-	// LastDown is when the reporter last found the app with no healthy instance, outside a rollout or a
+	// LastDown is when the app last came back from having no healthy instance, outside a rollout or a
 	// restart, in Unix seconds. So a report that replaces another hides no outage.
 	LastDown int64 `cbor:"154,keyasint,omitempty"`
 	// Flapping is true while an instance keeps losing its health after it is proven, even if it is healthy just now.
