@@ -10,6 +10,8 @@ const (
 	// WarnNoMachine and WarnFewMachines go by the machines, labels and runtimes that were last reported.
 	WarnNoMachine   WarningKind = "no-machine"
 	WarnFewMachines WarningKind = "too-few-machines"
+	// WarnProcessor is of a release that is built for none of a cluster's machines. A dry run has it only if the ground has the release.
+	WarnProcessor WarningKind = "wrong-processor"
 	// WarnOverride is of an override whose labels no cluster has.
 	WarnOverride WarningKind = "override-unmatched"
 	// WarnNeeded is of a removal or a rollback that takes away what another app uses.

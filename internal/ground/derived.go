@@ -3,7 +3,9 @@ package ground
 import (
 	"maps"
 	"slices"
+	"strings"
 
+	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/spec"
@@ -33,11 +35,22 @@ func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(clu
 }
 
 // markForeign tells each cluster of mixed processors which of them one of a deploy's releases is not built for.
+// It warns of each cluster that has no others.
 func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.Architectures) ledger.Submit {
 	if foreign == 0 {
 		return submit
 	}
 	clusters, _ := g.ledger.Targets(submit.Submission)
+	for _, cluster := range clusters {
+		site := g.ledger.Site(cluster)
+		if site == nil || submit.Submission.ReleaseFor(cluster) != id {
+			continue
+		}
+		if has := site.Report.Architectures; has != 0 && has&^foreign == 0 {
+			text := "the release is not built for linux/" + strings.Join(has.Names(), " or linux/")
+			submit.Warnings.Add(api.Warning{Kind: api.WarnProcessor, Message: text}, cluster)
+		}
+	}
 	return g.derive(submit, clusters, func(cluster string, derived *spec.Derived) {
 		if site := g.ledger.Site(cluster); site != nil && submit.Submission.ReleaseFor(cluster) == id && site.Report.Architectures&^foreign != 0 {
 			derived.Foreign = site.Report.Architectures & foreign

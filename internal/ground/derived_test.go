@@ -57,7 +57,7 @@ func TestOnlyAClusterOfMixedProcessorsIsToldWhichAreForeign(t *testing.T) {
 	}
 	g := s.leader().ground
 	g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return manifest, &store, nil }
-	for cluster, has := range map[string]spec.Architectures{"a": amd | arm, "b": amd} {
+	for cluster, has := range map[string]spec.Architectures{"a": amd | arm, "b": amd, "c": arm} {
 		body := message.Report{Epoch: 1, Index: 1, Machines: 3, Architectures: has}
 		g.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: cluster, Body: body}}, func(uint64, error) {})
 		s.Run(time.Minute)
@@ -69,5 +69,20 @@ func TestOnlyAClusterOfMixedProcessorsIsToldWhichAreForeign(t *testing.T) {
 		if got := saved.SpecOn(cluster).Derived; got != want {
 			t.Errorf("%s has %+v", cluster, got)
 		}
+	}
+
+	var warned []string
+	hear := func(saved api.Saved, _ error) {
+		for _, warning := range saved.Warnings {
+			if warning.Kind == api.WarnProcessor {
+				warned = append(warned, warning.Clusters...)
+			}
+		}
+	}
+	deploy.Targets = lt.On("a", "b", "c")
+	g.Try(lt.Admin, api.Trial{Submission: deploy}, hear)
+	g.Submit(lt.Admin, deploy, hear)
+	if s.Run(time.Minute); !slices.Equal(warned, []string{"c", "c"}) {
+		t.Errorf("a dry run and a deploy warn of the processors of %v", warned)
 	}
 }

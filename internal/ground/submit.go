@@ -65,7 +65,12 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 				done(api.Saved{}, err)
 				return
 			}
-			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
+			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
+				if err == nil {
+					saved.Warnings = append(saved.Warnings, submit.Warnings...)
+				}
+				done(saved, err)
+			}))
 		}
 		if submission.Action != api.Deploy {
 			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)
@@ -120,7 +125,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 			switch {
 			case refusal == nil:
 				quoted := g.view.For(caller).Quote(submission.App, draft)
-				quoted.Bases = guessed
+				quoted.Bases, quoted.Warnings = guessed, append(quoted.Warnings, submit.Warnings...)
 				g.foreseeRemoval(submission, withDearest(quoted, submit.Dearest), done)
 			case trial.Earnest:
 				submit.Refused = refusal

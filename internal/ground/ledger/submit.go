@@ -27,6 +27,8 @@ type Submit struct {
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
+	// Warnings are what the proposer found in the release, for its own answer.
+	Warnings api.Warnings `cbor:"-"`
 	// Further measures the submission's releases after the first.
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 }
