@@ -59,7 +59,7 @@ A view sees only the latest report, where a failed run that was followed by a go
 what is shown: when it heard of a failure that was already over. It is a remark, so 25c844c's replicas may drop it. The alert lasts 15 minutes.
 "Until it has been posted" was the first idea, but `alerts` and Prometheus would then never show it. A generation that failed and was
 replaced between contacts had the same hole, which no case covered. An outage that began and ended between two reports left
-no trace in either, so a report now repeats when its author last saw the app down. That is in the leader's memory: a log entry for each crash was not worth an alert.
+no trace in either, so a report now repeats when its author last saw the app down. That was at first in the leader's memory, which a power cut takes too; [tested/t-ops.md](tested/t-ops.md) has what replaced it.
 
 ## Causes, again
 "No younger than its symptom" let any old trouble explain every later crash: a replaced controller's problem never ends, and a machine

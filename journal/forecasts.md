@@ -31,7 +31,7 @@ after that arrival lacks the intent.
 ## Earlier patches speak only for their own size
 After one upgrade that changed a line, a new 3 MB file of random bytes was forecast at a small part of that, though the sample had it right
 and the list of dearest files said so. The ratio from earlier patches now covers at most twice the bytes of the largest of them, and may at most halve a
-sampled guess. A dry run has no sample, so a new file after equally large edits is still understated there.
+sampled guess. A dry run has no sample, so it counts in full whatever the release has grown by.
 
 ## Trials that remain
 Every ETA added a whole rolling upgrade to the latest report's time. With three replicas and `minHealthy: 10m` it was 20 minutes late for an install,

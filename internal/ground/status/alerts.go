@@ -241,7 +241,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		alert.Down = kind == api.AppDegraded && seen.Serving == 0
 		alert.Gist = gistOf(alert, pair.Shown.Status)
 		if kind == api.AppDegraded && !alert.Down && v.isRecent(pair.Shown.Trend.Outage) {
-			alert.Message, alert.Gist = alert.Message+"; "+pastOutage(pair).Message, alert.Gist+pastOutage(pair).Gist
+			alert.Message, alert.Gist = alert.Message+"; "+pastOutage(pair).Message, alert.Gist+"; "+pastOutage(pair).Gist
 		}
 		// A fix that is on its way does not make a failure old news.
 		if step.Generation > seen.Generation {

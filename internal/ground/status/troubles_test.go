@@ -91,6 +91,11 @@ func TestAnAlertsGistChangesWhenThereIsMoreToTell(t *testing.T) {
 	failing := func(failures uint64) sight {
 		return sight{status: message.AppStatus{Generation: 1, State: message.Running, Runs: message.Runs{Count: 9, Failures: failures, Failing: true}}}
 	}
+	wasDown := func(healthy int) sight {
+		status := serving(healthy, "")
+		status.LastDown = 1
+		return sight{status: status}
+	}
 	problems := func(problems ...string) sight { return sight{message.Report{Problems: problems}, serving(3, "")} }
 	for name, c := range map[string]struct {
 		before, after sight
@@ -99,6 +104,7 @@ func TestAnAlertsGistChangesWhenThereIsMoreToTell(t *testing.T) {
 		"the last instance goes": {sight{status: serving(2, "")}, sight{status: serving(0, "")}, true},
 		"one comes back":         {sight{status: serving(0, "")}, sight{status: serving(1, "")}, true},
 		"the cause ends":         {sight{message.Report{Down: message.Bitmap{1}}, serving(2, "")}, sight{status: serving(2, "")}, true},
+		"all are back":           {wasDown(2), wasDown(3), true},
 		"a second problem":       {problems("x"), problems("x", "y"), true},
 		"another run fails":      {failing(1), failing(2), true},
 		"other last words":       {sight{status: serving(2, "pid 7 died")}, sight{status: serving(2, "pid 8 died")}, false},
