@@ -30,3 +30,6 @@ What is still poor:
 Nothing was timed beside BBR on real processes. Of the ten outside cases on real bearers, six pass. The others need a second bearer, TLS, an alert for a mute link, and a status budget that follows the rate.
 
 The work changed hands before it was written up, so the options that were tried for the window's rules, and their numbers, are lost.
+
+## What the draws found
+Three seeds in ten now put every site on IP, with routers, blocked UDP and a download where a cluster can call out. The first 500 found one fault (187, saved). Two of a cluster's controllers answered at once, each answer counted as a new leader, and each new leader was called at once: ten million callbacks. A change of leader now waits one retry since the last call. Three leaders on the link's own rig did not reproduce it, so the saved case is its only test.

@@ -200,6 +200,13 @@ func (w *path) restart() {
 	}
 }
 
+// newLeader is for another process at the peer, perhaps of another release.
+func (w *path) newLeader() {
+	w.lapse()
+	w.unanswered = 0
+	w.calling.Within(0)
+}
+
 func (w *path) send(e errand) {
 	e.made = w.loop.Elapsed()
 	w.errands = append(w.errands[max(len(w.errands)+1-maxErrands, 0):], e)
@@ -242,8 +249,12 @@ func (w *path) nextCall() time.Duration {
 	if w.unanswered > 0 {
 		return w.lastCall + max(min((w.lastCall-w.firstCall)/4, keepalive), w.retry())
 	}
-	if !w.confirmed {
+	if !w.confirmed && w.lastCall == 0 {
 		return 0
+	}
+	// Two replicas that both think they lead answer each call twice, and each answer makes the address lapse.
+	if !w.confirmed {
+		return w.lastCall + w.retry()
 	}
 	quiet := min(w.spoke, r.heard)
 	due := quiet + min(max(quiet-w.worked, firstKeepalive)*2-firstKeepalive+w.timing.Jitter, keepalive)

@@ -213,7 +213,7 @@ func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.
 	}
 	if p.ip {
 		if before != nil && before != p.receiver.current {
-			p.path.restart() // another process leads there, perhaps of another release
+			p.path.newLeader()
 		}
 		p.path.heard(run, end, from, fresh, arrived)
 	}

@@ -50,6 +50,14 @@ type cluster struct {
 
 // New draws the case of a seed.
 func New(seed uint64) (*Case, error) {
+	c, err := drawOverRadios(seed)
+	if err != nil {
+		return nil, err
+	}
+	return c, drawNetworks(c)
+}
+
+func drawOverRadios(seed uint64) (*Case, error) {
 	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}}
 	name := fmt.Sprint("drawn-", seed)
 	if seed%2 == 1 {
