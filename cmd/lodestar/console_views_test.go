@@ -203,4 +203,9 @@ func TestConsoleDeploysAKubernetesApp(t *testing.T) {
 	if pods := k.Pods(); len(pods) != 2 {
 		t.Errorf("%d pods run", len(pods))
 	}
+	b.press("Remove")
+	b.fill("mars", " ")
+	b.sees("In Kubernetes on mars", "Deployment web", "Keeps: PersistentVolumeClaim data")
+	b.fill("Delete its data too", " ")
+	b.until(`/Deletes: .*PersistentVolumeClaim data/.test(document.querySelector('.forecast').innerText)`)
 }

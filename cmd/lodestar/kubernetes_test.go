@@ -41,7 +41,14 @@ func TestARemovalWaitsForItsHookUntilItIsAbandoned(t *testing.T) {
 	if live := k.Get(claim); live == nil || live.Deleting() {
 		t.Fatal("the claim went without its backup")
 	}
-	o.settles(3, 0, "remove", "shop", "--purge", "--abandon")
+	uid := k.Get(claim).UID()
+	o.settles(3, 0, "rollback", "shop", "--abandon")
+	o.says(0, "called it off", "history", "shop", "-o", "json")
+	if live := k.Get(claim); live.UID() != uid || live.Deleting() {
+		t.Fatal("the claim went although its purge was called off")
+	}
+	o.run(0, "remove", "shop", "--cluster", "mars", "--purge")
+	o.settles(5, 0, "remove", "shop", "--purge", "--abandon")
 	k.Await("the claim to go", func() bool { return k.Get(claim) == nil })
 }
 

@@ -151,7 +151,8 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 		c.touchUsers(a)
 		c.reporter.changed(false)
 	}
-	if status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
+	saysOther := status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || status.Unpruned != s.Unpruned
+	if saysOther || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
 		c.reporter.changed(false)
 	}
 	if status.Flapping != s.Flapping {

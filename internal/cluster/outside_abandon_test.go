@@ -2,9 +2,11 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/message"
 )
 
@@ -28,12 +30,12 @@ func TestAnInstanceKnowsWhetherItsGenerationAbandons(t *testing.T) {
 	equal(t, "in one that supersedes it", s.instances(web)[0].Abandon, true)
 }
 
-func TestAnAbandonThatWaitsBehindARemovalCountsForIt(t *testing.T) {
+func TestAnAbandonThatWaitsBehindAStuckPurgeCallsItOff(t *testing.T) {
 	for _, next := range []message.Intent{{App: web, Generation: 3, Remove: true}, manifests(3, "b")} {
 		s := newSite(t, 1, 4)
 		s.install(manifests(1, "a"))
 		s.outside.down = true // as if its hook failed
-		s.send(message.Intent{App: web, Generation: 2, Remove: true})
+		s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
 		s.Run(time.Hour)
 		next.Abandon, next.Paused = true, true
 		s.deploy(next)
@@ -42,6 +44,32 @@ func TestAnAbandonThatWaitsBehindARemovalCountsForIt(t *testing.T) {
 		next.Paused, next.Revision = false, 1
 		s.send(next)
 		s.expect(3, map[bool]message.State{true: message.Removed, false: message.Running}[next.Remove])
+		equal(t, "whether the purge has failed", slices.ContainsFunc(s.status().Outcomes, func(o message.Outcome) bool {
+			return o.Generation == 2 && o.State == message.Failed
+		}), true)
+		equal(t, "whether it was done", slices.Contains(s.outside.withdrawals, "2 true"), false)
+	}
+}
+
+func TestARemovalInheritsNoAbandon(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.outside.down = true
+	skipped := manifests(2, "b")
+	skipped.Abandon = true
+	s.send(skipped) // without its release
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
+	s.Run(time.Hour)
+	equal(t, "the purge", fmt.Sprint(s.status().Generation, s.status().State), "3 rolling-out")
+}
+
+func TestStatusNamesWhatARunningAppCannotPrune(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	for _, c := range [][2]string{{"a Widget", "still to prune: a Widget"}, {"", ""}} {
+		s.machines[1].events(agent.Event{ID: s.instances(web)[0].ID, Healthy: true, Unpruned: c[0]})
+		s.Run(2 * lazyDelay)
+		equal(t, "its note", s.status().Note, c[1])
 	}
 }
 

@@ -36,6 +36,8 @@ func (r fakeWithdrawer) Withdraw(w agent.Withdrawal, done func(string, error)) {
 	err, o := errors.New("the API is down"), &r.site.outside
 	if !o.down || w.Abandon {
 		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(w.Generation, w.Data))
+	} else if w.Yields {
+		err = agent.ErrCalledOff
 	}
 	r.Process().Post(func() {
 		o.held = append(o.held, len(r.whole))

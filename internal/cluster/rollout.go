@@ -162,6 +162,9 @@ func (c *Controller) finish(a *tracked) {
 	left := app.Unreached{Generation: a.Record.Generation, Machines: c.view(a).Unreached()}
 	outlived, since := c.outlivedPurge(a), c.inForceSince(a, target)
 	c.change(a, func(r *app.Record) {
+		if r.Phase == app.Reverting && r.Note != "" && outlived != "" {
+			r.Note = truncate(r.WithCause(outlived), app.LongestNote)
+		}
 		r.Unreached, r.Note = left, cmp.Or(r.Note, outlived)
 		if r.Finish(c.now()); app.Scheduled(target) {
 			r.Scheduled, r.ScheduledBy = since, r.Generation

@@ -97,9 +97,21 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		}
 	}
 	if note == "" && r.Phase == app.Running {
-		note = unheard(v)
+		note = cmp.Or(unheard(v), unpruned(v))
+	} else if left := unpruned(v); note == "" && left != "" {
+		note = truncate(r.Note+"; "+left, app.LongestNote)
 	}
 	return note, stuck
+}
+
+// unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.
+func unpruned(v *place.View) string {
+	for _, s := range v.Present() {
+		if s.Unpruned != "" {
+			return "still to prune: " + s.Unpruned
+		}
+	}
+	return ""
 }
 
 // unheard names the machines that a settled generation has yet to take effect on.

@@ -61,6 +61,8 @@ type Event struct {
 	Refused bool
 	// Took is how long ago a check that failed began, if its runtime is a RemoteChecker.
 	Took time.Duration
+	// Unpruned is what earlier versions left in Kubernetes, and a healthy instance cannot delete.
+	Unpruned string
 	// Port is where the instance listens, if anywhere.
 	Port int
 }

@@ -40,8 +40,9 @@ type stored struct {
 	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
 	// Abandon is as in order.Order.
 	Abandon uint64 `cbor:"180,keyasint,omitempty"`
-	// Left is as in order.Slot.
-	Left string `cbor:"120,keyasint,omitempty"`
+	// Left and CalledOff are as in order.Slot.
+	Left      string `cbor:"120,keyasint,omitempty"`
+	CalledOff uint64 `cbor:"181,keyasint,omitempty"`
 	// OrderedBy is as in order.Slot.
 	OrderedBy uint64 `cbor:"13,keyasint,omitempty"`
 	// PurgedBy is the removal that Purge carries out.
@@ -113,8 +114,9 @@ type instance struct {
 	ending bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
-	// unchecked is as in order.Slot.
+	// unchecked and unpruned are as in order.Slot.
 	unchecked bool
+	unpruned  string
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
 }
@@ -172,7 +174,7 @@ func (s *slot) publish() {
 func (s *slot) status() order.Slot {
 	status := order.Slot{
 		App: s.app, Ack: s.ack, Generation: s.Generation, Settled: s.Settled, Busy: s.instance != nil || s.Withdrawal != nil || s.Purge || s.aside != nil,
-		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy, Left: s.Left,
+		Ask: s.launch.asking(), Failure: s.trial.failure, Hook: s.Hook, Ran: s.Ran, OrderedBy: s.OrderedBy, Left: s.Left, CalledOff: s.CalledOff,
 	}
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
@@ -183,6 +185,7 @@ func (s *slot) status() order.Slot {
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
+		status.Unpruned = s.instance.unpruned
 		if s.trial.proved && status.Phase == order.Unhealthy {
 			status.Sick = s.trial.problem
 		}
@@ -400,7 +403,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
 	started.Earlier = s.earlier
-	started.Abandon = s.Abandon >= started.Generation
+	started.Abandon = s.Abandon == started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.Version.ID == s.Settled.Good
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {

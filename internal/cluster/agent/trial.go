@@ -90,7 +90,7 @@ func (s *slot) hear(event Event) {
 		}
 		return
 	}
-	s.instance.port, s.instance.unchecked = event.Port, false
+	s.instance.port, s.instance.unchecked, s.instance.unpruned = event.Port, false, order.Brief(event.Unpruned)
 	if current && !event.Healthy && !s.trial.proved && s.instance.phase == order.Healthy {
 		s.trial.lapsed = true
 	}

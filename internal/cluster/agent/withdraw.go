@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"slices"
 
 	"lodestar/internal/cluster/order"
@@ -14,7 +15,7 @@ import (
 type Withdrawer interface {
 	Runtime
 	// Withdraw takes down what an app with no instance here left, unless a later generation has
-	// taken it over. After an error it is called again. left says what may have outlived it.
+	// taken it over. After any error but ErrCalledOff it is called again. left says what may have outlived it.
 	Withdraw(w Withdrawal, done func(left string, err error))
 	// Confirm says, perhaps again, that an instance's version is the last good one,
 	// so that no failure will need what earlier ones left.
@@ -29,9 +30,14 @@ type Withdrawal struct {
 	Data bool
 	// Undoes is set if it is no removal, but the end of an install that never was good.
 	Undoes bool
-	// Abandon has it go on without the app's hooks.
+	// Abandon is set if its own generation was submitted with --abandon.
 	Abandon bool
+	// Yields is set if a later one was. If it is stuck, it then ends with ErrCalledOff.
+	Yields bool
 }
+
+// ErrCalledOff ends a withdrawal that no machine will take any further.
+var ErrCalledOff = errors.New("it was called off")
 
 func (s *slot) stepConfirmation() {
 	if s.instance == nil || s.instance.version.ID != s.Settled.Good {
@@ -118,7 +124,9 @@ func (s *slot) stepWithdrawal() {
 		s.changed()
 	}
 	done := func(left string, err error) {
-		if s.withdrawalStuck = ""; err != nil {
+		if s.withdrawalStuck = ""; errors.Is(err, ErrCalledOff) {
+			s.CalledOff, s.edited = w.Generation, true
+		} else if err != nil {
 			s.withdrawalStuck = "cannot take the app down: " + err.Error()
 			s.agent.loop.Log().Warn("cannot take an app down", "app", s.app, "error", err)
 			s.agent.loop.After(s.agent.wall(refusalRetry), finish)
@@ -128,7 +136,7 @@ func (s *slot) stepWithdrawal() {
 		if s.Withdrawal == w {
 			if s.Withdrawal, s.edited = nil, true; w.Then != 0 {
 				s.Withdrawal = &withdrawal{Generation: w.Then}
-			} else if s.Left = order.Brief(left); w.Data {
+			} else if s.Left = order.Brief(left); w.Data && err == nil {
 				s.Outside = ""
 			}
 		}
@@ -136,7 +144,7 @@ func (s *slot) stepWithdrawal() {
 	}
 	s.withdrawing = true
 	if able {
-		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, Abandon: s.Abandon >= w.Generation}, done)
+		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, Abandon: s.Abandon == w.Generation, Yields: s.Abandon > w.Generation}, done)
 	} else { // the machine is no longer set up for it
 		done("", nil)
 	}

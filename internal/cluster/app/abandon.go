@@ -6,23 +6,22 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// noteAbandon comes before a generation leaves Waiting, with those that it supersedes.
-func (r *Record) noteAbandon(generation uint64) {
-	if slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
-		return w.Abandon && (w.Generation == generation || w.Generation < generation && isDue(w))
-	}) {
-		r.Abandoned = generation
+// noteAbandon comes before an intent leaves Waiting, with those that it supersedes.
+// A removal inherits no --abandon, since its own may cost data.
+func (r *Record) noteAbandon(intent message.Intent) {
+	inherits := !intent.Remove && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return w.Generation < intent.Generation && abandonsNow(w) })
+	if intent.Abandon || inherits {
+		r.Abandoned = intent.Generation
 	}
 }
 
-func isDue(w message.Intent) bool { return !w.Paused && w.NotBefore == 0 }
+func abandonsNow(w message.Intent) bool { return w.Abandon && !w.Paused && w.NotBefore == 0 }
 
-// Abandons is the newest generation that is to wait for no hook in Kubernetes. A removal
-// gives way to nothing, so an --abandon that waits behind one counts for that too.
+// Abandons is the generation that is to wait for nothing in Kubernetes. None begins during a removal,
+// so the machines hear early of one that waits behind it, and call the removal off if it is stuck.
 func (r *Record) Abandons() uint64 {
-	isUrged := slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return w.Abandon && isDue(w) })
-	if r.Phase == Removing && isUrged {
-		return r.Generation
+	if at := slices.IndexFunc(r.Waiting, abandonsNow); at >= 0 && r.Phase == Removing {
+		return r.Waiting[at].Generation
 	}
 	return r.Abandoned
 }

@@ -216,7 +216,7 @@ func (r *Record) conclude(o message.Outcome) {
 // Begin makes a waiting intent the current generation.
 func (r *Record) Begin(intent message.Intent, now int64) {
 	r.noteOutside(intent.Generation)
-	r.noteAbandon(intent.Generation)
+	r.noteAbandon(intent)
 	r.noteLeft()
 	untouched := !r.Behind() && (r.Phase == Running || r.Phase.TurnedBack() || r.NothingTried())
 	r.Protected = r.Phase.InProgress()

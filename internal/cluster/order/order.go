@@ -147,7 +147,7 @@ type Order struct {
 	WithdrawData bool `cbor:"71,keyasint,omitempty"`
 	// WithdrawUndoes says that nobody asked for a removal: there is no good version to go back to.
 	WithdrawUndoes bool `cbor:"72,keyasint,omitempty"`
-	// Abandon is the newest generation that is to wait for no hook in Kubernetes.
+	// Abandon is the newest generation that is to wait for no hook in Kubernetes, and for no removal that is stuck there.
 	Abandon uint64 `cbor:"180,keyasint,omitempty"`
 	// WithdrawRelease has the images of the removal's hooks.
 	WithdrawRelease digest.Sum `cbor:"110,keyasint,omitzero"`
@@ -296,6 +296,10 @@ type Slot struct {
 	// OrderedBy is the newest generation that ordered or permitted Version. A
 	// hook raises Generation past it.
 	OrderedBy uint64 `cbor:"20,keyasint,omitempty"`
+	// CalledOff is the last removal from Kubernetes that was stuck, and gave way to a later generation.
+	CalledOff uint64 `cbor:"181,keyasint,omitempty"`
+	// Unpruned is what earlier versions left in Kubernetes, and the instance cannot delete.
+	Unpruned string `cbor:"182,keyasint,omitempty"`
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
 	// Left says what data may have outlived Generation's purge, outside the machine.

@@ -29,16 +29,15 @@ func printRemovals(w io.Writer, targets []api.Target, submission api.Submission)
 				fmt.Fprintf(w, "  %-11s%s\n", what, plain(name))
 			}
 		}
-		first, last := "runs first", "runs last"
-		if submission.Abandon {
-			first, last = "skips", "skips"
-		}
-		list(first, removal.Before...)
+		list("runs first", removal.Before...)
 		list("deletes", removal.Deletes...)
 		if submission.Purge {
 			list("deletes", "any data that earlier generations or the app's operators have left")
 		}
-		list(last, removal.After...)
+		list("runs last", removal.After...)
+		if submission.Abandon && len(removal.Before)+len(removal.After) > 0 {
+			list("skips", "those hooks, if an earlier removal is stuck or was called off")
+		}
 		list("keeps", removal.Keeps...)
 		if removal.Unread != "" {
 			list("unknown", removal.Unread)

@@ -5,13 +5,16 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func TestAnAggregatedAPIThatIsDown(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"own": aReleaseThatBreaksItsOwnAPIIsTurnedBack, "dropping": aReleaseThatDropsAnUnservedObjectIsApplied,
+		"blip":     eachFailureToReadAnOwnerHasTheWholeTime,
 		"stranger": aClaimWhoseOwnerIsUnknownIsNeitherLostNorTaken, "unread": anObjectThatCannotBeReadHoldsUpNeitherHealthNorARemoval,
 	})
 }
@@ -68,7 +71,9 @@ func aReleaseThatDropsAnUnservedObjectIsApplied(m *machine) {
 	m.Confirm(id)
 	m.awaitArgument(1, "two")
 	m.Healthy(id)
+	m.Loop.Await(func() bool { return strings.Contains(m.Last[id].Unpruned, "Widget dropping/w") })
 	up()
+	m.Loop.Await(func() bool { return m.Last[id].Unpruned == "" })
 	m.k.Await("the pruning", func() bool { return !m.alive("dropping.example/widgets/w") })
 }
 
@@ -89,6 +94,25 @@ func aClaimWhoseOwnerIsUnknownIsNeitherLostNorTaken(m *machine) {
 	m.are(false, "ours.example/widgets/w", "configmaps/own")
 	live := m.get(claim)
 	m.equal("whether it is there, whether it is its own owner, and its label", []any{m.alive(claim), kube.Owns(live, live), owner(live)}, "[true true ]")
+}
+
+func eachFailureToReadAnOwnerHasTheWholeTime(m *machine) {
+	const waiting = "PersistentVolumeClaim blip/data"
+	theirs, down, up := m.widgets("blip.example")
+	m.byHand("blip.example/widgets/", "w", nil, kube.Object{"apiVersion": theirs.APIVersion, "kind": theirs.Kind})
+	m.byHand("persistentvolumeclaims", "data", nil, claimFields())
+	m.edit(theClaim, kube.Object{"metadata": kube.Object{"ownerReferences": ownedBy(m.get("blip.example/widgets/w"))}})
+	ours, _, _ := m.widgets("mine.example")
+	m.settle(1, object(ours.APIVersion, ours.Kind, ours.Name, ""))
+	// It may not delete its own, so it reads the other again at each check.
+	removal := m.limited("keeping", "* configmaps,persistentvolumeclaims", "get widgets").removal(2, false)
+	for range 2 {
+		down()
+		removal.skip(deadline).waits(waiting).skip(time.Second).waits(waiting)
+		up()
+		removal.until("its turn", func(p plan.Plan) bool { return len(p.Actions) > 0 })
+	}
+	m.equal("whether the claim was taken for untraceable", kube.Owns(m.get(theClaim), m.get(theClaim)), "false")
 }
 
 func anObjectThatCannotBeReadHoldsUpNeitherHealthNorARemoval(m *machine) {

@@ -66,6 +66,16 @@ func (d *driven) abandoning() *driven {
 	return d
 }
 
+func (d *driven) yielding() *driven {
+	d.desired.Yields = true
+	return d
+}
+
+func (d *driven) isCalledOff() {
+	d.m.t.Helper()
+	d.m.equal("whether it is called off", d.ends().CalledOff, "true")
+}
+
 func (d *driven) Write(ctx context.Context, write kube.Write) (kube.Object, error) {
 	d.before(write)
 	return d.server.Write(ctx, write)

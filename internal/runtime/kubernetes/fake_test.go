@@ -26,9 +26,9 @@ func newFake() *fake { return &fake{objects: map[kube.Ref]kube.Object{}} }
 
 var errFakeConflict = errors.Join(kube.ErrConflict, kube.ErrNotYet)
 
-func (f *fake) sorted() []kube.Object {
-	return slices.SortedFunc(maps.Values(f.objects), func(x, y kube.Object) int { return strings.Compare(x.Ref().String(), y.Ref().String()) })
-}
+func byRef(x, y kube.Object) int { return strings.Compare(x.Ref().String(), y.Ref().String()) }
+
+func (f *fake) sorted() []kube.Object { return slices.SortedFunc(maps.Values(f.objects), byRef) }
 
 func (f *fake) Namespace() (string, error) { return "default", nil }
 
@@ -45,12 +45,12 @@ func (f *fake) Get(_ context.Context, ref kube.Ref) (kube.Object, error) {
 
 func (f *fake) List(_ context.Context, kind kube.Ref, selector string) (found []kube.Object, _ error) {
 	key, value, _ := strings.Cut(selector, "=")
-	for _, object := range f.sorted() {
-		ref := object.Ref()
+	for ref, object := range f.objects {
 		if ref.Kind == kind.Kind && (kind.Namespace == "" || ref.Namespace == kind.Namespace) && object.Text("metadata", "labels", key) == value {
 			found = append(found, object)
 		}
 	}
+	slices.SortFunc(found, byRef)
 	return found, nil
 }
 

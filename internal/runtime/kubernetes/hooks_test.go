@@ -85,16 +85,19 @@ func aRemovalWaitsForItsHook(m *machine) {
 	purge.waits("it failed")
 	m.are(true, web, claim)
 	m.settle(3, chart...)
-	m.removal(4, true).abandoning().ends()
+	purge = m.removal(4, true).abandoning().waits("it failed") // that may have been for a required generation
+	m.are(true, web, claim)
+	purge.yielding().isCalledOff()
+	m.removal(5, true).abandoning().ends()
 	m.are(false, web, claim, "configmaps/lodestar.backup")
-	m.equal("what ran", m.k.Ran(m.app), "[setup web backup backup]")
+	m.equal("what ran", m.k.Ran(m.app), "[setup web backup backup backup]")
 }
 
 func aRemovalWaitsForItsHooksImage(m *machine) {
 	m.settle(1, object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), hook("backup", "pre-delete", ""))
 	m.stalls("out of reach", 2, object("v1", "Pod", "next", "spec: {containers: [{name: a, image: absent}]}")) // which has no such hook
 	m.Retain(nil)
-	m.removal(3, true).waits("ErrImagePull").skip(10 * deadline).waits("without --abandon")
+	m.removal(3, true).waits("ErrImagePull").skip(10 * deadline).waits("--abandon calls it off")
 	m.are(true, "persistentvolumeclaims/data")
 	other := m.other()
 	other.Lay(m.app, other.release(configMap("any")))

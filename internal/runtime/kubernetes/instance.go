@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,6 +60,11 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 	beside.Go(func() {
 		applog.Bound(ctx, r.LogPath(started.App, false), func(err error) { r.Warn("cannot bound a log", err) })
 	})
+	var unpruned string
+	emit := func(event agent.Event) {
+		event.Unpruned = unpruned
+		r.emit(event)
+	}
 	health.Watch(ctx, started, r.config.Loop.Speed(), func(context.Context) error {
 		c.desired.LastGood, c.desired.Images = desired.LastGood || confirmed(), r.pinned(started.App)
 		began := time.Now()
@@ -69,6 +75,9 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 		c.log.tell(last)
 		switch err := last.Verdict; {
 		case err == nil:
+			if unpruned = last.Left; last.Untidy != nil {
+				unpruned = strings.ToValidUTF8(plan.WithoutSecrets(last.Untidy.Error(), desired.Secrets), "?")
+			}
 			return nil
 		case errors.Is(err, kube.ErrNotYet):
 		case errors.Is(err, kube.ErrUnavailable) && c.memory.Begun: // until then its permit grows stale, so it ends
@@ -78,7 +87,7 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 			cancel()
 		}
 		return health.Timed{Cause: last.Verdict, Took: time.Duration(float64(time.Since(began)) * c.desired.Speed)}
-	}, r.emit)
+	}, emit)
 	if c.memory.Unfenced != nil { // it was stopped just after a write, which may have been late
 		c.desired.Stopped = true
 		c.settle(context.WithoutCancel(ctx))
@@ -100,7 +109,7 @@ func (c *converger) settle(ctx context.Context) plan.Plan {
 // Withdraw implements agent.Withdrawer.
 func (r *Runtime) Withdraw(w agent.Withdrawal, done func(string, error)) {
 	c := r.newConverger(plan.Desired{
-		App: w.App, Generation: w.Generation, Purge: w.Data, Rollback: w.Undoes, Abandon: w.Abandon && !w.Undoes,
+		App: w.App, Generation: w.Generation, Purge: w.Data, Rollback: w.Undoes, Abandon: w.Abandon && !w.Undoes, Yields: w.Yields,
 		Deadline: time.Duration(spec.DefaultApp().Rollout.Deadline),
 	}, io.Discard)
 	if tried := r.withdrawing[w.App]; tried != nil && tried.desired.Generation == w.Generation {
@@ -121,6 +130,8 @@ func (r *Runtime) Withdraw(w agent.Withdrawal, done func(string, error)) {
 		r.config.Loop.Post(func() {
 			if last.Verdict != nil {
 				r.withdrawing[w.App] = c
+			} else if last.CalledOff {
+				last.Verdict = agent.ErrCalledOff
 			}
 			done(last.Left, last.Verdict)
 		})

@@ -179,28 +179,36 @@ func TestAPlanConvergesWhereverItIsInterrupted(t *testing.T) {
 		if got := whole.objects[kube.Ref{APIVersion: "apps/v1", Kind: "Deployment", Namespace: "default", Name: "web"}].Number("spec", "replicas"); got != s.replicas {
 			t.Fatalf("%s leaves %d replicas", s.name, got)
 		}
-		for write, reached := 1, true; reached; write++ {
-			for way := range 3 { // a crash before a write is one after the write before
-				f, left, lands, crashes := start.clone(), write, way%2 == 0, way >= 2
-				c := f.converger(desired)
-				c.server = failing{f, &left, lands}
-				if c.check(t.Context()); crashes {
-					c = f.converger(desired)
-					c.desired.Holder = strings.Replace(desired.Holder, "first", "second", 1)
-				}
-				again, got := f.rest(t, c), f.state()
-				if reached = left <= 0; fmt.Sprint(again) != fmt.Sprint(verdict) || !slices.Equal(got, want) {
-					t.Fatalf("%s, at write %d (it lands: %v, and the agent crashes: %v): %v\nonly here: %s\nnot here: %s", s.name, write, lands, crashes, again, without(got, want), without(want, got))
-				}
-			}
-			if !reached {
-				t.Logf("%s: %d writes", s.name, write-1)
-			}
-		}
+		before := start
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			interruptEachWrite(t, before, desired, verdict, want)
+		})
 		start = whole
 	}
 	if left := fmt.Sprint(slices.Collect(maps.Keys(start.objects))); len(start.objects) != 2 || !strings.Contains(fmt.Sprint(start.state()), "data:map[a:theirs]") {
 		t.Errorf("want only the Namespace, and the ConfigMap as it was handed over; got %s", left)
+	}
+}
+
+func interruptEachWrite(t *testing.T, start *fake, desired plan.Desired, verdict error, want []string) {
+	for write, reached := 1, true; reached; write++ {
+		for way := range 3 { // a crash before a write is one after the write before
+			f, left, lands, crashes := start.clone(), write, way%2 == 0, way >= 2
+			c := f.converger(desired)
+			c.server = failing{f, &left, lands}
+			if c.check(t.Context()); crashes {
+				c = f.converger(desired)
+				c.desired.Holder = strings.Replace(desired.Holder, "first", "second", 1)
+			}
+			again, got := f.rest(t, c), f.state()
+			if reached = left <= 0; fmt.Sprint(again) != fmt.Sprint(verdict) || !slices.Equal(got, want) {
+				t.Fatalf("at write %d (it lands: %v, and the agent crashes: %v): %v\nonly here: %s\nnot here: %s", write, lands, crashes, again, without(got, want), without(want, got))
+			}
+		}
+		if !reached {
+			t.Logf("%d writes", write-1)
+		}
 	}
 }
 

@@ -2,13 +2,14 @@ package kubernetes
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"lodestar/internal/runtime/kube"
 )
 
 func TestAnObjectThatCannotBeRead(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"converted": aRevertReachesTheOperatorOfAnUnreadableObject})
+	inNamespaces(t, map[string]func(*machine){"revoked": aCheckInAnOutageIsNotHeldAgainstTheRelease, "converted": aRevertReachesTheOperatorOfAnUnreadableObject})
 }
 
 func aRevertReachesTheOperatorOfAnUnreadableObject(m *machine) {
@@ -33,4 +34,13 @@ func aRevertReachesTheOperatorOfAnUnreadableObject(m *machine) {
 	m.awaitArgument(1, "one")
 	convert(kube.Object{"strategy": "None", "webhook": nil})
 	m.Healthy(id)
+}
+
+func aCheckInAnOutageIsNotHeldAgainstTheRelease(m *machine) {
+	on := m.limited("revoked", "* configmaps")
+	id := on.start(1, configMap("web"))
+	on.Healthy(id)
+	m.k.Send(http.MethodDelete, m.path("serviceaccounts/revoked"), kube.Object{})
+	on.Loop.Await(func() bool { return strings.Contains(on.Last[id].Problem, "Unauthorized") })
+	m.equal("whether the check was refused, and the instance has ended", []bool{on.Last[id].Refused, on.Last[id].Exited}, "[true false]")
 }

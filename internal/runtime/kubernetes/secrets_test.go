@@ -11,7 +11,9 @@ import (
 )
 
 func TestSecretsInLastWords(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"own": ownSecretsAreMasked, "removal": aRemovalsHookIsMasked, "unlisted": aSecretWithNoListIsMaskedWhole})
+	inNamespaces(t, map[string]func(*machine){
+		"own": ownSecretsAreMasked, "removal": aRemovalsHookIsMasked, "unlisted": aSecretWithNoListIsMaskedWhole, "stuck": theStatusOfAStuckRemovalIsMasked,
+	})
 }
 
 // sealLastWords makes part of what a broken container says a secret, and another part a plain variable.
@@ -41,6 +43,13 @@ func aRemovalsHookIsMasked(m *machine) {
 	settleWithBrokenRemoval(m)
 	m.withdraw(2, false)
 	m.stored("panic: ***")
+	m.are(false, theWorkload, "batch/jobs/undo", "configmaps/lodestar.removal")
+}
+
+func theStatusOfAStuckRemovalIsMasked(m *machine) {
+	m.sealLastWords()
+	m.settle(1, job("backup", kubetest.Broken, "helm.sh/hook: pre-delete", ""))
+	m.removal(2, false).waits("panic: ***")
 }
 
 func aSecretWithNoListIsMaskedWhole(m *machine) {

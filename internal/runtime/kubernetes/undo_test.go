@@ -157,7 +157,7 @@ func aFinalizerKeepsOnlyWhatMayRunIt(m *machine) {
 	revert.until("readiness", func(p plan.Plan) bool { return p.Verdict == nil })
 	m.are(false, widget, "apps/deployments/web", "apps/deployments/front", "networking.k8s.io/networkpolicies/deny")
 	m.are(true, "apps/deployments/operator", rbac+"/rolebindings/operator")
-	revert.skip(deadline).ends()
+	m.equal("what it goes on without", revert.skip(deadline).ends().Left, "Widget finalizer/w")
 	m.are(false, "apps/deployments/operator", rbac+"/rolebindings/operator")
 	removal := m.removal(3, false).waits("it is being deleted")
 	m.equal("what a removal says", removal.skip(deadline).ends().Left, "Kubernetes could not yet delete Widget finalizer/w")

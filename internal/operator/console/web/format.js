@@ -55,6 +55,8 @@ const remedies = [
   ['waive it with --abandon', 'tick “Waive required generations”'],
   ['rollback --abandon waives it', 'roll back with “Waive required generations” ticked'],
   ['unless --abandon waives it', 'unless “Waive required generations” is ticked'],
+  ['unless a later --abandon calls it off', 'unless a later generation with “Waive required generations” ticked calls it off'],
+  ['unless --abandon gives it up', 'unless “Waive required generations” is ticked'],
   ['roll back with --to, ', 'roll back to a generation of the history, '],
   ['roll back with --to ', 'roll back to generation '],
   ['run `lodestar login --sso`', 'sign on again'],

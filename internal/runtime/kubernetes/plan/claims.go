@@ -100,7 +100,7 @@ func (p *planner) listOwnSetsClaims(manifest kube.Object) error {
 func (p *planner) keepOwnedClaims(doomed kube.Object) error {
 	mayOwnData := isCustom(doomed.Ref())
 	waived := func(err error) bool {
-		return errors.Is(err, kube.ErrForbidden) && (p.Purge || p.Abandon && p.isRemoval())
+		return errors.Is(err, kube.ErrForbidden) && (p.Purge || p.isForced())
 	}
 	claims, err := p.list(claimKind, doomed.Ref().Namespace, "")
 	if waived(err) || errors.Is(err, kube.ErrForbidden) && !mayOwnData {

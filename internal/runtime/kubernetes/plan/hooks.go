@@ -77,7 +77,7 @@ func (p *planner) runHooks(event string) error {
 		case err == nil:
 			p.inv.finish(event)
 		case event == preDelete && !change.Back:
-			return notYet("without --abandon, it waits for %w", err)
+			return fmt.Errorf("unless a later --abandon calls it off, it waits for %w", err)
 		case change.isNew() && isLasting(err):
 			change.Failure = WithoutSecrets(err.Error(), p.Secrets)
 		case change.isNew():

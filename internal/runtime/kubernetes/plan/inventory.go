@@ -29,6 +29,8 @@ type inventory struct {
 	// Reverted is the last generation that has ended with a revert to these objects. The
 	// removal by one that had taken the app to another runtime may still be under way.
 	Reverted uint64 `json:"reverted,omitempty"`
+	// CalledOff is a removal that was stuck, and gave way. It stays until the app has a last good version again, or is removed.
+	CalledOff uint64 `json:"calledOff,omitempty"`
 	// HandedOver are the objects that the app did not make. A rollback gives them back,
 	// where it would prune others. Adopted are those that nothing may delete yet, since
 	// the version that they were handed to may still fail.

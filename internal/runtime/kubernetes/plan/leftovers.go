@@ -16,11 +16,8 @@ var namedAsASets = regexp.MustCompile(`.-.+-\d+$`)
 // leftovers says what has outlived a removal against its purpose. No inventory lists the
 // claims of a set that was deleted before they were seen, so a person has to decide on those.
 func (p *planner) leftovers() string {
-	var parts, names []string
-	for _, ref := range p.lingering {
-		names = append(names, ref.String())
-	}
-	if len(names) > 0 {
+	var parts []string
+	if names := namesOf(p.lingering); len(names) > 0 {
 		parts = append(parts, "Kubernetes could not yet delete "+few(names))
 	}
 	if p.Purge {
@@ -31,6 +28,16 @@ func (p *planner) leftovers() string {
 		}
 	}
 	return strings.Join(parts, "; ")
+}
+
+// unpruned names what a running version has gone on without.
+func (p *planner) unpruned() string { return few(append(namesOf(p.lingering), p.inUse...)) }
+
+func namesOf(refs []kube.Ref) (names []string) {
+	for _, ref := range refs {
+		names = append(names, ref.String())
+	}
+	return names
 }
 
 func few(names []string) string {

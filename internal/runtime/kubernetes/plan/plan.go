@@ -40,8 +40,10 @@ type Desired struct {
 	Stopped bool
 	// Purge has a removal delete the data too.
 	Purge bool
-	// Abandon is an operator's word that no earlier hook, and no delete hook, is to be waited for.
+	// Abandon is an operator's word that no earlier generation's hook is to be waited for.
 	Abandon bool
+	// Yields is set for a removal that is to be called off if it is stuck, since a later generation has --abandon.
+	Yields bool
 
 	// Deadline is the rollout's, in the fleet's time, which runs Speed times as fast as the wall's.
 	Deadline time.Duration
@@ -114,8 +116,10 @@ type Plan struct {
 	Persists bool
 	// Troubles are what ails the pods of the first unready object. Notes are for the log, each once.
 	Troubles, Notes []string
-	// Left names what has outlived a removal that is over.
+	// Left names what a ready version could not prune, or what has outlived a removal that is over.
 	Left string
+	// CalledOff is set if a removal is over without having been done.
+	CalledOff bool
 }
 
 // ErrOvertaken ends an instance whose app is no longer its own.
@@ -132,6 +136,8 @@ type planner struct {
 	want release
 	// lingering are the custom objects and running hooks that pruning does not wait for.
 	lingering []kube.Ref
+	// inUse says which objects pruning leaves to their users.
+	inUse []string
 }
 
 // Make plans the next writes.

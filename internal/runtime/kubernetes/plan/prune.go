@@ -104,6 +104,7 @@ func (p *planner) whyStays(live kube.Object, pass *pruning) (string, error) {
 	}
 	user, found, err := p.userOf(live)
 	if found {
+		p.inUse = append(p.inUse, fmt.Sprintf("%v, which %v still uses", live.Ref(), user))
 		return fmt.Sprintf(", which %v still uses", user), err
 	}
 	return "", err

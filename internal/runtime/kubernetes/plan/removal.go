@@ -43,7 +43,7 @@ func (p *planner) storeDeleteHooks() error {
 // loadDeleteHooks points them at this machine for the images that it has. The one that stored them may be down.
 func (p *planner) loadDeleteHooks() error {
 	ref := p.removalRef()
-	if !lists(p.inv.Objects, ref) || p.Abandon { // the account may have no right to Secrets
+	if !lists(p.inv.Objects, ref) || p.isForced() { // the account may have no right to Secrets
 		return nil
 	}
 	secret, err := p.own(ref)
@@ -52,7 +52,7 @@ func (p *planner) loadDeleteHooks() error {
 	}
 	var stored removal
 	if err := decodeKey(secret, removalKey, &stored); err != nil {
-		return fmt.Errorf("%v has the delete hooks, and is damaged: %w; remove --abandon goes on without them", ref, err)
+		return fmt.Errorf("%v has the delete hooks, and is damaged: %w; another remove with --abandon goes on without them", ref, err)
 	}
 	p.want.hooks, p.Deadline = stored.Hooks, stored.Deadline
 	for _, hook := range stored.Hooks {
@@ -67,41 +67,89 @@ func (p *planner) loadDeleteHooks() error {
 
 // remove is the plan for nothing, which is Helm's uninstall.
 func (p *planner) remove() error {
-	v := p.inv
-	if v.Generation > p.Generation || v.Reverted >= p.Generation {
+	switch v := p.inv; {
+	case v.CalledOff == p.Generation:
+		p.out.CalledOff, p.out.Left = true, "it was stuck, and a later --abandon called it off; what it had not deleted stays in Kubernetes"
 		return nil
-	}
-	if v.exists() {
-		if err := p.loadDeleteHooks(); err != nil {
+	case v.Generation > p.Generation || v.Reverted >= p.Generation:
+		return nil
+	case v.CalledOff != 0 && p.Rollback: // the site took it for an install, and to undo that would finish the removal without its hook
+		p.out.Left = "its objects stay in Kubernetes, since their removal was called off"
+		return nil
+	case v.exists():
+		if err := p.takeDown(); err != nil {
 			return err
-		}
-		v.beginRemoval(p.Desired)
-		// The app's own webhooks go first, unless a hook that may fail is yet to find the app whole.
-		if (v.Change.Back || v.Change.isDone(preDelete) || len(p.hooksOf(preDelete)) == 0) && p.undoAdmission() {
-			return errAdmission
-		}
-		if err := p.dismantle(); err != nil || len(v.Objects) > 0 {
-			if p.save(); err != nil {
-				return err
-			}
-		} else {
-			p.do("", kube.DeleteUnchanged(v.stored))
 		}
 	}
 	p.out.Left = p.leftovers()
 	return nil
 }
 
+// isForced reports whether a removal goes on without its hooks, and whatever claims it cannot see. --abandon also
+// waives a required generation, so it means that only after another removal of the app was stuck.
+func (p *planner) isForced() bool { return p.isRemoval() && p.Abandon && p.inv.CalledOff != 0 }
+
+func (p *planner) takeDown() error {
+	v, err := p.inv, p.loadDeleteHooks()
+	if v.beginRemoval(p.Desired); p.isForced() { // other machines may be at the same removal, and not have been told
+		v.finish(preDelete)
+		v.finish(postDelete)
+	}
+	if err == nil {
+		// The app's own webhooks go first, unless a hook that may fail is yet to find the app whole.
+		if (v.Change.Back || v.Change.isDone(preDelete) || len(p.hooksOf(preDelete)) == 0) && p.undoAdmission() {
+			return errAdmission
+		}
+		err = p.finishHooks()
+	}
+	var isStuck bool
+	if err != nil {
+		isStuck = p.waited("the removal's hooks") > p.patience() || isLasting(err)
+		err = kube.NotYet(err) // a hook that has failed runs again
+	} else {
+		err = p.dismantle()
+		isStuck = p.waited("the removal") > p.WallDeadline() || isLasting(err)
+	}
+	switch {
+	case err == nil && len(v.Objects) == 0:
+		p.do("", kube.DeleteUnchanged(v.stored))
+		return nil
+	case err != nil && isStuck && p.Yields:
+		err = p.callOff(err)
+	}
+	p.save()
+	return err
+}
+
+// callOff takes the place of a removal's other writes. A hook that was left open might yet take the app apart.
+func (p *planner) callOff(why error) error {
+	p.note("calling the removal off: %v", why)
+	p.out.Actions, p.Abandon = nil, true
+	if err := p.awaitHooks(); err != nil {
+		return err
+	}
+	// Reverted stops a machine that hears of the removal only later, even one of release 25c844c.
+	p.inv.CalledOff, p.inv.Reverted = p.Generation, p.Generation
+	return notYet("it is being called off")
+}
+
+// finishHooks is nil once a removal may begin to delete.
+func (p *planner) finishHooks() error {
+	// What undoes an install leaves a hook that is at work, and does not wait for it.
+	if err := p.runHooks(preDelete); err != nil || p.inv.Good == nil || p.inv.Change.Back {
+		return err
+	}
+	return p.awaitHooks()
+}
+
 func (v *inventory) beginRemoval(d Desired) {
-	wasHeld, undoes := v.Holder != "", d.Rollback || v.Generation == d.Generation
-	if v.pass(d.Generation, ""); wasHeld {
+	wasHeld, undoes := v.Holder != "", !d.Purge && (d.Rollback || v.Generation == d.Generation)
+	// The app has run on since a removal was called off, so what that one's hooks did is out of date.
+	startsAfresh := wasHeld || v.CalledOff == v.Generation
+	if v.pass(d.Generation, ""); startsAfresh {
 		v.Change = change{Run: fmt.Sprint("removal ", d.Generation), Back: undoes}
 	} else if d.Purge {
 		v.Change.Back = false
-	}
-	if d.Abandon { // other machines may be at the same removal, and not have been told
-		v.finish(preDelete)
-		v.finish(postDelete)
 	}
 	if wasHeld && undoes {
 		v.Adopted, v.Marks = slices.Clone(v.HandedOver), slices.DeleteFunc(v.Marks, mark.isReady)
@@ -112,15 +160,6 @@ func (p *planner) dismantle() error {
 	v := p.inv
 	prune := func(due func(kube.Ref, kube.Object) bool) error {
 		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !kube.IsData(live)) && due(ref, live) }})
-	}
-	if err := p.runHooks(preDelete); err != nil {
-		return err
-	}
-	// What undoes an install leaves a hook that is at work, and does not wait for it.
-	if v.Good != nil && !v.Change.Back {
-		if err := p.awaitHooks(); err != nil {
-			return err
-		}
 	}
 	v.Good, v.Scales, v.Taken = nil, map[string]int64{}, map[string]int64{}
 	if err := p.restoreMarks(); err != nil {
@@ -140,6 +179,6 @@ func (p *planner) dismantle() error {
 		return err
 	}
 	// The data that is left is the app's own, so a later install that fails does not give it away, and a purge finds it.
-	v.HandedOver = slices.DeleteFunc(v.HandedOver, kube.HoldsData)
+	v.HandedOver, v.CalledOff = slices.DeleteFunc(v.HandedOver, kube.HoldsData), 0
 	return nil
 }

@@ -113,6 +113,7 @@ func (p *planner) converge() error {
 	p.out.Actions, p.out.Untidy = append(pruning, p.out.Actions...), untidy
 	if verdict == nil {
 		p.forgetScales()
+		p.out.Left = p.unpruned()
 	}
 	return verdict
 }
@@ -130,7 +131,9 @@ func (p *planner) conclude(unready error) error {
 	if err := sum(p.storeDeleteHooks(), each(p.want.objects, p.listOwnSetsClaims)); err != nil {
 		return kube.NotYet(err)
 	}
-	p.inv.succeed()
+	if p.inv.succeed(); p.LastGood {
+		p.inv.CalledOff = 0
+	}
 	return nil
 }
 

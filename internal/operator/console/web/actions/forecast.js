@@ -53,6 +53,17 @@ const cautions = (app, {name, waits, withdraws, release}) => [
   release && !withdraws && live.apps.get(app)?.get(name)?.desired.removal && 'installs the app again, after its removal',
 ].filter(Boolean).map(text => ({name, text}));
 
+// removals says what a removal would do in Kubernetes, once for all the clusters on which that is the same.
+const removals = clusters => [...Map.groupBy(clusters.filter(target => target.removal), target => JSON.stringify(target.removal)).values()].map(same => {
+  const {name, removal} = same[0], lists = {'Runs first': removal.before, 'Deletes': removal.deletes, 'Runs last': removal.after, 'Keeps': removal.keeps};
+  return [
+    h('h3', `In Kubernetes on ${names(same.map(target => target.name))}`),
+    h('p.muted', `By the manifests of generation ${removal.generation}. To delete its data also takes any that earlier generations or the app’s operators have left.`),
+    Object.entries(lists).map(([what, objects]) => objects && fold(`${name} ${what}`, objects, 12, shown => h('p', h('b', `${what}: `), shown.join(', ')))),
+    removal.unread && h('p', warning(`What it deletes is unknown: ${removal.unread}.`)),
+  ];
+});
+
 function forecast({app, generation, clusters, warnings}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
@@ -70,6 +81,7 @@ function forecast({app, generation, clusters, warnings}) {
     })),
     [...Map.groupBy(clusters.flatMap(target => cautions(app, target)), caution => caution.text)].map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`))),
     warnings?.map(({clusters: where, message}) => h('p', warning(sentence(`${where ? `on ${names(where)}: ` : ''}${inConsoleWords(message)}.`)))),
+    removals(clusters),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
     clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),
     delays.length === 0 ? h('p.muted', 'It delays no other release that you may see.') : [
