@@ -130,7 +130,9 @@ func (c *commander) giveAsCrew(command usage.Command) {
 	decisive := command.Verb == usage.Revert || command.Verb == usage.Adopt || command.Verb == usage.Discard
 	done := func(err error) {
 		if err == nil {
-			given.To = c.now()
+			if given.To = c.now(); command.Verb == usage.Retire { // it may be enlisted again before the next look
+				c.witnessRetirement(command.Clusters[0], command.Machine)
+			}
 		} else if decisive && !errors.Is(err, cluster.ErrNotLeader) && !strings.Contains(err.Error(), "ask again") {
 			given.To, given.Refusal = c.now(), err.Error()
 		} // any other may have been recorded by some keepers, and take effect yet

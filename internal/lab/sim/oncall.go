@@ -64,7 +64,9 @@ func (c *commander) look(cluster string) {
 		if last := len(looks) - 1; last >= 0 && looks[last].To >= c.now()-stride && looks[last].String() == look.String() {
 			looks[last].To = c.now()
 		} else {
-			c.witnessRetirements(cluster, look)
+			for _, machine := range report.Retired.Members() {
+				c.witnessRetirement(cluster, machine)
+			}
 			looks = append(looks, look)
 		}
 	}
@@ -83,12 +85,13 @@ func (c *commander) noteSuccess(row api.Status) {
 	}
 }
 
-// witnessRetirements tells the check of the rosters which machines are rightly no keepers.
-func (c *commander) witnessRetirements(cluster string, look usage.Look) {
-	for _, machine := range look.Report.Retired.Members() {
-		if !slices.ContainsFunc(c.Looks[cluster], func(earlier usage.Look) bool { return earlier.Report.Retired.Has(machine) }) {
-			c.witness(record.Event{Kind: record.Retired, T: record.Seconds(c.now()), Cluster: cluster, Machine: machine})
-		}
+// witnessRetirement tells the check of the rosters that a machine may rightly be no keeper from now on.
+func (c *commander) witnessRetirement(cluster string, machine int) {
+	same := func(e record.Event) bool {
+		return e.Kind == record.Retired && e.Cluster == cluster && e.Machine == machine
+	}
+	if !slices.ContainsFunc(c.log.Events(), same) {
+		c.witness(record.Event{Kind: record.Retired, T: record.Seconds(c.now()), Cluster: cluster, Machine: machine})
 	}
 }
 
@@ -117,7 +120,7 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 		}
 	}
 	for _, doubt := range report.Doubts {
-		if doubt.Kind == message.DataMissing {
+		if doubt.Kind != message.DataRival {
 			crew(usage.Discard, doubt.App, doubt.Machine)
 		} else if doubt.Machine == c.lastHome(cluster, doubt, report.Doubts) {
 			crew(usage.Adopt, doubt.App, doubt.Machine)

@@ -23,8 +23,7 @@ func (p *placement) checkMachines() {
 			return l.Report.Retired.Has(process.Machine) || l.Report.Drained.Has(process.Machine) && !settings.Stateful
 		}
 		looks := p.looksAround(t-lookEvery, t)
-		enlisted := slices.ContainsFunc(p.site.given(t, Enlist), func(g *Given) bool { return g.Machine == process.Machine && (!g.Crew || g.To > t-2*lookEvery) })
-		if len(looks) > 0 && looks[0].From < t-orderTime && len(only(looks, excused)) == len(looks) && !enlisted {
+		if len(looks) > 0 && looks[0].From < t-orderTime && len(only(looks, excused)) == len(looks) && !p.justEnlisted(process.Machine, t) {
 			p.broke(score.Ordered, t, "%v started, which is drained or retired", process)
 		}
 		sharesPort := func(o *Process) bool {
@@ -108,7 +107,8 @@ func (p *placement) checkRestarts() {
 			s := l.app(p.app)
 			return s.Generation != process.Generation || s.State != message.Running
 		}
-		if len(looks) == 0 || slices.ContainsFunc(looks, changing) {
+		// A machine that is enlisted just after it was drained or retired gets its instance back.
+		if len(looks) == 0 || slices.ContainsFunc(looks, changing) || p.justEnlisted(process.Machine, t) {
 			continue
 		}
 		if p.holdAt(old.Stopped) != nil && len(p.given(t, Adopt)) == 0 {

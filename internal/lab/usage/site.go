@@ -132,3 +132,8 @@ func (s *site) mayHaveRetired(machine int, from, to time.Duration) bool {
 	return slices.ContainsFunc(s.given(to, Retire), asked) ||
 		slices.ContainsFunc(s.looksAround(from, to), func(l Look) bool { return l.Report.Retired.Has(machine) })
 }
+
+// justEnlisted reports whether a machine may have been enlisted between the looks before some time.
+func (s *site) justEnlisted(machine int, t time.Duration) bool {
+	return slices.ContainsFunc(s.given(t, Enlist), func(g *Given) bool { return g.Machine == machine && (!g.Crew || g.To > t-2*lookEvery) })
+}
