@@ -136,4 +136,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What the testers found](testers.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Testing everyday use on a machine](tested/t-machines.md)
+- [Testing Kubernetes, and calling a removal off](tested/t-kube.md)
 - [Testing alerts, waves, forecasts and waivers](tested/t-ops.md)

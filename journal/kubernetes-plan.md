@@ -78,10 +78,9 @@ Each by itself, one run of 999: without the list in `readTogether`, a restart, a
 - Go on past an error in a loop over objects (`each`, `sum`), or each read costs a round of its own.
 
 Known, and not built:
-- A removal that waits for its hook holds up later generations, and `--abandon` then lets its purge go on with no backup. No command calls a removal off. On a site of 25c844c, `--abandon` does not reach Kubernetes.
-- What cannot be pruned shows in `logs`, not in `status`, while the app runs.
+- On a site of 25c844c, `--abandon` does not reach Kubernetes.
 - A revert prunes a failed release's RoleBinding under its hook that still runs.
 - A rollback or a revert is never refused, so it can take others' fields. The log says so.
 - An object that 25c844c applied has no `lodestar/fields` until this version has applied it once, as it does when it starts.
-- `remove --dry-run` reads one generation's manifests, not the inventory. The console does not show it.
+- `remove --dry-run` reads one generation's manifests, not the inventory.
 - Items that others removed from a handed-over object's list come back with it.

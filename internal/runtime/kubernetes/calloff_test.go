@@ -11,7 +11,7 @@ import (
 func TestARemovalIsCalledOffOnlyIfItIsStuck(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"failed": aPurgeThatIsCalledOffNeverResumes, "hung": aHungDeleteHookHasItsTimeFirst, "sound": aSoundPurgeYieldsToNothing,
-		"again": theNextRemovalRunsEveryHookAgain, "blind": aRemovalThatLacksARightYields,
+		"again": theNextRemovalRunsEveryHookAgain, "blind": aRemovalThatLacksARightYields, "restarted": aPurgeIsNeverTakenForTheUndoingOfAnInstall,
 	})
 }
 
@@ -89,4 +89,10 @@ func aRemovalThatLacksARightYields(m *machine) {
 	m.are(true, widget)
 	blind.removal(3, false).abandoning().ends()
 	m.are(false, widget)
+}
+
+func aPurgeIsNeverTakenForTheUndoingOfAnInstall(m *machine) {
+	m.settle(2, backedUp("one", kubetest.Broken)...)
+	m.removal(2, true).waits("it failed").skip(deadline / 2).waits("it failed")
+	m.are(true, theWorkload, theClaim)
 }

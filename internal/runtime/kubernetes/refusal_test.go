@@ -12,7 +12,8 @@ import (
 
 func TestWhatIsRefusedBeforeTheFirstWrite(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
-		"twins": twoManifestsForOneObjectAreRefused, "wrong": aWrongManifestIsRefusedBeforeTheMigration,
+		"operated": anOperatorsFieldIsNotTakenByTheReleaseThatDefinesItsKind,
+		"twins":    twoManifestsForOneObjectAreRefused, "wrong": aWrongManifestIsRefusedBeforeTheMigration,
 		"adopted-pod": aSetMayNotAdoptThePodBeforeIt, "adopted-set": aDeploymentMayNotAdoptASet,
 		"taken-field": aFieldThatIsSomeoneElsesIsNotTaken, "shared-field": aRevertLeavesAFieldThatItShared, "by-hand": aChangeByHandLastsUntilTheNextVersion,
 		"unfit": aChangeThatDoesNotFitDropsNothingOfOthers, "handed": aRevertReturnsWhatAHandedOverObjectHad, "items": whatOthersAddToAListOutlivesItsReturn,
@@ -180,4 +181,14 @@ func whatOthersAddToAListOutlivesItsReturn(m *machine) {
 		got = append(got, container["name"], container["args"], container["env"])
 	}
 	m.equal("the containers", got, "[web [theirs] [map[name:THEIRS value:b]] theirs <nil> <nil>]")
+}
+
+func anOperatorsFieldIsNotTakenByTheReleaseThatDefinesItsKind(m *machine) {
+	release := func(fields string) []string {
+		return []string{definition("operated.example", served("v1", "storage: true")), object("operated.example/v1", "Widget", "w", "spec: {"+fields+"}")}
+	}
+	m.settle(1, release("size: 1")...)
+	m.edit("operated.example/widgets/w", kube.Object{"spec": kube.Object{"mode": "auto"}})
+	m.refuses("it would lose spec.mode", 2, release("size: 2, mode: fast")...)
+	m.settle(3, release("size: 2")...)
 }

@@ -28,16 +28,18 @@ func (p *planner) vet() error {
 func (p *planner) vetObject(object kube.Object) error {
 	ref := object.Ref()
 	live, err := p.own(ref)
+	isRedefined := isCustom(ref) && p.definitionOf(ref) != nil // the server has yet to get the schema that it is to fit
 	switch {
 	case errors.Is(err, kube.ErrNotYet) && lists(p.inv.Objects, ref): // the release's workloads may mend what serves it
 		return nil
 	case err != nil:
 		return err
-	case isCustom(ref) && p.definitionOf(ref) != nil, isHook(object) && (live != nil || !p.willRun(object)):
+	case isRedefined && live == nil, isHook(object) && (live != nil || !p.willRun(object)):
 		return nil
 	}
 	_, err = p.apart(func() error { return p.change(p.stamped(object), live) })
-	isOwnFault := errors.Is(err, kube.ErrUnfit) || errors.Is(err, kube.ErrMalformed) || errors.Is(err, errOthersField)
+	isWrong := errors.Is(err, kube.ErrUnfit) || errors.Is(err, kube.ErrMalformed)
+	isOwnFault := isWrong && !isRedefined || errors.Is(err, errOthersField)
 	if isOwnFault || errors.Is(err, kube.ErrConflict) { // a dry run that someone's write has crossed shows nothing
 		return err
 	}
