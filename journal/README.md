@@ -118,6 +118,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Status that went back](seeds-status.md)
 - [What the checker allows](allowances.md)
 - [Flipping bits, and upgrading in the simulator](widest-seeds.md)
+- [Drawing every key and command](drawn-commands.md)
 - [Checking the ground's answers without a search](linearizability.md)
 - [A lab of real processes](real-lab.md)
 - [Real processes against the simulator](many-machines.md)
