@@ -27,6 +27,8 @@ type bearer struct {
 	// planned is the plan's rate, unless that is the real one.
 	planned int64
 	metered bool
+	// mute is for a ship that echoes no challenge, like one that runs release 25c844c.
+	mute bool
 	// shore and ship are the two sites' routers.
 	shore, ship emulator.IPSite
 	weather     emulator.Weather
@@ -64,6 +66,9 @@ func (b bearer) start(t testing.TB) *voyage {
 	b.becomes(0, b.rate, b.roundTrip)
 	b.shore.Node, b.ship.Node, b.weather.Actual = ground, relay, append(b.weather.Actual, changes...)
 	b.weather.IP = []emulator.IPSite{b.shore, b.ship}
+	if b.mute {
+		b.weather.IP = b.weather.IP[:1]
+	}
 	b.weather.Links = []emulator.LinkWeather{{Loss: b.loss, Burst: cmp.Or(b.burst, 1/(1-b.loss)), Queue: cmp.Or(b.queue, 200*time.Millisecond)}}
 	return embark(newRig(t, 1, s, b.weather))
 }

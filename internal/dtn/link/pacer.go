@@ -77,7 +77,7 @@ type pacer struct {
 	measured      bool
 	yield         float64 // when the pace is not too high
 
-	bytes  int64
+	bytes  int64 // with their copies, as rate is
 	busy   time.Duration
 	gauges []gauged
 	since  uint64 // the first datagram at this rate

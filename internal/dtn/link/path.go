@@ -26,6 +26,8 @@ const (
 	brokenOff = time.Second
 	// lapseCalls must go unanswered, for answerSlack, before an address is in doubt.
 	lapseCalls = 3
+	// isolatedAfter, a wall time, is how long a site's leader calls in vain before another replica tries.
+	isolatedAfter = 2 * time.Minute
 	// maxStrangers bounds the new addresses that are being challenged at once.
 	maxStrangers = 8
 	// maxCalls bounds the calls whose echoes are still taken, and maxErrands what waits to leave.
@@ -306,6 +308,24 @@ func (w *path) call(now time.Duration) {
 	if w.unanswered >= lapseCalls && now-w.firstCall > answerSlack {
 		w.lapse()
 	}
+	if w.isolated(now) {
+		w.sender.setIgnored(ignoredAfter)
+	}
 	w.unanswered, w.lastCall = w.unanswered+1, now
 	w.send(errand{status: &status{challenge: true, poll: w.awaitsTally()}, to: to})
+}
+
+// isolated reports whether this computer's own way out may be broken. Behind NAT its siblings
+// hear nothing that it misses, so they cannot find it deaf. The ground is left out, since it
+// would change leaders under its operators whenever its only neighbour is off.
+func (w *path) isolated(now time.Duration) bool {
+	if w.self == w.ground || now-w.firstCall < w.fleetTime(isolatedAfter) {
+		return false
+	}
+	for _, other := range w.peers {
+		if other.receiver.heard > now-w.fleetTime(isolatedAfter) {
+			return false
+		}
+	}
+	return true
 }

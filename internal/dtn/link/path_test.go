@@ -82,3 +82,34 @@ func TestAShipIsFoundAgainOnceUDPPasses(t *testing.T) {
 		t.Errorf("a minute after the block, a notice took %v", took)
 	}
 }
+
+func TestALinkThatSendsCopiesFindsItsRealRate(t *testing.T) {
+	const rate = 4 * mbit
+	for _, planned := range []int64{rate / 4, rate * 2} {
+		v := bearer{rate: rate, planned: planned, roundTrip: leo, queue: 5 * time.Second, mute: true}.start(t)
+		v.deliver(link.Routine, 100e6)
+		took, cost := v.deliver(link.Routine, 50e6)
+		if used := 50e6 * cost / took.Seconds() / rate; cost < 3 || cost > 3.5 || used < 0.8 {
+			t.Errorf("planned at %d B/s, it sent %.2f times its size, and used %.0f%% of the link", planned, cost, 100*used)
+		}
+	}
+}
+
+// Behind NAT no sibling hears what the leader misses, so only a turn can show whether the fault is the leader's.
+func TestAShipsLeaderThatNobodyAnswersLetsAnotherTry(t *testing.T) {
+	for outage, want := range map[time.Duration]bool{time.Minute: false, 5 * time.Minute: true} {
+		b := bearer{rate: 2 * mbit, roundTrip: leo, ship: nat}
+		b.ship.NoUDP = []emulator.Spell{{Start: time.Minute, End: time.Minute + outage}}
+		v := b.start(t)
+		var ship, shore bool
+		v.ship[0].links.Start(watching{v.ship[0], &ship})
+		v.shore[0].links.Start(watching{v.shore[0], &shore})
+		if v.Run(outage); ship != want || shore {
+			t.Errorf("after %v, the ship would give way: %v, and the ground: %v", outage, ship, shore)
+		}
+		v.latency(v.ship[0], v.shore[0], ground)
+		if v.Run(time.Minute); ship {
+			t.Errorf("after %v, it would still give way once it is answered", outage)
+		}
+	}
+}

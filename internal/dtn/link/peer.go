@@ -188,7 +188,7 @@ func (p *peer) transmit(run *Run, account *int64) {
 	}
 	p.train += run.Count
 	takes := p.timeFor(bytes) + 1
-	p.free, p.pacer.busy, p.pacer.bytes = p.free+takes, p.pacer.busy+takes, p.pacer.bytes+bytes
+	p.free, p.pacer.busy, p.pacer.bytes = p.free+takes, p.pacer.busy+takes, p.pacer.bytes+bytes*p.path.copies()
 	p.emit(run, p.path.destinations())
 }
 
