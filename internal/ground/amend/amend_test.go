@@ -161,3 +161,35 @@ func TestARepeatingPlanGoesOnUntilTheNextBegins(t *testing.T) {
 		t.Errorf("%v, %q", err, draft.Changes)
 	}
 }
+
+func TestAMergeWithAnotherEpochLeavesNoneToAssume(t *testing.T) {
+	_, charter := fleet(t)
+	later := epoch.Add(time.Hour)
+	charter.Plan = windows(t, "1 2 0 3600, 1 2 3600 9999").Encode()
+	for _, merged := range []time.Time{epoch, later} {
+		_, last, err := amend.ReadPlan(api.NewPlan{File: planText(0, "1 2"), Merge: true, Epoch: merged}, charter, epoch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		// This may be an edit of either file.
+		_, _, err = amend.ReadPlan(api.NewPlan{File: planText(0, "1 2")}, charter, last)
+		if refused := strings.Contains(fmt.Sprint(err), "--epoch"); refused != merged.Equal(later) {
+			t.Errorf("after a merge at %v: %v", merged, err)
+		}
+	}
+}
+
+func TestALinkChangesFromWhereItsContactsFirstDiffer(t *testing.T) {
+	for file, want := range map[string]string{
+		"2 3 600 610, 2 3 700 800": "hobart to davis: 4 contacts added and 1 dropped, from 2030-01-01T00:10:10Z",
+		"2 3 600 1200":             "hobart to davis: 2 contacts added and 1 dropped, from 2030-01-01T00:15:00Z",
+		"2 3 600 900":              "no contact of the next 30 days changes",
+	} {
+		sites, charter := fleet(t)
+		charter.Plan = windows(t, "1 2 0 900, 2 1 0 900, 2 3 0 900, 3 2 0 900").Encode()
+		draft, err := amend.Plan(sites, charter, windows(t, file), true, epoch.Add(time.Minute))
+		if err != nil || !slices.Equal(draft.Changes, []string{want}) || len(draft.Warnings) > 0 {
+			t.Errorf("%s: %q, %q, %v", file, draft.Changes, draft.Warnings, err)
+		}
+	}
+}

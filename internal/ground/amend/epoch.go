@@ -10,6 +10,10 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
+// mixedEpochs is the last epoch of a plan that was merged from files with different ones.
+// No contact begins that early, so a file that counts from it is no edit of the plan.
+var mixedEpochs = contact.Dawn
+
 // ReadPlan parses a plan file. If no epoch is given, its relative times count
 // from the last plan's, provided that it is an edit of that plan. A file that has
 // no start in common with it could mean either epoch, and is refused.
@@ -19,6 +23,9 @@ func ReadPlan(input api.NewPlan, charter message.Charter, last time.Time) (plan 
 	}
 	if plan, err = contact.Parse(input.Name, input.File, epoch); err != nil {
 		return nil, epoch, api.Errorf(api.Invalid, "%v", err)
+	}
+	if input.Merge && !epoch.Equal(last) {
+		return plan, mixedEpochs, nil
 	}
 	if !input.Epoch.IsZero() {
 		return plan, epoch, nil
@@ -36,6 +43,9 @@ func ReadPlan(input api.NewPlan, charter message.Charter, last time.Time) (plan 
 	}
 	if later, err := contact.Parse(input.Name, input.File, epoch.Add(time.Second)); err == nil && bytes.Equal(later.Encode(), plan.Encode()) {
 		return plan, epoch, nil // it has no relative times
+	}
+	if last.Equal(mixedEpochs) {
+		return nil, epoch, api.Errorf(api.Invalid, "%s has relative times, and the plan is merged from files with different epochs; say what they count from with --epoch", input.Name)
 	}
 	return nil, epoch, api.Errorf(api.Invalid, "%s has relative times, and is no edit of the present plan; say what they count from with --epoch (the last was %s)", input.Name, stamp(last))
 }

@@ -156,14 +156,24 @@ func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference
 			balance[window{c.Link(), max(c.Start.UnixMilli(), now.UnixMilli()), c.End.UnixMilli(), c.Rate, c.Delay}] += sign
 		}
 	}
-	differences := map[contact.Link]difference{}
+	// A contact that is cut short or split is the same until then, so a link
+	// changes from the first start or end that only one of the plans has.
+	edges := map[window]int{}
 	for w, sign := range balance {
-		if sign == 0 {
-			continue
+		edges[window{w.link, w.start, 0, w.rate, w.delay}] += sign
+		edges[window{w.link, w.end, 0, w.rate, w.delay}] -= sign
+	}
+	differences := map[contact.Link]difference{}
+	for edge, sign := range edges {
+		if sign != 0 {
+			differences[edge.link] = difference{first: earlier(differences[edge.link].first, time.UnixMilli(edge.start))}
 		}
-		d := differences[w.link]
-		d.added, d.dropped, d.first = d.added+max(sign, 0), d.dropped+max(-sign, 0), earlier(d.first, time.UnixMilli(w.start))
-		differences[w.link] = d
+	}
+	for w, sign := range balance {
+		if d, differs := differences[w.link]; differs {
+			d.added, d.dropped = d.added+max(sign, 0), d.dropped+max(-sign, 0)
+			differences[w.link] = d
+		}
 	}
 	return differences
 }
