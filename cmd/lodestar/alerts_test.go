@@ -166,8 +166,9 @@ func TestConsoleAddsAndRemovesAWebhook(t *testing.T) {
 	b.sees("No one is told")
 }
 
-func TestALedgerThatDiffersRaisesAnAlert(t *testing.T) {
-	t.Parallel()
+// newStationThatDiffers has a third replica whose ledger lacks a pair.
+func newStationThatDiffers(t *testing.T) *station {
+	t.Helper()
 	s := newStation(t)
 	s.run("deploy --cluster mars -f "+writeApp(t, 1), 0)
 	s.awaitReplicas("the deploy on every replica", func(replicas []api.Replica) bool {
@@ -190,6 +191,12 @@ func TestALedgerThatDiffersRaisesAnAlert(t *testing.T) {
 		t.Fatal(err, change)
 	}
 	s.startGround(2)
+	return s
+}
+
+func TestALedgerThatDiffersRaisesAnAlert(t *testing.T) {
+	t.Parallel()
+	s := newStationThatDiffers(t)
 	eventually(t, "the alert", func() bool {
 		return slices.ContainsFunc(must(s.client().Alerts(t.Context())), func(a api.Alert) bool { return a.Key() == "replica-differs/ground/2" })
 	})

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -66,9 +68,17 @@ func TestConsoleReinstallsARemovedAppOnlyWhenToldTo(t *testing.T) {
 	b.fill("moon", " ")
 	b.sees("On moon it installs the app again")
 	b.confirm("Close")
+	b.press("Roll back to this")
+	b.ticked("mars")
+	b.confirm("Roll back")
+	for _, row := range must(client.Status(t.Context(), api.Query{})) {
+		if want := map[string]api.Action{"mars": api.Rollback, "moon": api.Remove}[row.Cluster]; row.Desired.Action != want {
+			t.Errorf("%s is to %s", row.Cluster, row.Desired.Action)
+		}
+	}
 
 	s.run("remove hello --cluster mars --at 2100-01-01T00:00:00Z", 0)
-	b.sees("Waiting 4")
+	b.sees("Waiting 5")
 	b.visit("apps?apps=team=flight")
 	b.sees("1 app on 2 clusters")
 }
@@ -147,4 +157,73 @@ func TestConsoleWarnsOfAStuckRequiredGenerationAndWaivesIt(t *testing.T) {
 	b.press("Waive what it waits for")
 	b.confirm("Waive")
 	b.sees("Succeeded on moon")
+}
+
+func TestConsoleShowsAReplicaThatDiffers(t *testing.T) {
+	t.Parallel()
+	b := newStationThatDiffers(t).console()
+	b.goTo("f", "Fleet")
+	b.sees("ground/2 ▲ Unhealthy", "ledger differs", "ground/0 ✓ Healthy", "ground/1 ✓ Healthy")
+}
+
+func TestConsoleShowsAWaitingAppAsOverdueOnceItsClusterIsSilent(t *testing.T) {
+	t.Parallel()
+	s := newRelayedStation(t, 0)
+	relay := start(t, nil, "relay", "--config", s.config("relay/hub"))
+	s.startMoon()
+	staged := tinyDeploy(t, s.client(), "later", "one", "mars")
+	staged.Targets, staged.NotBefore = api.Targets{Clusters: []string{"moon"}}, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
+	must(s.client().Submit(t.Context(), staged))
+	s.run("deploy --cluster moon -f "+script(t, "exec sleep 600", "  needs: {later: 2}\n"), 0)
+	b := s.console()
+	b.visit("apps?clusters=moon")
+	const waiting = `[...document.querySelectorAll('.cell.waiting%s')].filter(cell => cell.title.includes('it was waiting')).length === 2`
+	b.until(fmt.Sprintf(waiting, ":not(.overdue)"))
+	relay.kill()
+	b.until(fmt.Sprintf(waiting, ".overdue"))
+	for _, app := range []string{"later", "hello"} {
+		s.run("status --cluster moon "+app, 0, "waiting", "OVERDUE")
+	}
+	b.visit("app?name=hello")
+	b.sees("Waiting 1", "waiting to begin", "overdue")
+}
+
+func TestConsoleNamesEveryClusterOfSharedCargoThatTheViewerMaySee(t *testing.T) {
+	t.Parallel()
+	s := newRelayedStation(t, 250_000)
+	tinyDeploy(t, s.client(), "hello", "one", "moon", "mars")
+	for _, clusters := range []string{"mars,moon", "mars", "moon"} {
+		t.Run(clusters, func(t *testing.T) {
+			viewer := s.with()
+			viewer.t = t
+			b := viewer.with("LODESTAR_TOKEN=" + viewer.run("token create "+strings.ReplaceAll(clusters, ",", "-")+"-viewer --role viewer --cluster "+clusters, 0)).console()
+			b.visit("contacts?hours=72&links=booked")
+			const uplink = `document.querySelector('.contact[title^="ground → hub"]')`
+			b.until(uplink)
+			evaluate[bool](b, uplink+`.click(), true`)
+			b.until(fmt.Sprintf(`[...document.querySelectorAll('dialog tbody a')].map(link => link.innerText).join() === %q`, "hello,"+clusters))
+		})
+	}
+}
+
+func TestConsoleShowsTheNewTimesOfWhatAPromotionPasses(t *testing.T) {
+	t.Parallel()
+	s := newRelayedStation(t, 5_000_000)
+	client := s.client()
+	for _, app := range []string{"first", "second"} {
+		noise := make([]byte, 1<<20)
+		_, _ = rand.Read(noise)
+		tinyDeploy(t, client, app, string(noise), "moon")
+	}
+	b := s.console()
+	b.goTo("q", "Queue")
+	timeOf := func(app string) string {
+		return fmt.Sprintf(`Date.parse([...document.querySelectorAll('tbody tr')].find(row => row.innerText.startsWith(%q))?.querySelector('time')?.dateTime)`, app)
+	}
+	b.until(timeOf("first") + " < " + timeOf("second"))
+	before := evaluate[int64](b, timeOf("first"))
+	b.press("Promote second on moon")
+	b.confirm("Change priority")
+	// The promotion does not touch the first app's row, and sends 10 s of bytes ahead of it.
+	b.until(fmt.Sprintf("%s < %s && %[2]s > %d", timeOf("second"), timeOf("first"), before+5000))
 }

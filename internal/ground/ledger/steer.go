@@ -163,6 +163,11 @@ func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Erro
 			}
 		}
 	}
+	// The audit log keeps no labels, and takes an order that names no cluster to be for all.
+	withApp := slices.DeleteFunc(clusters, func(cluster string) bool { return app.pairs[cluster] == nil })
+	if len(order.Targets.Labels) > 0 && len(withApp) > 0 {
+		order.Targets = api.Targets{Clusters: withApp}
+	}
 	return nil
 }
 

@@ -34,13 +34,13 @@ func (v View) Alerts() ([]api.Alert, error) {
 		current.troubles[index] = v.Group.TroubleOf(index)
 	}
 	if known := v.alerts; !known.found || known.applied != current.applied || known.troubles != current.troubles {
-		current.alerts = v.findAlerts(current.troubles)
+		current.alerts = v.unrestricted().findAlerts(current.troubles)
 		*v.alerts = current
 	}
 	alerts := []api.Alert{}
 	for _, alert := range v.alerts.alerts {
 		if v.sees(alert.App, alert.Cluster) {
-			alerts = append(alerts, alert)
+			alerts = append(alerts, v.seenAlert(alert))
 		}
 	}
 	return alerts, nil
@@ -325,6 +325,9 @@ func (v View) failedCanary(pair *ledger.Pair, step ledger.Step) string {
 	generation, _ := v.Ledger.Generation(pair.App, step.Generation)
 	progress := v.Ledger.Progress(pair.App, generation)
 	for _, cluster := range slices.Concat(progress.Failed, progress.Ailing) {
+		if !v.sees(pair.App, cluster) {
+			continue
+		}
 		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && (hasTrouble(canary, api.RolloutFailed) || v.lacksInstances(canary) || v.jobFails(canary)) {
 			return pairName(pair.App, cluster)
 		}

@@ -49,6 +49,7 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		for i, cargo := range entry.Cargo {
 			entry.Cargo[i].Also = sharers[[4]string{from, to, cargo.App, cargo.Cluster}]
 		}
+		entry.Cargo = v.seenCargo(entry.Cargo)
 		if survey, strays := v.Network.Survey(planned.Link()); strays {
 			entry.Real = realLink(survey, planned)
 		}
@@ -61,8 +62,7 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 // sharers has Cargo.Also by sender, receiver, app and cluster.
 func (v View) sharers() map[[4]string][]string {
 	sharers := map[[4]string][]string{}
-	queue, _ := v.Queue()
-	for _, link := range queue {
+	for _, link := range v.backlogs() {
 		for _, cargo := range link.Cargo {
 			sharers[[4]string{link.From, link.To, cargo.App, cargo.Cluster}] = cargo.Also
 		}
@@ -72,9 +72,10 @@ func (v View) sharers() map[[4]string][]string {
 
 // seesLink is false if either end is a cluster that the caller may not see.
 func (v View) seesLink(link contact.Link) bool {
-	hidden := func(site string) bool { return !v.Ledger.Fleet().IsBare(site) && !v.sees("", site) }
-	return !hidden(v.name(link.From)) && !hidden(v.name(link.To))
+	return v.seesSite(v.name(link.From)) && v.seesSite(v.name(link.To))
 }
+
+func (v View) seesSite(site string) bool { return v.Ledger.Fleet().IsBare(site) || v.sees("", site) }
 
 func realLink(s contact.Survey, planned contact.Contact) *api.RealLink {
 	link := &api.RealLink{Planned: s.Planned, Kept: s.Kept, Unplanned: s.Unplanned, LateSeconds: int64(s.Late)}
@@ -109,7 +110,7 @@ func Windows(plan *contact.Plan, from, until time.Time) func(yield func(contact.
 	}
 }
 
-// stow adds what the caller may see of a load to a list, and counts all of it.
+// stow adds a load to a list, and counts it.
 func (v View) stow(list []api.Cargo, load []schedule.Cargo) (_ []api.Cargo, bytes int64) {
 	places := map[ledger.Change]int{}
 	for at, cargo := range list {
@@ -121,7 +122,7 @@ func (v View) stow(list []api.Cargo, load []schedule.Cargo) (_ []api.Cargo, byte
 		pair := ledger.Change{Cluster: cluster, App: cargo.App}
 		if at, listed := places[pair]; listed {
 			list[at].Bytes += cargo.Bytes
-		} else if v.sees(cargo.App, cluster) {
+		} else {
 			places[pair] = len(list)
 			list = append(list, api.Cargo{App: cargo.App, Cluster: cluster, Priority: cargo.Priority.String(), Bytes: cargo.Bytes})
 		}

@@ -36,7 +36,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return "paused", true
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-		if reason, halted = waveReason(generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 {
+		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 {
 			reason += "; its wave may have opened without the ground"
 		}
 		return reason, halted
@@ -124,22 +124,22 @@ func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
 	return ""
 }
 
-func waveReason(generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
+func (v View) waveReason(app string, generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
 	switch waves := generation.Waves; {
 	case len(progress.Failed) > 0:
-		return api.HaltedWave + "it failed on " + strings.Join(progress.Failed, ", "), true
+		return api.HaltedWave + "it failed on " + v.canaries(app, progress.Failed), true
 	case len(progress.Ailing) > 0 && len(progress.TakenBack) == 0:
-		return api.HaltedWave + "it was last seen unhealthy on " + strings.Join(progress.Ailing, ", "), true
+		return api.HaltedWave + "it was last seen unhealthy on " + v.canaries(app, progress.Ailing), true
 	case len(progress.TakenBack) > 0:
-		return api.HaltedWave + "an operator took it back on " + strings.Join(progress.TakenBack, ", "), true
+		return api.HaltedWave + "an operator took it back on " + v.canaries(app, progress.TakenBack), true
 	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
-		return api.HaltedWave + "a newer generation superseded it on " + strings.Join(progress.Skipped, ", "), true
+		return api.HaltedWave + "a newer generation superseded it on " + v.canaries(app, progress.Skipped), true
 	case !progress.Proven && len(progress.Silent) == 0:
-		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", strings.Join(progress.Retired, ", "), waves.Open+1), true
+		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", v.canaries(app, progress.Retired), waves.Open+1), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
 	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent):
-		return "it waits for a successful run on " + strings.Join(progress.Unproven, ", "), false
+		return "it waits for a successful run on " + v.canaries(app, progress.Unproven), false
 	}
-	return "an earlier wave has not reported success on " + strings.Join(progress.Silent, ", "), false
+	return "an earlier wave has not reported success on " + v.canaries(app, progress.Silent), false
 }

@@ -11,11 +11,17 @@ import (
 
 // Queue lists the links that have a backlog, each in the order of sending.
 func (v View) Queue() ([]api.Backlog, error) {
+	queue := slices.DeleteFunc(v.backlogs(), func(link api.Backlog) bool { return !v.seesSite(link.From) || !v.seesSite(link.To) })
+	for i := range queue {
+		queue[i].Cargo = v.seenCargo(queue[i].Cargo)
+	}
+	return queue, nil
+}
+
+// backlogs is the whole queue, whoever asks.
+func (v View) backlogs() []api.Backlog {
 	queue, places := []api.Backlog{}, map[contact.Link]int{}
 	for _, load := range v.Network.Loads() {
-		if !v.seesLink(load.Contact.Link()) {
-			continue
-		}
 		opens := slices.MaxFunc([]time.Time{load.Contact.Start.UTC(), v.now}, time.Time.Compare)
 		at, known := places[load.Contact.Link()]
 		if !known {
@@ -30,7 +36,7 @@ func (v View) Queue() ([]api.Backlog, error) {
 	for v.share(queue) {
 	}
 	slices.SortFunc(queue, func(a, b api.Backlog) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
-	return queue, nil
+	return queue
 }
 
 // share names the further clusters that a link's cargo serves, and reports

@@ -21,3 +21,18 @@ func TestTheQueueLeavesOutLinksToOtherClusters(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedCargoIsShownToAViewerOfAnyClusterThatItServes(t *testing.T) {
+	r := newRelayed(t)
+	r.Submit(lt.Deploy(1, "a", "b"))
+	for _, hop := range [][3]contact.Node{{1, relayNode, 2}, {relayNode, 2, 2}, {relayNode, 3, 3}} {
+		window := contact.Contact{From: hop[0], To: hop[1], Start: r.began, End: r.began.Add(time.Hour), Rate: 400}
+		r.loads = append(r.loads, schedule.Load{Contact: window, Cargo: []schedule.Cargo{{Cluster: hop[2], App: lt.App, Bytes: 77}}})
+	}
+	for cluster, items := range map[string]int{"a": 1, "b": 1, "c": 0} {
+		queue, _ := r.view(viewerOf(lt.App, cluster)).Queue()
+		if uplink := queue[0].Cargo; len(uplink) != items || items > 0 && (uplink[0].Cluster != cluster || len(uplink[0].Also) > 0) {
+			t.Errorf("a viewer of %s is shown %+v", cluster, uplink)
+		}
+	}
+}

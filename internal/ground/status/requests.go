@@ -53,6 +53,9 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 		answer := api.Answer{Name: cluster}
 		if reply, ok := v.Ledger.Reply(sent.ID, cluster); ok {
 			answer.Time, answer.Problem, answer.Note = new(api.Unix(reply.Time)), reply.Problem, reply.Note
+			if sent.App == "" {
+				answer.Note = v.seenNote(reply.Note, cluster)
+			}
 			if reply.File != nil {
 				answer.File = new(fetched(*reply.File))
 			}

@@ -78,9 +78,10 @@ func (v View) shareGuesses(pairs []*ledger.Pair, alone bool) {
 }
 
 func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
+	all := v.unrestricted()
 	for _, pair := range pairs {
 		if v.shared.rows[pair] == nil {
-			v.shared.rows[pair] = &sharedRow{Status: v.judged(pair, v.row(pair))}
+			v.shared.rows[pair] = &sharedRow{Status: all.judged(pair, all.row(pair))}
 		}
 	}
 	if forecast {
@@ -88,7 +89,10 @@ func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
 	}
 	rows := make([]api.Status, len(pairs))
 	for i, pair := range pairs {
-		if rows[i] = v.shared.rows[pair].Status; forecast {
+		if rows[i] = v.shared.rows[pair].Status; v.mayHideCanaries(pair) {
+			rows[i] = v.judged(pair, v.row(pair))
+		}
+		if forecast {
 			rows[i].ETA = v.shared.rows[pair].eta
 		}
 		rows[i].Verdict.Actions = v.actions(rows[i])

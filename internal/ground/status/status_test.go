@@ -200,8 +200,13 @@ func TestAViewerSeesOnlyWhatItsRolesCover(t *testing.T) {
 	history, _ := narrow.History(lt.App, api.Page{})
 	clusters, _ := narrow.Clusters(api.Targets{})
 	audit, _ := narrow.Audit("", "", api.Page{})
-	if len(rows) != 1 || len(history[0].Clusters) != 1 || len(clusters) != 1 || len(audit.Entries) != 2 || len(audit.Entries[0].Clusters) != 1 {
+	if len(rows) != 1 || len(history[0].Clusters) != 1 || len(clusters) != 1 || len(audit.Entries) != 2 {
 		t.Errorf("%+v\n%+v\n%+v\n%+v", rows, history, clusters, audit)
+	}
+	for _, entry := range audit.Entries {
+		if entry.App != lt.App || !reflect.DeepEqual(entry.Clusters, []string{"a"}) {
+			t.Errorf("the viewer reads %+v", entry)
+		}
 	}
 	_, historyErr := narrow.History("other", api.Page{})
 	_, machinesErr := narrow.Machines("b")
