@@ -2,10 +2,13 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -221,9 +224,27 @@ func TestConsoleShowsTheNewTimesOfWhatAPromotionPasses(t *testing.T) {
 		return fmt.Sprintf(`Date.parse([...document.querySelectorAll('tbody tr')].find(row => row.innerText.startsWith(%q))?.querySelector('time')?.dateTime)`, app)
 	}
 	b.until(timeOf("first") + " < " + timeOf("second"))
-	before := evaluate[int64](b, timeOf("first"))
-	b.press("Promote second on moon")
-	b.confirm("Change priority")
 	// The promotion does not touch the first app's row, and sends 10 s of bytes ahead of it.
-	b.until(fmt.Sprintf("%s < %s && %[2]s > %d", timeOf("second"), timeOf("first"), before+5000))
+	delayed, sincePromotion := evaluate[int64](b, timeOf("first"))+5000, 0
+	b.press("Promote second on moon")
+	promote := sync.OnceFunc(func() { b.confirm("Change priority") })
+	err := client.Watch(t.Context(), api.Query{}, func(update api.Update) error {
+		promote()
+		if sincePromotion > 0 || slices.ContainsFunc(update.Rows, func(row api.Status) bool { return row.Desired.Priority == "urgent" }) {
+			sincePromotion++
+		}
+		switch {
+		case slices.ContainsFunc(update.Rows, func(row api.Status) bool {
+			return row.App == "first" && row.ETA != nil && row.ETA.UnixMilli() > delayed
+		}):
+			return api.ErrStop
+		case sincePromotion > 8: // every fifteenth pulse has the whole status
+			return errors.New("the first app's new time waits for the next whole status")
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.until(fmt.Sprintf("%s < %s && %[2]s > %d", timeOf("second"), timeOf("first"), delayed))
 }
