@@ -193,3 +193,12 @@ func TestALinkChangesFromWhereItsContactsFirstDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupsOwnPlanIsNotAppliedWithoutAWarning(t *testing.T) {
+	sites, charter := fleet(t)
+	own, _ := contact.Decode(charter.Plan)
+	charter.Plan = charter.InheritedPlan()
+	if draft, err := amend.Plan(sites, charter, own, false, epoch); err != nil || !strings.Contains(fmt.Sprint(draft.Warnings), "before a restore") {
+		t.Errorf("%q, %q, %v", draft.Changes, draft.Warnings, err)
+	}
+}

@@ -87,6 +87,8 @@ func Plan(fleet spec.Fleet, charter message.Charter, file *contact.Plan, merge b
 	}
 	if keeps := len(plan.Schedule().Contacts) > len(file.Schedule().Contacts); keeps && charter.InheritsPlan() {
 		draft.warn("the contacts that this file leaves in place are from before a restore or vouching, and replace any that the sites have had since; check them with `lodestar contacts get`")
+	} else if charter.InheritsPlan() {
+		draft.warn("the changes are counted from a plan from before a restore or vouching; this file also replaces any that the sites have had since")
 	}
 	routes := draft.routes(plan, charter.Ground().Node, now)
 	differences := compare(old, plan, now)

@@ -35,5 +35,9 @@ func (v View) PlanFile() (api.PlanFile, error) {
 			seen.Metered = append(seen.Metered, l)
 		}
 	}
-	return api.PlanFile{Text: string(seen.Text())}, nil
+	text := string(seen.Text())
+	if charter := v.Ledger.Fleet().Charter; charter.Version < v.Ledger.Reformed() || charter.InheritsPlan() {
+		text = "# No plan has been applied since a restore or vouching. The sites may have a newer one.\n" + text
+	}
+	return api.PlanFile{Text: text}, nil
 }
