@@ -139,3 +139,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Testing everyday use on a machine](tested/t-machines.md)
 - [Testing Kubernetes, and calling a removal off](tested/t-kube.md)
 - [Testing alerts, waves, forecasts and waivers](tested/t-ops.md)
+- [Testing IP links, plans, the console and the audit](tested/t-net.md)
