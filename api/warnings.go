@@ -28,6 +28,10 @@ const (
 	WarnFailedElsewhere WarningKind = "failed-elsewhere"
 	// WarnReleaseStays is of a rollback that leaves, or may leave, the same release running.
 	WarnReleaseStays WarningKind = "release-stays"
+	// WarnAlsoUndone is of a cancellation that undoes, or may undo, an earlier deploy too.
+	WarnAlsoUndone WarningKind = "also-undone"
+	// WarnPurgeStays is of a rollback or a cancellation behind a purge, which it does not stop.
+	WarnPurgeStays WarningKind = "purge-stays"
 	// WarnLevel is of a setting that means something else at the cluster's level.
 	WarnLevel WarningKind = "lower-level"
 )

@@ -65,6 +65,7 @@ func TestUnderTheReleasedPackageAProgramThatDiesAtOnceIsGivenUp(t *testing.T) {
 	in.running[relay].interrupt().exits(0)
 	write(t, broken, "")
 	in.start(relay)
+	in.running[relay].exits(9)
 	in.startUntilItLasts(relay)
 }
 

@@ -3,12 +3,16 @@ package cluster
 import (
 	"slices"
 
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // describeLevel lowers a report's level to what the controllers are sure to have.
 func (c *Controller) describeLevel(report *message.Report) {
+	if c.heard > replica.FirstEpoch {
+		report.Raised = c.level
+	}
 	for place := range c.holdings.levels {
 		if place != c.place {
 			report.Level = min(report.Level, max(c.level, c.holdings.levels[place]))

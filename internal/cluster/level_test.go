@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 func TestAClusterClaimsNoLevelWhileAControllerHasYetToGoBack(t *testing.T) {
@@ -65,4 +66,21 @@ func TestAClusterClaimsNoLevelWhileAnAgentMayHaveYetToGoBack(t *testing.T) {
 	s.machines[0].Host.Start()
 	restart(false)
 	equal(t, "the level of an installed program that is new", s.report.Level, level.Top)
+}
+
+func TestAClusterTellsOnlyARestoredGroundThatItWasRaised(t *testing.T) {
+	s := installed(t, 1)
+	for _, c := range s.controllers {
+		c.SetLevel(level.Top)
+	}
+	s.install(intent(2, "b"))
+	equal(t, "before any restore", s.report.Raised, 0)
+	restored := &inbound{notice: message.Notice{
+		Slot: message.Slot{Kind: message.KindReceipt, From: groundNode}, Stamp: message.Stamp{Epoch: 1000}, Body: wire.Encode(message.Receipt{}),
+	}}
+	for _, c := range s.controllers {
+		c.node.offer(restored)
+	}
+	s.Run(time.Minute)
+	equal(t, "after one", s.report.Raised, level.Top)
 }

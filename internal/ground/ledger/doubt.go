@@ -23,6 +23,9 @@ func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool)
 	if status.Generation == step.Generation && !step.clashes(status) {
 		doubt = doubtOf(*step, status, pair.site.Report)
 	}
+	if status.Generation > step.Generation && u.ailsAsCanary(pair, *step) { // it can no longer recover
+		u.noteFailure(pair, *step)
+	}
 	if doubt == step.Doubt && !unseen {
 		return false
 	}
@@ -36,6 +39,21 @@ func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool)
 	step.Doubt = doubt
 	u.saveStep(pair, *step)
 	return true
+}
+
+// ailsAsCanary reports whether a deploy that succeeded has since kept its later waves shut.
+func (l *Ledger) ailsAsCanary(pair *Pair, step Step) bool {
+	if step.Doubt != ailing || step.Origin != step.Generation {
+		return false
+	}
+	generation, _ := l.Generation(pair.App, step.Generation)
+	return generation.Waves.Open < len(generation.Waves.Clusters)
+}
+
+// doubts reports whether a step was last seen unproven or worse.
+func (p *Pair) doubts(step Step) bool {
+	status := p.Reported()
+	return step.Doubt != 0 || status.Generation == step.Generation && doubtOf(step, status, p.site.Report) != 0
 }
 
 func doubtOf(step Step, status message.AppStatus, report message.Report) Doubt {

@@ -14,7 +14,7 @@ import (
 // failureMemory is how many generations back a failure is looked for, once it has left its pair.
 const failureMemory = 64
 
-// Failure is a deploy that failed on a cluster.
+// Failure is a deploy that failed on a cluster, or whose canary there has halted its waves.
 type Failure struct {
 	Cluster string
 	Step
@@ -29,7 +29,7 @@ func (l *Ledger) FailureOf(name string, release digest.Sum) (latest Failure, fou
 	}
 	pairs := sorted.Values(app.pairs)
 	consider := func(pair *Pair, step Step) {
-		if step.Generation > latest.Generation && pair.failedWhenTried(step) && l.isFrom(pair, step, release) {
+		if step.Generation > latest.Generation && (pair.failedWhenTried(step) || l.ailsAsCanary(pair, step)) && l.isFrom(pair, step, release) {
 			latest, found = Failure{pair.Cluster, step}, true
 		}
 	}
@@ -80,18 +80,19 @@ func (l *Ledger) suspects(app *App, release digest.Sum) (numbers []uint64) {
 
 // succeededSince does not count a rollback to earlier settings of the same release.
 func (l *Ledger) succeededSince(app *App, failure Failure) bool {
-	clears := func(step Step) bool {
+	clears := func(pair *Pair, step Step) bool {
 		later := step.Generation > failure.Generation && step.Origin >= failure.Origin
-		return later && step.ran() && step.Release == failure.Release
+		return later && step.ran() && step.Release == failure.Release && !pair.doubts(step)
 	}
-	for step := range l.past(app.pairs[failure.Cluster]) {
-		if clears(step) {
+	own := app.pairs[failure.Cluster]
+	for step := range l.past(own) {
+		if clears(own, step) {
 			return true
 		} else if step.Generation <= failure.Generation {
 			break
 		}
 	}
-	return slices.ContainsFunc(sorted.Values(app.pairs), func(pair *Pair) bool { return clears(pair.Steps[0]) })
+	return slices.ContainsFunc(sorted.Values(app.pairs), func(pair *Pair) bool { return clears(pair, pair.Steps[0]) })
 }
 
 // Spared reports whether a failed deploy had yet to be let out to a cluster, before some generation.

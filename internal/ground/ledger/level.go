@@ -13,8 +13,13 @@ import (
 func (f *Fleet) Level(site string) level.Level { return f.levels[site] }
 
 // CheckLevels refuses a deploy that one of its sites would misread, by skipping
-// a field that it does not know.
+// a field that it does not know, and a removal that may take one below its level.
 func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Error {
+	if submission.Action == api.Remove && submission.App == spec.SelfApp {
+		if at := slices.IndexFunc(sites, l.LostRaise); at >= 0 {
+			return api.Errorf(api.Conflict, "%s cannot go back: its level was raised, and the ground has lost that; run `lodestar levels raise --all`", sites[at])
+		}
+	}
 	if submission.Action != api.Deploy {
 		return nil
 	}
@@ -29,6 +34,12 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 		}
 	}
 	return nil
+}
+
+// LostRaise reports whether a cluster has said that it has a higher level than a restored ledger gives it.
+func (l *Ledger) LostRaise(name string) bool {
+	site := l.sites[name]
+	return site != nil && site.Report.Raised > l.fleet.Level(name)
 }
 
 // ChangingProgram reports whether a site may yet change its program, so that its
@@ -56,7 +67,21 @@ func (u *update) raiseLevels(next message.Charter) *api.Error {
 		}
 		u.saveSite(pair.site)
 	}
+	for _, member := range next.Members {
+		if site := u.sites[member.Name]; site != nil && member.Level > max(u.fleet.Level(member.Name), level.Previous) {
+			u.noteLostUpgrade(site)
+		}
+	}
 	return nil
+}
+
+// noteLostUpgrade is for a site that is raised under a program which only its report tells of.
+func (u *update) noteLostUpgrade(site *Site) {
+	status, pair := statusOf(site.Report, spec.SelfApp), site.pairs[spec.SelfApp]
+	if lost := pair == nil || u.Missed(pair) >= status.Generation; lost && status.Release != 0 {
+		site.RaisedUnder = status.Generation
+		u.saveSite(site)
+	}
 }
 
 // checkRetreat keeps a site from going back to a program that is below its

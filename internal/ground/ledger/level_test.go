@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 func raiseAll(d *lt.Fixture) *api.Error {
@@ -76,6 +77,34 @@ func TestAClearEpochRequestIsAnsweredInTheClearWithoutSpecs(t *testing.T) {
 		d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}, Clear: !c.encrypted}})
 		if epoch := d.Epoch(d.Site("a"), d.Site("a").Offers[0]); epoch.Public != c.public || (epoch.Floors[0].Good == nil) != c.public {
 			t.Errorf("%+v: %+v", c, epoch)
+		}
+	}
+}
+
+func TestALedgerThatHasLostARaiseRemovesNoUpgrade(t *testing.T) {
+	for _, knowsUpgrade := range []bool{true, false} {
+		d, upgrade, removal := lt.NewAt(level.Previous), lt.Deploy(1, "a"), lt.Act(api.Remove, "a")
+		if upgrade.App, removal.App = spec.SelfApp, spec.SelfApp; knowsUpgrade {
+			d.Submit(upgrade)
+		}
+		d.NewEpoch(d.State, 1000, wire.Encode(ledger.Vouching{By: lt.Admin.Name}))
+		hear := func(raised level.Level) {
+			runs := message.AppStatus{App: spec.SelfApp, Generation: 1, State: message.Running, Release: lt.Release(1).Short()}
+			d.Hear("a", message.Report{Heard: d.Reformed(), Raised: raised, Apps: []message.AppStatus{runs}})
+		}
+		hear(level.Previous)
+		if refusal := d.CheckLevels(removal, []string{"a"}); refusal != nil {
+			t.Errorf("a cluster that was never raised: %v", refusal)
+		}
+		hear(level.Top)
+		if d.CheckLevels(removal, []string{"a"}) == nil || d.CheckLevels(lt.Act(api.Remove, "a"), []string{"a"}) != nil {
+			t.Error("of a raised cluster's removals, just the upgrade's must be refused")
+		}
+		if refusal := raiseAll(d); refusal != nil {
+			t.Fatal(refusal)
+		}
+		if refusal := d.Submit(removal).Refusal; refusal == nil || !strings.Contains(refusal.Message, "cannot go back") {
+			t.Errorf("raised again (the backup has the upgrade: %v): %v", knowsUpgrade, refusal)
 		}
 	}
 }

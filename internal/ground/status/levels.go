@@ -47,8 +47,8 @@ func (v View) Levels() ([]api.SiteLevel, error) {
 		switch {
 		case heard && programs < member.Level:
 			row.Note = "a node is out of reach, or runs an older program and takes only the upgrade"
-		case member.Level < level.Second && member.Role == message.Cluster:
-			row.Note = "not encrypted; " + cmp.Or(row.Obstacle, "ready to be raised")
+		case v.Ledger.LostRaise(member.Name):
+			row.Note = "it was raised, and the ground has lost that; " + cmp.Or(row.Obstacle, "ready to be raised")
 		case member.Level < level.Top:
 			row.Note = cmp.Or(row.Obstacle, "ready to be raised")
 		}

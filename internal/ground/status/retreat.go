@@ -38,6 +38,44 @@ func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Targe
 	return nil
 }
 
+// purgeWarnings says if a purge that has not been reported goes ahead, although a step seems to undo it.
+func purgeWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
+	if step.Action != api.Rollback && step.Action != api.Cancel {
+		return nil
+	}
+	for _, purge := range pair.Steps {
+		if purge.Purge && purge.Generation < step.Generation && !purge.Settled() && !purge.HeldBack() && !step.Withdraws(purge) {
+			return warning(api.WarnPurgeStays, "generation %d still deletes the data, unless `lodestar rollout pause %s --generation %[1]d` gets there first", purge.Generation, pair.App)
+		}
+	}
+	return nil
+}
+
+// undoneWarnings says if a cancellation goes back past another deploy than the one that it cancels.
+func undoneWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
+	if step.Action != api.Cancel {
+		return nil
+	}
+	cancelled := slices.IndexFunc(pair.Steps, func(s ledger.Step) bool { return s.Generation == step.Generation }) - 1
+	clusterChose := false
+	for _, earlier := range slices.Backward(pair.Steps[:max(cancelled, 0)]) {
+		switch {
+		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.HeldBack():
+		case earlier.LastGood:
+			clusterChose = !step.LastGood
+		case earlier.Action == api.Rollback && clusterChose:
+			return warning(api.WarnAlsoUndone, "the cluster may have skipped rollback %d, or kept it as its last good release, so this is a guess; roll back with --to to choose", earlier.Generation)
+		case earlier.Action != api.Deploy:
+			return nil
+		case earlier.NotBefore > step.Saved:
+			return warning(api.WarnAlsoUndone, "staged generation %d stays superseded; stage it again with `deploy --release %[1]d --at TIME`", earlier.Generation)
+		case clusterChose:
+			return warning(api.WarnAlsoUndone, "generation %d may have become the last good one, and this undoes it too; roll back with --to %[1]d to keep it", earlier.Generation)
+		}
+	}
+	return nil
+}
+
 type releaseOf struct {
 	app     string
 	release digest.Sum

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
@@ -20,9 +21,20 @@ func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
 		case "runs", "fails":
 			d.Report(words[1], generation, map[string]message.State{"runs": message.Running, "fails": message.Failed}[words[0]])
 			continue
+		case "dies", "idles":
+			status := message.AppStatus{App: lt.App, Generation: generation, State: message.Running, Replicas: 1}
+			if words[0] == "idles" {
+				status.Replicas, status.Unproven = 0, true
+			}
+			d.Hear(words[1], message.Report{Machines: 3, Apps: []message.AppStatus{status}})
+			continue
+		case "cancel":
+			submission.Action = api.Cancel
+		case "purge", "stage-purge":
+			submission.Action, submission.Purge = api.Remove, true
 		case "last-good":
 			submission.LastGood = true
-		case "deploy", "canary":
+		case "deploy", "canary", "stage":
 			submission = lt.Deploy(int(words[2][0]-'0'), submission.Targets.Clusters...)
 			submission.Spec.Env = map[string]string{}
 			for _, setting := range words[3:] {
@@ -32,6 +44,9 @@ func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
 			if words[0] == "canary" {
 				submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
 			}
+		}
+		if strings.HasPrefix(words[0], "stage") {
+			submission.NotBefore = d.Now.Add(time.Hour)
 		}
 		result := d.Submit(submission)
 		if generation = result.Number; result.Refusal != nil {
@@ -84,5 +99,47 @@ func TestADeploySaysThatItSpreadsAFailure(t *testing.T) {
 		"canary a,b 2, fails a, canary a,b 2 LOG=debug":                     "",
 		"canary a,b 2, fails a, deploy a 2 FIX=1, runs a, deploy b 2 FIX=1": "",
 		"deploy a,b 2, fails a, deploy a,b 2 FIX=1":                         "",
+	})
+}
+
+func TestACanaryThatSucceededAndThenDiedHasFailed(t *testing.T) {
+	release := "[b] release " + lt.Release(2).String()[:12] + " failed on a, as generation 2"
+	expectWarnings(t, api.WarnFailedElsewhere, map[string]string{
+		"canary a,b 2, dies a, deploy a,b 2 LOG=1":                               release,
+		"canary a,b 2, dies a, rollback a,b, runs a, runs b, deploy a,b 2 LOG=1": release,
+		"canary a,b 2, fails a, deploy a 2 FIX=1, dies a, deploy b 2 FIX=1":      release,
+		"canary a,b 2, dies a, deploy a 2 FIX=1, idles a, deploy b 2 FIX=1":      release,
+
+		"canary a,b 2, dies a, runs a, deploy a,b 2 LOG=1":                 "",
+		"canary a,b 2, dies a, deploy a 2 FIX=1, runs a, deploy b 2 FIX=1": "",
+		"canary a,b 2, runs a, runs b, dies a, deploy c 2":                 "",
+	})
+}
+
+func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
+	expectWarnings(t, api.WarnAlsoUndone, map[string]string{
+		"stage a 2, deploy a,b 3, cancel a,b":           "[a] staged generation 2",
+		"stage c 2, deploy c 3, cancel c":               "[c] staged generation 2",
+		"deploy a 2, last-good a, deploy a 3, cancel a": "[a] generation 2 may have become the last good one",
+
+		"deploy a 2, runs a, rollback a, last-good a, deploy a 3, cancel a": "[a] the cluster may have skipped rollback 3",
+
+		"stage a 2, cancel a":                                    "",
+		"stage a 2, cancel a, deploy a 3, cancel a":              "",
+		"deploy a 2, deploy a 3, cancel a":                       "",
+		"deploy a 2, rollback a, deploy a 3, cancel a":           "",
+		"deploy a 2, runs a, last-good a, deploy a 3, cancel a":  "",
+		"deploy a 2, fails a, last-good a, deploy a 3, cancel a": "",
+	})
+}
+
+func TestGoingBackSaysThatAPurgeStays(t *testing.T) {
+	expectWarnings(t, api.WarnPurgeStays, map[string]string{
+		"purge a, rollback a":           "[a] generation 2 still deletes the data",
+		"purge a, last-good a":          "[a] generation 2 still deletes the data",
+		"purge a, deploy a 2, cancel a": "[a] generation 2 still deletes the data",
+
+		"stage-purge a, rollback a": "",
+		"purge a, deploy a 2":       "",
 	})
 }

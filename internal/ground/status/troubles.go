@@ -23,6 +23,8 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	if pair.Shown == nil {
 		return nil
 	}
+	// A relay and the ground note each sound trial too.
+	hindered := pair.Shown.Status.Note != "" && !pair.Site().Bare
 	switch shown := pair.Shown.Status; {
 	case pair.Shown.Moment != nil && shown.State != message.Removed:
 		return []api.AlertKind{api.AppMissing}
@@ -30,7 +32,7 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 		return []api.AlertKind{api.RolloutFailed, api.RolloutStuck}
 	case shown.Reverting, shown.State == message.Failed:
 		return []api.AlertKind{api.RolloutFailed}
-	case shown.State == message.RollingOut && (shown.Stuck || shown.Note != ""),
+	case shown.State == message.RollingOut && (shown.Stuck || hindered),
 		shown.State == message.Removed && shown.Stuck && len(pair.Reported().Waiting) == 0:
 		return []api.AlertKind{api.RolloutStuck}
 	}

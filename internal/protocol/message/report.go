@@ -82,6 +82,8 @@ type Report struct {
 	Version string `cbor:"20,keyasint,omitempty"`
 	// Level is the highest that every node of the site has, its agents too.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
+	// Raised is the level that the cluster was given. It is told only to a ground that has been restored.
+	Raised level.Level `cbor:"191,keyasint,omitempty"`
 	// Keys counts the signing keys that the reporter holds, those not yet in use too.
 	Keys uint32 `cbor:"40,keyasint,omitempty"`
 }

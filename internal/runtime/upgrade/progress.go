@@ -62,11 +62,11 @@ func (p *Progress) judge(members []Member) {
 		return
 	}
 	s, rolling, lagging := &p.Status, p.Status.State == message.RollingOut, ""
-	s.Release, s.Healthy, s.Replicas = want.Release.Short(), 0, len(members)
+	s.Release, s.Healthy, s.Replicas, s.Stuck = want.Release.Short(), 0, len(members), false
 	for _, m := range members {
 		switch failure := m.Status.Failure; {
 		case m.Err != nil:
-			lagging = m.Err.Error()
+			lagging, s.Stuck = m.Err.Error(), rolling
 		case m.Status.Settled && m.Status.Release == want.Release:
 			s.Healthy++
 		case rolling && failure.bars(want.Release, want.Generation):
