@@ -77,8 +77,12 @@ func (c *Controller) recordHomes(a *tracked, next known.Homes) {
 }
 
 func (c *Controller) recordLosses(losses []message.Loss) {
-	if noted := c.keeper.Site().Losses; !slices.Equal(noted.With(losses...), noted) {
-		c.keeper.Record(known.Value{Site: &known.Site{Losses: noted.With(losses...)}}, func() {})
+	c.reviseLosses(c.keeper.Site().Losses.With(losses...))
+}
+
+func (c *Controller) reviseLosses(next known.Losses) {
+	if !slices.Equal(next, c.keeper.Site().Losses) {
+		c.keeper.Record(known.Value{Site: &known.Site{Losses: next}}, func() {})
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/app"
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
@@ -43,15 +42,13 @@ type reporter struct {
 	keys uint32
 	// overrideHeard is the time of the last override that the ground has confirmed.
 	overrideHeard int64
-	// losses is the sum of those last seen, and lossesHeard of those that the ground has confirmed.
-	losses, lossesHeard digest.Short
-	lossesShown         *loop.Alarm
+	// losses is the sum of those last seen.
+	losses digest.Short
 }
 
 func newReporter(c *Controller) *reporter {
 	r := &reporter{c: c}
 	r.alarm = loop.NewAlarm(c.loop, r.post)
-	r.lossesShown = loop.NewAlarm(c.loop, r.dropLosses)
 	c.group.OnTrouble(r.review)
 	c.node.OnContact(func() {
 		r.urgent = true
@@ -99,18 +96,10 @@ func (r *reporter) review() {
 // showLossesFor is how long the alert of a loss lasts, from when the ground has heard of it.
 const showLossesFor = 24 * time.Hour
 
+// confirmLosses has the keepers record the time, since a site may restart more often than showLossesFor.
 func (r *reporter) confirmLosses(heard digest.Short) {
-	if heard != r.lossesHeard {
-		r.lossesShown.Stop()
-	}
-	if r.lossesHeard = heard; heard != 0 {
-		r.lossesShown.Within(showLossesFor)
-	}
-}
-
-func (r *reporter) dropLosses() {
-	if losses := r.c.keeper.Site().Losses; message.SumOf(losses.Untold()) == r.lossesHeard {
-		r.c.keeper.Record(known.Value{Site: &known.Site{Losses: losses.AllTold()}}, func() {})
+	if losses := r.c.keeper.Site().Losses; message.SumOf(losses.Untold()) == heard {
+		r.c.reviseLosses(losses.HeardAt(r.c.now()))
 	}
 }
 
@@ -125,6 +114,7 @@ func (r *reporter) post() {
 	default:
 		// Should the keepers fall silent meanwhile, the report goes without them.
 		r.alarm.Within(lazyDelay)
+		c.reviseLosses(c.keeper.Site().Losses.ToldBy(c.now(), showLossesFor))
 		c.office.Mark(r.postReport)
 	}
 }

@@ -3,6 +3,7 @@ package known
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lodestar/internal/protocol/message"
 )
@@ -17,6 +18,8 @@ type Loss struct {
 	Loss   message.Loss `cbor:"2,keyasint"`
 	// Told is set once the ground has shown it for long enough.
 	Told bool `cbor:"3,keyasint,omitempty"`
+	// Heard is when the site learnt that the ground had it, or 0.
+	Heard int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Losses are a site's latest, oldest first.
@@ -41,7 +44,7 @@ func (l Losses) Merge(other Losses) Losses {
 	all := slices.Concat(l, other)
 	slices.SortFunc(all, func(x, y Loss) int {
 		if x.Number != y.Number || x.Loss == y.Loss {
-			return cmp.Or(cmp.Compare(x.Number, y.Number), oneIf(y.Told)-oneIf(x.Told))
+			return cmp.Or(cmp.Compare(x.Number, y.Number), oneIf(y.Told)-oneIf(x.Told), cmp.Compare(y.Heard, x.Heard))
 		}
 		return cmp.Compare(sum(x.Loss), sum(y.Loss))
 	})
@@ -59,11 +62,21 @@ func (l Losses) Untold() (untold []message.Loss) {
 	return untold
 }
 
-// AllTold marks every one as told.
-func (l Losses) AllTold() Losses {
+// HeardAt notes that the ground has them all.
+func (l Losses) HeardAt(now int64) Losses {
 	l = slices.Clone(l)
 	for i := range l {
-		l[i].Told = true
+		l[i].Heard = cmp.Or(l[i].Heard, now)
+	}
+	return l
+}
+
+// ToldBy marks those that the ground has had for a span. A clock that has been set back by as much ends them too.
+func (l Losses) ToldBy(now int64, span time.Duration) Losses {
+	l = slices.Clone(l)
+	for i, loss := range l {
+		shown := loss.Heard != 0 && max(now-loss.Heard, loss.Heard-now) >= int64(span/time.Second)
+		l[i].Told = loss.Told || shown
 	}
 	return l
 }
