@@ -130,8 +130,9 @@ func (v View) Awaited() (machine int, waits bool) {
 	}
 	homes, redeployed := v.homesOf(v.Target), v.Good == nil && v.Removed > v.Value.Purge && len(v.homes()) == 0
 	lastUsed := func(index int, m Machine) bool {
-		usedUntilRemoved := redeployed && m.HasData() && m.Used.End != order.MovedOff
-		return m.Version != 0 || v.workedOn(index) || usedUntilRemoved
+		usedUntilRemoved := redeployed && m.HasData() && m.DataSince >= v.Value.Purge && m.Used.End != order.MovedOff
+		inUse := m.Version != 0 && m.Generation >= v.Value.Purge // one that missed a purge has nothing to wait for
+		return inUse || v.workedOn(index) || usedUntilRemoved
 	}
 	inReach := len(v.where(func(index int, m Machine) bool { return m.Present && lastUsed(index, m) }))
 	for index, m := range v.Machines {
