@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/message"
 )
 
@@ -350,4 +351,107 @@ func TestAReplicasDataIsFoundAfterALossThoughAStatelessHookHasRunOnIt(t *testing
 			equal(t, "what is amiss", s.doubts()+s.losses(), "")
 		})
 	}
+}
+
+func (r *fakeRuntime) whileOff(change func()) {
+	r.powerOff()
+	change()
+	r.Host.Start()
+	r.site.Run(time.Hour)
+}
+
+func TestAReplicaStartsOnNoHalfRestoredFilesWhenItsAgentRestarts(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	home := s.machines[0]
+	home.whileOff(home.loseData)
+	home.whileOff(func() { home.data[web], home.writer = true, "a restore" })
+	equal(t, "the replicas and doubts", s.replicas()+s.doubts(), "0@0 missing; ")
+	equal(t, "the problem", s.decide(message.Adopt, 0, nil), "")
+	home.whileOff(func() {})
+	equal(t, "the doubts, and what it found", s.doubts()+s.instances(web)[0].found, "a restore")
+}
+
+func TestAReplicaReturnsToADirectoryThatItLeftOnlyIfThatIsAdopted(t *testing.T) {
+	for _, adopted := range []bool{false, true} {
+		s := newSite(t, 1, 3)
+		s.install(stateful(1, 1))
+		home, original := s.machines[0], s.machines[0].writer
+		home.whileOff(func() { home.writer = "a copy on a larger disk" })
+		equal(t, "after the move", s.replicas()+s.doubts(), "0=0 ")
+		home.whileOff(func() { home.writer = original })
+		equal(t, "with that disk unmounted", s.replicas()+s.doubts(), "0@0 missing; ")
+		if adopted {
+			equal(t, "the problem", s.decide(message.Adopt, 0, nil), "")
+		} else {
+			home.writer = "a copy on a larger disk"
+		}
+		home.whileOff(func() {})
+		equal(t, "in the end", s.replicas()+s.doubts()+s.losses(), "0=0 ")
+	}
+}
+
+func TestFilesInOneFolderHideNoLossOfAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*fakeRuntime)
+		want   string
+	}{
+		"the data directory goes": {(*fakeRuntime).loseData, "0@0 missing; 0"},
+		"a volume goes":           {func(m *fakeRuntime) { m.volume = agent.Folder{} }, "0@0 missing; 0"},
+		"a volume is unmounted":   {func(m *fakeRuntime) { m.volume = agent.Folder{Identity: 9} }, "0@0 missing; 0"},
+		"a volume is emptied":     {func(m *fakeRuntime) { m.volume.Files = false }, "0=0 1"},
+		"a volume is moved":       {func(m *fakeRuntime) { m.volume.Identity = 9 }, "0=0 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			home := s.machines[0]
+			home.volume = agent.Folder{Identity: 7, Files: true}
+			s.install(stateful(1, 1))
+			home.whileOff(func() { c.change(home) })
+			equal(t, "replicas, doubts and losses", fmt.Sprint(s.replicas(), s.doubts(), len(s.report.Losses)), c.want)
+		})
+	}
+}
+
+func TestAnAgentsRestartFindsNoLossInWhatARunningReplicaHasEmptied(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	home := s.machines[0]
+	home.data[web] = false
+	home.Kill()
+	home.Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the losses", s.losses(), "")
+	home.whileOff(func() {})
+	equal(t, "the losses once it starts on nothing", len(s.report.Losses), 1)
+}
+
+func TestAPurgedAppWaitsForNoMachineThatHadItsData(t *testing.T) {
+	for _, skipped := range []bool{false, true} {
+		s, next := newSite(t, 1, 5), unhooked(stateful(3, 2))
+		s.install(stateless(1, 2))
+		if s.machines[0].powerOff(); !skipped {
+			s.Run(30 * time.Second)
+			s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+		}
+		s.Run(time.Minute)
+		next.Purged = 2
+		s.deploy(next)
+		s.Run(time.Hour)
+		equal(t, "the replicas", s.replicas(), "1=0 2=1 ")
+	}
+}
+
+func TestALossIsShownForADayThoughTheSiteRestartsAndMoreFollow(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	for range 5 {
+		s.powerCut()
+		s.machines[0].data[web] = false
+		s.startAll()
+		s.Run(time.Hour)
+		s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Losses: message.SumOf(s.report.Losses)})
+		s.Run(9 * time.Hour)
+	}
+	equal(t, "the losses of the last day", len(s.report.Losses), 2)
 }

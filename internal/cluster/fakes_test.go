@@ -202,6 +202,8 @@ type fakeRuntime struct {
 	// writer names the start that first wrote web's data, and aside those whose data was set aside.
 	writer string
 	aside  []string
+	// volume is one of an image's, if it has an Identity.
+	volume agent.Folder
 	// unprepared is what Prepare answers.
 	unprepared error
 }

@@ -23,11 +23,14 @@ func (r *fakeRuntime) useData(p *program) {
 }
 
 func (r *fakeRuntime) Contents(app string) agent.Contents {
-	files, exists := r.data[app]
-	if !exists {
-		return agent.Contents{}
+	folders := map[string]agent.Folder{}
+	if files, exists := r.data[app]; exists {
+		folders[agent.DataFolder] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(app + r.writer)), Files: files}
 	}
-	return agent.Contents{Directory: crc32.ChecksumIEEE([]byte(app + r.writer)), Files: files}
+	if r.volume.Identity != 0 {
+		folders["-volume"] = r.volume
+	}
+	return agent.Contents{Folders: folders}
 }
 
 func (r *fakeRuntime) SetAside(app string, done func(error)) {

@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/spec"
 )
 
 // A replica's tags can outlive its data, as when its own disk fails to mount, and its data can
@@ -12,34 +15,22 @@ import (
 
 // Contents is what an inspection finds of an app's data.
 type Contents struct {
-	// Directory tells it from another that is later made or mounted at its path. It is 0 if there is none.
-	Directory uint32
-	Files     bool
+	// Folders has those that exist. A name can be part of a tag's.
+	Folders map[string]Folder
 	// Purged is set if nothing has started here since this machine purged the app. Any files are then a person's doing.
 	Purged bool
 }
 
-// contentsTag is where the Contents that a replica last had are among the tags.
-func contentsTag(app string) string { return app + "@contents" }
-
-func (c Contents) encode() uint64 {
-	if c.Files {
-		return uint64(c.Directory)<<1 | 1
-	}
-	return uint64(c.Directory) << 1
+func (c Contents) hasFiles() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.Folders)), func(f Folder) bool { return f.Files })
 }
 
-func decodeContents(tag uint64) Contents {
-	return Contents{Directory: uint32(tag >> 1), Files: tag&1 != 0}
-}
-
-// lastInspection bounds the wall time between inspections of a replica that has yet to write a file.
+// lastInspection bounds the wall time between inspections of a replica that has yet to write a file in some folder.
 const lastInspection = 10 * time.Minute
 
-// data is what a slot knows of its data directory.
+// data is what a slot knows of its app's folders.
 type data struct {
-	// had is what the replica last left in it.
-	had   Contents
+	had   usedFolders
 	doubt order.Doubt
 	// emptied is as in order.Slot.
 	emptied uint64
@@ -62,7 +53,7 @@ func (s *slot) inspect(done func()) {
 	var found Contents
 	a.loop.Go(func() { found = a.config.Tags.Contents(s.app) }, func() {
 		if overtaken := replica != s.replica || since != s.DataSince || s.Purge || s.aside != nil; !overtaken {
-			if s.DataSince == 0 && found.Files {
+			if s.DataSince == 0 && found.hasFiles() {
 				s.findsData()
 			}
 			s.weighContents(found, ended)
@@ -74,30 +65,45 @@ func (s *slot) inspect(done func()) {
 }
 
 func (s *slot) weighContents(found Contents, ended bool) {
-	had := s.data.had
-	missing := had.Directory != 0 && found.Directory == 0
-	emptied := had.Files && !found.Files
-	// Files that then appear elsewhere than on the replica's own disk may be a restore that is under way.
-	replaced := found.Directory != had.Directory && (emptied || s.data.doubt == order.Gone)
+	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(s.data.had)), func(name string) bool { return !s.data.had[name].gone(found.Folders[name]) })
 	switch s.data.doubt = 0; {
-	case s.DataSince == 0 && found.Files && !found.Purged:
+	case s.DataSince == 0 && found.hasFiles() && !found.Purged:
 		s.data.doubt = order.Untagged
 	case s.replica <= 0:
-	case missing, replaced:
+	case len(gone) > 0:
 		s.data.doubt = order.Gone
-	default:
-		// The app may have emptied its own directory, as a queue does. So it starts, and the ground is told.
-		if emptied && !ended {
-			s.data.emptied = s.agent.draw()
+		for _, name := range gone {
+			used := s.data.had[name]
+			used.missed = true
+			s.tagFolder(name, used)
 		}
-		s.tagContents(found)
+	default:
+		for _, name := range slices.Sorted(maps.Keys(found.Folders)) {
+			s.acceptFolder(name, found.Folders[name], ended)
+		}
 	}
 }
 
-func (s *slot) tagContents(contents Contents) {
-	if s.data.had != contents {
-		s.data.had = contents
-		s.agent.config.Tags.Set(contentsTag(s.app), contents.encode())
+// acceptFolder lets a replica start even if the folder has been emptied, since
+// the app may have done that, as a queue does. The ground is told at that start.
+func (s *slot) acceptFolder(name string, found Folder, ended bool) {
+	used := s.data.had[name]
+	switch runsOn := s.current() && s.hook == nil; {
+	case !used.emptied(found) || ended:
+	case runsOn: // it may have files again by its next start
+		found.Files = true
+	default:
+		s.data.emptied = s.agent.draw()
+	}
+	s.tagFolder(name, used.accept(found))
+}
+
+// loadFolders takes up what the tags say of the replica's folders, and any doubt about them.
+func (s *slot) loadFolders(tags map[string]uint64) {
+	s.data.had, s.data.doubt = readFolders(s.app, tags), 0
+	missed := slices.ContainsFunc(slices.Collect(maps.Values(s.data.had)), func(u usedFolder) bool { return u.missed })
+	if s.replica > 0 && missed {
+		s.data.doubt = order.Gone
 	}
 }
 
@@ -109,11 +115,12 @@ func (s *slot) noteEnd() {
 	}
 }
 
-// stepData inspects again, ever less often, until a running replica has written a file, and
-// while one may be waiting for its disk to be mounted.
+// stepData inspects again, ever less often, until a running replica has written a file, and while one may be
+// waiting for its disk to be mounted. A container may always have a volume that it has yet to write to.
 func (s *slot) stepData() {
 	d, stateful := &s.data, s.Version != nil && s.Version.Spec.Stateful
-	unwritten := stateful && s.instance != nil && !d.had.Files
+	running := stateful && s.instance != nil
+	unwritten := running && (!d.had[DataFolder].Files || s.Version.Spec.Runtime == spec.Container)
 	unmounted := d.doubt != 0 || stateful && s.DataSince == 0
 	if !unwritten && !unmounted {
 		d.inspectAfresh()
@@ -138,7 +145,7 @@ func (s *slot) lacksData(version *order.Version) bool {
 func (s *slot) retag(replica int, generation uint64) {
 	s.tag(generation)
 	s.tagReplica(replica)
-	s.tagContents(Contents{})
+	s.forgetFolders()
 	s.data.doubt = 0
 }
 

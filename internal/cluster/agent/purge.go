@@ -41,9 +41,7 @@ func (a *Agent) loadTags() error {
 		if s.DataSince != tags[s.app] {
 			a.config.Tags.Set(s.app, s.DataSince)
 		}
-		if s.replica > 0 {
-			s.data.had = decodeContents(tags[contentsTag(s.app)])
-		}
+		s.loadFolders(tags)
 		if _, exists := tags[s.app]; exists && s.DataSince == 0 {
 			s.weighContents(a.config.Tags.Contents(s.app), false)
 		}
@@ -87,7 +85,7 @@ func (s *slot) findsData() bool {
 	}
 	if tags[s.app] != 0 {
 		s.DataSince, s.replica, s.edited = tags[s.app], int(tags[replicaTag(s.app)]), true
-		s.data.had, s.data.doubt = decodeContents(tags[contentsTag(s.app)]), 0
+		s.loadFolders(tags)
 	}
 	return tags[s.app] != 0
 }
@@ -108,6 +106,7 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 	a := s.agent
 	if len(runtimes) == 0 {
 		s.tagReplica(0)
+		s.forgetFolders()
 		s.data.doubt, s.data.emptied = 0, 0
 		a.config.Tags.Set(s.app, 0)
 		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true

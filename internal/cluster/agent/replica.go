@@ -29,15 +29,15 @@ func (s *slot) claimData(version *order.Version, env map[string]string) {
 // claimForSurvivor is claimData for what an earlier agent started. That was given a directory, so if
 // the tags have gone, and the directory with them, the next start must not find the new tags sound.
 func (s *slot) claimForSurvivor(version *order.Version, env map[string]string) {
-	if s.claimData(version, env); s.replica > 0 && s.data.had.Directory == 0 {
-		s.tagContents(Contents{Directory: 1})
+	if s.claimData(version, env); s.replica > 0 && s.data.had[DataFolder].Identity == 0 {
+		s.tagFolder(DataFolder, s.data.had[DataFolder].accept(Folder{Identity: 1}))
 	}
 }
 
 func (s *slot) tagReplica(replica int) {
 	if s.replica != replica {
 		s.replica, s.data.doubt = replica, 0
-		s.tagContents(Contents{})
+		s.forgetFolders()
 		s.agent.config.Tags.Set(replicaTag(s.app), uint64(replica))
 	}
 }

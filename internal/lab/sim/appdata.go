@@ -42,9 +42,9 @@ func (r *runtime) Set(app string, since uint64) {
 
 // Contents implements agent.DataTags. The model loses a directory only with its tag.
 func (r *runtime) Contents(app string) (found agent.Contents) {
-	_, found.Files = r.data().Get(dataPrefix + app)
-	if _, tagged := r.data().Get(tagPrefix + app); tagged || found.Files {
-		found.Directory = 1
+	_, files := r.data().Get(dataPrefix + app)
+	if _, tagged := r.data().Get(tagPrefix + app); tagged || files {
+		found.Folders = map[string]agent.Folder{agent.DataFolder: {Identity: 1, Files: files}}
 	}
 	return found
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/loop/looptest"
 )
 
@@ -96,7 +97,7 @@ func TestDataOnADiskWithoutAttributesIsFoundWithoutItsTags(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if since, listed := all["db"]; since != 0 || !listed || !tags.Contents("db").Files {
+	if since, listed := all["db"]; since != 0 || !listed || !tags.Contents("db").Folders[agent.DataFolder].Files {
 		t.Errorf("the data counts as none: %v, %+v", all, tags.Contents("db"))
 	}
 }
@@ -130,5 +131,25 @@ func TestACopyThatIsWrittenAsAPurgeEndsIsRemoved(t *testing.T) {
 	}
 	if text, err := readCopy(data); !errors.Is(err, unix.ENODATA) {
 		t.Errorf("whatever is put there next has the tags %q: %v", text, err)
+	}
+}
+
+func TestEachVolumeIsAFolderAndTheRuntimesOwnFilesAreNone(t *testing.T) {
+	dir := t.TempDir()
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
+	for _, folder := range []string{"data/db", "volumes/db/var%2Flib%2Fdb/base", "volumes/db/tmp", "volumes/db/%draft-db-1/base"} {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(dir, folder), 0o700))
+	}
+	if err := errors.Join(err, os.WriteFile(dir+"/volumes/db/%root", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	folders, withFiles := tags.Contents("db").Folders, 0
+	for _, folder := range folders {
+		if folder.Files {
+			withFiles++
+		}
+	}
+	if len(folders) != 3 || withFiles != 1 || folders[agent.DataFolder].Files {
+		t.Errorf("the folders are %+v", folders)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"maps"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,17 +122,24 @@ func (d *Dir) Set(name string, since uint64) {
 
 func (d *Dir) sync(dir string) { d.loop.Go(func() { d.warn(files.SyncDir(dir)) }, func() {}) }
 
-// Contents looks at an app's data directory and volumes. What cannot be read is not taken for gone.
-func (d *Dir) Contents(app string) (found agent.Contents) {
-	data := filepath.Join(d.data, app)
-	if heading, err := d.heading(data); !errors.Is(err, fs.ErrNotExist) {
-		found.Directory = crc32.ChecksumIEEE([]byte(heading)) | 1
+// Contents looks at an app's data directory and volumes. One that cannot be read is not taken for empty.
+func (d *Dir) Contents(app string) agent.Contents {
+	dirs := map[string]string{agent.DataFolder: filepath.Join(d.data, app)}
+	volumes := filepath.Join(d.dir, "volumes", app)
+	entries, err := os.ReadDir(volumes)
+	d.warn(err)
+	for _, entry := range entries {
+		// A volume is named by its escaped path, which may be too long for a tag. The runtimes' marks and drafts are no such names.
+		if _, err := url.PathUnescape(entry.Name()); err == nil && entry.Name() != "lost+found" {
+			dirs[fmt.Sprintf("-%08x", crc32.ChecksumIEEE([]byte(entry.Name())))] = filepath.Join(volumes, entry.Name())
+		}
 	}
-	for _, dir := range []string{data, filepath.Join(d.dir, "volumes", app)} {
-		_, err := os.Stat(dir)
-		found.Files = found.Files || !errors.Is(err, fs.ErrNotExist) && !isEmpty(dir)
+	found := agent.Contents{Folders: map[string]agent.Folder{}, Purged: d.wasPurged(app)}
+	for name, dir := range dirs {
+		if heading, err := d.heading(dir); !errors.Is(err, fs.ErrNotExist) {
+			found.Folders[name] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(heading)) | 1, Files: !isEmpty(dir)}
+		}
 	}
-	found.Purged = d.wasPurged(app)
 	return found
 }
 
