@@ -455,3 +455,12 @@ func TestALossIsShownForADayThoughTheSiteRestartsAndMoreFollow(t *testing.T) {
 	}
 	equal(t, "the losses of the last day", len(s.report.Losses), 2)
 }
+
+func TestAnAppThatBecomesStatefulKeepsItsDataThoughAnOldHomeWasRetired(t *testing.T) {
+	story, err := parseStory("deploy replicas=2 on=even +3m; deploy replicas=2 stateful on=even hook=fail +3m; off 0 +30s; retire 0 +30m; " +
+		"deploy replicas=2 on=even hook=ok +45s; deploy stateful on=even hook=ok +30m")
+	equal(t, "the error", err, nil)
+	h := playStory(t, story)
+	equal(t, "what is broken", h.broken, brokenRule{})
+	equal(t, "the replicas, and what was set aside", fmt.Sprint(h.replicas(), h.machines[2].aside), "2=0 []")
+}

@@ -51,7 +51,7 @@ func (v View) inUse(version *order.Version) []int {
 	for replica, home := range homes {
 		m := v.machine(home)
 		left, replaced := m.Heard && m.Version == 0 && (m.Fetch == 0 || v.Good.Spec.Job), !m.Present && whole && !v.workedOn(home)
-		if (left || replaced) && len(running) > 0 {
+		if unused := left || replaced || v.mayMove(home); unused && len(running) > 0 {
 			homes[replica], running, higher = running[0], running[1:], nil
 		}
 	}
