@@ -470,8 +470,13 @@ func TestWordOfACopyOfTheControllersBeginsANewEpoch(t *testing.T) {
 	s := installed(t, 3)
 	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().office.Fence.Term + 3})
 	s.await("a new epoch", func() bool { return s.report.Epoch > 1 })
+	hooks := len(s.hooks)
+	s.deploy(intent(2, "b"))
+	s.Run(time.Hour)
+	equal(t, "the hooks before the ground has sent its floors", len(s.hooks), hooks)
 	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
-	s.install(intent(2, "b"))
+	s.expect(2, message.Running)
+	equal(t, "the hooks afterwards", len(s.hooks), hooks+1)
 }
 
 func TestMachineThatMissedARemovalRestartsNothingUnasked(t *testing.T) {

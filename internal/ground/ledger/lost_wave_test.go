@@ -112,7 +112,8 @@ func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
 		request := message.EpochRequest{Nonce: 1, Report: message.Report{Time: d.Now.Add(c.ahead).Unix() + 1}}
 		d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: request}))
 		site := d.Site("a")
-		if floor := d.Epoch(site, site.Offers[0]).Floors[0]; floor.Generation != c.floor || c.floor == 1 && floor.Good == nil {
+		mayBePurged := c.floor == 2 && strings.Contains(script, "purge")
+		if floor := d.Epoch(site, site.Offers[0]).Floors[0]; floor.Generation != c.floor || (floor.Good == nil) != mayBePurged {
 			t.Errorf("after %s: %+v", c.script, floor)
 		}
 	}
