@@ -140,3 +140,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Testing Kubernetes, and calling a removal off](tested/t-kube.md)
 - [Testing alerts, waves, forecasts and waivers](tested/t-ops.md)
 - [Testing IP links, plans, the console and the audit](tested/t-net.md)
+- [Testing replicas' data after a loss](tested/t-recovery.md)
