@@ -162,6 +162,8 @@ type tracked struct {
 	burstEnds time.Duration
 	// wait is what its starts last waited for.
 	wait place.Reason
+	// stuck is whether its last step found that it cannot go on by itself.
+	stuck bool
 }
 
 // New starts a controller, with its replica group and its intake. Call it on

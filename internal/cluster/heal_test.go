@@ -289,3 +289,15 @@ func TestUnderHoldAHealedReplicaThatHasYetToStartIsCalledOffWithTheHooksClaim(t 
 	s.expect(2, message.Running)
 	equal(t, "the starts of the old release", s.startsOf("1"), 1)
 }
+
+func TestAStatefulUpgradeCountsARebootingReplicaAsUnavailable(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 2))
+	s.host(1).powerOff()
+	s.Run(20 * time.Second)
+	s.deploy(unhooked(stateful(2, 2)))
+	s.Run(time.Minute)
+	s.expectRunning("1")
+	s.Run(2 * time.Minute)
+	s.expectRunning("2")
+}

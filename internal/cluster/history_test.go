@@ -91,6 +91,7 @@ func TestHistoriesThatOnceBrokeARuleOfPlacement(t *testing.T) {
 			"scale replicas=3 on=even +2s; restart +30m; deploy replicas=3 stateful +3m",
 		"deploy replicas=all +3m; drain 0 +0s; drain 1 +0s; drain 2 +3m; deploy replicas=3 stateful +3m; deploy on=even +30m; enlist 0 +3m",
 		"deploy +25s; deploy app=sick +25s; deploy on=none +2s",
+		"deploy replicas=2 on=odd +3m; deploy replicas=2 app=sick +25s; agent 1 +0s; deploy replicas=2 stateful +12s; agent host +0s",
 	} {
 		story, err := parseStory(text)
 		equal(t, text, err, nil)

@@ -32,7 +32,7 @@ func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) boo
 // inForceSince is when the schedule of a job that is about to settle came into force.
 func (c *Controller) inForceSince(a *tracked, job *order.Version) int64 {
 	switch r, runs := a.Record, runsOf(a); {
-	case !app.Scheduled(job) || r.Good != nil && r.Good.Spec.Schedule != job.Spec.Schedule || c.mayHaveJumped(r):
+	case !app.Scheduled(job) || r.Good != nil && r.SettledSchedule() != job.Spec.Schedule || c.mayHaveJumped(r):
 	case r.ScheduledBy == r.Generation && r.Version.Spec.Schedule != job.Spec.Schedule: // the crew has reverted another
 	case r.Good != nil && r.ScheduledBy >= r.Proven && r.ScheduledBy > max(r.Removed, r.Purged):
 		return min(r.Scheduled, c.now())
@@ -87,6 +87,10 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 	if from := time.Unix(a.Record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.Record.ScheduledBy == a.Record.Generation) {
 		since = from
 	}
+	// Another schedule was in force until then.
+	if r := a.Record; r.Phase.Undecided() && r.SettledSchedule() != job.Spec.Schedule && r.Dropped.Until <= now.Unix() {
+		since = time.Unix(max(since.Unix(), r.Dropped.Until), 0)
+	}
 	// The keepers that the crew gave up may have seen to any time before that.
 	if givenUp := time.Unix(c.keeper.Site().Doubt.Time, 0); givenUp.After(since) && !givenUp.After(now.Add(clockDoubt)) {
 		since = givenUp
@@ -130,6 +134,7 @@ func (c *Controller) followRun(a *tracked) bool {
 		return true
 	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
+		c.noteStuck(a, c.view(a).AwaitedRun() != "")
 		if job == nil || c.mustHaveEnded(job, claim.Machine) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 const everyTenMinutes = "*/10 * * * *"
@@ -99,4 +100,59 @@ func TestACanaryThatAilsWithdrawsItsTicket(t *testing.T) {
 			equal(t, "the tickets once it is well", len(s.success.Tickets), 1)
 		})
 	}
+}
+
+const inJune = "0 0 1 6 *"
+
+func TestAJobThatOnlyChangesItsScheduleStaysGood(t *testing.T) {
+	for name, last := range map[string]message.Intent{"a failure": job(4, "", "HOOK=fail"), "a stuck upgrade": onMachines(job(4, inJune), "none")} {
+		t.Run(name, func(t *testing.T) {
+			s, next := newSite(t, 1, 3), job(1, everyTenMinutes)
+			s.install(next)
+			s.Run(15 * time.Minute)
+			for _, schedule := range []spec.Schedule{"0 0 1 7 *", inJune} {
+				next.Generation, next.Spec.Schedule = next.Generation+1, schedule
+				s.install(next)
+			}
+			unproven := s.status().Unproven
+			s.deploy(last)
+			s.Run(time.Hour)
+			equal(t, "the runs, and whether it held up a wave", fmt.Sprint(len(s.runs), unproven), "1 false")
+		})
+	}
+}
+
+func TestAScheduleThatReturnsPastAJobThatNeverRanMakesUpForNoTime(t *testing.T) {
+	const hourly = "10 * * * *"
+	for name, third := range map[string]message.Intent{
+		"a deploy":        job(3, hourly),
+		"a rollback":      {App: web, Generation: 3, Rollback: true, LastGood: true},
+		"a failure":       job(3, "", "HOOK=fail"),
+		"a stuck upgrade": onMachines(job(3, inJune), "none"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(job(1, hourly))
+			s.Run(20 * time.Minute)
+			s.install(job(2, inJune))
+			s.Run(90*time.Minute - s.Now())
+			s.deploy(third)
+			s.Run(129*time.Minute - s.Now())
+			equal(t, "the runs before its next time", len(s.runs), 1)
+			s.Run(2 * time.Minute)
+			equal(t, "the runs after that", len(s.runs), 2)
+		})
+	}
+}
+
+func TestANewGenerationMakesUpForTheFirstTimeOfItsPredecessor(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(job(1, "10 * * * *"))
+	s.Run(20 * time.Minute)
+	s.install(onMachines(job(2, "30 * * * *"), "true"))
+	s.machines[1].powerOff()
+	s.Run(20 * time.Minute)
+	s.install(job(3, "30 * * * *"))
+	s.Run(time.Minute)
+	equal(t, "the runs", len(s.runs), 2)
 }

@@ -67,3 +67,17 @@ func TestAScheduledJobWithNoMachineSaysSo(t *testing.T) {
 	s.ask(message.Request{ID: 3, Action: message.Enlist, Machine: 0})
 	s.await("its end", func() bool { return !s.status().Stuck && s.status().Note == "" })
 }
+
+func TestAJobKeepsItsOneRunWhileWhatItWaitedForIsInstalledAnew(t *testing.T) {
+	s, user := needingADatabase(t)
+	s.cutPowerOf(s.instances("db"))
+	s.deploy(user(job(2, "")))
+	s.Run(10 * time.Minute)
+	s.send(ofDB(purge(2)))
+	s.Run(10 * time.Minute)
+	equal(t, "the runs", len(s.hooks), 0)
+	contains(t, s.status().Note, "it needs db, which is not on this cluster")
+	s.deploy(service(3))
+	s.expect(2, message.Running)
+	contains(t, s.hooks[0].Env["LODESTAR_SERVICE_DB"], ":800")
+}

@@ -216,6 +216,8 @@ func TestAJobMayChooseToWaitForTheMachineOfASilentRun(t *testing.T) {
 			s.deploy(in)
 			m := s.busyMachine()
 			m.Kill()
+			s.Run(4 * time.Minute)
+			contains(t, s.status().Note, "bring it back, or retire it")
 			s.Run(time.Hour)
 			s.restartLeader()
 			s.Run(10 * time.Minute)

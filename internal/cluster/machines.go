@@ -158,6 +158,9 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	if status.Flapping != s.Flapping {
 		c.reporter.changed(false)
 	}
+	if status.Port != s.Port { // a start may be waiting for an address in any health
+		c.touchUsers(a)
+	}
 	if s.Ask != 0 {
 		s.Asked = c.loop.Elapsed()
 	}

@@ -98,7 +98,9 @@ func TestAStartWaitsForHealthNoLongerThanWhatItNeedsMayTake(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.machines[0].events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it is busy", Port: 5432})
 	s.deploy(user)
-	s.Run(6 * time.Minute)
+	s.Run(4 * time.Minute)
+	equal(t, "the programs before the deadline", len(s.machines[0].programs)+len(s.hooks), 1)
+	s.Run(2 * time.Minute)
 	equal(t, "the state", s.status().State, message.Running)
 	equal(t, "the address", s.instances(web)[0].Env["LODESTAR_SERVICE_DB"], "m0:5432")
 }
@@ -267,4 +269,99 @@ func TestAServiceThatIsHealthyOnlyForMomentsDoesNotProlongTheWait(t *testing.T) 
 	m.events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it has gone again"})
 	s.Run(time.Minute)
 	equal(t, "whether the wait counts from its beginning", began != 0 && s.leader().apps["db"].Awaited == began, true)
+}
+
+func TestARevertThatWaitsForWhatItNeedsStillEndsItsGeneration(t *testing.T) {
+	s, user := needingADatabase(t)
+	broken, fix := user(unhooked(sickly(2, 2))), unhooked(stateless(3, 2))
+	broken.Required, fix.After = true, 2
+	s.deploy(broken)
+	s.Run(time.Minute)
+	s.cutPowerOf(s.instances("db"))
+	s.expect(2, message.Failed)
+	contains(t, s.status().Note, "it waits for db")
+	s.install(fix)
+}
+
+func TestARestartOrADrainThatWaitsForWhatItNeedsSaysSo(t *testing.T) {
+	for name, request := range map[string]message.Request{
+		"a restart": {ID: 1, Action: message.Restart, App: web},
+		"a drain":   {ID: 1, Action: message.Drain, Machine: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, user := needingADatabase(t)
+			s.install(user(unhooked(stateless(2, 1))))
+			s.cutPowerOf(s.instances("db"))
+			s.tell(message.KindRequest, request)
+			s.Run(2 * time.Minute)
+			contains(t, s.status().Note, "it waits for db")
+			s.machines[0].Host.Start()
+			s.Run(5 * time.Minute)
+			equal(t, "the answer and the note", fmt.Sprint(s.answers[1].ID, s.answers[1].Problem, s.status().Note), "1")
+		})
+	}
+}
+
+func TestAStartThatHasWaitedLongTakesTheFirstUnhealthyAddress(t *testing.T) {
+	s, user, _ := needingASickService(t)
+	s.deploy(service(2, "APP=sick"))
+	s.Run(10 * time.Second)
+	s.deploy(unhooked(user))
+	s.Run(8 * time.Minute)
+	contains(t, s.status().Note, "runs nowhere")
+	s.machines[0].events(agent.Event{ID: s.instances("db")[0].ID, Problem: "it is busy", Port: 5432})
+	s.Run(time.Second)
+	s.expectRunning("a")
+}
+
+func TestLastGoodReleasesThatNeedEachOtherStartBehindStuckUpgrades(t *testing.T) {
+	s := newSite(t, 1, 3)
+	for generation := range uint64(3) {
+		for _, pair := range [][2]string{{"x", "y"}, {"y", "x"}} {
+			next := unhooked(stateless(generation+1, 1))
+			if next.App = pair[0]; generation == 1 {
+				next.Spec.Needs = map[string]uint64{pair[1]: 1}
+			} else if generation == 2 {
+				next = onMachines(next, "none")
+			}
+			s.deploy(next)
+		}
+		s.Run(time.Minute)
+	}
+	s.powerCut()
+	s.startAll()
+	s.Run(time.Minute)
+	equal(t, "the instances", len(s.instances("x"))+len(s.instances("y")), 2)
+}
+
+func TestAJobClosesNoCircleOfNeeds(t *testing.T) {
+	s, _ := needingADatabase(t)
+	seed, db := job(1, ""), service(2)
+	seed.App, seed.Spec.Needs = "seed", map[string]uint64{web: 1}
+	db.Spec.Replicas, db.Spec.Stateful, db.Spec.Needs = 1, true, map[string]uint64{"seed": 1}
+	s.deploy(seed)
+	s.deploy(db)
+	s.Run(5 * time.Minute)
+	s.cutPowerOf(s.instances("db"))
+	before := len(s.starts)
+	s.crashInstance(s.instances(web)[0])
+	s.Run(time.Hour)
+	equal(t, "the starts without an address", len(s.starts), before)
+}
+
+func TestAMigrationWaitsForADatabaseThatNeedsAnEarlierOne(t *testing.T) {
+	s := needingDB(t, "")
+	s.expect(1, message.Running)
+	db, next := service(2), job(2, "")
+	db.Spec.Replicas, db.Spec.Stateful, db.Spec.Needs = 1, true, map[string]uint64{web: 1}
+	s.deploy(db)
+	s.Run(5 * time.Minute)
+	s.cutPowerOf(s.instances("db"))
+	before := len(s.hooks)
+	next.Spec.Needs = map[string]uint64{"db": 2}
+	s.deploy(next)
+	s.Run(time.Hour)
+	equal(t, "the runs without an address", len(s.hooks), before)
+	s.startAll()
+	s.expect(2, message.Running)
 }

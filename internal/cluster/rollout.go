@@ -99,6 +99,7 @@ func (c *Controller) pursue(a *tracked) {
 	place.NoteUnfit(r, v.Present())
 	plan := c.planWithHomes(a)
 	c.wakeAt(plan.WakeAt)
+	c.noteStuck(a, plan.Reason.Stuck)
 	switch {
 	case a.committing:
 		return
@@ -118,6 +119,14 @@ func (c *Controller) pursue(a *tracked) {
 	case plan.Runner != nil && c.runIfDue(a, plan.Job, plan.Runner):
 	case r.Phase == app.Hooking && r.Hook == nil && !v.OnHold():
 		c.claimHook(a, plan.HookSeat)
+	}
+}
+
+// noteStuck schedules a report when that changes. It may do so by the passing of time alone.
+func (c *Controller) noteStuck(a *tracked, stuck bool) {
+	if stuck != a.stuck {
+		a.stuck = stuck
+		c.reporter.changed(false)
 	}
 }
 

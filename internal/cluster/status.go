@@ -90,8 +90,8 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	case app.Scheduled(shown) && runsOf(a).State != message.RunOpen:
 		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text)
 		stuck = note != ""
-	case tally.Healthy < tally.Replicas:
-		note = cmp.Or(c.plan(a).Reason.Text, v.AwaitedNeed(shown).Text)
+	case tally.Healthy < tally.Replicas || a.wait.Text != "":
+		note = c.plan(a).Reason.Text
 		if hidesCause := r.Phase == app.Failed || r.Phase == app.Held && !failsAlone(v.Present(), r.Version); note != "" && hidesCause {
 			note = r.WithCause(note)
 		}

@@ -78,6 +78,8 @@ type Record struct {
 	PriorProven uint64 `cbor:"25,keyasint,omitempty"`
 	// NeverGood is as in known.Begun.
 	NeverGood uint64 `cbor:"131,keyasint,omitempty"`
+	// Dropped is that generation's schedule, unless the log has missed it.
+	Dropped DroppedSchedule `cbor:"133,keyasint,omitzero"`
 	// Served has the lineage of each of the last versions that were good here, oldest first.
 	Served []digest.Short `cbor:"132,keyasint,omitempty"`
 	// Restart is the last request to restart the app.

@@ -97,7 +97,9 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
-		r.Cause, r.NeverGood = 0, begun.NeverGood
+		if r.Cause = 0; r.NeverGood != begun.NeverGood {
+			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}
+		}
 		if len(begun.Origins) > 0 { // release 25c844c kept them only in the log
 			r.Origins = begun.Origins
 		}

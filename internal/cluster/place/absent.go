@@ -54,13 +54,29 @@ func (v *View) awaited(version *order.Version, slots []*Slot) int {
 // version. Taken for lost, each would hand its turn to the next machine, so all would
 // try a broken version, or the rollout would end without it.
 func (v *View) restarting(version *order.Version) int {
-	if version.Spec.Runtime != spec.Self && v.Record.Phase != app.Rolling {
+	return count(v.inOrder, func(s *Slot) bool { return v.keepsTurn(s, version) })
+}
+
+func (v *View) keepsTurn(s *Slot, version *order.Version) bool {
+	takesTurns := version.Spec.Runtime == spec.Self || v.Record.Phase == app.Rolling
+	m, trying := &v.Machines[s.Machine], s.Version == version.ID && s.Phase != order.Proven
+	return takesTurns && trying && !m.Present && !v.passed(m.Since, v.restartPatience(version))
+}
+
+// homesRebooting counts the other replicas of a stateful target whose machines went down only
+// a moment ago. A rollout would replace a stateless one at once, but nothing makes up for these.
+func (v *View) homesRebooting(target *order.Version) (away int) {
+	if !target.Spec.Stateful || !v.Record.Phase.InProgress() {
 		return 0
 	}
-	return count(v.inOrder, func(s *Slot) bool {
-		m, trying := &v.Machines[s.Machine], s.Version == version.ID && s.Phase != order.Proven
-		return trying && !m.Present && !v.passed(m.Since, v.restartPatience(version))
-	})
+	for _, home := range v.HomesOf(target) {
+		if v.Retired(home) || v.atHand(home) {
+			continue
+		}
+		m, s := &v.Machines[home], v.slot(home)
+		away += oneIf((!m.Heard || s.occupied()) && !v.keepsTurn(s, target) && !v.passed(m.Since, v.Grace()))
+	}
+	return away
 }
 
 // restartPatience is longer for a version of Lodestar itself, which restarts its agents.

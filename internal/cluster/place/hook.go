@@ -3,6 +3,7 @@ package place
 import (
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -10,7 +11,7 @@ import (
 // hookSeat is the seat on which the generation's hook should run now, or nil if it must
 // wait. It goes where the app's data is, if any seat has some.
 func (v *View) hookSeat(seats []*Slot) *Slot {
-	if v.dataAway(seats) {
+	if v.dataAway(seats) || v.runLacksNeed() != "" {
 		return nil
 	}
 	withData := slices.ContainsFunc(seats, (*Slot).HasData)
@@ -20,6 +21,14 @@ func (v *View) hookSeat(seats []*Slot) *Slot {
 		}
 	}
 	return nil
+}
+
+// runLacksNeed is NeedGone for a job that has yet to spend its one run.
+func (v *View) runLacksNeed() string {
+	if r := v.Record; r.Phase == app.Hooking && r.Hook == nil && r.Version.Spec.Job {
+		return v.NeedGone(r.Version.Spec)
+	}
+	return ""
 }
 
 // dataAway reports whether a stateful app may have data only at homes that are not among its seats.

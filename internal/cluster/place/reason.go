@@ -26,15 +26,18 @@ func (d *draft) reason() Reason {
 	switch {
 	case r.Phase.InProgress() || app.Scheduled(tally.Version):
 		text := d.blocker()
-		if crash := crashing(d.slots); text != "" && crash != "" {
-			text = note("%s; %s", text, crash)
+		if text == "" {
+			return Reason{}
 		}
-		return Reason{Text: text, Stuck: text != ""}
+		if besides := cmp.Or(crashing(d.slots), d.awaitedNeed().Text); besides != "" {
+			text = note("%s; %s", text, besides)
+		}
+		return Reason{Text: text, Stuck: true}
 	case tally.Healthy < tally.Replicas:
 		shown := tally.Version
-		return Reason{Text: cmp.Or(d.DataObstacle, d.withholding(shown), stuck(d.slots), d.blockedRevert(), crashing(d.slots), d.homeless(shown), d.awaitedPort(shown))}
+		return Reason{Text: cmp.Or(d.DataObstacle, d.withholding(shown), stuck(d.slots), d.blockedRevert(), crashing(d.slots), d.homeless(shown), d.awaitedPort(shown), d.awaitedNeed().Text)}
 	}
-	return Reason{}
+	return Reason{Text: d.awaitedNeed().Text}
 }
 
 // blocker says why the target cannot have its machines, if it cannot.
@@ -56,7 +59,7 @@ func (d *draft) blocker() string {
 	case seatless && stateful, r.Phase == app.Hooking && r.Hook == nil && d.dataAway(d.seats):
 		return cmp.Or(stuck(d.slots), d.homeAway(target))
 	}
-	return cmp.Or(d.withholding(target), stuck(d.slots), d.hungSeat())
+	return cmp.Or(d.withholding(target), stuck(d.slots), d.hungSeat(), d.runLacksNeed())
 }
 
 // withholding says why replicas are withheld, if any are.

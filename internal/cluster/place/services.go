@@ -124,23 +124,31 @@ func (v *View) Unserved(version *order.Version) (unserved []*View) {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
-		needed := v.shownOf(name)
-		hasAddress := needed != nil && !needed.Spec.Job && !app.RunsOutside(needed)
-		if other := v.of(name); hasAddress && !other.Serves() && !v.neededBy(name, map[string]bool{}) {
+		if other := v.of(name); v.hasAddress(name) && !other.Serves() && !v.neededBy(name, map[string]bool{}) {
 			unserved = append(unserved, other)
 		}
 	}
 	return unserved
 }
 
-// neededBy reports whether an app is this one, or needs it, directly or through others.
+// hasAddress reports whether an app is of a kind that starts wait for.
+func (v *View) hasAddress(name string) bool {
+	shown := v.shownOf(name)
+	return shown != nil && !shown.Spec.Job && !app.RunsOutside(shown)
+}
+
+// neededBy reports whether an app is this one, or may wait for it, directly or through others.
+// A version that is left on its machines may need other apps than its target does.
 func (v *View) neededBy(name string, seen map[string]bool) bool {
-	user := v.shownOf(name)
-	if name == v.Name || user == nil || seen[name] {
-		return name == v.Name
+	if !v.hasAddress(name) || seen[name] {
+		return false
 	}
 	seen[name] = true
-	return slices.ContainsFunc(slices.Collect(maps.Keys(user.Spec.Needs)), func(next string) bool { return v.neededBy(next, seen) })
+	needsThis := func(version *order.Version) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(version.Spec.Needs)), func(next string) bool { return v.neededBy(next, seen) })
+	}
+	user := v.of(name)
+	return name == v.Name || needsThis(user.Shown()) || slices.ContainsFunc(user.Present(), func(s *Slot) bool { return needsThis(s.version()) })
 }
 
 // AwaitedNeed says which needed app a start of a version has begun to wait for, if any. It waits
@@ -155,6 +163,18 @@ func (v *View) AwaitedNeed(version *order.Version) Reason {
 			return Reason{Text: "it waits for " + other.Name + ", which it needs, to be healthy"}
 		case !ownAddress && v.AddressOf(other.Name, true) == "":
 			return Reason{Text: "it waits for " + other.Name + ", which it needs, and which runs nowhere; mend that, or list it under discover to start without it", Stuck: true}
+		}
+	}
+	return Reason{}
+}
+
+// awaitedNeed is AwaitedNeed for the starts that the plan calls for.
+func (d *draft) awaitedNeed() Reason {
+	for _, p := range d.Places {
+		if s := d.slot(p.Machine); p.Run != nil && len(p.Run.Spec.Needs) > 0 && (s.Version != p.Run.ID || s.Ask != 0) {
+			if reason := d.AwaitedNeed(p.Run); reason.Text != "" {
+				return reason
+			}
 		}
 	}
 	return Reason{}

@@ -204,7 +204,7 @@ func (d *draft) advance() {
 	away := d.restarting(target)
 	batch := target.Spec.Rollout.Batch(len(seats) + away)
 	// A replica whose machine has only just left, or been retired, has no seat, and is unavailable all the same.
-	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) + d.leavingHome(target) - batch
+	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) + d.homesRebooting(target) + d.leavingHome(target) - batch
 	if target.Spec.Runtime == spec.Self {
 		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
 		d.Budget.Available -= count(d.slots, func(s *Slot) bool { return s.fails(target) && s.Phase < order.Healthy })
@@ -287,10 +287,11 @@ func (d *draft) arrived() bool {
 	return !d.short || d.absencesCertain()
 }
 
-// revertBlocked reports whether the last good version fails too, or is lost. That is then
-// the generation's outcome, and the revert goes on where it can.
+// revertBlocked reports whether the last good version fails too, is lost, or needs an app that
+// runs nowhere. That is then the generation's outcome, and the revert goes on where it can.
 func (d *draft) revertBlocked() bool {
-	return Failing(d.slots, d.target) != nil || stuck(d.slots) != "" && d.passed(d.Progressed, d.Grace())
+	lost := stuck(d.slots) != "" && d.passed(d.Progressed, d.Grace())
+	return Failing(d.slots, d.target) != nil || lost || d.awaitedNeed().Stuck
 }
 
 // passes reports whether a slot has the target, and the next may get it.
