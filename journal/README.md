@@ -136,6 +136,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Attempts to break the fixes](breaking-the-fixes.md)
 - [What the testers found](testers.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Testing placement, needs and scheduled jobs](tested/t-cluster.md)
 - [Testing everyday use on a machine](tested/t-machines.md)
 - [Testing Kubernetes, and calling a removal off](tested/t-kube.md)
 - [Testing alerts, waves, forecasts and waivers](tested/t-ops.md)
