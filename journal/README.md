@@ -138,6 +138,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Testing placement, needs and scheduled jobs](tested/t-cluster.md)
 - [Testing everyday use on a machine](tested/t-machines.md)
+- [Testing the ledger, upgrades and going back](tested/t-ledger.md)
 - [Testing Kubernetes, and calling a removal off](tested/t-kube.md)
 - [Testing alerts, waves, forecasts and waivers](tested/t-ops.md)
 - [Testing IP links, plans, the console and the audit](tested/t-net.md)

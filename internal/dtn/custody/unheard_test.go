@@ -1,8 +1,10 @@
 package custody
 
 import (
+	"errors"
 	"testing"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -51,6 +53,23 @@ func TestARelayThatHasRestartedSinceARecallSendsThePatchAgain(t *testing.T) {
 	net.ship(10, net.job("a", message.Urgent, patch))
 	net.hosts[2].Start()
 	net.mustArrive(10, patch, 90)
+}
+
+func TestKnownBugARecallThatTheGroundAndTheRelayBothForgetDelaysThePatch(t *testing.T) {
+	net, patch := crossedRecall(t)
+	net.hosts[2].PowerOff()
+	net.hosts[ground].PowerOff()
+	net.hosts[ground].Start()
+	net.hosts[2].Start()
+	net.runUntil(65)
+	net.ship(10, net.job("a", message.Urgent, patch))
+	net.runUntil(180)
+	knownbug.Shows(t, func() error {
+		if !net.has(10, patch) {
+			return errors.New("the patch is not sent again while the cluster is unheard")
+		}
+		return nil
+	})
 }
 
 func TestARecalledPatchIsSentAgainThoughItsFirstSendingWasNeverAnswered(t *testing.T) {
