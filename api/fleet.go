@@ -140,7 +140,7 @@ type Backlog struct {
 	From  string `json:"from"`
 	To    string `json:"to"`
 	Bytes int64  `json:"bytes"`
-	// Next is when its first booked contact opens, and Clear when the last of
+	// Next is when its first bytes are to leave, and Clear when the last of
 	// the bytes should have left.
 	Next  time.Time `json:"next"`
 	Clear time.Time `json:"clear"`

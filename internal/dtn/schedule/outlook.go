@@ -28,6 +28,8 @@ type Place struct {
 type Load struct {
 	Contact contact.Contact
 	Cargo   []Cargo
+	// Leaves is when the first of it is sent, and Left when the last has been. It may reach the sender long after the contact opens.
+	Leaves, Left time.Time
 }
 
 // Cargo is one job's share of a contact.
@@ -100,7 +102,7 @@ func (b *Booking) Loads() (loads []Load) {
 	for _, l := range b.edges {
 		for _, s := range l.windows {
 			if len(s.cargo) > 0 && s.contact.End.After(b.Made) {
-				loads = append(loads, Load{Contact: s.contact, Cargo: s.cargo})
+				loads = append(loads, Load{Contact: s.contact, Cargo: s.cargo, Leaves: b.time(s.loaded.from), Left: b.time(s.loaded.to)})
 			}
 		}
 	}

@@ -145,7 +145,7 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 		}
 		arrives, risk = left+hop.window.delay, max(risk, b.risk(hop.window, left))
 		if b.fleet.Self == b.fleet.Ground && !b.trial {
-			hop.window.load(j, bytes)
+			hop.window.load(j, bytes, gap{hop.leaves, left})
 			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.edge.from.Node, To: hop.edge.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
 		}
 		b.addCopy(p, copyAt{vertex: hop.edge.to, pieces: set, at: arrives, first: first, booked: true, route: hops})
@@ -169,7 +169,11 @@ func (b *Booking) firstHop(l lot, start leg) *fleet.Site {
 	return nil
 }
 
-func (s *window) load(j *ranked, bytes int64) {
+func (s *window) load(j *ranked, bytes int64, sent gap) {
+	if len(s.cargo) == 0 {
+		s.loaded = sent
+	}
+	s.loaded = gap{min(s.loaded.from, sent.from), max(s.loaded.to, sent.to)}
 	if k := len(s.cargo) - 1; k >= 0 && s.cargo[k].Cluster == j.Cluster.Node && s.cargo[k].App == j.App {
 		s.cargo[k].Bytes += bytes
 		return

@@ -74,6 +74,8 @@ type window struct {
 	ends        float64
 	free        []gap
 	cargo       []Cargo
+	// loaded lasts from the first sending of cargo to the end of the last.
+	loaded gap
 }
 
 type gap struct{ from, to float64 }

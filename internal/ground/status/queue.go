@@ -22,7 +22,7 @@ func (v View) Queue() ([]api.Backlog, error) {
 func (v View) backlogs() []api.Backlog {
 	queue, places := []api.Backlog{}, map[contact.Link]int{}
 	for _, load := range v.Network.Loads() {
-		opens := slices.MaxFunc([]time.Time{load.Contact.Start.UTC(), v.now}, time.Time.Compare)
+		opens := slices.MaxFunc([]time.Time{load.Contact.Start.UTC(), v.now, load.Leaves.UTC().Truncate(time.Second)}, time.Time.Compare)
 		at, known := places[load.Contact.Link()]
 		if !known {
 			at, places[load.Contact.Link()] = len(queue), len(queue)
@@ -31,7 +31,8 @@ func (v View) backlogs() []api.Backlog {
 		backlog := &queue[at]
 		var bytes int64
 		backlog.Cargo, bytes = v.stow(backlog.Cargo, load.Cargo)
-		backlog.Bytes, backlog.Clear = backlog.Bytes+bytes, opens.Add(load.Contact.TimeFor(bytes)).Truncate(time.Second)
+		left := slices.MaxFunc([]time.Time{opens.Add(load.Contact.TimeFor(bytes)), load.Left.UTC()}, time.Time.Compare)
+		backlog.Bytes, backlog.Clear = backlog.Bytes+bytes, left.Truncate(time.Second)
 	}
 	for v.share(queue) {
 	}
