@@ -28,8 +28,8 @@ All on real processes, one run each, on a machine with a load of 100 to 230. The
 ## Left
 - A ground behind NAT does not replace a deaf leader, since it would otherwise change leaders whenever its only neighbour is off. The manual says so.
 - A dead bearer is sent to at the plan's rate: 14 MB in 70 s, with 4 MB left to deliver. Budgets should bound that.
-- A relay that was wiped after a restore in place still had the backup's plan after 22 minutes of fleet time, though its cluster had the newer one. Deploys went on. I did not trace it.
-- Queue dates an open second hop from now, though its cargo reaches the relay weeks later. The apps' own times are right.
+- A relay that was wiped after a restore in place still had the backup's plan after 22 minutes of fleet time, though its cluster had the newer one. Deploys went on. I did not trace it. *On the rig it later mended itself after 53 minutes: on an open link, a charter is repeated only hourly.*
+- Queue dates an open second hop from now, though its cargo reaches the relay weeks later. The apps' own times are right. *Fixed since: a load has its booked times.*
 - A deployer that selects by label is told the name of a cluster on which it is refused.
 - Not tried on real processes: an upgrade over the links, and a repeating plan.
 
