@@ -213,9 +213,12 @@ func (h *history) inPlay() []message.Intent {
 
 // room is how many of an app's replicas have a machine that is certainly in service.
 func (h *history) room(app spec.App) (room int) {
+	absent := 0
 	for machine, duty := range h.duties {
 		present := !slices.Contains(h.away, machine) && (h.returned[machine] == 0 || h.Now()-h.returned[machine] > time.Minute)
-		if present && duty.inForce(h.Now(), message.Enlist) && labelsFit(app, machine) {
+		if !present {
+			absent++
+		} else if duty.inForce(h.Now(), message.Enlist) && labelsFit(app, machine) {
 			room++
 		}
 	}
@@ -223,7 +226,7 @@ func (h *history) room(app spec.App) (room int) {
 	case app.Replicas == spec.All:
 		return room
 	case app.Stateful: // a replica waits for its own machine
-		return max(0, min(room, int(app.Replicas)-len(h.away)))
+		return max(0, min(room, int(app.Replicas)-absent))
 	}
 	return min(room, int(app.Replicas))
 }
