@@ -57,6 +57,8 @@ These rates are low. CI's 500 seeds would miss each of them, so each fix keeps i
 | Seeds | After an override, a generation that only waited kept the good release from being healed, with no note |
 | Seeds | A Kubernetes app was ordered onto a machine without that runtime while the right one was drained |
 | Seeds | An app that became stateful after a retirement had its live data set aside, or the controller spun |
+| Seeds | A stateful job's run that was claimed just before a declaration was never permitted, so its schedule stopped for good. The homes were recalled only once no claim was open |
+| Seeds | After a loss of every disk, an app stayed down behind a paused or waved generation, and status named no remedy |
 | Histories | Status stayed stale after a stop in a stuck rollout |
 | Histories | A restart did not count a machine that had just been lost against `maxUnavailable` |
 | Histories | A retired machine that returned was given an instance |

@@ -129,11 +129,13 @@ func (c *Controller) orderIfHomesStand(a *tracked, s *place.Slot, o order.Order)
 	})
 }
 
-// mayStartReplica gives the number of the replica that a machine may start. If a doubt has come up
-// since a hook was claimed there, that is called off.
+// mayStartReplica gives the number of the replica that a machine may start. A hook or run that was
+// claimed there is called off if a doubt has come up since, or a declaration has dropped the homes.
+// Those are recalled only once no claim is open, so it would wait for ever.
 func (c *Controller) mayStartReplica(a *tracked, s *place.Slot, ask uint64, value known.App) (replica int, may bool) {
 	view := c.homesView(a, value)
-	if c.office.Established && view.InDoubt(s.Machine) && ask == s.Hook.Ask && s.Acknowledged() {
+	cannotStart := view.InDoubt(s.Machine) || !slices.Contains(value.Homes.Machines, s.Machine)
+	if forHook := ask == s.Hook.Ask && s.Acknowledged(); c.office.Established && cannotStart && forHook {
 		c.order(a, s, order.Order{CancelHook: true})
 	}
 	return view.MayStart(s.Machine)

@@ -150,12 +150,15 @@ func (h *history) judgeData(p *program) {
 	}
 }
 
-// yielded reports whether a replica's data was set aside for a lower one, after a deploy with too few replicas for it.
+// yielded reports whether a replica's data has left its machine, as when it is set aside for a lower
+// one, after a deploy with too few replicas for it.
 func (h *history) yielded(replica string, home replicaData) bool {
 	dropped := slices.ContainsFunc(h.sent, func(sent message.Intent) bool {
 		return sent.Spec.Replicas == spec.All || !sent.Release.IsZero() && fmt.Sprint(int(sent.Spec.Replicas)) <= replica
 	})
-	return dropped && slices.Contains(h.machines[home.machine].aside, home.writer)
+	m := h.machines[home.machine]
+	successor, taken := h.owners[m.writer]
+	return dropped && (slices.Contains(m.aside, home.writer) || taken && successor < replica)
 }
 
 func (h *history) stopping(p *program) {

@@ -266,7 +266,10 @@ func (c *Controller) remembers() bool {
 
 // withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
 func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
-	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && r.Target() != nil {
+	heldBack := func(w message.Waiting) bool { return w.Reason == message.ForResume || w.Reason == message.ForNeed }
+	// With every disk lost the record has no target, and only the floor shows that the app had run.
+	hadRun := r.Target() != nil || r.Generation == 0 && r.Floor.Settled > 0 && slices.ContainsFunc(status.Waiting, heldBack)
+	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && hadRun {
 		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
 			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
 	}

@@ -138,6 +138,9 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		moment = pair.Site().Moment
 	} else {
 		observed.Reason = "the cluster has since lost its record of this generation"
+		if now := pair.Reported(); now.Stuck {
+			observed.Reason += "; " + now.Note
+		}
 	}
 	if recovering := pair.Site().Recovering; recovering != nil {
 		if seen := recovering.StatusOf(pair.App); seen.Generation == shown.Status.Generation && seen.State == shown.Status.State {

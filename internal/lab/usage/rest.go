@@ -3,6 +3,7 @@ package usage
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -203,8 +204,10 @@ func (p *placement) ranSince(version int, t time.Duration) bool {
 // misreported says how the ground's status differs from the cluster's own.
 func (p *placement) misreported(status message.AppStatus) string {
 	seen := first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
+	forgotten := status.Generation == 0 && seen != nil && seen.Release != ""
+	asks := awaitsDecision(status) || forgotten && status.Note != "" && strings.Contains(seen.Reason, status.Note)
 	switch {
-	case status.Generation == 0 && seen != nil && seen.Release != "" && status.Note == "" && !awaitsDecision(status):
+	case forgotten && !asks:
 		return fmt.Sprintf("it has been down since its cluster lost generation %d, which was %s, and status asks for nothing", seen.Generation, seen.State)
 	case status.Generation == 0, seen == nil && status.State == message.Removed && p.log.Restored != 0:
 	case seen != nil && seen.Generation > status.Generation && p.mayHaveForgotten(0, p.log.Now):
