@@ -71,3 +71,23 @@ func TestAFloorSaysThatItsGenerationFailed(t *testing.T) {
 		t.Errorf("the floor is %+v", floor)
 	}
 }
+
+func TestAClusterThatGoesBackWithinTheEpochOfADeclarationIsToldUntilItsNext(t *testing.T) {
+	d, posted := lt.New(), &receipts{board: board{}}
+	out := outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: posted, alias: strings.ToUpper}
+	out.forget()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a"))
+	for _, c := range []struct {
+		epoch, index, generation uint64
+		told                     bool
+	}{{2, 10, 2, false}, {2, 5, 1, false}, {2, 15, 1, true}, {2, 20, 2, true}, {3, 1, 1, false}} {
+		report := message.Report{Epoch: c.epoch, Index: c.index, Apps: []message.AppStatus{{App: lt.App, Generation: c.generation, State: message.Running}}}
+		heard := &ledger.Heard[message.Report]{Cluster: "a", Stamp: message.Stamp{Epoch: c.epoch, Term: 1}, Body: report}
+		out.weigh(heard)
+		d.Do(ledger.Command{Report: heard})
+		if out.update(ledger.Change{}); posted.last.WentBack != c.told {
+			t.Errorf("after %+v, the receipt is %+v", c, posted.last)
+		}
+	}
+}
