@@ -18,6 +18,7 @@ A late mount starts the replica by itself, also after the machine is installed a
 | After a purge with one machine off, a stateful reinstall waited for that machine's data without end | Yes | A machine that missed the purge is not awaited |
 | An agent's restart raised `data-lost` for a queue that ran on | Yes | An emptied folder counts only at a start |
 | On the rig: the alerts of losses never ended at a site that restarts, or has a new loss, more often than daily. Their day was one timer in the leader's memory | Yes | The keepers record when each was heard |
+| Admitted in the design: no `cluster-went-back` after a declaration, if the log had outgrown its old end | A gap | The ground compares reports of one epoch |
 | From the drawn histories: an app that became stateful after an old home was retired had its live data set aside | Not compared | A retired home counts as one that the app has left |
 
 For the third, I first thought of doubting every directory with a new identity. That would stop each replica that is moved to a larger disk, or put back from a copy of its files.
@@ -33,6 +34,8 @@ Each of these waits or warns where the machine cannot tell. `adopt` ends the wai
 - After going back to 25c844c, purging there, installing a version that writes nothing and upgrading again, the replica waits. That release leaves the new tags.
 - A stateful app that is first deployed while the keepers are lost raises `data-lost`, though it never ran.
 
+One window stays silent: a directory that is deleted between its inspection and the start, at most two seconds. My first console test fell into it, by not waiting for a restart.
+
 ## Drawn histories
 
 | History | Judgement |
@@ -41,6 +44,8 @@ Each of these waits or warns where the machine cannot tell. `adopt` ends the wai
 | 47101 | It no longer fails |
 | 54676 | A real fault of placement. When a stateful replica's agent restarts during a rollout, its seat leaves the budget, and the last healthy instance is stopped |
 | 57446 | The checker's. A restart comes in the instant that a machine is switched on, after 30 minutes off. Two seconds later, it passes |
+
+In seed 100000103 at 801e180, a cluster was never heard again. After changes of keys, its relay and the ground refused each other's signatures, on links that never close. That is what 1811691 describes. Of twelve reseedings of the case, nine fail there and none now.
 
 ## Second reading
 
