@@ -239,8 +239,8 @@ func TestFilesThatNeedEachOthersNewGenerationsSaveNothing(t *testing.T) {
 	writeNeeding(t, dir, "a", "b: 2")
 	writeNeeding(t, dir, "b", "c: 2")
 	writeNeeding(t, dir, "c", "a: 2")
-	s.run("apply --dry-run -f "+dir, 2, "a.yaml", "b waits for this generation of a on moon")
-	s.run("apply -f "+dir, 2, "a.yaml", "b waits for this generation of a on moon")
+	s.run("apply --dry-run -f "+dir, 2, "c.yaml", "b waits for this generation of c on moon")
+	s.run("apply -f "+dir, 2, "c.yaml", "b waits for this generation of c on moon")
 	for _, row := range must(s.client().Status(t.Context(), api.Query{})) {
 		if row.Desired.Generation != 1 {
 			t.Errorf("generation %d of %s was saved", row.Desired.Generation, row.App)
