@@ -2,6 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the choice. Each is as it was written, so paths and figures may be old.
 
+[Closing bugs at their roots](roots.md) sums up the latest redesigns, and [tested/](tested/) has what their testers found.
+
 ## The ground
 - [Which intents travel, and how a rollout is steered](intents.md)
 - [Changing the ledger's rules under three replicas](ledger-rules.md)

@@ -114,6 +114,7 @@ func (r *run) traffic() Traffic {
 			total.Sent.Repeats += s.Repeats
 			total.Sent.Acks += s.Acks
 			total.Sent.Probes += s.Probes
+			total.Sent.Copies += s.Copies
 		}
 	}
 	return total
