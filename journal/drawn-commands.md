@@ -59,6 +59,7 @@ These rates are low. CI's 500 seeds would miss each of them, so each fix keeps i
 | Seeds | An app that became stateful after a retirement had its live data set aside, or the controller spun |
 | Seeds | A stateful job's run that was claimed just before a declaration was never permitted, so its schedule stopped for good. The homes were recalled only once no claim was open |
 | Seeds | After a loss of every disk, an app stayed down behind a paused or waved generation, and status named no remedy |
+| Seeds | An unanswered drain, given to a leader that had just been cut off, undid a confirmed retirement when that leader returned. Both had one revision, and a hash chose. Revisions now begin anew from each term, which needs no new field |
 | Histories | Status stayed stale after a stop in a stuck rollout |
 | Histories | A restart did not count a machine that had just been lost against `maxUnavailable` |
 | Histories | A retired machine that returned was given an instance |

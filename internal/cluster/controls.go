@@ -57,7 +57,7 @@ func (d *controls) record(command site.Command, done func(error)) {
 		if !command.Amend(holds, duties) {
 			return known.Controls{}, false
 		}
-		return d.current().Revise(c.office.Position().Epoch, holds, duties), true
+		return d.current().Revise(c.office.Position().Epoch, c.office.Fence.Term, holds, duties), true
 	}
 	next, _ := revised()
 	c.keeper.Record(known.Value{Site: &known.Site{Controls: next}}, func() {

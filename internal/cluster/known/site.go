@@ -142,9 +142,15 @@ type Duty struct {
 }
 
 // Revise returns the controls that follow these, and owns the maps. Each epoch has
-// revisions of its own, since a node that is away may hold one that the keepers have lost.
-func (d Controls) Revise(epoch uint64, holds map[string]string, duties map[int]Duty) Controls {
-	next := Controls{Epoch: max(d.Epoch, epoch), Revision: d.Revision + 1, Holds: holds, Duties: duties}
+// revisions of its own, since a node that is away may hold one that the keepers have lost. So
+// has each term: a leader that is cut off may store changes that nobody confirms, and they must
+// not outrank its successor's when it returns.
+func (d Controls) Revise(epoch, term uint64, holds map[string]string, duties map[int]Duty) Controls {
+	const revisionsPerTerm = 1 << 16
+	next := Controls{Epoch: max(d.Epoch, epoch), Revision: term*revisionsPerTerm + 1, Holds: holds, Duties: duties}
+	if next.Epoch == d.Epoch {
+		next.Revision = max(next.Revision, d.Revision+1)
+	}
 	next.Sum = sum(next)
 	return next
 }

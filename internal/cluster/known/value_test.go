@@ -19,7 +19,7 @@ var values = rapid.Custom(func(t *rapid.T) known.Value {
 	site := known.Site{
 		Declared: n(), Declaration: known.Declaration{Controls: message.Change{Revision: n()}, ByHand: yes()},
 		Rosters: []known.Roster{{Number: n(), ID: n(), Done: yes()}}, Log: known.Position{Epoch: n(), Term: n(), Index: n()},
-		Controls: known.Controls{Revision: n()}.Revise(n(), map[string]string{"": fmt.Sprint(n())}, nil),
+		Controls: known.Controls{Revision: n()}.Revise(n(), n(), map[string]string{"": fmt.Sprint(n())}, nil),
 		Size:     known.Size{Charter: n(), Machines: int(n())}, Request: n(), Override: message.Override{Time: int64(n())},
 		Voters: known.Voters{Revision: n(), Holders: [3]int{int(n())}}, Doubt: known.Doubt{Nonce: n(), Answered: yes(), WentBack: yes()},
 		Losses: known.Losses{{Number: n(), Loss: message.Loss{Occasion: n()}, Told: yes(), Heard: int64(n())}},

@@ -198,9 +198,9 @@ func (d *Desk) Seed(position known.Position, current known.Controls) known.Site 
 	if d.Unseeded() {
 		duties := maps.Clone(d.state.Machines)
 		delete(duties, noMachine)
-		site.Controls = current.Revise(position.Epoch, maps.Clone(d.state.Holds), duties)
+		site.Controls = current.Revise(position.Epoch, position.Term, maps.Clone(d.state.Holds), duties)
 	} else if recalled := current; recalled.Revision == 0 && len(recalled.Holds)+len(recalled.Duties) > 0 {
-		site.Controls = recalled.Revise(position.Epoch, recalled.Holds, recalled.Duties)
+		site.Controls = recalled.Revise(position.Epoch, position.Term, recalled.Holds, recalled.Duties)
 	}
 	return site
 }
