@@ -63,7 +63,7 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P45 | In the end, what runs is what is shown, one replica to a machine | Rule `end-matches` |
 | P46 | History's outcomes are true | Rule `history-true` |
 | P47 | A dead app is not called running | Case `dead-app-is-not-running` |
-| P48 | Status marks a late report, and gives the cause of a failure or a wait | Case `crash-loop-shows-its-cause`. By hand: miss a window |
+| P48 | Status marks a late report, and gives the cause of a failure or a wait | Case `crash-loop-shows-its-cause`. `TestASilentClusterIsShownOverdue`, `TestConsoleMarksOverdueReports` |
 | P49 | The console agrees with the API, and shows when it is out of date | The browser tests |
 
 ## Security
@@ -81,7 +81,7 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P58 | An app can read neither its node's keys nor another app's files | Case `keys-that-all-can-read-are-not-left-so` |
 | P59 | A key that was replaced is never trusted again | Case `restore-keeps-replaced-keys-out` |
 | P60 | One site's keys and data are refused at another | Case `data-of-another-site-is-refused` |
-| P61 | What can take over a machine needs `--privileged`, and sign-on gives a group's roles | By hand, with a plain token. The sign-on tests |
+| P61 | What can take over a machine needs `--privileged`, and sign-on gives a group's roles | `TestRootContainersAndKubernetesAppsNeedAPermission`, `TestARollbackToAPrivilegedSpecNeedsThePermission`, `TestSingleSignOn` |
 
 ## Compatibility and limits
 
@@ -90,12 +90,12 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P62 | A site shown as upgraded runs that program, on a wiped node too | Rule `program-matches` |
 | P63 | No node goes back to an older upgrade | Rule `program-forward` |
 | P64 | A node leaves a program that does not work, by itself | Case `wiped-relay-loses-last-good-program` |
-| P65 | 7496711's data opens, and its nodes work beside this version's | The tests that need `LODESTAR_RELEASED` |
+| P65 | Every release's data opens, and 25c844c's nodes work beside this version's | `TestAFleetOfTheFirstReleaseGoesOnOnceEveryProgramIsReplaced`, `TestThisVersionMixesWithTheReleasedOneInEveryRole` |
 | P66 | A format that is too new is refused by name | Each format's test |
 | P67 | Any BPv7 node will do as a gateway | Case `relay-that-rewrites-the-crc` |
-| P68 | Packing does not change a release, and a patch rebuilds it exactly | Case `padded-gzip`. By hand: `patch make` and `patch apply` |
+| P68 | Packing does not change a release, and a patch rebuilds it exactly | Case `padded-gzip`. `TestTheSameFilesGiveTheSameID`, `TestAnyTwoReleasesRoundTrip` |
 | P69 | ION's and HDTN's plans are read, and mistakes have a line | Case `ionstart-sections` |
-| P70 | What passes a stated limit, or has an unsafe path, is refused with nothing saved | By hand: one input past each limit |
+| P70 | What passes a stated limit, or has an unsafe path, is refused with nothing saved | `TestBadArtifactsAreRefused`, `TestNamesAndLinksMeetTheirLimitsAsTheyAreRead`, `TestAReleaseWithTooManyFilesIsRefused` |
 
 ## Added since 7496711
 
@@ -125,6 +125,42 @@ From the manual, the changelog, and the rules behind the bugs that were found in
 | P90 | Releases cross an MTU of 1,280 bytes, and a metered link keeps to its plan | The profiles `paths` and `far` |
 | P91 | A wave opens without the ground only on the earlier waves' success | `lab sim --draw` from 10,000,001 |
 | P92 | A program gets its stop signal and grace period, a memory limit counts all its processes, and logs are bounded | The cases on processes and hosts |
-| P93 | Restarting an agent disturbs no app, and loses no hook's outcome | Case `own-upgrade-spares-a-running-hook`. By hand |
-| P94 | The saved token goes only to the saved ground, and no text of an app's drives a terminal | Case `json-output-drives-no-terminal`. By hand |
+| P93 | Restarting an agent disturbs no app, and loses no hook's outcome | Case `own-upgrade-spares-a-running-hook`. `TestInstancesOutliveTheAgentAndAreAdopted`, `TestHookOutlivesItsAgentButNotItsMachine` |
+| P94 | The saved token goes only to the saved ground, and no text of an app's drives a terminal | Case `json-output-drives-no-terminal`. `TestALoginsTokenGoesToNoOtherGround`, `TestAnErrorCannotSteerTheTerminal` |
 | P95 | A purge spares host volumes, and other owners' Kubernetes objects | Cases `purge-stops-at-a-mount` and `purge-spares-other-apps-custom-objects` |
+
+## Added since 25c844c
+
+From the changelog and the manual.
+
+| | Promise | Checked by |
+|---|---|---|
+| P96 | A stateful replica starts without its data only on a person's word, or with the alert `data-lost` | Rule `loss-is-told`. `TestNoReplicaStartsOnOtherDataOrEmptyWithoutAWord` |
+| P97 | It waits for that word only after a disk was lost, and either decision ends the wait | Rule `doubt-has-cause`. The profile `homes`. `TestEveryDoubtCanBeEndedByEitherDecision` |
+| P98 | After a cluster has lost its disks, an old disk lifts no hold and repeats no restart | `TestAnOldDiskWithUnreportedControlsLiftsNoLaterHold`, `TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost` |
+| P99 | A site that is put back from images says so, and catches up | `TestASiteThatIsPutBackBeginsAnEpochSaysSoAndRunsNoHookAgain` |
+| P100 | Retiring lost keepers ends the wait for them | `TestRetiringLostKeepersFromTheGroundEndsTheWait` |
+| P101 | A canary that is down, crashing or failing its runs opens no wave | Rule `failing-job-opens-no-wave`. `TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated`, `TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp` |
+| P102 | The last good release replaces a broken instance behind a stuck upgrade | `TestTheLastGoodReleaseReplacesWhatADisplacedUpgradeBroke` |
+| P103 | Going back does not wait out `minHealthy` for each replica | `TestGoingBackDoesNotWaitOutMinHealthyBetweenReplicas` |
+| P104 | Nothing starts without the address of what it `needs`, and an address outlasts its agent's restart | `TestNothingStartsWithoutTheAddressOfWhatItNeeds`, `TestAnAddressOutlastsItsAgentsRestart` |
+| P105 | Under `onSilence: wait`, a job does not run beside a silent run | `TestAJobMayChooseToWaitForTheMachineOfASilentRun` |
+| P106 | A cancel starts nothing that a cluster has skipped | `TestRollbackAndCancelAgreeWithANaiveModel` |
+| P107 | A waiver passes only what it names, and outlasts a loss | `TestAWaiverIsSentToJustItsClustersAndKeepsLaterRequirements`, `TestAWaiverOutlastsTheLostRemovalThatBroughtIt` |
+| P108 | A purge costs no file that was asked for before it | `TestAPurgeIsRefusedWhileAFileOfItsAppIsOnTheWay`, `TestAPurgeThatComesDueWaitsForAFileOnItsWay`, `TestAPurgeSparesTheFilesThatWereAskedForBeforeIt` |
+| P109 | One commit is one release, from any checkout | Rule `apply-changes-once`. `TestOneCommitIsOneReleaseFromAnyCheckout` |
+| P110 | A saved generation runs as it did when it was saved, whatever Lodestar is upgraded to | `TestASpecRunsAsItDidWhenItWasSaved`, `TestADeployIsReadByItsClustersLevelAndStaysUnchanged` |
+| P111 | An upgrade that comes too early is turned back | `TestAnUpgradeThatComesTooEarlyIsTurnedBackAndNamesTheRemedy` |
+| P112 | A dry run warns of the same as a submission | `TestWhatWillNotWorkIsSaidAlikeByADryRunAndASubmission` |
+| P113 | An outage or a failure between reports raises an alert, and a sound restart none | `TestAReportRecallsEveryOutageAndNothingElse`, `TestAnOutageBetweenReportsIsAlertedOnce`, `TestAGenerationThatFailedBetweenReportsIsAlerted`, `TestARestartAlertsOnlyIfItGoesWrong` |
+| P114 | An event that a webhook always refuses holds back no later alert | `TestAnEventThatIsAlwaysRefusedHoldsBackNoLaterAlert` |
+| P115 | No forecast is in the past | `TestNoForecastIsInThePast` |
+| P116 | Each of the crew's commands, and each refusal, has one audit entry | `TestEachOfTheCrewsCommandsIsAuditedOnce`, `TestEachRefusedActionHasOneAuditEntryThatSaysWhatWasTried` |
+| P117 | A row offers only the actions that its reader may take | `TestActionsFollowTheCallersRolesOnEachCluster` |
+| P118 | A restore keeps the sites' newer plan, and a file replaces only the part that it covers | `TestARestoredGroundGetsTheNewerPlanBack`, `TestAFileReplacesOnlyWhatItCovers` |
+| P119 | An IP link passes NAT and a change of address, sends a release once, and shares its bearer | `TestAReleaseCrossesOnceWhateverTheShipsRouter`, `TestATransferGoesOnSoonAfterAChangeOfAddress`, `TestBulkYieldsToADownloadAndUrgentWorkCompetes` |
+| P120 | A Kubernetes release that would take another's field is refused before any write, and one that is interrupted converges | `TestWhatIsRefusedBeforeTheFirstWrite`, `TestAPlanConvergesWhereverItIsInterrupted` |
+| P121 | A Kubernetes removal waits for its `pre-delete` hook | `TestARemovalWaitsForItsHookUntilItIsAbandoned` |
+| P122 | A stateful container's `HOME` is kept, or its deploy is refused | `TestAStatefulContainerWhoseHomeIsNotKeptMustChooseIt` |
+| P123 | A secret is masked inside longer base64 | `TestASecretIsMaskedWhereverItLiesInLongerBase64` |
+| P124 | Apps' control groups stay in the delegated subtree | `TestNothingIsWrittenOutsideADelegatedSubtree` |

@@ -31,7 +31,7 @@ def notes(f):
 def applier(f):
     """Applies each commit twice, from two checkouts. Some commits drop a file, and some have a wrong one."""
     r, files, names = random.Random(f'{f.seed} applier'), {}, [f'own-applied-{i}' for i in range(4)]
-    wanted = lambda: {row['app']: row['desired']['generation'] for row in until(f.status, 60) or [] if row['app'] in names}
+    wanted = lambda: {row['app']: row['desired']['generation'] for row in until(f.status, 60) or [] if row['app'] in names + ['own-wrong']}
 
     def checkout(files, mode):
         shutil.rmtree(at := f.work / 'checkout', ignore_errors=True)

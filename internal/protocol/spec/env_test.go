@@ -43,3 +43,10 @@ func TestASpecRunsAsItDidWhenItWasSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatThePreviousReleaseRunsAlikeIsNotCalledLiteral(t *testing.T) {
+	app := App{Env: map[string]string{"A": "$(date)"}, Schedule: "0 0 */2 * *"}
+	if keys := app.Literal(); len(keys) > 0 {
+		t.Errorf("got %v", keys)
+	}
+}
