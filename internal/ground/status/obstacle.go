@@ -44,9 +44,12 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	}
 	for _, w := range reported.Waiting {
 		undecided := w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After)
-		if w.Reason == message.ForHook || w.Reason == message.ForFetch || undecided {
+		if w.Reason == message.ForHook || undecided {
 			return obstacle{reason: w.Reason.String(), open: true}
 		}
+	}
+	if v.awaitsFetch(pair, step) {
+		return obstacle{reason: message.ForFetch.String(), open: true}
 	}
 	if v.Ledger.Courier(pair, v.Network).Holds(step) {
 		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
@@ -58,6 +61,17 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 		longest = longest.or(v.behind(pair, required, i == 0))
 	}
 	return longest
+}
+
+// awaitsFetch reports whether a step is, or follows, a purge that has come due during a fetch of its app.
+// The cluster sends no report when that wait begins, and hears of its end only after the ground.
+func (v View) awaitsFetch(pair *ledger.Pair, step ledger.Step) bool {
+	isDuePurge := func(purge ledger.Step) bool {
+		waits := purge.Purge && !purge.Settled() && !pair.Begun(purge)
+		return waits && purge.Generation <= step.Generation && !purge.HeldBack() && purge.NotBefore <= v.now.Unix()
+	}
+	isFetch := func(r message.Request) bool { return r.Action == message.Fetch && r.App == pair.App }
+	return slices.ContainsFunc(pair.Site().OneOffs, isFetch) && slices.ContainsFunc(pair.Steps, isDuePurge)
 }
 
 func stagedUntil(step ledger.Step) string {

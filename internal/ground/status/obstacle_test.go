@@ -110,3 +110,33 @@ func TestAPauseThatALostResumptionEndedIsNotShown(t *testing.T) {
 		t.Fatalf("%+v", got)
 	}
 }
+
+func TestAFetchIsSaidToHoldUpADuePurgeAndWhatFollowsIt(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	purge := lt.Act(api.Remove, "a")
+	purge.Purge, purge.NotBefore = true, d.Now.Add(time.Minute)
+	d.Submit(purge)
+	id := d.Do(ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "fetch", App: lt.App, Targets: lt.On("a"), Path: "dump"}}).Number
+	report := func(reason message.Reason) {
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{
+			App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2, Reason: reason}},
+		}}})
+	}
+	expect := func(when string, waits bool) {
+		draft, _ := d.Draft(lt.Admin, ledger.Submit{Submission: lt.Deploy(3, "a")}, d.Now.Unix())
+		quoted := view(d, lt.Admin).Quote(lt.App, draft).Clusters[0]
+		rows, _ := view(d, lt.Admin).Status(api.Query{App: lt.App})
+		if strings.Contains(quoted.Waits, "fetched") != waits || (quoted.ETA == nil) != waits || waits && rows[0].Pending != quoted.Waits {
+			t.Errorf("%s, a dry run says %q with the ETA %v, and status says %q", when, quoted.Waits, quoted.ETA, rows[0].Pending)
+		}
+	}
+	report(message.ForTime)
+	expect("before the purge is due", false)
+	d.Now = d.Now.Add(2 * time.Minute)
+	expect("once it is due", true)
+	report(message.ForFetch)
+	expect("once that is reported", true)
+	d.Do(ledger.Command{Caller: &lt.Admin, Discard: &id})
+	expect("once the fetch has ended", false)
+}

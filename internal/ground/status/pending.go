@@ -56,7 +56,10 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if v.Ledger.BehindLost(pair, step, waiting.Reason) {
 				return "a required generation that the ground has lost must settle first, unless --abandon waives it", false
 			}
-			if wait.halted || wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
+			if wait.halted || v.awaitsFetch(pair, step) && waiting.Reason == message.ForTime {
+				return wait.reason, wait.halted
+			}
+			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
 				return wait.reason, wait.halted
 			}
 			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {

@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // stayWarnings says where a rollback leaves in place the release that it seems to undo.
@@ -39,13 +40,17 @@ func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Targe
 }
 
 // purgeWarnings says if a purge that has not been reported goes ahead, although a step seems to undo it.
-func purgeWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
+func (v View) purgeWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
 	if step.Action != api.Rollback && step.Action != api.Cancel {
 		return nil
 	}
 	for _, purge := range pair.Steps {
 		if purge.Purge && purge.Generation < step.Generation && !purge.Settled() && !purge.HeldBack() && !step.Withdraws(purge) {
-			return warning(api.WarnPurgeStays, "generation %d still deletes the data, unless `lodestar rollout pause %s --generation %[1]d` gets there first", purge.Generation, pair.App)
+			unless := fmt.Sprintf("`lodestar rollout pause %s --generation %d` gets there first", pair.App, purge.Generation)
+			if v.servingSpec(pair).Runtime == spec.Kubernetes {
+				unless += ", or it is stuck and --abandon calls it off"
+			}
+			return warning(api.WarnPurgeStays, "generation %d still deletes the data, unless %s", purge.Generation, unless)
 		}
 	}
 	return nil

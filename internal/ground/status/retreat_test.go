@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // tell plays lines such as "deploy a 2 GAIN=3", "rollback a" and "fails a", and gives one kind of the last one's warnings.
@@ -142,4 +143,24 @@ func TestGoingBackSaysThatAPurgeStays(t *testing.T) {
 		"stage-purge a, rollback a": "",
 		"purge a, deploy a 2":       "",
 	})
+}
+
+func TestGoingBackInKubernetesSaysThatAStuckPurgeIsCalledOff(t *testing.T) {
+	for runtime, want := range map[spec.Runtime]bool{spec.Kubernetes: true, spec.Process: false} {
+		d := lt.New()
+		install, purge, rollback := lt.Deploy(1, "a"), lt.Act(api.Remove, "a"), lt.Act(api.Rollback, "a")
+		if install.Spec.Runtime, purge.Purge, rollback.Abandon = runtime, true, true; want {
+			install.Spec.Command = nil
+		}
+		if refusal := d.Submit(install).Refusal; refusal != nil {
+			t.Fatal(refusal)
+		}
+		d.Report("a", 1, message.Running)
+		d.Submit(purge)
+		d.Report("a", 2, message.RollingOut)
+		generation := d.Submit(rollback).Number
+		if said := fmt.Sprint(view(d, lt.Admin).Saved(lt.App, generation).Warnings); strings.Contains(said, "calls it off") != want {
+			t.Errorf("the warnings for %s: %s", runtime, said)
+		}
+	}
 }
