@@ -27,7 +27,7 @@ func (c *Controller) leaveOutside(a *tracked) {
 
 // passAbandon tells the machines that reach Kubernetes which generation is to wait for no hook there.
 func (c *Controller) passAbandon(a *tracked) {
-	generation := a.Record.Abandons()
+	generation := a.Record.Abandons(c.reached)
 	if generation == 0 {
 		return
 	}
@@ -91,7 +91,7 @@ func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
 	for index := range c.machines {
 		if able(index) {
 			s := c.slot(a, index)
-			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandons()}
+			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandons(c.reached)}
 			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
 				o.Run = target
 			}

@@ -51,6 +51,20 @@ func TestAnAbandonThatWaitsBehindAStuckPurgeCallsItOff(t *testing.T) {
 	}
 }
 
+func TestAStagedAbandonCallsOffAStuckPurgeAtItsTime(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.outside.down = true
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	next := manifests(3, "b")
+	next.Abandon, next.NotBefore = true, s.leader().now()+2*3600
+	s.deploy(next)
+	s.Run(time.Hour)
+	equal(t, "the purge, before that time", fmt.Sprint(s.status().Generation, s.status().State), "2 rolling-out")
+	s.Run(2 * time.Hour)
+	s.expect(3, message.Running)
+}
+
 func TestARemovalInheritsNoAbandon(t *testing.T) {
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))

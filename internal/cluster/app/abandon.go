@@ -19,8 +19,11 @@ func abandonsNow(w message.Intent) bool { return w.Abandon && !w.Paused && w.Not
 
 // Abandons is the generation that is to wait for nothing in Kubernetes. None begins during a removal,
 // so the machines hear early of one that waits behind it, and call the removal off if it is stuck.
-func (r *Record) Abandons() uint64 {
-	if at := slices.IndexFunc(r.Waiting, abandonsNow); at >= 0 && r.Phase == Removing {
+func (r *Record) Abandons(reached func(when int64) bool) uint64 {
+	callsOff := func(w message.Intent) bool {
+		return r.Phase == Removing && w.Abandon && !w.Paused && reached(w.NotBefore)
+	}
+	if at := slices.IndexFunc(r.Waiting, callsOff); at >= 0 {
 		return r.Waiting[at].Generation
 	}
 	return r.Abandoned
