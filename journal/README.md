@@ -144,4 +144,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Testing Kubernetes, and calling a removal off](tested/t-kube.md)
 - [Testing alerts, waves, forecasts and waivers](tested/t-ops.md)
 - [Testing IP links, plans, the console and the audit](tested/t-net.md)
+- [Testing four testers' fixes](tested/t-mends.md)
 - [Testing replicas' data after a loss](tested/t-recovery.md)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -63,6 +64,28 @@ func TestAStagedAbandonCallsOffAStuckPurgeAtItsTime(t *testing.T) {
 	equal(t, "the purge, before that time", fmt.Sprint(s.status().Generation, s.status().State), "2 rolling-out")
 	s.Run(2 * time.Hour)
 	s.expect(3, message.Running)
+}
+
+func TestKnownBugALaterAbandonTakesBackAPurgesOwn(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.outside.down = true // as if its hook failed
+	// They hear of both generations before they act, as slower machines do.
+	s.machines[1].Kill()
+	s.machines[3].Kill()
+	s.send(message.Intent{App: web, Generation: 3, Remove: true, Purge: true, Abandon: true})
+	reinstall := manifests(4, "b")
+	reinstall.Abandon = true
+	s.deploy(reinstall)
+	s.Run(time.Minute)
+	s.startAll()
+	s.expect(4, message.Running)
+	knownbug.Shows(t, func() error {
+		if !slices.Contains(s.outside.withdrawals, "3 true") {
+			return fmt.Errorf("the purge that was to skip its hooks was called off; the withdrawals are %q", s.outside.withdrawals)
+		}
+		return nil
+	})
 }
 
 func TestARemovalInheritsNoAbandon(t *testing.T) {
