@@ -50,3 +50,19 @@ In seed 100000103 at 801e180, a cluster was never heard again. After changes of 
 ## Second reading
 
 Four of the six changed tests follow the new rules and are as strict. `TestANewEpochKeepsTheGoodRelease…` had stopped checking the good release in three rows, and now checks it in all. `TestWordOfACopy…` now checks that the hook waits for the ground's floors.
+
+## A second tester
+
+All eight fixes held on real processes at e563c1f, once each. The first three were replayed with the first tester's scripts, and the others with new ones. None was run without its fix, so the last two may have passed by another path.
+
+One thing was not looked into. A site that was put back, and whose crew then held the app, showed `app-missing` for generation 2 while that waited there on hold.
+
+Nothing under "Left as it is" had a fix that was small and sure. Two are now limits: the emptied directory, and the empty one after a reinstall. The rest are known issues.
+
+| Fault | The fix that was not made |
+|---|---|
+| A false `data-lost` for a new app | Keep quiet if every machine kept its disk. An old disk would then hide a real loss |
+| An emptied directory that is put back from a copy | Tag it as empty while the app runs. A power cut before the next inspection would leave new files unguarded |
+| A purge under 25c844c | Tie each folder's tag to a purge. That needs a new tag. Its test plants the stale tag, and does not run that release |
+| A deletion just before a start | Compare identities after the start. An app that remakes its own directory would raise an alert. Its test swaps the directory at the start |
+| `cluster-went-back` in the leader's memory | Store it in the ledger, which is a new rule of level 3 |
