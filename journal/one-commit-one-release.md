@@ -10,7 +10,19 @@
 | Only refuse, naming the modes | Two runners with different umasks could never share a pipeline |
 | **In a checkout, undo the umask that `.git` itself shows** | Under 022 nothing changes. A mode that the umask does not explain stays |
 
-Under umask 077, a chosen 0600 cannot be told from the rest, and becomes 0644. The release's directory is closed to other users either way.
+### Umask 077
+There a chosen 0600 looks like the rest, and at first became 0644, which 25c844c had kept private. These options were reasoned through, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Never undo 077 | A submodule or a built file of another umask makes a mixed tree, which the ground cannot match, so a job runs again |
+| Open the tracked files, and keep the others | Any built file makes such a mixed tree |
+| Refuse | Stops a pipeline that 25c844c served |
+| **Undo 077 only if git tracks every file that this opens** | Otherwise the whole tree keeps 077, which the ground matches under any umask. Without git's answer, nothing is opened |
+
+A committed file that is then made 0600 under 077 still becomes 0644: that `chmod` changes no mode.
+
+The index does not settle a file that is pulled under a stricter umask. It has 0644 both for that and for a committed key that was made 0640 or 0600, so going by it would open the key. Its ctime tells them apart only until `git status` refreshes it. That stays a known issue.
 
 ## What is stored already
 My first plan was for the client to offer the old id too. That serves only the very same directory: a fresh clone has another `.git`. So where only the release differs, the ground reads the wanted manifest, drops version control's files, and hashes it under six umasks.

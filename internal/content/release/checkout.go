@@ -51,23 +51,45 @@ func umaskAtTop(dir string) (umask uint32, found bool) {
 	return 0, false
 }
 
-// checkoutUmasks has the umask of each directory of an artifact that lies in a checkout, by its relative path.
-type checkoutUmasks map[string]uint32
+// checkout has its top as a path within the artifact, or "." if it holds the artifact.
+type checkout struct {
+	top   string
+	umask uint32
+}
+
+// checkouts takes their umasks out of the modes of the artifact at root.
+type checkouts struct {
+	root string
+	// of has each directory that lies in a checkout, by its relative path.
+	of     map[string]checkout
+	opened []openedEntry
+}
+
+func checkoutsAt(root string) *checkouts {
+	c := &checkouts{root: root, of: map[string]checkout{}}
+	if umask, found := checkoutUmask(root); found {
+		c.of["."] = checkout{".", umask}
+	}
+	return c
+}
 
 // undo gives an entry its usual mode. A directory must come before what it holds.
-func (c checkoutUmasks) undo(root, name string, entry *node) {
-	umask, found := c[filepath.Dir(name)]
+func (c *checkouts) undo(name string, entry *node) {
+	before := entry.mode
+	within, found := c.of[filepath.Dir(name)]
 	if found {
-		entry.mode = usualMode(entry.kind, entry.mode, umask)
+		entry.mode = usualMode(entry.kind, entry.mode, within.umask)
 	}
-	if entry.kind != Dir {
-		return
+	if entry.kind == Dir {
+		// A submodule may be checked out later, under another umask. Either may have made its top.
+		if own, top := umaskAtTop(filepath.Join(c.root, name)); top {
+			c.of[name], entry.mode = checkout{name, own}, usualMode(Dir, entry.mode, own)
+		} else if found {
+			c.of[name] = within
+		}
 	}
-	// A submodule may be checked out later, under another umask. Either may have made its top.
-	if own, top := umaskAtTop(filepath.Join(root, name)); top {
-		c[name], entry.mode = own, usualMode(Dir, entry.mode, own)
-	} else if found {
-		c[name] = umask
+	if before&0o077 == 0 && entry.mode&0o077 != 0 {
+		c.opened = append(c.opened, openedEntry{entry, name, within.top})
 	}
 }
 

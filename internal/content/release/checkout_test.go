@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestar/internal/content/release"
@@ -18,13 +19,19 @@ func checkOut(t *testing.T, umask fs.FileMode, own string) string {
 	t.Helper()
 	dir := t.TempDir()
 	files := map[string]string{"app/run": "#!/bin/sh", "app/site/index.html": "hello"}
-	if own != "" {
+	gitInit, ofGit := map[string][]string{".git/config": {"init"}, ".git": {"init", "--separate-git-dir", t.TempDir()}}[own]
+	if own != "" && !ofGit {
 		files[own] = "the login of " + dir
 	}
 	var err error
 	for name, text := range files {
 		path := filepath.Join(dir, name)
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600))
+	}
+	if ofGit {
+		for _, args := range [][]string{gitInit, {"add", "."}, {"config", "user.name", "the login of " + dir}} {
+			err = errors.Join(err, exec.Command("git", append([]string{"-C", dir}, args...)...).Run())
+		}
 	}
 	err = errors.Join(err, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
 		if entry.IsDir() || entry.Name() == "run" {
@@ -52,7 +59,12 @@ func TestOneCommitIsOneReleaseFromAnyCheckout(t *testing.T) {
 	for _, own := range []string{".git/config", ".git", ".hg/hgrc", ".svn/wc.db"} {
 		for _, umask := range umasks {
 			for _, artifact := range []string{".", "app"} {
-				if got := manifestAt(t, filepath.Join(checkOut(t, umask, own), artifact)); got.ID() != manifestAt(t, filepath.Join(exported, artifact)).ID() {
+				got, usual := manifestAt(t, filepath.Join(checkOut(t, umask, own), artifact)), manifestAt(t, filepath.Join(exported, artifact))
+				want := usual
+				if umask == 0o077 && !strings.HasPrefix(own, ".git") { // any of its files may be private
+					want = manifestAt(t, filepath.Join(checkOut(t, umask, ""), artifact))
+				}
+				if got.ID() != want.ID() || !got.DiffersOnlyByCheckout(usual.ID()) || !usual.DiffersOnlyByCheckout(got.ID()) {
 					t.Errorf("%s beside %s under umask %03o has %+v", artifact, own, umask, got.Entries())
 				}
 			}
@@ -64,6 +76,25 @@ func TestOneCommitIsOneReleaseFromAnyCheckout(t *testing.T) {
 	}
 	if got := manifestAt(t, archive); got.ID() != manifestAt(t, exported).ID() {
 		t.Errorf("a checkout's archive has %+v", got.Entries())
+	}
+}
+
+func TestAnUntrackedFileStaysPrivateUnderUmask077(t *testing.T) {
+	for _, artifact := range []string{".", "app"} {
+		read := func(umask fs.FileMode) *release.Manifest {
+			dir := filepath.Join(checkOut(t, umask, ".git/config"), artifact)
+			if err := errors.Join(os.WriteFile(dir+"/.pgpass", nil, 0o600), os.Chmod(dir+"/.pgpass", 0o666&^umask)); err != nil {
+				t.Fatal(err)
+			}
+			return manifestAt(t, dir)
+		}
+		strict, usual := read(0o077), read(0o022)
+		if entry, _ := strict.Find(".pgpass"); entry.Mode != 0o600 {
+			t.Errorf("in %s, it is shipped as %04o", artifact, entry.Mode)
+		}
+		if !strict.DiffersOnlyByCheckout(usual.ID()) || !usual.DiffersOnlyByCheckout(strict.ID()) {
+			t.Errorf("in %s, a build under another umask is a change", artifact)
+		}
 	}
 }
 

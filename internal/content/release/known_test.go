@@ -21,16 +21,3 @@ func TestKnownBugAFileIsPulledUnderAStricterUmaskThanItsClone(t *testing.T) {
 		return nil
 	})
 }
-
-func TestKnownBugAPrivateFileIsInACheckoutOfUmask077(t *testing.T) {
-	dir := checkOut(t, 0o077, ".git/config")
-	if err := os.WriteFile(dir+"/.pgpass", nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, func() error {
-		if entry, _ := manifestAt(t, dir).Find(".pgpass"); entry.Mode == 0o644 {
-			return errors.New("it is shipped as 0644")
-		}
-		return nil
-	})
-}

@@ -106,10 +106,7 @@ func walk(root string, visit func(name string, info fs.FileInfo) error) error {
 func readDir(ctx context.Context, root string, files *tree, hashers *hashers) error {
 	var pending []pendingFile
 	seen := map[inode]string{}
-	umasks := checkoutUmasks{}
-	if umask, found := checkoutUmask(root); found {
-		umasks["."] = umask
-	}
+	umasks := checkoutsAt(root)
 	err := walk(root, func(name string, info fs.FileInfo) error {
 		if leftOut := files.leavesOut(name); leftOut && info.IsDir() {
 			return filepath.SkipDir
@@ -129,7 +126,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 		}
 		node, err := files.add(name, info.Mode(), info.Size(), target)
 		if err == nil && !files.verbatim {
-			umasks.undo(root, name, node)
+			umasks.undo(name, node)
 		}
 		if err == nil && node.kind == File {
 			seen[inodeOf(info)] = name
@@ -140,6 +137,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 	if err != nil {
 		return err
 	}
+	umasks.keepPrivate(ctx)
 	return cutAll(ctx, pending, hashers)
 }
 
