@@ -27,6 +27,14 @@ Each start drew its cores. It now takes those that live instances ask least of. 
 ## One volume, two apps
 `chmod g+w` alone would have passed, since an app joins the group of its volumes. But that was the first app's own group, which also reads its release. A volume now gets a group from a hash of its path. One that its owner has closed, as PostgreSQL does, is not opened again: the second app is refused there. Refusing every unwritable volume would stop apps that only read one and never set `readOnly`.
 
+Two gaps stay. These ways to close them were reasoned through, and not built:
+
+| Gap | Option | Why not |
+|---|---|---|
+| A volume that 25c844c gave to a container | Share any directory whose owner and group are one number | An administrator's `1000:1000` directory, such as a home, looks the same, and apps that only read it today could then write there |
+| A subdirectory of another app | A default ACL on the volume | The kernel then ignores the umask, so the files of an app that relies on `umask 077` would be open |
+| | Start such apps under umask 002 | It changes every file that they make, also outside the volume and where no second app ever comes |
+
 ## Scripts among the files
 A mode in the spec would differ between checkouts, need a new level, and make `apply` see a change in files that had none. `#!` is in the text already.
 
