@@ -54,8 +54,6 @@ type Config struct {
 	Machines int
 	// Stored, if set, gives the bytes in Depot.
 	Stored func() int64
-	// MostEntries is release.EntriesWithin this controller's memory.
-	MostEntries int
 	// PatchFormat is the newest patch format that Depot applies.
 	PatchFormat uint8
 	// Version is that of this program.

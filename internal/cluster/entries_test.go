@@ -1,10 +1,8 @@
 package cluster
 
 import (
-	"fmt"
 	"testing"
-
-	"lodestar/internal/platform/knownbug"
+	"time"
 )
 
 func TestAReportHasTheBoundOfTheMachineWithTheLeastMemory(t *testing.T) {
@@ -13,18 +11,19 @@ func TestAReportHasTheBoundOfTheMachineWithTheLeastMemory(t *testing.T) {
 	equal(t, "the most entries", s.report.Equipment.MostEntries, 1000)
 }
 
-func TestKnownBugAControllerHasLessMemoryThanItsLeader(t *testing.T) {
-	s := newSite(t, 1, 3)
-	for _, c := range s.controllers {
-		if c != s.leader() {
-			c.config.MostEntries = 10
+func TestAReportHasTheBoundOfTheControllerWithTheLeastMemory(t *testing.T) {
+	for smallest := range 4 { // 3 stands by
+		s := newSiteWith(t, 1, 3, 1)
+		c := s.controllers[smallest]
+		c.Kill()
+		for _, memory := range []struct{ own, reported int }{{10, 10}, {0, 1000}} {
+			c.mostEntries = memory.own
+			c.Start()
+			s.Run(20 * time.Second)
+			equal(t, "the most entries", s.report.Equipment.MostEntries, memory.reported)
+			c.Kill()
+			s.Run(20 * time.Second)
+			equal(t, "the most entries while it is down", s.report.Equipment.MostEntries, memory.reported)
 		}
 	}
-	s.install(intent(1, "a"))
-	knownbug.Shows(t, func() error {
-		if most := s.report.Equipment.MostEntries; most != 10 {
-			return fmt.Errorf("the ground is told that a release may have %d files", most)
-		}
-		return nil
-	})
 }

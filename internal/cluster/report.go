@@ -40,6 +40,8 @@ type reporter struct {
 	short []string
 	// keys is the count that it last looked at.
 	keys uint32
+	// bound is the controllersBound that it last looked at.
+	bound int
 	// overrideHeard is the time of the last override that the ground has confirmed.
 	overrideHeard int64
 	// losses is the sum of those last seen.
@@ -74,7 +76,7 @@ func (r *reporter) changed(urgent bool) {
 	}
 }
 
-// review schedules a report if the cluster's problems or keys have changed.
+// review schedules a report if the cluster's problems, keys or bound on files have changed.
 func (r *reporter) review() {
 	if r.c.office.Role == order.Follower {
 		return
@@ -90,6 +92,10 @@ func (r *reporter) review() {
 	if keys := r.c.office.FewestKeys(); keys != r.keys {
 		r.changed(keys > r.keys) // an operator waits for word of a new one
 		r.keys = keys
+	}
+	if bound := r.c.controllersBound(); bound != r.bound {
+		r.bound = bound
+		r.changed(true)
 	}
 }
 
@@ -244,9 +250,17 @@ func (c *Controller) report() message.Report {
 	return report
 }
 
+// controllersBound is how many files of a release the controller with the least memory bears.
+func (c *Controller) controllersBound() (mostEntries int) {
+	for _, most := range c.keeper.EntryBounds() {
+		mostEntries = release.FewerEntries(mostEntries, most)
+	}
+	return mostEntries
+}
+
 func (c *Controller) equipment() message.Equipment {
 	var labels []map[string]string
-	mostEntries := c.config.MostEntries
+	mostEntries := c.controllersBound()
 	for index, m := range c.machines {
 		if m.Told && !c.controls.excused(index) {
 			labels, mostEntries = append(labels, m.Labels), release.FewerEntries(mostEntries, m.MostEntries)

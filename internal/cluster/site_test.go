@@ -76,6 +76,8 @@ type controllerHost struct {
 	founded bool
 	// spareKeys is how many it has beyond the one in use, from its next start.
 	spareKeys uint32
+	// mostEntries is what its memory bears, from its next start.
+	mostEntries int
 }
 
 func newSite(t *testing.T, seed uint64, machines int) *rig { return newSiteWith(t, seed, machines, 0) }
@@ -120,7 +122,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 		s.After(0, c.Kill)
 		s.After(time.Second, c.Start)
 	}
-	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Keys: 1 + c.spareKeys, Restart: restart})
+	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -157,7 +157,8 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	member, err := site.Join(site.MemberConfig{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Keys: uint32(len(p.secrets.Site.Signing)),
-		Restart: func() { p.fail(upgrade.ErrRestart) }, OnSite: func(site known.Site) { p.setVoters(site.Voters) },
+		MostEntries: release.EntriesWithin(footprint.Memory(), release.ControllerBytesPerEntry),
+		Restart:     func() { p.fail(upgrade.ErrRestart) }, OnSite: func(site known.Site) { p.setVoters(site.Voters) },
 	})
 	if err != nil {
 		return err
@@ -181,7 +182,6 @@ func (p *process) startController(ctx context.Context) error {
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
-		MostEntries: release.EntriesWithin(footprint.Memory(), release.ControllerBytesPerEntry),
 	})
 	if err != nil {
 		return err

@@ -11,4 +11,6 @@
 
 **Fix.** Memory still grows, but such a release is refused at submission. Each node of a cluster works out how many files its memory or control group bears, from the peaks in [large-releases.md](../large-releases.md), and a report carries the least. It is left out where that is the full 2,000,000, so most reports are no larger. One lower limit for all would have refused what large clusters run today, and still killed a node with 256 MB.
 
-**What stays.** The ground checks its own memory only once it has the manifest, so the upload of one far past its bound may still exhaust it. Of the controllers, only the leader is counted. A cluster that has not reported yet, or runs 25c844c, has no bound.
+At first only the leader's own memory stood for the controllers'. Now each gives its bound in its keeper's packets, which standbys send too, unlike Raft's. The bound outlasts the session: otherwise a report made while the small controller restarts would lift it until the next contact.
+
+**What stays.** The ground checks its own memory only once it has the manifest, so the upload of one far past its bound may still exhaust it. A controller that has been down since before the leader's process began is not counted. A cluster that has not reported yet, or runs 25c844c, has no bound.

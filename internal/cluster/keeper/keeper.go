@@ -43,6 +43,8 @@ type Config struct {
 	Self lan.Peer
 	// Keys counts the site's signing keys on a controller, for the others to report.
 	Keys uint32
+	// MostEntries is release.EntriesWithin a controller's memory, for the others to report.
+	MostEntries int
 	// Changed, if set, is told soon of each app whose value has grown, and with ""
 	// of any change to the site's value, or in who can answer.
 	Changed func(app string)
@@ -71,6 +73,8 @@ type Keeper struct {
 	peers []*peer
 	// sessions counts all that there have been.
 	sessions uint64
+	// entryBounds has each controller's Config.MostEntries. It outlasts the session, so that a restart lifts no bound.
+	entryBounds map[int]int
 	asker
 }
 
@@ -123,12 +127,15 @@ type packet struct {
 	Keys      uint32    `cbor:"11,keyasint,omitempty"`
 	// Dated is false from release 25c844c, which does not set Value.Declared.
 	Dated bool `cbor:"12,keyasint,omitempty"`
+	// MostEntries is the sender's Config.MostEntries.
+	MostEntries int `cbor:"13,keyasint,omitempty"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
 // state from a newer version.
 func New(config Config) (k *Keeper, err error) {
-	k = &Keeper{config: config, loop: config.Loop, apps: map[string]known.App{}}
+	k = &Keeper{config: config, loop: config.Loop, apps: map[string]known.App{}, entryBounds: map[int]int{}}
+	k.noteBound(config.Self, config.MostEntries)
 	if data, ok := config.KV.Get(siteKey); ok {
 		k.site, err = order.Decode[known.Site](data)
 	}
@@ -333,6 +340,7 @@ func (k *Keeper) announce() {
 
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
+	m.MostEntries = k.config.MostEntries
 	if m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys; m.Answer == 0 {
 		m.Stalled = k.stalled
 	}
@@ -380,6 +388,7 @@ func (k *Keeper) receive(from *peer, m packet) {
 	}
 	k.merge(m.Value, from)
 	from.voterless, from.hears, from.keys = m.Voterless, m.Hears, m.Keys
+	k.noteBound(from.node, m.MostEntries)
 	if !from.speaks || from.trust != m.Trust {
 		from.speaks, from.trust = true, m.Trust
 		k.rewired(from)

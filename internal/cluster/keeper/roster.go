@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/internal/cluster/known"
@@ -22,6 +23,16 @@ func (k *Keeper) Node(node lan.Peer) (Node, bool) {
 		return Node{Trust: p.trust, Stalled: p.stalled, Keys: p.keys}, true
 	}
 	return Node{}, false
+}
+
+// EntryBounds lists the Config.MostEntries of this controller, and of each that it has heard.
+func (k *Keeper) EntryBounds() []int { return slices.Sorted(maps.Values(k.entryBounds)) }
+
+func (k *Keeper) noteBound(node lan.Peer, mostEntries int) {
+	if !node.Machine && k.entryBounds[node.Index] != mostEntries {
+		k.entryBounds[node.Index] = mostEntries
+		k.changed("")
+	}
 }
 
 // InReach lists the nodes that can answer, controllers first.

@@ -19,6 +19,8 @@ type MemberConfig struct {
 	Number, Count int
 	// Keys counts the signing keys that this controller holds.
 	Keys uint32
+	// MostEntries is release.EntriesWithin this controller's memory.
+	MostEntries int
 	// Restart starts the process again, which takes or leaves a place among the voters.
 	Restart func()
 	// OnSite, if set, is told the site's value at the start, and when that may have changed.
@@ -45,7 +47,7 @@ func Join(config MemberConfig) (m *Member, err error) {
 	m = &Member{config: config}
 	m.keeper, err = keeper.New(keeper.Config{
 		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Keys: config.Keys, Changed: m.changed,
-		TrustLog: func() bool { return m.trustsLog != nil && m.trustsLog() },
+		MostEntries: config.MostEntries, TrustLog: func() bool { return m.trustsLog != nil && m.trustsLog() },
 	})
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ type Equipment struct {
 	Groups []MachineGroup `cbor:"1,keyasint,omitempty"`
 	// RuntimesOnly is set if the labels were too many, and only those of runtimes are given.
 	RuntimesOnly bool `cbor:"2,keyasint,omitempty"`
-	// MostEntries bounds the files of a release by the least memory among the leader and the machines. It is 0 for no bound.
+	// MostEntries bounds the files of a release by the least memory among the controllers and the machines. It is 0 for no bound.
 	MostEntries int `cbor:"170,keyasint,omitempty"`
 }
 
