@@ -79,8 +79,10 @@ Each by itself, one run of 999: without the list in `readTogether`, a restart, a
 
 Known, and not built:
 - On a site of 25c844c, `--abandon` does not reach Kubernetes.
-- A revert prunes a failed release's RoleBinding under its hook that still runs.
 - A rollback or a revert is never refused, so it can take others' fields. The log says so.
 - An object that 25c844c applied has no `lodestar/fields` until this version has applied it once, as it does when it starts.
 - `remove --dry-run` reads one generation's manifests, not the inventory.
 - Items that others removed from a handed-over object's list come back with it.
+
+## Known bugs taken up later
+**A hook lost its rights in a revert.** "In use" meant "named by a pod's spec", and no spec names a role or a binding. `hookWithRight` follows the account of a hook at work to its bindings, and those to their roles. Keeping every right while any hook runs would be shorter, but a hung hook would then keep what a failed release granted to others. Not followed: a role that only someone else's binding, or aggregation, gives the hook.

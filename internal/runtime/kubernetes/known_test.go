@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -12,25 +11,7 @@ import (
 )
 
 func TestKnownBugsOfARevert(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"binding": aRevertTakesARunningHooksRights, "item": aRevertBringsBackAnItemThatOthersRemoved})
-}
-
-func aRevertTakesARunningHooksRights(m *machine) {
-	const binding = "rbac.authorization.k8s.io/rolebindings/migrator"
-	m.settle(1, configMap("own"))
-	m.stalls("migrate", 2, configMap("own"), job("migrate", kubetest.Endless, "helm.sh/hook: post-upgrade", ""),
-		object("rbac.authorization.k8s.io/v1", "RoleBinding", "migrator",
-			"roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: view}, subjects: [{kind: ServiceAccount, name: default}]"))
-	m.k.Await("the hook", func() bool { return len(m.k.Ran(m.app)) == 1 })
-	m.are(true, binding)
-	m.settle(2, configMap("own"))
-	m.are(true, "batch/jobs/migrate")
-	knownbug.Shows(m.t, func() error {
-		if !m.alive(binding) {
-			return errors.New("the hook runs on without its RoleBinding")
-		}
-		return nil
-	})
+	inNamespaces(t, map[string]func(*machine){"item": aRevertBringsBackAnItemThatOthersRemoved})
 }
 
 func aRevertBringsBackAnItemThatOthersRemoved(m *machine) {

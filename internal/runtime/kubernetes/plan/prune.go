@@ -102,7 +102,11 @@ func (p *planner) whyStays(live kube.Object, pass *pruning) (string, error) {
 		p.lingering = including(p.lingering, live.Ref())
 		return ", a hook that is still at work", nil
 	}
-	user, found, err := p.userOf(live)
+	findUser := p.userOf
+	if isRight(live.Ref()) {
+		findUser = p.hookWithRight
+	}
+	user, found, err := findUser(live)
 	if found {
 		p.inUse = append(p.inUse, fmt.Sprintf("%v, which %v still uses", live.Ref(), user))
 		return fmt.Sprintf(", which %v still uses", user), err
@@ -157,9 +161,9 @@ func (p *planner) mayServe(live kube.Object, custom kube.Ref) bool {
 	}
 	resource := p.askOfKind(Define, custom).Object.Text("spec", "names", "plural")
 	return resource == "" || slices.ContainsFunc([]string{"update", "patch"}, func(verb string) bool {
-		user := fmt.Sprintf("system:serviceaccount:%s:%s", ref.Namespace, cmp.Or(account, "default"))
+		user := accountUser(ref.Namespace, cmp.Or(account, "default"))
 		review := kube.Object{"apiVersion": "authorization.k8s.io/v1", "kind": "SubjectAccessReview", "spec": map[string]any{
-			"user": user, "groups": []string{"system:serviceaccounts", "system:serviceaccounts:" + ref.Namespace, "system:authenticated"},
+			"user": user, "groups": accountGroups(ref.Namespace),
 			"resourceAttributes": map[string]any{"verb": verb, "group": groupOf(custom), "resource": resource, "namespace": custom.Namespace, "name": custom.Name},
 		}}
 		answer, _ := p.try(kube.Save(review), fmt.Sprintln(user, verb, custom)) // with no answer, it may
