@@ -4,6 +4,7 @@ package api
 // manifests, so it lacks what the cluster has made itself, such as a StatefulSet's claims.
 type Removal struct {
 	// Generation is the one whose manifests were read: the last that is known to have run there, or else the newest.
+	// The objects that later generations may have left are listed too.
 	Generation uint64 `json:"generation"`
 	// Before and After are the hooks that run, and Deletes and Keeps the other objects.
 	Before  []string `json:"before,omitempty"`

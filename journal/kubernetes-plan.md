@@ -81,8 +81,10 @@ Known, and not built:
 - On a site of 25c844c, `--abandon` does not reach Kubernetes.
 - A rollback or a revert is never refused, so it can take others' fields. The log says so.
 - An object that 25c844c applied has no `lodestar/fields` until this version has applied it once, as it does when it starts.
-- `remove --dry-run` reads one generation's manifests, not the inventory.
+- `remove --dry-run` reads manifests, not the inventory.
 - Items that others removed from a handed-over object's list come back with it.
 
 ## Known bugs taken up later
 **A hook lost its rights in a revert.** "In use" meant "named by a pod's spec", and no spec names a role or a binding. `hookWithRight` follows the account of a hook at work to its bindings, and those to their roles. Keeping every right while any hook runs would be shorter, but a hung hook would then keep what a failed release granted to others. Not followed: a role that only someone else's binding, or aggregation, gives the hook.
+
+**A removal's dry run read one release.** It now joins the last that ran with every later one whose wave has opened. One that was reverted counts only for its data, which a purge deletes. Hooks are still the last good release's, as on the site. The ground cannot know how far an upgrade came, so it may list an object that was never made, and a later release that it cannot read adds nothing. Reporting the inventory would be exact, but costs bytes on every link for a rare question.

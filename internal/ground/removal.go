@@ -2,30 +2,31 @@ package ground
 
 import (
 	"math"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/ground/inspect"
-	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
+// installation is a release that may have objects in Kubernetes.
+type installation struct {
+	release digest.Sum
+	// onlyData is set if a removal or a revert has deleted the rest.
+	onlyData bool
+}
+
 // foreseeRemoval adds to a removal's trial what it would do in Kubernetes.
 func (g *Ground) foreseeRemoval(submission api.Submission, quoted api.Saved, done func(api.Saved, error)) {
-	type source struct {
-		release digest.Sum
-		removed bool
-	}
-	targets := map[source][]*api.Removal{}
+	targets := map[*api.Removal][]installation{}
 	for i := 0; submission.Action == api.Remove && i < len(quoted.Clusters); i++ {
 		target := &quoted.Clusters[i]
-		step, removed := g.lastInstalled(target.Name, submission.App)
-		if origin, _ := g.ledger.Generation(submission.App, step.Origin); origin.Spec.Runtime == spec.Kubernetes {
-			from := source{step.Release, removed}
-			target.Removal = &api.Removal{Generation: step.Generation}
-			targets[from] = append(targets[from], target.Removal)
+		if generation, installed := g.installations(target.Name, submission.App); len(installed) > 0 {
+			target.Removal = &api.Removal{Generation: generation}
+			targets[target.Removal] = installed
 		}
 	}
 	if len(targets) == 0 || g.config.Open == nil {
@@ -33,38 +34,72 @@ func (g *Ground) foreseeRemoval(submission api.Submission, quoted api.Saved, don
 		return
 	}
 	g.loop.Go(func() {
-		for from, removals := range targets {
-			var found api.Removal
-			manifest, chunks, err := g.config.Open(from.release)
-			if err == nil {
-				found, err = inspect.Removal(filetree.Release(manifest, chunks), submission.Purge, from.removed)
+		read := map[installation]api.Removal{}
+		for removal, installed := range targets {
+			var parts []api.Removal
+			for _, from := range installed {
+				if _, ok := read[from]; !ok {
+					read[from] = g.readRemoval(from, submission.Purge)
+				}
+				parts = append(parts, read[from])
 			}
-			if err != nil {
-				found.Unread = api.Excerpt(err.Error())
-			}
-			for _, removal := range removals {
-				found.Generation = removal.Generation
-				*removal = found
-			}
+			parts[0].Generation = removal.Generation
+			*removal = joinRemovals(parts)
 		}
 	}, func() { done(quoted, nil) })
 }
 
-// lastInstalled is the last step that is known to have run on a cluster, or else its newest with a release.
-// removed is set if a removal has followed it. It looks no further back than the last purge.
-func (g *Ground) lastInstalled(cluster, app string) (installed ledger.Step, removed bool) {
-	const mostRead = 1000
-	read, passedRemoval := 0, false
-	for generation := range g.ledger.History(app, math.MaxUint64) {
-		step, _ := g.ledger.Step(cluster, app, generation.Number)
-		ran := step.Origin != 0 && step.Outcome.State == message.Running
-		if ran && !passedRemoval || step.Origin != 0 && installed.Origin == 0 {
-			installed, removed = step, passedRemoval
+func (g *Ground) readRemoval(from installation, purge bool) (found api.Removal) {
+	manifest, chunks, err := g.config.Open(from.release)
+	if err == nil {
+		found, err = inspect.Removal(filetree.Release(manifest, chunks), purge, from.onlyData)
+	}
+	if err != nil {
+		found.Unread = api.Excerpt(err.Error())
+	}
+	return found
+}
+
+// joinRemovals has the hooks of the first part, and the objects of all. One is said to be kept only if no part deletes it.
+func joinRemovals(parts []api.Removal) api.Removal {
+	joined, listed := parts[0], map[string]bool{}
+	if joined.Unread != "" {
+		return joined
+	}
+	gather := func(of func(api.Removal) []string) (names []string) {
+		for _, part := range parts {
+			names = append(names, slices.DeleteFunc(slices.Clone(of(part)), func(name string) bool { return listed[name] })...)
+			for _, name := range of(part) {
+				listed[name] = true
+			}
 		}
-		passedRemoval = passedRemoval || step.Outcome.State == message.Removed
+		return names
+	}
+	joined.Deletes = gather(func(part api.Removal) []string { return part.Deletes })
+	joined.Keeps = gather(func(part api.Removal) []string { return part.Keeps })
+	return joined
+}
+
+// installations lists the last release that is known to have run on a cluster, and each later one that may have begun.
+// The first is that of generation: the one that ran, or else the newest. It looks no further back than the last purge.
+func (g *Ground) installations(cluster, app string) (generation uint64, installed []installation) {
+	const mostRead = 1000
+	read, removed := 0, false
+	for saved := range g.ledger.History(app, math.MaxUint64) {
+		step, _ := g.ledger.Step(cluster, app, saved.Number)
+		ran := step.Origin != 0 && step.Outcome.State == message.Running
+		if origin, _ := g.ledger.Generation(app, step.Origin); origin.Spec.Runtime == spec.Kubernetes && (ran || !step.Queued) {
+			reverted := step.Outcome.State == message.Failed && origin.Spec.Rollout.OnFailure != spec.Hold
+			if from := (installation{step.Release, removed || reverted}); len(installed) == 0 || ran && !removed {
+				generation, installed = step.Generation, slices.Insert(installed, 0, from)
+			} else {
+				installed = append(installed, from)
+			}
+		}
+		removed = removed || step.Outcome.State == message.Removed
 		if read++; ran || step.Purge && step.Outcome.State == message.Removed || read == mostRead {
 			break
 		}
 	}
-	return installed, removed
+	return generation, installed
 }

@@ -1,7 +1,6 @@
 package ground
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,14 +10,23 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
-func TestKnownBugARemovalsDryRunFollowsAnUnfinishedUpgrade(t *testing.T) {
+func TestARemovalsDryRunListsWhatALaterUpgradeMayHaveLeft(t *testing.T) {
+	both, claim := []string{"Service web", "Service added"}, []string{"PersistentVolumeClaim data"}
+	for state, deletes := range map[message.State][]string{message.RollingOut: both, message.Running: both, message.Failed: both[:1]} {
+		if got := removalAfterUpgrade(t, state); !slices.Equal(got.Deletes, deletes) || !slices.Equal(got.Keeps, claim) {
+			t.Errorf("after an upgrade that is %v, it deletes %q and keeps %q", state, got.Deletes, got.Keeps)
+		}
+	}
+}
+
+func removalAfterUpgrade(t *testing.T, upgrade message.State) (removal api.Removal) {
+	t.Helper()
 	d := lt.New()
-	for i, state := range []message.State{message.Running, message.RollingOut} {
+	for i, state := range []message.State{message.Running, upgrade} {
 		deploy := lt.Deploy(i+1, "a")
 		deploy.Spec.Runtime = spec.Kubernetes
 		d.Submit(deploy)
@@ -28,6 +36,7 @@ func TestKnownBugARemovalsDryRunFollowsAnUnfinishedUpgrade(t *testing.T) {
 		text, source := "--- {apiVersion: v1, kind: Service, metadata: {name: web}}\n", &releasetest.Memory{}
 		if id == lt.Release(2) {
 			text += "--- {apiVersion: v1, kind: Service, metadata: {name: added}}\n"
+			text += "--- {apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: data}}\n"
 		}
 		chunks, _ := release.Split([]byte(text), source)
 		manifest, err := release.OfFiles(map[string][]release.Chunk{"all.yaml": chunks})
@@ -35,17 +44,9 @@ func TestKnownBugARemovalsDryRunFollowsAnUnfinishedUpgrade(t *testing.T) {
 	}
 	s := newTrio(t, 3)
 	g := &Ground{loop: s.leader().ground.loop, ledger: d.Ledger, config: Config{Open: open}}
-	var deletes []string
 	g.foreseeRemoval(lt.Act(api.Remove, "a"), api.Saved{Clusters: []api.Target{{Name: "a"}}}, func(saved api.Saved, _ error) {
-		deletes = saved.Clusters[0].Removal.Deletes
+		removal = *saved.Clusters[0].Removal
 	})
-	if s.Run(time.Minute); !slices.Contains(deletes, "Service web") {
-		t.Fatalf("it lists %q", deletes)
-	}
-	knownbug.Shows(t, func() error {
-		if !slices.Contains(deletes, "Service added") {
-			return fmt.Errorf("it lists only %q", deletes)
-		}
-		return nil
-	})
+	s.Run(time.Minute)
+	return removal
 }
