@@ -82,9 +82,12 @@ Known, and not built:
 - A rollback or a revert is never refused, so it can take others' fields. The log says so.
 - An object that 25c844c applied has no `lodestar/fields` until this version has applied it once, as it does when it starts.
 - `remove --dry-run` reads manifests, not the inventory.
-- Items that others removed from a handed-over object's list come back with it.
 
 ## Known bugs taken up later
 **A hook lost its rights in a revert.** "In use" meant "named by a pod's spec", and no spec names a role or a binding. `hookWithRight` follows the account of a hook at work to its bindings, and those to their roles. Keeping every right while any hook runs would be shorter, but a hung hook would then keep what a failed release granted to others. Not followed: a role that only someone else's binding, or aggregation, gives the hook.
 
 **A removal's dry run read one release.** It now joins the last that ran with every later one whose wave has opened. One that was reverted counts only for its data, which a purge deletes. Hooks are still the last good release's, as on the site. The ground cannot know how far an upgrade came, so it may list an object that was never made, and a later release that it cannot read adds nothing. Reporting the inventory would be exact, but costs bytes on every link for a rare question.
+
+**Items that others removed came back with a handed-over object.** A list was restored from the copy, with others' additions only. Now an item of the copy returns only if someone still manages it, or the app applied or dropped it (`kube/items.go`). The first idea, that whatever the app never applied and is gone was removed by others, is wrong: an overwrite drops the maker's items too. So those are noted in the copy first. An item that an earlier unproven version applied still comes back, whoever removed it. 25c844c noted no overwrite, so if the site is upgraded between its overwrite and the revert, those items stay away.
+
+**No revert after a removal was called off: read, and not changed.** `Record.Begin` drops `Good` when the removal begins, and the keepers' `Purge` only rises and voids each version before it. Keeping `Good` in the record alone would be refused a permit after a purge, and lost with the log. The cure is to raise `Purge` only once the removal can no longer be called off, which changes the keepers' rule and needs a level gate and drawn histories. There was no time to make that sure. Its row stays.

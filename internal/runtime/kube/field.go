@@ -114,15 +114,20 @@ func AppliedFields(live Object) []Field {
 // OthersFields lists the values that managers other than Lodestar's have set, outside the status.
 // A map that one of them made empty is no value of theirs once anyone has filled it.
 func OthersFields(live Object) []Field {
-	var all, theirs Object
+	var theirs Object
 	for _, set := range othersFields(live) {
 		theirs = union(theirs, set)
 	}
 	if delete(theirs, "f:status"); len(theirs) == 0 {
 		return nil
 	}
+	all := managedByAnyone(live)
+	return slices.DeleteFunc(leaves(theirs, nil), func(field Field) bool { return len(all.Map(field...)) > 0 || field.In(live) == nil })
+}
+
+func managedByAnyone(live Object) (all Object) {
 	for _, entry := range live.List("metadata", "managedFields") {
 		all = union(all, entry.Map("fieldsV1"))
 	}
-	return slices.DeleteFunc(leaves(theirs, nil), func(field Field) bool { return len(all.Map(field...)) > 0 || field.In(live) == nil })
+	return all
 }

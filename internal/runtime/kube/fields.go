@@ -133,7 +133,9 @@ func Restore(live, earlier, ever Object, label string) ([]Write, error) {
 	}
 	theirs := othersFields(live)
 	undone := union(ours, returnable(ever, theirs, map[string]any(live), map[string]any(earlier)))
-	patch := undoing(undone, theirs, live, withOthersItems(earlier, live, ours), false)
+	wanted := withOthersItems(earlier, live, ours)
+	withoutRemovedItems(map[string]any(wanted), map[string]any(live), union(managedByAnyone(live), ever), false)
+	patch := undoing(undone, theirs, live, wanted, false)
 	patch.Set(live.Text("metadata", "resourceVersion"), "metadata", "resourceVersion")
 	patch.Set(disowned(live, label), "metadata", "managedFields")
 	return []Write{{Merging, live.Ref(), formerManager(live, label), patch}}, nil

@@ -20,7 +20,7 @@ const originalKey, appliedKey = "original", "applied"
 // keptCopy is that Secret, which is nil if there is none.
 type keptCopy struct {
 	secret, original kube.Object
-	// everApplied has all the fields that versions before the last have applied.
+	// everApplied has all the fields that versions before the last have applied, and the items that any has dropped.
 	everApplied kube.Object
 }
 
@@ -71,7 +71,8 @@ func (p *planner) keepOriginal(live kube.Object) error {
 }
 
 // noteHandover comes before a version is applied to an object, since the server forgets the fields that an apply drops.
-func (p *planner) noteHandover(live kube.Object) error {
+// would is what the write of manifest leaves of live.
+func (p *planner) noteHandover(live, manifest, would kube.Object) error {
 	ref := live.Ref()
 	if !p.inv.wasHandedOver(live) || !lists(p.inv.Objects, ref) || kube.HoldsData(ref) {
 		return nil
@@ -79,7 +80,7 @@ func (p *planner) noteHandover(live kube.Object) error {
 	p.inv.HandedOver = including(p.inv.HandedOver, ref)
 	otherwise := fmt.Sprint(ref, " may not get back the fields that this version drops")
 	kept, err := p.copyOf(live)
-	ever := kube.EverApplied(kept.everApplied, live, OwnerLabel)
+	ever := kube.WithDroppedItems(kube.EverApplied(kept.everApplied, live, OwnerLabel), live, manifest, would)
 	if err != nil || kept.secret == nil || len(ever) == 0 || reflect.DeepEqual(ever, kept.everApplied) {
 		return p.unlessLasting(err, otherwise)
 	}

@@ -87,7 +87,7 @@ func (p *planner) apply(manifest, live kube.Object) error {
 			p.do("", writes...)
 			return errApplying
 		}
-		if err := p.noteHandover(live); err != nil {
+		if err := p.noteHandover(live, manifest, live); err != nil {
 			return err
 		}
 		// A revert leaves others the fields that they share with the failed version.
@@ -131,6 +131,9 @@ func (p *planner) refit(manifest, live kube.Object, refusal error) error {
 		would, err := p.try(overwrite, "overwrite")
 		if err == nil {
 			if err = p.spareOthersFields(manifest, live, would, !ofPods); err == nil {
+				err = p.noteHandover(live, manifest, would)
+			}
+			if err == nil {
 				p.passScale(manifest, live) // for its note, since this write sets the replicas too
 				p.do("", overwrite)
 				return errApplying
