@@ -43,3 +43,22 @@ func TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAgentThatRestartsRemembersItsCanarysRelapses(t *testing.T) {
+	s := newSite(t, 1, 3)
+	s.install(asCanary(stateless(1, 1)))
+	for range 3 {
+		s.Run(20 * time.Minute)
+		s.crashInstance(s.instances(web)[0])
+	}
+	restartAfter := func(wait time.Duration) string {
+		s.Run(wait)
+		host := s.machines[s.instances(web)[0].machine]
+		host.Kill()
+		host.Host.Start()
+		s.Run(5 * time.Minute)
+		return fmt.Sprint(s.status().Flapping, len(s.success.Tickets))
+	}
+	equal(t, "flapping and tickets soon after a relapse", restartAfter(5*time.Minute), "true 0")
+	equal(t, "flapping and tickets once it has lasted", restartAfter(time.Hour), "false 1")
+}

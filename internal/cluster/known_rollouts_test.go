@@ -10,27 +10,6 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func TestKnownBugAnAgentRestartsBesideACanaryThatKeepsRelapsing(t *testing.T) {
-	s := newSite(t, 1, 3)
-	s.install(asCanary(stateless(1, 1)))
-	for range 3 {
-		s.Run(20 * time.Minute)
-		s.crashInstance(s.instances(web)[0])
-	}
-	s.Run(5 * time.Minute)
-	equal(t, "its tickets before", len(s.success.Tickets), 0)
-	host := s.machines[s.instances(web)[0].machine]
-	host.Kill()
-	host.Host.Start()
-	s.Run(5 * time.Minute)
-	knownbug.Shows(t, func() error {
-		if len(s.success.Tickets) > 0 || !s.status().Flapping {
-			return errors.New("it passes for sound, and would open the next wave")
-		}
-		return nil
-	})
-}
-
 func TestKnownBugADeployFailsJustAfterARemovalWasCalledOff(t *testing.T) {
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))

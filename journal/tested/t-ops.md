@@ -41,3 +41,6 @@ outcomes alone, and a purge deletes its copies, as the manual says.
 `TestETA`, `TestAFileIsFetchedFromTheCommandLineAndTheConsole`, `TestAFileLeavesTheGroundsDisks…`, `TestConsoleListsAndCountsEveryTroubleWithCausesFirst` and the renamed
 `…FilesGoOnceTheClusterHasPurgedTheirApp` are each as strict as before, under rules that rightly changed. Only `fetch --help` had promised that a purge deletes the ground's copies.
 The changelog has that under breaking changes, and no earlier case joins a fetch with a purge.
+
+## Afterwards
+- **An agent's restart forgot its canary's relapses,** which were only in memory. The count and the longest life are now in the stored slot, in a field that 25c844c skips. The wait for steadiness begins anew at a restart, since nobody watched meanwhile. Shown on the rig.

@@ -13,23 +13,28 @@ const steadyAfter = time.Hour
 // relapses is what a trial forgets at each proof: that the version has lost its health after one.
 // A release that exits every few minutes is healthy in nearly every report, and would pass for a sound canary.
 type relapses struct {
-	count int
-	// healthySince is when the instance last became healthy. longest is the longest that one stayed so between two relapses.
-	healthySince, longest time.Duration
+	Count int `cbor:"1,keyasint,omitempty"`
+	// Longest is the longest that an instance stayed healthy between two relapses.
+	Longest time.Duration `cbor:"2,keyasint,omitempty"`
+	// healthySince is when the instance last became healthy. An agent that restarts begins the wait anew.
+	healthySince time.Duration
 	// steady clears the count.
 	steady loop.Timer
 }
 
-func (r *relapses) flapping() bool { return r.count > 1 }
+// IsZero leaves a version that has not relapsed out of the stored slot.
+func (r relapses) IsZero() bool { return r.Count == 0 }
+
+func (r *relapses) flapping() bool { return r.Count > 1 }
 
 func (r *relapses) clear() {
 	stop(&r.steady)
-	r.count, r.longest = 0, 0
+	r.Count, r.Longest = 0, 0
 }
 
 // trackRelapses comes before an event changes the current instance's phase.
 func (s *slot) trackRelapses(event Event) {
-	r, phase := &s.relapses, s.instance.phase
+	r, phase := &s.Relapses, s.instance.phase
 	switch {
 	case event.Ending: // its exit follows
 	case event.Healthy && phase == order.Unhealthy:
@@ -39,24 +44,26 @@ func (s *slot) trackRelapses(event Event) {
 		if phase != order.Proven || event.Refused {
 			return
 		}
-		if r.count++; r.flapping() {
-			r.longest = max(r.longest, s.agent.loop.Elapsed()-r.healthySince)
+		s.edited = true
+		if r.Count++; r.flapping() {
+			r.Longest = max(r.Longest, s.agent.loop.Elapsed()-r.healthySince)
 		}
 	}
 }
 
 // awaitSteadiness starts the wait for an instance to outlast those that relapsed.
 func (s *slot) awaitSteadiness() {
-	r, wait := &s.relapses, steadyAfter
-	if r.healthySince = s.agent.loop.Elapsed(); r.count == 0 {
+	r, wait := &s.Relapses, steadyAfter
+	if r.healthySince = s.agent.loop.Elapsed(); r.Count == 0 {
 		return
 	}
 	if r.flapping() {
-		wait = min(wait, 2*r.longest)
+		wait = min(wait, 2*r.Longest)
 	}
 	stop(&r.steady)
 	r.steady = s.agent.loop.After(wait, func() {
 		r.clear()
+		s.edited = true
 		s.changed()
 	})
 }

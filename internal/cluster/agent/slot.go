@@ -57,6 +57,8 @@ type stored struct {
 	Used order.Use `cbor:"60,keyasint,omitzero"`
 	// Wanted is when a leader last ordered Version, or saw it and let it stay.
 	Wanted order.Moment `cbor:"61,keyasint,omitzero"`
+	// Relapses are those of Version.
+	Relapses relapses `cbor:"150,keyasint,omitzero"`
 }
 
 // slot is one app on this machine. It has at most one instance and one hook.
@@ -77,7 +79,6 @@ type slot struct {
 	// rollback and reverts are the last permit's word on its generation.
 	rollback, reverts bool
 	trial             trial
-	relapses          relapses
 	fetch             *preparation
 	hook              *hook
 	// heardOf is what other machines knew of the app, when no controller was in reach.
@@ -181,7 +182,7 @@ func (s *slot) status() order.Slot {
 		status.Doubt, status.Emptied = s.data.doubt, s.data.emptied
 	}
 	if s.Version != nil {
-		status.Version, status.Flapping = s.Version.ID, s.relapses.flapping()
+		status.Version, status.Flapping = s.Version.ID, s.Relapses.flapping()
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
@@ -303,7 +304,7 @@ func (s *slot) setVersion(version *order.Version) {
 	}
 	s.launch.cancel()
 	s.trial.end()
-	s.relapses.clear()
+	s.Relapses.clear()
 	stop(&s.rest)
 	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
 	if s.Ran { // the order before was taken back in time
