@@ -120,6 +120,19 @@ func (c Caller) Check(role Role, app string, clusters []string) *Error {
 	return nil
 }
 
+// CheckTargets is Check for a deployer. Its refusal names a cluster only if the
+// caller has named it, or has a role on it: labels may select any other.
+func (c Caller) CheckTargets(app string, clusters, named []string) *Error {
+	known := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool {
+		return !slices.Contains(named, cluster) && !c.May(Viewer, "", cluster)
+	})
+	refusal := c.Check(Deployer, app, known)
+	if refusal == nil && len(known) < len(clusters) {
+		return Errorf(Forbidden, "%s is not a deployer of %s on every cluster that this would reach", c.Name, app)
+	}
+	return refusal
+}
+
 // CheckUrgent refuses a caller who may not use the urgent priority.
 func (c Caller) CheckUrgent(app, cluster string) *Error {
 	if slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.covers(Deployer, app, cluster) && (g.Urgent || g.Role == Admin) }) {

@@ -91,7 +91,7 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission, sameCommit fu
 	}
 	// Only a deployer may ask, since the answer tells whether a guess at a secret is right.
 	clusters, refusal := g.ledger.Targets(deploy)
-	if difference.Refusal = cmp.Or(refusal, caller.Check(api.Deployer, deploy.App, clusters), g.checkOverrides(deploy)); difference.Refusal != nil {
+	if difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), g.checkOverrides(deploy)); difference.Refusal != nil {
 		return difference
 	}
 	difference.Targeted, difference.Newest = clusters, g.ledger.Latest(deploy.App)

@@ -218,7 +218,7 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), Bare: slices.ContainsFunc(clusters, g.ledger.Fleet().IsBare)}
 		// The ledger does not check these, since its log may hold deploys from before the rules.
 		submit.Refused = cmp.Or(
-			caller.Check(api.Deployer, submission.App, clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
+			caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
 			g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
 			g.ledger.CheckLevels(submission, clusters), g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
 		if submit.Refused == nil {

@@ -44,3 +44,5 @@ The changelog has that under breaking changes, and no earlier case joins a fetch
 
 ## Afterwards
 - **An agent's restart forgot its canary's relapses,** which were only in memory. The count and the longest life are now in the stored slot, in a field that 25c844c skips. The wait for steadiness begins anew at a restart, since nobody watched meanwhile. Shown on the rig.
+- **A refusal named a cluster that its caller has no role on.** `Caller.CheckTargets` names one only if the caller typed it or can see it. The audit stores refusals, so inside `Apply` this is a rule of level 3: until the raise, a refused steering, request or set membership can still name one. Submissions and `apply`'s comparison are checked in the proposer, at any level.
+- **The dry run of a file that replaces one as large** was read, and left. With no sample, it looks the same to the ground as an edit that touches as many chunks.

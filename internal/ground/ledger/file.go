@@ -97,7 +97,7 @@ func (u *update) discardFiles() (Result, api.AuditEntry) {
 	if asked.Request.Action != message.Fetch {
 		return Result{Refusal: api.Errorf(api.NotFound, "request %d is no fetch", id)}, entry
 	}
-	if refusal := u.Caller.Check(api.Deployer, asked.Request.App, asked.Clusters); refusal != nil {
+	if refusal := u.rules().checkDeployer(*u.Caller, asked.Request.App, asked.Clusters, nil); refusal != nil {
 		return Result{Refusal: refusal}, entry
 	}
 	for _, cluster := range asked.Clusters {

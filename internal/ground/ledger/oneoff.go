@@ -62,7 +62,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 			clusters, refusal = u.fleet.Select(u.Ask.Targets)
 		}
 	} else if clusters, refusal = u.running(request.App, u.Ask.Targets, false, func(*Pair) bool { return true }); refusal == nil {
-		refusal = u.Caller.Check(api.Deployer, request.App, clusters)
+		refusal = u.rules().checkDeployer(*u.Caller, request.App, clusters, u.Ask.Targets.Clusters)
 	}
 	if refusal != nil {
 		return nil, refusal

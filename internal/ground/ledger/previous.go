@@ -15,6 +15,8 @@ import (
 // rules are the decisions that release 25c844c makes otherwise. A check that the
 // proposer makes before the log is none of them.
 type rules interface {
+	// checkDeployer words a refusal, which the audit stores.
+	checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error
 	// admit takes out of a command what these rules do not act on.
 	admit(Command) Command
 	// auditCrew enters each of the crew's actions once.
@@ -154,3 +156,7 @@ func (previous) share(p *Pair) int64 {
 }
 
 func (previous) regatesNeedlessly(_ Step, gate []contact.Node) bool { return gate != nil }
+
+func (previous) checkDeployer(caller api.Caller, app string, clusters, _ []string) *api.Error {
+	return caller.Check(api.Deployer, app, clusters)
+}

@@ -93,7 +93,7 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if waves == nil || waves.Open == len(waves.Clusters) {
 		return api.Errorf(api.Conflict, "generation %d of %s has no wave waiting", generation.Number, order.App)
 	}
-	if refusal := cmp.Or(waves.checkNext(order), u.Caller.Check(api.Deployer, order.App, waves.Clusters[waves.Open])); refusal != nil {
+	if refusal := cmp.Or(waves.checkNext(order), u.rules().checkDeployer(*u.Caller, order.App, waves.Clusters[waves.Open], nil)); refusal != nil {
 		return refusal
 	}
 	if refusal := u.checkWithdrawn(order.App, generation.Number, slices.Concat(waves.Clusters[waves.Open:]...)); refusal != nil {
@@ -177,7 +177,7 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 		return refusal
 	}
 	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !slices.Contains(generation.Clusters, c) })
-	if refusal := u.Caller.Check(api.Deployer, order.App, clusters); refusal != nil {
+	if refusal := u.rules().checkDeployer(*u.Caller, order.App, clusters, nil); refusal != nil {
 		return refusal
 	}
 	if order.Verb == api.Waive {

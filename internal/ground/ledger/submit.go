@@ -71,7 +71,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if refusal != nil {
 		return Draft{}, refusal
 	}
-	if refusal := caller.Check(api.Deployer, submission.App, clusters); refusal != nil {
+	if refusal := l.rules().checkDeployer(caller, submission.App, clusters, submission.Targets.Clusters); refusal != nil {
 		return Draft{}, refusal
 	}
 	if refusal := l.checkBare(submit, clusters); refusal != nil {
@@ -277,4 +277,8 @@ func (u *update) submit() Result {
 	u.withdraw(app, draft.Generation)
 	u.noteDearest(dearestGuess{App: app.Name, Generation: app.Newest, Files: u.Submit.Dearest})
 	return Result{Number: app.Newest}
+}
+
+func (current) checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error {
+	return caller.CheckTargets(app, clusters, named)
 }
