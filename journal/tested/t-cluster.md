@@ -28,7 +28,7 @@ We ran nine stories on real processes, and read `place` for places where two rul
 We did not try a fleet at level 2. `Dropped` is a field that 25c844c skips.
 
 ## Left as it is
-- A job with secrets is sealed anew at each deploy, so a change of its schedule still needs a run. Until then its earlier schedule can come back.
+- A job with secrets is sealed anew at each deploy, so a change of its schedule still needs a run. Until then its earlier schedule can come back. It has a test and a row.
 - A quick rollback to a release that now dies after 80 s reached all three replicas before it failed. That is the price of not waiting out `minHealthy`. It reverted properly.
 - `dead-canary-opens-no-wave` passed 21 runs of 21, in 60 to 63 s, 15 of them three at a time on two cores. Its one timeout is unexplained.
 

@@ -20,9 +20,9 @@ Real processes were used, unless it says "read".
 
 ## Left
 - A recalled patch waits if the relay and the whole ground restart. It has a test and a row. Marking every patch as wanted again after such a restart would send delivered ones twice; that was only reasoned.
-- An agent of a raised cluster that is killed at ten starts in a row falls back to 25c844c, which is given no work. It is shown, and by reading the agent tries again after 30 minutes. The installed program decides this. A deleted test forbade it for the levels before.
-- A controller's restart for an upgrade can post `controller-down` for two seconds.
-- After a rollback, a scheduled job reads `failed` until its next run.
+- An agent of a raised cluster that is killed at ten starts in a row falls back to 25c844c, which is given no work. It is shown, and by reading the agent tries again after 30 minutes. The installed program decides this. A deleted test forbade it for the levels before. No fix was tried, and it has no test yet.
+- A controller's restart for an upgrade can post `controller-down` for two seconds. No fix was tried, and it has no test yet.
+- After a rollback, a scheduled job reads `failed` until its next run. It has a test and a row.
 - Two applies can race on a circle. By reading, the ledger refuses the deploy that would close it.
 - Not tried: `apply --again` with images, 7496711 with a lagging replica, and the three leads on the ground in [testers.md](../testers.md).
 
