@@ -85,3 +85,15 @@ The model agreed with the ledger on the target of every rollback. Its rule for a
 - Once the ground has asked for a machine's retirement, that machine's data counts as given up for the rest of the run, since nobody witnesses when the request arrives.
 - The model does not judge a cancellation across a `rollback --to last-good` or a crew's revert that has not been reported. The ledger can then go further back than the cluster had.
 - Containers and Kubernetes are labels and a withdrawal that succeeds. `files`, `volumes`, `resources` and the like travel, and nothing acts on them.
+
+## A second reading of the excuses
+A reader who had written none of the rules found eight excuses too wide. They are not yet narrowed. With 1 narrowed, part of 2 dropped, and 3, 6 and 8 undone, the 1,393 seeds that it played all passed, so each should first get a saved case that needs it.
+
+1. `unsynced`: any fault in a replica's first minute, even a pause, excuses a later loss.
+2. `nobodyKnows`: `next.Found` passes stale data even if the ground had heard, and any restore excuses.
+3. `displaced` admits earlier versions until the new generation settles.
+4. Restarts: an enlist from the ground exempts its machine for ever, any adopt ends the check of holds, and one machine's fault excuses all.
+5. Addresses: any past removal, job or need of the other app excuses for ever.
+6. `portsTaken` counts every machine that the other app ever used.
+7. The model's `choiceUnheard` accepts any ending, even a removal.
+8. Always-open links draw no change of plan at all. A plan that omits such a link's only contact is never replaced, which may be a bug.
