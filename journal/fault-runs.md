@@ -134,3 +134,15 @@ On ddf2e50 with real processes, once each. All held.
 On 327cbab, a patch between folders of real programs and archives rebuilt them exactly (P68). `status-flood` broke no promise in the simulator, with status 3 minutes late at worst (P16).
 
 Not tried here: real power cuts (P2), root containers and sign-on (P61), and P49, P65, P66 and P86, which rest on the project's own tests.
+
+## After the five rules
+
+The run gained real standbys, the profiles `released`, `owned` and `homes`, and thirteen rules.
+
+| Commit | Check | Result |
+|---|---|---|
+| 9525ade | Fault run, seed 74259 | P9 broke in `disks`: a replica with an emptied disk rightly waited for a decision, which the run's operator now makes. P36 broke in `released`: a 25c844c replica got SIGKILL 0.4 s after its start, before any fault. The sender was not found |
+| 47474f2 | Fault run, seed 981891, all 22 profiles | Nothing broke in 15,500 operations and 2,192 faults. It exercised 63 of 124 promises. A loaded 25c844c fleet upgraded, went back, upgraded and was raised |
+| 47474f2 | 4,500 fresh seeds, of a sweep of 5,000 | Two failed. 731401363 is the checker's: the simulated crew retires machines after a refused override, and the rule does not see that. It is not mended. 731403701 is a known issue; it passes with its IP links taken out, which may only change its timing |
+| 47474f2 | `backlog`, at a load of over 300 | Two cases failed. They compare timings, and need a quiet machine |
+| 25c844c, 58466b9 | Soak, 76 minutes each | No fault |
