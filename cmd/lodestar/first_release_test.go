@@ -13,7 +13,7 @@ import (
 	"lodestar/internal/lab/stage"
 )
 
-// firstProgram is release 7496711. This one never runs beside it, but opens its data.
+// firstProgram is release 1.0. This one never runs beside it, but opens its data.
 func firstProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_FIRST") }
 
 // replace stops some nodes together, and starts them on their data from another package.

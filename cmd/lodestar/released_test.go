@@ -17,7 +17,7 @@ import (
 	"lodestar/internal/node/config"
 )
 
-// releasedProgram is release 25c844c, the one before this.
+// releasedProgram is release 2.0, the one before this.
 func releasedProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_RELEASED") }
 
 // programNamedBy reads a variable that .ci/run sets.

@@ -45,7 +45,7 @@ func TestKnownBugAPurgeByTheReleasedAgentLeavesAFoldersTag(t *testing.T) {
 	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
 	s.expect(2, message.Removed)
 	s.install(stateful(3, 1))
-	// Release 25c844c neither clears nor renews that tag, and this version writes nothing.
+	// Release 2.0 neither clears nor renews that tag, and this version writes nothing.
 	home.whileOff(func() { home.tags[folderTag], home.data[web] = before, false })
 	knownbug.Shows(t, s.checkNothingIsAmiss)
 }

@@ -139,7 +139,7 @@ func TestAMachinesOwnCopyOfAHoldOutranksTheGrounds(t *testing.T) {
 	}
 }
 
-// A ground replica on 7496711 drops the last change when it stores a report.
+// A ground replica on 1.0 drops the last change when it stores a report.
 func TestAHoldThatTheGroundCannotDateOutlivesAMachinesReturn(t *testing.T) {
 	s, outsider := withOldControls(t)
 	outsider.Partition()

@@ -5,5 +5,5 @@ import (
 	"lodestar/internal/protocol/level"
 )
 
-// retags is false for an agent of release 25c844c, which ignores order.Order.Retag.
+// retags is false for an agent of release 2.0, which ignores order.Order.Retag.
 func retags(m *place.Machine) bool { return m.Level >= level.Third }

@@ -11,7 +11,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// A leader of release 7496711 writes the log, and tells no keeper.
+// A leader of release 1.0 writes the log, and tells no keeper.
 func TestWhatAnOlderLeaderLoggedReachesTheKeepers(t *testing.T) {
 	s := installed(t, 4)
 	leader := s.leader()
@@ -42,7 +42,7 @@ func TestTheLastHoldStaysLiftedIfAnOlderLeaderLiftedIt(t *testing.T) {
 	s.Run(time.Second)
 	s.deploy(intent(2, "b"))
 	s.expectWaiting(2, message.ForCrew)
-	// Release 25c844c wrote the first with each hold, and 7496711 the second.
+	// Release 2.0 wrote the first with each hold, and 1.0 the second.
 	leader.group.Propose(controlsTag, order.Encode(site.Command{Duty: &known.Duty{Machine: -1}, Recorded: true}), nil)
 	leader.group.Propose(controlsTag, order.Encode(site.Command{Hold: &site.Hold{App: web}}), nil)
 	s.Run(time.Second)

@@ -16,7 +16,7 @@ func (c *Controller) agree(a *tracked) bool {
 	if a.agreed == r && value.Equal(a.Known) {
 		return false
 	}
-	// Release 7496711 wrote only the log, which is then the first or the newer copy.
+	// Release 1.0 wrote only the log, which is then the first or the newer copy.
 	// The log may be from before a declaration, so its choices do not count.
 	ahead := value.Merge(r.Extend(value).Prohibitions())
 	if !r.Recorded && r.Generation > 0 && r.Generation >= value.Begun.Generation {

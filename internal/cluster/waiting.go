@@ -11,7 +11,7 @@ import (
 )
 
 // Every change rewrites an app's record, so only its first few waiting intents are
-// in it. The others have keys of their own, and cross the log once. Release 7496711
+// in it. The others have keys of their own, and cross the log once. Release 1.0
 // sees only the few, and the ground sends it the rest again.
 
 const waitingPrefix = "waiting/"

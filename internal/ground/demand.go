@@ -183,7 +183,7 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 }
 
 // patchFormat is the newest that a site is sure to read. A wiped relay may run release
-// 7496711, and so may one that has not reported, until it has been upgraded.
+// 1.0, and so may one that has not reported, until it has been upgraded.
 func patchFormat(reported version.Number, encrypted bool) version.Number {
 	if !encrypted && reported <= version.First {
 		return version.First

@@ -30,7 +30,7 @@ func rewrite[T any](t *testing.T, kv disk.KV, name string, change func(*T)) {
 	kv.Write(&batch)
 }
 
-// reopenAtTheFirstLevel restarts the replicas on ledgers of release 7496711's format, after an edit of each.
+// reopenAtTheFirstLevel restarts the replicas on ledgers of release 1.0's format, after an edit of each.
 func (s *trio) reopenAtTheFirstLevel(edit func(index int, kv disk.KV)) {
 	for index, m := range s.members {
 		m.ground.config.KV.Sync(func() {})

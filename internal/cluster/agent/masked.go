@@ -20,7 +20,7 @@ func (i Instance) Mask() mask.Mask {
 
 // masked is a runtime whose logs and problems show no secret's value. A runtime
 // masks a log as it writes it. This covers the rest: problems, and the logs of
-// what release 7496711 started.
+// what release 1.0 started.
 type masked struct {
 	Runtime
 	// live is by ID. masks is by app, and all runtimes share it.

@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// printer is a runtime whose survivor has written a text unmasked, as under release 7496711.
+// printer is a runtime whose survivor has written a text unmasked, as under release 1.0.
 type printer struct {
 	Runtime
 	text     string

@@ -51,7 +51,7 @@ type stored struct {
 	Judged uint64 `cbor:"50,keyasint,omitempty"`
 	// Proved is the last version that was proven here.
 	Proved digest.Short `cbor:"51,keyasint,omitempty"`
-	// KeepsTags is false in what release 7496711 has stored, which changes data and leaves its tags.
+	// KeepsTags is false in what release 1.0 has stored, which changes data and leaves its tags.
 	KeepsTags bool `cbor:"52,keyasint,omitempty"`
 	// Used is as in order.Slot.
 	Used order.Use `cbor:"60,keyasint,omitzero"`

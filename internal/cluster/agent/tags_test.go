@@ -59,7 +59,7 @@ func TestAReplicasTagIsDroppedOnlyIfTheReleasedAgentHasHadTheData(t *testing.T) 
 	startsWith("with its own state", 2)
 
 	var batch disk.Batch
-	batch.Set(slotPrefix+"db", order.Encode(stored{Generation: 3, DataSince: 1})) // as 7496711 writes it
+	batch.Set(slotPrefix+"db", order.Encode(stored{Generation: 3, DataSince: 1})) // as 1.0 writes it
 	b.agent.config.KV.Write(&batch)
 	b.agent.config.KV.Sync(func() {})
 	restart()

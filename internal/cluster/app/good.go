@@ -57,7 +57,7 @@ func (r *Record) hasWorked(version *order.Version, since uint64, last known.Work
 		return true
 	}
 	lineage := known.Lineage(version)
-	// Release 25c844c did not note which version it was.
+	// Release 2.0 did not note which version it was.
 	unnamed := last.Lineage == 0 && last.Generation >= since
 	return last.Lineage == lineage || unnamed || slices.Contains(r.Served, lineage)
 }

@@ -87,7 +87,7 @@ type Record struct {
 	// Homes holds the machine of each stateful replica.
 	Homes []int `cbor:"24,keyasint,omitempty"`
 
-	// Recorded is false if release 7496711 wrote this, without the keepers.
+	// Recorded is false if release 1.0 wrote this, without the keepers.
 	Recorded bool `cbor:"30,keyasint,omitempty"`
 	// Unlisted is the ground's epoch in which it confirmed the app's purge.
 	Unlisted uint64 `cbor:"31,keyasint,omitempty"`

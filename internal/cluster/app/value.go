@@ -30,7 +30,7 @@ func (r *Record) Extend(value known.App) known.App {
 		// Only the crew takes a generation that has settled as failed back to reverting.
 		verdict.Note, verdict.Reverted = r.Note, r.Phase == Reverting && r.Settled == r.Generation && r.SettledState == message.Failed
 	}
-	if r.Good != nil && r.Proven == 0 { // release 7496711 did not always say
+	if r.Good != nil && r.Proven == 0 { // release 1.0 did not always say
 		verdict.Proven = max(verdict.Generation, r.Purged+1)
 	}
 	if verdict.Generation >= news.Verdict.Generation {
@@ -56,7 +56,7 @@ func (r *Record) claims(floor known.Floor) (claims []known.Claim, over uint64) {
 	if r.Closed.ID != 0 {
 		claims = append(claims, r.Closed)
 	}
-	// No claim accounts for a hook that release 7496711 saw to, or that a floor forbids.
+	// No claim accounts for a hook that release 1.0 saw to, or that a floor forbids.
 	if r.Generation > 0 && (!r.Recorded || floor.Bars(r.Generation) && r.Phase == Rolling) {
 		if over = r.Generation; r.Hook != nil || r.Phase == Hooking {
 			over--
@@ -100,7 +100,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		if r.Cause = 0; r.NeverGood != begun.NeverGood {
 			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}
 		}
-		if len(begun.Origins) > 0 { // release 25c844c kept them only in the log
+		if len(begun.Origins) > 0 { // release 2.0 kept them only in the log
 			r.Origins = begun.Origins
 		}
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback

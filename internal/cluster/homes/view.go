@@ -22,7 +22,7 @@ type Machine struct {
 	// Copied is set if its agent runs on data that was last used elsewhere.
 	Copied           bool
 	Drained, Retired bool
-	// Retags is false for an agent of release 25c844c, which ignores order.Order.Retag.
+	// Retags is false for an agent of release 2.0, which ignores order.Order.Retag.
 	Retags bool
 	// Restarting and Rebooting are set while it has been away for less than its agent's restart, or its own, takes.
 	Restarting, Rebooting bool

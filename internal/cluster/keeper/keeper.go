@@ -125,7 +125,7 @@ type packet struct {
 	// Testimony is given while a doubt is open.
 	Testimony testimony `cbor:"10,keyasint,omitzero"`
 	Keys      uint32    `cbor:"11,keyasint,omitempty"`
-	// Dated is false from release 25c844c, which does not set Value.Declared.
+	// Dated is false from release 2.0, which does not set Value.Declared.
 	Dated bool `cbor:"12,keyasint,omitempty"`
 	// MostEntries is the sender's Config.MostEntries.
 	MostEntries int `cbor:"13,keyasint,omitempty"`

@@ -13,7 +13,7 @@ const NoHome = spec.MaxMachines
 
 // Homes holds the machine of each stateful replica.
 type Homes struct {
-	// Declared repeats the value's, for release 25c844c, which orders homes by it.
+	// Declared repeats the value's, for release 2.0, which orders homes by it.
 	Declared uint64 `cbor:"3,keyasint,omitempty"`
 	// Epoch, and then Revision, order the changes.
 	Epoch    uint64 `cbor:"4,keyasint,omitempty"`

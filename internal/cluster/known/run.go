@@ -9,7 +9,7 @@ import (
 // Run is the latest run of a scheduled job. Runs are ordered by Number and not by
 // time, or one run under a wrong clock would bar all others until that date.
 type Run struct {
-	// Declared repeats the value's, for release 25c844c, which orders runs by it.
+	// Declared repeats the value's, for release 2.0, which orders runs by it.
 	Declared uint64 `cbor:"4,keyasint,omitempty"`
 	Number   uint64 `cbor:"1,keyasint"`
 	// Claim has no ID once two leaders have claimed this number. Whichever records

@@ -204,7 +204,7 @@ type Permit struct {
 	Instead *Version `cbor:"5,keyasint,omitempty"`
 	// Purge is the app's last. Older data must go before the start.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
-	// Kept is always set. An agent of release 25c844c takes no permit without it while there is no leader.
+	// Kept is always set. An agent of release 2.0 takes no permit without it while there is no leader.
 	Kept bool `cbor:"31,keyasint,omitempty"`
 	// Rollback says that the generation is one.
 	Rollback bool `cbor:"70,keyasint,omitempty"`

@@ -43,12 +43,12 @@ type deskState struct {
 	// Floor is the last request from before the controllers lost their log.
 	Floor uint64     `cbor:"3,keyasint,omitempty"`
 	Size  known.Size `cbor:"10,keyasint,omitzero"`
-	// Recorded is false if release 7496711 made the last change, without the keepers.
+	// Recorded is false if release 1.0 made the last change, without the keepers.
 	Recorded bool    `cbor:"30,keyasint,omitempty"`
 	Crew     crewLog `cbor:"200,keyasint,omitzero"`
 }
 
-// noMachine stands for no machine. Release 25c844c gave it a duty in every log that has had a hold.
+// noMachine stands for no machine. Release 2.0 gave it a duty in every log that has had a hold.
 const noMachine = -1
 
 // Hold is set with a reason, and lifted without one.
@@ -151,7 +151,7 @@ func (command Command) Amend(holds map[string]string, duties map[int]known.Duty)
 				next.Overtaken = cmp.Or(last.Overtaken, last.Request+1)
 			}
 			next.Request = max(next.Request, last.Request)
-			// A retired machine is drained already, and the drain may have been sent first. Release 7496711 undid it.
+			// A retired machine is drained already, and the drain may have been sent first. Release 1.0 undid it.
 			if command.Recorded && next.Action == message.Drain && last.Action == message.Retire {
 				next.Action = message.Retire
 			}
@@ -187,7 +187,7 @@ func (d *Desk) SourceOf(request uint64) (machine int, chosen bool) {
 	return 0, false
 }
 
-// Unseeded reports whether release 7496711 has left holds or duties that the keepers lack.
+// Unseeded reports whether release 1.0 has left holds or duties that the keepers lack.
 func (d *Desk) Unseeded() bool {
 	return !d.state.Recorded && len(d.state.Holds)+len(d.state.Machines) > 0
 }

@@ -138,7 +138,7 @@ func (c *channel) Receive(peer lan.Peer, message []byte) {
 }
 
 // announcer is the Net as its own channel sees it. A controller that says nothing,
-// as release 7496711 does, takes the voters to be the first three.
+// as release 1.0 does, takes the voters to be the first three.
 type announcer Net
 
 func (a *announcer) Up(peer lan.Peer) {

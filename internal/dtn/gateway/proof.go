@@ -22,7 +22,7 @@ const (
 	longestRun = 1 << 24
 )
 
-// greeting is a custody signal that says nothing, which a site at 7496711 passes over.
+// greeting is a custody signal that says nothing, which a site at 1.0 passes over.
 func greeting(from, to contact.Node, asks bool) []byte {
 	b := bundle.Bundle{
 		Flags: bundle.NoFragment | bundle.AdminRecord, CRC: bundle.CRC16, Lifetime: bundle.Forever,
@@ -61,7 +61,7 @@ func (p *peer) proved() (best *line) {
 func (p *peer) needsProof() bool { return p.Connect == "" && p.willSpeak() }
 
 // willSpeak reports whether a proof can be counted on. None comes over a one-way link,
-// and a site at 7496711 speaks unasked only towards the ground.
+// and a site at 1.0 speaks unasked only towards the ground.
 func (p *peer) willSpeak() bool {
 	return slices.Contains(p.config.Plan.Neighbours(p.node), p.config.Self) && (p.config.Level(p.node) >= level.Second || p.config.Beyond(p.node))
 }

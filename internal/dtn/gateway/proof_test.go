@@ -171,7 +171,7 @@ func TestAPeerThatMayNeverSpeakIsServed(t *testing.T) {
 		"over a one-way link": func(c *gateway.Config) {
 			c.Plan = must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{contact.Always(1, 2, rate, 0)}}))
 		},
-		"at 7496711, nearer the ground": func(c *gateway.Config) {
+		"at 1.0, nearer the ground": func(c *gateway.Config) {
 			c.Level, c.Beyond = func(contact.Node) level.Level { return level.First }, func(contact.Node) bool { return false }
 		},
 	} {

@@ -27,7 +27,7 @@ type bearer struct {
 	// planned is the plan's rate, unless that is the real one.
 	planned int64
 	metered bool
-	// mute is for a ship that echoes no challenge, like one that runs release 25c844c.
+	// mute is for a ship that echoes no challenge, like one that runs release 2.0.
 	mute bool
 	// shore and ship are the two sites' routers.
 	shore, ship emulator.IPSite

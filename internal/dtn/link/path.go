@@ -71,7 +71,7 @@ type errand struct {
 func (r *Run) token() uint32 { return uint32(r.incarnation+r.sequence)<<1 | 1 }
 
 // roams reports whether the peer is to be sought wherever it answers. A long link
-// cannot wait for that, and a radio or release 25c844c echoes nothing.
+// cannot wait for that, and a radio or release 2.0 echoes nothing.
 func (p *peer) roams() bool {
 	return p.ip && p.sending() && p.converses(p.Now()) && (p.receiver.current == nil || p.receiver.current.echoes)
 }

@@ -154,7 +154,7 @@ func TestEverythingCrossesTheLeastMTU(t *testing.T) {
 }
 
 func TestFittingTheLeastMTUCostsAFullLinkUnderTwoPercent(t *testing.T) {
-	// These are what the same calls give at 7496711, whose datagrams fill 1,500 bytes.
+	// These are what the same calls give at 1.0, whose datagrams fill 1,500 bytes.
 	for i, before := range []float64{0.9185, 0.8689, 0.9095, 0.8648, 0.9565, 0.9331} {
 		if goodput, _ := hops[i].saturate(t, link.Adaptive, 2, 8); goodput < 0.98*before {
 			t.Errorf("%v: the goodput is %.4f, and was %.4f", hops[i], goodput, before)

@@ -92,7 +92,7 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 }
 
 // stranded names the sites that the plan brings nothing from a site that they
-// already know. Release 7496711 could not hear the charter that names the others.
+// already know. Release 1.0 could not hear the charter that names the others.
 func (d *Draft) stranded(old message.Charter, plan *contact.Plan, now time.Time) (names []string) {
 	ground := old.Ground().Node
 	routes, served := d.routes(plan, ground, now), map[contact.Node]bool{ground: true}

@@ -2,7 +2,7 @@ package ledger
 
 import "slices"
 
-// Release 7496711 stored records that still read as they are, but it had other rules. Replicas
+// Release 1.0 stored records that still read as they are, but it had other rules. Replicas
 // that stopped at different places in its log would apply the rest by these, and come to differ.
 // So the first command says what the leader has made of that log, and any replica that has
 // made something else of it copies the leader's state.

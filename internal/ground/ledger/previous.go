@@ -8,11 +8,11 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Until the ground's level is raised, a replica may run release 25c844c, or go back to it.
+// Until the ground's level is raised, a replica may run release 2.0, or go back to it.
 // Each replica then applies the log itself, so every command must have the effect that it
 // has in that release. This is the only file that knows of the difference.
 
-// rules are the decisions that release 25c844c makes otherwise. A check that the
+// rules are the decisions that release 2.0 makes otherwise. A check that the
 // proposer makes before the log is none of them.
 type rules interface {
 	// checkDeployer words a refusal, which the audit stores.
@@ -38,7 +38,7 @@ type rules interface {
 // current has this release's rules. Each method is in the file of its subject.
 type current struct{}
 
-// previous has those of release 25c844c. Its methods are all here.
+// previous has those of release 2.0. Its methods are all here.
 type previous struct{}
 
 // LeaderDecides reports whether commands go through Decide.
@@ -76,7 +76,7 @@ func dropCauses(apps []message.AppStatus) {
 }
 
 // Shipped is Needed, and the staged steps that may run before a later one that has no Meanwhile
-// because it was saved at the first level. Release 25c844c did not convert those, so neither can
+// because it was saved at the first level. Release 2.0 did not convert those, so neither can
 // a replica beside it. It is for what is sent, and no rule may use it.
 func (p *Pair) Shipped() []*Step {
 	needed := p.Needed()

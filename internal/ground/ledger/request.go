@@ -11,7 +11,7 @@ type Request struct {
 	Key digest.Sum `cbor:"1,keyasint"`
 	// Content tells a retry from another request under the same id.
 	Content digest.Short `cbor:"2,keyasint"`
-	// Former is what Content would have been under release 7496711, if that differs.
+	// Former is what Content would have been under release 1.0, if that differs.
 	// Only the proposer has it, to answer a retry of a request that that release took.
 	Former digest.Short `cbor:"-"`
 }

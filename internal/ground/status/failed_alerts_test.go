@@ -96,7 +96,7 @@ func TestAStuckRolloutCallsNeitherAJobNorAnUncountedAppDown(t *testing.T) {
 		if job {
 			save(back, message.AppStatus{State: message.Running})
 		}
-		// The app's report is as 7496711 sends it.
+		// The app's report is as 1.0 sends it.
 		save(second, message.AppStatus{State: message.RollingOut, Replicas: 1, Stuck: job, Note: "no machine fits"})
 		r.want("rollout-stuck/nav on a")
 	}

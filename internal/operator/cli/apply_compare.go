@@ -29,7 +29,7 @@ func (a *applier) allowForFleet(c *change, set apply.Set) {
 }
 
 // spareVerbatim finds the differing directories that are wanted with every file and mode as
-// they lie here, which is how release 25c844c read them. The ground cannot tell that of one
+// they lie here, which is how release 2.0 read them. The ground cannot tell that of one
 // whose images it stores inflated.
 func (a *applier) spareVerbatim(ctx context.Context, changes []*change, set apply.Set) error {
 	identities := set.Identities(ctx, func(ctx context.Context, name string) (digest.Sum, error) {

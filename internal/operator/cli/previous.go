@@ -9,7 +9,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// takesClaims reports whether the ground saves a claim with a deploy. Release 25c844c would refuse the field.
+// takesClaims reports whether the ground saves a claim with a deploy. Release 2.0 would refuse the field.
 func takesClaims(ctx context.Context, client *api.Client) (bool, error) {
 	sites, err := client.Levels(ctx)
 	return slices.ContainsFunc(sites, func(site api.SiteLevel) bool {

@@ -18,11 +18,11 @@ type Level uint8
 
 // The levels. Their numbers are part of the wire format.
 const (
-	// First is release 7496711, which names no level.
+	// First is release 1.0, which names no level.
 	First Level = iota
-	// Second is release 25c844c. It adds encryption, patch format 2 and the spec fields that came with them.
+	// Second is release 2.0. It adds encryption, patch format 2 and the spec fields that came with them.
 	Second
-	// Third adds every format that is newer than release 25c844c.
+	// Third adds every format that is newer than release 2.0.
 	Third
 
 	// Previous is that of the release before this one, the oldest that this program runs beside.

@@ -16,7 +16,7 @@ func TestWhatAClusterSaysIsUTF8(t *testing.T) {
 	}
 	for _, said := range []any{report, message.EpochRequest{Report: report}, message.Answer{Problem: odd}} {
 		if bytes.Contains(wire.Encode(said), []byte(odd)) {
-			t.Errorf("release 7496711 would refuse this %T", said)
+			t.Errorf("release 1.0 would refuse this %T", said)
 		}
 	}
 	if read, err := wire.Decode[message.Report](wire.Encode(report)); err != nil || read.Apps[0].Note != "caf\uFFFD" || report.Problems[0] != odd {

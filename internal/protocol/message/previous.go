@@ -2,7 +2,7 @@ package message
 
 import "strings"
 
-// Release 25c844c sends and stores no Cause, and its ground reads one from these words.
+// Release 2.0 sends and stores no Cause, and its ground reads one from these words.
 const (
 	// TheHook begins the note of a failure InHook.
 	TheHook = "the hook"
@@ -10,7 +10,7 @@ const (
 	ByTheCrew = "reverted by the crew: "
 )
 
-// Why is the outcome's Cause, even if release 25c844c made it.
+// Why is the outcome's Cause, even if release 2.0 made it.
 func (o Outcome) Why() Cause {
 	switch {
 	case o.Cause != 0:
@@ -25,7 +25,7 @@ func (o Outcome) Why() Cause {
 	return 0
 }
 
-// Why is the status's Cause, even if release 25c844c made it.
+// Why is the status's Cause, even if release 2.0 made it.
 func (s AppStatus) Why() Cause {
 	if s.Cause == 0 && strings.Contains(s.Note, ByTheCrew) {
 		return ByCrew

@@ -127,7 +127,7 @@ func (r Report) causes() (causes []*Cause) {
 }
 
 // legible is for text that may quote a file's name or an app's output. Release
-// 7496711 refuses a whole message for one byte that is not UTF-8.
+// 1.0 refuses a whole message for one byte that is not UTF-8.
 func legible(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // packer writes values or reads them, so that one walk defines both directions.
@@ -140,7 +140,7 @@ type packer struct {
 func (p *packer) report(r *Report) {
 	list(p, &r.Held, p.hash)
 	list(p, &r.Apps, func(app *AppStatus) { p.app(r, app) })
-	// The intents' hashes come last, since release 7496711 neither writes nor reads so far.
+	// The intents' hashes come last, since release 1.0 neither writes nor reads so far.
 	if p.reading && len(p.data) == 0 {
 		return
 	}

@@ -1,7 +1,7 @@
 // Package applog writes, bounds and reads the files that hold instances' output.
 //
 // A Writer keeps a log in two parts, and drops the older when the newer is full.
-// The Kubernetes runtime, and what release 7496711 started, append straight to their
+// The Kubernetes runtime, and what release 1.0 started, append straight to their
 // files, so Bound frees the old end by punching a hole, which needs no help from the writer.
 package applog
 
@@ -37,7 +37,7 @@ const (
 	failedSuffix   = ".failed"
 )
 
-// maskedMode marks a file whose writers mask secrets. Release 7496711 masks none, and its logs
+// maskedMode marks a file whose writers mask secrets. Release 1.0 masks none, and its logs
 // have 0o600. Unlike a mark beside it, a mode cannot be lost or outlive its file.
 const maskedMode = 0o640
 

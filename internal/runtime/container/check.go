@@ -87,7 +87,7 @@ func (l *launcher) Check(ctx context.Context, launch process.Launch) error {
 	return shim.RunCheck(ctx, cmd, (*exec.Cmd).Start, shim.Request{Args: command})
 }
 
-// checkWithoutShim is for a container that has none, as one that release 7496711 started.
+// checkWithoutShim is for a container that has none, as one that release 1.0 started.
 func (l *launcher) checkWithoutShim(ctx context.Context, id string, command []string) error {
 	pidFile := filepath.Join(l.bundle(id), "check.pid")
 	defer os.Remove(pidFile)

@@ -279,7 +279,7 @@ func aPurgeDeletesTheClaimsThatASetMade(m *machine) {
 	m.are(true, claims+"data-web-0", claims+"data-web-copy")
 }
 
-// Nothing tells the claim of a set that 7496711 removed from one that someone else made.
+// Nothing tells the claim of a set that 1.0 removed from one that someone else made.
 func anOlderClaimIsPurgedOnceItIsHandedOver(m *machine) {
 	const claim = "persistentvolumeclaims/data-web-0"
 	m.byHand("persistentvolumeclaims", "data-web-0", kube.Object{"app": "s"}, claimFields())

@@ -113,7 +113,7 @@ func TestAPurgeTakesAClaimThatWasHandedOver(t *testing.T) {
 			m.tries(3, release...)
 			m.withdraw(3, false)
 		}),
-		// 25c844c left that mark if it died while it undid a late write.
+		// 2.0 left that mark if it died while it undid a late write.
 		"marked": after(func(m *machine, _ []string) {
 			m.withdraw(2, false)
 			stored := m.inventory()

@@ -108,7 +108,7 @@ func aFailedTakeoverTakesNoField(m *machine) {
 func aHandoverToTheReleasedVersionIsKnown(m *machine) {
 	m.settle(1, configMap("first"))
 	for _, applies := range []int{0, 2} { // before the rollback, by this version
-		// As 7496711 left them: applied, and in an inventory with no other list.
+		// As 1.0 left them: applied, and in an inventory with no other list.
 		given, own := fmt.Sprint("given", applies), fmt.Sprint("own", applies)
 		m.byHand("configmaps", given, kube.Object{ownerLabel: m.app}, kube.Object{})
 		var refs []string

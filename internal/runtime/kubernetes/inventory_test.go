@@ -11,7 +11,7 @@ func (m *machine) inventory() (stored kube.Object) {
 	return stored
 }
 
-// inherit leaves the inventory as 7496711 wrote it.
+// inherit leaves the inventory as 1.0 wrote it.
 func (m *machine) inherit(objects string) {
 	m.edit("configmaps/lodestar."+m.app, kube.Object{"data": kube.Object{inventoryKey: `{"format":1,"generation":1,"holder":"a","objects":[` + objects + `]}`}})
 }

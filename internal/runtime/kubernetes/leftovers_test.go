@@ -37,7 +37,7 @@ func TestAPurgeNamesAndSparesAClaimThatNoInventoryLists(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){"unlisted": func(m *machine) {
 		m.settle(1, storing(1))
 		m.withdraw(2, false)
-		// 7496711 gave the claim no label, and left no inventory.
+		// 1.0 gave the claim no label, and left no inventory.
 		m.edit(firstClaim, kube.Object{"metadata": kube.Object{"labels": kube.Object{ownerLabel: nil}}})
 		m.k.Send(http.MethodDelete, m.path("configmaps/lodestar.unlisted"), kube.Object{})
 		m.equal("what the purge says", m.withdraw(3, true), mayBeLeft+"unlisted/data-web-0")

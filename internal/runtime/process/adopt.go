@@ -36,7 +36,7 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 			in.Instance.ID = entry.Name()
 		case err != nil:
 			return nil, err
-		case in.Shim == 0 && in.PID == 0: // release 7496711 may have died just after the start
+		case in.Shim == 0 && in.PID == 0: // release 1.0 may have died just after the start
 			for _, p := range procs.List().Where(func(p procs.Process) bool { return p.Session == p.PID && in.marks(p) }) {
 				in.PID, in.Birth = cmp.Or(in.PID, p.PID), cmp.Or(in.Birth, birth(p.PID))
 			}
@@ -70,7 +70,7 @@ func (in *instance) marks(p procs.Process) bool {
 
 // strays finds an instance's processes when no shim can be asked to.
 func (in *instance) strays() procs.Table {
-	// What release 7496711 started has no mark, but most often stays in its
+	// What release 1.0 started has no mark, but most often stays in its
 	// session. That number could be another's by now, hence the test of the user.
 	session, data := -1, unix.Stat_t{}
 	if now := birth(in.PID); isOfThisBoot(in.Birth) && (now == "" || now == in.Birth) && unix.Stat(in.launch().Data, &data) == nil && data.Uid != 0 {

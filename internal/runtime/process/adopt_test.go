@@ -69,7 +69,7 @@ func TestNothingOutlivesItsShim(t *testing.T) {
 	}
 }
 
-// startAsReleased starts an instance as release 7496711 did: with no shim, and a record with no sum.
+// startAsReleased starts an instance as release 1.0 did: with no shim, and a record with no sum.
 func (r *rig) startAsReleased(id, text string) record {
 	saved := record{Format: 1, Instance: script(id, text), Port: 1, OwnCopy: true, OwnUser: true}
 	saved.Instance.Env = map[string]string{"LODESTAR_APP": "web", "LODESTAR_GENERATION": "1"}

@@ -91,7 +91,7 @@ func openTo(dir string, runAs account) error {
 	return errors.Join(os.Lchown(dir, -1, runAs.gid), os.Chmod(dir, 0o750))
 }
 
-// closeShared leaves to the common user the releases that 7496711 laid out for anyone to read.
+// closeShared leaves to the common user the releases that 1.0 laid out for anyone to read.
 func (n *native) closeShared() {
 	for id, dir := range n.Installed {
 		if dir == n.Release(id) {

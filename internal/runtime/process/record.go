@@ -26,7 +26,7 @@ type record struct {
 	Format   uint8          `cbor:"1,keyasint"`
 	Instance agent.Instance `cbor:"2,keyasint"`
 	Port     int            `cbor:"3,keyasint"`
-	// PID is the main process, which the agent of release 7496711 watches. It is 0 until that has started.
+	// PID is the main process, which the agent of release 1.0 watches. It is 0 until that has started.
 	PID   int    `cbor:"4,keyasint,omitempty"`
 	Birth string `cbor:"5,keyasint,omitempty"`
 	// StopSignal is 0 for SIGTERM.
@@ -37,14 +37,14 @@ type record struct {
 	OwnUser bool `cbor:"8,keyasint,omitempty"`
 	// Lender is the user and group that had the app's data before a hook of another user.
 	Lender *[2]int `cbor:"9,keyasint,omitempty"`
-	// Shim is 0 for what release 7496711 started, which prints straight to its log.
+	// Shim is 0 for what release 1.0 started, which prints straight to its log.
 	Shim      int        `cbor:"10,keyasint,omitempty"`
 	ShimBirth string     `cbor:"11,keyasint,omitempty"`
 	Cgroup    cgroup.Dir `cbor:"12,keyasint,omitempty"`
 	// AsRoot is set for a container that runs as root.
 	AsRoot bool `cbor:"13,keyasint,omitempty"`
 	// Sum has the highest key, so it ends the file. It covers all the bytes
-	// before it, a later program's fields too. Release 7496711 writes none.
+	// before it, a later program's fields too. Release 1.0 writes none.
 	Sum []byte `cbor:"255,keyasint,omitempty"`
 }
 

@@ -29,7 +29,7 @@ func sharedVolume(t *testing.T) (volume string, run func(app, commands string) a
 func TestKnownBugASecondAppNamesAVolumeThatAContainerGotWithoutAGroup(t *testing.T) {
 	const imageUser = 1000
 	volume, run := sharedVolume(t)
-	must(0, os.Chown(volume, imageUser, imageUser)) // as 25c844c gave it
+	must(0, os.Chown(volume, imageUser, imageUser)) // as 2.0 gave it
 	knownbug.Shows(t, func() error {
 		if exit := run("shipper", "touch f"); exit.Problem != "" && !exit.Refused {
 			return fmt.Errorf("it was started, and cannot write: %s", exit.Problem)

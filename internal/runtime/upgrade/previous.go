@@ -7,12 +7,12 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// This program runs beside release 25c844c and no older one. So a candidate that could come to
-// meet 7496711 fails its own trial, and its judge takes the site back.
+// This program runs beside release 2.0 and no older one. So a candidate that could come to
+// meet 1.0 fails its own trial, and its judge takes the site back.
 
 // tooEarly is short, since a judge quotes only the start of a candidate's last line.
 func tooEarly(cause string) error {
-	return fmt.Errorf("too early: %s; first install release 25c844c, restart, and run `lodestar levels raise --all`", cause)
+	return fmt.Errorf("too early: %s; first install release 2.0, restart, and run `lodestar levels raise --all`", cause)
 }
 
 // sentAsUpgrade is false for an installed program, since all of a fleet's may be replaced together.
@@ -21,11 +21,11 @@ func (u *Upgrader) sentAsUpgrade() bool {
 	return due && !release.IsZero()
 }
 
-// checkPackage is for a candidate. counts says whether the installed program counts starts, as 7496711 does not.
+// checkPackage is for a candidate. counts says whether the installed program counts starts, as 1.0 does not.
 // A relay may keep that package, since it has no peers and any program reads its data.
 func (u *Upgrader) checkPackage(site Site, counts bool) error {
 	if u.sentAsUpgrade() && !site.Relay && !counts {
-		return tooEarly("the package is 7496711")
+		return tooEarly("the package is 1.0")
 	}
 	return nil
 }

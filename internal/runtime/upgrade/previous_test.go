@@ -21,7 +21,7 @@ func TestACandidateUnderTheFirstReleasesPackageFailsItsOwnTrial(t *testing.T) {
 		"the installed program": {Site{}, program{}, false, false},
 	} {
 		err := reopen(t, stored(t, state{Trial: &trial{Program: c.program}})).checkPackage(c.site, c.counts)
-		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "install release 25c844c") {
+		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "install release 2.0") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -27,7 +27,7 @@ type program struct {
 	// File is relative to the release, and Sum is the hash of its bytes.
 	File string     `cbor:"2,keyasint,omitempty"`
 	Sum  digest.Sum `cbor:"3,keyasint,omitzero"`
-	// Steadies is set if it says when it has lasted, as release 7496711 does not.
+	// Steadies is set if it says when it has lasted, as release 1.0 does not.
 	Steadies bool `cbor:"4,keyasint,omitempty"`
 }
 

@@ -102,7 +102,7 @@ func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) iter.Seq[lan
 func (d *Depot) askElders(ctx context.Context, id digest.Sum, lacking int64) []lan.Peer {
 	for i := range lan.Replicas {
 		tracker := lan.Replica((int(id[0]) + i) % lan.Replicas)
-		// No controller reads how much is lacking, but the route of release 7496711 needs it.
+		// No controller reads how much is lacking, but the route of release 1.0 needs it.
 		answer, err := d.call(ctx, linePatience(lacking), tracker, http.MethodPost, fmt.Sprintf("swarms/%s/%d/%d", id, d.config.Self.Index, lacking), 1024)
 		if err != nil {
 			continue

@@ -9,7 +9,7 @@ type Number uint8
 
 // The formats.
 const (
-	// First is that of release 7496711.
+	// First is that of release 1.0.
 	First Number = 1 + iota
 	Second
 

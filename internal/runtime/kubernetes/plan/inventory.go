@@ -107,7 +107,7 @@ func (p *planner) loadInventory() (*inventory, error) {
 	return v, nil
 }
 
-// migrate gives a version to an inventory of release 7496711, which recorded none. What that had
+// migrate gives a version to an inventory of release 1.0, which recorded none. What that had
 // installed counts as good, so that what follows is an upgrade, and a return to it a rollback.
 func (v *inventory) migrate(d Desired) {
 	const unrecorded = "unrecorded"

@@ -128,7 +128,7 @@ func (p *planner) callOff(why error) error {
 	if err := p.awaitHooks(); err != nil {
 		return err
 	}
-	// Reverted stops a machine that hears of the removal only later, even one of release 25c844c.
+	// Reverted stops a machine that hears of the removal only later, even one of release 2.0.
 	p.inv.CalledOff, p.inv.Reverted = p.Generation, p.Generation
 	return notYet("it is being called off")
 }

@@ -54,7 +54,7 @@ func (p *planner) standBy() error {
 	if err := p.undoLateWrite(); err != nil {
 		return err
 	}
-	// Release 25c844c names that holder after a late write. To start again with no inventory would be to install again.
+	// Release 2.0 names that holder after a late write. To start again with no inventory would be to install again.
 	isOthers := p.inv.Change.Version != p.Version || p.inv.Holder == "overwritten"
 	if p.inv.exists() && (isOthers || p.LastGood && p.waited("the other holder") > p.WallDeadline()) {
 		return ErrOvertaken
