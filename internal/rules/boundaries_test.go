@@ -96,7 +96,7 @@ func TestProtocolLogicRunsOnlyOnItsLoop(t *testing.T) {
 	protocols := []string{
 		"cluster", "cluster/agent", "cluster/app", "cluster/intake", "cluster/keeper", "cluster/site", "cluster/place",
 		"dtn/custody", "dtn/fleet", "dtn/flood", "dtn/link", "dtn/pieces", "dtn/schedule", "dtn/transfer",
-		"ground", "ground/fetched", "ground/ledger", "ground/planner", "platform/replica",
+		"ground", "ground/builds", "ground/fetched", "ground/ledger", "ground/planner", "platform/replica",
 	}
 	systemClock := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
 	eachFile(t, func(name string, file *ast.File) {

@@ -21,6 +21,8 @@ const (
 	// mergedLife is shorter, since each new version orders another.
 	mergedLife = 20 * time.Minute
 	sweepGap   = 6 * time.Hour
+	// retryGap is the time between attempts to fetch a patch.
+	retryGap = time.Minute
 )
 
 // catalogue is the patches that have been built, as edges between releases.

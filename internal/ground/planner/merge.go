@@ -105,14 +105,14 @@ func (w *planning) orderMerged(t task, priority message.Priority) {
 	if w.hopeless(t.key()) {
 		return
 	}
-	if w.running[one.merging] {
-		w.await(one, one.merging, priority)
+	if w.builds.Running(one.merging) {
+		w.builds.Await(one, one.merging, priority)
 		return
 	}
-	if one.merging = w.want(one, t, priority); one.merging == nil || slices.Contains(one.merged, one.merging.key) {
+	if one.merging = w.want(one, t, priority); one.merging == nil || slices.Contains(one.merged, one.merging.Key) {
 		return
 	}
-	one.merged = append(slices.DeleteFunc(one.merged, func(key string) bool { return w.byKey[key] == nil }), one.merging.key)
+	one.merged = append(slices.DeleteFunc(one.merged, func(key string) bool { return w.byKey[key] == nil }), one.merging.Key)
 	idle := slices.DeleteFunc(slices.Clone(one.merged), func(key string) bool { return w.byKey[key] == nil || w.inUse(w.byKey[key]) })
 	if len(idle) > idleMerged {
 		w.propose(command{Forget: idle[:len(idle)-idleMerged]}, nil)

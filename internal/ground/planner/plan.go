@@ -66,7 +66,7 @@ func (p *Planner) begin(c *cluster, one *pair) *planning {
 
 // plan works out a pair's jobs, and orders the patches that are missing.
 func (p *Planner) plan(c *cluster, one *pair) {
-	defer p.reorder(one)()
+	defer p.builds.Reorder(one)()
 	w := p.begin(c, one)
 	one.building, one.weighed, one.review = false, nil, false
 	w.findBases()
@@ -292,8 +292,8 @@ func (w *planning) prepareInstall(k int) (ready bool) {
 		t.order.Others = nil
 	}
 	w.pair.building = true
-	if b := w.installing(t.order.Target); b != nil {
-		w.await(w.pair, b, w.priority(k))
+	if b := w.builds.Installing(t.order.Target); b != nil {
+		w.builds.Await(w.pair, b, w.priority(k))
 	} else if w.answer(t.key()) == nil {
 		w.order(t, w.priority(k))
 	}

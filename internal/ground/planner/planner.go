@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/ground/builds"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
@@ -60,12 +61,8 @@ type Planner struct {
 	watchers map[digest.Short]map[*pair]bool
 
 	catalogue
-	builds map[string]*build
-	// queued are the builds that wait for a builder, and running those that have one.
-	queued, running map[*build]bool
-	// deepest is the greatest recent backlog.
-	deepest                        depth
-	dispatcher, reviewer, gatherer *loop.Alarm
+	builds             *builds.Queue[*pair]
+	reviewer, gatherer *loop.Alarm
 	// fetching holds the patches that are being copied from another replica.
 	fetching map[digest.Sum]bool
 	sweeper  *loop.Alarm
@@ -101,10 +98,8 @@ type pair struct {
 	watching []digest.Short
 	// building is set while a patch that it needs is being made.
 	building bool
-	// orders are the builds that it waits for.
-	orders []*build
 	// merging is the last merged patch that it ordered, and merged the latest that were built.
-	merging *build
+	merging *builds.Build[*pair]
 	merged  []string
 	// review is set if time alone may change its plan.
 	review bool
@@ -117,10 +112,10 @@ func New(config Config) *Planner {
 	p := &Planner{
 		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node, keyFor: config.KeyFor, lookUp: config.Node.Progress,
 		clusters: map[contact.Node]*cluster{}, stale: map[contact.Node]bool{}, watchers: map[digest.Short]map[*pair]bool{},
-		builds: map[string]*build{}, queued: map[*build]bool{}, running: map[*build]bool{}, fetching: map[digest.Sum]bool{},
+		fetching: map[digest.Sum]bool{},
 	}
 	p.alarm, p.sweeper = loop.NewAlarm(p.loop, p.planStale), loop.NewAlarm(p.loop, p.sweep)
-	p.dispatcher = loop.NewAlarm(p.loop, p.dispatch)
+	p.builds = p.newQueue()
 	p.reviewer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.review }) })
 	p.gatherer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.gathering }) })
 	p.group.Register(Tag, machine{p})
@@ -133,6 +128,7 @@ func New(config Config) *Planner {
 // deactivated.
 func (p *Planner) Lead(leading bool) {
 	p.leading = leading
+	p.builds.Lead(leading)
 	p.replan(func(*pair) bool { return true })
 }
 
@@ -161,9 +157,7 @@ func (p *Planner) Set(demand Demand) {
 
 // Releases lists those that the ground must retain for the patches being built, or next to be.
 func (p *Planner) Releases() (releases []digest.Sum) {
-	for b := range p.running {
-		releases = append(append(releases, b.order.Target, b.order.Base), b.order.Others...)
-	}
+	releases = p.builds.Releases()
 	for _, c := range p.clusters {
 		for _, one := range c.pairs {
 			if one.Batched && p.depot.Has(one.tip.Release) {
@@ -217,7 +211,7 @@ const mostPrompt, gatherEach, gatherBatch = 128, 10 * time.Millisecond, 30 * tim
 // markStale has a pair planned again because a patch has come or gone.
 func (p *Planner) markStale(one *pair) {
 	switch count := len(one.Intents); {
-	case count == 0 || one.Intents[count-1].Priority == message.Urgent && (count <= mostPrompt || len(p.queued) == 0):
+	case count == 0 || one.Intents[count-1].Priority == message.Urgent && (count <= mostPrompt || p.builds.Queued() == 0):
 		p.replanNow(one)
 	case count > mostPrompt:
 		one.gathering = true

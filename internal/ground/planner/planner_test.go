@@ -40,15 +40,17 @@ type rig struct {
 	planner *Planner
 	machine replica.Machine
 	// sizes is keyed like "a>b", with ">b" for a first install.
-	sizes  map[string]int64
-	names  map[digest.Short]string
-	built  []string
+	sizes map[string]int64
+	names map[digest.Short]string
+	built []string
+	// work is what the last estimate for each release was of.
+	work   map[digest.Sum]depot.Work
 	failOn string
 	stuck  bool
 }
 
 func newRig(t *testing.T, sizes map[string]int64, windows ...contact.Contact) *rig {
-	r := &rig{World: world.New(1), sizes: sizes, names: map[digest.Short]string{}}
+	r := &rig{World: world.New(1), sizes: sizes, names: map[digest.Short]string{}, work: map[digest.Sum]depot.Work{}}
 	plan, err := contact.NewPlan(contact.Schedule{Contacts: windows})
 	if err != nil {
 		t.Fatal(err)
@@ -95,6 +97,7 @@ func (r *rig) Builders() int { return 2 }
 
 // Estimate has the best effort take a second for each megabyte, and the others a tenth of that for twice the bytes.
 func (r *rig) Estimate(order depot.Order, work depot.Work) depot.Estimate {
+	r.work[order.Target] = work
 	estimate := depot.Estimate{Bytes: work.Guess, Make: time.Duration(max(work.Changed/mb, 1)) * time.Second}
 	if order.Effort != depot.Best {
 		estimate.Bytes, estimate.Make = 2*estimate.Bytes, estimate.Make/10
@@ -122,12 +125,7 @@ func (r *rig) Build(order depot.Order, done func(depot.Built, error)) {
 	if order.KeyFor != nil {
 		name, patch.Key = "encrypted:"+name, order.KeyFor(digest.Sum{})
 	}
-	var work depot.Work
-	for b := range r.planner.running {
-		if b.order.Target == order.Target {
-			work = b.work
-		}
-	}
+	work := r.work[order.Target]
 	if order.Effort != depot.Best {
 		name, patch.Size = "hurried:"+name, 2*patch.Size
 	}

@@ -1,0 +1,102 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/builds"
+	"lodestar/internal/protocol/message"
+)
+
+// betterSuffix ends the key of a patch that replaces a hurried one.
+const betterSuffix = "+"
+
+// task is a patch to build.
+type task struct {
+	order depot.Order
+	work  depot.Work
+	born  time.Time
+	// A merged patch stands for several that exist, and a better one for a hurried one.
+	merged, better bool
+}
+
+func (t task) key() string {
+	if t.better {
+		return keyOf(t.order) + betterSuffix
+	}
+	return keyOf(t.order)
+}
+
+func (p *Planner) newQueue() *builds.Queue[*pair] {
+	return builds.New(builds.Config[*pair]{
+		Loop: p.loop, Depot: p.depot, Group: p.group, Links: p.node,
+		ClusterOf: func(one *pair) contact.Node { return one.Cluster },
+		Refresh:   p.planStale, Built: p.markStale, Retry: p.replanFor,
+	})
+}
+
+// want has the leader build a patch, for as long as each plan of the pair asks again.
+func (p *Planner) want(one *pair, t task, priority message.Priority) *builds.Build[*pair] {
+	return p.builds.Want(one, p.forQueue(t), priority)
+}
+
+// hopeless reports whether an order has failed too often to wait for.
+func (p *Planner) hopeless(key string) bool { return p.builds.Hopeless(key) }
+
+func (p *Planner) forQueue(t task) builds.Task {
+	key, order := t.key(), t.order
+	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better, Record: func(built depot.Built, done func(error)) {
+		e := &edge{
+			Key: key, Patch: built.Patch, PatchKey: built.Key, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
+			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Dearest: built.Dearest,
+		}
+		// A patch of a rewrite may have had no use for its base.
+		if !order.Base.IsZero() && slices.Contains(built.Bases, order.Base.Short()) {
+			e.From = order.Base.Short()
+		}
+		p.node.Restore(built.ID)
+		p.propose(command{Add: e}, done)
+	}}
+}
+
+// Unbuilt is about how many bytes the patches that are ordered will take.
+func (p *Planner) Unbuilt() int64 { return p.builds.Unbuilt() }
+
+// improve orders a hurried patch again at the best effort, once it is clear that
+// it has missed its window or must wait for another. The path takes the new one
+// if that is smaller than what is left of the old.
+func (w *planning) improve(e *edge) {
+	k, known := w.first[e.Patch.Target]
+	if !e.Hurried || !known || w.gone[e.Patch.Target] || w.gone[e.From] || w.byKey[e.Key+betterSuffix] != nil || w.hopeless(e.Key+betterSuffix) {
+		return
+	}
+	t := w.taskFor(k, w.release(e.From))
+	if t.merged, t.better, t.born = e.Merged, true, time.UnixMilli(e.Born); t.order.Base.IsZero() && keyOf(t.order) != e.Key {
+		t.order.Others = w.others()
+	}
+	if keyOf(t.order) != e.Key || w.progress(e).Unsent < max(minMergeSaving, e.Patch.Size*3/4) {
+		return
+	}
+	at := func(effort depot.Effort) depot.Estimate {
+		order := t.order
+		order.Effort = effort
+		return w.depot.Estimate(order, t.work)
+	}
+	// A size far from both estimates says more about the guess than about the effort.
+	best := at(depot.Best)
+	if min(max(e.Patch.Size, at(depot.Fast).Bytes), at(depot.Raw).Bytes)-best.Bytes < minMergeSaving {
+		return
+	}
+	if left := e.added + best.Make - w.loop.Elapsed(); left > 0 && w.builds.Hurries(w.pair.Cluster, w.forQueue(t), w.priority(k)) {
+		w.reviewIn(left)
+		return
+	}
+	w.want(w.pair, t, message.Bulk)
+}
+
+func (w *planning) reviewIn(d time.Duration) {
+	w.pair.review = true
+	w.reviewer.Within(d)
+}
