@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/urgency"
 )
 
 // ApplyOptions are Apply's settings. The zero value is ready.
@@ -48,7 +49,7 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 		return nil, err
 	}
 	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
-	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: source, tempDir: o.TempDir}, sink: sink, limit: limit}
+	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: yielding{ctx, source}, tempDir: o.TempDir}, sink: sink, limit: limit}
 	a.memory = cmp.Or(o.Memory, NewBudget(ApplyMemory))
 	var first *release.Manifest
 	space := limit
@@ -108,7 +109,7 @@ func (a *applier) grow(n int64) error {
 
 // Put implements release.Sink for the target's new chunks.
 func (a *applier) Put(chunk release.Chunk, data []byte) error {
-	if err := cmp.Or(a.grow(int64(chunk.Size)), a.ctx.Err()); err != nil {
+	if err := cmp.Or(a.grow(int64(chunk.Size)), urgency.Yield(a.ctx)); err != nil {
 		return err
 	}
 	return a.sink.Put(chunk, data)

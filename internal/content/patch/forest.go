@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/urgency"
 )
 
 // forest is the releases of one job, and where their bytes are.
@@ -25,6 +26,17 @@ type forest struct {
 	tempDir string
 }
 
+// yielding is a source whose readers pause for urgent work. That covers the stages which only stream, such as inflating.
+type yielding struct {
+	ctx context.Context
+	release.Source
+}
+
+func (s yielding) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
+	urgency.Of(s.ctx).Yield(s.ctx)
+	return s.Source.Append(buf, chunk)
+}
+
 // each visits items in parallel.
 func each[T any](ctx context.Context, items []T, visit func(T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -32,7 +44,7 @@ func each[T any](ctx context.Context, items []T, visit func(T) error) error {
 	next := 0
 	for range min(workers(), len(items)) {
 		group.Go(func() error {
-			for ctx.Err() == nil {
+			for urgency.Yield(ctx) == nil {
 				mu.Lock()
 				i := next
 				next++

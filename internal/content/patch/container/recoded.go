@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/content/patch/ordered"
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/patch/zstd"
+	"lodestar/internal/platform/urgency"
 )
 
 // A Recoded container is compressed streams with other bytes between them.
@@ -169,7 +170,7 @@ type cancellable struct {
 }
 
 func (c cancellable) Write(p []byte) (int, error) {
-	if err := context.Cause(c.ctx); err != nil {
+	if err := urgency.Yield(c.ctx); err != nil {
 		return 0, err
 	}
 	return c.w.Write(p)

@@ -2,11 +2,13 @@ package delta
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/match"
 	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/platform/urgency"
 )
 
 // alignment is all that an encoder decides before it codes.
@@ -24,7 +26,7 @@ type alignment struct {
 	maxEdits, maxSegments int
 }
 
-func align(arena *offheap.Arena, u Unit, executables bool, o Options) (a alignment) {
+func align(ctx context.Context, arena *offheap.Arena, u Unit, executables bool, o Options) (a alignment) {
 	targetAt := u.targetAt()
 	a.disk = u.Disk
 	a.lanes, a.modelled = []match.Range{{Start: targetAt, End: len(u.Data)}}, o.Modelled
@@ -34,6 +36,7 @@ func align(arena *offheap.Arena, u Unit, executables bool, o Options) (a alignme
 		a.maxEdits = (len(u.Data)-targetAt)/2048 + 1<<10
 	}
 	options := searchOptions(u, o)
+	options.Pause = func() { urgency.Of(ctx).Yield(ctx) }
 	if targetAt == 0 && len(u.Data) > 2*o.Modelled && !options.Random {
 		a.modelled = 0
 		return a // it all goes through zstd, which finds what repeats

@@ -19,11 +19,13 @@ import (
 	"lodestar/internal/content/patch/mix"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/platform/urgency"
 )
 
 // job is the coding of one unit, in either direction.
 type job struct {
 	ctx             context.Context
+	urgency         *urgency.Job
 	arena           *offheap.Arena
 	version         version.Number
 	data            []byte
@@ -44,7 +46,7 @@ type job struct {
 }
 
 func newJob(ctx context.Context, arena *offheap.Arena, u Unit, flags byte, tableBits int) *job {
-	return &job{ctx: ctx, arena: arena, version: u.Version, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits, fileEnds: u.fileEnds(), mostFixes: u.mostFixes()}
+	return &job{ctx: ctx, urgency: urgency.Of(ctx), arena: arena, version: u.Version, data: u.Data, targetAt: u.targetAt(), flags: flags, tableBits: tableBits, fileEnds: u.fileEnds(), mostFixes: u.mostFixes()}
 }
 
 const (
@@ -181,6 +183,7 @@ func (b *lane) check() error {
 	if b.coder.Overrun() {
 		return errTruncated
 	}
+	b.urgency.Yield(b.ctx)
 	return b.ctx.Err()
 }
 

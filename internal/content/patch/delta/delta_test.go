@@ -71,7 +71,7 @@ func TestDataThatChangedAllOverBypassesTheSlowCoder(t *testing.T) {
 	}
 	var arena offheap.Arena
 	defer arena.Free()
-	if a := align(&arena, unitOf(old, next), false, Options{Modelled: 1000}); a.work.edits > a.maxEdits || a.work.literals > 8 {
+	if a := align(t.Context(), &arena, unitOf(old, next), false, Options{Modelled: 1000}); a.work.edits > a.maxEdits || a.work.literals > 8 {
 		t.Fatalf("%+v is left to model", a.work)
 	}
 	if size := len(roundTrip(t, old, next, Options{Modelled: 1000})); size > len(next)/3 {
@@ -174,10 +174,10 @@ func TestChangesThatFilesShareAreNotSplitBetweenLanes(t *testing.T) {
 	var arena offheap.Arena
 	defer arena.Free()
 	o := Options{Thorough: true, Modelled: Unlimited, Cores: 4}
-	if a := align(&arena, unitOf(old, slices.Concat(added, old)), false, o); len(a.lanes) != 2 {
+	if a := align(t.Context(), &arena, unitOf(old, slices.Concat(added, old)), false, o); len(a.lanes) != 2 {
 		t.Errorf("new bytes that occur once take %d lanes", len(a.lanes))
 	}
-	if a := align(&arena, unitOf(old, slices.Concat(added, old, added)), false, o); len(a.lanes) != 1 {
+	if a := align(t.Context(), &arena, unitOf(old, slices.Concat(added, old, added)), false, o); len(a.lanes) != 1 {
 		t.Errorf("new bytes that occur twice take %d lanes", len(a.lanes))
 	}
 }

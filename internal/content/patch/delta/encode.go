@@ -83,7 +83,7 @@ func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error)
 	if executables {
 		flags |= flagExecutables
 	}
-	a := align(arena, u, executables, o)
+	a := align(ctx, arena, u, executables, o)
 
 	targetAt, work := u.targetAt(), a.work
 	// Learning from the source takes time that only a small delta can spare.

@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/patch/mix"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/scratch"
+	"lodestar/internal/platform/urgency"
 )
 
 // The text is coded in rounds of up to four segments, each on a lane of its own.
@@ -179,7 +180,7 @@ func (j *job) run(ctx context.Context, o Options) (err error) {
 		j.lanes = append(j.lanes, newLane(j))
 	}
 	for j.roundAt = 0; j.roundAt < j.size && err == nil; j.roundAt += roundSize {
-		err = errors.Join(j.round(layout, reach), context.Cause(ctx))
+		err = errors.Join(j.round(layout, reach), urgency.Yield(ctx))
 	}
 	return err
 }

@@ -50,6 +50,8 @@ type Options struct {
 	SourceOnly bool
 	// Hints are sorted by At.
 	Hints []Hint
+	// Pause, if set, is called before each slice is parsed.
+	Pause func()
 	// Sizes, if zero, are DefaultSizes.
 	Sizes
 }
@@ -132,6 +134,9 @@ func (f *Finder) Find(ranges []Range) (segments []Segment) {
 
 func (f *Finder) parseAll(jobs []*slice) {
 	offheap.Each(len(jobs), func(i int) {
+		if f.Pause != nil {
+			f.Pause()
+		}
 		p := parser{Finder: f, Options: f.Options, floor: jobs[i].floor}
 		jobs[i].segments = p.parse(jobs[i].Start, jobs[i].End)
 	})
