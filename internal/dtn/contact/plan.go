@@ -115,6 +115,9 @@ type Plan struct {
 	byLink     map[Link][]Contact
 	neighbours map[Node][]Node
 	nodes      []Node
+	// These two are set by WithBearers.
+	planned *Plan
+	bearers map[Link][]Bearer
 }
 
 // invalidContact says which contact of a Schedule is wrong.
@@ -200,7 +203,7 @@ func (p *Plan) Neighbours(from Node) []Node { return p.neighbours[from] }
 // Metered reports whether a link is paid for by the byte.
 func (p *Plan) Metered(from, to Node) bool {
 	_, found := slices.BinarySearchFunc(p.schedule.Metered, Link{from, to}, Link.Compare)
-	return found
+	return found && p.bearers[Link{from, to}] == nil // each bearer has its own terms
 }
 
 // Next returns the link's contact that is open at t, or else its next one.

@@ -44,6 +44,7 @@ func (n *Node) adopt(charter message.Charter) {
 	if n.fleet.Charter.Version > 1 {
 		charter = charter.AsStrictAs(n.fleet.Charter)
 	}
+	plan = plan.WithBearers(charter.Bearers())
 	was, _ := n.fleet.Charter.Member(n.config.Self)
 	n.config.Trust.Adopt(charter)
 	retired := n.fleet.Adopt(charter, plan)

@@ -29,6 +29,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 			return Draft{}, err
 		}
 	}
+	if err := draft.checkBearerLevels(); err != nil {
+		return Draft{}, err
+	}
 	for _, cluster := range fleet.Clusters {
 		if was, ok := old.Cluster(cluster.Name); ok {
 			member, _ := charter.Member(was.Node)
@@ -75,6 +78,7 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)
 	}
+	d.compareBearers(was, member)
 	if was.Storage != member.Storage {
 		d.change("%s: storage %s, from %s", was.Name, units.Size(member.Storage), units.Size(was.Storage))
 	}

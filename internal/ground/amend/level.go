@@ -44,3 +44,5 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 	}
 	return draft, nil
 }
+
+func hasBearers(l level.Level) bool { return l >= level.Third }

@@ -90,7 +90,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, file *contact.Plan, merge b
 	} else if charter.InheritsPlan() {
 		draft.warn("the changes are counted from a plan from before a restore or vouching; this file also replaces any that the sites have had since")
 	}
-	routes := draft.routes(plan, charter.Ground().Node, now)
+	routes := draft.routes(plan.WithBearers(charter.Bearers()), charter.Ground().Node, now)
 	differences := compare(old, plan, now)
 	firstChange := map[contact.Node]time.Time{}
 	for _, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
@@ -126,13 +126,13 @@ func (d *Draft) routes(plan *contact.Plan, from contact.Node, now time.Time) con
 }
 
 func (d *Draft) reachesAny(plan *contact.Plan, from time.Time) bool {
-	routes := d.routes(plan, d.Charter.Ground().Node, from)
+	routes := d.routes(plan.WithBearers(d.Charter.Bearers()), d.Charter.Ground().Node, from)
 	return slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool { return len(routes.Path(m.Node)) > 0 })
 }
 
 // checkReach warns of each site that the plan cuts off, either way.
 func (d *Draft) checkReach(plan *contact.Plan, now time.Time) {
-	ground := d.Charter.Ground().Node
+	plan, ground := plan.WithBearers(d.Charter.Bearers()), d.Charter.Ground().Node
 	routes := d.routes(plan, ground, now)
 	for _, member := range d.Charter.Members {
 		if member.Node == ground {

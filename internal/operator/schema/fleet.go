@@ -12,6 +12,21 @@ var siteKeys = map[string]string{
 		"If no site has any, all nodes go on loopback. One that cannot be reached is refused, such as `0.0.0.0`, or IPv6 next to an IPv4 neighbour.",
 	"radio": "A `HOST:PORT` that takes all its datagrams. Without one, they go to each neighbour's addresses.",
 
+	"public": "Where other sites call it over UDP and TLS, if not at its addresses. Each may lead to any replica, but every replica needs one.",
+
+	"bearers":      "A relay's or cluster's IP services, best first. They need no contacts in the plan.",
+	"bearers.name": "What `links` calls it. Its count follows the name, so a new name starts from nothing.",
+	"bearers.to":   "The relay that it calls; default the ground.",
+	"bearers.via":  "The interface that leads to it, or the network that the node's own address on it is in.",
+	"bearers.seenFrom": "The networks that its datagrams arrive from, where a router chooses the bearer.\n\n" +
+		"One bearer may have neither this nor `via`, and is then whatever the others are not.",
+	"bearers.proxy":   "An `http`, `https` or `socks5` proxy for TLS; default `HTTPS_PROXY`.",
+	"bearers.limit":   "The most that it is sent each way, such as `250kB/s` or `2Mbit/s`.",
+	"bearers.standby": "Keeps it silent while a better bearer answers.",
+	"bearers.carries": "`urgent`, `routine` (and urgent) or `all`. Unless this is given, one with a `cost` carries only urgent work while the site has a free way.",
+	"bearers.cost":    "A price in any one currency, such as `6/MB`.",
+	"bearers.budget":  "The most IP bytes, both ways together, such as `50MB/month` or `2GB/day`; at least 1 MB.",
+
 	"gateways.protocol": "`tcpcl` (version 4, the default) or `stcp`.",
 	"gateways.connect":  "The gateway's address; port 4556 unless given.",
 	"gateways.listen":   "Where the gateway connects to. TCPCL needs this or `connect`; STCP needs both.",

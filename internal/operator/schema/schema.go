@@ -86,7 +86,9 @@ func scalar(t reflect.Type) *jsonschema.Schema {
 		return &jsonschema.Schema{AnyOf: []*jsonschema.Schema{{Type: "string"}, {Type: "integer"}}, Examples: []any{"512MB", "4 GiB"}}
 	case reflect.TypeFor[digest.Sum]():
 		return &jsonschema.Schema{Type: "string", Pattern: "^[0-9a-f]{64}$"}
-	case reflect.TypeFor[spec.Address]():
+	case reflect.TypeFor[spec.Carries]():
+		return words("urgent", "routine", "all")
+	case reflect.TypeFor[spec.Address](), reflect.TypeFor[spec.Rate](), reflect.TypeFor[spec.Cost](), reflect.TypeFor[spec.Budget]():
 		return &jsonschema.Schema{Type: "string"}
 	case reflect.TypeFor[slog.Level]():
 		return words("debug", "info", "warn", "error")

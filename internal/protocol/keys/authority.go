@@ -90,8 +90,12 @@ func (a Authority) Members(fleet spec.Fleet) []message.Member {
 		members = append(members, a.member(cluster.Site, message.Cluster))
 	}
 	sites := fleet.Sites()
-	if slices.ContainsFunc(sites, func(site spec.Site) bool { return site.Radio.IsZero() }) {
+	if slices.ContainsFunc(sites, func(site spec.Site) bool { return site.Radio.IsZero() || len(site.Bearers) > 0 }) {
 		for i, site := range sites {
+			members[i].Bearers = fleet.BearersOf(site)
+			for _, address := range site.Public {
+				members[i].Public = append(members[i].Public, address.String())
+			}
 			for _, address := range site.Addresses {
 				members[i].Addresses = append(members[i].Addresses, address.String())
 			}

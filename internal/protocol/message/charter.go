@@ -49,6 +49,9 @@ type Member struct {
 	Machines int `cbor:"7,keyasint,omitempty"`
 	// Level says which formats the site is sent, and may write. It never falls.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
+	// Public replace Addresses for the sites that call it.
+	Public  []string         `cbor:"230,keyasint,omitempty"`
+	Bearers []contact.Bearer `cbor:"231,keyasint,omitempty"`
 }
 
 // PublicKeys are a site's.
@@ -130,7 +133,11 @@ func (c Charter) Fingerprint(fleet spec.Fleet) digest.Short {
 	text, _ := json.Marshal(fleet)
 	var addresses []string
 	for _, member := range c.Members {
-		addresses = append(addresses, member.Addresses...)
+		addresses = append(append(addresses, member.Addresses...), member.Public...)
+		for _, bearer := range member.Bearers {
+			bearer.Grants = nil // they are not in the fleet file
+			addresses = append(addresses, string(wire.Encode(bearer)))
+		}
 	}
 	return digest.Of(wire.Encode([]any{text, addresses})).Short()
 }

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -50,6 +51,10 @@ type Site struct {
 	Radio Address `yaml:"radio" json:"-" cbor:"-"`
 	// Gateways carry the bundles of some neighbours, in place of datagrams.
 	Gateways []Gateway `yaml:"gateways" json:"-" cbor:"-"`
+	// Public are where other sites call it, if that is not at its Addresses.
+	Public []Address `yaml:"public" json:"-" cbor:"-"`
+	// Bearers are its IP services, best first.
+	Bearers []Bearer `yaml:"bearers" json:"-" cbor:"-"`
 }
 
 // Relay is a site that forwards.
@@ -132,7 +137,7 @@ func (f Fleet) Validate() error {
 			return err
 		}
 	}
-	return check.gateways(f)
+	return cmp.Or(check.gateways(f), check.bearers(f))
 }
 
 // fleetCheck remembers which field took each name, node number and port.
@@ -168,6 +173,9 @@ func (c fleetCheck) site(path string, site Site, nodes, standbys int) error {
 		return yamlfile.Field(path+".addresses", "it must list %d, and up to %d standbys after them, not %d", nodes, standbys, len(site.Addresses))
 	case c.addressed && standbys == 0 && len(site.Addresses) != nodes:
 		return yamlfile.Field(path+".addresses", "it must list %d, not %d", nodes, len(site.Addresses))
+	}
+	if i := slices.IndexFunc(site.Public, Address.IsZero); i >= 0 {
+		return yamlfile.Field(fmt.Sprintf("%s.public[%d]", path, i), "an address is needed")
 	}
 	c.names[site.Name], c.nodes[site.Node] = path, site.Name
 	// Sites are on separate networks, so they may use the same addresses.

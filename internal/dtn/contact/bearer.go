@@ -1,0 +1,154 @@
+package contact
+
+import (
+	"cmp"
+	"hash/crc32"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Bearer is one IP service by which a site calls another, its hub. It has no
+// windows: it is up while the hub answers.
+type Bearer struct {
+	Name string `cbor:"1,keyasint"`
+	Site Node   `cbor:"2,keyasint"`
+	Hub  Node   `cbor:"3,keyasint"`
+	// Via is the site's interface, or a prefix that holds its source address.
+	Via string `cbor:"4,keyasint,omitempty"`
+	// SeenFrom are prefixes, one of which holds the address that the hub sees.
+	SeenFrom []string `cbor:"5,keyasint,omitempty"`
+	Proxy    string   `cbor:"6,keyasint,omitempty"`
+	// Limit bounds the rate each way, in bytes a second.
+	Limit   int64   `cbor:"7,keyasint,omitempty"`
+	Standby bool    `cbor:"8,keyasint,omitempty"`
+	Carries Carries `cbor:"9,keyasint,omitempty"`
+	// Cost is the price of a megabyte, in the fleet's own currency.
+	Cost   float64 `cbor:"10,keyasint,omitempty"`
+	Budget Budget  `cbor:"11,keyasint,omitzero"`
+	// Grants are an administrator's exceptions to Carries, Cost and Budget.
+	Grants []Grant `cbor:"12,keyasint,omitempty"`
+}
+
+// BearerID names a bearer in datagrams. Zero stands for the planned link.
+type BearerID uint16
+
+// ID follows the name, so two ends agree on it even while their charters differ.
+func (b Bearer) ID() BearerID {
+	return BearerID(1 + crc32.ChecksumIEEE([]byte(b.Name))%math.MaxUint16)
+}
+
+// Paid reports whether its bytes have a price.
+func (b Bearer) Paid() bool { return b.Cost > 0 }
+
+// Price is what so many bytes cost.
+func (b Bearer) Price(bytes int64) float64 { return b.Cost * float64(bytes) / 1e6 }
+
+// Allowance is the budget of a period with its grants, or 0 if there is no budget.
+func (b Bearer) Allowance(period int64) int64 {
+	bytes := b.Budget.Bytes
+	for _, g := range b.Grants {
+		if bytes > 0 && g.Period == period {
+			bytes += g.Bytes
+		}
+	}
+	return bytes
+}
+
+// Carries is the lowest priority of work that a bearer takes.
+type Carries uint8
+
+// CarriesUnsaid leaves that to the bearer's cost.
+const (
+	CarriesUnsaid Carries = iota
+	CarriesUrgent
+	CarriesRoutine
+	CarriesAll
+)
+
+// Budget bounds a bearer's IP bytes, both ways together, in each calendar month or day of UTC.
+type Budget struct {
+	Bytes int64 `cbor:"1,keyasint,omitempty"`
+	Daily bool  `cbor:"2,keyasint,omitempty"`
+}
+
+// Period numbers the month or day of t. Every day's number is above every month's.
+func (b Budget) Period(t time.Time) int64 {
+	if t = later(t, Dawn).UTC(); b.Daily {
+		return firstDay + int64(t.Sub(Dawn)/day)
+	}
+	return int64(t.Year()-Dawn.Year())*12 + int64(t.Month()-time.January)
+}
+
+const (
+	day      = 24 * time.Hour
+	firstDay = 1 << 12
+)
+
+// Start is when a period begins.
+func (b Budget) Start(period int64) time.Time {
+	if b.Daily {
+		return Dawn.AddDate(0, 0, int(period-firstDay))
+	}
+	return Dawn.AddDate(0, int(period), 0)
+}
+
+// Unit is "month" or "day".
+func (b Budget) Unit() string {
+	if b.Daily {
+		return "day"
+	}
+	return "month"
+}
+
+// Grant adds Bytes to one period's budget. It also lets App's work, or any if that is empty,
+// cross at any priority until the bearer's count reaches Until.
+type Grant struct {
+	Period int64  `cbor:"1,keyasint"`
+	Bytes  int64  `cbor:"2,keyasint"`
+	Until  int64  `cbor:"3,keyasint"`
+	App    string `cbor:"4,keyasint,omitempty"`
+}
+
+// A bearer's rate and delay are taken to be these until they are measured,
+// unless the plan has contacts between its ends.
+const guessedRate, guessedDelay = 125_000, 300 * time.Millisecond
+
+// WithBearers is the plan as nodes route by it: the two ends of a bearer are always in
+// contact. Its Schedule and its encoding stay those of p.
+func (p *Plan) WithBearers(bearers []Bearer) *Plan {
+	if p = p.Planned(); len(bearers) == 0 {
+		return p
+	}
+	with := &Plan{
+		schedule: p.schedule, planned: p, bearers: map[Link][]Bearer{},
+		byLink: map[Link][]Contact{}, neighbours: map[Node][]Node{}, nodes: slices.Clone(p.nodes),
+	}
+	maps.Copy(with.byLink, p.byLink)
+	maps.Copy(with.neighbours, p.neighbours)
+	for _, b := range bearers {
+		with.nodes = append(with.nodes, b.Site, b.Hub)
+		for _, l := range []Link{{b.Site, b.Hub}, {b.Hub, b.Site}} {
+			if with.bearers[l] = append(with.bearers[l], b); len(with.bearers[l]) > 1 {
+				continue
+			}
+			guess := Always(l.From, l.To, cmp.Or(b.Limit, guessedRate), guessedDelay)
+			if planned := p.byLink[l]; len(planned) == 0 {
+				with.neighbours[l.From] = slices.Sorted(slices.Values(append(slices.Clip(with.neighbours[l.From]), l.To)))
+			} else if planned[0].Delay <= guessedDelay {
+				guess.Rate = planned[0].Rate
+			}
+			with.byLink[l] = []Contact{guess}
+		}
+	}
+	slices.Sort(with.nodes)
+	with.nodes = slices.Compact(with.nodes)
+	return with
+}
+
+// Planned is the plan without its bearers.
+func (p *Plan) Planned() *Plan { return cmp.Or(p.planned, p) }
+
+// Bearers lists those between two nodes, best first.
+func (p *Plan) Bearers(a, b Node) []Bearer { return p.bearers[Link{a, b}] }
