@@ -61,8 +61,10 @@ type checkout struct {
 type checkouts struct {
 	root string
 	// of has each directory that lies in a checkout, by its relative path.
-	of     map[string]checkout
-	opened []openedEntry
+	of map[string]checkout
+	// opened are the entries that only their owner could read, until the checkout's umask was undone.
+	// strict are those that a stricter umask than the checkout's may have made.
+	opened, strict []checkedOut
 }
 
 func checkoutsAt(root string) *checkouts {
@@ -74,7 +76,7 @@ func checkoutsAt(root string) *checkouts {
 }
 
 // undo gives an entry its usual mode. A directory must come before what it holds.
-func (c *checkouts) undo(name string, entry *node) {
+func (c *checkouts) undo(name string, entry *node, info fs.FileInfo) {
 	before := entry.mode
 	within, found := c.of[filepath.Dir(name)]
 	if found {
@@ -89,7 +91,10 @@ func (c *checkouts) undo(name string, entry *node) {
 		}
 	}
 	if before&0o077 == 0 && entry.mode&0o077 != 0 {
-		c.opened = append(c.opened, openedEntry{entry, name, within.top})
+		c.opened = append(c.opened, checkedOut{entry, name, within.top})
+	}
+	if found && umaskBehind(entry.mode) != 0 && asWritten(info) {
+		c.strict = append(c.strict, checkedOut{entry, name, within.top})
 	}
 }
 

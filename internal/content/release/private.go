@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// openedEntry is one that only its owner could read, until its checkout's umask was undone.
-type openedEntry struct {
+// checkedOut is an entry of a checkout, with its path and that of the checkout's top.
+type checkedOut struct {
 	*node
 	name, top string
 }
@@ -39,9 +39,15 @@ func (c *checkouts) keepPrivate(ctx context.Context) {
 
 // trackedFiles lists what git's index has under a directory. Where git cannot say, that is nothing.
 func trackedFiles(ctx context.Context, dir string) []string {
-	names, err := exec.CommandContext(ctx, "git", "-C", dir, "-c", "core.fsmonitor=", "ls-files", "-z").Output()
-	if err != nil {
-		return nil
+	names, _ := git(ctx, dir, "\x00", "ls-files", "-z")
+	return names
+}
+
+// git runs a command in a directory, and splits what it prints.
+func git(ctx context.Context, dir, separator string, args ...string) ([]string, error) {
+	printed, err := exec.CommandContext(ctx, "git", append([]string{"-C", dir, "-c", "core.fsmonitor="}, args...)...).Output()
+	if err != nil || len(printed) == 0 {
+		return nil, err
 	}
-	return strings.Split(string(names), "\x00")
+	return strings.Split(strings.TrimSuffix(string(printed), separator), separator), nil
 }

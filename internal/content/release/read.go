@@ -126,7 +126,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 		}
 		node, err := files.add(name, info.Mode(), info.Size(), target)
 		if err == nil && !files.verbatim {
-			umasks.undo(name, node)
+			umasks.undo(name, node, info)
 		}
 		if err == nil && node.kind == File {
 			seen[inodeOf(info)] = name
@@ -137,6 +137,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 	if err != nil {
 		return err
 	}
+	umasks.undoPulls(ctx)
 	umasks.keepPrivate(ctx)
 	return cutAll(ctx, pending, hashers)
 }
