@@ -61,7 +61,7 @@ func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 			return
 		}
 		g.flush()
-		done(outcome(result))
+		done(outcome(command.Told(result)))
 	})
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
@@ -159,4 +160,29 @@ func (previous) regatesNeedlessly(_ Step, gate []contact.Node) bool { return gat
 
 func (previous) checkDeployer(caller api.Caller, app string, clusters, _ []string) *api.Error {
 	return caller.Check(api.Deployer, app, clusters)
+}
+
+// Tell words a stored refusal for its caller. previous.checkDeployer names any cluster, though a label may have picked
+// one that the caller can neither see nor has named.
+func Tell(caller api.Caller, refusal string, named []string) string {
+	subject, isDeployers := strings.CutPrefix(refusal, caller.Name+" is not a deployer of ")
+	app, cluster, _ := strings.Cut(subject, " on ")
+	if !isDeployers || cluster == "" || slices.Contains(named, cluster) || caller.May(api.Viewer, "", cluster) {
+		return refusal
+	}
+	return caller.CheckTargets(app, []string{cluster}, nil).Message
+}
+
+// Told is a command's result as its caller may know it. A submission's proposer has worded its refusal already.
+func (c Command) Told(result Result) Result {
+	if result.Refusal == nil || c.Caller == nil || c.Submit != nil {
+		return result
+	}
+	var named []string
+	if c.Ask != nil {
+		named = c.Ask.Targets.Clusters
+	}
+	result.Refusal = new(*result.Refusal)
+	result.Refusal.Message = Tell(*c.Caller, result.Refusal.Message, named)
+	return result
 }

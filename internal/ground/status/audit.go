@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 )
 
 // mostSearched bounds the audit entries read for one answer, so that a rare
@@ -46,6 +47,9 @@ func (v View) entryFor(entry api.AuditEntry) (api.AuditEntry, bool) {
 		if entry.Action == string(generation.Action) {
 			entry.Message = generation.Message
 		}
+	}
+	if entry.By == v.caller.Name {
+		entry.Refused = ledger.Tell(v.caller, entry.Refused, nil)
 	}
 	if admin || entry.By == v.caller.Name && len(entry.Clusters) == 0 {
 		return entry, true
