@@ -16,7 +16,7 @@ It then begins a new epoch, and opens the same doubt as after the crew's overrid
 
 **What cannot be mended.** A relay may hand the site an intent again before the ground has heard it, and that hook runs twice. Only asking the ground after every power cut would prevent it. The alert says that it may have happened.
 
-**After a declaration.** A site that goes back, and writes more log entries out of contact than it lost, was at first missed. The ground now compares reports of one epoch (`regresses`), which fired in none of 500 drawn seeds. It keeps that only in its leader's memory, and does not count an app that is absent. There `app-missing` is raised, but not `cluster-went-back`.
+**After a declaration.** A site that goes back, and writes more log entries out of contact than it lost, was at first missed. The ground now compares reports of one epoch (`regresses`), which fired in none of 500 drawn seeds. It first kept that only in its leader's memory, and now stores it with the site (`Site.Regressed`). It does not count an app that is absent. There `app-missing` is raised, but not `cluster-went-back`.
 
 ## Four keepers of nine are gone
 

@@ -197,7 +197,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil}
 		},
 		OnTenure: c.beginTenure, OnEstablished: c.takeOffice, Announce: c.holdings.announceOffice,
-		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
+		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) }, OnAbsence: func() { c.reporter.changed(false) },
 	})
 	member.Watch(c.keeperChanged)
 	c.grow(c.keeper.Site().Size.Machines)

@@ -17,15 +17,6 @@ func (s *rig) checkNothingIsAmiss() error {
 	return nil
 }
 
-func TestKnownBugAnAppIsFirstDeployedWhileTheKeepersAreLost(t *testing.T) {
-	s := newSite(t, 1, 3)
-	s.Run(time.Minute)
-	s.loseAllButMachine1(message.Floor{App: web, Generation: 1}, s.machines[0], s.machines[2])
-	s.machines[1].Host.Start()
-	s.install(unhooked(stateful(1, 1)))
-	knownbug.Shows(t, s.checkNothingIsAmiss)
-}
-
 func TestKnownBugADirectoryThatItsAppEmptiedIsPutBackFromACopy(t *testing.T) {
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))

@@ -159,3 +159,18 @@ func TestAGenerationThatFailedBeforeALossHasStillFailedAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstDeployDuringALossOfKeepersLosesDataOnlyIfAMachineMayHave(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		s := newSite(t, 1, 3)
+		s.Run(time.Minute)
+		spared := []*fakeRuntime{s.machines[0], s.machines[2]}
+		if wiped {
+			spared = spared[:1]
+		}
+		s.loseAllButMachine1(message.Floor{App: web, Generation: 1}, spared...)
+		s.machines[1].Host.Start()
+		s.install(unhooked(stateful(1, 1)))
+		equal(t, "whether the ground hears of a loss", s.doubts()+s.losses() != "", wiped)
+	}
+}

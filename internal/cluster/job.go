@@ -71,6 +71,13 @@ func runsOf(a *tracked) message.Runs {
 	return message.Runs{}
 }
 
+// shownRuns is runsOf for a report. Failures say nothing against a return to a deploy from before them all.
+func shownRuns(a *tracked) message.Runs {
+	runs := runsOf(a)
+	runs.Failing = runs.Failing && a.Record.TargetOrigin() >= a.Known.Run.Blamed
+	return runs
+}
+
 // due reports whether a time of the schedule has passed since the last run, and while it
 // was in force. However many were missed, one run makes up for them.
 func (c *Controller) due(a *tracked, job *order.Version) bool {
@@ -107,7 +114,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 }
 
 func (c *Controller) claimRun(a *tracked, s *place.Slot) {
-	run := known.Run{Declared: max(a.Known.Run.Declared, c.keeper.Site().Declared), Number: a.Known.Run.Number + 1, Runs: runsOf(a)}
+	run := known.Run{Declared: max(a.Known.Run.Declared, c.keeper.Site().Declared), Number: a.Known.Run.Number + 1, Runs: runsOf(a), Blamed: a.Known.Run.Blamed}
 	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.Record.Generation, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation}
 	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
 	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
@@ -191,6 +198,9 @@ func (c *Controller) noteWork(a *tracked, claim known.Claim, job *order.Version)
 func (c *Controller) closeRun(a *tracked, state message.RunState, why string, failure *order.Failure) {
 	run := a.Known.Run
 	if run.Runs.State = state; why != "" {
+		if origin := a.Record.GoodOrigin(); !run.Runs.Failing || origin < run.Blamed {
+			run.Blamed = origin
+		}
 		run.Runs.Failures, run.Runs.Failed, run.Runs.Why = run.Runs.Failures+1, run.Runs.Last, truncate(why, app.LongestNote)
 	}
 	run.Runs.Failing = why != "" || run.Runs.Failing && state != message.RunSucceeded

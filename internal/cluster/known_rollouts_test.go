@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -29,26 +28,4 @@ func TestKnownBugADeployFailsJustAfterARemovalWasCalledOff(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestKnownBugAnAppNeedsARollbackThatItsClusterSkipped(t *testing.T) {
-	s, user := newSite(t, 1, 3), intent(1, "a")
-	// Generation 3 returned to 1 as well. It and 4 were superseded on their way.
-	back := service(5, "VERSION=0")
-	back.Rollback, back.Origin = true, 1
-	for _, next := range []message.Intent{service(1, "VERSION=0"), service(2, "VERSION=1"), back} {
-		s.deploy(next)
-		s.Run(time.Minute)
-	}
-	user.Spec.Needs = map[string]uint64{"db": 3}
-	s.deploy(user)
-	s.Run(time.Hour)
-	knownbug.Shows(t, func() error {
-		if len(s.instances(web)) == 0 {
-			return fmt.Errorf("the release that it needs runs, and it still waits: %+v", s.status())
-		}
-		return nil
-	})
-	s.deploy(service(6, "VERSION=0"))
-	s.expect(1, message.Running)
 }

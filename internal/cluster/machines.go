@@ -77,7 +77,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	}
 	if c.office.Role != order.Follower && news.Hello == session.greeting {
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
-		m.MostEntries = news.MostEntries
+		m.MostEntries, m.FirstEpoch = news.MostEntries, news.FirstEpoch
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
 			c.apps[s.App].Forget(peer.Index)

@@ -365,3 +365,19 @@ func TestAMigrationWaitsForADatabaseThatNeedsAnEarlierOne(t *testing.T) {
 	s.startAll()
 	s.expect(2, message.Running)
 }
+
+func TestARollbackMeetsANeedForASkippedOneThatItRepeats(t *testing.T) {
+	s, user := newSite(t, 1, 3), intent(1, "a")
+	// Generation 3 returned to 1 as well. It and 4 were superseded on their way.
+	back := service(5, "VERSION=0")
+	back.Rollback, back.Origin, back.Repeats = true, 1, []uint64{3}
+	for _, next := range []message.Intent{service(1, "VERSION=0"), service(2, "VERSION=1"), back} {
+		s.deploy(next)
+		s.Run(time.Minute)
+	}
+	user.Spec.Needs = map[string]uint64{"db": 3}
+	s.install(user)
+	user.Generation, user.Spec.Needs = 2, map[string]uint64{"db": 4}
+	s.deploy(user)
+	s.expectWaiting(2, message.ForNeed)
+}

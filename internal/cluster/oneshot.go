@@ -20,7 +20,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		r.Homes = view.Followed()
 	}
 	before := *r
-	r.ReviewGood(a.Known.Worked, now)
+	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
 	r.Begin(intent, now)
 	r.Former = r.FormerSecrets(a.Record, c.config.Unseal)
 	if failure := a.Known.Floor.Failure; failure.Generation == r.Generation && r.Phase.Undecided() {

@@ -27,7 +27,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	}
 	status.Restarting, status.LastDown = c.restarting(a), c.lastDown(r)
 	if app.Scheduled(target) {
-		status.Runs, status.Unproven = runsOf(a), r.Unproven(a.Known.Worked)
+		status.Runs, status.Unproven = shownRuns(a), r.Unproven(a.Known.Worked, c.config.Unseal)
 	}
 	status.Reverting, status.Cause = r.Phase == app.Reverting, r.Cause
 	if r.GoodOrigin() != r.Generation {

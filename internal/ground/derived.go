@@ -12,7 +12,7 @@ import (
 )
 
 // derive changes the spec.Derived of each of a deploy's targets. They get specs of their own only if those then differ.
-func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(cluster string, derived *spec.Derived)) ledger.Submit {
+func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(cluster string, app *spec.App)) ledger.Submit {
 	specs := map[string]spec.App{}
 	maps.Copy(specs, submit.Specs)
 	for _, cluster := range clusters {
@@ -22,7 +22,7 @@ func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(clu
 		} else if !resolved { // it became a target meanwhile, and the ledger refuses that
 			continue
 		}
-		change(cluster, &app.Derived)
+		change(cluster, &app)
 		specs[cluster] = g.readableBy(cluster, app)
 	}
 	differs := func(cluster string) bool { return specs[cluster].Derived != specs[clusters[0]].Derived }
@@ -51,9 +51,9 @@ func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.A
 			submit.Warnings.Add(api.Warning{Kind: api.WarnProcessor, Message: text}, cluster)
 		}
 	}
-	return g.derive(submit, clusters, func(cluster string, derived *spec.Derived) {
+	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		if site := g.ledger.Site(cluster); site != nil && submit.Submission.ReleaseFor(cluster) == id && site.Report.Architectures&^foreign != 0 {
-			derived.Foreign = site.Report.Architectures & foreign
+			app.Derived.Foreign = site.Report.Architectures & foreign
 		}
 	})
 }

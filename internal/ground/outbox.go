@@ -34,8 +34,6 @@ type outbox struct {
 	offers map[ledger.Change]offers
 	// relapsed holds the stamp of each cluster's stored report, if one signed since has come from earlier in its log.
 	relapsed map[string]message.Stamp
-	// regressed holds the epoch in which a cluster has reported an app below an earlier report of that epoch.
-	regressed map[string]uint64
 }
 
 // offers are the intents that are posted for a pair, oldest first.
@@ -54,7 +52,7 @@ type offer struct {
 // forget is for when the node has withdrawn everything.
 func (o *outbox) forget() {
 	o.posted, o.offers = map[ledger.Change][]slot{}, map[ledger.Change]offers{}
-	o.relapsed, o.regressed = map[string]message.Stamp{}, map[string]uint64{}
+	o.relapsed = map[string]message.Stamp{}
 }
 
 type slot struct {
@@ -114,9 +112,6 @@ func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 		if stamp, relapsed := o.relapsed[site.Name]; relapsed && stamp == site.Stamp {
 			receipt.WentBack, receipt.Index = true, site.Report.Index
 		}
-		if epoch, regressed := o.regressed[site.Name]; regressed && epoch == site.Report.Epoch {
-			receipt.WentBack = true
-		}
 		notices = append(notices, notice{slot: slot{message.KindReceipt, to, ""}, body: receipt})
 	}
 	for _, offer := range site.Offers {
@@ -141,28 +136,10 @@ func (o *outbox) weigh(heard *ledger.Heard[message.Report]) {
 	if site == nil || site.Bare {
 		return
 	}
-	if regresses(site.Report, heard.Body) {
-		o.regressed[site.Name] = site.Report.Epoch
-	}
 	if heard.Body.Compare(site.Report) < 0 && heard.Stamp.Compare(site.Stamp) > 0 {
 		o.relapsed[site.Name] = site.Stamp
 		o.updateSite(site, false)
 	}
-}
-
-// regresses reports whether a later report of one epoch has an app at an earlier generation.
-// The ledger cannot tell that from what a cluster forgot at the declaration which began the epoch.
-func regresses(before, after message.Report) bool {
-	if after.Epoch != before.Epoch || after.Compare(before) <= 0 {
-		return false
-	}
-	reached := map[string]uint64{}
-	for _, status := range before.Apps {
-		reached[status.App] = status.Generation
-	}
-	return slices.ContainsFunc(after.Apps, func(status message.AppStatus) bool {
-		return status.Generation > 0 && status.Generation < reached[status.App]
-	})
 }
 
 // repeatReceipt has a posted receipt stamped anew, so that every hop takes it for news.

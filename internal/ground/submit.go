@@ -228,8 +228,8 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			done(api.Saved{}, err)
 			return
 		}
-		if full := submission.Spec.Derive(); submit.Refused == nil && full != (spec.Derived{}) {
-			submit = g.derive(submit, clusters, func(_ string, derived *spec.Derived) { *derived = full })
+		if secrets := slices.Collect(maps.Keys(submission.Secrets)); submit.Refused == nil && (submit.Specs != nil || submission.Spec.Derive() != spec.Derived{}) {
+			submit = g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived = app.Derive(secrets...) })
 		}
 		for _, cluster := range clusters {
 			var base digest.Sum

@@ -310,7 +310,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 		return
 	}
 	answer := order.FromAgent{
-		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels,
+		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(),
 		Level: level.Top, Architecture: a.config.Architecture, MostEntries: a.config.MostEntries, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
 	}
 	for _, s := range a.sorted() {

@@ -21,18 +21,21 @@ func (r *Record) HasServed(version *order.Version) bool {
 }
 
 // Unproven reports whether the generation runs a scheduled job of which no run has succeeded.
-func (r *Record) Unproven(last known.Worked) bool {
-	return r.Phase == Running && !r.hasWorked(r.Version, r.Generation, last) && !r.onlyRescheduled(last)
+func (r *Record) Unproven(last known.Worked, unseal Unseal) bool {
+	return r.Phase == Running && !r.hasWorked(r.Version, r.Generation, last) && !r.onlyRescheduled(last, unseal)
 }
 
 // onlyRescheduled reports whether the job differs in nothing but its schedule from the
 // one before, which has worked. A schedule that seldom comes is how a job is suspended.
-func (r *Record) onlyRescheduled(last known.Worked) bool {
+func (r *Record) onlyRescheduled(last known.Worked, unseal Unseal) bool {
 	if !Scheduled(r.Prior) || !r.hasWorked(r.Prior, r.PriorProven, last) {
 		return false
 	}
 	before := *r.Version
 	before.Spec.Schedule, before.Spec.Derived.BothDays = r.Prior.Spec.Schedule, r.Prior.Spec.Derived.BothDays
+	if r.sameSecrets(r.Version, r.Prior, unseal) {
+		before.Spec.Sealed = r.Prior.Spec.Sealed
+	}
 	return known.Lineage(&before) == known.Lineage(r.Prior)
 }
 
@@ -65,10 +68,10 @@ func (r *Record) hasWorked(version *order.Version, since uint64, last known.Work
 // ReviewGood comes before a generation takes the place of one that is running. If that is
 // Unproven, the good version before it is the last good one again. A rollback is exempt,
 // since the version before it is the one that somebody rolled back from.
-func (r *Record) ReviewGood(last known.Worked, now int64) {
+func (r *Record) ReviewGood(last known.Worked, unseal Unseal, now int64) {
 	switch {
 	case r.Phase != Running:
-	case !r.Unproven(last):
+	case !r.Unproven(last, unseal):
 		lineage := known.Lineage(r.Version)
 		others := slices.DeleteFunc(slices.Clone(r.Served), func(other digest.Short) bool { return other == lineage })
 		r.Served = append(others[max(0, len(others)+1-mostServed):], lineage)

@@ -27,7 +27,7 @@ func lastGood(i *message.Intent) { i.Rollback, i.LastGood = true, true }
 
 func (r *Record) start(intent message.Intent, last known.Worked) {
 	r.Accept(intent, 0)
-	r.ReviewGood(last, 0)
+	r.ReviewGood(last, nil, 0)
 	r.Begin(intent, 0)
 }
 

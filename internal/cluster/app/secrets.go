@@ -17,6 +17,12 @@ func (r *Record) open(unseal Unseal, sealed map[string][]byte) spec.Secrets {
 	return secrets
 }
 
+// sameSecrets compares two versions' secrets by their values, since each deploy seals them afresh.
+func (r *Record) sameSecrets(x, y *order.Version, unseal Unseal) bool {
+	first, err := x.Spec.Unseal(r.App, unseal)
+	return err == nil && maps.Equal(first, r.open(unseal, y.Spec.Sealed))
+}
+
 // FormerSecrets is the Former of a record whose generation has just begun. Sets are told apart by their values, since each deploy seals them afresh.
 func (r *Record) FormerSecrets(previous *Record, unseal Unseal) []map[string][]byte {
 	if r.Purged > previous.Purged {

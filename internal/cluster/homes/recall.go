@@ -72,6 +72,16 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 	return next, nil, !slices.Equal(homes, v.homes())
 }
 
+// neverRan reports whether the app cannot have had data: nobody has seen it settle, and every
+// machine has kept its disk through the loss of the keepers, and shows no trace of it.
+func (v View) neverRan() bool {
+	mayHaveRun := func(m Machine) bool {
+		keptDisk := m.inService() && m.FirstEpoch != 0 && m.FirstEpoch < v.Declared
+		return !keptDisk || m.Ran || m.DataSince != 0 || m.Doubt != 0
+	}
+	return v.Good == nil && v.Value.Floor.Settled <= v.Value.Purge && !slices.ContainsFunc(v.Machines, mayHaveRun)
+}
+
 // lost names the replicas that may have run, and of which no machine has any data.
 func (v View) lost(found known.Homes) []message.Loss {
 	var replicas []int
@@ -80,7 +90,7 @@ func (v View) lost(found known.Homes) []message.Loss {
 			replicas = append(replicas, replica)
 		}
 	}
-	if len(replicas) == 0 {
+	if len(replicas) == 0 || v.neverRan() {
 		return nil
 	}
 	text := fmt.Sprintf("since the cluster lost its disks, no machine in service has any data of replicas %v, so they start empty", replicas)

@@ -16,6 +16,8 @@ type Run struct {
 	// its claim second then sees that, and starts nothing.
 	Claim Claim        `cbor:"2,keyasint,omitzero"`
 	Runs  message.Runs `cbor:"3,keyasint,omitzero"`
+	// Blamed is the oldest deploy whose job has failed a run since the last one that succeeded, or 0.
+	Blamed uint64 `cbor:"220,keyasint,omitempty"`
 }
 
 func (r Run) compare(o Run) int {
@@ -30,8 +32,9 @@ func (r Run) Merge(o Run) Run {
 	if r.Claim != o.Claim {
 		r.Claim = Claim{}
 	}
-	r.Runs = later(r.Runs, o.Runs, func(x, y message.Runs) int {
-		return cmp.Or(cmp.Compare(x.State, y.State), cmp.Compare(x.Last, y.Last), cmp.Compare(sum(x), sum(y)))
+	newer := later(r, o, func(x, y Run) int {
+		return cmp.Or(cmp.Compare(x.Runs.State, y.Runs.State), cmp.Compare(x.Runs.Last, y.Runs.Last), cmp.Compare(sum(x.Runs), sum(y.Runs)), cmp.Compare(x.Blamed, y.Blamed))
 	})
+	r.Runs, r.Blamed = newer.Runs, newer.Blamed
 	return r
 }

@@ -241,6 +241,8 @@ type FromAgent struct {
 	Copied bool `cbor:"33,keyasint,omitempty"`
 	// Upgraded says, in the answer to a Hello, that the agent is not the installed program.
 	Upgraded bool `cbor:"34,keyasint,omitempty"`
+	// FirstEpoch is that of the first leader that the agent's disk has known, in the answer to a Hello.
+	FirstEpoch uint64 `cbor:"220,keyasint,omitempty"`
 	// MostEntries is release.EntriesWithin the machine's memory, in the answer to a Hello.
 	MostEntries int `cbor:"170,keyasint,omitempty"`
 	// Architecture is the machine's, in the answer to a Hello.

@@ -62,6 +62,8 @@ type Machine struct {
 	Level        level.Level
 	Architecture spec.Architectures
 	MostEntries  int
+	// FirstEpoch is as in order.FromAgent.
+	FirstEpoch uint64
 	// Upgraded is set if its agent is not the installed program.
 	Upgraded bool
 	// Copied is set while its agent runs on data that was last used elsewhere.

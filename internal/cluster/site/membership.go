@@ -18,12 +18,17 @@ type membership struct {
 	// silent holds since when each voter has been out of reach.
 	silent    map[int]time.Duration
 	promoting bool
+	// left holds when each controller that has been heard went out of reach, or else inReach.
+	left map[int]time.Duration
 }
+
+const inReach time.Duration = -1
 
 // ReviewMembers follows any change in which nodes work.
 func (o *Office) ReviewMembers() { o.rosterAlarm.Within(0) }
 
 func (o *Office) reviewMembers() {
+	o.noteAbsences()
 	census, site := o.census(), o.keeper.Site()
 	current := site.Newest()
 	members, failing, left := census.Lasting(o.failing, o.loop.Elapsed())

@@ -65,6 +65,8 @@ type Config struct {
 	Announce func(Peer)
 	// OnNews calls for an urgent report, and OnUnblocked follows the end of a doubt or a change of keepers.
 	OnNews, OnUnblocked func()
+	// OnAbsence calls for a report, since a controller may now count as down.
+	OnAbsence func()
 }
 
 // Tenure is a controller's present role.
@@ -100,7 +102,7 @@ func NewOffice(config Config) *Office {
 	member := config.Member
 	o := &Office{config: config, loop: member.config.Loop, keeper: member.keeper, group: config.Group}
 	o.peers, o.duties = make([]*Peer, len(o.keeper.Site().Voters.All())), map[int]message.Request{}
-	o.silent = map[int]time.Duration{}
+	o.silent, o.left = map[int]time.Duration{}, map[int]time.Duration{}
 	o.alarm, o.rosterAlarm = loop.NewAlarm(o.loop, o.review), loop.NewAlarm(o.loop, o.reviewMembers)
 	member.trustsLog = o.TrustsLog
 	return o

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
@@ -78,18 +79,47 @@ func (o *Office) keepers() (told message.Keepers) {
 	return told
 }
 
+// noteAbsences follows each change in who is in reach, and calls for a report once a controller has been away for too long.
+func (o *Office) noteAbsences() {
+	for number := range o.controllers() {
+		since, seen := o.left[number]
+		if o.reaches(number) {
+			o.left[number] = inReach
+		} else if seen && since == inReach {
+			o.left[number] = o.loop.Elapsed()
+			o.loop.After(o.wall(place.Hiccup), o.config.OnAbsence)
+		}
+	}
+}
+
+// reaches reports whether another controller is heard, and in its place if it holds one.
+func (o *Office) reaches(number int) bool {
+	if place := o.keeper.Site().Voters.Place(number); place >= 0 {
+		return o.peers[place] != nil
+	}
+	_, answers := o.keeper.Node(lan.Replica(number))
+	return answers
+}
+
+// restarting reports whether a controller has been away for no longer than its upgrade takes. One
+// that was never in reach is down, or a new leader would end the alert for it, and raise it again.
+func (o *Office) restarting(number int) bool {
+	since, seen := o.left[number]
+	return seen && (since == inReach || o.loop.Elapsed() < since+o.wall(place.Hiccup))
+}
+
 // Describe fills in what a report says of the keepers and the controllers.
 func (o *Office) Describe(report *message.Report) {
 	voters := o.keeper.Site().Voters.All()
 	report.Keys, report.Keepers, report.Losses = o.FewestKeys(), o.keepers(), o.keeper.Site().Losses.Untold()
 	for place, peer := range o.peers {
-		if peer == nil && place != o.place() {
+		if peer == nil && place != o.place() && !o.restarting(voters[place]) {
 			report.ControllersDown.Add(voters[place])
 		}
 	}
 	for _, number := range o.standbys() {
 		report.Standbys.Add(number)
-		if _, answers := o.keeper.Node(lan.Replica(number)); !answers {
+		if !o.reaches(number) && !o.restarting(number) {
 			report.ControllersDown.Add(number)
 			report.Problems = append(report.Problems, fmt.Sprintf("controller %d is out of reach, and cannot stand by; the voters are %d, %d and %d",
 				number, voters[0], voters[1], voters[2]))

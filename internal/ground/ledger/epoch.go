@@ -231,8 +231,32 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 	return nil
 }
 
-// wentBack reports whether a cluster that knows of no gap in its memory has reported less than it once did.
+func (current) noteRegression(site *Site, report message.Report) {
+	if regresses(site.Report, report) {
+		site.Regressed = report.Epoch
+	}
+}
+
+// regresses reports whether a later report of one epoch has an app at an earlier generation. Once
+// it is stored, that cannot be told from what a cluster forgot at the declaration which began the epoch.
+func regresses(before, after message.Report) bool {
+	if after.Epoch != before.Epoch || after.Compare(before) <= 0 {
+		return false
+	}
+	reached := map[string]uint64{}
+	for _, status := range before.Apps {
+		reached[status.App] = status.Generation
+	}
+	return slices.ContainsFunc(after.Apps, func(status message.AppStatus) bool {
+		return status.Generation > 0 && status.Generation < reached[status.App]
+	})
+}
+
+// wentBack reports whether a cluster has reported less than it once did, and knows of no gap in its memory that explains it.
 func (s *Site) wentBack() bool {
+	if epoch := max(s.Regressed, s.regressed); epoch != 0 && epoch == s.Report.Epoch {
+		return true
+	}
 	if s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers {
 		return false
 	}

@@ -13,7 +13,24 @@ import (
 
 // Meets reports whether an app that needs a generation of this one may begin once the step has run.
 func (s Step) Meets(need uint64) bool {
-	return !s.Removes() && message.Meets(s.Generation, s.Origin, need)
+	return !s.Removes() && (message.Meets(s.Generation, s.Origin, need) || slices.Contains(s.Repeats, need))
+}
+
+// mostRepeats bounds Step.Repeats, and repeatSearch the steps that are read to find them.
+const mostRepeats, repeatSearch = 8, 64
+
+// repeats is the Step.Repeats of a rollback that is about to join the pair.
+func (current) repeats(l *Ledger, pair *Pair, origin uint64) []uint64 {
+	read := 0
+	for step := range l.past(pair) {
+		if read++; origin == 0 || step.Generation <= origin || read > repeatSearch {
+			break
+		}
+		if step.Origin == origin {
+			return lastOf(append(slices.Clone(step.Repeats), step.Generation), mostRepeats)
+		}
+	}
+	return nil
 }
 
 // Provides reports whether the cluster is known to have met a need of the pair's app.

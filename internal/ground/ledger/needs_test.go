@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -34,6 +35,14 @@ func TestARollbackNamesTheDeployThatItReturnsTo(t *testing.T) {
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2, fails, rollback")
 	equal(t, "origin", newest(d, "a").Origin, 1)
+}
+
+func TestARollbackNamesTheEarlierOnesThatItRepeats(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2, fails, rollback, deploy 4, runs, rollback, deploy 6, fails, rollback")
+	equal(t, "its origin, and what it repeats", fmt.Sprint(newest(d, "a").Origin, newest(d, "a").Repeats), "1 [3 5]")
+	last := d.Ledger.Pair("a", lt.App).Newest()
+	equal(t, "whether it meets needs for 3 and 4", fmt.Sprint(last.Meets(3), last.Meets(4)), "true false")
 }
 
 func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {

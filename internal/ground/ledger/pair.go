@@ -55,9 +55,10 @@ type Step struct {
 	Clashed bool `cbor:"47,keyasint,omitempty"`
 	// Needs is set if its spec waits for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
-	// Blank and Guess are its intent's.
-	Blank message.Blank `cbor:"60,keyasint,omitempty"`
-	Guess uint64        `cbor:"63,keyasint,omitempty"`
+	// Repeats, Blank and Guess are its intent's.
+	Repeats []uint64      `cbor:"220,keyasint,omitempty"`
+	Blank   message.Blank `cbor:"60,keyasint,omitempty"`
+	Guess   uint64        `cbor:"63,keyasint,omitempty"`
 	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 	// Yields is set if it was saved above the first level. While it is held back, the step before it is then needed.
@@ -290,7 +291,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		}
 	}
 	if intent.Rollback {
-		intent.Origin = step.Origin
+		intent.Origin, intent.Repeats = step.Origin, step.Repeats
 	}
 	if at, _ := slices.BinarySearchFunc(pair.Steps, step.Generation, Step.compare); at > 0 && intent.Rollback && (intent.Spec.Job || step.LastGood) {
 		intent.Undoes, intent.AlsoUndoes = pair.Steps[at-1].Generation, alsoUndone(pair.Steps[:at], step)

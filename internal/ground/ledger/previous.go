@@ -28,6 +28,10 @@ type rules interface {
 	purged(u *update, pair *Pair, purge Step)
 	// skipped reports whether a cancellation passes over a step.
 	skipped(pair *Pair, step Step) bool
+	// repeats lists the earlier rollbacks that returned to a deploy.
+	repeats(l *Ledger, pair *Pair, origin uint64) []uint64
+	// noteRegression comes before a report takes the place of a site's last.
+	noteRegression(site *Site, report message.Report)
 	// checkFetch refuses a fetch for which there is no room.
 	checkFetch(u *update, clusters []string) *api.Error
 	// share is what a pair counts for against its cluster's quota.
@@ -66,6 +70,15 @@ func (previous) admit(command Command) Command {
 }
 
 func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
+
+func (previous) repeats(*Ledger, *Pair, uint64) []uint64 { return nil }
+
+// noteRegression stores nothing, so a replica forgets it when it restarts.
+func (previous) noteRegression(site *Site, report message.Report) {
+	if regresses(site.Report, report) {
+		site.regressed = report.Epoch
+	}
+}
 
 func dropCauses(apps []message.AppStatus) {
 	for i := range apps {

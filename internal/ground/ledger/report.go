@@ -47,6 +47,7 @@ func (u *update) report() {
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
 	u.rules().auditCrew(u, site, report.Crew)
+	u.rules().noteRegression(site, report)
 	forgotten := u.noticeLoss(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := !newEpoch && report.Confirmed > site.Report.Index

@@ -46,8 +46,12 @@ type Site struct {
 	Override int64 `cbor:"40,keyasint,omitempty"`
 	// Fetched are its latest files, the oldest first.
 	Fetched []KeptFile `cbor:"96,keyasint,omitempty"`
+	// Regressed is the last epoch in which it reported an app below an earlier report of that epoch.
+	Regressed uint64 `cbor:"220,keyasint,omitempty"`
 
-	pairs map[string]*Pair
+	// regressed stands in for Regressed until the ground's level is raised.
+	regressed uint64
+	pairs     map[string]*Pair
 }
 
 // How many of a cluster's log IDs and epoch request nonces are remembered.

@@ -177,7 +177,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 			return nil, 0, refusal
 		}
 		origin, _ = l.Generation(pair.App, step.Origin)
-		submit.Measure = Measure{Size: step.Size}
+		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
 	case api.Remove:
 	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {

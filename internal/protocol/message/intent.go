@@ -47,6 +47,8 @@ type Intent struct {
 	Wave   Wave   `cbor:"85,keyasint,omitzero"`
 	// Origin is the deploy that a rollback returns to, if the ground chose it.
 	Origin uint64 `cbor:"32,keyasint,omitempty"`
+	// Repeats lists the cluster's last few rollbacks that returned there too. It may have skipped them.
+	Repeats []uint64 `cbor:"220,keyasint,omitempty"`
 	// Undoes is the cluster's generation before a rollback that may return to a job.
 	Undoes uint64 `cbor:"50,keyasint,omitempty"`
 	// AlsoUndoes has the Undoes of each earlier return to that job, which this one may supersede.

@@ -1,10 +1,5 @@
 package spec
 
-import (
-	"maps"
-	"slices"
-)
-
 // Derived is what the ground works out when it saves a deploy. It stays with that generation, so
 // that no upgrade of Lodestar changes how the generation runs, or what a rollback to it does.
 type Derived struct {
@@ -16,14 +11,11 @@ type Derived struct {
 	Foreign Architectures `cbor:"3,keyasint,omitempty"`
 }
 
-// Derive gives the part of Derived that follows from the spec alone.
-func (a App) Derive() Derived {
-	values := slices.Collect(maps.Values(a.Env))
-	for _, override := range a.Overrides {
-		values = slices.AppendSeq(values, maps.Values(override.Env))
-	}
+// Derive gives the part of Derived that follows from one cluster's spec, and the names of any secrets that are yet to be sealed.
+func (a App) Derive(secrets ...string) Derived {
+	referring, _ := a.EnvReference(secrets...)
 	startedByAgent := a.Runtime != Kubernetes && a.Runtime != Self
-	return Derived{FillsEnv: startedByAgent && slices.ContainsFunc(values, reference.MatchString), BothDays: a.Schedule.stepsOverDays()}
+	return Derived{FillsEnv: startedByAgent && referring != "", BothDays: a.Schedule.stepsOverDays()}
 }
 
 // Literal names the settings that do not run as the manual says, because Derived lacks what Derive gives.

@@ -1,18 +1,21 @@
 package spec
 
-import (
-	"errors"
-	"testing"
+import "testing"
 
-	"lodestar/internal/platform/knownbug"
-)
-
-func TestKnownBugAShellsCommandInEnvChangesAnAppUnlisted(t *testing.T) {
-	saved := App{Env: map[string]string{"STAMP": "echo $(date)"}}
-	knownbug.Shows(t, func() error {
-		if saved.Derive() != saved.Derived && len(saved.Literal()) == 0 {
-			return errors.New("its next deploy is another version, and no changed setting says so")
+func TestOnlyAReferenceToAVariableChangesHowEnvIsRead(t *testing.T) {
+	for value, fills := range map[string]bool{"echo $(date)": false, "$$(date)": false, "$(PORT)": true, "$$(PORT)": true, "$(own)": true, "$(password)": true} {
+		app := App{Env: map[string]string{"STAMP": value, "own": "x"}}
+		if got := app.Derive("password").FillsEnv; got != fills {
+			t.Errorf("with %q, FillsEnv is %v", value, got)
 		}
-		return nil
-	})
+	}
+}
+
+func TestAShellsCommandStaysAsTypedBesideAReference(t *testing.T) {
+	app := App{Env: map[string]string{"STAMP": "$(date) $(PORT)"}}
+	app.Derived = app.Derive()
+	variables := map[string]string{"STAMP": app.Env["STAMP"], "PORT": "80", "date": "the image's"}
+	if got := app.ExpandEnv(variables, nil)["STAMP"]; got != "$(date) 80" {
+		t.Errorf("got %q", got)
+	}
 }

@@ -68,6 +68,8 @@ func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string 
 		value, set := variables[name]
 		_, ofEnv := a.Env[name]
 		switch _, secret := a.Sealed[name]; {
+		case len(within) > 0 && a.isCommand(name):
+			return "", false
 		case slices.Contains(within, name):
 			value, set = defaults[name]
 		case budget < 0 && len(within) > 0:
@@ -86,12 +88,19 @@ func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string 
 	return expanded
 }
 
-// EnvReference finds a value of env that seems to refer to a variable. A name in
-// lower case that the app lacks is taken for a shell's command, as in $(date).
-func (a App) EnvReference() (name, text string) {
+// isCommand reports whether a reference in env is taken for a shell's command, as $(date) is:
+// its name is in lower case, and the app has no such variable.
+func (a App) isCommand(name string) bool {
+	_, ofEnv := a.Env[name]
+	_, secret := a.Sealed[name]
+	return !ofEnv && !secret && name == strings.ToLower(name)
+}
+
+// EnvReference finds a value of env that refers to a variable, or to one of some further secrets.
+func (a App) EnvReference(secrets ...string) (name, text string) {
 	for _, name := range slices.Sorted(maps.Keys(a.Env)) {
 		for _, match := range reference.FindAllStringSubmatch(a.Env[name], -1) {
-			if _, ofEnv := a.Env[match[1]]; ofEnv || a.Sealed[match[1]] != nil || match[1] != strings.ToLower(match[1]) {
+			if !a.isCommand(match[1]) || slices.Contains(secrets, match[1]) {
 				return name, match[0]
 			}
 		}

@@ -1,17 +1,16 @@
 package ground
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
-func TestKnownBugANewLeaderForgetsThatAClusterWentBackAfterADeclaration(t *testing.T) {
+func TestANewLeaderKnowsThatAClusterWentBackAfterADeclaration(t *testing.T) {
 	d, posted := lt.New(), &receipts{board: board{}}
 	out := outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: posted, alias: strings.ToUpper}
 	out.forget()
@@ -29,10 +28,10 @@ func TestKnownBugANewLeaderForgetsThatAClusterWentBackAfterADeclaration(t *testi
 		t.Fatal("the first leader does not tell the cluster")
 	}
 	out.forget()
-	knownbug.Shows(t, func() error {
-		if hear(16, 1); !posted.last.WentBack {
-			return errors.New("the next leader's receipt does not say that the cluster went back")
-		}
-		return nil
-	})
+	if hear(16, 1); !posted.last.WentBack {
+		t.Fatal("the next leader's receipt does not say that the cluster went back")
+	}
+	if stored, _ := wire.Decode[ledger.Site](wire.Encode(d.Site("a"))); stored.Regressed != 2 {
+		t.Fatal("a replica that restarts would forget it")
+	}
 }

@@ -1,0 +1,24 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestAControllerIsReportedDownOnlyIfItDoesMoreThanRestart(t *testing.T) {
+	for _, number := range []int{0, 3} {
+		s := newSiteWith(t, 1, 3, 1)
+		s.install(intent(1, "a"))
+		if number == s.leader().place {
+			number++
+		}
+		s.controllers[number].Kill()
+		s.Run(time.Second)
+		s.leader().reporter.changed(true) // as when the upgrade has news
+		s.Run(2 * time.Second)
+		equal(t, "what is amiss during a restart", fmt.Sprint(s.report.ControllersDown.Members(), s.report.Problems), "[] []")
+		s.Run(2 * time.Minute)
+		equal(t, "the controllers that are down later", fmt.Sprint(s.report.ControllersDown.Members()), fmt.Sprint([]int{number}))
+	}
+}
