@@ -36,8 +36,8 @@ func (h Hosts) listenAt(address spec.Address) spec.Address {
 	return spec.Address{Host: cmp.Or(h.Bind, address.Host), Port: address.Port}
 }
 
-// claim binds the first port, which keeps other labs off this address.
-func (h *Hosts) claim() (net.Listener, error) {
+// Claim binds the first port, which keeps other labs off this address.
+func (h *Hosts) Claim() (net.Listener, error) {
 	if h.Port < 1 || h.Port > math.MaxUint16 {
 		return nil, exit.BadInput.Errorf("--port must be from 1 to %d", math.MaxUint16)
 	}

@@ -78,7 +78,7 @@ func New(options Options) (_ *Stage, err error) {
 	if s.Dir, err = filepath.Abs(s.Dir); err != nil {
 		return nil, err
 	}
-	claim, err := s.Hosts.claim()
+	claim, err := s.Hosts.Claim()
 	if err != nil {
 		return nil, err
 	}

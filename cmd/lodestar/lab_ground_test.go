@@ -1,0 +1,16 @@
+package main
+
+import (
+	"regexp"
+	"testing"
+)
+
+func TestARealGroundAnswersAStandInFleetRightly(t *testing.T) {
+	t.Parallel()
+	printed := start(t, nil, "lab", "ground", "--out", t.TempDir(), "--sites", "10", "--apps", "2", "--windows", "12",
+		"--readers", "4", "--repeats", "1", "--phases", "readers").exits(0)
+	// Each app on each site, and the one that is rolled back.
+	if !regexp.MustCompile(`rows checked +1 +21 `).MatchString(printed) {
+		t.Errorf("not every row was checked:\n%s", printed)
+	}
+}

@@ -1,0 +1,142 @@
+package standin
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+)
+
+const (
+	// probeApp runs on the first cluster alone. Its urgent rollbacks show how long the ground makes urgent work wait.
+	probeApp = "probe"
+	// releaseBytes is small, so that the links and the builders are not what is measured.
+	releaseBytes = 2000
+)
+
+func commonApp(number int) string { return fmt.Sprintf("app-%03d", number) }
+
+func (r *run) probeSite() api.Targets {
+	return api.Targets{Clusters: []string{r.layout.fleet.Clusters[0].Name}}
+}
+
+func (r *run) picked(targets api.Targets) (names []string) {
+	for _, cluster := range r.layout.fleet.Clusters {
+		if targets.Picks(cluster.Name, cluster.Labels) {
+			names = append(names, cluster.Name)
+		}
+	}
+	return names
+}
+
+func (r *run) inContact(cluster string) bool {
+	return openSites.Picks(cluster, r.sites[cluster].member.Labels)
+}
+
+// deployment is a deploy that has been saved.
+type deployment struct {
+	api.Saved
+	release digest.Sum
+	began   time.Time
+}
+
+// deploy uploads and saves a new release, as the command line does.
+func (r *run) deploy(ctx context.Context, submission api.Submission) (deployment, error) {
+	dir, err := os.MkdirTemp(r.Dir, "release")
+	if err != nil {
+		return deployment{}, err
+	}
+	defer os.RemoveAll(dir)
+	content := make([]byte, releaseBytes)
+	rand.Read(content)
+	if err := os.WriteFile(filepath.Join(dir, "run"), content, 0o755); err != nil {
+		return deployment{}, err
+	}
+	artifact, err := api.OpenArtifact(ctx, dir)
+	if err != nil {
+		return deployment{}, err
+	}
+	defer artifact.Close()
+	submission.Action, submission.Spec = api.Deploy, api.DefaultApp()
+	submission.Spec.Command = []string{"./run"}
+	d := deployment{release: artifact.ID(), began: time.Now()}
+	if d.Saved, err = r.client.Deploy(ctx, submission, artifact, nil); err != nil {
+		return d, fmt.Errorf("deploying %s: %w", submission.App, err)
+	}
+	r.truth.saved(d.Saved, d.release, r.picked(submission.Targets))
+	return d, nil
+}
+
+// awaitShown returns once the ground shows a generation, or a newer one, on all the targets that are in contact.
+func (r *run) awaitShown(ctx context.Context, saved api.Saved, targets api.Targets) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	awaited, shown := map[string]bool{}, map[string]uint64{}
+	for _, cluster := range r.picked(targets) {
+		if r.inContact(cluster) {
+			awaited[cluster] = true
+		}
+	}
+	err := r.client.Watch(ctx, api.Query{App: saved.App, Targets: targets, NoForecast: true}, func(update api.Update) error {
+		for _, row := range update.Rows {
+			if shown[row.Cluster] = r.truth.shown(row, shown[row.Cluster]); shown[row.Cluster] >= saved.Generation {
+				delete(awaited, row.Cluster)
+			}
+		}
+		if len(awaited) == 0 {
+			return api.ErrStop
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("generation %d of %s is not shown on %d sites: %w", saved.Generation, saved.App, len(awaited), err)
+	}
+	return nil
+}
+
+// armProbe runs two releases of the probe in turn. The function that it returns rolls back to
+// the first, and measures how long that takes to be saved, and to reach the probe's site.
+func (r *run) armProbe(ctx context.Context) (rollBack func() error, err error) {
+	var deployed [2]deployment
+	for i := range deployed {
+		if deployed[i], err = r.deploy(ctx, api.Submission{App: probeApp, Targets: r.probeSite()}); err != nil {
+			return nil, err
+		}
+		if err := r.awaitShown(ctx, deployed[i].Saved, r.probeSite()); err != nil {
+			return nil, err
+		}
+	}
+	return func() error {
+		ctx, cancel := context.WithTimeout(ctx, r.Patience)
+		defer cancel()
+		began := time.Now()
+		saved, err := r.client.Submit(ctx, api.Submission{Action: api.Rollback, App: probeApp, Targets: r.probeSite()})
+		if err != nil {
+			return fmt.Errorf("rolling back: %w", err)
+		}
+		r.result.since("urgent rollback, saved", began)
+		r.truth.saved(saved, deployed[0].release, r.probeSite().Clusters)
+		arrived, err := r.truth.awaitProbe(ctx, r.probeSite().Clusters[0], saved.Generation)
+		if err == nil {
+			r.result.add("urgent rollback, on the wire", seconds, arrived.Sub(began).Seconds())
+		}
+		return err
+	}, nil
+}
+
+// beside runs work, and rolls the probe back once work has run for some time.
+func (r *run) beside(ctx context.Context, after time.Duration, work func() error) error {
+	rollBack, err := r.armProbe(ctx)
+	if err != nil {
+		return err
+	}
+	rolledBack := make(chan error, 1)
+	time.AfterFunc(after, func() { rolledBack <- rollBack() })
+	return errors.Join(work(), <-rolledBack)
+}

@@ -1,0 +1,183 @@
+package standin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/node"
+	"lodestar/internal/platform/wait"
+)
+
+const (
+	// quiet is long enough for the last reports, receipts and inventories to have crossed.
+	quiet = 5 * time.Second
+	// busiest is how long after a release to all its rollbacks are spread over.
+	busiest = 3 * time.Second
+)
+
+// fill installs every common app on every site, one release after another.
+func (r *run) fill(ctx context.Context) error {
+	if _, err := r.ground.await(ctx, leading); err != nil {
+		return err
+	}
+	began, deployed := time.Now(), make([]deployment, r.Apps)
+	for i := range deployed {
+		var err error
+		if deployed[i], err = r.deploy(ctx, api.Submission{App: commonApp(i), Targets: everySite}); err != nil {
+			return err
+		}
+		r.result.since("a release to all, saved", deployed[i].began)
+	}
+	for _, d := range deployed {
+		if err := r.awaitShown(ctx, d.Saved, everySite); err != nil {
+			return err
+		}
+	}
+	r.result.since("every app shown on every site in contact", began)
+	wait.For(ctx, quiet)
+	return nil
+}
+
+func leading(_ int, health node.Health) bool { return health.Leading }
+
+func (r *run) idle(ctx context.Context) error {
+	wait.For(ctx, time.Duration(r.Repeats)*quiet)
+	return ctx.Err()
+}
+
+func (r *run) releaseToAll(ctx context.Context) error { return r.release(ctx, nil) }
+
+// releaseInWaves has a canary, and then a tenth of the sites. Those out of contact hold no wave up.
+func (r *run) releaseInWaves(ctx context.Context) error {
+	ring := api.Targets{Labels: map[string]string{"ring": "0", "contact": "open"}}
+	return r.release(ctx, &api.Waves{First: []api.Targets{r.probeSite(), ring}})
+}
+
+// release sends an app to every site. Each repeat rolls the probe back at a different moment of it.
+func (r *run) release(ctx context.Context, waves *api.Waves) error {
+	for repeat := range r.Repeats {
+		after := busiest * time.Duration(2*repeat+1) / time.Duration(2*r.Repeats)
+		err := r.beside(ctx, after, func() error {
+			d, err := r.deploy(ctx, api.Submission{App: commonApp(repeat % r.Apps), Targets: everySite, Waves: waves})
+			if err != nil {
+				return err
+			}
+			r.result.since("a release to all, saved", d.began)
+			defer r.result.since("a release to all, shown", d.began)
+			return r.awaitShown(ctx, d.Saved, everySite)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changePlan first changes one contact of one site, and then every contact that has not begun.
+func (r *run) changePlan(ctx context.Context) error {
+	const changed = 1
+	if err := r.measureTraffic(ctx, "no change", changed, func() error { return nil }); err != nil {
+		return err
+	}
+	site, start := r.layout.fleet.Clusters[changed].Node, firstWindow+10*time.Minute
+	one := api.NewPlan{File: appendWindow(nil, r.layout.relayOf(changed, 0), site, start, start+10*time.Minute, trunkRate), Merge: true}
+	if err := r.measureTraffic(ctx, "one new contact", changed, func() error { return r.applyPlan(ctx, "one new contact", one) }); err != nil {
+		return err
+	}
+	whole := api.NewPlan{File: r.layout.planFile(time.Minute)}
+	return r.beside(ctx, time.Second, func() error {
+		return r.measureTraffic(ctx, "a whole new plan", changed, func() error { return r.applyPlan(ctx, "a whole new plan", whole) })
+	})
+}
+
+func (r *run) applyPlan(ctx context.Context, name string, plan api.NewPlan) error {
+	plan.Name, plan.Epoch = name, r.layout.fleet.Epoch
+	began := time.Now()
+	amendment, err := r.client.ApplyPlan(ctx, plan)
+	if err != nil {
+		return fmt.Errorf("applying %s: %w", name, err)
+	}
+	if r.result.since(name+", applied", began); !amendment.Applied {
+		r.truth.find("%s is said to change nothing", name)
+	}
+	return nil
+}
+
+// failover kills the leader during a release to all, and rolls the probe back at once.
+func (r *run) failover(ctx context.Context) error {
+	for repeat := range r.Repeats {
+		rollBack, err := r.armProbe(ctx)
+		if err != nil {
+			return err
+		}
+		leader, err := r.ground.await(ctx, leading)
+		if err != nil {
+			return err
+		}
+		d, err := r.deploy(ctx, api.Submission{App: commonApp(repeat % r.Apps), Targets: everySite})
+		if err != nil {
+			return err
+		}
+		wait.For(ctx, busiest/2)
+		r.ground.kill(leader)
+		if err := errors.Join(rollBack(), r.awaitShown(ctx, d.Saved, everySite)); err != nil {
+			return err
+		}
+		r.result.since("a release to all, shown", d.began)
+		began := time.Now()
+		if err := r.ground.start(leader); err != nil {
+			return err
+		}
+		if _, err := r.ground.await(ctx, func(index int, health node.Health) bool { return index == leader && health.Ready }); err != nil {
+			return err
+		}
+		r.result.since("a restart, until ready", began)
+	}
+	return nil
+}
+
+// checkEveryRow reads the whole status until it has settled.
+func (r *run) checkEveryRow(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	for {
+		began := time.Now()
+		rows, err := r.client.Status(ctx, api.Query{})
+		if err != nil {
+			return err
+		}
+		r.result.since("the whole status", began)
+		if r.truth.settled(rows, r.inContact) {
+			r.result.add("rows checked", count, float64(len(rows)))
+			return nil
+		}
+		if !wait.For(ctx, quiet) {
+			return errors.New("some sites in contact are still not shown to run what was saved")
+		}
+	}
+}
+
+// measureTraffic counts what the sites in contact receive during a change, and for a while after it.
+func (r *run) measureTraffic(ctx context.Context, name string, concerned int, change func() error) error {
+	clusters := r.layout.fleet.Clusters
+	received := make([]int64, len(clusters))
+	for i, cluster := range clusters {
+		received[i] = -r.sites[cluster.Name].conn.received.Load()
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	wait.For(ctx, 2*quiet)
+	for i, cluster := range clusters {
+		received[i] += r.sites[cluster.Name].conn.received.Load()
+		if i == concerned {
+			r.result.add(name+", bytes to its site", bytes, float64(received[i]))
+		} else if !closed(i) {
+			r.result.add(name+", bytes to each other site", bytes, float64(received[i]))
+		}
+	}
+	return ctx.Err()
+}

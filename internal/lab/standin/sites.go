@@ -1,0 +1,129 @@
+package standin
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/udp"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/loop/realloop"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// network is what the relays and clusters of one process share.
+type network struct {
+	installation *config.Installation
+	plan         *contact.Plan
+	addresses    map[contact.Node][]netip.AddrPort
+	// plans holds a function that decodes once, for each plan's digest.
+	plans sync.Map
+}
+
+// startSites plays every relay and cluster until ctx ends.
+func startSites(ctx context.Context, installation *config.Installation, plan *contact.Plan, truth *truth) (map[string]*cluster, error) {
+	n := &network{installation: installation, plan: plan, addresses: map[contact.Node][]netip.AddrPort{}}
+	for _, site := range installation.Fleet.Sites() {
+		var err error
+		if n.addresses[site.Node], err = spec.Resolve(site.Addresses); err != nil {
+			return nil, err
+		}
+	}
+	for _, relay := range installation.Fleet.Relays {
+		s, err := n.open(ctx, relay.Site, installation.Charter)
+		if err != nil {
+			return nil, err
+		}
+		go s.loop.Run(ctx)
+	}
+	clusters := map[string]*cluster{}
+	for _, member := range installation.Fleet.Clusters {
+		charter, err := n.shareOf(member.Node)
+		if err != nil {
+			return nil, err
+		}
+		s, err := n.open(ctx, member.Site, charter)
+		if err != nil {
+			return nil, err
+		}
+		clusters[member.Name] = newCluster(s, member, truth)
+		go s.loop.Run(ctx)
+	}
+	return clusters, nil
+}
+
+// shareOf is the charter with only a cluster's own links, and its relays' trunks.
+func (n *network) shareOf(self contact.Node) (message.Charter, error) {
+	charter, near := n.installation.Charter, append([]contact.Node{self, groundNode}, n.plan.Neighbours(self)...)
+	charter.Members = slices.DeleteFunc(slices.Clone(charter.Members), func(m message.Member) bool { return !slices.Contains(near, m.Node) })
+	var schedule contact.Schedule
+	for _, from := range charter.Members {
+		for _, to := range charter.Members {
+			schedule.Contacts = slices.AppendSeq(schedule.Contacts, n.plan.Contacts(from.Node, to.Node, contact.Dawn))
+		}
+	}
+	plan, err := contact.NewPlan(schedule)
+	if err != nil {
+		return charter, err
+	}
+	charter.Plan = plan.Encode()
+	return charter, nil
+}
+
+func (n *network) decodePlan(data []byte) (*contact.Plan, error) {
+	decode, _ := n.plans.LoadOrStore(digest.Of(data), sync.OnceValues(func() (*contact.Plan, error) { return contact.Decode(data) }))
+	return decode.(func() (*contact.Plan, error))()
+}
+
+// site is a store-and-forward node on a socket of its own. Its loop is not yet running.
+type site struct {
+	loop *realloop.Loop
+	node *custody.Node
+	conn *countingConn
+}
+
+func (n *network) open(ctx context.Context, self spec.Site, charter message.Charter) (site, error) {
+	plan, err := n.decodePlan(charter.Plan)
+	if err != nil {
+		return site{}, err
+	}
+	conn, err := udp.Listen(self.Addresses[0].String())
+	if err != nil {
+		return site{}, err
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})).With("site", self.Name)
+	s := site{loop: realloop.New(realloop.Config{Log: log}), conn: &countingConn{Conn: conn}}
+	ring := keys.NewRing(n.installation.Authority.Private(self), charter)
+	links := udp.Open(s.loop, link.Config{Self: self.Node, Ground: groundNode, Plan: plan, IP: true}, udp.Config{
+		Conn: s.conn, Keys: ring.LinkKey, Introductions: link.Introductions{Meet: ring.Meet},
+		Addresses: func(peer contact.Node) []netip.AddrPort { return n.addresses[peer] },
+	})
+	context.AfterFunc(ctx, func() { links.Close() })
+	s.node = custody.New(custody.Config{
+		Self: self.Node, Charter: charter, Trust: ring, Loop: s.loop, Links: links, DecodePlan: n.decodePlan,
+		KV: memoryKV{s.loop, map[string][]byte{}}, Blobs: &memoryBlobs{loop: s.loop, values: map[string][]byte{}},
+	})
+	return s, nil
+}
+
+// countingConn adds up the bytes that a site receives.
+type countingConn struct {
+	udp.Conn
+	received atomic.Int64
+}
+
+func (c *countingConn) ReadMsgUDPAddrPort(data, control []byte) (size, controlSize, flags int, from netip.AddrPort, err error) {
+	size, controlSize, flags, from, err = c.Conn.ReadMsgUDPAddrPort(data, control)
+	c.received.Add(int64(max(size, 0)))
+	return size, controlSize, flags, from, err
+}

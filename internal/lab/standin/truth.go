@@ -1,0 +1,166 @@
+package standin
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+)
+
+// mostFindings bounds the list, since one fault can show in every row.
+const mostFindings = 20
+
+type pair struct{ app, cluster string }
+
+type generation struct {
+	app    string
+	number uint64
+}
+
+// truth is what the operators were told and what the sites did, for the ground's answers to be held against.
+type truth struct {
+	mu    sync.Mutex
+	pairs map[pair]*history
+	// releases has what each saved generation must run.
+	releases map[generation]digest.Sum
+	// news is closed, and replaced, whenever an intent of the probe arrives.
+	news  chan struct{}
+	wrong []string
+}
+
+// history is one pair's.
+type history struct {
+	saved, arrived, running uint64
+	arrivedAt               time.Time
+	// runs has the release of each generation that the site has run.
+	runs map[uint64]digest.Sum
+}
+
+func newTruth() *truth {
+	return &truth{pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, news: make(chan struct{})}
+}
+
+func (t *truth) of(p pair) *history {
+	if t.pairs[p] == nil {
+		t.pairs[p] = &history{runs: map[uint64]digest.Sum{}}
+	}
+	return t.pairs[p]
+}
+
+func (t *truth) find(format string, args ...any) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.findLocked(format, args...)
+}
+
+func (t *truth) findLocked(format string, args ...any) {
+	if len(t.wrong) < mostFindings {
+		t.wrong = append(t.wrong, fmt.Sprintf(format, args...))
+	}
+}
+
+func (t *truth) findings() []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.wrong
+}
+
+// saved notes the answer to a submission that should run a release on some clusters.
+func (t *truth) saved(answer api.Saved, release digest.Sum, clusters []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	id := generation{answer.App, answer.Generation}
+	if _, taken := t.releases[id]; taken {
+		t.findLocked("generation %d of %s was given to two submissions", id.number, id.app)
+	}
+	if t.releases[id] = release; len(answer.Clusters) != len(clusters) {
+		t.findLocked("generation %d of %s was saved for %d clusters, not %d", id.number, id.app, len(answer.Clusters), len(clusters))
+	}
+	for _, cluster := range clusters {
+		h := t.of(pair{id.app, cluster})
+		h.saved = max(h.saved, id.number)
+	}
+}
+
+func (t *truth) arrived(p pair, generation uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.of(p); generation > h.arrived {
+		h.arrived, h.arrivedAt = generation, time.Now()
+	}
+	if p.app == probeApp {
+		close(t.news)
+		t.news = make(chan struct{})
+	}
+}
+
+// awaitProbe returns when a generation of the probe reached a cluster.
+func (t *truth) awaitProbe(ctx context.Context, cluster string, generation uint64) (time.Time, error) {
+	for {
+		t.mu.Lock()
+		h, news := *t.of(pair{probeApp, cluster}), t.news
+		t.mu.Unlock()
+		if h.arrived >= generation {
+			return h.arrivedAt, nil
+		}
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return time.Time{}, fmt.Errorf("generation %d of %s never reached %s: %w", generation, probeApp, cluster, ctx.Err())
+		}
+	}
+}
+
+func (t *truth) ran(p pair, generation uint64, release digest.Sum) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.of(p)
+	h.running, h.runs[generation] = generation, release
+}
+
+// shown checks a row that a reader was given, and returns its observed generation. before is that reader's last.
+func (t *truth) shown(row api.Status, before uint64) (observed uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if row.Observed != nil {
+		observed = row.Observed.Generation
+		if release, ran := t.of(pair{row.App, row.Cluster}).runs[observed]; !ran || row.Observed.State != api.StateRunning || row.Observed.Release != release.String() {
+			t.findLocked("%s on %s is shown %s with %s at generation %d, which is not what the site did", row.App, row.Cluster, row.Observed.State, row.Observed.Release, observed)
+		}
+	}
+	if observed < before {
+		t.findLocked("%s on %s was shown at generation %d, and then at %d", row.App, row.Cluster, before, observed)
+	}
+	return observed
+}
+
+// settled checks the whole status, taken while nothing is being submitted. It reports
+// whether every site in contact is shown to run all that was saved for it.
+func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) bool {
+	listed, settled := map[pair]bool{}, true
+	for _, row := range rows {
+		p, observed := pair{row.App, row.Cluster}, t.shown(row, 0)
+		t.mu.Lock()
+		if saved := t.of(p).saved; row.Desired.Generation != saved || listed[p] {
+			t.findLocked("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, saved)
+		}
+		t.mu.Unlock()
+		listed[p], settled = true, settled && (observed == row.Desired.Generation || !inContact(row.Cluster))
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for p, h := range t.pairs {
+		if !listed[p] {
+			t.findLocked("%s on %s is not listed", p.app, p.cluster)
+		}
+		for number, release := range h.runs {
+			if want := t.releases[generation{p.app, number}]; release != want || number > h.saved {
+				t.findLocked("%s ran %v as generation %d of %s, which was not saved for it so", p.cluster, release, number, p.app)
+			}
+		}
+	}
+	return settled
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/internal/lab/standin"
+)
+
+func init() { registerLab(newLabGroundCommand) }
+
+func newLabGroundCommand(term *terminal) *cobra.Command {
+	options := standin.Options{Progress: term.err}
+	cmd := &cobra.Command{
+		Use:   "ground --out DIR",
+		Short: "Time a real ground against a stand-in for a wide fleet, and check its answers",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if options.Program == "" {
+				if options.Program, err = os.Executable(); err != nil {
+					return err
+				}
+			}
+			result, err := standin.Run(cmd.Context(), options)
+			if len(result.Figures) == 0 {
+				return err
+			}
+			return errors.Join(term.print(result, result.Print), err)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&options.Dir, "out", "", "where the replicas' logs go, and their data while it runs")
+	flags.IntVar(&options.Sites, "sites", 2000, "how many clusters to stand in for")
+	flags.IntVar(&options.Apps, "apps", 100, "how many apps every site runs")
+	flags.IntVar(&options.Windows, "windows", 125, "how many contacts the plan gives each site, each way")
+	flags.IntVar(&options.Readers, "readers", 1000, "how many operators read at once")
+	flags.Float64Var(&options.Rate, "rate", 1.2, "releases a second in the phase 'steady'")
+	flags.DurationVar(&options.Steady, "steady", time.Minute, "how long that phase lasts")
+	flags.IntVar(&options.Repeats, "repeats", 3, "how often to take each short measurement")
+	flags.DurationVar(&options.Patience, "patience", 5*time.Minute, "how long to wait for any one thing")
+	flags.StringSliceVar(&options.Phases, "phases", standin.Phases(), "what to measure")
+	flags.StringArrayVar(&options.Cores, "cores", nil, "a list such as 0-7, once for each replica, to pin it with taskset")
+	flags.StringVar(&options.Program, "program", "", "the build that the replicas run (default: this one)")
+	flags.Uint64Var(&options.Seed, "seed", 1, "what the plan and the traffic are drawn from")
+	requireFlags(cmd, "out")
+	return cmd
+}
