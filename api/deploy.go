@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/guess"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/upload"
 )
@@ -98,12 +99,12 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 		}
 	}
 	try := func(sizes []Sizes, earnest bool) (Saved, error) {
-		return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Added: sizes[0].Added, Further: sizes[1:], Earnest: earnest})
+		return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Added: sizes[0].Added, Guess: sizes[0].Guess, Further: sizes[1:], Earnest: earnest})
 	}
 	// What one replica lacks is only a guess at what a cluster lacks. It will do to let an upload begin.
 	guessed, err := try(sizes, false)
 	switch {
-	case err == nil && (earnest || len(guessed.Bases) == 0), KindOf(err) == Unavailable, KindOf(err) == Forbidden:
+	case err == nil && earnest, KindOf(err) == Unavailable, KindOf(err) == Forbidden:
 		return guessed, err
 	case KindOf(err) == OverQuota:
 		least := slices.Clone(sizes)
@@ -120,8 +121,37 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 			}
 		}
 	}
-	measured, err := try(sizes, earnest)
-	return measured, err
+	if earnest {
+		return try(sizes, true)
+	}
+	sampled := slices.Clone(sizes)
+	for i, artifact := range distinct {
+		sampled[i].Guess = c.guess(ctx, artifact, sizes[i].Added)
+	}
+	// A ground of release 2.0 refuses the guesses.
+	if measured, err := try(sampled, false); KindOf(err) != Invalid {
+		return measured, err
+	}
+	return try(sizes, false)
+}
+
+// guess samples an artifact as the ground does a saved one, against the nearest of some bases.
+// What cannot be guessed is left zero, which only makes the forecast cautious.
+func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added map[string]int64) (guessed Guess) {
+	guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
+	var nearest string
+	for _, base := range slices.Sorted(maps.Keys(added)) {
+		if added[base] > 0 && (nearest == "" || added[base] < added[nearest]) {
+			nearest = base
+		}
+	}
+	if nearest != "" && c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+		guessed.Upgrade, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, nearest)
+		return uploadError(err)
+	}) == nil {
+		guessed.Changed = added[nearest]
+	}
+	return guessed
 }
 
 // added counts the bytes of an artifact that a release lacks.

@@ -174,6 +174,8 @@ type Trial struct {
 	// Added gives, for each of the Bases that an earlier answer named, the bytes that
 	// it lacks. For any other, Missing stands in.
 	Added map[string]int64 `json:"added,omitempty"`
+	// Guess is what samples of that release showed. Without it, the forecast counts every chunk that changed.
+	Guess Guess `json:"guess,omitzero"`
 	// Further does the same for the submission's other releases.
 	Further []Sizes `json:"further,omitempty"`
 	// Stored says that no upload will follow, so the ground must have a deploy's release already.
@@ -182,12 +184,22 @@ type Trial struct {
 	Earnest bool `json:"earnest,omitempty"`
 }
 
-// Sizes are a Trial's Size, Missing and Added for one release.
+// Guess is about how many bytes a release's patches would take.
+type Guess struct {
+	// Install is for a cluster that has nothing of the app.
+	Install int64 `json:"install,omitempty"`
+	// Upgrade is from a base that lacks Changed bytes of the release. Other bases are taken in proportion.
+	Upgrade int64 `json:"upgrade,omitempty"`
+	Changed int64 `json:"changed,omitempty"`
+}
+
+// Sizes are a Trial's Size, Missing, Added and Guess for one release.
 type Sizes struct {
 	Release digest.Sum       `json:"release"`
 	Size    int64            `json:"size"`
 	Missing int64            `json:"missing"`
 	Added   map[string]int64 `json:"added,omitempty"`
+	Guess   Guess            `json:"guess,omitzero"`
 }
 
 // Saved is the answer to a submission, or to a trial.

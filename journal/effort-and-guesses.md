@@ -36,3 +36,14 @@ Alone, a window in a table of addresses matches nothing, so 375 kB of kubectl lo
 say where it lies. With that, kubectl has none and uv 960 kB. Nine constants were fitted to the corpus, so the held-out pairs are the honest figure.
 
 Compressed containers are not opened, and are taken at a fixed share. That is right only by luck. The app's latest patches correct what is left.
+
+## A dry run takes the same sample
+
+**Problem.** A dry run uploads nothing, so it had only the length of the changed chunks, scaled by the app's earlier patches. A new file that replaced one as
+large was forecast at a hundredth of its bytes. An earlier fix had counted growth in full, which covered only files that were added.
+
+No rule on lengths can tell the two apart: an edit in every chunk and a new file change the same chunks. Counting them all is safe, but overstates by up to 20,000 times.
+The guess reads only 256 places of the target, 2 kB each, so the client now takes those and the ground looks for them in the base. The answer is the saved deploy's, to the byte.
+Uploading the sampled chunks whole would have been simpler, at 16 MB or more. A trial with no sample counts every changed chunk, and the scaling by lengths is gone.
+
+Repeated answers would reveal a base's bytes, so the route admits only those who could have an app print that release anyway.

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"lodestar/api"
@@ -65,4 +66,35 @@ func TestOneReplicaThatIsShortOfDiskRefusesNoDeploy(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.run("deploy --cluster moon -f "+sealedApp(t, 1000), 0)
+}
+
+func TestADryRunTellsAnEditFromAFileThatReplacesOneAsLarge(t *testing.T) {
+	t.Parallel()
+	const size = 200_000
+	s, app := newStation(t), sealedApp(t, size)
+	model := filepath.Join(filepath.Dir(app), "files", "model.enc")
+	s.run("deploy --cluster moon -f "+app, 0)
+	// The first install has not left, and counts too.
+	var first int64
+	eventually(t, "the first patch is made", func() bool {
+		forecast := must(s.client().Explain(t.Context(), api.Query{App: "sealed"}))[0].Forecast
+		first = forecast.Bytes
+		return !forecast.Estimated
+	})
+	forecast := func(data []byte) int64 {
+		write(t, model, string(data))
+		saved, _ := s.saved("deploy --dry-run --cluster moon -f " + app)
+		return saved.Clusters[0].Forecast.Bytes - first
+	}
+	data := must(os.ReadFile(model))
+	for at := 0; at < size; at += 10_000 {
+		data[at]++
+	}
+	if got := forecast(data); got > size/10 {
+		t.Errorf("an edit in every chunk is forecast as %d bytes", got)
+	}
+	slices.Reverse(data)
+	if got := forecast(data); got < size*9/10 {
+		t.Errorf("a new file is forecast as %d bytes", got)
+	}
 }

@@ -37,6 +37,12 @@ func TestNamingAnotherAppsReleaseIsNotEnoughToDeployIt(t *testing.T) {
 		t.Fatalf("the release was read: %v", err)
 	}
 
+	// So would enough guesses against it.
+	guess := "/v1/uploads/guess?base=" + named.Release.String()
+	if hers, admins := ada.send(s.browser(), http.MethodPost, guess, ""), s.send(s.browser(), http.MethodPost, guess, ""); !strings.HasPrefix(hers, "403") || !strings.HasPrefix(admins, "400") {
+		t.Fatalf("she was answered %s, and an admin %s", hers, admins)
+	}
+
 	// One who has the files may deploy them, and so may whoever shares an app with her.
 	same := tinyDeploy(t, client, "nav-maps", "wages", "mars")
 	same.App = "nav-more"

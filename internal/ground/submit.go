@@ -134,7 +134,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				done(api.Saved{}, refusal)
 			}
 		}
-		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added}}, trial.Further...)
+		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added, Guess: trial.Guess}}, trial.Further...)
 		measure := func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
 			if submit.Refused == nil && !slices.Contains(foreign, id) && g.config.Depot.Has(id) {
 				g.measure(submit, id, done)
@@ -177,7 +177,13 @@ func asTold(told api.Sizes, bases []digest.Sum) (measured depot.Measured, guesse
 				guessed = append(guessed, base.String())
 			}
 		}
-		measured.Added = append(measured.Added, min(max(added, 0), measured.Size))
+		added, bytes := min(max(added, 0), measured.Size), told.Guess.Install
+		if !base.IsZero() {
+			if bytes = 0; known && told.Guess.Changed > 0 {
+				bytes = depot.Work{Changed: told.Guess.Changed, Guess: told.Guess.Upgrade}.Scaled(added)
+			}
+		}
+		measured.Added, measured.Guesses = append(measured.Added, added), append(measured.Guesses, min(max(bytes, 0), release.MaxSize))
 	}
 	return measured, guessed
 }

@@ -15,15 +15,26 @@ func (g *Ground) foreign(caller api.Caller, submit ledger.Submit, done func([]di
 		done(nil)
 		return
 	}
-	releases := submit.Submission.AllReleases()
-	for _, app := range g.ledger.Apps() {
-		if caller.May(api.Deployer, app.Name, "") {
-			for kept := range app.EachRelease {
-				releases = slices.DeleteFunc(releases, func(id digest.Sum) bool { return id == kept })
-			}
-		}
-	}
+	releases := slices.DeleteFunc(submit.Submission.AllReleases(), func(id digest.Sum) bool { return g.MayRead(caller, id) })
 	g.loop.Go(func() {
 		releases = slices.DeleteFunc(releases, func(id digest.Sum) bool { return g.config.Uploaded(caller.Name, id) })
 	}, func() { done(releases) })
+}
+
+// MayRead reports whether a caller could have an app print a release, whoever uploaded it.
+func (g *Ground) MayRead(caller api.Caller, id digest.Sum) bool {
+	if caller.MayAll(api.Deployer, "") {
+		return true
+	}
+	for _, app := range g.ledger.Apps() {
+		if !caller.May(api.Deployer, app.Name, "") {
+			continue
+		}
+		for kept := range app.EachRelease {
+			if kept == id {
+				return true
+			}
+		}
+	}
+	return false
 }

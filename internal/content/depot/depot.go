@@ -120,6 +120,11 @@ type Work struct {
 	Changed, Guess int64
 }
 
+// Scaled is the guess for a base that lacks added bytes, given that of a nearer one.
+func (w Work) Scaled(added int64) int64 {
+	return min(int64(float64(w.Guess)*float64(added)/float64(w.Changed)), w.Guess+max(0, added-w.Changed))
+}
+
 // Room is a disk's, in bytes.
 type Room struct{ Free, Size int64 }
 

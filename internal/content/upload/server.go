@@ -4,6 +4,8 @@
 //	POST /missing        a manifest; answers the positions of the chunks lacking
 //	POST /begin          the same, and pins the chunks present until the commit
 //	POST /added?base=ID  a manifest; answers the bytes of its chunks that a release lacks
+//	POST /lacked?base=ID the same; answers their positions
+//	POST /guess?base=ID  a manifest and a sample of those chunks; answers about how large the patch would be
 //	POST /{id}/chunks    for each chunk, its position (4 bytes) and its bytes
 //	POST /{id}/commit    makes the release durable
 //
@@ -62,6 +64,8 @@ func NewServer(chunks *store.Store, commit func(*release.Manifest) error, abando
 	mux.HandleFunc("POST /missing", func(w http.ResponseWriter, r *http.Request) { s.serveMissing(w, r, false) })
 	mux.HandleFunc("POST /begin", func(w http.ResponseWriter, r *http.Request) { s.serveMissing(w, r, true) })
 	mux.HandleFunc("POST /added", s.serveAdded)
+	mux.HandleFunc("POST /lacked", s.serveLacked)
+	mux.HandleFunc("POST "+GuessPath, s.serveGuess)
 	mux.HandleFunc("POST /{id}/chunks", s.withSession(s.receive))
 	mux.HandleFunc("POST /{id}/commit", s.withSession(s.finish))
 	return s

@@ -105,7 +105,7 @@ func New(config Config) *Server {
 	s.addFiles()
 	s.addParts()
 	s.addAlerts()
-	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.notingManifests(config.Uploads))))
+	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(config.Uploads)))))
 
 	outer := http.NewServeMux()
 	outer.Handle("/v1/", s.guard(s.withParts(routes), s.authenticate))

@@ -76,7 +76,7 @@ func TestNoForecastIsInThePast(t *testing.T) {
 }
 
 func TestASmallEarlierPatchDoesNotShrinkALargeChange(t *testing.T) {
-	// A dry run has no sample of the release.
+	// A trial may have no sample of the release.
 	for _, guesses := range [][]int64{nil, {500}} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a"))
@@ -119,13 +119,16 @@ func TestARollbackToWhatHasServedCountsOneWholeTrial(t *testing.T) {
 	}
 }
 
-func TestADryRunCountsGrowthInFullAfterEditsAsLarge(t *testing.T) {
-	d := lt.New()
-	d.Submit(lt.Deploy(1, "a"))
-	d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 100, 80)
-	submit := ledger.Submit{Submission: lt.Deploy(3, "a"), Measure: ledger.Measure{Size: 180, Bases: []digest.Sum{lt.Release(2)}, Added: []int64{80}}}
-	draft, _ := d.Draft(lt.Admin, submit, d.Now.Unix())
-	if got := view(d, lt.Admin).Quote(lt.App, draft).Clusters[0].Forecast.Bytes; got != 80 {
-		t.Errorf("a new file of 80 bytes is forecast as %d", got)
+func TestWithNoSampleEveryChangedChunkCounts(t *testing.T) {
+	// The new file replaces one as large, or is added.
+	for _, size := range []int64{100, 180} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 100, 80)
+		submit := ledger.Submit{Submission: lt.Deploy(3, "a"), Measure: ledger.Measure{Size: size, Bases: []digest.Sum{lt.Release(2)}, Added: []int64{80}}}
+		draft, _ := d.Draft(lt.Admin, submit, d.Now.Unix())
+		if got := view(d, lt.Admin).Quote(lt.App, draft).Clusters[0].Forecast.Bytes; got != 80 {
+			t.Errorf("a new file of 80 bytes is forecast as %d", got)
+		}
 	}
 }

@@ -71,45 +71,27 @@ func (v View) needsBytes(pair *ledger.Pair) bool {
 	return false
 }
 
-// patchSize goes by a sample of the release or, for one that is not here, by the chunks that it adds.
+// patchSize goes by a sample of the release. With none it counts every chunk that changed, since
+// nothing else tells an edited file from a new one that took its place.
 func (v View) patchSize(pair *ledger.Pair, holding ledger.Holding) int64 {
-	measure := func(upgrade ledger.Upgrade) int64 { return upgrade.Guess }
-	bytes := holding.Guess
-	if bytes == 0 {
-		bytes, measure = holding.Added, func(upgrade ledger.Upgrade) int64 { return upgrade.Added }
+	if holding.Guess == 0 {
+		return holding.Added
+	} else if len(pair.Holdings) == 1 {
+		return holding.Guess
 	}
-	if len(pair.Holdings) == 1 {
-		return bytes
-	}
-	// The app's latest patches show how far off that is, but only for changes of about their own size.
-	// That a line's edit shrank a hundredfold says nothing of a new file.
+	// The app's latest patches show how far off a sample is, but only for changes of about their own size.
 	var logs, count float64
 	var covered int64
 	for _, upgrade := range v.Ledger.App(pair.App).Upgrades {
-		if size, known := v.Planner.PatchSize(upgrade.Base, upgrade.Target); known && !upgrade.Base.IsZero() && measure(upgrade) > 0 {
-			weight := math.Sqrt(float64(measure(upgrade)))
-			logs, count = logs+weight*math.Log(float64(max(1, min(size, upgrade.Added)))/float64(measure(upgrade))), count+weight
-			covered = min(bytes, max(covered, 2*measure(upgrade)))
+		if size, known := v.Planner.PatchSize(upgrade.Base, upgrade.Target); known && !upgrade.Base.IsZero() && upgrade.Guess > 0 {
+			weight := math.Sqrt(float64(upgrade.Guess))
+			logs, count = logs+weight*math.Log(float64(max(1, min(size, upgrade.Added)))/float64(upgrade.Guess)), count+weight
+			covered = min(holding.Guess, max(covered, 2*upgrade.Guess))
 		}
 	}
-	ratio := math.Exp(logs / max(count, 1))
-	if holding.Guess != 0 {
-		// The sample was of this release, and the earlier patches may have been of other files.
-		ratio = max(ratio, 0.5)
-	} else {
-		// With no sample, what the release has grown by may be a new file, which no patch shrinks.
-		covered = min(covered, max(0, bytes-growth(pair, holding)))
-	}
-	return bytes - covered + int64(math.Round(float64(covered)*ratio))
-}
-
-// growth is how much larger a release is than the one that the cluster is to have before it.
-func growth(pair *ledger.Pair, holding ledger.Holding) int64 {
-	at := slices.Index(pair.Holdings, holding)
-	if at < 1 {
-		return 0
-	}
-	return max(0, holding.Size-pair.Holdings[at-1].Size)
+	// The sample was of this release, and the earlier patches may have been of other files.
+	ratio := max(math.Exp(logs/max(count, 1)), 0.5)
+	return holding.Guess - covered + int64(math.Round(float64(covered)*ratio))
 }
 
 // intentArrival is when a step's intent should have reached, or should reach,

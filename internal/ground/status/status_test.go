@@ -56,8 +56,10 @@ func (s sky) PatchSize(base, target digest.Sum) (int64, bool) {
 func TestAGuessFollowsTheAppsEarlierPatches(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
-	d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 100, 80)
-	submit := ledger.Submit{Submission: lt.Deploy(3, "a", "b"), Measure: ledger.Measure{Size: 100, Bases: []digest.Sum{lt.Release(2)}, Added: []int64{40}}}
+	d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{
+		Submission: lt.Deploy(2, "a"), Measure: ledger.Measure{Size: 100, Bases: []digest.Sum{lt.Release(1)}, Added: []int64{80}, Guesses: []int64{32}},
+	}})
+	submit := ledger.Submit{Submission: lt.Deploy(3, "a", "b"), Measure: ledger.Measure{Size: 100, Bases: []digest.Sum{lt.Release(2)}, Added: []int64{40}, Guesses: []int64{16}}}
 	draft, _ := d.Draft(lt.Admin, submit, d.Now.Unix())
 	quote := view(d, lt.Admin).Quote(lt.App, draft).Clusters
 	if upgrade, install := quote[0].Forecast, quote[1].Forecast; upgrade.Bytes != 10 || install.Bytes != 100 || !upgrade.Estimated {

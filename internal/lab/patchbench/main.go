@@ -2,6 +2,7 @@
 //
 //	go run ./internal/lab/patchbench -lodestar ./lodestar PAIRS
 //	go run ./internal/lab/patchbench -lodestar ./lodestar -generate binary:4GB:0.01,tree:50MB:0.001
+//	go run ./internal/lab/patchbench -efforts best,fast,raw 'PAIRS/*'
 //
 // Each directory in PAIRS holds two releases, 1.tar and 2.tar. It prints Markdown tables.
 package main
@@ -53,6 +54,9 @@ func main() {
 	// Shortens a run. Off because a size means little without the others'; use it to compare two builds. Its gain
 	// was not measured; see journal/measurements.md.
 	alone := flag.Bool("alone", false, "leave out the other tools")
+	chosen := flag.String("efforts", "", "time these efforts in this process, such as best,raw, on the pairs that a pattern matches")
+	install := flag.Bool("install", false, "with -efforts, time first installs")
+	profile := flag.String("cpu-profile", "", "with -efforts, write a CPU profile to this file")
 	flag.Parse()
 	if (*generate == "") != (flag.NArg() == 1) {
 		flag.Usage()
@@ -64,7 +68,9 @@ func main() {
 		if *alone {
 			rivals = nil
 		}
-		if *generate != "" {
+		if *chosen != "" {
+			err = profiled(*profile, func() error { return efforts(flag.Arg(0), strings.Split(*chosen, ","), *install) })
+		} else if *generate != "" {
 			err = b.generated(strings.Split(*generate, ","))
 		} else {
 			err = b.pairs(flag.Arg(0))

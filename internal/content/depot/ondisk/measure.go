@@ -52,7 +52,7 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 		case m.Added[i] == 0:
 			m.Guesses[i] = guess.Least
 		default:
-			m.Guesses[i] = min(int64(float64(upgrade)*float64(m.Added[i])/float64(m.Added[nearest])), upgrade+m.Added[i]-m.Added[nearest])
+			m.Guesses[i] = depot.Work{Changed: m.Added[nearest], Guess: upgrade}.Scaled(m.Added[i])
 		}
 	}
 	m.Dearest = costsOf(dearest)

@@ -37,8 +37,15 @@ const Least = 100
 
 // Patch guesses the length of the patch from base, which may be nil, to target, and which files cost the most.
 func Patch(ctx context.Context, target, base *release.Manifest, source release.Source) (bytes int64, dearest []patch.Cost, err error) {
-	s := newSurvey(target, base, source)
-	if err := offheap.Guard(func() error { return s.run(ctx) }); err != nil {
+	s := surveyAgainst(target, base, source)
+	if err := s.sample(); err != nil {
+		return 0, nil, err
+	}
+	return s.guess(ctx)
+}
+
+func (s *survey) guess(ctx context.Context) (bytes int64, dearest []patch.Cost, err error) {
+	if err := offheap.Guard(func() error { return s.compare(ctx) }); err != nil {
 		return 0, nil, err
 	}
 	bytes = Least + perFile*int64(s.changedFiles)

@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/patch/patchtest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
+	"lodestar/internal/protocol/wire"
 )
 
 func read(t *testing.T, chunks release.Sink, files map[string][]byte) *release.Manifest {
@@ -52,6 +53,9 @@ func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
 			var made bytes.Buffer
 			_, makeErr := patch.Make(t.Context(), &made, target, chunks, patch.MakeOptions{Base: base, Effort: patch.Fast})
 			patchtest.Must(t, err, makeErr)
+			if remote := guessRemotely(t, target, base, chunks); remote != guessed {
+				t.Errorf("guessed %d, and %d from a sample", guessed, remote)
+			}
 			const slack = 100
 			if size := int64(made.Len()); guessed > 2*size+slack || guessed < size/2 {
 				t.Errorf("guessed %d for %d", guessed, size)
@@ -71,4 +75,19 @@ func TestNothingChangedAndNothingThere(t *testing.T) {
 			t.Errorf("guessed %d, %v, %v", guessed, dearest, err)
 		}
 	}
+}
+
+func guessRemotely(t *testing.T, target, base *release.Manifest, chunks release.Source) int64 {
+	t.Helper()
+	var lacked []uint32
+	for position, chunk := range target.Chunks() {
+		if base == nil || !slices.Contains(base.Chunks(), chunk) {
+			lacked = append(lacked, uint32(position))
+		}
+	}
+	taken, err := guess.Take(target, lacked, chunks)
+	sample, decodeErr := wire.Decode[guess.Sample](wire.Encode(taken))
+	guessed, guessErr := sample.Patch(t.Context(), target, base, chunks)
+	patchtest.Must(t, err, decodeErr, guessErr)
+	return guessed
 }

@@ -53,12 +53,10 @@ type change struct {
 }
 
 // changesOf lists each chunk of m that other lacks, once.
-func changesOf(m, other *release.Manifest) (changes []change, bytes int64) {
+func changesOf(m *release.Manifest, other []release.Chunk) (changes []change, bytes int64) {
 	seen := map[release.Chunk]bool{}
-	if other != nil {
-		for _, chunk := range other.Chunks() {
-			seen[chunk] = true
-		}
+	for _, chunk := range other {
+		seen[chunk] = true
 	}
 	for _, entry := range m.Entries() {
 		c := change{Entry: entry}
@@ -74,12 +72,20 @@ func changesOf(m, other *release.Manifest) (changes []change, bytes int64) {
 	return changes, bytes
 }
 
-func newSurvey(target, base *release.Manifest, source release.Source) *survey {
-	added, bytes := changesOf(target, base)
-	s := &survey{source: source, added: added, changedFiles: len(added)}
-	if s.stride = max(float64(bytes)/places, min(float64(bytes), windowsPerPlace*windowSize)); base != nil {
-		s.gone, _ = changesOf(base, target)
+// newSurvey is of a target against the chunks that a base has.
+func newSurvey(target *release.Manifest, has []release.Chunk, source release.Source) *survey {
+	added, bytes := changesOf(target, has)
+	stride := max(float64(bytes)/places, min(float64(bytes), windowsPerPlace*windowSize))
+	return &survey{source: source, added: added, changedFiles: len(added), stride: stride}
+}
+
+// surveyAgainst takes a base that may be nil.
+func surveyAgainst(target, base *release.Manifest, source release.Source) *survey {
+	if base == nil {
+		return newSurvey(target, nil, source)
 	}
+	s := newSurvey(target, base.Chunks(), source)
+	s.gone, _ = changesOf(base, target.Chunks())
 	return s
 }
 
@@ -113,10 +119,8 @@ func (s *survey) sample() error {
 	return group.Wait()
 }
 
-func (s *survey) run(ctx context.Context) error {
-	if err := s.sample(); err != nil {
-		return err
-	}
+// compare looks for the places in the chunks that are gone.
+func (s *survey) compare(ctx context.Context) error {
 	s.pair()
 	var gone []release.Chunk
 	for _, c := range s.gone {
