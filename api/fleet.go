@@ -51,6 +51,19 @@ type Cluster struct {
 	Reach *time.Time `json:"reach"`
 }
 
+// Troubled is true if the cluster's latest report shows something amiss with the cluster itself.
+func (c Cluster) Troubled() bool {
+	return c.MachinesDown+c.ControllersDown+len(c.Problems)+len(c.Doubts) > 0 || c.Recovering || c.Hold != ""
+}
+
+// Silent is true if its report is overdue, or it has never made one.
+func (c Cluster) Silent() bool { return c.Observed == nil || c.Observed.Overdue }
+
+// Rank is like a Tally's, by what the cluster says of itself.
+func (c Cluster) Rank() int {
+	return rank(c.Troubled() || c.Observed != nil && c.Observed.Overdue, c.Pending > 0 || c.Observed == nil)
+}
+
 // DataDoubt is why a stateful replica does not start on a machine.
 type DataDoubt struct {
 	App     string `json:"app"`

@@ -195,6 +195,9 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return nil, strayError{fmt.Errorf("%w (LODESTAR_CACERT names the fleet's certificate authority)", err)}
 	}
+	if isOtherPort(err) {
+		return nil, strayError{fmt.Errorf("%w; %s", err, PortHint)}
+	}
 	if err != nil {
 		return nil, Errorf(Unavailable, "%v", err)
 	}
@@ -224,6 +227,15 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 		return nil, strayError{&refusal}
 	}
 	return nil, &refusal
+}
+
+// PortHint is for someone who may have given the wrong port.
+const PortHint = "operators use the last of a ground replica's four ports, which is 7403 by default"
+
+// isOtherPort knows a node's port for monitoring, which has no TLS, and those within its site, which want a certificate.
+func isOtherPort(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return errors.Is(err, http.ErrSchemeMismatch) || ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate required")
 }
 
 // inflate undoes gzip. No JSON or event begins as gzip does, so those are known

@@ -26,9 +26,7 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	err = c.Watch(ctx, query, func(update Update) error {
 		replaceRows(rows, update.Rows)
 		if update.Whole { // a cluster that is retired, or no longer selected, will never show it
-			rows = slices.DeleteFunc(rows, func(r Status) bool {
-				return !slices.ContainsFunc(update.Rows, func(now Status) bool { return now.Cluster == r.Cluster })
-			})
+			rows = slices.DeleteFunc(rows, func(r Status) bool { return indexOf(update.Rows, r.Cluster) < 0 })
 		}
 		if len(rows) == 0 {
 			return Errorf(NotFound, "none of the clusters that awaited generation %d of %s is left", wanted.Generation, query.App)
@@ -101,9 +99,17 @@ func (g Generation) noteUndoing(wanted Generation, undone map[string]uint64) {
 	}
 }
 
+// indexOf finds a cluster among one app's rows, which are in order of cluster, or gives -1.
+func indexOf(rows []Status, cluster string) int {
+	if at, found := slices.BinarySearchFunc(rows, cluster, func(r Status, name string) int { return strings.Compare(r.Cluster, name) }); found {
+		return at
+	}
+	return -1
+}
+
 func replaceRows(rows, newer []Status) {
 	for _, row := range newer {
-		if at := slices.IndexFunc(rows, func(r Status) bool { return r.Cluster == row.Cluster }); at >= 0 {
+		if at := indexOf(rows, row.Cluster); at >= 0 {
 			rows[at] = row
 		}
 	}
@@ -171,7 +177,7 @@ func awaited(rows []Status, query Query, wanted Generation) ([]Status, error) {
 	})
 	for _, cluster := range query.Targets.Clusters {
 		cluster = strings.TrimSpace(cluster)
-		if !slices.ContainsFunc(rows, func(r Status) bool { return r.Cluster == cluster }) {
+		if indexOf(rows, cluster) < 0 {
 			return nil, Errorf(NotFound, "neither generation %d of %s nor a newer one was sent to %s", wanted.Generation, query.App, cluster)
 		}
 	}
@@ -196,7 +202,7 @@ func failures(app string, wanted Generation, rows []Status) error {
 		}
 	}
 	if len(failed) > 0 {
-		return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, strings.Join(failed, ", "), app)
+		return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, Names(failed, ", "), app)
 	}
 	if at := slices.IndexFunc(rows, func(row Status) bool { return row.stranded(wanted.Generation) }); at >= 0 {
 		return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, rows[at].Cluster, rows[at].Pending)

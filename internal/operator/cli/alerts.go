@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,17 +20,23 @@ func newAlerts(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return term.print(alerts, func(w io.Writer) { printAlerts(w, alerts) })
+		return term.print(alerts, func(w io.Writer) { printAlerts(term, w, alerts) })
 	})
 }
 
-func printAlerts(w io.Writer, alerts []api.Alert) {
+func printAlerts(term *terminal, w io.Writer, alerts []api.Alert) {
 	if len(alerts) == 0 {
 		fmt.Fprintln(w, "Nothing in the latest reports needs a person.")
 		return
 	}
+	shown, rest := alerts, func() {}
+	if term.isLong(len(alerts)) {
+		shown = firstOfEachKind(w, alerts)
+		rest = func() { term.leftOut(len(alerts)-len(shown), "alerts") }
+	}
+	defer rest()
 	var rows []annotated
-	for _, alert := range alerts {
+	for _, alert := range shown {
 		row := annotated{cells: []any{alert.Subject, alert.Kind, stamp(alert.Since), optionalStamp(alert.Reported)}, notes: []string{alert.Message}}
 		if alert.Cause != "" && alert.Cause != alert.Subject {
 			row.notes = append(row.notes, "perhaps because of "+alert.Cause)
@@ -37,4 +44,25 @@ func printAlerts(w io.Writer, alerts []api.Alert) {
 		rows = append(rows, row)
 	}
 	printAnnotated(w, []any{"SUBJECT", "KIND", "SINCE", "REPORTED"}, 1, rows)
+}
+
+// firstOfEachKind prints how many there are of each kind, so that a flood of one hides no other.
+func firstOfEachKind(w io.Writer, alerts []api.Alert) (shown []api.Alert) {
+	const each = 3
+	var kinds []api.AlertKind
+	counts := map[api.AlertKind]int{}
+	for _, alert := range alerts {
+		if counts[alert.Kind]++; counts[alert.Kind] == 1 {
+			kinds = append(kinds, alert.Kind)
+		}
+		if counts[alert.Kind] <= each {
+			shown = append(shown, alert)
+		}
+	}
+	var texts []string
+	for _, kind := range kinds {
+		texts = append(texts, fmt.Sprint(counts[kind], " ", kind))
+	}
+	printWrapped(w, "", fmt.Sprintf("%d alerts: %s.", len(alerts), strings.Join(texts, ", ")))
+	return shown
 }

@@ -111,7 +111,7 @@ func (a *applier) run(ctx context.Context) error {
 		return err
 	}
 	if taken := set.Taken; taken.App != "" && set.Resembles == "" {
-		fmt.Fprintf(a.term.err, "%s on %s leaves the set %q, which no longer prunes it.\n", taken.App, strings.Join(taken.Clusters, ","), taken.Set)
+		fmt.Fprintf(a.term.err, "%s on %s leaves the set %q, which no longer prunes it.\n", taken.App, a.term.names(taken.Clusters), taken.Set)
 	}
 	if set.Resembles != "" {
 		fmt.Fprintf(a.term.err, "These files begin a set of their own. If they are those of an earlier one, add --set %q, or what that has dropped is never pruned.\n", set.Resembles)
@@ -273,7 +273,7 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (applied, error) {
 	if at := slices.IndexFunc(c.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnFailedElsewhere }); at >= 0 && !a.again {
 		return applied{}, api.Errorf(api.Conflict, "%s, so it is not sent to %s; deploy it there until it succeeds, or give --again",
-			c.Warnings[at].Message, strings.Join(c.Warnings[at].Clusters, ","))
+			c.Warnings[at].Message, a.term.names(c.Warnings[at].Clusters))
 	}
 	for len(c.Differing) > 0 {
 		deploy := api.DeployOf(c.file.AppFile)
@@ -326,7 +326,7 @@ func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, re
 			return false
 		}
 		if !a.prune {
-			fmt.Fprintf(a.term.err, "No file puts %s on %s any more; --prune removes it.\n", app, strings.Join(clusters, ","))
+			fmt.Fprintf(a.term.err, "No file puts %s on %s any more; --prune removes it.\n", app, a.term.names(clusters))
 			return false
 		}
 		removal := api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority}
@@ -368,11 +368,11 @@ func (a *applier) print(w io.Writer, results []applied) {
 	for _, result := range results {
 		if count[result.Action]++; result.Action != actionUnchanged {
 			fmt.Fprintf(w, "%s, generation %d:\n", result.App, result.Generation)
-			printTargets(w, api.Saved{App: result.App, Clusters: result.Clusters, Warnings: result.Warnings})
+			printTargets(a.term, w, api.Saved{App: result.App, Clusters: result.Clusters, Warnings: result.Warnings})
 			fmt.Fprintln(w)
 		} else if len(result.Warnings) > 0 {
 			fmt.Fprintf(w, "%s is unchanged.\n", result.App)
-			printWarnings(w, result.Warnings)
+			printWarnings(a.term, w, result.Warnings)
 		}
 	}
 	summary := "%d saved, %d removed, %d unchanged.\n"

@@ -3,7 +3,6 @@ package cli
 import (
 	"io"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,13 +30,13 @@ func newAudit(term *terminal) *cobra.Command {
 			}
 			entries, page.From = append(entries, found.Entries...), found.Next
 			if found.Next == 0 || (limit > 0 && len(entries) >= limit) {
-				return term.print(entries, func(w io.Writer) { printAudit(w, entries) })
+				return term.print(entries, func(w io.Writer) { printAudit(term, w, entries) })
 			}
 		}
 	})
 }
 
-func printAudit(w io.Writer, entries []api.AuditEntry) {
+func printAudit(term *terminal, w io.Writer, entries []api.AuditEntry) {
 	out := newTable(w, "TIME", "BY", "ACTION", "APP", "GENERATION", "CLUSTERS", "DETAIL")
 	for _, entry := range entries {
 		generation, detail := "", entry.Detail
@@ -49,7 +48,7 @@ func printAudit(w io.Writer, entries []api.AuditEntry) {
 		} else if entry.Message != "" {
 			detail += ": " + entry.Message
 		}
-		out.row(stamp(entry.Time), entry.By, entry.Action, entry.App, generation, strings.Join(entry.Clusters, ","), detail)
+		out.row(stamp(entry.Time), entry.By, entry.Action, entry.App, generation, term.names(entry.Clusters), detail)
 	}
 	out.end()
 }

@@ -23,8 +23,13 @@ func newClusters(term *terminal) *cobra.Command {
 			return err
 		}
 		return term.print(clusters, func(w io.Writer) {
+			if term.isLong(len(clusters)) {
+				printFleetTotals(w, clusters)
+			}
+			shown, rest := cut(term, clusters, "clusters", func(a, b api.Cluster) int { return a.Rank() - b.Rank() })
+			defer rest()
 			out := newTable(w, "CLUSTER", "MACHINES UP", "APPS", "PENDING", "QUOTA USED", "AS OF", "NEXT REACH", "VERSION", "ARCH", "LABELS", "NOTE")
-			for _, c := range clusters {
+			for _, c := range shown {
 				up := fmt.Sprintf("?/%d", c.Machines)
 				if c.Observed != nil {
 					up = fmt.Sprintf("%d/%d", c.Machines-c.MachinesDown-c.MachinesRetired, c.Machines)
@@ -34,6 +39,20 @@ func newClusters(term *terminal) *cobra.Command {
 			out.end()
 		})
 	})
+}
+
+func printFleetTotals(w io.Writer, clusters []api.Cluster) {
+	var troubled, silent, machines, down int
+	for _, c := range clusters {
+		if c.Troubled() {
+			troubled++
+		}
+		if c.Silent() {
+			silent++
+		}
+		machines, down = machines+c.Machines, down+c.MachinesDown
+	}
+	fmt.Fprintf(w, "%d clusters: %d report trouble, and %d are overdue or have never reported. %d of %d machines are down.\n", len(clusters), troubled, silent, down, machines)
 }
 
 func clusterNote(c api.Cluster) string {

@@ -28,12 +28,16 @@ type credentials struct {
 func operatorCommand(command *cobra.Command, run func(cmd *cobra.Command, client *api.Client, args []string) error) *cobra.Command {
 	bindConnection(command)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
-		client, err := dial(cmd)
+		used, err := resolveCredentials(cmd)
+		if err != nil {
+			return err
+		}
+		client, err := used.client()
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		return run(cmd, client, args)
+		return explainAccess(cmd, used, run(cmd, client, args))
 	}
 	return command
 }

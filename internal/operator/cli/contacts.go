@@ -132,9 +132,11 @@ func printAmendment(term *terminal, amendment api.Amendment) error {
 		for _, change := range amendment.Changes {
 			fmt.Fprintln(w, plain(change))
 		}
-		for _, warning := range amendment.Warnings {
+		shown, rest := cut(term, amendment.Warnings, "warnings", nil)
+		for _, warning := range shown {
 			fmt.Fprintln(w, "Warning:", plain(warning))
 		}
+		rest()
 		switch {
 		case amendment.Applied:
 			fmt.Fprintln(w, "Saved.")

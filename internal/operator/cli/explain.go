@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -18,6 +19,10 @@ func newExplain(term *terminal) *cobra.Command {
 	bindTargets(command, &query.Targets)
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		query.App = args[0]
+		left, err := narrowToLast(cmd.Context(), term, client, &query)
+		if err != nil {
+			return err
+		}
 		journeys, err := client.Explain(cmd.Context(), query)
 		if err != nil {
 			return err
@@ -29,8 +34,30 @@ func newExplain(term *terminal) *cobra.Command {
 				}
 				printJourney(w, journey)
 			}
+			if left > 0 {
+				term.leftOut(left, "clusters")
+			}
 		})
 	})
+}
+
+// narrowToLast keeps, of very many clusters, the few that will be last, and counts the others.
+func narrowToLast(ctx context.Context, term *terminal, client *api.Client, query *api.Query) (left int, err error) {
+	const explained = 5
+	if term.format != formatText {
+		return 0, nil
+	}
+	rows, err := client.Status(ctx, *query)
+	if err != nil || !term.isLong(len(rows)) {
+		return 0, err
+	}
+	shown, _ := cutRows(term, rows)
+	fmt.Fprintln(term.out)
+	query.Targets = api.Targets{}
+	for _, row := range shown[:explained] {
+		query.Targets.Clusters = append(query.Targets.Clusters, row.Cluster)
+	}
+	return len(rows) - explained, nil
 }
 
 func printJourney(w io.Writer, journey api.Journey) {

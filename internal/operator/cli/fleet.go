@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -25,14 +28,14 @@ func newFleet(term *terminal) *cobra.Command {
 	// Lets a restored ground speak for the fleet. Off so that a restore drill cannot take production over; use it once the
 	// old ground has gone for good. Its gain was not measured; see journal/fleet-changes.md.
 	apply.Flags().BoolVar(&change.MoveGround, "move-ground", false, "let a ground that was restored at other addresses, or under an earlier clock, take the fleet over")
-	// Resumes delivery to clusters of level 1 with no round trip. Off because a cluster that was raised since the
-	// backup would be sent its releases in the clear; use it if you know that none was. Its gain was not measured;
-	// see journal/bugs/restore-lowers-levels.md.
 	// Lets admins keep separate directories. Off because an older one retires the clusters that it lacks; use it
 	// once a dry run shows only what you mean. Its gain was not measured; see journal/fleet-changes.md.
 	apply.Flags().BoolVar(&change.Overwrite, "overwrite", false, "apply DIR although the fleet was last changed from another directory")
 	command := &cobra.Command{Use: "fleet", Short: "Change the running fleet", GroupID: groupFleet}
 	command.AddCommand(operatorCommand(apply, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		if info, err := os.Stat(args[0]); err == nil && !info.IsDir() {
+			return exit.BadInput.Errorf("%s is a file; run `lodestar init -f %[1]s --out DIR`, with the fleet's DIR, and then `lodestar fleet apply DIR`", args[0])
+		}
 		installed, err := config.ReadCharter(args[0])
 		if err != nil {
 			return err

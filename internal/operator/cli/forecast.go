@@ -6,13 +6,47 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestar/api"
 )
 
-func printTargets(w io.Writer, saved api.Saved) {
+// latestTarget puts first the targets that have no time, and then those with the latest.
+func latestTarget(a, b api.Target) int {
+	if a.ETA == nil || b.ETA == nil {
+		return trueFirst(func(t api.Target) bool { return t.ETA == nil })(a, b)
+	}
+	return b.ETA.Compare(*a.ETA)
+}
+
+// printSpread sums up the forecasts of many targets.
+func printSpread(w io.Writer, targets []api.Target) {
+	var times []time.Time
+	var total api.Forecast
+	for _, target := range targets {
+		if target.ETA != nil {
+			times = append(times, *target.ETA)
+		}
+		total.Bytes, total.Estimated = total.Bytes+target.Forecast.Bytes, total.Estimated || target.Forecast.Estimated
+	}
+	fmt.Fprintf(w, "It goes to %d clusters, which receive %s in all.\n", len(targets), bytesToSend(total))
+	if slices.SortFunc(times, time.Time.Compare); len(times) > 0 {
+		fmt.Fprintf(w, "It should run on the first at %s, on %d by %s, and on %d by %s.\n",
+			stamp(times[0]), (len(times)+1)/2, stamp(times[(len(times)-1)/2]), len(times), stamp(times[len(times)-1]))
+	}
+	if untimed := len(targets) - len(times); untimed > 0 {
+		fmt.Fprintf(w, "There is no time yet for %d.\n", untimed)
+	}
+	fmt.Fprintln(w, "These are last:")
+}
+
+func printTargets(term *terminal, w io.Writer, saved api.Saved) {
+	if term.isLong(len(saved.Clusters)) {
+		printSpread(w, saved.Clusters)
+	}
+	shown, rest := cut(term, saved.Clusters, "clusters", latestTarget)
 	rows := newTable(w, "CLUSTER", "CHANGES", "TO SEND", "QUOTA LEFT", "ROUTE", "RUNS AT", "IF A WINDOW FAILS", "CONFIRMED AT")
-	for _, target := range saved.Clusters {
+	for _, target := range shown {
 		changes := cmp.Or(strings.Join(target.Changes, ", "), "none")
 		if target.Restores != 0 {
 			changes = fmt.Sprintf("back to generation %d", target.Restores)
@@ -24,39 +58,53 @@ func printTargets(w io.Writer, saved api.Saved) {
 		rows.row(target.Name, changes, bytesToSend(target.Forecast), size(target.QuotaLeft), routeText(target.Forecast.Route), runs, optionalStamp(target.Forecast.Cautious), optionalStamp(target.Forecast.Confirmed))
 	}
 	rows.end()
-	for _, target := range saved.Clusters {
-		if target.Restores != 0 && target.Forecast.Bytes > 0 {
-			fmt.Fprintf(w, "%s is not known to hold that release, so %s must travel first. --to last-good needs no bytes.\n", target.Name, bytesToSend(target.Forecast))
-		}
-		blocked := func(w api.Warning) bool { return w.Kind == api.WarnBlocked && slices.Contains(w.Clusters, target.Name) }
-		if target.Waits != "" && !slices.ContainsFunc(saved.Warnings, blocked) {
-			fmt.Fprintf(w, "On %s it will wait: %s.\n", target.Name, plain(target.Waits))
-		}
-		if target.Withdraws != 0 {
-			fmt.Fprintf(w, "On %s it withdraws generation %d, unless that begins before this arrives.\n", target.Name, target.Withdraws)
-		}
-		if target.Forecast.Earlier > 0 {
-			fmt.Fprintf(w, "On %s it waits behind %s of earlier versions.\n", target.Name, size(target.Forecast.Earlier))
-		}
-		for _, delay := range target.Forecast.Delays {
-			fmt.Fprintf(w, "Sending it delays %s on %s by %s.\n", delay.App, delay.Cluster, span(delay.Seconds))
-		}
-	}
+	rest()
+	printRemarks(term, w, saved)
 	if len(saved.Clusters) > 0 {
 		dearest := slices.MaxFunc(saved.Clusters, func(a, b api.Target) int { return cmp.Compare(a.Forecast.Bytes, b.Forecast.Bytes) })
 		printDearest(w, dearest.Forecast)
 	}
-	printWarnings(w, saved.Warnings)
+	printWarnings(term, w, saved.Warnings)
 	if slices.ContainsFunc(saved.Clusters, func(t api.Target) bool { return t.Behind != 0 && t.Waits != "" }) {
 		fmt.Fprintf(w, "To pass a required generation, submit with --abandon, or later run `lodestar rollout waive %s`.\n", saved.App)
 	}
 }
 
-func printWarnings(w io.Writer, warnings api.Warnings) {
-	for _, warning := range warnings {
+func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
+	blocked := map[string]bool{}
+	for _, warning := range saved.Warnings {
+		for _, cluster := range warning.Clusters {
+			blocked[cluster] = blocked[cluster] || warning.Kind == api.WarnBlocked
+		}
+	}
+	var said remarks
+	for _, target := range saved.Clusters {
+		if target.Restores != 0 && target.Forecast.Bytes > 0 {
+			said.add("That release is not known to be on ", target.Name, fmt.Sprintf(", so %s must travel first. --to last-good needs no bytes.", bytesToSend(target.Forecast)))
+		}
+		if target.Waits != "" && !blocked[target.Name] {
+			said.add("On ", target.Name, fmt.Sprintf(" it will wait: %s.", plain(target.Waits)))
+		}
+		if target.Withdraws != 0 {
+			said.add("On ", target.Name, fmt.Sprintf(" it withdraws generation %d, unless that begins before this arrives.", target.Withdraws))
+		}
+		if target.Forecast.Earlier > 0 {
+			said.add("On ", target.Name, fmt.Sprintf(" it waits behind %s of earlier versions.", size(target.Forecast.Earlier)))
+		}
+		for _, delay := range target.Forecast.Delays {
+			said.add("Sending it delays "+delay.App+" on ", delay.Cluster, " by "+span(delay.Seconds)+".")
+		}
+	}
+	said.print(term, w)
+}
+
+func printWarnings(term *terminal, w io.Writer, warnings api.Warnings) {
+	shown, rest := cut(term, warnings, "warnings", func(a, b api.Warning) int { return len(b.Clusters) - len(a.Clusters) })
+	defer rest()
+	for _, warning := range shown {
 		where := ""
 		if len(warning.Clusters) > 0 {
-			where = "on " + strings.Join(warning.Clusters, ",") + ", "
+			where = "on " + term.names(warning.Clusters) + ", "
 		}
 		fmt.Fprintf(w, "Warning: %s%s.\n", where, plain(warning.Message))
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +24,7 @@ func newGet(term *terminal) *cobra.Command {
 			return err
 		}
 		for _, other := range files[1:] {
-			fmt.Fprintf(term.err, "Generation %d differs, and is wanted on %s; --cluster gives its file.\n", other.Generation, strings.Join(other.Clusters, ","))
+			fmt.Fprintf(term.err, "Generation %d differs, and is wanted on %s; --cluster gives its file.\n", other.Generation, term.names(other.Clusters))
 		}
 		var value any
 		if err := yamlfile.DecodeAsJSON([]byte(files[0].File), &value); err != nil {

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -23,8 +26,13 @@ func newLevels(term *terminal) *cobra.Command {
 			return err
 		}
 		return term.print(levels, func(w io.Writer) {
+			if term.isLong(len(levels)) {
+				printLevelTotals(w, levels)
+			}
+			shown, rest := cut(term, levels, "sites", func(a, b api.SiteLevel) int { return cmp.Or(a.Level-b.Level, a.Programs-b.Programs) })
+			defer rest()
 			out := newTable(w, "SITE", "ROLE", "LEVEL", "PROGRAMS", "NOTE")
-			for _, row := range levels {
+			for _, row := range shown {
 				programs := "no report"
 				if row.Programs > 0 {
 					programs = strconv.Itoa(row.Programs)
@@ -34,6 +42,18 @@ func newLevels(term *terminal) *cobra.Command {
 			out.end()
 		})
 	})
+}
+
+func printLevelTotals(w io.Writer, levels []api.SiteLevel) {
+	sites, ready := map[int]int{}, map[int]int{}
+	for _, row := range levels {
+		if sites[row.Level]++; row.Programs > row.Level && row.Obstacle == "" {
+			ready[row.Level]++
+		}
+	}
+	for _, level := range slices.Sorted(maps.Keys(sites)) {
+		fmt.Fprintf(w, "Level %d: %d sites, of which %d are ready to be raised.\n", level, sites[level], ready[level])
+	}
 }
 
 func newRaise(term *terminal) *cobra.Command {

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,13 +24,17 @@ func newQueue(term *terminal) *cobra.Command {
 			if len(queue) == 0 {
 				fmt.Fprintln(w, "No link has a backlog.")
 			}
-			for _, link := range queue {
+			shown, rest := cut(term, queue, "links", func(a, b api.Backlog) int { return b.Clear.Compare(a.Clear) })
+			defer rest()
+			for _, link := range shown {
 				fmt.Fprintf(w, "%s to %s: %s, from %s until %s\n", link.From, link.To, size(link.Bytes), stamp(link.Next), stamp(link.Clear))
 				out := newTable(w, "  APP", "CLUSTERS", "PRIORITY", "BYTES")
-				for _, cargo := range link.Cargo {
-					out.row("  "+cargo.App, strings.Join(append([]string{cargo.Cluster}, cargo.Also...), ","), cargo.Priority, size(cargo.Bytes))
+				first, more := cut(term, link.Cargo, "releases", nil)
+				for _, cargo := range first {
+					out.row("  "+cargo.App, term.names(append([]string{cargo.Cluster}, cargo.Also...)), cargo.Priority, size(cargo.Bytes))
 				}
 				out.end()
+				more()
 			}
 		})
 	})

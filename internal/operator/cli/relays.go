@@ -18,8 +18,10 @@ func newRelays(term *terminal) *cobra.Command {
 			return err
 		}
 		return term.print(relays, func(w io.Writer) {
+			shown, rest := cut(term, relays, "relays", trueFirst(func(relay api.Relay) bool { return relay.Silent || relay.Problem != "" }))
+			defer rest()
 			out := newTable(w, "RELAY", "STORAGE", "IN CUSTODY", "CACHED", "AS OF", "VERSION")
-			for _, relay := range relays {
+			for _, relay := range shown {
 				silence := ""
 				if relay.Silent {
 					silence = " (SILENT)"

@@ -5,7 +5,6 @@ import (
 	"io"
 	"reflect"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 )
@@ -23,7 +22,7 @@ func printRemovals(w io.Writer, targets []api.Target, submission api.Submission)
 			}
 			return same
 		})
-		fmt.Fprintf(w, "In Kubernetes on %s, by the manifests of generation %d:\n", strings.Join(clusters, ", "), removal.Generation)
+		fmt.Fprintf(w, "In Kubernetes on %s, by the manifests of generation %d:\n", api.Names(clusters, ", "), removal.Generation)
 		list := func(what string, names ...string) {
 			for _, name := range names {
 				fmt.Fprintf(w, "  %-11s%s\n", what, plain(name))

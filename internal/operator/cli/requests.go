@@ -54,8 +54,7 @@ func newRequests(term *terminal) *cobra.Command {
 		return term.print(requests, func(w io.Writer) {
 			out := newTable(w, "ID", "SAVED", "BY", "REQUEST", "ANSWERED")
 			for _, request := range requests {
-				silent := len(slices.DeleteFunc(slices.Clone(request.Clusters), func(a api.Answer) bool { return a.Time != nil }))
-				out.row(request.ID, stamp(request.Time), request.By, requestText(request), fmt.Sprintf("%d/%d", len(request.Clusters)-silent, len(request.Clusters)))
+				out.row(request.ID, stamp(request.Time), request.By, requestText(request), fmt.Sprintf("%d/%d", answered(request), len(request.Clusters)))
 			}
 			out.end()
 		})
@@ -89,7 +88,7 @@ func (o *waitOptions) show(ctx context.Context, term *terminal, client *api.Clie
 	if err == nil && slices.ContainsFunc(request.Clusters, func(a api.Answer) bool { return a.Problem != "" }) {
 		err = exit.Failed.Errorf("request %d was not carried out in full", id)
 	}
-	return errors.Join(err, o.saveFiles(ctx, term, client, request), term.print(request, func(w io.Writer) { printRequest(w, request, o.out) }))
+	return errors.Join(err, o.saveFiles(ctx, term, client, request), term.print(request, func(w io.Writer) { printRequest(term, w, request, o.out) }))
 }
 
 // oneOffCommand saves the request that finish completes from the arguments.
@@ -115,6 +114,10 @@ func (o *waitOptions) ask(term *terminal, command *cobra.Command, oneOff *api.On
 	})
 }
 
+func answered(request api.Request) int {
+	return len(slices.DeleteFunc(slices.Clone(request.Clusters), func(a api.Answer) bool { return a.Time == nil }))
+}
+
 func requestText(request api.Request) string {
 	text := request.Action
 	if request.App != "" {
@@ -129,9 +132,15 @@ func requestText(request api.Request) string {
 	return text
 }
 
-func printRequest(w io.Writer, request api.Request, out string) {
+func printRequest(term *terminal, w io.Writer, request api.Request, out string) {
 	fmt.Fprintf(w, "Request %d: %s, saved by %s at %s\n", request.ID, requestText(request), plain(request.By), stamp(request.Time))
-	for _, answer := range request.Clusters {
+	if term.isLong(len(request.Clusters)) {
+		fmt.Fprintf(w, "%d of %d clusters have answered.\n", answered(request), len(request.Clusters))
+	}
+	shown, rest := cut(term, request.Clusters, "clusters", func(a, b api.Answer) int {
+		return cmp.Or(trueFirst(func(a api.Answer) bool { return a.Problem != "" })(a, b), trueFirst(func(a api.Answer) bool { return a.Time == nil })(a, b))
+	})
+	for _, answer := range shown {
 		switch {
 		case answer.File != nil:
 			file := answer.File
@@ -154,6 +163,7 @@ func printRequest(w io.Writer, request api.Request, out string) {
 			printLines(w, "  ", answer.Note)
 		}
 	}
+	rest()
 	unsaved := out == "" && slices.ContainsFunc(request.Clusters, func(a api.Answer) bool { return a.File != nil })
 	if request.Path != "" && (unsaved || !request.Answered()) {
 		fmt.Fprintf(w, "`lodestar requests %d --wait --out %s` writes the file once it is here.\n", request.ID, cmp.Or(out, "DIR"))

@@ -42,25 +42,29 @@ func steerCommand(term *terminal, steering api.Steering, name, short string) *co
 		}
 		return term.print(saved, func(w io.Writer) {
 			fmt.Fprintf(w, "Saved the change to generation %d of %s.\n", saved.Generation, saved.App)
-			printTargets(w, saved)
+			printTargets(term, w, saved)
+			var said remarks
 			for _, target := range saved.Clusters {
 				if target.Paused && steering.Verb != api.Pause {
-					fmt.Fprintf(w, "On %s it stays paused until `lodestar rollout resume %s`.\n", target.Name, saved.App)
+					said.add("On ", target.Name, " it stays paused until `lodestar rollout resume "+saved.App+"`.")
 				}
 			}
+			said.print(term, w)
 			if steering.Verb == api.Pause {
 				fmt.Fprintln(w, "The pause is on its way. It races the release, and any wave that opens without the ground; status says when it has arrived.")
-				printUnpaused(w, steering.Targets, saved)
+				printUnpaused(term, w, steering.Targets, saved)
 			}
 		})
 	})
 }
 
 // printUnpaused names the clusters that a pause was given, and does not hold.
-func printUnpaused(w io.Writer, targets api.Targets, saved api.Saved) {
+func printUnpaused(term *terminal, w io.Writer, targets api.Targets, saved api.Saved) {
+	var said remarks
+	defer said.print(term, w)
 	for _, name := range targets.Clusters {
 		if !slices.ContainsFunc(saved.Clusters, func(t api.Target) bool { return t.Name == strings.TrimSpace(name) && t.Paused }) {
-			fmt.Fprintf(w, "Nothing was paused on %s: generation %d is not waiting there.\n", plain(name), saved.Generation)
+			said.add("Nothing was paused on ", plain(name), fmt.Sprintf(": generation %d is not waiting there.", saved.Generation))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	// Any error from before a command's own work begins is one of usage.
 	began := false
 	prepare(root, &began)
+	strictHelp(root)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		began, err = true, out.lost()
@@ -55,7 +57,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	// An error may quote an archive, a cluster or a proxy.
 	printLines(stderr, "", "lodestar: "+err.Error())
 	if !began {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", strings.TrimSuffix(command.CommandPath(), " help"))
 		return exit.BadInput
 	}
 	return exit.CodeOf(err)
@@ -104,6 +106,9 @@ func prepare(command *cobra.Command, began *bool) {
 	} else if command.HasParent() && !command.Runnable() {
 		command.Args = cobra.NoArgs
 		command.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	if command.HasParent() {
+		withHints(command)
 	}
 	for _, child := range command.Commands() {
 		prepare(child, began)

@@ -48,8 +48,40 @@ func newStatus(term *terminal) *cobra.Command {
 			fmt.Fprintln(term.err, "Nothing that matches has been deployed.")
 			return nil
 		}
-		return term.print(rows, func(io.Writer) { printStatus(term, rows) })
+		return term.print(rows, func(io.Writer) {
+			shown, rest := cutRows(term, rows)
+			printStatus(term, shown)
+			rest()
+		})
 	})
+}
+
+// cutRows is cut for rows of status. It first says how far their generations have got.
+func cutRows(term *terminal, rows []api.Status) (shown []api.Status, rest func()) {
+	if term.isLong(len(rows)) {
+		printProgressOf(term.out, rows)
+	}
+	return cut(term, rows, "rows", api.CompareLast)
+}
+
+func printProgressOf(w io.Writer, rows []api.Status) {
+	if rows[0].App != rows[len(rows)-1].App {
+		var all api.Tally
+		for _, row := range rows {
+			all.Add(row.Class(), 1)
+		}
+		fmt.Fprintf(w, "%d rows: %s.\n", all.Rows, all)
+		return
+	}
+	const mostGenerations = 5
+	all, older := api.ProgressOf(rows), len(rows)
+	for _, progress := range all[:min(len(all), mostGenerations)] {
+		fmt.Fprintf(w, "Generation %d of %s is done on %d of %d clusters: %s.\n", progress.Generation, progress.App, progress.Done, progress.Rows, progress.Tally)
+		older -= progress.Rows
+	}
+	if older > 0 {
+		fmt.Fprintf(w, "Older generations are wanted on %d more.\n", older)
+	}
 }
 
 // watchStatus prints the rows that are news: a table, or one JSON list a line.

@@ -119,7 +119,7 @@ func (o *submitOptions) report(ctx context.Context, term *terminal, submission a
 			heading = "Nothing was saved. This would be generation %d of %s.\n"
 		}
 		fmt.Fprintf(w, heading, saved.Generation, saved.App)
-		printTargets(w, saved)
+		printTargets(term, w, saved)
 		printRemovals(w, saved.Clusters, submission)
 	})
 }

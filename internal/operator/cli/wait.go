@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -42,12 +41,18 @@ func newWait(term *terminal) *cobra.Command {
 		if rows == nil {
 			return err
 		}
+		var said remarks
 		for _, row := range rows {
 			if ailment := row.Observed.Ailment(); ailment != "" {
-				fmt.Fprintf(term.err, "The rollout of %s on %s succeeded, but the app is now %s\n", row.App, row.Cluster, plain(ailment))
+				said.add("The rollout of "+row.App+" on ", row.Cluster, " succeeded, but the app is now "+plain(ailment))
 			}
 		}
-		return errors.Join(err, term.print(rows, func(w io.Writer) { printWideStatus(w, rows) }))
+		said.print(term, term.err)
+		return errors.Join(err, term.print(rows, func(w io.Writer) {
+			shown, rest := cutRows(term, rows)
+			printWideStatus(w, shown)
+			rest()
+		}))
 	})
 }
 

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+)
+
+// This file answers a slip of the hand with what was probably meant.
+
+// withHints makes a command that is given the wrong arguments say which it takes.
+func withHints(command *cobra.Command) {
+	check := command.Args
+	if check == nil {
+		return
+	}
+	command.Args = func(cmd *cobra.Command, args []string) error {
+		err := check(cmd, args)
+		if err == nil {
+			return nil
+		}
+		if meant := meantBy(cmd, args); meant != "" {
+			return fmt.Errorf("did you mean `%s %s`?", cmd.CommandPath(), meant)
+		}
+		if cmd.HasSubCommands() && check(cmd, nil) == nil {
+			return unknownCommand(cmd, args[0])
+		}
+		return fmt.Errorf("%s: the form is `%s`", describeArguments(args), strings.TrimSuffix(cmd.UseLine(), " [flags]"))
+	}
+}
+
+func describeArguments(args []string) string {
+	if len(args) == 0 {
+		return "an argument is missing"
+	}
+	return fmt.Sprintf("it does not take %q", strings.Join(args, " "))
+}
+
+// meantBy rewrites arguments of which the last belongs to a flag. It is empty if none does.
+func meantBy(cmd *cobra.Command, args []string) string {
+	if len(args) == 0 || len(args) > 2 {
+		return ""
+	}
+	lacks := func(flag string) bool { return cmd.Flag(flag) != nil && !cmd.Flag(flag).Changed }
+	last := args[len(args)-1]
+	_, notNumber := strconv.ParseUint(last, 10, 64)
+	switch {
+	case len(args) == 1 && lacks("file"):
+		return "-f " + last
+	case len(args) == 1 && lacks("config"):
+		return "--config " + last
+	case len(args) == 1 || !strings.Contains(cmd.Use, "APP") || strings.Contains(cmd.Use, "PATH"):
+		return ""
+	case (notNumber == nil || last == "last-good") && lacks("to"):
+		return args[0] + " --to " + last
+	case notNumber == nil && lacks("generation"):
+		return args[0] + " --generation " + last
+	case notNumber != nil && lacks("cluster"):
+		return args[0] + " --cluster " + last
+	}
+	return ""
+}
+
+func unknownCommand(parent *cobra.Command, word string) error {
+	parent.SuggestionsMinimumDistance = 2
+	if near := parent.SuggestionsFor(word); len(near) > 0 {
+		return exit.BadInput.Errorf("unknown command %q for %q; did you mean %q?", word, parent.CommandPath(), near[0])
+	}
+	return exit.BadInput.Errorf("unknown command %q for %q", word, parent.CommandPath())
+}
+
+// strictHelp makes `help nosuch` fail. By itself, cobra prints some other help and exits with 0.
+func strictHelp(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"})
+	help.Args = func(_ *cobra.Command, args []string) error {
+		found, rest, _ := root.Find(args)
+		if len(rest) > 0 && found.HasSubCommands() {
+			return unknownCommand(found, rest[0])
+		}
+		return nil
+	}
+}
+
+// explainAccess adds to a failure to reach the ground which setting is at fault, where that can be told.
+func explainAccess(cmd *cobra.Command, used credentials, err error) error {
+	saved, _ := readCredentials()
+	fromEnvironment := !cmd.Flag("token").Changed && os.Getenv("LODESTAR_TOKEN") != ""
+	if api.KindOf(err) == api.Unauthenticated && fromEnvironment && saved.Token != "" && saved.Token != used.Token && saved.reaches(used) {
+		return fmt.Errorf("%w; that token is $LODESTAR_TOKEN's, and hides your login: `unset LODESTAR_TOKEN`", err)
+	}
+	if api.KindOf(err) == api.Unavailable && strings.Contains(err.Error(), "connection refused") && !strings.Contains(used.Addr, ":7403") {
+		return fmt.Errorf("%w; if the ground is up, check the port: %s", err, api.PortHint)
+	}
+	return err
+}
