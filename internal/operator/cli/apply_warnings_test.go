@@ -17,7 +17,7 @@ func TestApplyPrintsOnlyTheWarningsThatItDoesNotMendItself(t *testing.T) {
 		{App: "maps", Action: actionUnchanged, Warnings: api.Warnings{{Kind: api.WarnOverride, Message: "canray matches nothing"}}},
 	}
 	var out strings.Builder
-	a := applier{dryRun: true}
+	a := applier{term: new(terminal), dryRun: true}
 	a.dropMended(results, nil)
 	a.print(&out, results)
 	if said := out.String(); strings.Count(said, "Warning") != 2 || !strings.Contains(said, "Warning: on b, web needs db.") || !strings.Contains(said, "Warning: canray") {

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"encoding/pem"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/platform/exit"
+)
+
+// typed runs a command line, and gives what it printed on each stream.
+func typed(t *testing.T, line string) (out, problems string, code exit.Code) {
+	var stdout, stderr strings.Builder
+	code = Run(t.Context(), strings.Fields(line), nil, &stdout, &stderr)
+	return stdout.String(), stderr.String(), code
+}
+
+// logInTo saves a login to a server, in a home of the test's own.
+func logInTo(t *testing.T, server *httptest.Server) {
+	t.Helper()
+	t.Cleanup(server.Close)
+	for _, name := range []string{"LODESTAR_ADDR", "LODESTAR_TOKEN", "LODESTAR_CACERT"} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	if err := (credentials{Addr: server.URL, Token: "good", CACert: string(authority)}).save(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASlipIsAnsweredWithWhatWasMeant(t *testing.T) {
+	logInTo(t, httptest.NewTLSServer(http.NotFoundHandler()))
+	file := filepath.Join(t.TempDir(), "fleet.yaml")
+	if err := os.WriteFile(file, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for line, want := range map[string]string{
+		"deploy app.yaml":     "`lodestar deploy -f app.yaml`",
+		"ground node.yaml":    "`lodestar ground --config node.yaml`",
+		"rollback nav 1":      "`lodestar rollback nav --to 1`",
+		"wait nav 7":          "`lodestar wait nav --generation 7`",
+		"logs nav mars":       "`lodestar logs nav --cluster mars`",
+		"machines":            "`lodestar machines CLUSTER`",
+		"fleet apply " + file: "`lodestar init -f " + file,
+		"rollout paus nav":    `did you mean "pause"?`,
+		"help nosuch":         `unknown command "nosuch"`,
+		"help rollout nosuch": `unknown command "nosuch"`,
+	} {
+		if _, said, code := typed(t, line); code != exit.BadInput || !strings.Contains(said, want) {
+			t.Errorf("%s: exit %d, with %s", line, code, said)
+		}
+	}
+	if out, _, code := typed(t, "help rollout pause"); code != exit.Done || !strings.Contains(out, "rollout pause APP") {
+		t.Errorf("help exits with %d: %s", code, out)
+	}
+}
+
+func TestARevokedTokenThatHidesALoginIsNamed(t *testing.T) {
+	logInTo(t, httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		_ = json.NewEncoder(w).Encode(api.Errorf(api.Unauthenticated, "revoked"))
+	})))
+	if _, said, _ := typed(t, "relays"); strings.Contains(said, "unset") {
+		t.Errorf("with no variable: %s", said)
+	}
+	t.Setenv("LODESTAR_TOKEN", "old")
+	if _, said, code := typed(t, "relays"); code != exit.Refused || !strings.Contains(said, "unset LODESTAR_TOKEN") {
+		t.Errorf("exit %d, with %s", code, said)
+	}
+}
+
+func TestANodesOtherPortIsNamedAsSuch(t *testing.T) {
+	within, monitoring := httptest.NewUnstartedServer(http.NotFoundHandler()), httptest.NewServer(http.NotFoundHandler())
+	defer monitoring.Close()
+	within.TLS, within.Config.ErrorLog = &tls.Config{ClientAuth: tls.RequireAnyClientCert}, log.New(io.Discard, "", 0)
+	within.StartTLS()
+	logInTo(t, within)
+	for _, server := range []*httptest.Server{within, monitoring} {
+		if _, said, _ := typed(t, "relays --addr "+server.Listener.Addr().String()); !strings.Contains(said, "7403") || strings.Contains(said, "did not answer") {
+			t.Errorf("it says: %s", said)
+		}
+	}
+}
