@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -99,7 +100,7 @@ func newNetwork(t *testing.T, storage units.Size, windows []window) *network {
 func planOf(t *testing.T, windows []window) *contact.Plan {
 	var schedule contact.Schedule
 	for _, w := range windows {
-		c := contact.Contact{From: w.a, To: w.b, Start: world.Epoch.Add(minutes(w.start)), End: world.Epoch.Add(minutes(w.end)), Rate: testRate, Delay: max(w.delay, 3*time.Second)}
+		c := contact.Contact{From: w.a, To: w.b, Start: world.Epoch.Add(minutes(w.start)), End: world.Epoch.Add(minutes(w.end)), Rate: testRate, Delay: cmp.Or(w.delay, 3*time.Second)}
 		if w.metered {
 			schedule.Metered = append(schedule.Metered, contact.Link{From: w.a, To: w.b})
 		}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// The least time between two versions of one slot. These are the status
-	// budget: whatever its machines do, a cluster sends no more than this.
+	// The least time between two versions of one slot, unless usualGap is less. These
+	// are the status budget: whatever its machines do, a cluster sends no more than this.
 	statusGap  = 45 * time.Second
 	commandGap = 2 * time.Second
 	// statusBurst is how many reports may be saved up, and sent at the commandGap.
@@ -47,7 +47,7 @@ type posting struct {
 	parked   bool
 	signed   *Notice
 	signedAt time.Duration
-	// paidUntil is when the versions so far would have ended, a statusGap apart.
+	// paidUntil is when the versions so far would have ended, a usualGap apart.
 	paidUntil time.Duration
 	// answerBy is when the other end's confirmation is overdue.
 	answerBy time.Duration
@@ -195,18 +195,19 @@ func (f *Flood) contactFor(slot message.Slot) (open, atEdge bool) {
 }
 
 func (f *Flood) signWait(p *posting, atEdge bool) time.Duration {
-	gap := statusGap
-	switch {
-	case p.signed == nil:
+	if p.signed == nil || !p.lazy && f.loop.Elapsed()-p.signedAt >= statusGap {
 		return 0
+	}
+	gap := f.usualGap(p)
+	switch {
 	case atEdge && !p.lazy, p.slot.Kind.FromGround() && !p.lazy:
-		gap = commandGap
+		gap = min(commandGap, gap)
 	case p.lazy && f.fleet.Self.Role == message.Relay:
 		gap = relayInventoryGap
 	case p.lazy:
 		gap = lazyGap
 	case p.slot.Kind == message.KindReport:
-		gap = min(max(commandGap, p.paidUntil-p.signedAt-statusBurst*statusGap), statusGap)
+		gap = min(max(min(commandGap, gap/4), p.paidUntil-p.signedAt-statusBurst*gap), gap)
 	}
 	return p.signedAt + gap - f.loop.Elapsed()
 }
@@ -215,7 +216,10 @@ func (f *Flood) sign(p *posting) {
 	if p.make != nil {
 		p.body = p.make()
 	}
-	p.paidUntil = min(max(p.paidUntil, f.loop.Elapsed()), f.loop.Elapsed()+statusBurst*statusGap) + statusGap
+	if p.slot.Kind == message.KindReport {
+		gap := f.usualGap(p)
+		p.paidUntil = min(max(p.paidUntil, f.loop.Elapsed()), f.loop.Elapsed()+statusBurst*gap) + gap
+	}
 	f.outbox.stamp.Count++
 	// A leader whose term was lost with the ground's disks may have used this stamp, and the site would see no news.
 	if to := f.fleet.Sites[p.slot.To]; p.slot.Kind == message.KindShipment && to != nil && to.SeenShipment == f.outbox.stamp {

@@ -1,29 +1,13 @@
 package link_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/lab/emulator"
 	"lodestar/internal/platform/knownbug"
 )
-
-func TestKnownBugAGroundBehindNATKeepsALeaderThatNobodyAnswers(t *testing.T) {
-	b := bearer{rate: 2 * mbit, roundTrip: leo, shore: nat}
-	b.shore.NoUDP = []emulator.Spell{{Start: time.Minute, End: week}}
-	v := b.start(t)
-	var givesWay bool
-	v.shore[0].links.Start(watching{v.shore[0], &givesWay})
-	knownbug.Shows(t, func() error {
-		if !v.RunUntil(time.Hour, func() bool { return givesWay }) {
-			return errors.New("after an hour, it has let no other replica try")
-		}
-		return nil
-	})
-}
 
 func TestKnownBugBulkSharesARouterWithAShortQueue(t *testing.T) {
 	knownbug.Shows(t, func() error {

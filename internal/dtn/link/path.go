@@ -27,7 +27,8 @@ const (
 	// lapseCalls must go unanswered, for answerSlack, before an address is in doubt.
 	lapseCalls = 3
 	// isolatedAfter, a wall time, is how long a site's leader calls in vain before another replica tries.
-	isolatedAfter = 2 * time.Minute
+	// The ground's waits longer, since its operators notice a change of leader, and its neighbours may just be off.
+	isolatedAfter, groundIsolatedAfter = 2 * time.Minute, 10 * time.Minute
 	// maxStrangers bounds the new addresses that are being challenged at once.
 	maxStrangers = 8
 	// maxCalls bounds the calls whose echoes are still taken, and maxErrands what waits to leave.
@@ -316,14 +317,17 @@ func (w *path) call(now time.Duration) {
 }
 
 // isolated reports whether this computer's own way out may be broken. Behind NAT its siblings
-// hear nothing that it misses, so they cannot find it deaf. The ground is left out, since it
-// would change leaders under its operators whenever its only neighbour is off.
+// hear nothing that it misses, so they cannot find it deaf.
 func (w *path) isolated(now time.Duration) bool {
-	if w.self == w.ground || now-w.firstCall < w.fleetTime(isolatedAfter) {
+	patience := w.fleetTime(isolatedAfter)
+	if w.self == w.ground {
+		patience = w.fleetTime(groundIsolatedAfter)
+	}
+	if now-w.firstCall < patience {
 		return false
 	}
-	for _, other := range w.peers {
-		if other.receiver.heard > now-w.fleetTime(isolatedAfter) {
+	for _, other := range w.ordered {
+		if other.receiver.heard > now-patience {
 			return false
 		}
 	}

@@ -113,3 +113,22 @@ func TestAShipsLeaderThatNobodyAnswersLetsAnotherTry(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroundBehindNATLetsAnotherLeaderTryWhenNobodyAnswers(t *testing.T) {
+	b := bearer{rate: 2 * mbit, roundTrip: leo, shore: nat}
+	b.shore.NoUDP = []emulator.Spell{{Start: time.Minute, End: week}}
+	v := b.start(t)
+	var givesWay bool
+	v.shore[0].links.Start(watching{v.shore[0], &givesWay})
+	if !v.RunUntil(time.Hour, func() bool { return givesWay }) {
+		t.Error("after an hour, it has let no other replica try")
+	}
+}
+
+func TestALeadersSiblingsGetWhatCrossedOnce(t *testing.T) {
+	v := bearer{rate: 2 * mbit, roundTrip: leo, ship: nat}.start(t)
+	v.deliver(link.Routine, 4*piece)
+	v.Run(time.Second)
+	v.ship[1].expect(4)
+	v.ship[2].expect(4)
+}

@@ -217,10 +217,26 @@ func (r *Radio) deliver(run *link.Run, heard []stretch, between exchange) {
 		if l.process.Dead() || l.process.Host().Partitioned() || !byRadio && l.address != to {
 			continue
 		}
-		l.process.Post(func() {
-			for _, s := range heard {
-				l.layer.Hear(run, s.first, s.end, link.Arrival{From: between.local, Waited: r.world.Now() - arrived})
-			}
-		})
+		r.hand(l, run, heard, between.local, arrived)
 	}
+}
+
+// hand gives a process what has arrived for it. As on a real socket, a leader passes on what is new.
+func (r *Radio) hand(to listener, run *link.Run, heard []stretch, from netip.AddrPort, arrived time.Duration) {
+	to.process.Post(func() {
+		var news []stretch
+		for _, s := range heard {
+			if to.layer.Hear(run, s.first, s.end, link.Arrival{From: from, Waited: r.world.Now() - arrived}) {
+				news = append(news, s)
+			}
+		}
+		if len(news) == 0 || !to.layer.PassesOn() || to.process.Host().Partitioned() {
+			return
+		}
+		for _, sibling := range r.listeners[run.To] {
+			if sibling.address != to.address && !sibling.process.Dead() && !sibling.process.Host().Partitioned() {
+				r.hand(sibling, run, news, to.address, r.world.Now())
+			}
+		}
+	})
 }

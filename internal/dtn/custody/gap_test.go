@@ -1,0 +1,31 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+)
+
+func TestTheStatusBudgetFollowsTheWholeRoute(t *testing.T) {
+	const relay, cluster contact.Node = 2, 10
+	quick := func(a, b contact.Node) window { return window{a: a, b: b, end: 600, delay: time.Second / 10} }
+	far, paid := quick(ground, relay), quick(ground, relay)
+	far.delay, paid.a, paid.b, paid.metered = time.Minute, relay, ground, true
+	for name, c := range map[string]struct {
+		trunk       window
+		least, most int
+	}{"quick": {quick(ground, relay), 290, 300}, "far": {far, 10, 30}, "metered": {paid, 10, 30}} {
+		net := newNetwork(t, 1e9, []window{c.trunk, quick(relay, cluster)})
+		net.runUntil(5)
+		for i := range 300 {
+			net.nodes[cluster].Post(message.KindReport, ground, "", fmt.Append(nil, i))
+			net.Run(2 * time.Second)
+		}
+		if got := len(net.delivered[ground]); got < c.least || got > c.most {
+			t.Errorf("over a %s trunk, %d of 300 reports arrived", name, got)
+		}
+	}
+}

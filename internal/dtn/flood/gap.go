@@ -1,0 +1,39 @@
+package flood
+
+import (
+	"time"
+
+	"lodestar/internal/dtn/link"
+)
+
+const (
+	// statusShare is the part of a quick route that one slot's versions may take.
+	statusShare = 0.002
+	// leastGap bounds the work that one site can make for the ground, however fast its links.
+	leastGap = 400 * time.Millisecond
+)
+
+// usualGap is the time between two versions of a posting, once a burst is over. It is
+// statusGap unless the whole route is open, quick and free.
+func (f *Flood) usualGap(p *posting) time.Duration {
+	to := f.fleet.Sites[p.slot.To]
+	if p.signed == nil || to == nil || p.lazy {
+		return statusGap
+	}
+	now, gap, delay := f.config.Links.Now(), leastGap, time.Duration(0)
+	route := f.fleet.Routes(f.fleet.Self.Node, to.Node, now).Path(to.Node)
+	for i, hop := range route {
+		from, next := f.fleet.Sites[hop.From], f.fleet.Sites[hop.To]
+		if i == 0 && next != nil && next.Open {
+			hop = next.Contact // its rate is measured
+		}
+		if delay += 2 * hop.Delay; !hop.Open(now) || delay >= link.QuickRoundTrip || f.fleet.Counted(from, next) {
+			return statusGap
+		}
+		gap = max(gap, hop.TimeFor(int64(float64(len(p.signed.Signed))/statusShare)))
+	}
+	if len(route) == 0 {
+		return statusGap
+	}
+	return min(gap, statusGap)
+}
