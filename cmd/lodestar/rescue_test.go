@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -52,6 +53,31 @@ func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) 
 	in.failUntilGivenUp("ground/1")
 	in.startUntilItLasts("ground/1")
 	runs("ground/1", "new")
+}
+
+func TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage(t *testing.T) {
+	t.Parallel()
+	const machine = "cluster/mars/machine/0"
+	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
+	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,mars")
+	in.operate("wait", "lodestar")
+	released := in.program
+	in.program = must(os.Executable())
+	in.raise("ground", "mars")
+	in.program = released
+	eventually(t, "the agent to hear of the raise", func() bool { return exists(filepath.Join(in.node(machine).Data, "level-3")) })
+	in.failUntilGivenUp(machine)
+	if said := in.running[machine].printed(); !strings.Contains(said, "no other here can run the node") {
+		t.Fatalf("it tries the released program:\n%s", said)
+	}
+	family.Signal(syscall.SIGKILL, in.running[machine].PID)
+	<-in.running[machine].Done
+	in.start(machine)
+	in.deploy(1, "mars", 1)
+	if mark := markOf(in.running[machine].PID); mark != "new" {
+		t.Errorf("after one more start, it runs the program %q", mark)
+	}
 }
 
 func TestUnderTheReleasedPackageAProgramThatDiesAtOnceIsGivenUp(t *testing.T) {

@@ -77,7 +77,7 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if _, err := p.CheckData(p.secrets.Owner); err != nil {
 		return err
 	}
-	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, upgrade.Site{Relay: p.Role == config.Relay}); ctx.Err() != nil {
+	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, upgrade.Site{Relay: p.Role == config.Relay, Level: p.keptLevel()}); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"lodestar/internal/protocol/level"
 )
 
 // One program tells the next these through the environment. They are an
@@ -18,6 +20,8 @@ import (
 const (
 	// installedEnv is the path of the installed program.
 	installedEnv = "LODESTAR_INSTALLED"
+	// installedLevelEnv is the highest level that it has.
+	installedLevelEnv = "LODESTAR_INSTALLED_LEVEL"
 	// programEnv is the name of the program that was handed over to.
 	programEnv = "LODESTAR_PROGRAM"
 	// trialEnv is set for a candidate, which has its guard's pipe as file 3.
@@ -28,7 +32,12 @@ const (
 )
 
 // Site is what Boot must know of a node's site.
-type Site struct{ Relay bool }
+type Site struct {
+	Relay bool
+	// Level is the newest that an agent has heard of. Other nodes leave it zero, since
+	// a program below their site's level refuses their data, and so never lasts.
+	Level level.Level
+}
 
 // Boot is a node's first step. It holds any trial that is due, and returns only
 // in the program that is to run the node. A candidate's output goes to logs.
@@ -42,7 +51,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		return nil, err
 	}
 	if os.Getenv(installedEnv) == "" {
-		if err := os.Setenv(installedEnv, self); err != nil {
+		if err := errors.Join(os.Setenv(installedEnv, self), os.Setenv(installedLevelEnv, level.Top.String())); err != nil {
 			return nil, err
 		}
 	}
@@ -59,6 +68,9 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 	}
 	if err := u.become(dir); err != nil {
 		return nil, err
+	}
+	if installedLevel(os.Getenv(installedLevelEnv)) < site.Level {
+		u.putOffFallback()
 	}
 	judge := u.BeginTrial()
 	if judge == nil {

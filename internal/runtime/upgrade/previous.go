@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"strconv"
 
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -13,6 +14,15 @@ import (
 // tooEarly is short, since a judge quotes only the start of a candidate's last line.
 func tooEarly(cause string) error {
 	return fmt.Errorf("too early: %s; first install release 2.0, restart, and run `lodestar levels raise --all`", cause)
+}
+
+// installedLevel reads the installed program's word, which release 2.0 does not give.
+func installedLevel(said string) level.Level {
+	number, err := strconv.Atoi(said)
+	if err != nil {
+		return level.Previous
+	}
+	return level.Numbered(number)
 }
 
 // sentAsUpgrade is false for an installed program, since all of a fleet's may be replaced together.

@@ -13,6 +13,8 @@ import (
 const (
 	// mostStarts is how many in a row may fail to last.
 	mostStarts = 10
+	// mostRounds is how many times mostStarts may fail, if the installed program is below the site's level.
+	mostRounds = 10
 	// lasting is how long, in wall time, a node must run for its start to have lasted.
 	lasting = time.Minute
 )
@@ -38,6 +40,35 @@ func (u *Upgrader) countStart() {
 	u.noteStartsLocked()
 }
 
+// putOffFallback keeps an agent from an installed program that is below its site's level, and
+// would be given no work. That program counts the starts, so the count is cleared just before it
+// would act. It stays the last resort, since it can still be sent an upgrade: it takes over after
+// mostRounds, or from a program that hangs, or dies before it gets here.
+func (u *Upgrader) putOffFallback() {
+	s := &u.mu.state
+	if s.Starts < mostStarts || s.Hangs > 0 || s.Current.Release.IsZero() || !s.Spare.Release.IsZero() {
+		return
+	}
+	// The rounds have a file of their own, since the installed program drops the fields of state that it does not know.
+	rounds, err := load[int](u.disk, roundsFile)
+	if rounds++; err != nil || rounds >= mostRounds {
+		return
+	}
+	u.log.Error("the program keeps failing, and no other here can run the node", "starts", rounds*mostStarts)
+	s.Starts = 0
+	u.noteStartsLocked()
+	u.noteRounds(rounds)
+}
+
+func (u *Upgrader) noteRounds(rounds int) {
+	if was, _ := load[int](u.disk, roundsFile); was == rounds {
+		return
+	}
+	if err := save(u.disk, roundsFile, rounds); err != nil {
+		u.log.Warn("cannot count the program's starts", "error", err)
+	}
+}
+
 // Started tells that the node runs. If it lasts, its program is steady.
 func (u *Upgrader) Started(l loop.Loop) {
 	l.After(loop.Wall(l, lasting), func() { l.Go(u.Steady, func() {}) })
@@ -53,6 +84,7 @@ func (u *Upgrader) Steady() {
 		u.mu.state = steady
 		u.noteStartsLocked()
 	}
+	u.noteRounds(0)
 }
 
 // Excuse takes back a start that any program would have failed. It reads the

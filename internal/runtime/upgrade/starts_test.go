@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
 )
 
 var upgraded = program{Release: digest.Of([]byte("upgraded")), File: "program", Steadies: true}
@@ -106,5 +107,33 @@ func TestARelaysCandidateMustStartASecondTime(t *testing.T) {
 	}
 	if status := u.Running(); !status.Release.IsZero() || !strings.Contains(status.Failure.Problem, "at its second start") {
 		t.Errorf("got %+v", status)
+	}
+}
+
+func TestAnInstalledProgramBelowTheSitesLevelIsOnlyTheLastResort(t *testing.T) {
+	for _, c := range []struct {
+		installed string
+		site      level.Level
+		starts    int
+	}{{"", level.Previous, mostStarts}, {level.Top.String(), level.Top, mostStarts}, {"", level.Top, mostRounds * mostStarts}} {
+		t.Setenv(installedEnv, "older")
+		t.Setenv(installedLevelEnv, c.installed)
+		t.Setenv(programEnv, upgraded.name())
+		t.Setenv(countedEnv, countedFirst)
+		dir := stored(t, state{Current: upgraded})
+		// fail counts as the installed program does, and returns how many starts the upgrade got.
+		fail := func(most int) (starts int) {
+			for ; starts < most && start(t, dir, 1).Running().Release == upgraded.Release; starts++ {
+				if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, Site{Level: c.site}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return starts
+		}
+		fail(c.starts / 2)
+		reopen(t, dir).Steady()
+		if got := fail(2 * c.starts); got != c.starts {
+			t.Errorf("%+v: the upgrade was given up after %d starts", c, got)
+		}
 	}
 }

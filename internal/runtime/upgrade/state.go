@@ -98,6 +98,7 @@ const (
 	stateFile    = "state"
 	progressFile = "course"
 	instanceFile = "instance"
+	roundsFile   = "rounds"
 	fileFormat   = 1
 )
 
