@@ -89,6 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Pulling over bad lines, from any registry](pulling.md)
 - [What users expect of a machine](everyday-on-a-machine.md)
 - [Apps that outlive their agent](process-runtime.md)
+- [Nine known bugs of machines](machines-known-bugs.md)
 - [A shim for each instance](shim.md)
 - [Containers as supervised processes](containers.md)
 - [Kubernetes as a runtime](kubernetes.md)

@@ -204,6 +204,10 @@ type fakeRuntime struct {
 	aside  []string
 	// volume is one of an image's, if it has an Identity.
 	volume agent.Folder
+	// apart puts the data directory on a disk of its own.
+	apart bool
+	// beforeStart, if set, happens between a permit and its start.
+	beforeStart func()
 	// unprepared is what Prepare answers.
 	unprepared error
 }
@@ -238,6 +242,15 @@ func (r *fakeRuntime) Prepare(_ string, _ digest.Sum, done func(error)) {
 }
 
 func (r *fakeRuntime) Start(instance agent.Instance) {
+	if r.beforeStart != nil {
+		r.beforeStart()
+	}
+	if instance.CheckData != nil {
+		if err := instance.CheckData(); err != nil {
+			r.emit(agent.Event{ID: instance.ID, Exited: true, Refused: true, Problem: err.Error()})
+			return
+		}
+	}
 	p := &program{Instance: instance, machine: r.index, began: r.site.Now()}
 	r.programs[p.ID], r.data[p.App] = p, true
 	r.useData(p)

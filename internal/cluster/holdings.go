@@ -307,7 +307,7 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		if r.Prior != nil { // for the crew's revert
 			keep(r.Prior.Release.Short())
 		}
-		if r.Phase == app.Removing {
+		if r.Phase == app.Removing || r.Spared.CalledOff {
 			keep(r.Leaving.Short())
 		}
 		for _, short := range r.Keep {

@@ -25,7 +25,7 @@ func (r *fakeRuntime) useData(p *program) {
 func (r *fakeRuntime) Contents(app string) agent.Contents {
 	folders := map[string]agent.Folder{}
 	if files, exists := r.data[app]; exists {
-		folders[agent.DataFolder] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(app + r.writer)), Files: files}
+		folders[agent.DataFolder] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(app + r.writer)), Files: files, Apart: r.apart}
 	}
 	if r.volume.Identity != 0 {
 		folders["-volume"] = r.volume

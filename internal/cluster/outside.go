@@ -25,16 +25,16 @@ func (c *Controller) leaveOutside(a *tracked) {
 	}
 }
 
-// passAbandon tells the machines that reach Kubernetes which generation is to wait for no hook there.
+// passAbandon tells the machines that reach Kubernetes which generation is to wait for no hook there, and which for no removal.
 func (c *Controller) passAbandon(a *tracked) {
-	generation := a.Record.Abandons(c.reached)
-	if generation == 0 {
+	abandon, callOff := a.Record.Abandoned, a.Record.CallsOff(c.reached)
+	if max(abandon, callOff) == 0 {
 		return
 	}
 	for _, s := range c.present(a) {
-		if s.Abandoned < generation && c.machines[s.Machine].Labels[spec.Kubernetes.Label()] != "" {
-			s.Abandoned = generation
-			c.order(a, s, order.Order{Abandon: generation})
+		if news := s.Abandoned < abandon || s.CallOff < callOff; news && c.machines[s.Machine].Labels[spec.Kubernetes.Label()] != "" {
+			s.Abandoned, s.CallOff = abandon, callOff
+			c.order(a, s, order.Order{Abandon: abandon, CallOff: callOff})
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
 	for index := range c.machines {
 		if able(index) {
 			s := c.slot(a, index)
-			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandons(c.reached)}
+			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandoned, CallOff: r.CallsOff(c.reached)}
 			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
 				o.Run = target
 			}

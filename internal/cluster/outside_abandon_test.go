@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -66,7 +65,7 @@ func TestAStagedAbandonCallsOffAStuckPurgeAtItsTime(t *testing.T) {
 	s.expect(3, message.Running)
 }
 
-func TestKnownBugALaterAbandonTakesBackAPurgesOwn(t *testing.T) {
+func TestALaterAbandonLeavesAPurgeItsOwn(t *testing.T) {
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.outside.down = true // as if its hook failed
@@ -80,12 +79,7 @@ func TestKnownBugALaterAbandonTakesBackAPurgesOwn(t *testing.T) {
 	s.Run(time.Minute)
 	s.startAll()
 	s.expect(4, message.Running)
-	knownbug.Shows(t, func() error {
-		if !slices.Contains(s.outside.withdrawals, "3 true") {
-			return fmt.Errorf("the purge that was to skip its hooks was called off; the withdrawals are %q", s.outside.withdrawals)
-		}
-		return nil
-	})
+	equal(t, "whether the purge skipped its hooks and was done", slices.Contains(s.outside.withdrawals, "3 true"), true)
 }
 
 func TestARemovalInheritsNoAbandon(t *testing.T) {
@@ -125,4 +119,46 @@ func TestARestartedInstanceIsStillOfTheLastGoodVersion(t *testing.T) {
 	s.ask(message.Request{ID: 1, Action: message.Restart, App: web})
 	s.Run(time.Hour)
 	equal(t, "its restart, and whether it is good", fmt.Sprint(s.instances(web)[0].Restart, s.instances(web)[0].Good), "1 true")
+}
+
+func TestADeployThatFailsAfterARemovalWasCalledOffIsReverted(t *testing.T) {
+	for name, c := range map[string]struct {
+		purge    bool
+		removals uint64
+		lose     func(*rig)
+	}{
+		"a removal": {removals: 1}, "a purge": {purge: true, removals: 1}, "two purges": {purge: true, removals: 2},
+		"a purge, and then lost logs": {purge: true, removals: 1, lose: (*rig).wipeControllers},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, good := newSite(t, 1, 4), manifests(1, "a")
+			s.install(good)
+			s.outside.down = true // as if its hook failed
+			generation := uint64(2)
+			for ; generation < 2+c.removals; generation++ {
+				s.send(message.Intent{App: web, Generation: generation, Remove: true, Purge: c.purge})
+				s.Run(time.Hour)
+			}
+			for _, release := range []string{"b", "c"} {
+				broken := manifests(generation, release, "APP=crash")
+				broken.Abandon = true
+				s.deploy(broken)
+				s.Run(time.Hour)
+				s.outside.down = false
+				s.expect(generation, message.Failed)
+				if c.lose != nil {
+					c.lose(s)
+				}
+				s.Run(time.Hour)
+				equal(t, "healthy, and the release", fmt.Sprint(s.status().Healthy, s.status().Release), fmt.Sprint(1, good.Release.Short()))
+				generation++
+			}
+			s.send(message.Intent{App: web, Generation: generation, Remove: true, Purge: true})
+			s.expect(generation, message.Removed)
+			s.deploy(manifests(generation+1, "d", "APP=crash"))
+			s.expect(generation+1, message.Failed)
+			s.Run(time.Hour)
+			equal(t, "instances after a purge that was done", len(s.instances(web)), 0)
+		})
+	}
 }

@@ -49,10 +49,7 @@ func (c *Controller) markEmpty(a *tracked, done bool) {
 	case !c.clearedOutside(a):
 	case r.Phase == app.Removing && slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.CalledOff == r.Generation }):
 		note := c.outlivedPurge(a)
-		c.change(a, func(r *app.Record) {
-			r.Note = note
-			r.Settle(app.Failed, c.now())
-		})
+		c.change(a, func(r *app.Record) { r.CallOff(note, c.now()) })
 	default:
 		c.finish(a)
 	}

@@ -1,13 +1,13 @@
 package agent
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/spec"
 )
 
 // A replica's tags can outlive its data, as when its own disk fails to mount, and its data can
@@ -25,7 +25,7 @@ func (c Contents) hasFiles() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(c.Folders)), func(f Folder) bool { return f.Files })
 }
 
-// lastInspection bounds the wall time between inspections of a replica that has yet to write a file in some folder.
+// lastInspection bounds the wall time between inspections of a running replica.
 const lastInspection = 10 * time.Minute
 
 // data is what a slot knows of its app's folders.
@@ -71,12 +71,7 @@ func (s *slot) weighContents(found Contents, ended bool) {
 		s.data.doubt = order.Untagged
 	case s.replica <= 0:
 	case len(gone) > 0:
-		s.data.doubt = order.Gone
-		for _, name := range gone {
-			used := s.data.had[name]
-			used.missed = true
-			s.tagFolder(name, used)
-		}
+		s.missFolders(gone)
 	default:
 		for _, name := range slices.Sorted(maps.Keys(found.Folders)) {
 			s.acceptFolder(name, found.Folders[name], ended)
@@ -84,23 +79,72 @@ func (s *slot) weighContents(found Contents, ended bool) {
 	}
 }
 
+func (s *slot) missFolders(names []string) {
+	s.data.doubt = order.Gone
+	for _, name := range names {
+		used := s.data.had[name]
+		used.missed = true
+		s.tagFolder(name, used)
+	}
+}
+
+// errDataChanged refuses a start. The next one's inspection weighs what has happened.
+var errDataChanged = errors.New("the app's data changed just as it was to start")
+
+// dataGuard returns an Instance's CheckData. Without it, a runtime would make a new directory in the
+// place of one that was deleted after its inspection, and the first file there would make that look like a move.
+func (s *slot) dataGuard(version *order.Version) func() error {
+	a, had, owner, alone := s.agent, maps.Clone(s.data.had), s.ownerStamp(), s.instance == nil
+	if !version.Spec.Stateful || len(had) == 0 {
+		return nil
+	}
+	return func() (err error) {
+		found := a.config.Tags.Contents(s.app).Folders
+		var replaced []string
+		for _, name := range slices.Sorted(maps.Keys(had)) {
+			if had[name].replaced(found[name]) {
+				replaced = append(replaced, name)
+			} else if alone && had[name].emptied(found[name]) { // beside a hook, the replica may have done that
+				err = errDataChanged
+			}
+		}
+		if len(replaced) == 0 {
+			return err
+		}
+		a.loop.Post(func() {
+			if s.changed(); owner == s.ownerStamp() && !s.Purge {
+				s.missFolders(replaced)
+			}
+		})
+		return errDataChanged
+	}
+}
+
 // acceptFolder lets a replica start even if the folder has been emptied, since
 // the app may have done that, as a queue does. The ground is told at that start.
 func (s *slot) acceptFolder(name string, found Folder, ended bool) {
 	used := s.data.had[name]
+	next := used.accept(found)
 	switch runsOn := s.current() && s.hook == nil; {
+	case runsOn && used.replaced(found): // data is moved only while its replica is stopped
+		s.data.emptied = s.agent.draw()
 	case !used.emptied(found) || ended:
 	case runsOn: // it may have files again by its next start
-		found.Files = true
+		next.Files, next.vacant = true, !found.Apart
 	default:
 		s.data.emptied = s.agent.draw()
 	}
-	s.tagFolder(name, used.accept(found))
+	s.tagFolder(name, next)
 }
 
 // loadFolders takes up what the tags say of the replica's folders, and any doubt about them.
 func (s *slot) loadFolders(tags map[string]uint64) {
-	s.data.had, s.data.doubt = readFolders(s.app, tags), 0
+	var foreign []string
+	s.data.had, foreign = readFolders(s.app, tags, s.ownerStamp())
+	s.data.doubt = 0
+	for _, name := range foreign {
+		s.tagFolder(name, usedFolder{})
+	}
 	missed := slices.ContainsFunc(slices.Collect(maps.Values(s.data.had)), func(u usedFolder) bool { return u.missed })
 	if s.replica > 0 && missed {
 		s.data.doubt = order.Gone
@@ -115,14 +159,13 @@ func (s *slot) noteEnd() {
 	}
 }
 
-// stepData inspects again, ever less often, until a running replica has written a file, and while one may be
-// waiting for its disk to be mounted. A container may always have a volume that it has yet to write to.
+// stepData inspects again, ever less often, while a replica runs, since it may write its
+// first file or delete its last, and while one may be waiting for its disk to be mounted.
 func (s *slot) stepData() {
 	d, stateful := &s.data, s.Version != nil && s.Version.Spec.Stateful
 	running := stateful && s.instance != nil
-	unwritten := running && (!d.had[DataFolder].Files || s.Version.Spec.Runtime == spec.Container)
 	unmounted := d.doubt != 0 || stateful && s.DataSince == 0
-	if !unwritten && !unmounted {
+	if !running && !unmounted {
 		d.inspectAfresh()
 		return
 	}

@@ -1,9 +1,12 @@
 package agent
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"lodestar/internal/content/digest"
 )
 
 // Folder is an app's data directory, or one of its image's volumes. Each may be a disk of its
@@ -12,6 +15,8 @@ type Folder struct {
 	// Identity tells it from another that is later made or mounted at its path. It is 0 if there is none.
 	Identity uint32
 	Files    bool
+	// Apart is set if it is on another mount than the tags, and so may be missing where they are not. It is not stored.
+	Apart bool
 }
 
 // DataFolder is the data directory's name among an app's folders.
@@ -22,6 +27,9 @@ type usedFolder struct {
 	Folder
 	// missed is set once the Folder has been found gone. Files that then appear in its place may be a restore that is under way.
 	missed bool
+	// vacant is set if it had no files when last seen, though Files stays set, since the running replica may yet write more.
+	// An empty one in its place is then a copy of it. One that is Apart is never vacant: that could be its mount point.
+	vacant bool
 	// former is the Identity of an earlier one in which the replica left files. When data
 	// is copied to a new disk, the original shows again if that disk fails to mount over it.
 	former uint32
@@ -33,14 +41,17 @@ func (u usedFolder) gone(found Folder) bool {
 		return false
 	}
 	missing, outdated := found.Identity == 0, found.Identity == u.former
-	return missing || outdated || u.missed || u.emptied(found)
+	return missing || outdated || u.missed || u.emptied(found) && !u.vacant
 }
 
 func (u usedFolder) emptied(found Folder) bool { return u.Files && !found.Files }
 
+// replaced reports whether files that the replica had were in another folder than the one found.
+func (u usedFolder) replaced(found Folder) bool { return u.Files && found.Identity != u.Identity }
+
 // accept returns the note of a replica that goes on with what was found.
 func (u usedFolder) accept(found Folder) usedFolder {
-	if u.Files && found.Identity != u.Identity {
+	if u.replaced(found) {
 		u.former = u.Identity
 	}
 	return usedFolder{Folder: found, former: u.former}
@@ -52,14 +63,28 @@ const (
 	formerTag   = "@former"
 )
 
-// A contentsTag has the Identity between these bits.
+// A contentsTag has, from its lowest bit: Files, the Identity, missed, vacant and the owner's stamp.
 const (
-	filesBit  = 1
-	missedBit = 1 << 33
+	filesBit   = 1
+	missedBit  = 1 << 33
+	vacantBit  = 1 << 34
+	stampShift = 35
 )
 
-func (u usedFolder) contents() uint64 {
-	tag := uint64(u.Identity) << 1
+// ownerStamp ties a folder's tags to the data's age and replica. An earlier release purges
+// data, and sets it aside, without knowing of them. It is never 0, which matches any owner.
+func (s *slot) ownerStamp() uint64 {
+	return uint64(digest.Of(fmt.Append(nil, s.DataSince, s.replica)).Short())>>stampShift | 1
+}
+
+func (u usedFolder) contents(stamp uint64) uint64 {
+	if u.Identity == 0 {
+		return 0
+	}
+	tag := uint64(u.Identity)<<1 | stamp<<stampShift
+	if u.vacant {
+		tag |= vacantBit
+	}
 	if u.Files {
 		tag |= filesBit
 	}
@@ -72,20 +97,24 @@ func (u usedFolder) contents() uint64 {
 // usedFolders are a replica's, by name.
 type usedFolders map[string]usedFolder
 
-func readFolders(app string, tags map[string]uint64) usedFolders {
-	folders := usedFolders{}
+// readFolders also lists, in order, those whose tags have another owner's stamp.
+func readFolders(app string, tags map[string]uint64, stamp uint64) (folders usedFolders, foreign []string) {
+	folders = usedFolders{}
 	for key, tag := range tags {
 		if name, ok := strings.CutPrefix(key, app+contentsTag); ok {
 			used := folders[name]
-			used.Identity, used.Files, used.missed = uint32(tag>>1), tag&filesBit != 0, tag&missedBit != 0
-			folders[name] = used
+			used.Identity, used.Files, used.missed, used.vacant = uint32(tag>>1), tag&filesBit != 0, tag&missedBit != 0, tag&vacantBit != 0
+			if folders[name] = used; tag>>stampShift != 0 && tag>>stampShift != stamp {
+				foreign = append(foreign, name)
+			}
 		} else if name, ok := strings.CutPrefix(key, app+formerTag); ok {
 			used := folders[name]
 			used.former = uint32(tag)
 			folders[name] = used
 		}
 	}
-	return folders
+	slices.Sort(foreign)
+	return folders, foreign
 }
 
 func (s *slot) tagFolder(name string, used usedFolder) {
@@ -96,8 +125,8 @@ func (s *slot) tagFolder(name string, used usedFolder) {
 	if s.data.had[name] = used; used.former != before.former {
 		s.agent.config.Tags.Set(s.app+formerTag+name, uint64(used.former))
 	}
-	if used.contents() != before.contents() {
-		s.agent.config.Tags.Set(s.app+contentsTag+name, used.contents())
+	if stamp := s.ownerStamp(); used.contents(stamp) != before.contents(stamp) {
+		s.agent.config.Tags.Set(s.app+contentsTag+name, used.contents(stamp))
 	}
 }
 

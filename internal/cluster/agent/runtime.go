@@ -35,6 +35,9 @@ type Instance struct {
 	Age time.Duration `cbor:"-"`
 	// Earlier hides the secrets that the app has had of late, which it may have kept.
 	Earlier mask.Mask `cbor:"-"`
+	// CheckData, unless it is nil, fails if the app's data is no longer what the agent inspected. A runtime
+	// that keeps data calls it, off the loop, once all directories are made, and refuses the start if it fails.
+	CheckData func() error `cbor:"-"`
 }
 
 // Event is a change in an instance.

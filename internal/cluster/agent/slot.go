@@ -38,8 +38,9 @@ type stored struct {
 	// Outside is the Withdrawer that has run the app, if one has.
 	Outside    spec.Runtime `cbor:"11,keyasint,omitempty"`
 	Withdrawal *withdrawal  `cbor:"12,keyasint,omitempty"`
-	// Abandon is as in order.Order.
+	// Abandon and CallOff are as in order.Order.
 	Abandon uint64 `cbor:"180,keyasint,omitempty"`
+	CallOff uint64 `cbor:"260,keyasint,omitempty"`
 	// Left and CalledOff are as in order.Slot.
 	Left      string `cbor:"120,keyasint,omitempty"`
 	CalledOff uint64 `cbor:"181,keyasint,omitempty"`
@@ -273,8 +274,8 @@ func (s *slot) obey(o order.Order) {
 	if o.Retag != 0 {
 		s.retag(o.Retag, o.Generation)
 	}
-	if o.Abandon > s.Abandon {
-		s.Abandon, s.edited = o.Abandon, true
+	if o.Abandon > s.Abandon || o.CallOff > s.CallOff {
+		s.Abandon, s.CallOff, s.edited = max(o.Abandon, s.Abandon), max(o.CallOff, s.CallOff), true
 	}
 	if o.Judge > s.Judged {
 		s.Judged, s.edited = o.Judge, true
@@ -429,7 +430,7 @@ func (s *slot) describe(generation uint64, version *order.Version, granted map[s
 	env["LODESTAR_GENERATION"] = strconv.FormatUint(generation, 10)
 	return Instance{
 		ID: fmt.Sprintf("%s-%016x", s.app, s.agent.draw()), App: s.app, Generation: generation,
-		Release: version.Release, Spec: version.Spec, Env: env, Restart: version.Restart,
+		Release: version.Release, Spec: version.Spec, Env: env, Restart: version.Restart, CheckData: s.dataGuard(version),
 	}
 }
 

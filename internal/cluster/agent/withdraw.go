@@ -144,7 +144,7 @@ func (s *slot) stepWithdrawal() {
 	}
 	s.withdrawing = true
 	if able {
-		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, Abandon: s.Abandon == w.Generation, Yields: s.Abandon > w.Generation}, done)
+		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, Abandon: s.Abandon == w.Generation, Yields: max(s.Abandon, s.CallOff) > w.Generation}, done)
 	} else { // the machine is no longer set up for it
 		done("", nil)
 	}

@@ -122,6 +122,9 @@ type Record struct {
 
 	// Abandoned is the last generation to begin that was, or superseded one that was, submitted with --abandon.
 	Abandoned uint64 `cbor:"180,keyasint,omitempty"`
+	Spared    Spared `cbor:"260,keyasint,omitzero"`
+	// Restored is as in known.Begun.
+	Restored known.Restored `cbor:"261,keyasint,omitzero"`
 	// Outside is the last generation that began while the app may have run in Kubernetes.
 	// It is 0 if none has since the last purge.
 	Outside uint64 `cbor:"70,keyasint,omitempty"`
@@ -217,6 +220,7 @@ func (r *Record) conclude(o message.Outcome) {
 
 // Begin makes a waiting intent the current generation.
 func (r *Record) Begin(intent message.Intent, now int64) {
+	r.noteSpared(intent)
 	r.noteOutside(intent.Generation)
 	r.noteAbandon(intent)
 	r.noteLeft()
@@ -236,7 +240,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {
-		if r.Purged = intent.Purged; r.Proven <= r.Purged {
+		if r.Purged = intent.Purged; r.Restored.Purged(r.Proven, r.Purged) {
 			r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
 		}
 	}
@@ -333,7 +337,7 @@ func (r *Record) Finish(now int64) {
 func (r *Record) Settle(p Phase, now int64) {
 	r.Phase, r.Settled, r.SettledIntent, r.SettledState = p, r.Generation, r.Intent, p.State()
 	if p == Removed {
-		r.Removed = r.Generation
+		r.Removed, r.Spared = r.Generation, Spared{}
 	}
 	if p == Running {
 		if r.Good != nil {

@@ -16,7 +16,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
-		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins,
+		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins, Restored: r.Restored,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
 	if r.Proven > r.Settled {
@@ -97,6 +97,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
+		r.Spared, r.Restored = Spared{}, begun.Restored
 		if r.Cause = 0; r.NeverGood != begun.NeverGood {
 			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}
 		}
@@ -120,7 +121,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		maps.Copy(origins, r.Origins)
 		r.Origins = origins
 	}
-	if r.Proven <= r.Purged {
+	if r.Restored.Purged(r.Proven, r.Purged) {
 		r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
 	}
 	if value.Failed() {

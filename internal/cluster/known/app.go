@@ -70,7 +70,22 @@ type Begun struct {
 	// NeverGood is the last generation whose scheduled job was replaced before any run had succeeded.
 	NeverGood uint64 `cbor:"130,keyasint,omitempty"`
 	// Origins has the deploy that this generation returns to if it is a rollback, and the same for the last few that were good.
-	Origins map[uint64]uint64 `cbor:"131,keyasint,omitempty"`
+	Origins  map[uint64]uint64 `cbor:"131,keyasint,omitempty"`
+	Restored Restored          `cbor:"260,keyasint,omitzero"`
+}
+
+// Restored is a version that is good again, since the removal that followed it was called off in Kubernetes.
+type Restored struct {
+	Good   *order.Version `cbor:"1,keyasint"`
+	Proven uint64         `cbor:"2,keyasint"`
+	// Purge is the last one that it has outlived. App.Purge rises as a removal begins, and cannot fall.
+	Purge uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Purged reports whether a purge has ended the version that a generation proved.
+func (r Restored) Purged(proven, purge uint64) bool {
+	outlived := r.Good != nil && r.Proven == proven && r.Purge >= purge
+	return proven <= purge && !outlived
 }
 
 // Verdict is the newest generation that has worked, failed or begun to remove the

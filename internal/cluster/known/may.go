@@ -29,7 +29,7 @@ func (a App) May() Starts {
 	if begun.Generation < a.Floor.Generation || begun.Remove {
 		return may
 	}
-	if verdict := a.LastVerdict(); verdict.Proven > a.Purge {
+	if verdict := a.LastVerdict(); !begun.Restored.Purged(verdict.Proven, a.Purge) {
 		may.Good = a.Restarted(verdict.Good)
 	}
 	if a.Holds() && (!a.AtRest() || a.Held()) {
@@ -48,11 +48,15 @@ func (a App) May() Starts {
 	return may
 }
 
-// LastVerdict is the Verdict, with Prior in the place of a Good that has turned out NeverGood.
+// LastVerdict is the Verdict, with Prior in the place of a Good that has turned out NeverGood,
+// and with a Restored version in the place that its removal emptied.
 func (a App) LastVerdict() Verdict {
 	v := a.Verdict
 	if v.Prior != nil && v.Proven == a.Begun.NeverGood {
 		v.Good, v.Proven, v.Prior, v.PriorProven = v.Prior, v.PriorProven, nil, 0
+	}
+	if restored := a.Begun.Restored; v.Good == nil && restored.Good != nil {
+		v.Good, v.Proven = restored.Good, restored.Proven
 	}
 	return v
 }

@@ -147,8 +147,10 @@ type Order struct {
 	WithdrawData bool `cbor:"71,keyasint,omitempty"`
 	// WithdrawUndoes says that nobody asked for a removal: there is no good version to go back to.
 	WithdrawUndoes bool `cbor:"72,keyasint,omitempty"`
-	// Abandon is the newest generation that is to wait for no hook in Kubernetes, and for no removal that is stuck there.
+	// Abandon is the newest generation to begin that is to wait for no hook in Kubernetes.
 	Abandon uint64 `cbor:"180,keyasint,omitempty"`
+	// CallOff is one that has yet to begin, and is to wait for no removal that is stuck there.
+	CallOff uint64 `cbor:"260,keyasint,omitempty"`
 	// WithdrawRelease has the images of the removal's hooks.
 	WithdrawRelease digest.Sum `cbor:"110,keyasint,omitzero"`
 	// SetAside, with Stop, moves the app's data out of use, so that the next start finds none.

@@ -47,8 +47,8 @@ type Slot struct {
 	EndedHookAt time.Duration
 	// Judged is the last order.Order.Judge that was sent.
 	Judged uint64
-	// Abandoned is the last order.Order.Abandon that was sent.
-	Abandoned uint64
+	// Abandoned and CallOff are the last order.Order.Abandon and CallOff that were sent.
+	Abandoned, CallOff uint64
 }
 
 // Amend makes the slot show what an order will bring about.

@@ -69,7 +69,7 @@ func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes
 		Process: &specs.Process{
 			Args: args, Env: append(process.List(env), process.Marker(launch.ID)),
 			Cwd:  path.Join("/", config.WorkingDir),
-			User: specs.User{UID: runAs.uid, GID: runAs.gid, AdditionalGids: slices.Concat(runAs.groups, groups)},
+			User: specs.User{UID: runAs.uid, GID: runAs.gid, AdditionalGids: slices.Concat(runAs.groups, groups), Umask: new(launch.Umask())},
 
 			Capabilities: capabilities(runAs, launch.Spec.Capabilities), NoNewPrivileges: true,
 		},

@@ -11,6 +11,7 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
@@ -110,4 +111,24 @@ func TestTheWholeMachineCanBeAReadOnlyVolume(t *testing.T) {
 	dir := t.TempDir()
 	app := spec.App{User: "root", Volumes: []spec.Volume{{Host: dir, Path: "/out"}, {Host: "/", Path: "/host", ReadOnly: true}}}
 	r.prints(r.image(oci.ImageConfig{}), app, "touch /out/f /f; cd /host"+dir+"; touch g 2>/dev/null; ls", "f")
+}
+
+func TestASecondAppSharesAVolumeThatAContainerGotWithoutAGroup(t *testing.T) {
+	r := newRig(t)
+	image, volume := r.image(oci.ImageConfig{}), t.TempDir()
+	must(0, errors.Join(os.Chmod(volume, 0o755), os.Chown(volume, 1000, 1000))) // as release 2.0 gave it
+	writes := func(user string) bool {
+		app := spec.App{User: user, Volumes: []spec.Volume{{Host: volume, Path: "/v"}}, Command: []string{"sh", "-c", "mkdir -p /v/dir && touch /v/dir/" + user}}
+		app.Derived = app.Derive()
+		return r.Exit(r.Start(agent.Instance{App: "app" + user, Spec: app}, image)).Problem == ""
+	}
+	if writes("7") {
+		t.Error("a directory that an administrator may have set up was shared")
+	}
+	owner := r.start(image, spec.App{User: "1000", Volumes: []spec.Volume{{Host: volume, Path: "/v"}}}, "sleep 600")
+	r.Healthy(owner)
+	if !writes("7") || !writes("8") {
+		t.Errorf("later apps cannot write: %s%s", r.Log("app7"), r.Log("app8"))
+	}
+	r.Stop(owner)
 }

@@ -20,6 +20,13 @@ func (in *instance) data() appData {
 	return appData{dir: in.runtime.Path("data", in.Instance.App), volumes: in.runtime.Path("volumes", in.Instance.App)}
 }
 
+func (in *instance) checkData() error {
+	if in.Instance.CheckData == nil {
+		return nil
+	}
+	return in.Instance.CheckData()
+}
+
 // rootMark is there from the start of a container that runs as root, which may leave
 // files to any owner, until they are all one user's again. No volume's name begins so.
 func (d appData) rootMark() string { return filepath.Join(d.volumes, "%root") }

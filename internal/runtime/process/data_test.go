@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"runtime/pprof"
 	"testing"
@@ -34,5 +35,24 @@ func TestAHookDoesNotReturnNewDataToRoot(t *testing.T) {
 	var after unix.Stat_t
 	if must(0, unix.Stat(data, &after)); early || int(after.Uid) != user.uid {
 		t.Errorf("the data is user %d's; whether the hook ran before it was settled is %v", after.Uid, early)
+	}
+}
+
+func TestNoCommandRunsIfItsDataChangesAsItIsProvided(t *testing.T) {
+	for passes := range 2 {
+		r := newRig(t)
+		instance, checks := script("guarded", "touch $LODESTAR_DATA/ran"), 0
+		instance.CheckData = func() error {
+			if checks++; checks > passes {
+				return errors.New("the data changed")
+			}
+			return nil
+		}
+		r.Start(instance)
+		exit := r.awaitExit("guarded")
+		_, made := os.Stat(r.Path("data", "web"))
+		if _, ran := os.Stat(r.Path("data", "web", "ran")); !exit.Refused || ran == nil || (made == nil) != (passes == 1) {
+			t.Errorf("after %d checks: %+v; the directory: %v; the command's file: %v", passes, exit, made, ran)
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/applog"
 	"lodestar/internal/runtime/cgroup"
 	"lodestar/internal/runtime/shim"
@@ -73,6 +74,9 @@ func (in *instance) run() {
 // start starts and records the shim.
 func (in *instance) start() error {
 	r, launch := in.runtime, in.launch()
+	if err := in.checkData(); err != nil { // so that no directory is made in the way of a restore
+		return Unfit(err)
+	}
 	plan, err := r.launcher.Plan(launch)
 	if err != nil {
 		return err
@@ -100,7 +104,7 @@ func (in *instance) start() error {
 		return err
 	}
 	in.Shim, in.ShimBirth = in.shim.PID, birth(in.shim.PID)
-	if err := cmp.Or(in.save(), in.open()); err != nil {
+	if err := cmp.Or(in.save(), in.open(), in.checkData()); err != nil {
 		in.shim.Close()
 		in.handle.Close()
 		return Unfit(errors.Join(err, cmd.Wait()))
@@ -117,6 +121,7 @@ func (in *instance) launch() Launch {
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
+		containers: r.Path(string(spec.Container), "instances"),
 	}
 }
 

@@ -24,8 +24,10 @@ type Launch struct {
 	Files, Data, Services, Config string
 	// common runs it as the common user, even if its app has its own.
 	common bool
-	views  *views
-	cores  unix.CPUSet
+	// containers has the records of the machine's containers.
+	containers string
+	views      *views
+	cores      unix.CPUSet
 }
 
 // MountData shows a hook the app's data as its own. It follows OwnMounts.

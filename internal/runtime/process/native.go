@@ -173,7 +173,7 @@ func (n *native) environment(launch Launch, runAs account) map[string]string {
 
 // request describes a command that runs in the release's directory.
 func (n *native) request(launch Launch, runAs account, env map[string]string, command []string) (r shim.Request, err error) {
-	r = shim.Request{Args: launch.Expand(command, env), Env: List(env), Dir: launch.Files}
+	r = shim.Request{Args: launch.Expand(command, env), Env: List(env), Dir: launch.Files, Umask: new(launch.Umask())}
 	if r.Path, err = lookPath(r.Args[0], env["PATH"], r.Dir); err != nil {
 		return r, err
 	}

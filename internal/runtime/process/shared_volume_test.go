@@ -1,13 +1,11 @@
 package process
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"lodestar/internal/cluster/agent"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -26,29 +24,14 @@ func sharedVolume(t *testing.T) (volume string, run func(app, commands string) a
 	}
 }
 
-func TestKnownBugASecondAppNamesAVolumeThatAContainerGotWithoutAGroup(t *testing.T) {
-	const imageUser = 1000
-	volume, run := sharedVolume(t)
-	must(0, os.Chown(volume, imageUser, imageUser)) // as 2.0 gave it
-	knownbug.Shows(t, func() error {
-		if exit := run("shipper", "touch f"); exit.Problem != "" && !exit.Refused {
-			return fmt.Errorf("it was started, and cannot write: %s", exit.Problem)
-		}
-		return nil
-	})
-}
-
-func TestKnownBugAnAppWritesInAnothersDirectoryOfASharedVolume(t *testing.T) {
+func TestAnAppWritesInAnothersDirectoryOfASharedVolume(t *testing.T) {
 	_, run := sharedVolume(t)
-	for _, exit := range []agent.Event{run("camera", "mkdir plain && umask 002 && mkdir open"), run("sorter", "touch open/f")} {
+	for _, exit := range []agent.Event{
+		run("camera", "mkdir plain && echo one >plain/log && umask 077 && mkdir private"),
+		run("shipper", "touch plain/f && echo two >>plain/log && ! ls private"),
+	} {
 		if exit.Problem != "" {
-			t.Fatalf("under umask 002: %+v", exit)
+			t.Errorf("%+v", exit)
 		}
 	}
-	knownbug.Shows(t, func() error {
-		if exit := run("shipper", "touch plain/f"); exit.Problem != "" {
-			return fmt.Errorf("it cannot write: %s", exit.Problem)
-		}
-		return nil
-	})
 }

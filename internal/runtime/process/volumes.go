@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/procs"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/hostpath"
 )
@@ -52,14 +53,14 @@ func (l Launch) ProvideVolumes(uid, gid int) error {
 		if uid < 0 || volume.ReadOnly {
 			continue
 		}
-		if err := provideVolume(volume.Source(), uid, gid); err != nil {
+		if err := l.provideVolume(volume.Source(), uid, gid); err != nil {
 			return Unfit(fmt.Errorf("the app needs %s on its machine: %w", volume.Source(), err))
 		}
 	}
 	return nil
 }
 
-func provideVolume(path string, uid, gid int) error {
+func (l Launch) provideVolume(path string, uid, gid int) error {
 	found, err := hostpath.Open(path)
 	if err != nil {
 		return err
@@ -86,18 +87,48 @@ func provideVolume(path string, uid, gid int) error {
 		return unix.Fchmod(int(dir.Fd()), stat.Mode&0o7777|unix.S_ISGID|unix.S_IRWXG)
 	}
 	ofAnotherApp := owner != uid && (IsAppUser(owner) || int(stat.Gid) == group)
+	// Release 2.0 gave a container's volume no group, so only that container shows whose it is.
+	ofAContainer := owner != uid && owner != 0 && !ofAnotherApp && stat.Mode&(unix.S_ISGID|0o070) == 0o050 && l.containerWrites(path, owner)
 	switch othersWrite := stat.Mode&0o022 != 0; {
 	case othersWrite:
 		return nil
 	case owner == 0 && isEmpty(dir):
 		// The owner comes last, so that an app which starts meanwhile finds it either new or shared.
 		return cmp.Or(share(), dir.Chown(uid, -1))
+	case uid != 0 && ofAContainer:
+		return share()
 	case uid == 0 || !ofAnotherApp:
 		return nil
 	case int(stat.Gid) == owner && stat.Mode&unix.S_IRGRP != 0: // it was given away before volumes had groups
 		return share()
 	}
 	return fmt.Errorf("another app owns it, and has given it the mode %04o; set readOnly, or run chmod g+rwx on it", stat.Mode&0o777)
+}
+
+// containerWrites reports whether another app's container runs as a user, and names a path as a writable volume.
+func (l Launch) containerWrites(path string, uid int) bool {
+	entries, _ := os.ReadDir(l.containers) // most machines have none
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		r, err := readRecord(filepath.Join(l.containers, entry.Name()), entry.Name())
+		names := func(v spec.Volume) bool { return !v.ReadOnly && filepath.Clean(v.Source()) == filepath.Clean(path) }
+		if err != nil || r.Instance.App == l.App || !slices.ContainsFunc(r.Instance.Spec.Volumes, names) {
+			return false
+		}
+		main, lives := procs.Find(r.PID)
+		return lives && birth(r.PID) == r.Birth && main.User() == uid
+	})
+}
+
+// Umask lets the group write if the launch has a writable volume that is shared through one. The
+// other apps could otherwise not write in the directories that this one makes there.
+func (l Launch) Umask() uint32 {
+	const shared = unix.S_ISGID | unix.S_IWGRP
+	for _, volume := range l.Spec.Volumes {
+		if stat, err := hostpath.Stat(volume.Source()); err == nil && !volume.ReadOnly && stat.Mode&shared == shared {
+			return 0o002
+		}
+	}
+	return 0o022
 }
 
 // isEmpty is true of a new file system too.

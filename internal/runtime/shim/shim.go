@@ -59,6 +59,8 @@ type Request struct {
 	Path      string
 	Args, Env []string
 	Dir       string
+	// Umask is nil for 022.
+	Umask *uint32
 	// User is nil for the shim's own. Capabilities are those that it keeps.
 	User         *User
 	Capabilities []uintptr

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"maps"
 	"net/url"
@@ -20,6 +21,7 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
@@ -137,7 +139,7 @@ func (d *Dir) Contents(app string) agent.Contents {
 	found := agent.Contents{Folders: map[string]agent.Folder{}, Purged: d.wasPurged(app)}
 	for name, dir := range dirs {
 		if heading, err := d.heading(dir); !errors.Is(err, fs.ErrNotExist) {
-			found.Folders[name] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(heading)) | 1, Files: !isEmpty(dir)}
+			found.Folders[name] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(heading)) | 1, Files: !isEmpty(dir), Apart: !sameMount(dir, d.tags)}
 		}
 	}
 	return found
@@ -176,8 +178,20 @@ func (d *Dir) setAside(app string) error {
 
 // isEmpty lets a mount point stay, which cannot be moved, once someone has emptied it.
 func isEmpty(dir string) bool {
-	entries, err := os.ReadDir(dir)
-	return err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" })
+	file, err := os.OpenFile(dir, unix.O_DIRECTORY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(2)
+	return errors.Is(err, io.EOF) || err == nil && slices.Equal(names, []string{"lost+found"})
+}
+
+// sameMount is false if that cannot be told, as before Linux 5.8.
+func sameMount(first, second string) bool {
+	var a, b unix.Statx_t
+	err := errors.Join(unix.Statx(unix.AT_FDCWD, first, 0, unix.STATX_MNT_ID, &a), unix.Statx(unix.AT_FDCWD, second, 0, unix.STATX_MNT_ID, &b))
+	return err == nil && a.Mask&b.Mask&unix.STATX_MNT_ID != 0 && a.Mnt_id == b.Mnt_id
 }
 
 func (d *Dir) warn(err error) {

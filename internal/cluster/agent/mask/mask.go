@@ -16,9 +16,12 @@ const Stars = "***"
 // masked wherever they occur.
 const shortestLine = 6
 
-// unbroken is how much of a wrapping form must come before a line break. With less,
-// Writer would often hold back the end of an innocent line.
+// unbroken is how much of a wrapping form is searched for at once. Where a line ends after less, Writer
+// waits for the next only if it looks like base64, or it would often hold back the end of an innocent one.
 const unbroken = 4
+
+// context is how much of a line's end is judged for that.
+const context = 12
 
 // longestBreak is the most that lineBreak matches. No line of base64 is shorter.
 const longestBreak = 34
@@ -66,7 +69,7 @@ func (m Mask) Longest() (size int) {
 	return size
 }
 
-// head is the start of a form that no line break divides.
+// head is the start of a form, which a line break seldom divides.
 func (f Form) head() string {
 	if f.Wraps {
 		return f.Text[:unbroken]
@@ -80,7 +83,7 @@ var lineBreak = regexp.MustCompile(`^(\r?\n[ \t]{0,32}|\r)`)
 // match counts the bytes at the start of a text that agree with the form, and says whether they are all of it.
 func (f Form) match(text string) (size int, whole bool) {
 	for i := range len(f.Text) {
-		if i >= len(f.head()) && size < len(text) && text[size] != f.Text[i] {
+		if f.Wraps && i > 0 && size < len(text) && text[size] != f.Text[i] {
 			size += len(lineBreak.FindString(text[size:]))
 		}
 		if size == len(text) || text[size] != f.Text[i] {
@@ -94,6 +97,7 @@ func (f Form) match(text string) (size int, whole bool) {
 // find marks the bytes of a text that belong to a secret.
 func (m Mask) find(text string) []bool {
 	hidden := make([]bool, len(text))
+	m.findDivided(text, hidden)
 	for _, form := range m {
 		for start, marked := 0, 0; ; start++ {
 			skipped := strings.Index(text[start:], form.head())
@@ -110,15 +114,47 @@ func (m Mask) find(text string) []bool {
 	return hidden
 }
 
-// unfinished is where the longest end of a text begins that may yet become a secret.
-func (m Mask) unfinished(text string) int {
+// findDivided marks the forms that have a line break within their heads.
+func (m Mask) findDivided(text string, hidden []bool) {
+	for end := range len(text) {
+		if text[end] != '\n' && text[end] != '\r' {
+			continue
+		}
+		for start := max(0, end-unbroken+1); start < end; start++ {
+			for _, form := range m {
+				if !form.Wraps || text[start] != form.Text[0] {
+					continue
+				}
+				size, whole := form.match(text[start:])
+				for i := start; whole && i < start+size; i++ {
+					hidden[i] = true
+				}
+			}
+		}
+	}
+}
+
+var base64End = regexp.MustCompile(`[A-Za-z0-9+/_-]*$`)
+
+// mayLeadToBase64 reports whether base64 could go on after a text, or begin there. It is false within an ordinary word.
+func mayLeadToBase64(text string) bool {
+	word := base64End.FindString(text[max(0, len(text)-context):])
+	return word == "" || len(word) == context && word != strings.ToLower(word) && word != strings.ToUpper(word)
+}
+
+// unfinished is where the longest end of a text begins that may yet become a secret. before led up to the text.
+func (m Mask) unfinished(before, text string) int {
 	first := len(text)
 	for _, form := range m {
 		for start := max(0, len(text)-2*len(form.Text)-longestBreak); start < first; start++ {
 			if text[start] != form.Text[0] {
 				continue
 			}
-			if size, whole := form.match(text[start:]); !whole && start+size == len(text) {
+			if size, whole := form.match(text[start:]); whole || start+size < len(text) {
+				continue
+			}
+			divided := form.Wraps && strings.ContainsAny(text[start:min(start+unbroken, len(text))], "\r\n")
+			if !divided || mayLeadToBase64(before+text[max(0, start-context):start]) {
 				first = start
 			}
 		}
@@ -153,6 +189,8 @@ type Writer struct {
 	mask Mask
 	to   io.Writer
 	held string
+	// sent is the end of what came before held.
+	sent string
 	// hidden marks what of held is known to be secret, and begun whether the byte before it was.
 	hidden []bool
 	begun  bool
@@ -171,7 +209,7 @@ func (w *Writer) Write(data []byte) (int, error) {
 		found[i] = found[i] || hidden
 	}
 	w.hidden = found
-	return len(data), w.release(w.mask.unfinished(w.held))
+	return len(data), w.release(w.mask.unfinished(w.sent, w.held))
 }
 
 // Flush ends the stream. Much of a secret is masked like the whole, since a
@@ -188,6 +226,8 @@ func (w *Writer) release(size int) error {
 		return nil
 	}
 	out := star(w.held[:size], w.hidden, w.begun)
+	w.sent += w.held[max(0, size-context):size]
+	w.sent = w.sent[max(0, len(w.sent)-context):]
 	w.held, w.hidden, w.begun = w.held[size:], w.hidden[size:], w.hidden[size-1]
 	_, err := w.to.Write(out)
 	return err

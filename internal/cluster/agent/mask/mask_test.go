@@ -94,7 +94,7 @@ func TestASecretIsMaskedWhereverItLiesInLongerBase64(t *testing.T) {
 					_, _ = w.Write(piece)
 				}
 				shown := len(strings.Join(strings.Fields(strings.ReplaceAll(out.String(), Stars, "")), "")) - len(".")
-				if hidden := len(encoded) - shown; hidden < len(password)*4/3-unbroken || hidden > len(password)*4/3+1 {
+				if hidden := len(encoded) - shown; hidden < len(password)*4/3-1 || hidden > len(password)*4/3+1 {
 					t.Fatalf("%q gives %q", text, out.String())
 				}
 			}
@@ -108,6 +108,22 @@ func TestAnInnocentLineIsNotHeldBack(t *testing.T) {
 	for _, line := range []string{"waiting for postgres\n", "in sync\n"} { // its base64 begins with c
 		if _, _ = w.Write([]byte(line)); !strings.HasSuffix(out.String(), line) {
 			t.Errorf("after %q, the log is %q", line, out.String())
+		}
+	}
+}
+
+func TestALineOfBase64MayEndAnywhereInASecret(t *testing.T) {
+	const password = "correct horse battery staple"
+	encoded := base64.RawStdEncoding.EncodeToString([]byte(password))
+	for at := 1; at < len(encoded); at++ {
+		lines := []string{"key: " + encoded[:at] + "\n", encoded[at:] + "."}
+		var streamed bytes.Buffer
+		w := Of(password).Writer(&streamed)
+		for _, line := range lines {
+			_, _ = w.Write([]byte(line))
+		}
+		if whole := Of(password).Apply([]byte(strings.Join(lines, "")), 0); string(whole) != "key: ***." || streamed.String() != string(whole) {
+			t.Errorf("%q gives %q, and as a stream %q", lines, whole, streamed.String())
 		}
 	}
 }

@@ -1,0 +1,38 @@
+# Nine known bugs of machines
+
+Each had been left with a reason. This is what was wrong with the reason, and what the fix costs.
+
+## A stateful replica's folders
+**Deleted just before a start.** The earlier idea, comparing identities after the start, only raises an alert, and misses an app that writes a file and crashes. The cause was that a runtime *makes* a missing directory. An instance now carries `CheckData`, which the runtime calls before it makes anything, and again when all is made and the command has yet to run. A refusal marks the folder as missed, since a volume that was seeded afresh has files and would pass for a move. The comparison after the start is there too, for a swap under a running app. It costs two more looks at each folder, and a look now reads two names, where it listed the whole directory.
+
+**An emptied directory, put back from a copy.** To the agent it looked like a mount point without its disk: another inode, and empty. Tagging it as empty while the app runs had been rejected, since files written later would be unguarded. The tag now keeps "had files" and gains "was empty when last seen", which is never set for a folder on a mount of its own. So the copy starts, and a missing disk still waits. A running replica is now inspected every ten minutes for good, as containers were. The expected-failure test also wanted no `data-lost`. That cannot be: the same directory raises it after any reboot, which `promises.md` lists as a limit. The plain test expects the alert.
+
+Also considered: recognising a copy by the tags' own inodes having changed. A backup that leaves out the data's contents would then start empty.
+
+**A purge by 2.0.** No new tag was needed. The folder's tag had 29 spare bits, which now hold a hash of the data's age and replica. That covers a set-aside by 2.0 too.
+
+## Falling back to 2.0
+The installed 2.0 counts the starts and changes the program itself, so the new program cannot simply decline.
+
+| Option | Outcome |
+|---|---|
+| Store `Spare = Current`, so that 2.0 counts nothing | A program that dies at every start could never be replaced from the ground. 2.0 gets no work on a raised cluster, but it can be sent an upgrade |
+| Clear the count at the tenth start, up to nine times | Built. A fault that passes costs no fallback, and one that lasts still reaches 2.0 after 100 starts |
+
+The rounds have their own file, since 2.0 rewrites the state without fields that it does not know.
+
+## Kubernetes
+**No revert after a call-off.** It was thought to need `Purge` to rise later, which changes the keepers' rule. It needs only an exception to "a purge voids every version before it". The log keeps the good version through the removal (`Spared`). The generation that follows a call-off records it in `Begun.Restored`, with the purge that it has outlived. 2.0 skips both fields, and behaves as before. If the log is lost during the removal, there is still no revert. The cluster keeps that release through the next deploy, which the ground's quota may have counted as freed: one release at most.
+
+**A later `--abandon`.** One number said both "this generation skips hooks" and "this one waits behind you", and agents kept the larger. They are two fields now.
+
+## Shared volumes
+| Option for subdirectories | Outcome |
+|---|---|
+| A default ACL on the volume | Linux then ignores the app's umask, so `umask 077; echo secret >f` would be readable |
+| Umask 002 for an app with a shared volume | Built. An app's own umask still wins. Directories that were made earlier keep their modes |
+
+A volume that 2.0 gave to a container looks exactly like one that an administrator set up. Refusing the second app would break those that only read there. So it is shared only on evidence: another app's container runs as its owner, and names it as writable. The old test had only a `chown`, which is the administrator's case; the new one runs the container, and checks both.
+
+## Base64
+Finding a form that is divided in its first four characters is easy in a whole text. A stream would have to hold back the last letters of about one innocent line in ten, until the next is printed. So it waits only where the line ends in twelve mixed-case characters of base64, or the form begins a word. A secret's base64 that is glued to an ordinary word, and divided within three characters, still shows those three in a stream.
