@@ -97,7 +97,7 @@ func (d *demands) hand(key ledger.Change, next told) {
 func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
 	demand.Encrypted = !message.Public(pair.App)
-	demand.Format = patchFormat(version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
+	demand.Format = patchFormat(version.Number(pair.Site().Report.PatchFormat), d.ledger.Fleet().Level(pair.Cluster), demand.Encrypted)
 	courier, doomed := d.ledger.Courier(pair, d.clock), pair.Doomed()
 	d.addIntents(&demand, pair, courier)
 	if courier.Base {
@@ -180,13 +180,4 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 		}
 		demand.Team, demand.Intents, work = step.Team, append(demand.Intents, intent), depot.Work{}
 	}
-}
-
-// patchFormat is the newest that a site is sure to read. A wiped relay may run release
-// 1.0, and so may one that has not reported, until it has been upgraded.
-func patchFormat(reported version.Number, encrypted bool) version.Number {
-	if !encrypted && reported <= version.First {
-		return version.First
-	}
-	return version.Second
 }

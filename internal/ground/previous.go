@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -18,4 +19,16 @@ func (g *Ground) readableBy(cluster string, app spec.App) spec.App {
 func (g *Ground) storable(file message.File) *message.File {
 	file.Growing = file.Growing && g.ledger.Fleet().Level(spec.GroundName) >= level.Third
 	return &file
+}
+
+// patchFormat is the newest that a site is sure to read. A wiped node runs its installed package until
+// it has been upgraded, and an upgrade is not encrypted. That may be release 1.0 on a relay that has not reported.
+func patchFormat(reported version.Number, site level.Level, encrypted bool) version.Number {
+	switch {
+	case !encrypted && reported <= version.First:
+		return version.First
+	case !encrypted || site < level.Third:
+		return version.Second
+	}
+	return version.Third
 }

@@ -36,33 +36,24 @@ func everyFeature(t testing.TB, version int) patchtest.Files {
 // format is unreleased. Its gain was not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the stored patch of the newest format, which must not be released yet")
 
-// secondFeatures adds to everyFeature what came with version.Second.
-func secondFeatures(t testing.TB, n int) patchtest.Files {
-	files, text := everyFeature(t, n), patchtest.Edit(uint64(n), patchtest.Text(3, 4000), 4)
-	files["notes.xz"], files["notes.zst"] = patchtest.XZ(t, text), patchtest.Pipe(t, text[:2500], "zstd", "-3")
-	files["embeds.so"] = patchtest.Embed(t, patchtest.Library(t, n), text[1000:])
-	files["numbers"] = weights(float64(n-1) / 100)[:20_000]
-	return files
-}
-
 // A patch already on its way must apply after an upgrade, and on every architecture.
 // If this fails, the format has changed, and needs a new Version.
 func TestStoredPatchesStillApply(t *testing.T) {
-	dirOf := func(v version.Number) string { return fmt.Sprintf("testdata/format%d/", v) }
-	if dir := dirOf(version.Newest); *update {
+	// Format 3 differs from 2 only in the swift coder, so it shares its releases.
+	const swiftPatch = "testdata/format3/patch"
+	if *update {
 		var s store
-		releases := [...]patchtest.Files{secondFeatures(t, 1), secondFeatures(t, 2)}
-		for i, name := range []string{"old.tar.gz", "new.tar.gz"} {
-			patchtest.Must(t, os.WriteFile(dir+name, patchtest.Gzip(t, patchtest.Tar(t, releases[i]), 9), 0o644))
-		}
-		patch, _ := s.ship(t, s.add(t, releases[1]), MakeOptions{Base: s.add(t, releases[0])})
-		patchtest.Must(t, os.WriteFile(dir+"patch", patch, 0o644))
+		old, err1 := release.Read(t.Context(), "testdata/format2/old.tar.gz", &s)
+		next, err2 := release.Read(t.Context(), "testdata/format2/new.tar.gz", &s)
+		patch, _ := s.ship(t, next, MakeOptions{Base: old, Effort: Rough})
+		patchtest.Must(t, err1, err2, os.WriteFile(swiftPatch, patch, 0o644))
 	}
 	for v := version.First; v <= version.Newest; v++ {
 		var s store
-		old, err1 := release.Read(t.Context(), dirOf(v)+"old.tar.gz", &s)
-		want, err2 := release.Read(t.Context(), dirOf(v)+"new.tar.gz", release.Discard)
-		patch, err3 := os.ReadFile(dirOf(v) + "patch")
+		dir := fmt.Sprintf("testdata/format%d/", min(v, version.Second))
+		old, err1 := release.Read(t.Context(), dir+"old.tar.gz", &s)
+		want, err2 := release.Read(t.Context(), dir+"new.tar.gz", release.Discard)
+		patch, err3 := os.ReadFile(fmt.Sprintf("testdata/format%d/patch", v))
 		patchtest.Must(t, err1, err2, err3)
 		if got, err := Apply(t.Context(), bytes.NewReader(patch), []*release.Manifest{old}, &s, &s, ApplyOptions{}); err != nil || got.ID() != want.ID() {
 			t.Errorf("format %d no longer gives its target: %v", v, err)

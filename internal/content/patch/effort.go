@@ -16,14 +16,22 @@ const (
 	Fast
 	// Quick is Best for a small change. Of a large one, most goes through zstd.
 	Quick
-	// Rough is for a ground with more to make than time. Nearly all edits and new bytes go through zstd.
+	// Rough predicts addresses, but its edits and new bytes go through zstd. From version.Third it uses the swift coder.
 	Rough
-	// Raw opens nothing, and sends the chunks that changed through zstd. Only random bytes, which are quick to search, go as a difference.
+	// Raw opens nothing and predicts nothing. Before version.Third only random bytes, which are quick to search, go as a difference.
 	Raw
 )
 
 // hurried reports whether an effort leaves out what is slow to find.
 func (e Effort) hurried() bool { return e == Fast || e >= Rough }
+
+// needs is the oldest format that serves an effort as well as the newest that is allowed.
+func (e Effort) needs(allowed version.Number) version.Number {
+	if e < Rough {
+		return min(allowed, version.Second)
+	}
+	return allowed
+}
 
 // deltaOptions gives a unit its share, part over whole, of the strong coder's time.
 func (m *maker) deltaOptions(part, whole int64) delta.Options {

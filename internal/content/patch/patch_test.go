@@ -247,7 +247,7 @@ func drawFiles(t *testing.T, r *rapid.T, depth int) Files {
 func TestAnyTwoReleasesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		var s store
-		o := MakeOptions{Effort: Effort(rapid.IntRange(0, 2).Draw(r, "effort")), Version: version.Number(rapid.IntRange(0, 2).Draw(r, "format")), Others: []*release.Manifest{s.add(t, drawFiles(t, r, 2))}}
+		o := MakeOptions{Effort: Effort(rapid.IntRange(0, int(Raw)).Draw(r, "effort")), Version: version.Number(rapid.IntRange(0, int(Version)).Draw(r, "format")), Others: []*release.Manifest{s.add(t, drawFiles(t, r, 2))}}
 		if rapid.IntRange(0, 4).Draw(r, "upgrade") > 0 {
 			o.Base = s.add(t, drawFiles(t, r, 2))
 		}

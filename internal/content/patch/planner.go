@@ -70,7 +70,7 @@ func (m *maker) plan(v *survey) error {
 	}
 	for _, l := range leaves {
 		partner := partners[l.node]
-		if p.effort == Raw && l.texture != random {
+		if p.effort == Raw && l.texture != random && p.version < version.Third {
 			partner = nil
 		}
 		if p.takesWhole(l.node, partner, l.texture, changed) {

@@ -63,7 +63,12 @@ type edge struct {
 }
 
 // answer is the best patch that was built for an order's key.
-func (c *catalogue) answer(key string) *edge { return cmp.Or(c.byKey[key+betterSuffix], c.byKey[key]) }
+func (c *catalogue) answer(key string) *edge {
+	if e := cmp.Or(c.byKey[key+betterSuffix], c.byKey[key]); e != nil || earlierKey(key) == "" {
+		return e
+	}
+	return c.answer(earlierKey(key))
+}
 
 // borrows reports whether the patch draws on other apps' releases.
 func (e *edge) borrows() bool {

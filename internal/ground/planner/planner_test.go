@@ -429,3 +429,13 @@ func TestAClusterGetsOnlyPatchesThatItReads(t *testing.T) {
 		}
 	}
 }
+
+func TestRaisingALevelBuildsNothingAgain(t *testing.T) {
+	r := newRig(t, nil)
+	d := r.demand(10, "a", "b:routine")
+	d.Format = version.Second
+	r.ship(d)
+	if d.Format = version.Third; r.ship(d) != "routine [a>b]" || len(r.built) != 1 {
+		t.Fatalf("shipped %s, after building %v", r.shipped(10), r.built)
+	}
+}

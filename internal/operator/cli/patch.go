@@ -46,7 +46,7 @@ type patchResult struct {
 }
 
 func newPatchMake(term *terminal) *cobra.Command {
-	var fast, quick, exact bool
+	var swift, fast, quick, exact bool
 	var format uint8
 	cmd := &cobra.Command{
 		Use:     "make OLD NEW FILE",
@@ -58,6 +58,8 @@ func newPatchMake(term *terminal) *cobra.Command {
 			switch {
 			case format < uint8(version.First) || format > patch.Version:
 				return exit.BadInput.Errorf("--format must be from %d to %d", version.First, patch.Version)
+			case swift:
+				o.Effort = patch.Rough
 			case fast:
 				o.Effort = patch.Fast
 			case quick:
@@ -79,16 +81,19 @@ func newPatchMake(term *terminal) *cobra.Command {
 	// Made a patch for terraform's first install in 5 processor seconds in place of 332. Off because it took 22.4
 	// MB in place of 12.3; use it where the link is quicker than the coder. See journal/measurements.md, under
 	// Efforts, and journal/effort-and-guesses.md.
-	cmd.Flags().BoolVar(&fast, "fast", false, "take the least time, for a larger patch")
+	cmd.Flags().BoolVar(&fast, "fast", false, "take half the time, for a larger patch")
+	// Made Helm's upgrade in 7 processor seconds in place of 115, to be applied in 2 in place of 58. Off because it
+	// took 6.7 MB in place of 2.7; use it on a link of 5 Mbit/s or more. See journal/swift-coder.md.
+	cmd.Flags().BoolVar(&swift, "swift", false, "take a tenth of the time, for a patch two or three times as large")
 	// Made a patch for terraform's first install in 12 processor seconds in place of 332, to be applied in 1 in
 	// place of 125. Off because it took 19.4 MB in place of 12.3, and upgrades gain little; use it for a large
 	// install that cannot wait. See journal/measurements.md, under Efforts, and journal/effort-and-guesses.md.
 	cmd.Flags().BoolVar(&quick, "quick", false, "bound the time that a large change takes to make and to apply")
-	cmd.MarkFlagsMutuallyExclusive("fast", "quick")
+	cmd.MarkFlagsMutuallyExclusive("swift", "fast", "quick")
 	// Keeps an image's digests. Off because a Node.js upgrade with gzip layers took 3,891,549 bytes in place of
 	// 8,540; use it where the result is pulled or verified by digest. See journal/inflated-images.md.
 	cmd.Flags().BoolVar(&exact, "exact", false, "keep images' compressed layers bit for bit, for a larger patch")
-	cmd.Flags().Uint8Var(&format, "format", patch.Version, "the patch format; a site at level 1 reads only 1")
+	cmd.Flags().Uint8Var(&format, "format", patch.Version, "the newest patch format to use; only --swift needs 3")
 	return cmd
 }
 

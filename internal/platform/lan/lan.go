@@ -45,6 +45,7 @@ const (
 	Voters
 	Files
 	Gateways
+	Builds
 )
 
 // Handler hears one channel, on the node's loop.

@@ -72,13 +72,8 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	temporary, pass := u.arena(), u.arena()
 	defer temporary.Free()
 	defer pass.Free()
-	targetAt, view := u.targetAt(), offheap.Clone(temporary, u.Data)
-	offheap.Together(func() { u.reader().Blank(view[targetAt:], u.Data[targetAt:], u.Targets) }, func() {
-		if a.references = u.reader().Scan(arena, u.Data[:targetAt], u.Sources); a.references != nil {
-			a.references.BlankCopy(view)
-		}
-	})
-	if a.references == nil {
+	targetAt, view := u.targetAt(), []byte(nil)
+	if a.references, view = u.blanked(arena, temporary); a.references == nil {
 		return false
 	}
 	rough := options
@@ -101,6 +96,17 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	}
 	a.corrections = a.references.Follow(pass, a.segments).Learn(u.Data, a.segments)
 	return true
+}
+
+// blanked finds the sources' addresses, if they have any, and gives a temporary copy of the unit without either side's.
+func (u Unit) blanked(arena, temporary *offheap.Arena) (references *exe.References, view []byte) {
+	targetAt, view := u.targetAt(), offheap.Clone(temporary, u.Data)
+	offheap.Together(func() { u.reader().Blank(view[targetAt:], u.Data[targetAt:], u.Targets) }, func() {
+		if references = u.reader().Scan(arena, u.Data[:targetAt], u.Sources); references != nil {
+			references.BlankCopy(view)
+		}
+	})
+	return references, view
 }
 
 // find parses data, within the limits on segments and on edits.

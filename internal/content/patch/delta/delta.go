@@ -9,7 +9,7 @@
 // Each of those but the very last has its length in front. Stored bytes are
 // literals that bypass the models, perhaps as a zstd frame. A lane's code
 // has its segments, then (in the first) fixes and the corrections to the moves
-// that all segments imply, then its bytes. Or a delta is floatsHead, and a code of package floats.
+// that all segments imply, then its bytes. Or a delta is floatsHead and a code of package floats, or is swift.
 package delta
 
 import (
@@ -110,6 +110,14 @@ func DecodeDemand(head []byte, deltaSize, sourceSize, targetSize int) (models, b
 	if bulk = deltaSize + sourceSize + targetSize; len(head) < 2 {
 		return 0, bulk
 	}
+	if isSwift(head) {
+		// Each segment takes 24 bytes, and has at least three in the streams.
+		room := min(roomOf(head[0]), mostRoom(sourceSize+targetSize))
+		if models, bulk = min(8*room, 24*targetSize/leastSegment), bulk+room; head[1] == swiftExecutables {
+			models, bulk = models+min(sourceSize/3, 64<<20), bulk+sourceSize/2
+		}
+		return models, bulk
+	}
 	lanes, tableBits := 1+int(head[1]>>5), min(int(head[1]&31), mix.MaxTableBits)
 	models = lanes * 13 << tableBits / 8
 	if head[0]&flagExecutables != 0 {
@@ -130,6 +138,9 @@ func Decode(ctx context.Context, u Unit, delta []byte) error {
 func decode(ctx context.Context, u Unit, delta []byte) error {
 	if code, ok := bytes.CutPrefix(delta, []byte(floatsHead)); ok && u.Version >= version.Second {
 		return cmp.Or(u.decodeFloats(code), ctx.Err())
+	}
+	if isSwift(delta) && u.Version >= version.Third {
+		return decodeSwift(ctx, u, delta)
 	}
 	arena := u.arena()
 	defer arena.Free()

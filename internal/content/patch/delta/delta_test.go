@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"lodestar/internal/content/patch/elf64"
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/match"
@@ -96,7 +98,7 @@ func inLanes(t testing.TB, old, next []byte, lanes int) []byte {
 	segments := match.NewFinder(&arena, u.Data, len(old), searchOptions(u, thorough)).Find(ranges)
 	patchtest.Must(t, j.code(segments, nil, exe.Corrections{}))
 	var delta bytes.Buffer
-	patchtest.Must(t, j.frame(&delta, true))
+	patchtest.Must(t, j.frame(&delta, zstd.SpeedBestCompression))
 	return delta.Bytes()
 }
 
@@ -129,6 +131,7 @@ func FuzzRoundTrip(f *testing.F) {
 			o = thorough
 		}
 		roundTrip(t, old, next, o)
+		roundTrip(t, old, next, Options{Rough: true, Raw: modelled})
 	})
 }
 
@@ -137,6 +140,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(roundTrip(f, old, next, thorough))
 	f.Add(roundTrip(f, old, next, Options{}))
 	f.Add(inLanes(f, old, next, 3))
+	f.Add(roundTrip(f, old, next, swiftly))
 	f.Fuzz(func(t *testing.T, delta []byte) {
 		if err := Decode(t.Context(), unitOf(old, next), delta); err != nil && !errors.Is(err, ErrMalformed) {
 			t.Fatal(err)

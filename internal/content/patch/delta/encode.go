@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math/bits"
+	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -35,7 +36,7 @@ type Options struct {
 	Hints []match.Hint
 	// Thorough spends more time on the search.
 	Thorough bool
-	// Rough searches sparsely, and keeps nearly all edits from the models.
+	// Rough uses the swift coder. Where that cannot be, it searches sparsely, and keeps nearly all edits from the models.
 	Rough bool
 	// Raw takes executables and floats for any other bytes.
 	Raw bool
@@ -71,6 +72,8 @@ func Encode(ctx context.Context, w io.Writer, u Unit, o Options) (costs []Cost, 
 func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error) {
 	if !o.Raw && u.suitsFloats(o) {
 		return u.encodeFloats(w)
+	} else if o.swift(u.Version, len(u.Data)) {
+		return encodeSwift(ctx, w, u, o)
 	}
 	arena := u.arena()
 	defer arena.Free()
@@ -116,7 +119,11 @@ func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error)
 		return nil, err
 	}
 	// Differences hold few long matches, and zstd's best search is slow to find that out.
-	err := j.frame(w, o.Thorough && a.bulkSize < 4<<20)
+	level := zstd.SpeedDefault
+	if o.Thorough && a.bulkSize < 4<<20 {
+		level = zstd.SpeedBestCompression
+	}
+	err := j.frame(w, level)
 	return j.costs(), err
 }
 
@@ -134,7 +141,7 @@ func chooseTableBits(u Unit, size, lanes int, work workload) int {
 }
 
 // frame puts together what the lanes wrote.
-func (j *job) frame(w io.Writer, thorough bool) error {
+func (j *job) frame(w io.Writer, level zstd.EncoderLevel) error {
 	for _, l := range j.lanes {
 		if len(l.stored) > 0 {
 			j.flags |= flagStored
@@ -145,7 +152,7 @@ func (j *job) frame(w io.Writer, thorough bool) error {
 	}
 	if j.flags&flagZstd != 0 {
 		if err := j.eachLane(func(l *lane) (err error) {
-			l.stored, err = compress(j.arena, l.stored, thorough)
+			l.stored, err = compress(j.arena, l.stored, level)
 			return err
 		}); err != nil {
 			return err
@@ -175,28 +182,24 @@ func (j *job) frame(w io.Writer, thorough bool) error {
 	return nil
 }
 
-// A zstd encoder takes up to 50 MB, so the whole process shares a few.
+// A zstd encoder takes up to 50 MB, so the whole process shares one for each core.
 var (
-	compressing = make(chan struct{}, 4)
-	compressors = map[bool]*sync.Pool{false: {}, true: {}}
+	compressing = make(chan struct{}, runtime.GOMAXPROCS(0))
+	compressors = map[zstd.EncoderLevel]*sync.Pool{zstd.SpeedDefault: {}, zstd.SpeedBetterCompression: {}, zstd.SpeedBestCompression: {}}
 )
 
-func compress(arena *offheap.Arena, data []byte, thorough bool) (_ []byte, err error) {
+func compress(arena *offheap.Arena, data []byte, level zstd.EncoderLevel) (_ []byte, err error) {
 	compressing <- struct{}{}
 	defer func() { <-compressing }()
-	z, ok := compressors[thorough].Get().(*zstd.Encoder)
+	z, ok := compressors[level].Get().(*zstd.Encoder)
 	if !ok {
-		level := zstd.SpeedDefault
-		if thorough {
-			level = zstd.SpeedBestCompression
-		}
 		z, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(zstdWindow),
 			zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false))
 		if err != nil {
 			return nil, err
 		}
 	}
-	defer compressors[thorough].Put(z)
+	defer compressors[level].Put(z)
 	return z.EncodeAll(data, offheap.Spill[byte](arena, z.MaxEncodedSize(len(data)))[:0]), nil
 }
 

@@ -89,6 +89,7 @@ func (m *Moves) learnOverrides(data []byte, segments []match.Segment) []Override
 	var best state
 	open := map[int32]state{}
 	var harm, passed int32
+	crowded := 1 << 10
 	for len(dissent) > 0 {
 		target := int32(dissent[0] >> 32)
 		for ; passed < target; passed++ {
@@ -115,12 +116,14 @@ func (m *Moves) learnOverrides(data []byte, segments []match.Segment) []Override
 				best = state{score: score, past: &choice{Override{s.first, target + 1 - s.first, shift}, s.past}}
 			}
 		}
-		if len(open) > 1<<10 {
+		if len(open) > crowded {
 			for shift, s := range open {
 				if s.score < best.score-cost+harm {
 					delete(open, shift)
 				}
 			}
+			// Where few states are dropped, a sweep for each target would take quadratic time.
+			crowded = max(1<<10, 2*len(open))
 		}
 	}
 	var overrides []Override

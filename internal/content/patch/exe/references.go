@@ -1,7 +1,7 @@
 package exe
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
 
 	"lodestar/internal/content/patch/match"
@@ -123,12 +123,18 @@ type Moves struct {
 
 // fromSource lists the indexes of the segments that copy the source, in order of a key.
 func (r *References) fromSource(segments []match.Segment, key func(match.Segment) int) (order []int32) {
+	// Sorting plain numbers, each a key above an index, is several times as fast.
+	width, keyed := bits.Len(uint(len(segments))), make([]uint64, 0, len(segments))
 	for i, s := range segments {
 		if s.From < r.size {
-			order = append(order, int32(i))
+			keyed = append(keyed, uint64(key(s))<<width|uint64(i))
 		}
 	}
-	slices.SortFunc(order, func(a, b int32) int { return cmp.Or(key(segments[a])-key(segments[b]), int(a-b)) })
+	slices.Sort(keyed)
+	order = make([]int32, len(keyed))
+	for i, k := range keyed {
+		order[i] = int32(k & (1<<width - 1))
+	}
 	return order
 }
 

@@ -12,6 +12,8 @@ const (
 	// First is that of release 1.0.
 	First Number = 1 + iota
 	Second
+	// Third adds the swift coder. It differs from Second only at the efforts that use that.
+	Third
 
-	Newest = Second
+	Newest = Third
 )
