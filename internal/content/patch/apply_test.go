@@ -95,7 +95,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		want  error
 	}{
 		"empty":          {nil, ApplyOptions{}, ErrMalformed},
-		"newer":          {changed(0), ApplyOptions{}, ErrVersion},
+		"newer":          {slices.Concat([]byte{Version + 1}, f.patch[1:]), ApplyOptions{}, ErrVersion},
 		"another target": {changed(1), ApplyOptions{}, ErrMalformed},
 		"another base":   {changed(10), ApplyOptions{}, ErrBase},
 		"cut short":      {f.patch[:len(f.patch)-1], ApplyOptions{}, ErrMalformed},

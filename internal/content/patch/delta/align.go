@@ -72,8 +72,9 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	temporary, pass := u.arena(), u.arena()
 	defer temporary.Free()
 	defer pass.Free()
-	targetAt, view := u.targetAt(), []byte(nil)
-	if a.references, view = u.blanked(arena, temporary); a.references == nil {
+	targetAt := u.targetAt()
+	references, view := u.blanked(arena, temporary)
+	if a.references = references; references == nil {
 		return false
 	}
 	rough := options
